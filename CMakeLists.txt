@@ -1,0 +1,26 @@
+cmake_minimum_required(VERSION 3.25)
+project(CirrusKV VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/layers.cmake)
+
+# Each layer may use only the layers that it lists.
+cirrus_add_layer(base SOURCES src/base USES fmt::fmt-header-only Boost::headers absl::btree
+                                            absl::function_ref)
+cirrus_add_layer(runtime SOURCES src/runtime USES cirrus_base Threads::Threads)
+cirrus_add_layer(rpc SOURCES src/rpc USES cirrus_runtime)
+cirrus_add_layer(protocol SOURCES src/protocol USES cirrus_rpc)
+cirrus_add_layer(cluster SOURCES src/cluster USES cirrus_protocol)
+cirrus_add_layer(roles SOURCES src/roles USES cirrus_cluster cirrus_rocksdb)
+cirrus_add_layer(node SOURCES src/node USES cirrus_roles)
+cirrus_add_layer(client SOURCES src/client EXCLUDE /c_api/ USES cirrus_cluster)
+cirrus_add_layer(workloads SOURCES src/workloads USES cirrus_client ${CMAKE_DL_LIBS})
+cirrus_add_layer(simulator SOURCES src/simulator USES cirrus_node cirrus_workloads)
+cirrus_add_layer(cli SOURCES src/cli USES cirrus_node cirrus_workloads)
+
+cirrus_add_program(cirruskv src/cli/main.cpp cirrus_cli)
+cirrus_add_program(cirruskv-sim src/simulator/main.cpp cirrus_simulator)
+include(cmake/c_api.cmake OPTIONAL)
+
+include(cmake/tests.cmake)

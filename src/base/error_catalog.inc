@@ -1,0 +1,78 @@
+// The error catalog: CIRRUS_ERROR(name, number, class, description).
+// Numbers below 10000 are those of FoundationDB's C API. All numbers are part of the wire format.
+
+// Transactions.
+CIRRUS_ERROR(operation_failed, 1000, permanent, "The operation failed")
+CIRRUS_ERROR(timed_out, 1004, unknown_outcome, "No reply arrived before the timeout")
+CIRRUS_ERROR(transaction_too_old, 1007, retryable, "The read version is too old to read or commit")
+CIRRUS_ERROR(future_version, 1009, retryable, "The read version is not available yet")
+CIRRUS_ERROR(not_committed, 1020, retryable, "The transaction conflicted with another transaction")
+CIRRUS_ERROR(commit_unknown_result, 1021, unknown_outcome, "The commit may or may not have applied")
+CIRRUS_ERROR(transaction_cancelled, 1025, permanent, "The transaction was cancelled")
+CIRRUS_ERROR(transaction_timed_out, 1031, permanent, "The transaction exceeded its timeout")
+CIRRUS_ERROR(too_many_watches, 1032, permanent, "The number of watches exceeds the limit")
+CIRRUS_ERROR(watches_disabled, 1034, permanent, "Watches require read-your-writes")
+CIRRUS_ERROR(accessed_unreadable, 1036, permanent, "The read covers an unresolved versionstamp")
+CIRRUS_ERROR(process_behind, 1037, retryable, "The storage node lags behind the read version")
+CIRRUS_ERROR(server_overloaded, 1042, retryable, "The server's queue is full")
+CIRRUS_ERROR(operation_cancelled, 1101, permanent, "The operation was cancelled")
+CIRRUS_ERROR(tenant_throttled, 1213, retryable, "The tenant exceeds its share or rate quota")
+
+// Misuse and limits.
+CIRRUS_ERROR(client_invalid_operation, 2000, permanent, "The API call is invalid")
+CIRRUS_ERROR(key_outside_legal_range, 2004, permanent, "The key is outside the legal range")
+CIRRUS_ERROR(inverted_range, 2005, permanent, "The range's begin key is greater than its end key")
+CIRRUS_ERROR(invalid_option_value, 2006, permanent, "The option's value is invalid")
+CIRRUS_ERROR(invalid_option, 2007, permanent, "The option is invalid in this context")
+CIRRUS_ERROR(read_version_already_set, 2010, permanent, "The transaction has a read version")
+CIRRUS_ERROR(version_invalid, 2011, permanent, "The version is invalid")
+CIRRUS_ERROR(range_limits_invalid, 2012, permanent, "The range limits are invalid")
+CIRRUS_ERROR(used_during_commit, 2017, permanent, "The transaction was used during its commit")
+CIRRUS_ERROR(invalid_mutation_type, 2018, permanent, "The mutation type is unknown")
+CIRRUS_ERROR(no_commit_version, 2021, permanent, "A read-only transaction has no commit version")
+CIRRUS_ERROR(transaction_too_large, 2101, permanent, "The transaction exceeds the size limit")
+CIRRUS_ERROR(key_too_large, 2102, permanent, "The key exceeds the size limit")
+CIRRUS_ERROR(value_too_large, 2103, permanent, "The value exceeds the size limit")
+CIRRUS_ERROR(invalid_cluster_file, 2104, permanent, "The cluster file is invalid")
+CIRRUS_ERROR(unsupported_operation, 2108, permanent, "The operation is not supported")
+
+// Tenants and credentials.
+CIRRUS_ERROR(tenant_not_found, 2131, permanent, "The tenant does not exist")
+CIRRUS_ERROR(tenant_already_exists, 2132, permanent, "A tenant with this name exists")
+CIRRUS_ERROR(tenant_not_empty, 2133, permanent, "The tenant still has keys")
+CIRRUS_ERROR(invalid_tenant_name, 2134, permanent, "The tenant name is invalid")
+CIRRUS_ERROR(storage_quota_exceeded, 2225, permanent, "The tenant exceeds its storage quota")
+CIRRUS_ERROR(permission_denied, 6000, permanent, "The credential does not permit this operation")
+
+// Disks.
+CIRRUS_ERROR(io_error, 1510, permanent, "A disk operation failed")
+CIRRUS_ERROR(file_not_found, 1511, permanent, "The file does not exist")
+CIRRUS_ERROR(disk_full, 10000, permanent, "The disk has too little free space")
+CIRRUS_ERROR(data_corrupt, 10001, permanent, "Stored data failed validation")
+CIRRUS_ERROR(unsupported_format, 10002, permanent, "The disk format version is not supported")
+CIRRUS_ERROR(directory_in_use, 10003, permanent, "Another process holds the data directory")
+CIRRUS_ERROR(would_block, 10004, retryable, "The data is not in memory")
+
+// Network. After request_not_sent and unknown_service, no handler has seen the request.
+CIRRUS_ERROR(request_not_sent, 10100, retryable, "No connection to the peer could be established")
+CIRRUS_ERROR(unknown_service, 10101, retryable, "The peer does not host this service")
+CIRRUS_ERROR(connection_failed, 10102, unknown_outcome, "The connection was lost")
+CIRRUS_ERROR(request_dropped, 10103, unknown_outcome, "The service ended without a reply")
+CIRRUS_ERROR(malformed_message, 10104, permanent, "The message cannot be decoded")
+CIRRUS_ERROR(message_too_large, 10105, permanent, "The message exceeds the frame size limit")
+CIRRUS_ERROR(wrong_cluster, 10106, permanent, "The peer belongs to another cluster")
+CIRRUS_ERROR(incompatible_protocol, 10107, permanent, "The peer shares no wire protocol version")
+CIRRUS_ERROR(end_of_stream, 10108, permanent, "The stream has no more items")
+CIRRUS_ERROR(invalid_argument, 10109, permanent, "An argument is invalid")
+
+// Cluster protocol.
+CIRRUS_ERROR(generation_ended, 10200, retryable, "The generation is fenced or replaced")
+CIRRUS_ERROR(wrong_shard, 10201, retryable, "The storage node does not serve this key range")
+CIRRUS_ERROR(commit_expired, 10202, retryable, "The batch version is outside the commit's expiry")
+CIRRUS_ERROR(stream_trimmed, 10203, permanent, "The logs no longer retain this version")
+CIRRUS_ERROR(stale_metadata, 10204, retryable, "The delta is based on an old metadata version")
+CIRRUS_ERROR(ballot_superseded, 10205, retryable, "A higher ballot has claimed the register")
+CIRRUS_ERROR(unavailable, 10206, retryable, "The service cannot answer yet")
+CIRRUS_ERROR(tenant_locked, 10207, retryable, "The tenant is locked for deletion")
+CIRRUS_ERROR(cluster_already_exists, 10208, permanent, "The cluster has already been created")
+CIRRUS_ERROR(check_failed, 10209, permanent, "A checked result differs from the expected result")

@@ -1,0 +1,20 @@
+#pragma once
+
+// Small files that are replaced atomically and carry a format version and a checksum.
+
+#include <string>
+
+#include "runtime/file_system.h"
+
+namespace cirrus {
+
+// The version of every structure that a node stores. docs/formats.md describes it.
+inline constexpr uint32_t kDiskFormatVersion = 1;
+
+// Blocks until `payload` is the durable content of `path`. A crash leaves the old or the new one.
+Status write_checked_file(FileSystem& file_system, const std::string& path, BytesView payload);
+
+// Fails with file_not_found, data_corrupt or unsupported_format.
+Result<Bytes> read_checked_file(FileSystem& file_system, const std::string& path);
+
+}  // namespace cirrus

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace cirrus {
+
+// An open file. Written data survives a power loss only after sync().
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns fewer than `size` bytes only at the end of the file.
+  virtual Result<Bytes> read(uint64_t offset, size_t size) = 0;
+  virtual Status write(uint64_t offset, BytesView bytes) = 0;
+
+  // Truncates the file, or extends it with zeros.
+  virtual Status resize(uint64_t size) = 0;
+  virtual Status sync() = 0;
+  virtual Result<uint64_t> get_size() = 0;
+};
+
+enum class OpenMode : uint8_t {
+  existing,  // Fails with file_not_found if the file is absent.
+  truncate,  // Creates the file, or empties it.
+};
+
+struct DiskSpace {
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+// Blocking, thread-safe access to one node's data directory; call it from a Disk job. Paths are
+// relative to that directory, and "" names the directory itself. A created, renamed or removed
+// entry survives a power loss only after sync_directory() on its parent.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
+
+  // Succeeds if the directory exists already.
+  virtual Status create_directory(const std::string& path) = 0;
+  virtual Status sync_directory(const std::string& path) = 0;
+
+  // Returns the entry names in sorted order.
+  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+
+  // Renames a file or directory atomically, replacing a file at `new_path`.
+  virtual Status rename(const std::string& old_path, const std::string& new_path) = 0;
+
+  // Removes a file or a directory tree. Succeeds if `path` is absent.
+  virtual Status remove_recursively(const std::string& path) = 0;
+
+  virtual Result<DiskSpace> get_space() = 0;
+
+  // The path of the data directory itself, for messages and for libraries that open files.
+  virtual const std::string& get_root_path() const = 0;
+};
+
+}  // namespace cirrus

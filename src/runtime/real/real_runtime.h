@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "runtime/combinators.h"
+#include "runtime/runtime.h"
+
+namespace cirrus {
+
+class EventPoller;
+
+// The Runtime of an operating-system process: epoll, TCP sockets and threads for disk jobs. A
+// process may run several, each on its own thread. Log events go to stderr as JSON lines.
+class RealRuntime final : public Runtime {
+ public:
+  RealRuntime();
+  ~RealRuntime() override;
+
+  // Creates the directory if needed and locks it. Fails with directory_in_use.
+  Status open_data_directory(const std::string& path);
+
+  // Runs the event loop on the calling thread until `task` completes.
+  void run(Task<> task);
+
+  template <typename Value>
+  Value run(Task<Value> task) {
+    std::optional<Value> result;
+    run(store_result(std::move(task), result));
+    return *std::move(result);
+  }
+
+  // Runs `function` on the event loop. This is the only member that other threads may call.
+  void post(std::function<void()> function);
+
+  // Returns after SIGTERM or SIGINT. Requires: block_termination_signals() has been called.
+  Task<> wait_for_termination_signal();
+
+  // Call before any thread starts, so that every thread inherits the signal mask.
+  static void block_termination_signals();
+
+  Network& get_network() override { return *network_; }
+  Disk& get_disk() override;
+  ProcessUsage get_usage() const override;
+
+ private:
+  void write_log(Severity severity, std::string_view event, std::string_view message) override;
+  void exit_with_error(const Error& error) override;
+
+  std::unique_ptr<EventPoller> poller_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<Disk> disk_;
+};
+
+}  // namespace cirrus

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "runtime/disk.h"
+#include "runtime/network.h"
+#include "runtime/scheduler.h"
+#include "runtime/wait.h"
+
+namespace cirrus {
+
+enum class Severity : uint8_t { debug, info, warning, error };
+
+struct ProcessUsage {
+  uint32_t process_id = 0;
+  Duration cpu_time{};  // All threads, user and system.
+  uint64_t resident_bytes = 0;
+};
+
+// Everything that one process observes of the outside world. There are two implementations,
+// runtime/real/ and the simulator. Use it from the event-loop thread only.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  Scheduler& get_scheduler() { return scheduler_; }
+  Instant get_time() const { return scheduler_.get_time(); }
+  Random& get_random() { return random_; }
+
+  virtual Network& get_network() = 0;
+
+  // Requires: the process has a data directory.
+  virtual Disk& get_disk() = 0;
+
+  virtual ProcessUsage get_usage() const = 0;
+
+  // Records an event. `event` is a constant snake_case name.
+  template <typename... Arguments>
+  void log(Severity severity, std::string_view event, fmt::format_string<Arguments...> format,
+           Arguments&&... arguments) {
+    if (severity < minimum_severity_) return;
+    write_log(severity, event, fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  void set_minimum_severity(Severity severity) { minimum_severity_ = severity; }
+
+  // Ends the process as a crash would: nothing more is sent or written. This is the response to
+  // a failed write or sync. Await the result; it never resumes.
+  Suspension terminate_process(const Error& error) {
+    exit_with_error(error);
+    return sleep_forever();
+  }
+
+ protected:
+  Runtime(uint64_t seed, Instant now) : scheduler_(now), random_(seed) {}
+
+  virtual void write_log(Severity severity, std::string_view event, std::string_view message) = 0;
+  virtual void exit_with_error(const Error& error) = 0;
+
+ private:
+  Scheduler scheduler_;
+  Random random_;
+  Severity minimum_severity_ = Severity::info;
+};
+
+}  // namespace cirrus
