@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/cluster_file.h"
+#include "rpc/transport.h"
+
+namespace cirrus {
+
+// Finds the elected controller through the coordinators, for nodes, clients and tools.
+class ControllerDiscovery {
+ public:
+  // Called with each new coordinator set, so that the owner can rewrite its cluster file.
+  using ChangeCallback = std::function<void(const ClusterFile&)>;
+
+  ControllerDiscovery(rpc::Transport& transport, ClusterFile cluster_file,
+                      ChangeCallback on_change = {});
+
+  // Asks the coordinators once, and returns as soon as a majority agrees, or else the best answer
+  // after a short timeout. The result is a hint. Fails with wrong_cluster or incompatible_protocol
+  // if every coordinator that answered refused the connection, and otherwise with unavailable and
+  // a message that names the cause.
+  Task<Result<Address>> find_controller();
+
+  // Adopts the coordinators of a view that is newer than all earlier ones.
+  void update_coordinators(std::vector<Address> coordinators);
+
+  const ClusterFile& get_cluster_file() const { return cluster_file_; }
+
+ private:
+  rpc::Transport& transport_;
+  ClusterFile cluster_file_;
+  ChangeCallback on_change_;
+};
+
+}  // namespace cirrus

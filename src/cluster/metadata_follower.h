@@ -1,0 +1,46 @@
+#pragma once
+
+#include "cluster/view_holder.h"
+#include "protocol/metadata.h"
+#include "rpc/transport.h"
+#include "runtime/monotonic_value.h"
+
+namespace cirrus {
+
+// Keeps the committed metadata in memory, by following the metadata streams. Every node runs one,
+// so a new role has the shard map at once, whatever its size.
+class MetadataFollower {
+ public:
+  MetadataFollower(rpc::Transport& transport, ViewHolder& views);
+
+  // The metadata at get_position(). It changes at any suspension of the caller.
+  const Metadata& get_metadata() const { return metadata_; }
+
+  // A committed version; 0 until the follower has read the stream or a snapshot. It includes each
+  // delta and each generation's start version as soon as the logs know them to be committed.
+  Version get_position() const { return position_.get(); }
+
+  MonotonicValue::Awaiter wait_for_position(Version version, Duration timeout = kNoTimeout) {
+    return position_.wait_until_at_least(version, timeout);
+  }
+
+  // Resumes when the metadata version changes.
+  Suspension wait_for_change(Duration timeout = kNoTimeout) { return changed_.wait(timeout); }
+
+  // The version of the newest committed snapshot, or 0. The logs must keep both metadata streams
+  // from this version on.
+  Version get_snapshot_version() const { return snapshot_version_; }
+
+ private:
+  Task<> follow_streams();
+
+  rpc::Transport& transport_;
+  ViewHolder& views_;
+  Metadata metadata_;
+  MonotonicValue position_;
+  Version snapshot_version_ = 0;
+  Condition changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus

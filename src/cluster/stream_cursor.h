@@ -1,0 +1,39 @@
+#pragma once
+
+#include "cluster/view_holder.h"
+#include "protocol/log_messages.h"
+#include "rpc/transport.h"
+
+namespace cirrus {
+
+struct StreamCursorOptions {
+  // Whether to deliver only committed versions. Such a cursor never rolls back, and is told of
+  // progress without entries only a few times a second.
+  bool is_committed_only = false;
+};
+
+struct CursorBatch {
+  // If set, first discard all that was delivered above this version, which is at or above every
+  // delivered min(end_version, known_committed_version).
+  std::optional<Version> rollback_version;
+  StreamBatch batch;
+};
+
+// Reads one stream from the logs, across replicas and generations, without ever skipping.
+class StreamCursor {
+ public:
+  // Reads the versions after `position`, which must be committed.
+  StreamCursor(rpc::Transport& transport, ViewHolder& views, StreamId stream, Version position,
+               StreamCursorOptions options);
+  ~StreamCursor();
+
+  // Waits through any outage. Fails only with stream_trimmed, when the logs no longer retain the
+  // position.
+  Task<Result<CursorBatch>> read_next();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace cirrus

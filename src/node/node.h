@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+
+#include "cluster/controller_discovery.h"
+#include "roles/commit_proxy/commit_proxy.h"
+#include "roles/controller/controller.h"
+#include "roles/coordinator/coordinator.h"
+#include "roles/distributor/distributor.h"
+#include "roles/log/log.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
+#include "roles/resolver/resolver.h"
+#include "roles/sequencer/sequencer.h"
+#include "roles/storage/storage.h"
+
+namespace cirrus {
+
+struct RoleOptions {
+  CoordinatorOptions coordinator;
+  ControllerOptions controller;
+  SequencerOptions sequencer;
+  ReadVersionProxyOptions read_version_proxy;
+  CommitProxyOptions commit_proxy;
+  ResolverOptions resolver;
+  LogOptions log;
+  StorageOptions storage;
+  DistributorOptions distributor;
+};
+
+struct NodeOptions {
+  ClusterFile cluster_file;
+  ControllerDiscovery::ChangeCallback on_cluster_file_change;
+  Address listen_address;
+  // The address that peers use; it differs from listen_address when that is a wildcard.
+  Address public_address;
+  std::string zone;
+  NodeCapabilities capabilities;
+  rpc::TransportOptions transport;  // The node fills in the cluster id.
+  RoleOptions roles;
+  EngineOpener open_engine;
+};
+
+// Runs one node on the runtime's disk and network until it is cancelled. It returns only when the
+// node cannot run: for a disk of another cluster or a newer format, or an address in use.
+Task<Error> run_node(Runtime& runtime, NodeOptions options);
+
+}  // namespace cirrus

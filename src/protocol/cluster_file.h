@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/address.h"
+
+namespace cirrus {
+
+// What a process needs to find its cluster. The text form is `ID@HOST:PORT,HOST:PORT,...`.
+struct ClusterFile {
+  std::string cluster_id;
+  std::vector<Address> coordinators;
+
+  std::string to_string() const;
+
+  friend bool operator==(const ClusterFile&, const ClusterFile&) = default;
+};
+
+// Ignores white space, blank lines and lines that begin with '#'. Fails with
+// invalid_cluster_file.
+Result<ClusterFile> parse_cluster_file(std::string_view text);
+
+// Blocking access to the operating system's files, for process entry points.
+Result<ClusterFile> read_cluster_file(const std::string& path);
+
+// Replaces the file atomically.
+Status write_cluster_file(const std::string& path, const ClusterFile& cluster_file);
+
+}  // namespace cirrus

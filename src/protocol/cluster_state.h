@@ -1,0 +1,117 @@
+#pragma once
+
+// The value of the coordinators' register, and the view of it that the controller publishes.
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/identifiers.h"
+
+namespace cirrus {
+
+// Version spans on which all roles must agree. They are fixed when the cluster is created.
+struct VersionLimits {
+  // A read version may be this far behind, recovery jumps excluded.
+  Version read_window = 5 * kVersionsPerSecond;
+  // The sequencer grants no version further than this past the committed version.
+  Version max_versions_in_flight = 5 * kVersionsPerSecond;
+  // A proxy refuses a commit whose expiry is further than this past its batch's version.
+  Version max_commit_expiry = 5 * kVersionsPerSecond;
+  // Commit ids stay readable for this long, recovery jumps excluded.
+  Version outcome_retention = 600 * kVersionsPerSecond;
+};
+
+// The settings that an operator can change on a live cluster. A count of 0 means automatic.
+struct ClusterConfiguration {
+  uint32_t replica_count = 3;
+  uint32_t commit_proxy_count = 0;
+  uint32_t read_version_proxy_count = 0;
+  uint32_t resolver_count = 0;
+  uint32_t log_group_count = 0;
+  // Storage nodes, in distinct zones, that stay out of teams so that they can repair one.
+  uint32_t spare_storage_count = 0;
+  // Nodes that must give up all roles and data.
+  std::vector<NodeId> drained_nodes;
+
+  friend bool operator==(const ClusterConfiguration&, const ClusterConfiguration&) = default;
+};
+
+// `replica_count` logs in distinct zones with identical contents.
+struct LogGroup {
+  std::vector<RoleInstance> replicas;
+};
+
+// The logs of one generation. They serve the versions in (begin_version, end version], where the
+// end version is the next generation's begin_version; the newest generation has no end. Versions
+// up to recovery_version were copied from the previous generation, none exist between
+// recovery_version and start_version, and start_version is an empty, committed record.
+struct Generation {
+  GenerationId id = 0;
+  Version begin_version = 0;
+  Version recovery_version = 0;
+  Version start_version = 0;
+  std::vector<LogGroup> log_groups;
+
+  size_t get_group_index(StreamId stream) const { return stream % log_groups.size(); }
+};
+
+// The versions in (from_version, to_version] that a recovery skipped.
+struct VersionJump {
+  Version from_version = 0;
+  Version to_version = 0;
+};
+
+struct ClusterState {
+  // Random at creation. A node that has joined one instance refuses every other.
+  uint64_t instance_id = 0;
+  std::vector<NodeInfo> coordinators;
+  VersionLimits limits;
+  ClusterConfiguration configuration;
+  // Oldest first; empty until the first recovery.
+  std::vector<Generation> generations;
+  // Oldest first: the jumps within the outcome retention.
+  std::vector<VersionJump> recent_jumps;
+
+  // Returns the version `span` before `version`, not counting recovery jumps; at least 0.
+  Version subtract_service_versions(Version version, Version span) const;
+};
+
+// The roles whose loss ends the generation, apart from the logs.
+struct TransactionRoles {
+  RoleInstance sequencer;
+  std::vector<RoleInstance> commit_proxies;
+  std::vector<RoleInstance> resolvers;
+};
+
+// Orders views: by the publishing controller's ballot, then by its count of changes.
+struct ViewId {
+  uint64_t ballot = 0;
+  uint64_t sequence = 0;
+
+  friend auto operator<=>(const ViewId&, const ViewId&) = default;
+};
+
+// What the controller tells every node. `state` has always been written to a quorum, has at least
+// one generation, and carries the current address of each log.
+struct ClusterView {
+  ViewId id;
+  ClusterState state;
+  Address controller;
+  TransactionRoles transaction_roles;
+
+  // A node runs these roles exactly while its newest view lists them, and starts them afresh for
+  // each generation. The controller replaces a lost one without a recovery.
+  std::vector<RoleInstance> read_version_proxies;
+  std::optional<RoleInstance> distributor;
+  std::optional<RoleInstance> rate_limiter;
+
+  // Commit proxies refuse growth with disk_full while this is set.
+  bool is_log_space_low = false;
+
+  const Generation& get_generation() const { return state.generations.back(); }
+};
+
+}  // namespace cirrus

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+
+#include "base/random.h"
+#include "rpc/message.h"
+
+namespace cirrus {
+
+// Orders all commits. Versions advance by about kVersionsPerSecond, and jump at each recovery.
+using Version = int64_t;
+inline constexpr Version kVersionsPerSecond = 1'000'000;
+
+// The register ballot under which a generation was recruited. Later generations have higher ids.
+using GenerationId = uint64_t;
+
+// The random identity of a data directory. A formatted disk is a new node.
+using NodeId = uint64_t;
+
+// Random for each start of a process.
+using BootId = uint64_t;
+
+// A tenant's 8-byte key prefix, as a big-endian integer.
+using TenantId = uint64_t;
+
+// Counts the deltas applied to the cluster metadata.
+using MetadataVersion = int64_t;
+
+// A sequence of entries in the logs. A team's id is also the id of its stream.
+using StreamId = uint32_t;
+using TeamId = StreamId;
+inline constexpr TeamId kNoTeam = 0;
+inline constexpr StreamId kMetadataDeltaStream = 1;
+inline constexpr StreamId kMetadataSnapshotStream = 2;
+inline constexpr TeamId kFirstTeamId = 3;
+
+// Services that have the same id in every process.
+inline constexpr rpc::ServiceId kNodeService = 1;
+inline constexpr rpc::ServiceId kCoordinatorService = 2;
+inline constexpr rpc::ServiceId kControllerService = 3;
+
+// Draws a NodeId, BootId or ServiceId that differs from every well-known service id.
+inline uint64_t draw_identifier(Random& random) { return random.draw_bits() | uint64_t{1} << 63; }
+
+// The name of each role is that of its directory in src/roles/.
+enum class RoleKind : uint8_t {
+  coordinator,
+  controller,
+  sequencer,
+  read_version_proxy,
+  commit_proxy,
+  resolver,
+  log,
+  storage,
+  distributor,
+  rate_limiter,
+};
+
+inline std::string_view get_role_name(RoleKind kind) {
+  switch (kind) {
+    case RoleKind::coordinator:
+      return "coordinator";
+    case RoleKind::controller:
+      return "controller";
+    case RoleKind::sequencer:
+      return "sequencer";
+    case RoleKind::read_version_proxy:
+      return "read_version_proxy";
+    case RoleKind::commit_proxy:
+      return "commit_proxy";
+    case RoleKind::resolver:
+      return "resolver";
+    case RoleKind::log:
+      return "log";
+    case RoleKind::storage:
+      return "storage";
+    case RoleKind::distributor:
+      return "distributor";
+    case RoleKind::rate_limiter:
+      return "rate_limiter";
+  }
+  return "unknown";
+}
+
+// The kinds of work that a node accepts (`cirruskv server --roles`). Any node can be a
+// coordinator. Stateless covers the controller and every role without a disk.
+struct NodeCapabilities {
+  bool stateless = true;
+  bool log = true;
+  bool storage = true;
+
+  friend auto operator<=>(const NodeCapabilities&, const NodeCapabilities&) = default;
+};
+
+struct NodeInfo {
+  NodeId id = 0;
+  Address address;
+  std::string zone;
+
+  // The storage service has the node's id, so a new disk at an old address is a stranger.
+  rpc::Endpoint get_storage_endpoint() const { return {address, id}; }
+
+  friend auto operator<=>(const NodeInfo&, const NodeInfo&) = default;
+};
+
+// One recruited instance of a role.
+struct RoleInstance {
+  NodeInfo node;
+  rpc::ServiceId service = 0;
+
+  rpc::Endpoint get_endpoint() const { return {node.address, service}; }
+
+  friend auto operator<=>(const RoleInstance&, const RoleInstance&) = default;
+};
+
+}  // namespace cirrus

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/cluster_state.h"
+
+namespace cirrus {
+
+// What one version adds to one stream. A team's payload is an encoded MutationList with absolute
+// keys; metadata.h describes the metadata streams.
+struct StreamPayload {
+  StreamId stream = 0;
+  Bytes payload;
+};
+
+// One commit batch, as one log group stores it. Every group gets every version.
+struct LogRecord {
+  Version previous_version = 0;
+  Version version = 0;
+  Version known_committed_version = 0;
+  std::vector<StreamPayload> payloads;  // In stream order; none is empty.
+};
+
+// One-way, from a commit proxy. Records of different proxies arrive in any order, and the log
+// appends them in chain order. A fenced log discards them. A duplicate is ignored.
+struct AppendMessage {
+  static constexpr rpc::MessageSpec kSpec{"log.append"};
+
+  LogRecord record;
+};
+
+// Succeeds only while the log is not fenced; otherwise fails with generation_ended.
+struct ConfirmOpenRequest {
+  static constexpr rpc::MessageSpec kSpec{"log.confirm_open"};
+  using Reply = rpc::Empty;
+};
+
+struct FenceReply {
+  // Everything that the log accepted, now synced.
+  Version durable_version = 0;
+  Version known_committed_version = 0;
+  // False if the process has run since the generation began, which rules out an old disk.
+  bool has_restarted = false;
+};
+
+// Ends appends and confirmations for good. A damaged log fails with data_corrupt.
+struct FenceRequest {
+  static constexpr rpc::MessageSpec kSpec{"log.fence"};
+  using Reply = FenceReply;
+};
+
+// For one group of the previous generation: replicas whose durable version is at or above the
+// recovery version. Each reported a known committed version at or below the new begin_version,
+// and a log never discards versions above its own durable known committed version.
+struct TailSource {
+  std::vector<rpc::Endpoint> replicas;
+};
+
+// To kNodeService. Starts a log, which copies (begin_version, recovery_version] of its streams
+// from `tail_sources`, appends the empty start record, and replies once all that is durable.
+struct RecruitLogRequest {
+  static constexpr rpc::MessageSpec kSpec{"node.recruit_log"};
+  using Reply = rpc::Empty;
+
+  RoleInstance instance;
+  Generation generation;
+  uint32_t group_index = 0;
+  rpc::Endpoint sequencer;
+  std::vector<TailSource> tail_sources;  // Empty for the first generation.
+};
+
+// One-way, from the controller: no reader of this log's streams needs versions up to `version`.
+struct TrimMessage {
+  static constexpr rpc::MessageSpec kSpec{"log.trim"};
+
+  Version version = 0;
+};
+
+struct StreamEntry {
+  Version version = 0;
+  Bytes payload;
+};
+
+// All of a stream's entries after the previous batch, through `end_version`.
+struct StreamBatch {
+  std::vector<StreamEntry> entries;
+  Version end_version = 0;
+  // May exceed end_version when the reader lags. Later entries may yet be discarded.
+  Version known_committed_version = 0;
+};
+
+}  // namespace cirrus

@@ -1,0 +1,166 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <variant>
+#include <vector>
+
+#include "base/hash_map.h"
+#include "base/range_map.h"
+#include "base/serialization.h"
+#include "protocol/key_space.h"
+
+namespace cirrus {
+
+// 0 means unlimited.
+struct TenantQuota {
+  uint64_t reads_per_second = 0;
+  uint64_t commits_per_second = 0;
+  uint64_t storage_bytes = 0;
+
+  friend bool operator==(const TenantQuota&, const TenantQuota&) = default;
+};
+
+struct TenantInfo {
+  TenantId id = 0;
+  Bytes name;
+  // The id of the request that created the tenant, which makes that request idempotent.
+  uint64_t creation_request_id = 0;
+  // A locked tenant is being deleted; commit proxies refuse its commits with tenant_locked.
+  bool is_locked = false;
+  // Commit proxies refuse growth with storage_quota_exceeded.
+  bool is_over_storage_quota = false;
+  TenantQuota quota;
+};
+
+struct TeamMember {
+  NodeInfo node;
+  // The commit version that added the member. Metadata::apply() replaces 0 with that version.
+  Version joined_version = 0;
+  // Whether the member has made a full copy durable. Clients read from ready members only.
+  bool is_ready = false;
+};
+
+// Storage nodes in distinct zones that follow one stream and hold the same shards. During a
+// replacement a team has more than `replica_count` members. Team ids are never reused.
+struct Team {
+  TeamId id = kNoTeam;
+  // The version of the first entry of the team's stream. Metadata::apply() replaces 0 with it.
+  Version created_version = 0;
+  std::vector<TeamMember> members;
+  // Commit proxies refuse growth of the team's shards with disk_full.
+  bool is_full = false;
+
+  const TeamMember* find_member(NodeId node) const;
+};
+
+// While a shard moves, its mutations go to both teams and its reads to the owner.
+struct Shard {
+  TeamId owner = kNoTeam;
+  TeamId destination = kNoTeam;
+
+  friend bool operator==(const Shard&, const Shard&) = default;
+};
+
+struct PutTenant {
+  TenantInfo tenant;
+};
+struct RemoveTenant {
+  TenantId tenant = 0;
+};
+struct PutTeam {
+  Team team;
+};
+// Requires: the team is neither the owner nor the destination of any shard.
+struct RemoveTeam {
+  TeamId team = kNoTeam;
+};
+// Makes `range` one shard. This expresses a split, a merge, and each step of a move. The owner
+// may only stay the same, change to the destination, or replace kNoTeam.
+struct AssignShard {
+  KeyRange range;
+  Shard shard;
+};
+using MetadataChange = std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam, AssignShard>;
+
+// Changes that apply in order and atomically, and only to the metadata of `base_version`.
+struct MetadataDelta {
+  MetadataVersion base_version = 0;
+  std::vector<MetadataChange> changes;
+};
+
+// An entry in a team's stream. It takes effect at its version, before that version's mutations.
+struct TeamControl {
+  enum class Kind : uint8_t {
+    add_tenants,     // A new team's stream begins with all live tenants.
+    remove_tenants,  // Reads of these tenants now fail with tenant_not_found.
+    create_range,    // The team owns `range`, which is empty.
+    fetch_range,     // The stream now has the mutations of `range`; copy the rest from its owner.
+    own_range,       // The team now owns the fetched `range`.
+    drop_range,      // The team neither owns nor fetches `range`.
+  };
+
+  Kind kind = Kind::add_tenants;
+  KeyRange range;
+  std::vector<TenantId> tenants;
+};
+
+struct AddressedControl {
+  TeamId team = kNoTeam;
+  TeamControl control;
+};
+
+// The tenants, the teams and the shard map at one metadata version.
+class Metadata {
+ public:
+  // Applies the delta that is bound to `commit_version`. If `controls` is given, appends the
+  // entries that the teams' streams must carry at that version.
+  // Requires: delta.base_version == get_version().
+  void apply(const MetadataDelta& delta, Version commit_version,
+             std::vector<AddressedControl>* controls = nullptr);
+
+  MetadataVersion get_version() const { return version_; }
+
+  // Returned pointers are valid until the next apply().
+  const TenantInfo* find_tenant(TenantId id) const;
+  const TenantInfo* find_tenant_by_name(const Bytes& name) const;
+  const Team* find_team(TeamId id) const;
+  const Team* find_team_of_node(NodeId node) const;
+
+  const absl::btree_map<Bytes, TenantId>& get_tenant_names() const { return tenant_names_; }
+  const std::map<TeamId, Team>& get_teams() const { return teams_; }
+
+  // Covers all absolute keys. Every owner is kNoTeam until the first teams exist.
+  const RangeMap<Shard>& get_shards() const { return shards_; }
+
+  uint64_t get_next_tenant_number() const { return next_tenant_number_; }
+  TeamId get_next_team_id() const { return next_team_id_; }
+  uint64_t get_removed_tenant_count() const {
+    return next_tenant_number_ - kOutcomeBucketCount - tenants_.size();
+  }
+
+  void serialize(Writer& writer) const;
+  void deserialize(Reader& reader);
+
+ private:
+  class Update;
+
+  MetadataVersion version_ = 0;
+  uint64_t next_tenant_number_ = kOutcomeBucketCount;
+  TeamId next_team_id_ = kFirstTeamId;
+  HashMap<TenantId, TenantInfo> tenants_;
+  absl::btree_map<Bytes, TenantId> tenant_names_;
+  std::map<TeamId, Team> teams_;
+  RangeMap<Shard> shards_{kAbsoluteKeyEnd};
+};
+
+// The entry of kMetadataDeltaStream. The entry of kMetadataSnapshotStream is a serialized
+// Metadata, which includes the delta of its own version.
+struct MetadataStreamEntry {
+  std::optional<MetadataDelta> delta;
+  // Whether the snapshot stream has an entry at this version.
+  bool has_snapshot = false;
+};
+
+}  // namespace cirrus

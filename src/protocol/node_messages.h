@@ -1,0 +1,102 @@
+#pragma once
+
+// What a node reports about itself, and the requests to kNodeService.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster_state.h"
+#include "runtime/file_system.h"
+
+namespace cirrus {
+
+// `name` is snake_case with its unit; the name of a counter ends in "_total".
+struct Metric {
+  std::string name;
+  double value = 0;
+};
+
+// What the controller needs to judge a role. It travels in every heartbeat.
+struct RoleHealth {
+  RoleKind kind = RoleKind::storage;
+  rpc::ServiceId service = 0;
+  // Set if the role cannot continue, for example after losing a message of the commit chain.
+  std::optional<Error> failure;
+  // Peers that this role currently fails to reach or waits too long for.
+  std::vector<NodeId> suspected_nodes;
+};
+
+struct StorageProgress {
+  // The team whose data the node holds or is copying; kNoTeam for a spare.
+  TeamId team = kNoTeam;
+  // Whether the node has a durable copy of all that the team owns at durable_version.
+  bool has_complete_copy = false;
+  Version applied_version = 0;
+  Version durable_version = 0;
+  // The logs must keep the team's stream after this version.
+  Version retained_version = 0;
+  uint64_t stored_bytes = 0;
+  // Memory held by mutations that have not reached the engine.
+  uint64_t queued_bytes = 0;
+};
+
+struct NodeReport {
+  NodeInfo node;
+  BootId boot_id = 0;
+  NodeCapabilities capabilities;
+  uint32_t process_id = 0;
+  std::string data_directory;
+
+  // The cluster instance that the disk has joined, or 0, and the newest published generation that
+  // it has recorded. Recovery stops if they contradict the register.
+  uint64_t instance_id = 0;
+  GenerationId newest_generation = 0;
+  ViewId view_id;
+
+  std::vector<RoleHealth> roles;
+  std::optional<StorageProgress> storage;
+
+  DiskSpace disk_space;
+  // How long the oldest running job of the control, log_write or storage_read lane has taken.
+  Duration disk_stall{};
+  Duration cpu_time{};
+  uint64_t resident_bytes = 0;
+};
+
+struct RoleMetrics {
+  RoleKind kind = RoleKind::storage;
+  std::vector<Metric> metrics;
+};
+
+struct DescribeNodeReply {
+  NodeReport report;
+  std::vector<RoleMetrics> metrics;
+  std::optional<ClusterView> view;  // The newest that the node has seen.
+};
+
+// Answered from local state, so it works in an outage.
+struct DescribeNodeRequest {
+  static constexpr rpc::MessageSpec kSpec{"node.describe", rpc::Access::administrator};
+  using Reply = DescribeNodeReply;
+};
+
+// All that a sequencer, commit proxy or resolver knows of its generation before it is published.
+struct GenerationLayout {
+  Generation generation;
+  TransactionRoles roles;
+  VersionLimits limits;
+};
+
+// Starts the sequencer, commit proxy or resolver `instance`, which is listed in `layout`. The node
+// ends it when it learns of a later generation, by a view or by another recruitment.
+struct RecruitRoleRequest {
+  static constexpr rpc::MessageSpec kSpec{"node.recruit_role"};
+  using Reply = rpc::Empty;
+
+  RoleKind kind = RoleKind::sequencer;
+  RoleInstance instance;
+  GenerationLayout layout;
+};
+
+}  // namespace cirrus

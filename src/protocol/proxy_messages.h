@@ -1,0 +1,84 @@
+#pragma once
+
+// Requests from clients to the read version proxies and the commit proxies.
+
+#include <vector>
+
+#include "protocol/mutation.h"
+#include "protocol/outcome_record.h"
+
+namespace cirrus {
+
+struct ReadVersionReply {
+  Version version = 0;
+};
+
+// One request serves every transaction that the client batched into it.
+struct ReadVersionRequest {
+  static constexpr rpc::MessageSpec kSpec{"read_version_proxy.get_read_version",
+                                          rpc::Access::tenant};
+  using Reply = ReadVersionReply;
+
+  uint32_t transaction_count = 1;
+};
+
+struct ShardLocation {
+  KeyRange range;  // Tenant-relative, clipped to the tenant.
+  std::vector<rpc::Endpoint> replicas;
+};
+
+struct LocateReply {
+  std::vector<ShardLocation> shards;  // Adjacent, in key order.
+};
+
+// Returns a bounded number of the shards that intersect `range`, from its begin, or from its end
+// if `is_reverse`. Locations may be stale; storage nodes then answer wrong_shard. Any peer may
+// locate an outcome bucket.
+struct LocateRequest {
+  static constexpr rpc::MessageSpec kSpec{"read_version_proxy.locate", rpc::Access::tenant};
+  using Reply = LocateReply;
+
+  TenantId tenant = 0;
+  KeyRange range;
+  bool is_reverse = false;
+};
+
+struct FindTenantReply {
+  TenantId tenant = 0;
+  std::vector<ShardLocation> shards;  // The tenant's first shards.
+};
+
+// Reflects every tenant change acknowledged before the request. Fails with tenant_not_found.
+struct FindTenantRequest {
+  static constexpr rpc::MessageSpec kSpec{"read_version_proxy.find_tenant", rpc::Access::tenant};
+  using Reply = FindTenantReply;
+
+  Bytes name;
+};
+
+struct CommitReply {
+  Version version = 0;
+  uint16_t batch_index = 0;
+};
+
+// All keys are tenant-relative. An error of class unknown_outcome means that the commit may
+// apply; the client then sends FindOutcomeRequest. After any other error it never applies.
+struct CommitRequest {
+  static constexpr rpc::MessageSpec kSpec{"commit_proxy.commit", rpc::Access::tenant};
+  using Reply = CommitReply;
+
+  TenantId tenant = 0;
+  CommitId id;
+  // Unused if `read_ranges` is empty, so a blind write needs no read version.
+  Version read_version = 0;
+  // The proxy fails with commit_expired unless its batch's version is in
+  // [expiry_version - max_commit_expiry, expiry_version].
+  Version expiry_version = 0;
+  KeyRangeList read_ranges;
+  MutationList mutations;
+  // Whether every mutation's key or range is a write conflict range, in addition to these.
+  bool do_mutations_conflict = true;
+  KeyRangeList write_ranges;
+};
+
+}  // namespace cirrus

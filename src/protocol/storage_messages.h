@@ -1,0 +1,106 @@
+#pragma once
+
+// Requests from clients to storage nodes. All keys are tenant-relative. A read fails with
+// wrong_shard, tenant_not_found, transaction_too_old, future_version or process_behind when the
+// node cannot answer it exactly.
+
+#include <optional>
+#include <vector>
+
+#include "base/packed_list.h"
+#include "protocol/proxy_messages.h"
+
+namespace cirrus {
+
+struct ReadContext {
+  TenantId tenant = 0;
+  Version version = 0;
+  // False if the application chose the version: it is served only once known committed.
+  bool is_known_committed = true;
+};
+
+struct GetValueReply {
+  std::optional<Bytes> value;
+};
+
+struct GetValueRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.get_value", rpc::Access::tenant};
+  using Reply = GetValueReply;
+
+  ReadContext context;
+  Bytes key;
+};
+
+struct GetRangeReply {
+  KeyValueList rows;
+  // False if `rows` completes the range. True requires at least one row; continue after the last.
+  bool has_more = false;
+};
+
+// The node must own all of `range`. It stops at `row_limit` rows, after the row that reaches
+// `byte_limit`, or at its own byte limit.
+struct GetRangeRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.get_range", rpc::Access::tenant};
+  using Reply = GetRangeReply;
+
+  ReadContext context;
+  KeyRange range;
+  uint32_t row_limit = 0;   // 0 means no limit.
+  uint32_t byte_limit = 0;  // 0 means no limit.
+  bool is_reverse = false;
+};
+
+struct FindOutcomeReply {
+  enum class Outcome : uint8_t {
+    committed,
+    absent,     // No record in the range has the id.
+    forgotten,  // The id was not found, and part of the range is past the retention.
+  };
+
+  Outcome outcome = Outcome::absent;
+  CommitReply commit;
+};
+
+// Searches the records in (after_version, min(expiry_version, context.version)] of the outcome
+// bucket `context.tenant`. `absent` is final only if context.version >= expiry_version.
+struct FindOutcomeRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.find_outcome", rpc::Access::tenant};
+  using Reply = FindOutcomeReply;
+
+  ReadContext context;
+  CommitId id;
+  Version after_version = 0;
+  Version expiry_version = 0;
+};
+
+struct WatchFired {
+  Version version = 0;
+};
+
+// Sends one item once the key's value differs from `value` at a committed version at or after
+// context.version. It is a stream so that the client can cancel it.
+struct WatchRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.watch", rpc::Access::tenant, false};
+  using Item = WatchFired;
+
+  ReadContext context;
+  Bytes key;
+  std::optional<Bytes> value;
+};
+
+struct EstimateSizeReply {
+  uint64_t byte_count = 0;
+  std::vector<Bytes> split_keys;  // Strictly inside the range, in order.
+};
+
+// Estimates the keys and values in `range`, which the node must own.
+struct EstimateSizeRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.estimate_size", rpc::Access::tenant};
+  using Reply = EstimateSizeReply;
+
+  TenantId tenant = 0;
+  KeyRange range;
+  uint64_t chunk_bytes = 0;  // If not 0, also returns keys that split the range into such chunks.
+};
+
+}  // namespace cirrus

@@ -1,0 +1,7 @@
+#pragma once
+
+namespace cirrus {
+
+struct CoordinatorOptions {};
+
+}  // namespace cirrus

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/role.h"
+#include "protocol/log_messages.h"
+
+namespace cirrus {
+
+struct LogOptions {};
+
+// All logs on one node. It deletes a log once a view with a later generation omits it.
+class LogHost {
+ public:
+  virtual ~LogHost() = default;
+
+  virtual Task<Status> recruit_log(RecruitLogRequest request) = 0;
+
+  // One role for each log, fenced or not. The pointers are valid until the next suspension.
+  virtual std::vector<const Role*> get_roles() const = 0;
+};
+
+// Reopens the logs on the node's disk, fenced. Fails with unsupported_format.
+Task<Result<std::unique_ptr<LogHost>>> open_log_host(RoleContext context, LogOptions options);
+
+}  // namespace cirrus

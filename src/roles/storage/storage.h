@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/role.h"
+#include "roles/storage/engine.h"
+
+namespace cirrus {
+
+struct StorageOptions {
+  // The budget for the version window, the caches and the engine's write buffers together.
+  size_t memory_bytes = 1 * kGibibyte;
+};
+
+class StorageRole : public Role {
+ public:
+  virtual StorageProgress get_progress() const = 0;
+};
+
+// Runs for the life of a storage-capable node. It follows the metadata to learn its team, and is
+// a spare while it has none. Fails with unsupported_format.
+Task<Result<std::unique_ptr<StorageRole>>> open_storage(RoleContext context, StorageOptions options,
+                                                        EngineOpener open_engine);
+
+}  // namespace cirrus

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <memory>
+#include <optional>
+
+#include "base/hash_map.h"
+#include "rpc/frame.h"
+#include "runtime/runtime.h"
+
+namespace cirrus::rpc {
+
+struct TransportOptions {
+  std::string cluster_id;
+
+  // A connection with a monitored call is pinged after a quarter of this silence, and closed
+  // after all of it. It also bounds connection set-up.
+  Duration silence_timeout = 1500ms;
+
+  // The largest frame payload: between nodes, and from a peer with less than node access.
+  size_t max_frame_bytes = 128 * kMebibyte;
+  size_t max_client_frame_bytes = 32 * kMebibyte;
+
+  // A server stops reading from a peer that leaves this many reply bytes unread.
+  size_t max_unsent_bytes = 16 * kMebibyte;
+
+  // A stream's writer may be this many bytes, plus one item, ahead of its reader.
+  size_t stream_window_bytes = 2 * kMebibyte;
+};
+
+// Frames over one connection. Requests flow in one direction only, from a ClientChannel to a
+// ServerChannel, so backpressure on replies cannot deadlock. All frames that a turn produces
+// leave in one write.
+class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsafe_counter> {
+ public:
+  Channel(Runtime& runtime, const TransportOptions& options);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+  virtual ~Channel() = default;
+
+  // Queues a frame whose payload is `parts`, and returns the payload size. A closed channel
+  // discards it.
+  template <typename... Parts>
+  size_t send_frame(FrameKind kind, uint32_t call_id, const Parts&... parts) {
+    if (is_closed()) return 0;
+    const size_t frame_offset = begin_frame(output_);
+    Writer writer(output_);
+    (write_part(writer, parts), ...);
+    return finish_frame(frame_offset, kind, call_id);
+  }
+
+  bool is_closed() const { return close_error_.has_value(); }
+  void close(const Error& error);
+  Task<> wait_until_closed();
+
+ protected:
+  // Exchanges hello frames. On success the channel is open for transfer().
+  Task<Status> exchange_hellos(Connection& connection);
+
+  // Reads and writes frames until the connection fails.
+  Task<> transfer(Connection& connection);
+
+  // Hands frames to `peer` in this process, without a socket.
+  Task<> transfer_locally(Channel& peer);
+
+  // An error closes the channel.
+  virtual Status handle_frame(const Frame& frame) = 0;
+  virtual void handle_close(const Error& error) = 0;
+  virtual size_t get_max_input_frame_bytes() const { return options_.max_frame_bytes; }
+  virtual bool should_pause_input() const { return false; }
+
+  size_t get_unsent_byte_count() const { return output_.size() - sent_byte_count_; }
+
+  Runtime& runtime_;
+  const TransportOptions& options_;
+  Instant last_input_time_;
+
+ private:
+  static void write_part(Writer& writer, const RequestHeader& header) {
+    writer.write_fixed(header);
+  }
+  static void write_part(Writer& writer, const auto& part) { writer.write(part); }
+
+  size_t finish_frame(size_t frame_offset, FrameKind kind, uint32_t call_id);
+  Task<> read_frames(Connection& connection);
+  Task<> write_frames(Connection& connection);
+  Result<size_t> read_input(Connection& connection);
+  Result<size_t> dispatch_frames(BytesView input);
+  Status check_hello(const Frame& frame, const Address& peer_address) const;
+
+  Bytes input_;
+  size_t input_size_ = 0;
+  Bytes output_;
+  size_t sent_byte_count_ = 0;
+  std::optional<Error> close_error_;
+  Condition has_output_;
+  Condition output_drained_;
+  Condition closed_;
+};
+
+}  // namespace cirrus::rpc

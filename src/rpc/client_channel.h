@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+
+#include "rpc/channel.h"
+
+namespace cirrus::rpc {
+
+class ClientChannel;
+
+// The caller's side of one request or stream.
+class PendingCall {
+ public:
+  PendingCall() = default;
+  PendingCall(const PendingCall&) = delete;
+  PendingCall& operator=(const PendingCall&) = delete;
+  virtual ~PendingCall();
+
+  // Returns whether the call is complete.
+  virtual bool handle_reply(BytesView payload) = 0;
+  virtual void handle_failure(const Error& error) = 0;
+
+ protected:
+  // Has no effect once the call is complete.
+  void send_control_frame(FrameKind kind, uint32_t value);
+
+ private:
+  friend class ClientChannel;
+
+  ClientChannel* channel_ = nullptr;
+  uint32_t call_id_ = 0;
+  bool is_monitored_ = false;
+};
+
+// The connection on which this process sends requests to one address.
+class ClientChannel final : public Channel {
+ public:
+  using Channel::Channel;
+
+  // Returns the call id to put in the request frame.
+  uint32_t register_call(PendingCall& call, bool is_monitored);
+  void unregister_call(PendingCall& call);
+
+  // Both return when the channel closes.
+  Task<> run(Address address);
+  Task<> run_locally(Channel& server);
+
+ private:
+  Task<> connect_and_transfer(Address address);
+  Task<> monitor_silence(Address address);
+  Status handle_frame(const Frame& frame) override;
+  void handle_close(const Error& error) override;
+
+  HashMap<uint32_t, PendingCall*> calls_;
+  uint32_t last_call_id_ = 0;
+  size_t monitored_call_count_ = 0;
+  bool is_established_ = false;
+  Condition monitoring_needed_;
+};
+
+}  // namespace cirrus::rpc

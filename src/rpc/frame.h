@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/serialization.h"
+#include "rpc/message.h"
+
+namespace cirrus::rpc {
+
+inline constexpr uint32_t kOldestWireVersion = 1;
+inline constexpr uint32_t kNewestWireVersion = 1;
+
+// A stream's reader returns credit in steps of at least this size, so a window must exceed it.
+inline constexpr uint32_t kCreditBytes = 32 * kKibibyte;
+
+enum class FrameKind : uint8_t {
+  hello,    // Payload: Hello. The first frame in each direction.
+  refusal,  // Payload: Error. The sender closes the connection.
+  ping,
+  pong,
+  request,  // Payload: RequestHeader, then the message. Call id 0 expects no reply.
+  reply,    // Payload: the Reply, or one Item of a stream.
+  failure,  // Payload: Error. Ends the call or stream.
+  credit,   // Payload: the count of item bytes that the stream's reader has consumed.
+  cancel,   // The reader has closed the stream.
+};
+
+struct [[gnu::packed]] FrameHeader {
+  uint32_t checksum = 0;  // Of the rest of the header and the payload.
+  uint32_t payload_size = 0;
+  uint32_t call_id = 0;
+  FrameKind kind = FrameKind::hello;
+};
+
+struct [[gnu::packed]] RequestHeader {
+  ServiceId service = 0;
+  uint32_t message_type = 0;
+};
+
+struct Hello {
+  uint32_t oldest_wire_version = kOldestWireVersion;
+  uint32_t newest_wire_version = kNewestWireVersion;
+  std::string cluster_id;
+};
+
+struct Frame {
+  FrameKind kind = FrameKind::hello;
+  uint32_t call_id = 0;
+  BytesView payload;
+
+  size_t get_encoded_size() const { return sizeof(FrameHeader) + payload.size(); }
+};
+
+// Appends space for a header and returns its offset. Append the payload, then call end_frame().
+size_t begin_frame(Bytes& output);
+void end_frame(Bytes& output, size_t frame_offset, FrameKind kind, uint32_t call_id);
+
+// Returns the frame at the start of `input`, or nothing if it is incomplete. Fails with
+// message_too_large as soon as the header is present, or with malformed_message.
+Result<std::optional<Frame>> parse_frame(BytesView input, size_t max_payload_size);
+
+}  // namespace cirrus::rpc

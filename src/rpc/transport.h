@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "rpc/call.h"
+#include "rpc/server_channel.h"
+#include "runtime/task_group.h"
+
+namespace cirrus::rpc {
+
+// One process's connections. Messages to one address arrive in order and at most once; a
+// connection opens on demand, and after a failure the next message opens a new one. Callers pace
+// their own retries. Messages to the listening address stay within the process.
+//
+// The Transport must outlive every Service, Responder and StreamWriter.
+class Transport {
+ public:
+  Transport(Runtime& runtime, TransportOptions options);
+  ~Transport();
+
+  Status listen(const Address& address);
+
+  // Sends `request` now.
+  template <typename Request>
+  Call<typename Request::Reply> call(const Endpoint& endpoint, const Request& request) {
+    Call<typename Request::Reply> call;
+    send_request(endpoint, request, call.state_.get());
+    return call;
+  }
+
+  template <typename Request>
+  Stream<typename Request::Item> open_stream(const Endpoint& endpoint, const Request& request) {
+    Stream<typename Request::Item> stream;
+    send_request(endpoint, request, stream.state_.get());
+    return stream;
+  }
+
+  // Sends a message that has no reply. It is lost if the connection fails.
+  template <typename Message>
+  void send(const Endpoint& endpoint, const Message& message) {
+    send_request(endpoint, message, nullptr);
+  }
+
+  Runtime& get_runtime() { return runtime_; }
+
+ private:
+  friend class Service;
+
+  template <typename Request>
+  void send_request(const Endpoint& endpoint, const Request& request, PendingCall* call) {
+    ClientChannel& channel = get_channel(endpoint.address);
+    const uint32_t call_id =
+        call == nullptr ? 0 : channel.register_call(*call, Request::kSpec.is_monitored);
+    channel.send_frame(FrameKind::request, call_id,
+                       RequestHeader{endpoint.service, kMessageType<Request>}, request);
+  }
+
+  ClientChannel& get_channel(const Address& address);
+  Task<> run_client_channel(boost::intrusive_ptr<ClientChannel> channel, Address address);
+  Task<> run_server_channel(std::unique_ptr<Connection> connection);
+  Task<> accept_connections(std::unique_ptr<Listener> listener);
+
+  Runtime& runtime_;
+  TransportOptions options_;
+  std::optional<Address> local_address_;
+  ServiceTable services_;
+  HashMap<Address, boost::intrusive_ptr<ClientChannel>> client_channels_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::rpc
