@@ -1,0 +1,30 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace cirrus {
+
+// Collects the checks that failed. It counts all of them and keeps the first few messages.
+class Violations {
+ public:
+  template <typename... Arguments>
+  void add(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (++count_ > kMaxMessageCount) return;
+    messages_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  uint64_t get_count() const { return count_; }
+  const std::vector<std::string>& get_messages() const { return messages_; }
+
+ private:
+  static constexpr uint64_t kMaxMessageCount = 10;
+
+  uint64_t count_ = 0;
+  std::vector<std::string> messages_;
+};
+
+}  // namespace cirrus
