@@ -1,0 +1,1 @@
+// The subcommands of cirruskv, in the order of the help text: CIRRUS_COMMAND(name).

@@ -1,0 +1,45 @@
+#pragma once
+
+// How every command reaches a cluster.
+
+#include <functional>
+#include <string>
+
+#include "cluster/controller_discovery.h"
+#include "protocol/cluster_file.h"
+#include "rpc/transport.h"
+
+namespace CLI {
+class App;
+}
+
+namespace cirrus::cli {
+
+struct ConnectionOptions {
+  std::string cluster_file_path;
+};
+
+// Adds --cluster-file, which defaults to the environment variable FDB_CLUSTER_FILE.
+void add_connection_options(CLI::App& command, ConnectionOptions& options);
+
+struct ConnectionSettings {
+  ClusterFile cluster_file;
+  rpc::TransportOptions transport;
+};
+
+// Reads the files that `options` names. For commands that run event loops of their own.
+Result<ConnectionSettings> load_connection_settings(const ConnectionOptions& options);
+
+struct ClusterSession {
+  Runtime& runtime;
+  rpc::Transport& transport;
+  ControllerDiscovery& discovery;
+  const ConnectionSettings& settings;
+};
+
+using SessionFunction = std::function<Task<Status>(ClusterSession&)>;
+
+// Runs the task that `function` returns on a new event loop, on the calling thread.
+Status run_with_cluster(const ConnectionOptions& options, const SessionFunction& function);
+
+}  // namespace cirrus::cli
