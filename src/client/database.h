@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/options.h"
+#include "protocol/metadata.h"
+#include "rpc/transport.h"
+
+namespace cirrus {
+
+namespace client {
+struct DatabaseContext;
+struct TenantEntry;
+}  // namespace client
+
+// A cheap, copyable handle to a tenant name. Each attempt of a transaction uses the tenant that
+// has the name at that time. Keeping the handle saves a hash lookup for each transaction.
+class Tenant {
+ public:
+  const Bytes& get_name() const;
+
+ private:
+  friend class Database;
+  friend class Transaction;
+
+  explicit Tenant(std::shared_ptr<client::TenantEntry> entry) : entry_(std::move(entry)) {}
+
+  std::shared_ptr<client::TenantEntry> entry_;
+};
+
+// Tenant changes that apply atomically, deletions first.
+struct TenantChanges {
+  std::vector<Bytes> deleted_names;
+  std::vector<Bytes> created_names;
+  // If true, fails with tenant_not_found or tenant_already_exists instead of skipping a name.
+  bool is_strict = true;
+};
+
+// One client's connections and caches, shared by all of its transactions. Use it on the event
+// loop of `runtime` only. It must outlive its transactions, watches and tasks.
+//
+// Operations wait while the cluster is unavailable. To bound them, set
+// TransactionOptions::timeout or use run_with_timeout().
+class Database {
+ public:
+  Database(Runtime& runtime, ClusterFile cluster_file, DatabaseOptions options = {});
+  Database(const Database&) = delete;
+  Database& operator=(const Database&) = delete;
+  ~Database();
+
+  // Returns once the cluster's proxies are known. Calling it is optional. Fails with
+  // wrong_cluster or incompatible_protocol at once, and after `timeout` with unavailable and the
+  // cause.
+  Task<Status> wait_until_connected(Duration timeout = kNoTimeout);
+
+  // Sends no request. If the tenant does not exist, reads and commits fail with tenant_not_found.
+  Tenant open_tenant(BytesView name);
+  Tenant get_default_tenant() const;
+
+  // Reflects every tenant change acknowledged before the call. Fails with tenant_not_found.
+  Task<Result<TenantId>> find_tenant_id(Bytes name);
+
+  // Tenant changes apply exactly once. Deletion fails with tenant_not_empty if a key remains.
+  Task<Status> create_tenant(Bytes name);
+  Task<Status> delete_tenant(Bytes name);
+  Task<Status> change_tenants(TenantChanges changes);
+  Task<Status> set_tenant_quota(Bytes name, TenantQuota quota);
+
+  // Returns the tenants in name order. A `limit` of 0 means all of them.
+  Task<Result<std::vector<TenantInfo>>> list_tenants(KeyRange names = {"", "\xff"},
+                                                     uint32_t limit = 0);
+
+  // Changes affect the transactions that are created or reset afterwards.
+  DatabaseOptions& get_options();
+  Runtime& get_runtime();
+  rpc::Transport& get_transport();
+
+ private:
+  friend class Transaction;
+
+  std::unique_ptr<client::DatabaseContext> context_;
+};
+
+}  // namespace cirrus

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "protocol/cluster_file.h"
+#include "protocol/key_space.h"
+#include "rpc/channel.h"
+
+namespace cirrus {
+
+// Options that survive Transaction::on_error(). Transaction::reset() restores the defaults.
+struct TransactionOptions {
+  // Measured from the creation or last reset() of the transaction, across retries.
+  Duration timeout = kNoTimeout;
+  // on_error() returns the error instead of retrying after this many retries.
+  std::optional<uint32_t> retry_limit;
+  Duration max_retry_delay = 1s;
+  size_t size_limit_bytes = kMaxTransactionBytes;
+  // If false, reads ignore the transaction's own writes.
+  bool is_read_your_writes = true;
+  // The same, for snapshot reads only.
+  bool is_snapshot_read_your_writes = true;
+};
+
+struct DatabaseOptions {
+  // The cluster id is taken from the cluster file.
+  rpc::TransportOptions transport;
+  TransactionOptions transaction;
+
+  // The tenant of a transaction that names none.
+  Bytes default_tenant_name{kDefaultTenantName};
+
+  // Called with each new coordinator set, so that the owner can rewrite its cluster file.
+  std::function<void(const ClusterFile&)> on_cluster_file_change;
+
+  // A proxy request that is pending for this long makes the client look for a newer controller,
+  // and repeats the search at this interval.
+  Duration stall_timeout = 200ms;
+
+  // Bounds of the jittered, exponential delay after a failed request.
+  Duration min_backoff = 2ms;
+  Duration max_backoff = 200ms;
+
+  // A read goes to a second replica after this delay, or after several times the usual latency.
+  Duration min_hedge_delay = 20ms;
+
+  // How far a commit's expiry lies ahead of the cluster's estimated version. Without a recovery,
+  // the client needs this long to learn that a commit with a lost reply did not apply.
+  Duration commit_expiry = 1s;
+
+  // Read version requests in flight; transactions that start meanwhile share the next one.
+  uint32_t max_read_version_batches = 2;
+
+  uint32_t max_watch_count = 10'000;
+
+  // The number of cached tenants above which those without a handle are evicted.
+  size_t tenant_cache_capacity = 200'000;
+};
+
+}  // namespace cirrus

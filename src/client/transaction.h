@@ -1,0 +1,147 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <type_traits>
+#include <vector>
+
+#include "client/database.h"
+#include "client/key_selector.h"
+#include "client/read_options.h"
+#include "client/watch.h"
+#include "protocol/mutation.h"
+
+namespace cirrus {
+
+namespace client {
+class Attempt;
+}
+
+// The position of a committed transaction in the serial order.
+struct CommitPosition {
+  Version version = 0;
+  uint16_t batch_index = 0;
+
+  Bytes get_versionstamp() const { return make_versionstamp(version, batch_index); }
+
+  friend auto operator<=>(const CommitPosition&, const CommitPosition&) = default;
+};
+
+// A strictly serializable transaction within one tenant. run_transaction() is the usual way to
+// drive it.
+//
+// Any number of reads may run concurrently. A read sees the writes made before its Task started.
+// Destroying a Task cancels it; the Transaction must exist when a Task starts. An invalid write,
+// such as an oversized key, makes every later read and the commit fail with its error.
+class Transaction {
+ public:
+  // Uses the default tenant.
+  explicit Transaction(Database& database);
+  Transaction(Database& database, Tenant tenant);
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+  ~Transaction();
+
+  // Changes affect the operations that start afterwards.
+  TransactionOptions& get_options() { return options_; }
+
+  Task<Result<Version>> get_read_version();
+  void set_read_version(Version version);
+
+  Task<Result<std::optional<Bytes>>> get(Bytes key, Isolation isolation = Isolation::serializable);
+  Task<Result<Bytes>> get_key(KeySelector selector, Isolation isolation = Isolation::serializable);
+
+  // Reads until the range ends or a limit is reached. An inverted range is empty.
+  Task<Result<RangeResult>> get_range(KeyRange range, RangeOptions options = {});
+  Task<Result<RangeResult>> get_range(KeySelector begin, KeySelector end,
+                                      RangeOptions options = {});
+
+  // Both describe recently committed data, whatever the read version.
+  Task<Result<uint64_t>> estimate_range_size(KeyRange range);
+  // Returns range.begin, the keys that divide the range into chunks, and range.end.
+  Task<Result<std::vector<Bytes>>> get_range_split_points(KeyRange range, uint64_t chunk_bytes);
+
+  // Returns the addresses of the storage nodes that hold `key`.
+  Task<Result<std::vector<Address>>> get_addresses(Bytes key);
+
+  void set(BytesView key, BytesView value);
+  void clear(BytesView key);
+  void clear_range(BytesView begin, BytesView end);
+
+  // Applies an atomic operation, set_versionstamped_key or set_versionstamped_value.
+  void apply_atomic(MutationType type, BytesView key, BytesView operand);
+
+  // The next write adds no write conflict range.
+  void skip_next_write_conflict();
+
+  // As with a read, keys that the transaction has already set or cleared are left out.
+  Status add_read_conflict_range(BytesView begin, BytesView end);
+  Status add_write_conflict_range(BytesView begin, BytesView end);
+
+  // The watch becomes active when the transaction commits.
+  Watch watch(Bytes key);
+
+  // The bytes of the mutations and conflict ranges so far.
+  size_t get_approximate_size() const;
+
+  // Waits for the running reads, then commits. After a lost reply it finds the true outcome.
+  // The commit may have applied after three errors only: commit_unknown_result (the outcome is
+  // past its retention), transaction_timed_out and transaction_cancelled. The same holds if the
+  // Task is destroyed.
+  Task<Status> commit();
+
+  // Empty before the commit, and after the commit of a read-only transaction.
+  std::optional<CommitPosition> get_commit_position() const;
+
+  // Waits for the commit. Fails with its error, or with no_commit_version if it was read-only.
+  Task<Result<Bytes>> get_versionstamp();
+
+  // What the current attempt has obtained so far; neither sends a request.
+  std::optional<Version> find_read_version() const;
+  std::optional<TenantId> find_tenant_id() const;
+
+  // If `error` is retryable, waits for a backoff delay and starts a new attempt. Otherwise, or
+  // after the retry limit, returns it.
+  Task<Status> on_error(Error error);
+  uint32_t get_retry_count() const { return retry_count_; }
+
+  // Running operations, and all later ones until reset(), fail with transaction_cancelled.
+  void cancel();
+
+  // Cancels the running operations, and makes this a new transaction in the same tenant.
+  void reset();
+
+ private:
+  client::DatabaseContext& context_;
+  Tenant tenant_;
+  TransactionOptions options_;
+  Instant start_time_;
+  uint32_t retry_count_ = 0;
+  std::shared_ptr<client::Attempt> attempt_;
+};
+
+// The standard retry loop: runs `body` and commits, until that succeeds or fails permanently. The
+// transaction applies exactly once. `body(transaction)` returns Task<Status> or Task<Result<T>>:
+//
+//   Status status = co_await run_transaction(
+//       transaction, [&](Transaction& current) { return transfer(current, source, target); });
+template <typename Body>
+std::invoke_result_t<Body&, Transaction&> run_transaction(Transaction& transaction, Body body) {
+  while (true) {
+    auto result = co_await body(transaction);
+    Status status = result.is_ok() ? Status() : Status(result.get_error());
+    if (status.is_ok()) status = co_await transaction.commit();
+    if (status.is_ok()) co_return result;
+    status = co_await transaction.on_error(status.get_error());
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+}
+
+template <typename Body>
+std::invoke_result_t<Body&, Transaction&> run_transaction(Database& database, Tenant tenant,
+                                                          Body body) {
+  Transaction transaction(database, std::move(tenant));
+  co_return co_await run_transaction(transaction, std::move(body));
+}
+
+}  // namespace cirrus
