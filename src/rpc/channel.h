@@ -14,7 +14,7 @@ namespace cirrus::rpc {
 struct TransportOptions {
   std::string cluster_id;
 
-  // A connection with a monitored call is pinged after a quarter of this silence, and closed
+  // A connection with a monitored call is pinged after a fifth of this silence, and closed
   // after all of it. It also bounds connection set-up.
   Duration silence_timeout = 1500ms;
 
@@ -74,7 +74,8 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
 
   Runtime& runtime_;
   const TransportOptions& options_;
-  Instant last_input_time_;
+  // Set whenever the peer sends bytes or drains a full socket buffer.
+  bool has_peer_progressed_ = false;
 
  private:
   static void write_part(Writer& writer, const RequestHeader& header) {
@@ -88,6 +89,8 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   Result<size_t> read_input(Connection& connection);
   Result<size_t> dispatch_frames(BytesView input);
   Status check_hello(const Frame& frame, const Address& peer_address) const;
+  void consume_input(size_t byte_count);
+  void refuse_input(Connection& connection, const Error& error);
 
   Bytes input_;
   size_t input_size_ = 0;

@@ -19,7 +19,9 @@ class Transport {
   Transport(Runtime& runtime, TransportOptions options);
   ~Transport();
 
+  // `public_address` is the one that peers use, if it differs from the bound `address`.
   Status listen(const Address& address);
+  Status listen(const Address& address, const Address& public_address);
 
   // Sends `request` now.
   template <typename Request>

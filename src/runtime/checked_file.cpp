@@ -12,6 +12,17 @@ constexpr size_t kMaxFileSize = 64 * kMebibyte;
 
 }  // namespace
 
+Status replace_file(FileSystem& file_system, const std::string& path, BytesView content,
+                    const std::string& temporary_suffix) {
+  const std::string temporary_path = path + temporary_suffix;
+  Result<std::unique_ptr<File>> file = file_system.open_file(temporary_path, OpenMode::truncate);
+  CIRRUS_RETURN_IF_ERROR(file);
+  CIRRUS_RETURN_IF_ERROR((*file)->write(0, content));
+  CIRRUS_RETURN_IF_ERROR((*file)->sync());
+  CIRRUS_RETURN_IF_ERROR(file_system.rename(temporary_path, path));
+  return file_system.sync_directory(std::filesystem::path(path).parent_path());
+}
+
 // Layout: checksum (8 bytes, seeded with the format version), format version (4 bytes), payload.
 Status write_checked_file(FileSystem& file_system, const std::string& path, BytesView payload) {
   Bytes content;
@@ -19,14 +30,7 @@ Status write_checked_file(FileSystem& file_system, const std::string& path, Byte
   writer.write_fixed(compute_checksum(payload, kDiskFormatVersion));
   writer.write_fixed(kDiskFormatVersion);
   content += payload;
-
-  const std::string temporary_path = path + ".tmp";
-  Result<std::unique_ptr<File>> file = file_system.open_file(temporary_path, OpenMode::truncate);
-  CIRRUS_RETURN_IF_ERROR(file);
-  CIRRUS_RETURN_IF_ERROR((*file)->write(0, content));
-  CIRRUS_RETURN_IF_ERROR((*file)->sync());
-  CIRRUS_RETURN_IF_ERROR(file_system.rename(temporary_path, path));
-  return file_system.sync_directory(std::filesystem::path(path).parent_path());
+  return replace_file(file_system, path, content);
 }
 
 Result<Bytes> read_checked_file(FileSystem& file_system, const std::string& path) {

@@ -11,7 +11,11 @@ namespace cirrus {
 // The version of every structure that a node stores. docs/formats.md describes it.
 inline constexpr uint32_t kDiskFormatVersion = 1;
 
-// Blocks until `payload` is the durable content of `path`. A crash leaves the old or the new one.
+// Blocks until `content` is the durable content of `path`. A crash leaves the old or the new one.
+Status replace_file(FileSystem& file_system, const std::string& path, BytesView content,
+                    const std::string& temporary_suffix = ".tmp");
+
+// replace_file() with a header in front of `payload`.
 Status write_checked_file(FileSystem& file_system, const std::string& path, BytesView payload);
 
 // Fails with file_not_found, data_corrupt or unsupported_format.

@@ -29,7 +29,7 @@ void Scheduler::wake_after(Waiter& waiter, Duration delay) {
 }
 
 void Scheduler::run_turn(Instant now) {
-  now_ = std::max(now_, now);
+  begin_turn(now);
   ready_.splice(ready_.end(), next_turn_);
   // Input runs before timers: after a pause, a reply that has arrived beats its timeout.
   run_ready();

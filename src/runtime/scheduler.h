@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <coroutine>
@@ -53,6 +54,9 @@ class Scheduler {
   void wake(Waiter& waiter);
   void wake_in_phase(Waiter& waiter, TurnPhase phase);
   void wake_after(Waiter& waiter, Duration delay);
+
+  // Advances the time ahead of run_turn(), for callbacks that run before the coroutines.
+  void begin_turn(Instant now) { now_ = std::max(now_, now); }
 
   // Runs coroutines until each one waits for I/O, a timer or the next turn.
   void run_turn(Instant now);

@@ -1,0 +1,102 @@
+#include "protocol/cluster_file.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <filesystem>
+
+#include "runtime/checked_file.h"
+#include "runtime/real/posix_file_system.h"
+
+namespace cirrus {
+namespace {
+
+constexpr size_t kMaxClusterFileBytes = 64 * kKibibyte;
+constexpr size_t kMaxClusterIdBytes = 128;
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+Error make_syntax_error(std::string_view cause) {
+  return make_error(ErrorCode::invalid_cluster_file, "{}; expected one line ID@HOST:PORT,...",
+                    cause);
+}
+
+std::vector<std::string> split_and_trim(std::string_view text, const char* separators) {
+  std::vector<std::string> parts;
+  boost::split(parts, text, boost::is_any_of(separators));
+  for (std::string& part : parts) boost::trim(part);
+  std::erase(parts, "");
+  return parts;
+}
+
+bool is_valid_cluster_id(std::string_view id) {
+  return !id.empty() && id.size() <= kMaxClusterIdBytes &&
+         boost::all(id, boost::is_alnum() || boost::is_any_of("_-.:"));
+}
+
+Error add_path(const std::string& path, const Error& error) {
+  return make_error(ErrorCode::invalid_cluster_file, "cluster file {}: {}", path, error.message);
+}
+
+}  // namespace
+
+std::string ClusterFile::to_string() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(coordinators.size());
+  for (const Address& address : coordinators) addresses.push_back(address.to_string());
+  return cluster_id + "@" + boost::join(addresses, ",");
+}
+
+Result<ClusterFile> parse_cluster_file(std::string_view text) {
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  std::vector<std::string> lines = split_and_trim(text, "\r\n");
+  std::erase_if(lines, [](const std::string& line) { return line.starts_with('#'); });
+  if (lines.size() != 1) return make_syntax_error(fmt::format("found {} lines", lines.size()));
+
+  const std::string& line = lines.front();
+  const size_t separator = line.find('@');
+  if (separator == std::string::npos) {
+    return make_syntax_error(fmt::format("'{}' has no '@'", escape_bytes(line)));
+  }
+  ClusterFile cluster_file{.cluster_id = boost::trim_copy(line.substr(0, separator))};
+  if (!is_valid_cluster_id(cluster_file.cluster_id)) {
+    return make_syntax_error(fmt::format("cluster id '{}' is not 1 to {} letters, digits or _-.:",
+                                         escape_bytes(cluster_file.cluster_id),
+                                         kMaxClusterIdBytes));
+  }
+  for (const std::string& item : split_and_trim(line.substr(separator + 1), ",")) {
+    const Result<Address> address = parse_address(item);
+    if (!address.is_ok())
+      return Error{ErrorCode::invalid_cluster_file, address.get_error().message};
+    if (std::ranges::count(cluster_file.coordinators, *address) > 0) {
+      return make_syntax_error(fmt::format("coordinator {} is listed twice", item));
+    }
+    cluster_file.coordinators.push_back(*address);
+  }
+  if (cluster_file.coordinators.empty()) return make_syntax_error("no coordinator is listed");
+  return cluster_file;
+}
+
+Result<ClusterFile> read_cluster_file(const std::string& path) {
+  const Result<std::unique_ptr<File>> file = open_posix_file_for_reading(path);
+  if (!file.is_ok()) return add_path(path, file.get_error());
+  const Result<Bytes> text = (*file)->read(0, kMaxClusterFileBytes + 1);
+  if (!text.is_ok()) return add_path(path, text.get_error());
+  if (text->size() > kMaxClusterFileBytes) {
+    return add_path(path, make_syntax_error(fmt::format("exceeds {} bytes", kMaxClusterFileBytes)));
+  }
+  Result<ClusterFile> cluster_file = parse_cluster_file(*text);
+  if (!cluster_file.is_ok()) return add_path(path, cluster_file.get_error());
+  return cluster_file;
+}
+
+Status write_cluster_file(const std::string& path, const ClusterFile& cluster_file) {
+  const std::filesystem::path absolute_path = std::filesystem::absolute(path);
+  PosixFileSystem file_system(absolute_path.parent_path());
+  // Several processes and threads may share one cluster file.
+  const std::string temporary_suffix = fmt::format(".{}.tmp", gettid());
+  return replace_file(file_system, absolute_path.filename(), cluster_file.to_string() + "\n",
+                      temporary_suffix);
+}
+
+}  // namespace cirrus

@@ -1,0 +1,161 @@
+#include "protocol/metadata.h"
+
+#include <algorithm>
+
+namespace cirrus {
+
+const TeamMember* Team::find_member(NodeId node) const {
+  const auto member = std::ranges::find(members, node, [](const auto& m) { return m.node.id; });
+  return member == members.end() ? nullptr : &*member;
+}
+
+// Applies the changes of one delta, and derives the entries for the teams' streams.
+class Metadata::Update {
+ public:
+  Update(Metadata& metadata, Version commit_version, std::vector<AddressedControl>* controls)
+      : metadata_(metadata), commit_version_(commit_version), controls_(controls) {}
+
+  void operator()(const PutTenant& change) {
+    const TenantInfo& tenant = change.tenant;
+    if (!metadata_.tenants_.insert_or_assign(tenant.id, tenant).second) return;
+    CIRRUS_ASSERT(tenant.id == make_tenant_id(metadata_.next_tenant_number_));
+    ++metadata_.next_tenant_number_;
+    const bool is_name_new = metadata_.tenant_names_.emplace(tenant.name, tenant.id).second;
+    CIRRUS_ASSERT(is_name_new);
+    added_tenants_.push_back(tenant.id);
+  }
+
+  void operator()(const RemoveTenant& change) {
+    metadata_.tenant_names_.erase(metadata_.tenants_.at(change.tenant).name);
+    metadata_.tenants_.erase(change.tenant);
+    removed_tenants_.push_back(change.tenant);
+  }
+
+  void operator()(const PutTeam& change) {
+    Team team = change.team;
+    if (team.created_version == 0) team.created_version = commit_version_;
+    for (TeamMember& member : team.members) {
+      if (member.joined_version == 0) member.joined_version = commit_version_;
+    }
+    if (!metadata_.teams_.insert_or_assign(change.team.id, std::move(team)).second) return;
+    CIRRUS_ASSERT(change.team.id == metadata_.next_team_id_);
+    ++metadata_.next_team_id_;
+    if (controls_ == nullptr) return;
+    TeamControl control{.kind = TeamControl::Kind::add_tenants};
+    for (const auto& [name, id] : metadata_.tenant_names_) control.tenants.push_back(id);
+    controls_->push_back({change.team.id, std::move(control)});
+  }
+
+  void operator()(const RemoveTeam& change) { metadata_.teams_.erase(change.team); }
+
+  void operator()(const AssignShard& change) {
+    const KeyRange& range = change.range;
+    CIRRUS_ASSERT(metadata_.teams_.contains(change.shard.owner));
+    CIRRUS_ASSERT(change.shard.owner != change.shard.destination);
+    for (const auto entry : metadata_.shards_.find_intersecting(range.begin, range.end)) {
+      add_range_controls(entry.get_range().intersect(range), entry.value, change.shard);
+    }
+    metadata_.shards_.assign(range, change.shard);
+  }
+
+  // Every team learns of every tenant, because any of them may come to own its keys.
+  void add_tenant_controls() {
+    using enum TeamControl::Kind;
+    for (const auto& [id, team] : metadata_.teams_) {
+      if (!added_tenants_.empty()) add_control(id, {add_tenants, {}, added_tenants_});
+      if (!removed_tenants_.empty()) add_control(id, {remove_tenants, {}, removed_tenants_});
+    }
+  }
+
+ private:
+  void add_range_controls(const KeyRange& range, const Shard& old_shard, const Shard& new_shard) {
+    using enum TeamControl::Kind;
+    TeamId old_destination = old_shard.destination;
+    if (old_shard.owner == kNoTeam) {
+      add_control(new_shard.owner, {create_range, range});
+    } else if (new_shard.owner != old_shard.owner) {
+      CIRRUS_ASSERT(new_shard.owner == old_destination);
+      add_control(new_shard.owner, {own_range, range});
+      add_control(old_shard.owner, {drop_range, range});
+      old_destination = kNoTeam;
+    }
+    if (new_shard.destination == old_destination) return;
+    if (old_destination != kNoTeam) add_control(old_destination, {drop_range, range});
+    if (new_shard.destination != kNoTeam) add_control(new_shard.destination, {fetch_range, range});
+  }
+
+  void add_control(TeamId team, TeamControl control) {
+    if (controls_ != nullptr) controls_->push_back({team, std::move(control)});
+  }
+
+  Metadata& metadata_;
+  Version commit_version_;
+  std::vector<AddressedControl>* controls_;
+  std::vector<TenantId> added_tenants_;
+  std::vector<TenantId> removed_tenants_;
+};
+
+void Metadata::apply(const MetadataDelta& delta, Version commit_version,
+                     std::vector<AddressedControl>* controls) {
+  CIRRUS_ASSERT(delta.base_version == version_, "base_version {}, metadata version {}",
+                delta.base_version, version_);
+  Update update(*this, commit_version, controls);
+  for (const MetadataChange& change : delta.changes) std::visit(update, change);
+  update.add_tenant_controls();
+  ++version_;
+}
+
+const TenantInfo* Metadata::find_tenant(TenantId id) const {
+  const auto position = tenants_.find(id);
+  return position == tenants_.end() ? nullptr : &position->second;
+}
+
+const TenantInfo* Metadata::find_tenant_by_name(const Bytes& name) const {
+  const auto position = tenant_names_.find(name);
+  return position == tenant_names_.end() ? nullptr : find_tenant(position->second);
+}
+
+const Team* Metadata::find_team(TeamId id) const {
+  const auto position = teams_.find(id);
+  return position == teams_.end() ? nullptr : &position->second;
+}
+
+const Team* Metadata::find_team_of_node(NodeId node) const {
+  for (const auto& [id, team] : teams_) {
+    if (team.find_member(node) != nullptr) return &team;
+  }
+  return nullptr;
+}
+
+void Metadata::serialize(Writer& writer) const {
+  writer.write(version_);
+  writer.write(next_tenant_number_);
+  writer.write(next_team_id_);
+  writer.write_varint(tenants_.size());
+  for (const auto& [name, id] : tenant_names_) writer.write(tenants_.at(id));
+  writer.write_varint(teams_.size());
+  for (const auto& [id, team] : teams_) writer.write(team);
+  writer.write_varint(shards_.size());
+  for (const auto entry : shards_) {
+    writer.write(entry.begin);
+    writer.write(entry.value);
+  }
+}
+
+void Metadata::deserialize(Reader& reader) {
+  *this = Metadata();
+  reader.read(version_);
+  reader.read(next_tenant_number_);
+  reader.read(next_team_id_);
+  for (const TenantInfo& tenant : reader.read<std::vector<TenantInfo>>()) {
+    tenant_names_.emplace(tenant.name, tenant.id);
+    tenants_.emplace(tenant.id, tenant);
+  }
+  for (const Team& team : reader.read<std::vector<Team>>()) teams_.emplace(team.id, team);
+  for (uint64_t count = reader.read_varint(); count > 0 && !reader.has_failed(); --count) {
+    const KeyRange remaining_keys{reader.read<Bytes>(), Bytes(kAbsoluteKeyEnd)};
+    shards_.assign(remaining_keys, reader.read<Shard>());
+  }
+}
+
+}  // namespace cirrus

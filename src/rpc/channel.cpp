@@ -1,0 +1,210 @@
+#include "rpc/channel.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "runtime/combinators.h"
+
+namespace cirrus::rpc {
+namespace {
+
+constexpr size_t kMaxHelloBytes = 1024;
+
+// Buffers start small, because most of a server's connections are idle. They grow with traffic
+// up to kMaxRetainedBufferBytes, and beyond it only for one large frame.
+constexpr size_t kInitialBufferBytes = 2 * kKibibyte;
+constexpr size_t kMaxRetainedBufferBytes = 512 * kKibibyte;
+
+Bytes encode_hello_frame(const std::string& cluster_id) {
+  Bytes frame;
+  const size_t frame_offset = begin_frame(frame);
+  Writer(frame).write(Hello{.cluster_id = cluster_id});
+  end_frame(frame, frame_offset, FrameKind::hello, 0);
+  return frame;
+}
+
+Task<Status> write_all(Connection& connection, Bytes bytes) {
+  for (BytesView remaining = bytes; !remaining.empty();) {
+    const Result<size_t> written = connection.write_some(remaining);
+    CIRRUS_CO_RETURN_IF_ERROR(written);
+    if (*written == 0) co_await connection.writable.wait();
+    remaining.remove_prefix(*written);
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Channel::Channel(Runtime& runtime, const TransportOptions& options)
+    : runtime_(runtime), options_(options) {}
+
+void Channel::close(const Error& error) {
+  if (is_closed()) return;
+  close_error_ = error;
+  handle_close(error);
+  closed_.notify_all();
+}
+
+Task<> Channel::wait_until_closed() {
+  while (!is_closed()) co_await closed_.wait();
+}
+
+size_t Channel::finish_frame(size_t frame_offset, FrameKind kind, uint32_t call_id) {
+  end_frame(output_, frame_offset, kind, call_id);
+  has_output_.notify_all();
+  return output_.size() - frame_offset - sizeof(FrameHeader);
+}
+
+Task<Status> Channel::exchange_hellos(Connection& connection) {
+  const Status sent = co_await write_all(connection, encode_hello_frame(options_.cluster_id));
+  CIRRUS_CO_RETURN_IF_ERROR(sent);
+  while (true) {
+    const Result<size_t> received = read_input(connection);
+    CIRRUS_CO_RETURN_IF_ERROR(received);
+    const auto frame = parse_frame({input_.data(), input_size_}, kMaxHelloBytes);
+    if (!frame.is_ok()) {
+      refuse_input(connection, frame.get_error());
+      co_return frame.get_error();
+    }
+    if (frame->has_value()) {
+      const Status status = check_hello(**frame, connection.get_peer_address());
+      consume_input((*frame)->get_encoded_size());
+      co_return status;
+    }
+    if (*received == 0) co_await connection.readable.wait();
+  }
+}
+
+Status Channel::check_hello(const Frame& frame, const Address& peer_address) const {
+  // A later wire version may append fields, so trailing bytes are allowed.
+  Reader reader(frame.payload);
+  const auto hello = reader.read<Hello>();
+  if (frame.kind != FrameKind::hello || reader.has_failed()) {
+    return make_error(ErrorCode::malformed_message, "{} did not begin with a hello frame",
+                      peer_address.to_string());
+  }
+  if (hello.oldest_wire_version > kNewestWireVersion ||
+      hello.newest_wire_version < kOldestWireVersion) {
+    return make_error(ErrorCode::incompatible_protocol,
+                      "{} supports wire versions {} to {}, and this process {} to {}; upgrade the "
+                      "older one",
+                      peer_address.to_string(), hello.oldest_wire_version,
+                      hello.newest_wire_version, kOldestWireVersion, kNewestWireVersion);
+  }
+  if (hello.cluster_id != options_.cluster_id) {
+    return make_error(
+        ErrorCode::wrong_cluster,
+        "{} has cluster id '{}', but the cluster file has '{}'; check the cluster file",
+        peer_address.to_string(), escape_bytes(hello.cluster_id), options_.cluster_id);
+  }
+  return {};
+}
+
+Task<> Channel::transfer(Connection& connection) {
+  return race(read_frames(connection), write_frames(connection));
+}
+
+Task<> Channel::transfer_locally(Channel& peer) {
+  Bytes frames;
+  while (true) {
+    while (output_.empty()) co_await has_output_.wait();
+    co_await wait_for_phase(TurnPhase::end_of_turn);
+    frames.clear();
+    frames.swap(output_);
+    const Result<size_t> dispatched = peer.dispatch_frames(frames);
+    if (!dispatched.is_ok()) co_return close(dispatched.get_error());
+    if (frames.capacity() > kMaxRetainedBufferBytes) Bytes().swap(frames);
+  }
+}
+
+Task<> Channel::read_frames(Connection& connection) {
+  bool is_socket_empty = false;
+  while (true) {
+    const Result<size_t> dispatched = dispatch_frames({input_.data(), input_size_});
+    if (!dispatched.is_ok()) co_return refuse_input(connection, dispatched.get_error());
+    consume_input(*dispatched);
+
+    while (should_pause_input()) co_await output_drained_.wait();
+    // A peer that keeps the socket full gets one buffer per turn, so others are served too.
+    if (!is_socket_empty) co_await wait_for_phase(TurnPhase::next_turn);
+    Result<size_t> received = read_input(connection);
+    for (; received.is_ok() && *received == 0; received = read_input(connection)) {
+      co_await connection.readable.wait();
+    }
+    if (!received.is_ok()) co_return close(received.get_error());
+    is_socket_empty = input_size_ < input_.size();
+    if (!is_socket_empty && input_.size() < kMaxRetainedBufferBytes) {
+      input_.resize(2 * input_.size());
+    }
+  }
+}
+
+Result<size_t> Channel::read_input(Connection& connection) {
+  if (input_size_ == input_.size()) input_.resize(std::max(kInitialBufferBytes, 2 * input_size_));
+  Result<size_t> received = connection.read_some(std::span(input_).subspan(input_size_));
+  if (received.is_ok() && *received > 0) {
+    input_size_ += *received;
+    has_peer_progressed_ = true;
+  }
+  return received;
+}
+
+void Channel::consume_input(size_t byte_count) {
+  if (byte_count == 0) return;
+  input_size_ -= byte_count;
+  std::memmove(input_.data(), input_.data() + byte_count, input_size_);
+  if (input_.size() > kMaxRetainedBufferBytes && input_size_ < kMaxRetainedBufferBytes) {
+    input_.resize(kMaxRetainedBufferBytes);
+    input_.shrink_to_fit();
+  }
+}
+
+Result<size_t> Channel::dispatch_frames(BytesView input) {
+  size_t offset = 0;
+  while (!is_closed()) {
+    const auto frame = parse_frame(input.substr(offset), get_max_input_frame_bytes());
+    CIRRUS_RETURN_IF_ERROR(frame);
+    if (!frame->has_value()) break;
+    CIRRUS_RETURN_IF_ERROR(handle_frame(**frame));
+    offset += (*frame)->get_encoded_size();
+  }
+  return offset;
+}
+
+// Tells the peer why the connection ends, if the socket accepts the bytes at once.
+void Channel::refuse_input(Connection& connection, const Error& error) {
+  runtime_.log(Severity::warning, "connection_refused", "peer {}: {}",
+               connection.get_peer_address().to_string(), error.to_string());
+  send_frame(FrameKind::refusal, 0, error);
+  static_cast<void>(connection.write_some(BytesView(output_).substr(sent_byte_count_)));
+  close(error);
+}
+
+Task<> Channel::write_frames(Connection& connection) {
+  while (true) {
+    while (output_.empty()) co_await has_output_.wait();
+    co_await wait_for_phase(TurnPhase::flush);
+
+    for (bool was_blocked = false; get_unsent_byte_count() > 0;) {
+      const auto written = connection.write_some(BytesView(output_).substr(sent_byte_count_));
+      if (!written.is_ok()) co_return close(written.get_error());
+      sent_byte_count_ += *written;
+      if (*written > 0) {
+        has_peer_progressed_ |= was_blocked;
+        output_drained_.notify_all();
+        continue;
+      }
+      if (sent_byte_count_ > output_.size() / 2) {
+        output_.erase(0, std::exchange(sent_byte_count_, 0));
+      }
+      was_blocked = true;
+      co_await connection.writable.wait();
+    }
+
+    output_.clear();
+    sent_byte_count_ = 0;
+    if (output_.capacity() > kMaxRetainedBufferBytes) output_.shrink_to_fit();
+  }
+}
+
+}  // namespace cirrus::rpc

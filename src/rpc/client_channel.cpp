@@ -1,0 +1,120 @@
+#include "rpc/client_channel.h"
+
+#include "runtime/combinators.h"
+
+namespace cirrus::rpc {
+namespace {
+
+constexpr int kChecksPerSilenceTimeout = 5;
+
+Error decode_error(BytesView payload) {
+  Reader reader(payload);
+  Error error = reader.read<Error>();
+  if (reader.has_failed()) return make_error(ErrorCode::connection_failed, "undecodable error");
+  return error;
+}
+
+// Whether the peer refused the connection for a reason that a retry does not remove.
+bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::wrong_cluster || error.code == ErrorCode::incompatible_protocol ||
+         error.code == ErrorCode::permission_denied;
+}
+
+}  // namespace
+
+PendingCall::~PendingCall() {
+  if (channel_ != nullptr) channel_->unregister_call(*this);
+}
+
+void PendingCall::send_control_frame(FrameKind kind, uint32_t value) {
+  if (channel_ != nullptr) channel_->send_frame(kind, call_id_, value);
+}
+
+uint32_t ClientChannel::register_call(PendingCall& call, bool is_monitored) {
+  do {
+    ++last_call_id_;
+  } while (last_call_id_ == 0 || !calls_.emplace(last_call_id_, &call).second);
+  call.channel_ = this;
+  call.call_id_ = last_call_id_;
+  call.is_monitored_ = is_monitored;
+  if (is_monitored && ++monitored_call_count_ == 1) monitoring_needed_.notify_all();
+  return last_call_id_;
+}
+
+void ClientChannel::unregister_call(PendingCall& call) {
+  calls_.erase(call.call_id_);
+  call.channel_ = nullptr;
+  if (call.is_monitored_) --monitored_call_count_;
+}
+
+Task<> ClientChannel::run(Address address) {
+  return race(connect_and_transfer(address), monitor_silence(address), wait_until_closed());
+}
+
+Task<> ClientChannel::run_locally(Channel& server) {
+  is_established_ = true;
+  return race(transfer_locally(server), wait_until_closed());
+}
+
+Task<> ClientChannel::connect_and_transfer(Address address) {
+  const auto connection = co_await runtime_.get_network().connect(address);
+  if (!connection.is_ok()) co_return close(connection.get_error());
+  const Status greeted = co_await exchange_hellos(**connection);
+  if (!greeted.is_ok()) co_return close(greeted.get_error());
+  is_established_ = true;
+  co_await transfer(**connection);
+}
+
+// Counts silent checks rather than elapsed time, so that a pause of this process does not look
+// like the silence of every peer.
+Task<> ClientChannel::monitor_silence(Address address) {
+  const auto is_idle = [this] { return is_established_ && monitored_call_count_ == 0; };
+  for (int silent_check_count = 0; silent_check_count < kChecksPerSilenceTimeout;) {
+    if (is_idle()) co_await monitoring_needed_.wait();
+    co_await sleep_for(options_.silence_timeout / kChecksPerSilenceTimeout);
+    if (std::exchange(has_peer_progressed_, false) || is_idle()) {
+      silent_check_count = 0;
+    } else if (++silent_check_count == 1) {
+      send_frame(FrameKind::ping, 0);
+    }
+  }
+  close(make_error(ErrorCode::connection_failed, "{} was silent for {} s", address.to_string(),
+                   to_seconds(options_.silence_timeout)));
+}
+
+Status ClientChannel::handle_frame(const Frame& frame) {
+  if (frame.kind == FrameKind::pong) return {};
+  if (frame.kind == FrameKind::refusal) {
+    close(decode_error(frame.payload));
+    return {};
+  }
+  if (frame.kind != FrameKind::reply && frame.kind != FrameKind::failure) {
+    return make_error(ErrorCode::malformed_message, "a server sent a frame of kind {}",
+                      static_cast<int>(frame.kind));
+  }
+  const auto position = calls_.find(frame.call_id);
+  if (position == calls_.end()) return {};
+  PendingCall& call = *position->second;
+  if (frame.kind == FrameKind::failure) {
+    call.handle_failure(decode_error(frame.payload));
+    unregister_call(call);
+  } else if (call.handle_reply(frame.payload)) {
+    unregister_call(call);
+  }
+  return {};
+}
+
+void ClientChannel::handle_close(const Error& error) {
+  // Requests leave only after the hellos. From then on any of them may have been delivered,
+  // whatever ended the connection.
+  Error call_error = error;
+  if (is_established_ || !is_refusal(error)) {
+    call_error.code = is_established_ ? ErrorCode::connection_failed : ErrorCode::request_not_sent;
+  }
+  for (const auto& [call_id, call] : std::exchange(calls_, {})) {
+    call->channel_ = nullptr;
+    call->handle_failure(call_error);
+  }
+}
+
+}  // namespace cirrus::rpc

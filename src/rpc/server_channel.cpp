@@ -1,0 +1,99 @@
+#include "rpc/server_channel.h"
+
+#include "runtime/combinators.h"
+
+namespace cirrus::rpc {
+
+void ServerChannel::register_stream(uint32_t call_id, StreamWindow& window) {
+  window.available_bytes =
+      static_cast<int64_t>(std::max<size_t>(options_.stream_window_bytes, 2 * kCreditBytes));
+  streams_[call_id] = &window;
+}
+
+Task<> ServerChannel::run(std::unique_ptr<Connection> connection) {
+  const std::optional<Status> greeted =
+      co_await run_with_timeout(exchange_hellos(*connection), 4 * options_.silence_timeout);
+  if (!greeted.has_value() || !greeted->is_ok()) co_return;
+  co_await race(transfer(*connection), wait_until_closed());
+}
+
+Task<> ServerChannel::run_locally(Channel& client) {
+  return race(transfer_locally(client), wait_until_closed());
+}
+
+Status ServerChannel::handle_frame(const Frame& frame) {
+  switch (frame.kind) {
+    case FrameKind::request:
+      if (streams_.contains(frame.call_id)) {
+        return make_error(ErrorCode::malformed_message, "call id {} is in use", frame.call_id);
+      }
+      if (const Status status = deliver_request(frame); !status.is_ok() && frame.call_id != 0) {
+        send_frame(FrameKind::failure, frame.call_id, status.get_error());
+      }
+      return {};
+    case FrameKind::ping:
+      send_frame(FrameKind::pong, 0);
+      return {};
+    case FrameKind::credit:
+    case FrameKind::cancel:
+      return update_stream_window(frame);
+    default:
+      return make_error(ErrorCode::malformed_message, "a client sent a frame of kind {}",
+                        static_cast<int>(frame.kind));
+  }
+}
+
+Status ServerChannel::deliver_request(const Frame& frame) {
+  Reader reader(frame.payload);
+  const auto header = reader.read_fixed<RequestHeader>();
+  const ServiceId service_id = header.service;
+  const uint32_t message_type = header.message_type;
+  if (reader.has_failed()) {
+    return make_error(ErrorCode::malformed_message, "request of {} bytes lacks a request header",
+                      frame.payload.size());
+  }
+  const auto service = services_.find(service_id);
+  if (service == services_.end()) {
+    return make_error(ErrorCode::unknown_service, "no service has id {:x}", service_id);
+  }
+  const auto handler = service->second->find(message_type);
+  if (handler == service->second->end()) {
+    return make_error(ErrorCode::unknown_service, "service {:x} has no handler for message {:x}",
+                      service_id, message_type);
+  }
+  if (principal_.access < handler->second.access) {
+    return make_error(ErrorCode::permission_denied, "the credential may not send message {:x}",
+                      message_type);
+  }
+  return handler->second.deliver(*this, frame.call_id, reader.get_remaining());
+}
+
+Status ServerChannel::update_stream_window(const Frame& frame) {
+  const Result<uint32_t> credit_bytes = deserialize<uint32_t>(frame.payload);
+  CIRRUS_RETURN_IF_ERROR(credit_bytes);
+  const auto stream = streams_.find(frame.call_id);
+  if (stream == streams_.end()) return {};
+  StreamWindow& window = *stream->second;
+  window.available_bytes += *credit_bytes;
+  window.is_cancelled |= frame.kind == FrameKind::cancel;
+  window.changed.notify_all();
+  return {};
+}
+
+void ServerChannel::handle_close(const Error& /*error*/) {
+  for (const auto& [call_id, window] : streams_) {
+    window->is_cancelled = true;
+    window->changed.notify_all();
+  }
+}
+
+size_t ServerChannel::get_max_input_frame_bytes() const {
+  return principal_.access == Access::node ? options_.max_frame_bytes
+                                           : options_.max_client_frame_bytes;
+}
+
+bool ServerChannel::should_pause_input() const {
+  return get_unsent_byte_count() > options_.max_unsent_bytes;
+}
+
+}  // namespace cirrus::rpc

@@ -1,0 +1,60 @@
+#include "rpc/transport.h"
+
+#include "runtime/combinators.h"
+
+namespace cirrus::rpc {
+
+Transport::Transport(Runtime& runtime, TransportOptions options)
+    : runtime_(runtime), options_(std::move(options)), tasks_(runtime.get_scheduler()) {}
+
+Transport::~Transport() {
+  for (const auto& [address, channel] : client_channels_) {
+    channel->close(make_error(ErrorCode::connection_failed, "the transport was shut down"));
+  }
+}
+
+Status Transport::listen(const Address& address) { return listen(address, address); }
+
+Status Transport::listen(const Address& address, const Address& public_address) {
+  Result<std::unique_ptr<Listener>> listener = runtime_.get_network().listen(address);
+  CIRRUS_RETURN_IF_ERROR(listener);
+  local_address_ = public_address;
+  tasks_.spawn(accept_connections(*std::move(listener)));
+  return {};
+}
+
+ClientChannel& Transport::get_channel(const Address& address) {
+  boost::intrusive_ptr<ClientChannel>& channel = client_channels_[address];
+  if (channel == nullptr || channel->is_closed()) {
+    channel = new ClientChannel(runtime_, options_);
+    tasks_.spawn(run_client_channel(channel, address));
+  }
+  return *channel;
+}
+
+Task<> Transport::run_client_channel(boost::intrusive_ptr<ClientChannel> channel, Address address) {
+  if (address == local_address_) {
+    const boost::intrusive_ptr server(new ServerChannel(runtime_, options_, services_));
+    co_await race(channel->run_locally(*server), server->run_locally(*channel));
+    const Error error = make_error(ErrorCode::connection_failed, "the local channel closed");
+    server->close(error);
+    channel->close(error);
+  } else {
+    co_await channel->run(address);
+  }
+  const auto position = client_channels_.find(address);
+  if (position != client_channels_.end() && position->second == channel) {
+    client_channels_.erase(position);
+  }
+}
+
+Task<> Transport::run_server_channel(std::unique_ptr<Connection> connection) {
+  const boost::intrusive_ptr channel(new ServerChannel(runtime_, options_, services_));
+  co_await channel->run(std::move(connection));
+}
+
+Task<> Transport::accept_connections(std::unique_ptr<Listener> listener) {
+  while (true) tasks_.spawn(run_server_channel(co_await listener->accept()));
+}
+
+}  // namespace cirrus::rpc

@@ -1,0 +1,85 @@
+#include "runtime/real/event_poller.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "base/assert.h"
+
+namespace cirrus {
+
+Mailbox::Mailbox() : event_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  CIRRUS_ASSERT(event_descriptor_.is_valid(), "eventfd: {}", describe_errno());
+}
+
+void Mailbox::post(std::function<void()> function) {
+  {
+    const std::lock_guard lock(mutex_);
+    posted_.push_back(std::move(function));
+    if (posted_.size() > 1) return;
+  }
+  // Each write is an edge, so the counter is never read; at 64 bits it does not overflow.
+  eventfd_write(event_descriptor_.get(), 1);
+}
+
+void Mailbox::run_posted_functions() {
+  {
+    const std::lock_guard lock(mutex_);
+    running_.swap(posted_);
+  }
+  for (const std::function<void()>& function : running_) function();
+  running_.clear();
+}
+
+EventPoller::EventPoller() : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+  CIRRUS_ASSERT(epoll_descriptor_.is_valid(), "epoll_create1: {}", describe_errno());
+  add_descriptor(mailbox_->get_descriptor(), EPOLLIN, nullptr);
+}
+
+void EventPoller::watch(int descriptor, Watcher& watcher) {
+  add_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP, &watcher);
+}
+
+void EventPoller::unwatch(int descriptor) {
+  epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+void EventPoller::add_descriptor(int descriptor, uint32_t events, Watcher* watcher) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = watcher}};
+  const int result = epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event);
+  CIRRUS_ASSERT(result == 0, "epoll_ctl: {}", describe_errno());
+}
+
+bool EventPoller::poll(std::optional<Duration> timeout) {
+  std::array<epoll_event, 256> events;
+  const Duration wait = std::clamp<Duration>(timeout.value_or(kNoTimeout), 0s, 1h);
+  int count = 0;
+  if (has_precise_timeouts_) {
+    const timespec precise_wait{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
+    count =
+        epoll_pwait2(epoll_descriptor_.get(), events.data(), events.size(), &precise_wait, nullptr);
+    has_precise_timeouts_ = count >= 0 || errno == EINTR;
+  } else {
+    count =
+        epoll_wait(epoll_descriptor_.get(), events.data(), events.size(),
+                   static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
+  }
+  // SIGCONT interrupts the wait. Polling again lets input that arrived during the pause run
+  // before the timers that expired during it.
+  if (count < 0 && errno == EINTR) return poll(Duration::zero());
+
+  bool has_mail = false;
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    if (event.data.ptr == nullptr) {
+      has_mail = true;
+    } else {
+      static_cast<Watcher*>(event.data.ptr)->handle_events(event.events);
+    }
+  }
+  return has_mail;
+}
+
+}  // namespace cirrus

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "runtime/real/file_descriptor.h"
+
+namespace cirrus {
+
+// Hands functions from other threads to an event loop. A thread that shares ownership may outlive
+// the loop; its functions are then never run.
+class Mailbox {
+ public:
+  Mailbox();
+
+  void post(std::function<void()> function);
+
+  // For the event loop: the descriptor signals an edge when the mailbox stops being empty.
+  int get_descriptor() const { return event_descriptor_.get(); }
+  void run_posted_functions();
+
+ private:
+  FileDescriptor event_descriptor_;
+  std::mutex mutex_;
+  std::vector<std::function<void()>> posted_;
+  std::vector<std::function<void()>> running_;
+};
+
+// Edge-triggered epoll.
+class EventPoller {
+ public:
+  // Must not destroy any watcher: it only records readiness and notifies coroutines.
+  class Watcher {
+   public:
+    virtual ~Watcher() = default;
+    virtual void handle_events(uint32_t events) = 0;
+  };
+
+  EventPoller();
+
+  // Watches for input and output readiness until unwatch().
+  void watch(int descriptor, Watcher& watcher);
+  void unwatch(int descriptor);
+
+  // Waits for events for at most `timeout`, if given, and delivers them to their watchers. Returns
+  // whether the mailbox has functions.
+  bool poll(std::optional<Duration> timeout);
+
+  const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
+
+ private:
+  void add_descriptor(int descriptor, uint32_t events, Watcher* watcher);
+
+  FileDescriptor epoll_descriptor_;
+  std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
+  // epoll_pwait2 has nanosecond timeouts, but needs Linux 5.11 and a container that allows it.
+  bool has_precise_timeouts_ = true;
+};
+
+}  // namespace cirrus

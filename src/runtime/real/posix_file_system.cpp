@@ -1,0 +1,172 @@
+#include "runtime/real/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+
+namespace cirrus {
+namespace {
+
+Error make_file_error(std::string_view operation, const std::string& path,
+                      int error_number = errno) {
+  ErrorCode code = ErrorCode::io_error;
+  if (error_number == ENOENT) code = ErrorCode::file_not_found;
+  if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::disk_full;
+  return make_error(code, "cannot {} {}: {}", operation, path, describe_errno(error_number));
+}
+
+Status check_result(const std::error_code& error, std::string_view operation,
+                    const std::string& path) {
+  if (error) return make_file_error(operation, path, error.value());
+  return {};
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<Bytes> read(uint64_t offset, size_t size) override {
+    Bytes bytes(size, '\0');
+    size_t filled = 0;
+    while (filled < size) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          pread(descriptor_.get(), &bytes[filled], size - filled, offset + filled));
+      if (count < 0) return make_file_error("read", path_);
+      if (count == 0) break;
+      filled += count;
+    }
+    bytes.resize(filled);
+    return bytes;
+  }
+
+  Status write(uint64_t offset, BytesView bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), bytes.data(), bytes.size(), offset));
+      if (count < 0) return make_file_error("write", path_);
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Status resize(uint64_t size) override {
+    if (TEMP_FAILURE_RETRY(ftruncate(descriptor_.get(), size)) == 0) return {};
+    return make_file_error("resize", path_);
+  }
+
+  Status sync() override {
+    if (fdatasync(descriptor_.get()) == 0) return {};
+    return make_file_error("sync", path_);
+  }
+
+  Result<uint64_t> get_size() override {
+    struct stat status{};
+    if (fstat(descriptor_.get(), &status) != 0) return make_file_error("stat", path_);
+    return static_cast<uint64_t>(status.st_size);
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
+  FileDescriptor descriptor(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0644)));
+  if (!descriptor.is_valid()) return make_file_error("open", path);
+  return descriptor;
+}
+
+Result<std::unique_ptr<File>> open_posix_file(const std::string& path, int flags) {
+  Result<FileDescriptor> descriptor = open_descriptor(path, flags);
+  CIRRUS_RETURN_IF_ERROR(descriptor);
+  return std::make_unique<PosixFile>(*std::move(descriptor), path);
+}
+
+Status sync_posix_directory(const std::string& path) {
+  const Result<FileDescriptor> descriptor = open_descriptor(path, O_RDONLY | O_DIRECTORY);
+  CIRRUS_RETURN_IF_ERROR(descriptor);
+  if (fsync(descriptor->get()) != 0) return make_file_error("sync", path);
+  return {};
+}
+
+// Creates the missing directories of the absolute `path`, and makes each one durable.
+Status create_durable_directories(const std::filesystem::path& path, mode_t mode) {
+  if (access(path.c_str(), F_OK) == 0) return {};
+  CIRRUS_RETURN_IF_ERROR(create_durable_directories(path.parent_path(), 0755));
+  if (mkdir(path.c_str(), mode) != 0 && errno != EEXIST) return make_file_error("create", path);
+  return sync_posix_directory(path.parent_path());
+}
+
+}  // namespace
+
+Status PosixFileSystem::create_and_lock_root() {
+  CIRRUS_RETURN_IF_ERROR(create_durable_directories(root_path_, 0700));
+  Result<FileDescriptor> descriptor = open_descriptor(root_path_, O_RDONLY | O_DIRECTORY);
+  CIRRUS_RETURN_IF_ERROR(descriptor);
+  if (flock(descriptor->get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_file_error("lock", root_path_);
+    return make_error(ErrorCode::directory_in_use,
+                      "data directory {} is in use by another process; stop that process or "
+                      "choose another directory",
+                      root_path_);
+  }
+  root_lock_ = *std::move(descriptor);
+  return {};
+}
+
+Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path, OpenMode mode) {
+  return open_posix_file(get_full_path(path),
+                         mode == OpenMode::truncate ? O_RDWR | O_CREAT | O_TRUNC : O_RDWR);
+}
+
+Status PosixFileSystem::create_directory(const std::string& path) {
+  std::error_code error;
+  std::filesystem::create_directory(get_full_path(path), error);
+  return check_result(error, "create", get_full_path(path));
+}
+
+Status PosixFileSystem::sync_directory(const std::string& path) {
+  return sync_posix_directory(get_full_path(path));
+}
+
+Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::string& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  std::filesystem::directory_iterator entry(get_full_path(path), error);
+  for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  CIRRUS_RETURN_IF_ERROR(check_result(error, "list", get_full_path(path)));
+  std::ranges::sort(names);
+  return names;
+}
+
+Status PosixFileSystem::rename(const std::string& old_path, const std::string& new_path) {
+  std::error_code error;
+  std::filesystem::rename(get_full_path(old_path), get_full_path(new_path), error);
+  return check_result(error, "rename", get_full_path(old_path));
+}
+
+Status PosixFileSystem::remove_recursively(const std::string& path) {
+  std::error_code error;
+  std::filesystem::remove_all(get_full_path(path), error);
+  return check_result(error, "remove", get_full_path(path));
+}
+
+Result<DiskSpace> PosixFileSystem::get_space() {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(root_path_, error);
+  CIRRUS_RETURN_IF_ERROR(check_result(error, "measure", root_path_));
+  return DiskSpace{space.capacity, space.available};
+}
+
+Result<std::unique_ptr<File>> open_posix_file_for_reading(const std::string& path) {
+  return open_posix_file(path, O_RDONLY);
+}
+
+}  // namespace cirrus

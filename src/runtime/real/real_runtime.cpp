@@ -1,0 +1,140 @@
+#include "runtime/real/real_runtime.h"
+
+#include <fmt/chrono.h>
+#include <sys/random.h>
+#include <sys/signalfd.h>
+
+#include <array>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "runtime/real/posix_file_system.h"
+#include "runtime/real/tcp_network.h"
+#include "runtime/real/threaded_disk.h"
+
+namespace cirrus {
+namespace {
+
+uint64_t draw_system_seed() {
+  uint64_t seed = 0;
+  const int result = getentropy(&seed, sizeof(seed));
+  CIRRUS_ASSERT(result == 0, "getentropy: {}", describe_errno());
+  return seed;
+}
+
+sigset_t get_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+class SignalWatcher final : EventPoller::Watcher {
+ public:
+  SignalWatcher(EventPoller& poller, const sigset_t& signals)
+      : poller_(poller), descriptor_(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK)) {
+    poller_.watch(descriptor_.get(), *this);
+  }
+  SignalWatcher(const SignalWatcher&) = delete;
+  SignalWatcher& operator=(const SignalWatcher&) = delete;
+  ~SignalWatcher() override { poller_.unwatch(descriptor_.get()); }
+
+  Task<> wait_for_signal() {
+    signalfd_siginfo signal{};
+    while (read(descriptor_.get(), &signal, sizeof(signal)) <= 0) co_await has_signal_.wait();
+  }
+
+ private:
+  void handle_events(uint32_t /*events*/) override { has_signal_.notify_all(); }
+
+  EventPoller& poller_;
+  FileDescriptor descriptor_;
+  Condition has_signal_;
+};
+
+}  // namespace
+
+RealRuntime::RealRuntime()
+    : Runtime(draw_system_seed(), std::chrono::steady_clock::now()),
+      poller_(std::make_unique<EventPoller>()),
+      network_(std::make_unique<TcpNetwork>(*poller_)) {}
+
+RealRuntime::~RealRuntime() = default;
+
+Status RealRuntime::open_data_directory(const std::string& path) {
+  if (path.empty()) return make_error(ErrorCode::invalid_argument, "the data directory is empty");
+  auto file_system = std::make_unique<PosixFileSystem>(std::filesystem::absolute(path));
+  CIRRUS_RETURN_IF_ERROR(file_system->create_and_lock_root());
+  disk_ = std::make_unique<ThreadedDisk>(std::move(file_system), *poller_->get_mailbox());
+  return {};
+}
+
+void RealRuntime::run(Task<> task) {
+  Scheduler& scheduler = get_scheduler();
+  TaskGroup main_task(scheduler);
+  main_task.spawn(std::move(task));
+  while (main_task.size() > 0) {
+    std::optional<Duration> timeout;
+    if (const std::optional<Instant> deadline = scheduler.get_next_deadline()) {
+      timeout = *deadline - std::chrono::steady_clock::now();
+    }
+    const bool has_mail = poller_->poll(timeout);
+    scheduler.begin_turn(std::chrono::steady_clock::now());
+    if (has_mail) poller_->get_mailbox()->run_posted_functions();
+    scheduler.run_turn(scheduler.get_time());
+  }
+}
+
+void RealRuntime::post(std::function<void()> function) {
+  poller_->get_mailbox()->post(std::move(function));
+}
+
+Task<> RealRuntime::wait_for_termination_signal() {
+  SignalWatcher watcher(*poller_, get_termination_signals());
+  co_await watcher.wait_for_signal();
+}
+
+void RealRuntime::block_termination_signals() {
+  const sigset_t signals = get_termination_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+Disk& RealRuntime::get_disk() {
+  CIRRUS_ASSERT(disk_ != nullptr, "open_data_directory() has not been called");
+  return *disk_;
+}
+
+ProcessUsage RealRuntime::get_usage() const {
+  timespec cpu_time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
+  uint64_t mapped_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  return {.process_id = static_cast<uint32_t>(getpid()),
+          .cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec),
+          .resident_bytes = resident_page_count * getpagesize()};
+}
+
+void RealRuntime::write_log(Severity severity, std::string_view event, std::string_view message) {
+  constexpr std::array kSeverityNames{"debug", "info", "warning", "error"};
+  const Duration since_epoch = std::chrono::system_clock::now().time_since_epoch();
+  const nlohmann::ordered_json record{
+      {"time",
+       fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(since_epoch / 1s), since_epoch % 1s / 1us)},
+      {"severity", kSeverityNames.at(static_cast<size_t>(severity))},
+      {"event", event},
+      {"message", message}};
+  const std::string line =
+      record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  std::fputs(line.c_str(), stderr);
+}
+
+void RealRuntime::exit_with_error(const Error& error) {
+  write_log(Severity::error, "process_terminated", error.to_string());
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace cirrus

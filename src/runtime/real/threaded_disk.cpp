@@ -1,0 +1,102 @@
+#include "runtime/real/threaded_disk.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <thread>
+
+namespace cirrus {
+namespace {
+
+struct LaneLayout {
+  const char* thread_name;
+  size_t thread_count;
+};
+
+constexpr std::array<LaneLayout, kDiskLaneCount> kLaneLayouts{{{"control", 1},
+                                                               {"log_write", 1},
+                                                               {"log_background", 1},
+                                                               {"storage_write", 1},
+                                                               {"storage_read", 8},
+                                                               {"storage_backgr", 1}}};
+
+}  // namespace
+
+class ThreadedDisk::Lane {
+ public:
+  Lane(const LaneLayout& layout, Mailbox& mailbox)
+      : mailbox_(mailbox), job_start_times_(layout.thread_count, Instant::max()) {
+    for (Instant& job_start_time : job_start_times_) {
+      threads_.emplace_back([this, &job_start_time] { run_jobs(job_start_time); });
+      pthread_setname_np(threads_.back().native_handle(), layout.thread_name);
+    }
+  }
+  Lane(const Lane&) = delete;
+  Lane& operator=(const Lane&) = delete;
+
+  ~Lane() {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    has_work_.notify_all();
+  }
+
+  void submit(std::unique_ptr<DiskJob> job) {
+    {
+      const std::lock_guard lock(mutex_);
+      jobs_.push_back(std::move(job));
+    }
+    has_work_.notify_one();
+  }
+
+  Duration get_stall_duration() const {
+    const std::lock_guard lock(mutex_);
+    const Instant now = std::chrono::steady_clock::now();
+    return now - std::min(now, std::ranges::min(job_start_times_));
+  }
+
+ private:
+  void run_jobs(Instant& job_start_time) {
+    std::unique_lock lock(mutex_);
+    while (true) {
+      job_start_time = Instant::max();
+      has_work_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+      if (jobs_.empty()) return;
+      std::shared_ptr<DiskJob> job = std::move(jobs_.front());
+      jobs_.pop_front();
+      job_start_time = std::chrono::steady_clock::now();
+      lock.unlock();
+      job->execute();
+      mailbox_.post([job = std::move(job)] { job->complete(); });
+      lock.lock();
+    }
+  }
+
+  Mailbox& mailbox_;
+  mutable std::mutex mutex_;
+  std::condition_variable has_work_;
+  std::deque<std::unique_ptr<DiskJob>> jobs_;
+  std::vector<Instant> job_start_times_;  // For each thread; the maximum while it is idle.
+  bool is_stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+ThreadedDisk::ThreadedDisk(std::unique_ptr<FileSystem> file_system, Mailbox& mailbox)
+    : file_system_(std::move(file_system)), mailbox_(mailbox) {}
+
+ThreadedDisk::~ThreadedDisk() = default;
+
+void ThreadedDisk::submit(DiskLane lane, std::unique_ptr<DiskJob> job) {
+  const auto index = static_cast<size_t>(lane);
+  if (lanes_[index] == nullptr)
+    lanes_[index] = std::make_unique<Lane>(kLaneLayouts[index], mailbox_);
+  lanes_[index]->submit(std::move(job));
+}
+
+Duration ThreadedDisk::get_stall_duration(DiskLane lane) const {
+  const std::unique_ptr<Lane>& threads = lanes_[static_cast<size_t>(lane)];
+  return threads == nullptr ? Duration::zero() : threads->get_stall_duration();
+}
+
+}  // namespace cirrus

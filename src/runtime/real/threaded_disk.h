@@ -1,0 +1,30 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "runtime/disk.h"
+#include "runtime/real/event_poller.h"
+
+namespace cirrus {
+
+// Runs each lane's jobs on threads that start with the lane's first job. Destruction waits for
+// the submitted jobs.
+class ThreadedDisk final : public Disk {
+ public:
+  ThreadedDisk(std::unique_ptr<FileSystem> file_system, Mailbox& mailbox);
+  ~ThreadedDisk() override;
+
+  FileSystem& get_file_system() override { return *file_system_; }
+  void submit(DiskLane lane, std::unique_ptr<DiskJob> job) override;
+  Duration get_stall_duration(DiskLane lane) const override;
+
+ private:
+  class Lane;
+
+  std::unique_ptr<FileSystem> file_system_;
+  Mailbox& mailbox_;
+  std::array<std::unique_ptr<Lane>, kDiskLaneCount> lanes_;
+};
+
+}  // namespace cirrus
