@@ -4,6 +4,7 @@
 // src/simulator/options/, one file for each owner of options.
 
 #include "base/random.h"
+#include "client/database.h"
 #include "node/node.h"
 
 namespace cirrus::simulator {
@@ -17,5 +18,6 @@ void randomize_options(Random& random, ResolverOptions& options);
 void randomize_options(Random& random, LogOptions& options);
 void randomize_options(Random& random, StorageOptions& options);
 void randomize_options(Random& random, DistributorOptions& options);
+void randomize_options(Random& random, DatabaseOptions& options);
 
 }  // namespace cirrus::simulator

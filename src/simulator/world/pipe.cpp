@@ -1,0 +1,112 @@
+#include "simulator/world/pipe.h"
+
+#include "simulator/world.h"
+
+namespace cirrus::simulator {
+namespace {
+
+Error make_reset_error() { return {ErrorCode::connection_failed, "connection reset"}; }
+
+void charge_transfer(Process& process, Duration call_cost, size_t byte_count) {
+  const Duration cost_per_kibibyte = process.get_world().get_options().cpu.cost_per_kibibyte;
+  process.charge_cpu(call_cost + cost_per_kibibyte * static_cast<int64_t>(byte_count) / 1024);
+}
+
+}  // namespace
+
+void Socket::notify(Condition Connection::* condition) const {
+  if (connection == nullptr || !(connection->*condition).has_waiters()) return;
+  (connection->*condition).notify_all();
+  process.wake();
+}
+
+void Socket::reset() {
+  if (state != State::open) return;
+  state = State::reset;
+  notify(&Connection::readable);
+  notify(&Connection::writable);
+}
+
+Pipe::Pipe(Socket& sender, Socket& receiver)
+    : sender_(sender), receiver_(receiver), delivery_([this] { deliver_segments(); }) {}
+
+Result<size_t> Pipe::write(BytesView bytes) {
+  // A crashed process finishes its turn, and must observe nothing that makes it loop.
+  if (sender_.state == Socket::State::closed) return size_t{0};
+  if (sender_.state == Socket::State::reset) return make_reset_error();
+  World& world = sender_.process.get_world();
+  const NetworkModel& model = world.get_options().network;
+  size_t size = std::min(bytes.size(), model.socket_buffer_bytes - unread_byte_count_);
+  is_sender_waiting_ = size < bytes.size();
+  if (size == 0) return size;
+  if (world.get_random().draw_boolean(model.short_write_probability)) {
+    size = 1 + world.get_random().draw_below(size);
+  }
+  unread_byte_count_ += size;
+  charge_transfer(sender_.process, world.get_options().cpu.send_cost, size);
+  world.get_trace().add_to_hash(world.get_time().count() + (size << 40));
+  send_segment(bytes.substr(0, size));
+  return size;
+}
+
+Result<size_t> Pipe::read(std::span<char> buffer) {
+  if (receiver_.state == Socket::State::closed) return size_t{0};
+  if (receiver_.state == Socket::State::reset) return make_reset_error();
+  if (received_.empty()) {
+    if (!has_ended_) return size_t{0};
+    return Error{ErrorCode::connection_failed, "the peer closed the connection"};
+  }
+  const size_t size = received_.copy(buffer.data(), buffer.size(), read_offset_);
+  read_offset_ += size;
+  if (read_offset_ == received_.size()) {
+    received_.clear();
+    read_offset_ = 0;
+  }
+  unread_byte_count_ -= size;
+  World& world = receiver_.process.get_world();
+  charge_transfer(receiver_.process, world.get_options().cpu.receive_cost, size);
+  if (std::exchange(is_sender_waiting_, false)) sender_.notify(&Connection::writable);
+  return size;
+}
+
+void Pipe::send_segment(BytesView bytes) {
+  World& world = sender_.process.get_world();
+  const Duration latency = world.get_network().draw_latency(sender_.process, receiver_.process);
+  Duration arrival_time = sender_.process.get_busy_until() + latency;
+  if (!in_flight_.empty()) arrival_time = std::max(arrival_time, in_flight_.back().arrival_time);
+  arrival_time += Duration(1s) * std::ssize(bytes) / world.get_options().network.bytes_per_second;
+  in_flight_.push_back({arrival_time, Bytes(bytes)});
+  if (in_flight_.size() == 1) world.get_events().schedule(delivery_, arrival_time);
+}
+
+void Pipe::retransmit() {
+  if (in_flight_.empty() || delivery_.is_scheduled()) return;
+  World& world = sender_.process.get_world();
+  const Duration delay = world.get_random().draw_duration(100us, 20ms);
+  world.get_events().schedule(delivery_, world.get_time() + delay);
+}
+
+void Pipe::deliver_segments() {
+  World& world = sender_.process.get_world();
+  if (in_flight_.empty()) return;
+  if (!world.get_network().can_reach(sender_.process, receiver_.process)) return;
+  if (receiver_.state != Socket::State::open) {
+    if (!world.get_network().can_reach(receiver_.process, sender_.process)) return;
+    in_flight_.clear();
+    return sender_.reset();
+  }
+  while (!in_flight_.empty() && in_flight_.front().arrival_time <= world.get_time()) {
+    Bytes& bytes = in_flight_.front().bytes;
+    has_ended_ |= bytes.empty();
+    if (received_.empty()) {
+      received_ = std::move(bytes);
+    } else {
+      received_ += bytes;
+    }
+    in_flight_.pop_front();
+  }
+  if (!in_flight_.empty()) world.get_events().schedule(delivery_, in_flight_.front().arrival_time);
+  receiver_.notify(&Connection::readable);
+}
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,217 @@
+#include "simulator/world/process.h"
+
+#include "simulator/world.h"
+#include "simulator/world/simulated_disk.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr int64_t kMillion = 1'000'000;
+
+Duration scale_duration(Duration duration, int64_t numerator, int64_t denominator) {
+  if (numerator == denominator) return duration;
+  return Duration(static_cast<int64_t>(__int128_t{duration.count()} * numerator / denominator));
+}
+
+}  // namespace
+
+class Process::SimulatedRuntime final : public Runtime, private Network {
+ public:
+  explicit SimulatedRuntime(Process& process)
+      : Runtime(process.world_.get_random().draw_bits(), process.read_clock()),
+        process_(process),
+        disk_(process) {
+    set_minimum_severity(process.world_.get_trace().get_minimum_severity());
+  }
+
+  Network& get_network() override { return *this; }
+  SimulatedDisk& get_disk() override { return disk_; }
+
+  ProcessUsage get_usage() const override {
+    return {static_cast<uint32_t>(process_.index_ + 1), process_.cpu_time_, 0};
+  }
+
+ private:
+  bool is_alive() const { return process_.is_running_ && process_.runtimes_.back().get() == this; }
+
+  Task<Result<std::unique_ptr<Connection>>> connect(Address address) override {
+    return process_.world_.get_network().connect(process_, std::move(address));
+  }
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address) override {
+    return process_.world_.get_network().listen(process_, address);
+  }
+
+  void write_log(Severity severity, std::string_view event, std::string_view message) override {
+    if (is_alive()) process_.log(severity, event, message);
+  }
+
+  void exit_with_error(const Error& error) override {
+    if (!is_alive()) return;
+    process_.exit_error_ = error;
+    process_.stop();
+    process_.log(Severity::error, "process_exited", error.to_string());
+  }
+
+  Process& process_;
+  SimulatedDisk disk_;
+};
+
+Process::Process(World& world, std::string name, size_t index)
+    : world_(world),
+      name_(std::move(name)),
+      index_(index),
+      clock_origin_(world.get_random().draw_duration(1h, 1000h)),
+      turn_([this] { run_turn(); }) {
+  restart();
+}
+
+Process::~Process() = default;
+
+Runtime& Process::get_runtime() { return *runtimes_.back(); }
+
+void Process::spawn(Task<> task) {
+  CIRRUS_ASSERT(is_running_, "process {} is not running", name_);
+  tasks_->spawn(std::move(task));
+  wake();
+}
+
+void Process::set_main(Main main) {
+  main_ = std::move(main);
+  if (is_running_) spawn(main_(get_runtime()));
+}
+
+void Process::crash() {
+  if (!is_running_) return;
+  stop();
+  log(Severity::info, "process_crashed");
+}
+
+void Process::lose_power(std::optional<PowerLossModel> model) {
+  if (!has_power_) return;
+  has_power_ = false;
+  stop();
+  if (!model.has_value()) model = PowerLossModel::draw(world_.get_random());
+  device_.image.lose_power(*model, world_.get_random());
+  log(Severity::info, "power_lost",
+      fmt::format("survival_probability {}", model->survival_probability));
+}
+
+void Process::stop() {
+  if (!is_running_) return;
+  // Disconnect first, so that destructors send and write nothing.
+  is_running_ = false;
+  is_paused_ = false;
+  turn_.cancel();
+  world_.get_network().close_sockets(*this);
+  runtimes_.back()->get_disk().crash();
+  if (!is_in_turn_) release_memory();
+}
+
+void Process::release_memory() {
+  tasks_.reset();
+  while (!objects_.empty()) objects_.pop_back();
+  runtimes_.back()->get_disk().discard_jobs();
+}
+
+void Process::restart() {
+  CIRRUS_ASSERT(!is_in_turn_, "process {} cannot restart within its own turn", name_);
+  crash();
+  if (!std::exchange(has_power_, true)) world_.get_network().retransmit_all();
+  is_running_ = true;
+  exit_error_.reset();
+  runtimes_.push_back(std::make_unique<SimulatedRuntime>(*this));
+  tasks_.emplace(get_runtime().get_scheduler());
+  if (runtimes_.size() > 1) log(Severity::info, "process_restarted");
+  if (main_) spawn(main_(get_runtime()));
+}
+
+void Process::pause() {
+  if (!is_running_ || std::exchange(is_paused_, true)) return;
+  turn_.cancel();
+  log(Severity::info, "process_paused");
+}
+
+void Process::resume() {
+  if (!std::exchange(is_paused_, false)) return;
+  log(Severity::info, "process_resumed");
+  wake();
+}
+
+Instant Process::read_clock() const {
+  return clock_origin_ + scale_duration(world_.get_time() - clock_origin_time_,
+                                        kMillion + clock_drift_parts_per_million_, kMillion);
+}
+
+Duration Process::convert_to_world_time(Instant instant) const {
+  // The extra nanosecond makes up for rounding down.
+  return clock_origin_time_ + 1ns +
+         scale_duration(instant - clock_origin_, kMillion,
+                        kMillion + clock_drift_parts_per_million_);
+}
+
+void Process::set_clock_drift(int64_t parts_per_million) {
+  clock_origin_ = read_clock();
+  clock_origin_time_ = world_.get_time();
+  clock_drift_parts_per_million_ = parts_per_million;
+  wake();
+}
+
+void Process::advance_clock(Duration jump) {
+  clock_origin_ += jump;
+  wake();
+}
+
+void Process::stall_disk(Duration duration) {
+  device_.stalled_until = world_.get_time() + duration;
+  runtimes_.back()->get_disk().end_stall();
+}
+
+void Process::restore_disk(const DiskImage& snapshot) {
+  CIRRUS_ASSERT(!is_running_, "crash process {} before replacing its disk", name_);
+  device_.image = snapshot.clone();
+}
+
+std::optional<std::string> Process::corrupt_disk(std::string_view path_prefix) {
+  std::vector<std::string> paths = device_.image.list_files();
+  std::erase_if(paths, [&](const std::string& path) {
+    return !path.starts_with(path_prefix) ||
+           device_.image.find(path)->content.get_bytes().size() == 0;
+  });
+  if (paths.empty()) return std::nullopt;
+  Random& random = world_.get_random();
+  const std::string& path = random.draw_element(paths);
+  FileContent& content = device_.image.find(path)->content;
+  const uint64_t offset = content.get_bytes().draw_written_offset(random);
+  content.flip_bit(offset, static_cast<int>(random.draw_below(8)));
+  log(Severity::info, "bit_flipped", fmt::format("{} at offset {}", path, offset));
+  return path;
+}
+
+void Process::charge_cpu(Duration cost) {
+  cpu_time_ += cost;
+  busy_until_ = get_busy_until() + cost;
+}
+
+Duration Process::get_busy_until() const { return std::max(busy_until_, world_.get_time()); }
+
+void Process::wake() {
+  if (!is_running_ || is_paused_ || is_in_turn_) return;
+  const std::optional<Instant> deadline = get_runtime().get_scheduler().get_next_deadline();
+  if (!deadline.has_value()) return;
+  world_.get_events().schedule_by(turn_, std::max(busy_until_, convert_to_world_time(*deadline)));
+}
+
+void Process::run_turn() {
+  is_in_turn_ = true;
+  charge_cpu(world_.get_options().cpu.turn_cost);
+  get_runtime().get_scheduler().run_turn(read_clock());
+  is_in_turn_ = false;
+  is_running_ ? wake() : release_memory();
+}
+
+void Process::log(Severity severity, std::string_view event, std::string_view message) {
+  world_.get_trace().record({world_.get_time(), this, severity, event, message});
+}
+
+}  // namespace cirrus::simulator

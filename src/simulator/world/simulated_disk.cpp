@@ -1,0 +1,92 @@
+#include "simulator/world/simulated_disk.h"
+
+#include "simulator/world.h"
+
+namespace cirrus::simulator {
+
+SimulatedDisk::QueuedJob::QueuedJob(SimulatedDisk& disk, DiskLane lane,
+                                    std::unique_ptr<DiskJob> work)
+    : job(std::move(work)), event([this, &disk, lane] { disk.advance_job(lane, *this); }) {}
+
+SimulatedDisk::SimulatedDisk(Process& process)
+    : process_(process), file_system_(process.get_device()) {}
+
+void SimulatedDisk::submit(DiskLane lane, std::unique_ptr<DiskJob> job) {
+  if (has_crashed_) return;
+  process_.charge_cpu(process_.get_world().get_options().cpu.disk_job_cost);
+  std::list<QueuedJob>& jobs = get_lane(lane);
+  jobs.emplace_back(*this, lane, std::move(job));
+  if (jobs.size() == 1 || lane == DiskLane::storage_read) start_job(jobs.back());
+}
+
+Duration SimulatedDisk::get_stall_duration(DiskLane lane) const {
+  const std::list<QueuedJob>& jobs = lanes_.at(static_cast<size_t>(lane));
+  return jobs.empty() ? Duration() : process_.get_world().get_time() - jobs.front().start_time;
+}
+
+void SimulatedDisk::start_job(QueuedJob& job) {
+  World& world = process_.get_world();
+  job.start_time = world.get_time();
+  const Duration max_latency = world.get_options().disk.max_start_latency;
+  schedule_job(job, world.get_random().draw_duration(1us, max_latency));
+}
+
+void SimulatedDisk::schedule_job(QueuedJob& job, Duration latency) {
+  EventQueue& events = process_.get_world().get_events();
+  events.schedule(job.event, events.get_time() + latency * process_.get_device().slowdown);
+}
+
+Duration SimulatedDisk::draw_latency(const DiskWork& work) {
+  const DiskModel& model = process_.get_world().get_options().disk;
+  const Duration max_latency =
+      model.max_sync_latency * work.sync_count + model.max_read_latency * work.read_count;
+  return process_.get_world().get_random().draw_duration(max_latency / 4, max_latency) +
+         Duration(1s) * work.byte_count / model.bytes_per_second;
+}
+
+void SimulatedDisk::advance_job(DiskLane lane, QueuedJob& job) {
+  EventQueue& events = process_.get_world().get_events();
+  const Duration stalled_until = process_.get_device().stalled_until;
+  if (stalled_until > events.get_time()) return events.schedule(job.event, stalled_until);
+
+  if (!job.has_executed) {
+    job.has_executed = true;
+    file_system_.take_work();
+    job.job->execute();
+    return schedule_job(job, draw_latency(file_system_.take_work()));
+  }
+  const std::unique_ptr<DiskJob> finished_job = std::move(job.job);
+  std::list<QueuedJob>& jobs = get_lane(lane);
+  jobs.erase(std::ranges::find(jobs, &job, [](QueuedJob& other) { return &other; }));
+  if (!jobs.empty() && lane != DiskLane::storage_read) start_job(jobs.front());
+  finished_job->complete();
+  process_.wake();
+}
+
+void SimulatedDisk::end_stall() {
+  for (std::list<QueuedJob>& jobs : lanes_) {
+    for (QueuedJob& job : jobs) {
+      if (job.event.is_scheduled()) schedule_job(job, {});
+    }
+  }
+}
+
+void SimulatedDisk::crash() {
+  has_crashed_ = true;
+  Random& random = process_.get_world().get_random();
+  const bool is_stalled = process_.get_device().stalled_until > process_.get_world().get_time();
+  for (std::list<QueuedJob>& jobs : lanes_) {
+    for (QueuedJob& job : jobs) job.event.cancel();
+    if (jobs.empty() || jobs.front().has_executed || is_stalled) continue;
+    const uint64_t max_modification_count = random.draw_boolean(0.7) ? 2 : 12;
+    file_system_.disconnect_after(random.draw_below(max_modification_count + 1));
+    jobs.front().job->execute();
+  }
+  file_system_.disconnect_after(0);
+}
+
+void SimulatedDisk::discard_jobs() {
+  for (std::list<QueuedJob>& jobs : lanes_) jobs.clear();
+}
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <list>
+
+#include "runtime/disk.h"
+#include "simulator/world/event_queue.h"
+#include "simulator/world/simulated_file_system.h"
+
+namespace cirrus::simulator {
+
+class Process;
+
+// Runs the disk jobs of one start of a process, on the simulator's thread.
+class SimulatedDisk final : public Disk {
+ public:
+  explicit SimulatedDisk(Process& process);
+
+  FileSystem& get_file_system() override { return file_system_; }
+  void submit(DiskLane lane, std::unique_ptr<DiskJob> job) override;
+  Duration get_stall_duration(DiskLane lane) const override;
+
+  // Runs a random part of each started job, then disconnects the file system.
+  void crash();
+
+  // Destroys the unfinished jobs. Requires: crash() has been called.
+  void discard_jobs();
+
+  // Reconsiders the started jobs after a change of DiskDevice::stalled_until.
+  void end_stall();
+
+ private:
+  struct QueuedJob {
+    QueuedJob(SimulatedDisk& disk, DiskLane lane, std::unique_ptr<DiskJob> work);
+
+    std::unique_ptr<DiskJob> job;
+    Event event;
+    Duration start_time{};
+    bool has_executed = false;
+  };
+
+  std::list<QueuedJob>& get_lane(DiskLane lane) { return lanes_.at(static_cast<size_t>(lane)); }
+  void start_job(QueuedJob& job);
+  void advance_job(DiskLane lane, QueuedJob& job);
+  void schedule_job(QueuedJob& job, Duration latency);
+  Duration draw_latency(const DiskWork& work);
+
+  Process& process_;
+  bool has_crashed_ = false;
+  SimulatedFileSystem file_system_;
+  std::array<std::list<QueuedJob>, kDiskLaneCount> lanes_;
+};
+
+}  // namespace cirrus::simulator

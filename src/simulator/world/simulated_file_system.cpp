@@ -1,0 +1,138 @@
+#include "simulator/world/simulated_file_system.h"
+
+namespace cirrus::simulator {
+
+class SimulatedFileSystem::SimulatedFile final : public File {
+ public:
+  SimulatedFile(SimulatedFileSystem& owner, std::shared_ptr<Inode> inode)
+      : owner_(owner), inode_(std::move(inode)) {}
+
+  Result<Bytes> read(uint64_t offset, size_t size) override {
+    CIRRUS_RETURN_IF_ERROR(owner_.check_connected());
+    Bytes bytes = inode_->content.get_bytes().read(offset, size);
+    ++owner_.work_.read_count;
+    owner_.work_.byte_count += std::ssize(bytes);
+    return bytes;
+  }
+
+  Status write(uint64_t offset, BytesView bytes) override {
+    CIRRUS_RETURN_IF_ERROR(owner_.begin_write(get_growth(offset + bytes.size())));
+    inode_->content.write(offset, bytes);
+    owner_.work_.byte_count += std::ssize(bytes);
+    return {};
+  }
+
+  Status resize(uint64_t size) override {
+    CIRRUS_RETURN_IF_ERROR(owner_.begin_write(get_growth(size)));
+    inode_->content.resize(size);
+    return {};
+  }
+
+  Status sync() override {
+    CIRRUS_RETURN_IF_ERROR(owner_.begin_write(0));
+    inode_->content.sync();
+    ++owner_.work_.sync_count;
+    return {};
+  }
+
+  Result<uint64_t> get_size() override { return inode_->content.get_bytes().size(); }
+
+ private:
+  uint64_t get_growth(uint64_t end_offset) const {
+    return end_offset - std::min(end_offset, inode_->content.get_bytes().size());
+  }
+
+  SimulatedFileSystem& owner_;
+  std::shared_ptr<Inode> inode_;
+};
+
+Status SimulatedFileSystem::check_connected() const {
+  if (remaining_modification_count_ > 0) return {};
+  return make_error(ErrorCode::io_error, "the process has crashed");
+}
+
+Status SimulatedFileSystem::begin_modification() {
+  CIRRUS_RETURN_IF_ERROR(check_connected());
+  --remaining_modification_count_;
+  return {};
+}
+
+Status SimulatedFileSystem::begin_write(uint64_t added_bytes) {
+  CIRRUS_RETURN_IF_ERROR(begin_modification());
+  if (std::exchange(device_.should_fail_next_write, false)) {
+    return make_error(ErrorCode::io_error, "injected write failure");
+  }
+  const bool is_limited = device_.capacity_bytes < DiskDevice::kDefaultCapacityBytes;
+  if (added_bytes > 0 && is_limited &&
+      device_.image.get_used_bytes() + added_bytes > device_.capacity_bytes) {
+    return make_error(ErrorCode::disk_full, "no space for {} more bytes", added_bytes);
+  }
+  return {};
+}
+
+Result<std::shared_ptr<Inode>> SimulatedFileSystem::find_inode(const std::string& path,
+                                                               bool is_directory) const {
+  CIRRUS_RETURN_IF_ERROR(check_connected());
+  std::shared_ptr<Inode> inode = device_.image.find(path);
+  if (inode == nullptr) return make_error(ErrorCode::file_not_found, "{} does not exist", path);
+  if (inode->is_directory != is_directory) {
+    return make_error(ErrorCode::io_error, "{} is not a {}", path,
+                      is_directory ? "directory" : "file");
+  }
+  return inode;
+}
+
+Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& path,
+                                                             OpenMode mode) {
+  Result<std::shared_ptr<Inode>> inode = find_inode(path, false);
+  if (mode == OpenMode::truncate) {
+    CIRRUS_RETURN_IF_ERROR(begin_modification());
+    if (inode.is_ok()) (*inode)->content.resize(0);
+    if (inode.has_error(ErrorCode::file_not_found)) inode = device_.image.create(path, false);
+  }
+  CIRRUS_RETURN_IF_ERROR(inode);
+  return std::make_unique<SimulatedFile>(*this, *std::move(inode));
+}
+
+Status SimulatedFileSystem::create_directory(const std::string& path) {
+  const Result<std::shared_ptr<Inode>> inode = find_inode(path, true);
+  if (!inode.has_error(ErrorCode::file_not_found)) return inode.to_status();
+  CIRRUS_RETURN_IF_ERROR(begin_modification());
+  return device_.image.create(path, true).to_status();
+}
+
+Status SimulatedFileSystem::sync_directory(const std::string& path) {
+  const Result<std::shared_ptr<Inode>> directory = find_inode(path, true);
+  CIRRUS_RETURN_IF_ERROR(directory);
+  CIRRUS_RETURN_IF_ERROR(begin_write(0));
+  device_.image.sync_directory(**directory);
+  ++work_.sync_count;
+  return {};
+}
+
+Result<std::vector<std::string>> SimulatedFileSystem::list_directory(const std::string& path) {
+  const Result<std::shared_ptr<Inode>> directory = find_inode(path, true);
+  CIRRUS_RETURN_IF_ERROR(directory);
+  std::vector<std::string> names;
+  for (const auto& [name, inode] : (*directory)->entries) names.push_back(name);
+  return names;
+}
+
+Status SimulatedFileSystem::rename(const std::string& old_path, const std::string& new_path) {
+  CIRRUS_RETURN_IF_ERROR(begin_modification());
+  return device_.image.rename(old_path, new_path);
+}
+
+Status SimulatedFileSystem::remove_recursively(const std::string& path) {
+  CIRRUS_RETURN_IF_ERROR(begin_modification());
+  device_.image.remove(path);
+  return {};
+}
+
+Result<DiskSpace> SimulatedFileSystem::get_space() {
+  CIRRUS_RETURN_IF_ERROR(check_connected());
+  const uint64_t used_bytes = std::min(device_.image.get_used_bytes(), device_.capacity_bytes);
+  return DiskSpace{device_.capacity_bytes, device_.capacity_bytes - used_bytes};
+}
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+
+#include "runtime/file_system.h"
+#include "simulator/world/disk_image.h"
+
+namespace cirrus::simulator {
+
+// A disk, which outlives the processes that use it.
+struct DiskDevice {
+  static constexpr uint64_t kDefaultCapacityBytes = 1024 * kGibibyte;
+
+  DiskImage image;
+  uint64_t capacity_bytes = kDefaultCapacityBytes;
+
+  // Multiplies all latencies.
+  int64_t slowdown = 1;
+  // No job runs or completes before this world time.
+  Duration stalled_until{};
+  // The next write, resize or sync fails with io_error.
+  bool should_fail_next_write = false;
+};
+
+// What the operations of a FileSystem have asked of the medium.
+struct DiskWork {
+  int64_t read_count = 0;
+  int64_t sync_count = 0;
+  int64_t byte_count = 0;
+};
+
+// One process's access to a DiskDevice. It needs no World, but is not thread-safe.
+class SimulatedFileSystem final : public FileSystem {
+ public:
+  explicit SimulatedFileSystem(DiskDevice& device) : device_(device) {}
+
+  // After `count` more modifications, every operation fails with io_error and has no effect.
+  void disconnect_after(uint64_t count) { remaining_modification_count_ = count; }
+
+  // Returns the work done since the last call.
+  DiskWork take_work() { return std::exchange(work_, {}); }
+
+  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  Status create_directory(const std::string& path) override;
+  Status sync_directory(const std::string& path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Status rename(const std::string& old_path, const std::string& new_path) override;
+  Status remove_recursively(const std::string& path) override;
+  Result<DiskSpace> get_space() override;
+  const std::string& get_root_path() const override { return root_path_; }
+
+ private:
+  class SimulatedFile;
+
+  Status check_connected() const;
+  Status begin_modification();
+  Status begin_write(uint64_t added_bytes);
+  Result<std::shared_ptr<Inode>> find_inode(const std::string& path, bool is_directory) const;
+
+  DiskDevice& device_;
+  std::string root_path_ = "/simulated";
+  uint64_t remaining_modification_count_ = std::numeric_limits<uint64_t>::max();
+  DiskWork work_;
+};
+
+}  // namespace cirrus::simulator

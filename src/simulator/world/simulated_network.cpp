@@ -1,0 +1,205 @@
+#include "simulator/world/simulated_network.h"
+
+#include <algorithm>
+
+#include "simulator/world.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr Duration kSynRetransmissionInterval = 1s;
+
+void close_socket(Socket& socket, Pipe& output) {
+  if (std::exchange(socket.state, Socket::State::closed) == Socket::State::open) {
+    output.send_end_of_stream();
+  }
+}
+
+}  // namespace
+
+class SimulatedNetwork::SimulatedConnection final : public Connection {
+ public:
+  SimulatedConnection(Socket& socket, const Socket& peer, Pipe& input, Pipe& output)
+      : socket_(socket), peer_(peer.process), input_(input), output_(output) {
+    socket_.connection = this;
+  }
+  ~SimulatedConnection() override {
+    socket_.connection = nullptr;
+    close_socket(socket_, output_);
+  }
+
+  Result<size_t> read_some(std::span<char> buffer) override { return input_.read(buffer); }
+  Result<size_t> write_some(BytesView bytes) override { return output_.write(bytes); }
+  Address get_peer_address() const override { return peer_.get_address(); }
+
+ private:
+  Socket& socket_;
+  const Process& peer_;
+  Pipe& input_;
+  Pipe& output_;
+};
+
+class SimulatedNetwork::SimulatedListener final : public Listener {
+ public:
+  SimulatedListener(SimulatedNetwork& network, Process& process)
+      : network_(network), process_(process) {}
+  ~SimulatedListener() override {
+    std::erase_if(network_.listeners_, [this](const auto& entry) { return entry.second == this; });
+  }
+
+  Task<std::unique_ptr<Connection>> accept() override {
+    while (backlog_.empty()) co_await has_backlog_.wait();
+    std::unique_ptr<Connection> connection = std::move(backlog_.front());
+    backlog_.pop_front();
+    co_return connection;
+  }
+
+  void add_to_backlog(std::unique_ptr<Connection> connection) {
+    backlog_.push_back(std::move(connection));
+    has_backlog_.notify_all();
+    process_.wake();
+  }
+
+  Process& get_process() const { return process_; }
+
+ private:
+  SimulatedNetwork& network_;
+  Process& process_;
+  std::deque<std::unique_ptr<Connection>> backlog_;
+  Condition has_backlog_;
+};
+
+SimulatedNetwork::Link::Link(Process& client_process, Process& server_process)
+    : client{client_process}, server{server_process} {}
+
+bool SimulatedNetwork::Link::is_unused() const {
+  return client.connection == nullptr && server.connection == nullptr;
+}
+
+uint64_t SimulatedNetwork::get_route_key(const Process& sender, const Process& receiver) {
+  return sender.get_index() << 32 | receiver.get_index();
+}
+
+void SimulatedNetwork::partition_one_way(const ProcessList& senders, const ProcessList& receivers) {
+  for (const Process* sender : senders) {
+    for (const Process* receiver : receivers) {
+      if (sender != receiver) blocked_routes_.insert(get_route_key(*sender, *receiver));
+    }
+  }
+}
+
+void SimulatedNetwork::partition(const ProcessList& first_side, const ProcessList& second_side) {
+  partition_one_way(first_side, second_side);
+  partition_one_way(second_side, first_side);
+}
+
+void SimulatedNetwork::isolate(const ProcessList& processes) {
+  ProcessList others = world_.get_processes();
+  std::erase_if(others, [&](Process* other) { return std::ranges::count(processes, other) > 0; });
+  partition(processes, others);
+}
+
+void SimulatedNetwork::heal() {
+  blocked_routes_.clear();
+  route_delays_.clear();
+  retransmit_all();
+}
+
+void SimulatedNetwork::delay_traffic(const Process& sender, const Process& receiver,
+                                     Duration delay) {
+  route_delays_[get_route_key(sender, receiver)] = delay;
+}
+
+void SimulatedNetwork::reset_connections(const Process& process, const Process* peer) {
+  const auto matches = [&](const Socket& near, const Socket& far) {
+    return &near.process == &process && (peer == nullptr || &far.process == peer);
+  };
+  for (Link& link : links_) {
+    if (!matches(link.client, link.server) && !matches(link.server, link.client)) continue;
+    link.upstream.drop_in_flight();
+    link.downstream.drop_in_flight();
+    link.client.reset();
+    link.server.reset();
+  }
+}
+
+bool SimulatedNetwork::can_reach(const Process& sender, const Process& receiver) const {
+  return receiver.has_power() && !blocked_routes_.contains(get_route_key(sender, receiver));
+}
+
+Duration SimulatedNetwork::draw_latency(const Process& sender, const Process& receiver) {
+  const NetworkModel& model = world_.get_options().network;
+  Random& random = world_.get_random();
+  Duration latency = random.draw_duration(model.min_latency, model.max_latency);
+  if (random.draw_boolean(model.spike_probability)) {
+    latency += random.draw_duration({}, model.max_spike_latency);
+  }
+  const auto delay = route_delays_.find(get_route_key(sender, receiver));
+  return delay == route_delays_.end() ? latency : latency + delay->second;
+}
+
+Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::connect(Process& client,
+                                                                    Address address) {
+  while (true) {
+    co_await sleep_for(2 * draw_latency(client, client));
+    if (!client.is_running()) co_await sleep_forever();
+    const auto listener = listeners_.find(address);
+    Process* server = listener == listeners_.end() ? world_.find_process(address.host)
+                                                   : &listener->second->get_process();
+    if (server != nullptr && !(can_reach(client, *server) && can_reach(*server, client))) {
+      co_await sleep_for(kSynRetransmissionInterval);
+      continue;
+    }
+    if (listener == listeners_.end()) {
+      co_return make_error(ErrorCode::connection_failed, "{} refused the connection",
+                           address.to_string());
+    }
+    Link& link = add_link(client, *server);
+    listener->second->add_to_backlog(std::make_unique<SimulatedConnection>(
+        link.server, link.client, link.upstream, link.downstream));
+    co_return std::make_unique<SimulatedConnection>(link.client, link.server, link.downstream,
+                                                    link.upstream);
+  }
+}
+
+SimulatedNetwork::Link& SimulatedNetwork::add_link(Process& client, Process& server) {
+  if (links_.size() > 2 * link_count_after_sweep_) {
+    links_.remove_if([](const Link& link) { return link.is_unused(); });
+    link_count_after_sweep_ = links_.size();
+  }
+  return links_.emplace_back(client, server);
+}
+
+Result<std::unique_ptr<Listener>> SimulatedNetwork::listen(Process& server,
+                                                           const Address& address) {
+  if (listeners_.contains(address)) {
+    return make_error(ErrorCode::connection_failed, "address {} is in use", address.to_string());
+  }
+  auto listener = std::make_unique<SimulatedListener>(*this, server);
+  if (server.is_running()) listeners_[address] = listener.get();
+  return listener;
+}
+
+void SimulatedNetwork::close_sockets(const Process& process) {
+  std::erase_if(listeners_,
+                [&](const auto& entry) { return &entry.second->get_process() == &process; });
+  const auto close_end = [&](Socket& socket, Pipe& output) {
+    if (&socket.process != &process) return;
+    if (process.has_power()) return close_socket(socket, output);
+    socket.state = Socket::State::closed;
+    if (world_.get_random().draw_boolean()) output.drop_in_flight();
+  };
+  for (Link& link : links_) {
+    close_end(link.client, link.upstream);
+    close_end(link.server, link.downstream);
+  }
+}
+
+void SimulatedNetwork::retransmit_all() {
+  for (Link& link : links_) {
+    link.upstream.retransmit();
+    link.downstream.retransmit();
+  }
+}
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/hash_map.h"
+#include "runtime/network.h"
+#include "simulator/world/pipe.h"
+
+namespace cirrus::simulator {
+
+class World;
+using ProcessList = std::vector<Process*>;
+
+// The connections between all processes, and the faults on them.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(World& world) : world_(world) {}
+
+  // Holds back all that `senders` send to `receivers`, new connections included, until heal().
+  // Partitions accumulate.
+  void partition_one_way(const ProcessList& senders, const ProcessList& receivers);
+  void partition(const ProcessList& first_side, const ProcessList& second_side);
+
+  // Partitions `processes` from all other current processes.
+  void isolate(const ProcessList& processes);
+  void heal();
+
+  // Adds `delay` to all that `sender` sends to `receiver`, until heal().
+  void delay_traffic(const Process& sender, const Process& receiver, Duration delay);
+
+  // Fails the connections of `process`, or only those with `peer`, and drops their bytes in flight.
+  void reset_connections(const Process& process, const Process* peer = nullptr);
+
+  bool can_reach(const Process& sender, const Process& receiver) const;
+  Duration draw_latency(const Process& sender, const Process& receiver);
+
+  // The remaining members serve Process and its Runtime.
+  Task<Result<std::unique_ptr<Connection>>> connect(Process& client, Address address);
+  Result<std::unique_ptr<Listener>> listen(Process& server, const Address& address);
+
+  // Closes the sockets of `process`. Without power, the peers are not told.
+  void close_sockets(const Process& process);
+  void retransmit_all();
+
+ private:
+  struct Link {
+    Link(Process& client_process, Process& server_process);
+
+    // Whether neither end can observe it any more.
+    bool is_unused() const;
+
+    Socket client;
+    Socket server;
+    Pipe upstream{client, server};
+    Pipe downstream{server, client};
+  };
+
+  class SimulatedConnection;
+  class SimulatedListener;
+
+  static uint64_t get_route_key(const Process& sender, const Process& receiver);
+  Link& add_link(Process& client, Process& server);
+
+  World& world_;
+  std::list<Link> links_;
+  size_t link_count_after_sweep_ = 0;
+  std::map<Address, SimulatedListener*> listeners_;
+  HashSet<uint64_t> blocked_routes_;
+  HashMap<uint64_t, Duration> route_delays_;
+};
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace cirrus::simulator {
+
+struct NetworkModel {
+  // One way, drawn for each write.
+  Duration min_latency = 50us;
+  Duration max_latency = 300us;
+  // The chance that a write is late by up to `max_spike_latency`, as after a lost packet.
+  double spike_probability = 0;
+  Duration max_spike_latency = 20ms;
+  // The chance that a write is accepted only in part, so that it arrives in pieces.
+  double short_write_probability = 0.01;
+  // For each direction of each connection.
+  int64_t bytes_per_second = 1000 * kMebibyte;
+  size_t socket_buffer_bytes = 1 * kMebibyte;
+};
+
+struct DiskModel {
+  // A job starts after up to `max_start_latency`, and completes after the time of its operations.
+  Duration max_start_latency = 150us;
+  Duration max_sync_latency = 300us;
+  Duration max_read_latency = 100us;
+  int64_t bytes_per_second = 1000 * kMebibyte;
+};
+
+// The CPU time that the event loop spends. A process starts no turn while it is busy.
+struct CpuModel {
+  Duration turn_cost = 1us;
+  Duration send_cost{};
+  Duration receive_cost{};
+  Duration cost_per_kibibyte{};  // Sent or received.
+  Duration disk_job_cost{};
+};
+
+struct WorldOptions {
+  NetworkModel network;
+  DiskModel disk;
+  CpuModel cpu;
+};
+
+}  // namespace cirrus::simulator
