@@ -1,10 +1,53 @@
 #pragma once
 
-// Messages to the sequencer from roles outside the commit path.
+// Messages to the sequencer.
+
+#include <optional>
+#include <vector>
 
 #include "protocol/metadata.h"
 
 namespace cirrus {
+
+// One link of the version chain. No later version commits until the proxy has logged this one.
+struct VersionGrant {
+  Version previous_version = 0;
+  Version version = 0;
+  // False for a batch that the sequencer starts by itself, which takes no transactions.
+  bool is_requested = false;
+};
+
+struct BoundDelta {
+  MetadataDelta delta;
+  Version commit_version = 0;
+};
+
+// Updates arrive in order, so `delta` and `resolver_boundaries` apply to this grant and to every
+// later one. The proxy whose update has both a delta and a grant writes that delta to the logs.
+struct ProxyUpdate {
+  Version committed_version = 0;
+  std::optional<BoundDelta> delta;
+  // If not empty: resolver i owns the absolute keys in [boundaries[i], boundaries[i + 1]).
+  std::vector<Bytes> resolver_boundaries;
+  std::optional<VersionGrant> grant;
+};
+
+// A commit proxy's session. The sequencer grants no version before every proxy has opened one, and
+// the end of a session ends the generation.
+struct OpenProxySessionRequest {
+  static constexpr rpc::MessageSpec kSpec{"sequencer.open_proxy_session"};
+  using Item = ProxyUpdate;
+
+  uint32_t proxy_index = 0;
+  MetadataVersion metadata_version = 0;  // Of the metadata at the generation's start version.
+};
+
+// One-way. The grant arrives on the proxy's session.
+struct RequestGrantMessage {
+  static constexpr rpc::MessageSpec kSpec{"sequencer.request_grant"};
+
+  uint32_t proxy_index = 0;
+};
 
 // One-way, from a log after each sync.
 struct DurableVersionMessage {

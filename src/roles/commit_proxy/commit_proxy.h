@@ -6,7 +6,22 @@
 
 namespace cirrus {
 
-struct CommitProxyOptions {};
+struct CommitProxyOptions {
+  // The proxies of a cluster together start at most one batch in this interval.
+  Duration min_batch_interval = 250us;
+  size_t max_batches_in_flight = 2;
+  // A batch ends with the transaction that reaches either limit.
+  size_t max_batch_transactions = 4096;
+  size_t max_batch_bytes = 1 * kMebibyte;
+
+  // Above this size the queue admits only tenants that hold less than an equal share of it.
+  size_t max_queued_bytes = 32 * kMebibyte;
+
+  // The first proxy writes a metadata snapshot this often, or less often if the snapshots would
+  // otherwise exceed the byte rate.
+  Duration snapshot_interval = 10s;
+  size_t snapshot_bytes_per_second = 256 * kKibibyte;
+};
 
 // Batches commits through the sequencer, the resolvers and the logs, once its generation is
 // published.

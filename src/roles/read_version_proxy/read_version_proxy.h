@@ -6,7 +6,15 @@
 
 namespace cirrus {
 
-struct ReadVersionProxyOptions {};
+struct ReadVersionProxyOptions {
+  // The proxies of a cluster together start at most one batch in this interval.
+  Duration min_batch_interval = 100us;
+  size_t max_batches_in_flight = 2;
+  size_t max_queued_requests = 100'000;
+  size_t max_located_shards = 64;
+  // How long a request waits for the metadata follower to catch up.
+  Duration metadata_timeout = 2s;
+};
 
 // Serves read versions and locations for the generation of the current view.
 std::unique_ptr<Role> start_read_version_proxy(RoleContext context,

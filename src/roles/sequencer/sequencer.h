@@ -6,7 +6,17 @@
 
 namespace cirrus {
 
-struct SequencerOptions {};
+struct SequencerOptions {
+  // An idle cluster commits an empty batch this often, so that read versions follow the clock.
+  Duration idle_batch_interval = 100ms;
+  // An empty batch follows a commit after this delay unless another batch does, so that the logs
+  // and their readers learn the committed version.
+  Duration follow_up_delay = 3ms;
+  // The generation fails if granted versions make no progress for this long.
+  Duration stall_timeout = 2s;
+  // The generation fails if a commit proxy opens no session this long after publication.
+  Duration start_timeout = 3s;
+};
 
 // Grants commit versions, tracks the committed version and orders metadata deltas.
 std::unique_ptr<Role> start_sequencer(RoleContext context, const SequencerOptions& options,

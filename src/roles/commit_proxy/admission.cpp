@@ -1,0 +1,70 @@
+#include "roles/commit_proxy/admission.h"
+
+#include "base/probe.h"
+
+namespace cirrus::commit_proxy {
+
+Admission::Admission(const Metadata& metadata, const ClusterView& view, Version version)
+    : metadata_(metadata), view_(view), version_(version) {
+  for (const auto& [id, team] : metadata.get_teams()) has_full_team_ |= team.is_full;
+}
+
+Status Admission::check_transaction(const CommitRequest& request,
+                                    const RequestSummary& summary) const {
+  if (metadata_.get_teams().empty()) {
+    return make_error(ErrorCode::unavailable, "the cluster has no storage team yet");
+  }
+  const TenantInfo* tenant = metadata_.find_tenant(request.tenant);
+  if (tenant == nullptr) {
+    return make_error(ErrorCode::tenant_not_found, "no tenant has id {:x}", request.tenant);
+  }
+  if (tenant->is_locked) {
+    CIRRUS_PROBE("a commit meets a locked tenant");
+    return make_error(ErrorCode::tenant_locked, "tenant \"{}\" is being deleted",
+                      escape_bytes(tenant->name));
+  }
+  CIRRUS_RETURN_IF_ERROR(check_versions(request));
+  return summary.can_grow ? check_growth(request, *tenant) : Status();
+}
+
+Status Admission::check_versions(const CommitRequest& request) const {
+  if (!request.read_ranges.empty() && request.read_version >= version_) {
+    return make_error(ErrorCode::version_invalid,
+                      "read_version {} is not below the commit version {}", request.read_version,
+                      version_);
+  }
+  if (request.expiry_version < version_ ||
+      request.expiry_version > version_ + view_.state.limits.max_commit_expiry) {
+    CIRRUS_PROBE("a commit expires");
+    return make_error(ErrorCode::commit_expired, "expiry_version {} is outside [{}, {}]",
+                      request.expiry_version, version_,
+                      version_ + view_.state.limits.max_commit_expiry);
+  }
+  return {};
+}
+
+Status Admission::check_growth(const CommitRequest& request, const TenantInfo& tenant) const {
+  if (tenant.is_over_storage_quota) {
+    return make_error(ErrorCode::storage_quota_exceeded,
+                      "tenant \"{}\" exceeds its quota of {} bytes; clear data or raise the quota",
+                      escape_bytes(tenant.name), tenant.quota.storage_bytes);
+  }
+  if (view_.is_log_space_low) {
+    return make_error(ErrorCode::disk_full, "a log's disk is almost full; add a machine");
+  }
+  if (!has_full_team_) return {};
+  for (const MutationView& mutation : request.mutations) {
+    if (!can_grow(mutation.type)) continue;
+    const Bytes key = make_absolute_key(tenant.id, mutation.key);
+    const Team* team = metadata_.find_team(metadata_.get_shards().find(key).value.owner);
+    if (team != nullptr && team->is_full) {
+      return make_error(ErrorCode::disk_full,
+                        "storage team {}, which holds key {}, is almost full; clear data or add a "
+                        "machine",
+                        team->id, escape_bytes(mutation.key));
+    }
+  }
+  return {};
+}
+
+}  // namespace cirrus::commit_proxy

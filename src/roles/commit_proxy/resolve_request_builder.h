@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/proxy_messages.h"
+#include "protocol/resolver_messages.h"
+#include "protocol/sequencer_messages.h"
+
+namespace cirrus::commit_proxy {
+
+// Splits the conflict ranges of one batch among the resolvers.
+class ResolveRequestBuilder {
+ public:
+  ResolveRequestBuilder(const VersionGrant& grant, const std::vector<Bytes>& resolver_boundaries);
+
+  // Requires: the versionstamps are substituted.
+  void add_transaction(uint32_t transaction_index, const CommitRequest& request);
+
+  const ResolveRequest& get_request(size_t resolver_index) const {
+    return resolvers_[resolver_index].request;
+  }
+
+  // Maps the transaction indexes of a resolver's request to those of the batch.
+  const std::vector<uint32_t>& get_transaction_indexes(size_t resolver_index) const {
+    return resolvers_[resolver_index].transaction_indexes;
+  }
+
+ private:
+  struct ResolverBatch {
+    ResolveRequest request;
+    std::vector<uint32_t> transaction_indexes;
+    // The tenants from first_tenant to last_tenant may have keys in the owned range.
+    TenantId first_tenant = 0;
+    TenantId last_tenant = 0;
+  };
+
+  void collect_writes(const CommitRequest& request);
+
+  std::vector<ResolverBatch> resolvers_;
+  KeyRangeList writes_;
+  Bytes key_buffer_;
+};
+
+}  // namespace cirrus::commit_proxy

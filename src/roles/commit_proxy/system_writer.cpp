@@ -1,0 +1,46 @@
+#include "roles/commit_proxy/system_writer.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "protocol/outcome_record.h"
+
+namespace cirrus::commit_proxy {
+
+void apply_and_write_delta(const BoundDelta& delta, Metadata& metadata, RecordBuilder& record) {
+  std::vector<AddressedControl> controls;
+  metadata.apply(delta.delta, delta.commit_version, &controls);
+  for (const auto& [team, control] : controls) {
+    record.add_mutation({.owner = team}, {MutationType::control, {}, serialize(control)});
+  }
+}
+
+void Maintenance::write(const Metadata& metadata, const ClusterState& state, Version version,
+                        Instant now, RecordBuilder& record) {
+  const Bytes snapshot = serialize(metadata);
+  record.add_payload(kMetadataSnapshotStream, snapshot);
+  const double seconds = static_cast<double>(snapshot.size()) /
+                         static_cast<double>(options_.snapshot_bytes_per_second);
+  snapshot_time_ = now + std::max(options_.snapshot_interval, from_seconds(seconds));
+
+  const Version retention = state.limits.outcome_retention;
+  const Version horizon = state.subtract_service_versions(version, retention);
+  if (horizon > outcome_horizon_ + retention / 8) trim_outcomes(metadata, horizon, record);
+}
+
+// Earlier generations may have had more proxies, so every bucket is trimmed.
+void Maintenance::trim_outcomes(const Metadata& metadata, Version horizon, RecordBuilder& record) {
+  CIRRUS_PROBE("outcome records are trimmed");
+  outcome_horizon_ = horizon;
+  for (uint32_t index = 0; index < kOutcomeBucketCount; ++index) {
+    const TenantId bucket = get_outcome_bucket(index);
+    const Bytes horizon_key = make_outcome_horizon_key(bucket);
+    const Shard& shard = metadata.get_shards().find(horizon_key).value;
+    record.add_mutation(shard, {MutationType::byte_max, horizon_key,
+                                encode_big_endian(static_cast<uint64_t>(horizon))});
+    record.add_mutation(shard, {MutationType::clear_range, make_outcome_key(bucket, 0),
+                                make_outcome_key(bucket, horizon)});
+  }
+}
+
+}  // namespace cirrus::commit_proxy

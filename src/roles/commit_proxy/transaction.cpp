@@ -1,0 +1,75 @@
+#include "roles/commit_proxy/transaction.h"
+
+namespace cirrus::commit_proxy {
+
+namespace {
+
+// Adds the sizes of the keys to `key_bytes`. A single key counts once, as in the client.
+Status check_ranges(const KeyRangeList& ranges, size_t& key_bytes) {
+  for (const KeyRangeView& range : ranges) {
+    CIRRUS_RETURN_IF_ERROR(check_range(range.begin, range.end));
+    key_bytes += range.begin.size() + (range.is_single_key() ? 0 : range.end.size());
+  }
+  return {};
+}
+
+bool is_versionstamped(MutationType type) {
+  return type == MutationType::set_versionstamped_key ||
+         type == MutationType::set_versionstamped_value;
+}
+
+}  // namespace
+
+Result<RequestSummary> validate_request(const CommitRequest& request,
+                                        const rpc::Principal& principal) {
+  if (!principal.can_write(request.tenant)) {
+    return make_error(ErrorCode::permission_denied, "the credential cannot write tenant {:x}",
+                      request.tenant);
+  }
+  RequestSummary summary;
+  size_t content_bytes = 0;
+  CIRRUS_RETURN_IF_ERROR(check_ranges(request.read_ranges, content_bytes));
+  CIRRUS_RETURN_IF_ERROR(check_ranges(request.write_ranges, content_bytes));
+  for (const MutationView& mutation : request.mutations) {
+    CIRRUS_RETURN_IF_ERROR(check_mutation(mutation));
+    content_bytes += mutation.key.size() + mutation.value.size();
+    summary.has_versionstamps |= is_versionstamped(mutation.type);
+    summary.can_grow |= can_grow(mutation.type);
+  }
+  if (content_bytes > kMaxTransactionBytes) {
+    return make_error(ErrorCode::transaction_too_large,
+                      "the transaction has {} bytes; the limit is {}", content_bytes,
+                      kMaxTransactionBytes);
+  }
+  summary.byte_count = sizeof(Transaction) + request.read_ranges.get_byte_size() +
+                       request.write_ranges.get_byte_size() + request.mutations.get_byte_size() +
+                       request.mutations.size() * kTenantPrefixBytes;
+  // Tiny mutations are mostly encoding overhead, and a record must fit one frame.
+  if (summary.byte_count > 4 * kMaxTransactionBytes) {
+    return make_error(ErrorCode::transaction_too_large,
+                      "the transaction's {} mutations take {} encoded bytes; the limit is {}",
+                      request.mutations.size(), summary.byte_count, 4 * kMaxTransactionBytes);
+  }
+  return summary;
+}
+
+void substitute_versionstamps(CommitRequest& request, BytesView versionstamp) {
+  MutationList mutations;
+  mutations.reserve_bytes(request.mutations.get_byte_size());
+  for (const MutationView& mutation : request.mutations) {
+    if (mutation.type == MutationType::set_versionstamped_key) {
+      const Bytes key = substitute_versionstamp(mutation.key, versionstamp);
+      mutations.push_back({MutationType::set, key, mutation.value});
+      // The client cannot name this key among its write conflict ranges.
+      if (!request.do_mutations_conflict) request.write_ranges.push_back({key, get_key_after(key)});
+    } else if (mutation.type == MutationType::set_versionstamped_value) {
+      mutations.push_back(
+          {MutationType::set, mutation.key, substitute_versionstamp(mutation.value, versionstamp)});
+    } else {
+      mutations.push_back(mutation);
+    }
+  }
+  request.mutations = std::move(mutations);
+}
+
+}  // namespace cirrus::commit_proxy

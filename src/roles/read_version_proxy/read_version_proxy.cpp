@@ -1,0 +1,128 @@
+#include "roles/read_version_proxy/read_version_proxy.h"
+
+#include "base/probe.h"
+#include "roles/read_version_proxy/shard_locator.h"
+#include "roles/read_version_proxy/version_batcher.h"
+#include "rpc/service.h"
+
+namespace cirrus::read_version_proxy {
+namespace {
+
+class ReadVersionProxy final : public Role {
+ public:
+  ReadVersionProxy(RoleContext context, const ReadVersionProxyOptions& options,
+                   rpc::ServiceId service)
+      : context_(context),
+        options_(options),
+        start_version_(context.views.get()->get_generation().start_version),
+        health_(context, RoleKind::read_version_proxy, service),
+        batcher_(context, options, health_),
+        service_(context.transport, service) {
+    service_.add_handler(this, &ReadVersionProxy::handle_read_version);
+    service_.add_handler(this, &ReadVersionProxy::handle_locate);
+    service_.add_handler(this, &ReadVersionProxy::handle_find_tenant);
+  }
+
+  RoleHealth get_health() const override { return health_.get_health(); }
+
+  std::vector<Metric> get_metrics() const override {
+    return {{"transactions_total", static_cast<double>(transaction_count_)},
+            {"batches_total", static_cast<double>(batcher_.get_batch_count())}};
+  }
+
+ private:
+  const Metadata& get_metadata() const { return context_.metadata.get_metadata(); }
+
+  void handle_read_version(const ReadVersionRequest& request,
+                           rpc::Responder<ReadVersionReply> responder) {
+    transaction_count_ += request.transaction_count;
+    batcher_.add_request(std::move(responder));
+  }
+
+  Task<> handle_locate(LocateRequest request, rpc::Responder<LocateReply> responder) {
+    responder.send_result(co_await locate(std::move(request), responder.get_principal()));
+  }
+
+  Task<> handle_find_tenant(FindTenantRequest request, rpc::Responder<FindTenantReply> responder) {
+    responder.send_result(co_await find_tenant(std::move(request.name), responder.get_principal()));
+  }
+
+  Task<Result<LocateReply>> locate(LocateRequest request, rpc::Principal principal) {
+    const bool is_bucket = is_outcome_bucket(request.tenant);
+    if (!is_bucket && !principal.can_read(request.tenant)) {
+      co_return make_error(ErrorCode::permission_denied, "the credential cannot read tenant {:x}",
+                           request.tenant);
+    }
+    CIRRUS_CO_RETURN_IF_ERROR(check_range(request.range.begin, request.range.end));
+    Status status = co_await wait_for_metadata(start_version_);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    if (!is_bucket && get_metadata().find_tenant(request.tenant) == nullptr) {
+      status = co_await wait_for_current_metadata();
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+      if (get_metadata().find_tenant(request.tenant) == nullptr) {
+        co_return make_error(ErrorCode::tenant_not_found, "no tenant has id {:x}", request.tenant);
+      }
+    }
+    auto shards = locate_shards(get_metadata(), request, options_.max_located_shards);
+    CIRRUS_CO_RETURN_IF_ERROR(shards);
+    co_return LocateReply{*std::move(shards)};
+  }
+
+  Task<Result<FindTenantReply>> find_tenant(Bytes name, rpc::Principal principal) {
+    CIRRUS_CO_RETURN_IF_ERROR(check_tenant_name(name));
+    const Status status = co_await wait_for_current_metadata();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    const TenantInfo* tenant = get_metadata().find_tenant_by_name(name);
+    // A tenant's credential does not reveal which other tenants exist.
+    if (!principal.can_read(tenant == nullptr ? 0 : tenant->id)) {
+      co_return make_error(ErrorCode::permission_denied, "the credential cannot read tenant \"{}\"",
+                           escape_bytes(name));
+    }
+    if (tenant == nullptr) {
+      co_return make_error(ErrorCode::tenant_not_found, "no tenant is named \"{}\"",
+                           escape_bytes(name));
+    }
+    auto shards = locate_shards(get_metadata(), {tenant->id, {{}, Bytes(kRelativeKeyEnd)}},
+                                options_.max_located_shards);
+    CIRRUS_CO_RETURN_IF_ERROR(shards);
+    co_return FindTenantReply{tenant->id, *std::move(shards)};
+  }
+
+  // Returns once the follower has every delta that was acknowledged before the call.
+  Task<Status> wait_for_current_metadata() {
+    const VersionBatcher::VersionFuture batch = batcher_.join_next_batch();
+    const Result<CommittedVersionReply>& reply = co_await batch;
+    CIRRUS_CO_RETURN_IF_ERROR(reply);
+    co_return co_await wait_for_metadata(reply->last_delta_version);
+  }
+
+  Task<Status> wait_for_metadata(Version version) {
+    const bool is_reached =
+        co_await context_.metadata.wait_for_position(version, options_.metadata_timeout);
+    if (is_reached) co_return Status();
+    CIRRUS_PROBE("the metadata of a read version proxy lags");
+    co_return make_error(ErrorCode::unavailable, "the metadata is at version {}, below {}",
+                         context_.metadata.get_position(), version);
+  }
+
+  RoleContext context_;
+  ReadVersionProxyOptions options_;
+  Version start_version_;
+  uint64_t transaction_count_ = 0;
+  HealthReporter health_;
+  VersionBatcher batcher_;
+  rpc::Service service_;
+};
+
+}  // namespace
+}  // namespace cirrus::read_version_proxy
+
+namespace cirrus {
+
+std::unique_ptr<Role> start_read_version_proxy(RoleContext context,
+                                               const ReadVersionProxyOptions& options,
+                                               rpc::ServiceId service) {
+  return std::make_unique<read_version_proxy::ReadVersionProxy>(context, options, service);
+}
+
+}  // namespace cirrus

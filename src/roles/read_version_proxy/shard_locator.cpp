@@ -1,0 +1,45 @@
+#include "roles/read_version_proxy/shard_locator.h"
+
+#include <algorithm>
+
+namespace cirrus::read_version_proxy {
+
+namespace {
+
+std::vector<rpc::Endpoint> get_ready_replicas(const Team* team) {
+  std::vector<rpc::Endpoint> replicas;
+  if (team == nullptr) return replicas;
+  for (const TeamMember& member : team->members) {
+    if (member.is_ready) replicas.push_back(member.node.get_storage_endpoint());
+  }
+  return replicas;
+}
+
+}  // namespace
+
+Result<std::vector<ShardLocation>> locate_shards(const Metadata& metadata,
+                                                 const LocateRequest& request,
+                                                 size_t max_shard_count) {
+  const KeyRange tenant_range = get_tenant_range(request.tenant);
+  KeyRange remaining = make_absolute_range(request.tenant, request.range.begin, request.range.end);
+  if (remaining.is_empty()) remaining = make_single_key_range(remaining.begin);
+  remaining = remaining.intersect(tenant_range);
+
+  std::vector<ShardLocation> locations;
+  while (!remaining.is_empty() && locations.size() < max_shard_count) {
+    const auto shard = request.is_reverse ? metadata.get_shards().find_before(remaining.end)
+                                          : metadata.get_shards().find(remaining.begin);
+    const KeyRange range = shard.get_range().intersect(tenant_range);
+    locations.push_back({{Bytes(get_relative_key(range.begin)), Bytes(get_relative_key(range.end))},
+                         get_ready_replicas(metadata.find_team(shard.value.owner))});
+    if (locations.back().replicas.empty()) {
+      return make_error(ErrorCode::unavailable, "shard {} has no ready replica",
+                        locations.back().range.to_string());
+    }
+    request.is_reverse ? remaining.end = range.begin : remaining.begin = range.end;
+  }
+  if (request.is_reverse) std::ranges::reverse(locations);
+  return locations;
+}
+
+}  // namespace cirrus::read_version_proxy

@@ -1,0 +1,95 @@
+#include "roles/read_version_proxy/version_batcher.h"
+
+#include "base/probe.h"
+#include "protocol/log_messages.h"
+
+namespace cirrus::read_version_proxy {
+
+VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOptions& options,
+                               HealthReporter& health)
+    : context_(context),
+      options_(options),
+      health_(health),
+      view_(context.views.get()),
+      batch_tasks_(context.runtime.get_scheduler()),
+      tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(send_batches());
+}
+
+void VersionBatcher::add_request(rpc::Responder<ReadVersionReply> responder) {
+  Batch& batch = get_next_batch();
+  if (batch.responders.size() >= options_.max_queued_requests) {
+    CIRRUS_PROBE("the read version queue is full");
+    return responder.fail(make_error(ErrorCode::server_overloaded,
+                                     "{} read version requests are queued",
+                                     batch.responders.size()));
+  }
+  batch.responders.push_back(std::move(responder));
+}
+
+VersionBatcher::VersionFuture VersionBatcher::join_next_batch() { return get_next_batch().result; }
+
+VersionBatcher::Batch& VersionBatcher::get_next_batch() {
+  if (!next_batch_.has_value()) {
+    next_batch_ = Batch{};
+    has_next_batch_.notify_all();
+  }
+  return *next_batch_;
+}
+
+Task<> VersionBatcher::send_batches() {
+  Instant earliest_start;
+  while (true) {
+    while (!next_batch_.has_value()) co_await has_next_batch_.wait();
+    co_await batch_tasks_.wait_until_at_most(options_.max_batches_in_flight - 1);
+    const Duration delay = earliest_start - context_.runtime.get_time();
+    if (delay > 0s) co_await sleep_for(delay);
+    co_await wait_for_phase(TurnPhase::end_of_turn);
+
+    const auto proxy_count = static_cast<int64_t>(view_->read_version_proxies.size());
+    earliest_start = context_.runtime.get_time() + options_.min_batch_interval * proxy_count;
+    batch_tasks_.spawn(run_batch(*std::exchange(next_batch_, std::nullopt)));
+  }
+}
+
+Task<> VersionBatcher::run_batch(Batch batch) {
+  Result<CommittedVersionReply> result = co_await fetch_confirmed_version();
+  for (rpc::Responder<ReadVersionReply>& responder : batch.responders) {
+    result.is_ok() ? responder.reply({result->committed_version})
+                   : responder.fail(result.get_error());
+  }
+  batch.result.set_value(std::move(result));
+}
+
+// Recovery fences a replica of every log group before a new generation commits, so the
+// confirmations of one whole group prove that the sequencer's answer is current.
+Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version() {
+  const std::vector<LogGroup>& groups = view_->get_generation().log_groups;
+  const std::vector<RoleInstance>& logs = groups[batch_count_++ % groups.size()].replicas;
+  const RoleInstance& sequencer = view_->transaction_roles.sequencer;
+
+  auto version_call = context_.transport.call(sequencer.get_endpoint(), CommittedVersionRequest{});
+  std::vector<rpc::Call<rpc::Empty>> confirmations;
+  confirmations.reserve(logs.size());
+  for (const RoleInstance& log : logs) {
+    confirmations.push_back(context_.transport.call(log.get_endpoint(), ConfirmOpenRequest{}));
+  }
+  for (size_t index = 0; index < logs.size(); ++index) {
+    const Result<rpc::Empty> confirmation = co_await confirmations[index];
+    if (!confirmation.is_ok()) co_return convert_error(logs[index], confirmation.get_error());
+  }
+  Result<CommittedVersionReply> reply = co_await version_call;
+  if (!reply.is_ok()) co_return convert_error(sequencer, reply.get_error());
+  co_return reply;
+}
+
+Error VersionBatcher::convert_error(const RoleInstance& peer, const Error& error) {
+  CIRRUS_PROBE("a read version batch is not confirmed");
+  const bool is_unreachable = is_connection_error(error);
+  if (is_unreachable) health_.suspect_node(peer.node.id);
+  return make_error(is_unreachable ? ErrorCode::unavailable : ErrorCode::generation_ended,
+                    "{} did not confirm generation {}: {}", peer.node.address.to_string(),
+                    view_->get_generation().id, error.to_string());
+}
+
+}  // namespace cirrus::read_version_proxy

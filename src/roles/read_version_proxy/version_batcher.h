@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/health_reporter.h"
+#include "protocol/proxy_messages.h"
+#include "protocol/sequencer_messages.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
+#include "rpc/responder.h"
+#include "runtime/future.h"
+
+namespace cirrus::read_version_proxy {
+
+// Obtains the committed version for batches of requests. A request joins only a batch that has not
+// been sent, so its answer reflects every commit acknowledged before it arrived.
+class VersionBatcher {
+ public:
+  using VersionFuture = Future<Result<CommittedVersionReply>>;
+
+  VersionBatcher(RoleContext context, const ReadVersionProxyOptions& options,
+                 HealthReporter& health);
+
+  void add_request(rpc::Responder<ReadVersionReply> responder);
+
+  // For the proxy's own handlers.
+  VersionFuture join_next_batch();
+
+  uint64_t get_batch_count() const { return batch_count_; }
+
+ private:
+  struct Batch {
+    std::vector<rpc::Responder<ReadVersionReply>> responders;
+    VersionFuture result;
+  };
+
+  Batch& get_next_batch();
+  Task<> send_batches();
+  Task<> run_batch(Batch batch);
+  Task<Result<CommittedVersionReply>> fetch_confirmed_version();
+  Error convert_error(const RoleInstance& peer, const Error& error);
+
+  RoleContext context_;
+  ReadVersionProxyOptions options_;
+  HealthReporter& health_;
+  std::shared_ptr<const ClusterView> view_;  // Of the generation that this proxy serves.
+  std::optional<Batch> next_batch_;
+  Condition has_next_batch_;
+  uint64_t batch_count_ = 0;
+  TaskGroup batch_tasks_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::read_version_proxy

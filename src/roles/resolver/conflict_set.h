@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/hash_map.h"
+#include "protocol/resolver_messages.h"
+#include "roles/resolver/write_history.h"
+
+namespace cirrus::resolver {
+
+// The writes of the read window. It accepts a transaction if no write after its read version
+// intersects one of its reads.
+class ConflictSet {
+ public:
+  // Read versions below `start_version` are too old.
+  ConflictSet(Version start_version, Version read_window, size_t key_table_slot_count);
+
+  // Keys that `owned_range` adds to the previous batch's count as written at the previous batch's
+  // version, because another resolver holds their history. Requires: versions increase.
+  void begin_batch(Version version, const KeyRange& owned_range);
+
+  // Checks a transaction against all earlier ones, including those of the current batch, and
+  // records its writes if it is accepted.
+  Verdict resolve_transaction(const ConflictRanges& transaction);
+
+  size_t get_key_byte_size() const { return keys_.get_byte_size(); }
+
+ private:
+  struct TenantWrites {
+    WriteHistory keys;
+    WriteHistory ranges;
+  };
+
+  // A direct-mapped cache that decides most reads of single keys without the history.
+  struct KeySlot {
+    TenantId tenant = 0;
+    uint64_t key_hash = 0;
+    Version version = 0;
+    Version evicted_version = 0;  // The newest write of any other key of this slot.
+  };
+
+  struct GainedRange {
+    KeyRange range;
+    Version version = 0;
+  };
+
+  bool has_conflict(TenantWrites& writes, const ConflictRanges& transaction, KeyRangeView read);
+  bool is_key_written(TenantWrites& writes, const ConflictRanges& transaction, KeyRangeView read);
+  bool is_range_gained(const ConflictRanges& transaction, KeyRangeView read) const;
+  void record_write(TenantWrites& writes, TenantId tenant, KeyRangeView range);
+  void record_ownership(const KeyRange& owned_range);
+  void discard_old_writes();
+
+  KeySlot& get_slot(uint64_t key_hash) { return slots_[key_hash & (slots_.size() - 1)]; }
+
+  Version read_window_;
+  Version version_;
+  Version oldest_read_version_;
+  Version discarded_version_;
+  KeyRange owned_range_;
+  std::deque<GainedRange> gained_ranges_;
+  KeyArena keys_;
+  HashMap<TenantId, TenantWrites> tenants_;
+  std::vector<KeySlot> slots_;
+};
+
+}  // namespace cirrus::resolver

@@ -1,0 +1,95 @@
+#include "roles/resolver/write_history.h"
+
+#include <algorithm>
+
+namespace cirrus::resolver {
+
+namespace {
+
+constexpr std::array<uint64_t, 4> kBlockSizes = {16384, 2048, 256, 32};
+
+// Returns the size of the largest block that begins at `begin` and ends by `end`, or 1.
+uint64_t choose_block_size(uint64_t begin, uint64_t end) {
+  if (begin % kBlockSizes.back() != 0) return 1;
+  for (const uint64_t size : kBlockSizes) {
+    if (begin % size == 0 && begin + size <= end) return size;
+  }
+  return 1;
+}
+
+}  // namespace
+
+KeyRangeView KeyArena::store_range(KeyRangeView range, Version version) {
+  const BytesView end = store_key(range.end, version);
+  if (range.is_single_key()) return {end.substr(0, range.begin.size()), end};
+  return {store_key(range.begin, version), end};
+}
+
+BytesView KeyArena::store_key(BytesView key, Version version) {
+  if (chunks_.empty() || chunks_.back().bytes.size() + key.size() > kChunkBytes) {
+    chunks_.emplace_back().bytes.reserve(kChunkBytes);
+  }
+  Chunk& chunk = chunks_.back();
+  chunk.last_version = version;
+  chunk.bytes.append(key);
+  return BytesView(chunk.bytes).substr(chunk.bytes.size() - key.size());
+}
+
+void KeyArena::discard_through(Version version) {
+  while (!chunks_.empty() && chunks_.front().last_version <= version) chunks_.pop_front();
+}
+
+bool WriteHistory::intersects_after(KeyRangeView range, Version read_version) {
+  const uint64_t end = first_sequence_ + writes_.size();
+  for (uint64_t sequence = find_first_after(read_version); sequence < end;) {
+    const uint64_t block_size = choose_block_size(sequence, end);
+    if (block_size == 1) {
+      if (do_ranges_intersect(writes_[sequence - first_sequence_].range, range)) return true;
+    } else {
+      const Summary& summary = get_summary({sequence, block_size});
+      const auto written = std::ranges::upper_bound(summary, range.begin, {}, &KeyRangeView::end);
+      if (written != summary.end() && written->begin < range.end) return true;
+    }
+    sequence += block_size;
+  }
+  return false;
+}
+
+// Searches from the end, because most read versions are recent.
+uint64_t WriteHistory::find_first_after(Version version) const {
+  size_t distance = 1;
+  while (distance < writes_.size() && writes_[writes_.size() - distance].version > version) {
+    distance *= 2;
+  }
+  const auto first = std::ranges::upper_bound(writes_.end() - std::min(distance, writes_.size()),
+                                              writes_.end(), version, {}, &Write::version);
+  return first_sequence_ + (first - writes_.begin());
+}
+
+const WriteHistory::Summary& WriteHistory::get_summary(Block block) {
+  Summary& summary = summaries_[block];
+  if (!summary.empty()) return summary;
+  Summary ranges;
+  ranges.reserve(block.size);
+  for (uint64_t offset = 0; offset < block.size; ++offset) {
+    ranges.push_back(writes_[block.begin - first_sequence_ + offset].range);
+  }
+  std::ranges::sort(ranges, {}, &KeyRangeView::begin);
+  for (const KeyRangeView& range : ranges) {
+    if (summary.empty() || summary.back().end < range.begin) {
+      summary.push_back(range);
+    } else {
+      summary.back().end = std::max(summary.back().end, range.end);
+    }
+  }
+  return summary;
+}
+
+void WriteHistory::discard_through(Version version) {
+  const uint64_t first_kept = find_first_after(version);
+  writes_.erase(writes_.begin(), writes_.begin() + (first_kept - first_sequence_));
+  first_sequence_ = first_kept;
+  summaries_.erase(summaries_.begin(), summaries_.lower_bound({first_kept, 0}));
+}
+
+}  // namespace cirrus::resolver

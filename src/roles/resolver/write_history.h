@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/packed_list.h"
+#include "protocol/identifiers.h"
+
+namespace cirrus::resolver {
+
+// Owns the keys of recent writes, and frees them in bulk.
+class KeyArena {
+ public:
+  // The result is valid until discard_through(version). Requires: versions do not decrease.
+  KeyRangeView store_range(KeyRangeView range, Version version);
+  void discard_through(Version version);
+  size_t get_byte_size() const { return chunks_.size() * kChunkBytes; }
+
+ private:
+  static constexpr size_t kChunkBytes = 256 * kKibibyte;
+
+  struct Chunk {
+    Bytes bytes;
+    Version last_version = 0;
+  };
+
+  BytesView store_key(BytesView key, Version version);
+
+  std::deque<Chunk> chunks_;
+};
+
+// Written ranges in version order. A query examines only the writes after its read version: a few
+// by scanning, and many through sorted summaries of aligned blocks, which are built on first use.
+// An append therefore never pays for ordering, and a query is logarithmic in the writes it covers.
+class WriteHistory {
+ public:
+  // Requires: versions do not decrease, and the keys of `range` stay valid while it is queried.
+  void append(KeyRangeView range, Version version) { writes_.push_back({range, version}); }
+
+  // Whether a write after `read_version` intersects the non-empty `range`.
+  // Requires: read_version is at or above every discarded version.
+  bool intersects_after(KeyRangeView range, Version read_version);
+
+  void discard_through(Version version);
+  bool is_empty() const { return writes_.empty(); }
+
+ private:
+  struct Write {
+    KeyRangeView range;
+    Version version = 0;
+  };
+
+  // The union of a block's ranges: disjoint and sorted.
+  using Summary = std::vector<KeyRangeView>;
+
+  // The block of `size` writes that begins at the sequence number `begin`.
+  struct Block {
+    uint64_t begin = 0;
+    uint64_t size = 0;
+
+    friend auto operator<=>(const Block&, const Block&) = default;
+  };
+
+  uint64_t find_first_after(Version version) const;
+  const Summary& get_summary(Block block);
+
+  std::vector<Write> writes_;
+  uint64_t first_sequence_ = 0;  // The sequence number of writes_[0].
+  std::map<Block, Summary> summaries_;
+};
+
+inline bool do_ranges_intersect(KeyRangeView left, KeyRangeView right) {
+  return left.begin < right.end && right.begin < left.end;
+}
+
+}  // namespace cirrus::resolver

@@ -1,0 +1,71 @@
+#include "roles/sequencer/version_chain.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace cirrus::sequencer {
+
+namespace {
+
+constexpr Duration kVersionDuration = Duration(1s) / kVersionsPerSecond;
+
+}  // namespace
+
+VersionChain::VersionChain(const Generation& generation, Version max_versions_in_flight,
+                           Instant now)
+    : max_versions_in_flight_(max_versions_in_flight),
+      granted_version_(generation.start_version),
+      committed_version_(generation.start_version),
+      last_delta_version_(generation.start_version),
+      granted_time_(now) {
+  for (const LogGroup& group : generation.log_groups) {
+    for (const RoleInstance& log : group.replicas) {
+      logs_[log.service] = {log.node.id, generation.start_version};
+    }
+  }
+}
+
+VersionGrant VersionChain::grant_version(uint32_t proxy_index, BatchKind kind, Instant now) {
+  CIRRUS_ASSERT(can_grant());
+  const Version previous_version = granted_version_;
+  const Version step = std::max<Version>(1, (now - granted_time_) / kVersionDuration);
+  granted_time_ += step * kVersionDuration;
+  granted_version_ += step;
+  if (granted_version_ > get_version_limit()) {
+    CIRRUS_PROBE("versions in flight reach their limit");
+    granted_version_ = get_version_limit();
+  }
+  open_batches_.push_back({granted_version_, proxy_index, kind});
+  return {previous_version, granted_version_, kind == BatchKind::transactions};
+}
+
+std::vector<OpenBatch> VersionChain::record_durable_version(rpc::ServiceId log, Version version) {
+  const auto reporter = logs_.find(log);
+  if (reporter == logs_.end()) return {};
+  reporter->second.durable_version = std::max(reporter->second.durable_version, version);
+
+  Version durable_version = granted_version_;
+  for (const auto& [service, progress] : logs_) {
+    durable_version = std::min(durable_version, progress.durable_version);
+  }
+  std::vector<OpenBatch> committed_batches;
+  while (!open_batches_.empty() && open_batches_.front().version <= durable_version) {
+    committed_version_ = open_batches_.front().version;
+    if (open_batches_.front().kind == BatchKind::delta) last_delta_version_ = committed_version_;
+    committed_batches.push_back(open_batches_.front());
+    open_batches_.pop_front();
+  }
+  return committed_batches;
+}
+
+std::vector<NodeId> VersionChain::find_lagging_logs() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [service, progress] : logs_) {
+    if (progress.durable_version <= committed_version_) nodes.push_back(progress.node);
+  }
+  if (nodes.size() == logs_.size()) nodes.clear();
+  return nodes;
+}
+
+}  // namespace cirrus::sequencer

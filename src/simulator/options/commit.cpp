@@ -1,0 +1,30 @@
+#include "simulator/option_randomization.h"
+
+namespace cirrus::simulator {
+
+void randomize_options(Random& random, SequencerOptions& options) {
+  if (random.draw_boolean(0.3)) options.idle_batch_interval = random.draw_duration(20ms, 200ms);
+  if (random.draw_boolean(0.3)) options.follow_up_delay = random.draw_duration(100us, 20ms);
+}
+
+void randomize_options(Random& random, ReadVersionProxyOptions& options) {
+  if (random.draw_boolean(0.3)) options.min_batch_interval = random.draw_duration(0ms, 2ms);
+  if (random.draw_boolean(0.3)) options.max_batches_in_flight = random.draw_between(1, 8);
+  if (random.draw_boolean(0.1)) options.max_queued_requests = random.draw_between(2, 10);
+  if (random.draw_boolean(0.3)) options.max_located_shards = random.draw_between(1, 3);
+}
+
+void randomize_options(Random& random, CommitProxyOptions& options) {
+  if (random.draw_boolean(0.3)) options.min_batch_interval = random.draw_duration(0ms, 2ms);
+  if (random.draw_boolean(0.3)) options.max_batches_in_flight = random.draw_between(1, 8);
+  if (random.draw_boolean(0.2)) options.max_batch_transactions = random.draw_between(1, 8);
+  if (random.draw_boolean(0.2)) options.max_batch_bytes = random.draw_between(1, 4 * kKibibyte);
+  if (random.draw_boolean(0.1)) options.max_queued_bytes = random.draw_between(2, 64) * kKibibyte;
+  if (random.draw_boolean(0.7)) options.snapshot_interval = random.draw_duration(200ms, 5s);
+}
+
+void randomize_options(Random& random, ResolverOptions& options) {
+  if (random.draw_boolean(0.5)) options.key_table_slot_count = 1 << random.draw_between(0, 6);
+}
+
+}  // namespace cirrus::simulator
