@@ -22,6 +22,8 @@ struct VersionLimits {
   Version max_commit_expiry = 5 * kVersionsPerSecond;
   // Commit ids stay readable for this long, recovery jumps excluded.
   Version outcome_retention = 600 * kVersionsPerSecond;
+
+  friend bool operator==(const VersionLimits&, const VersionLimits&) = default;
 };
 
 // The settings that an operator can change on a live cluster. A count of 0 means automatic.
@@ -42,6 +44,8 @@ struct ClusterConfiguration {
 // `replica_count` logs in distinct zones with identical contents.
 struct LogGroup {
   std::vector<RoleInstance> replicas;
+
+  friend bool operator==(const LogGroup&, const LogGroup&) = default;
 };
 
 // The logs of one generation. They serve the versions in (begin_version, end version], where the
@@ -56,12 +60,16 @@ struct Generation {
   std::vector<LogGroup> log_groups;
 
   size_t get_group_index(StreamId stream) const { return stream % log_groups.size(); }
+
+  friend bool operator==(const Generation&, const Generation&) = default;
 };
 
 // The versions in (from_version, to_version] that a recovery skipped.
 struct VersionJump {
   Version from_version = 0;
   Version to_version = 0;
+
+  friend bool operator==(const VersionJump&, const VersionJump&) = default;
 };
 
 struct ClusterState {
@@ -77,6 +85,8 @@ struct ClusterState {
 
   // Returns the version `span` before `version`, not counting recovery jumps; at least 0.
   Version subtract_service_versions(Version version, Version span) const;
+
+  friend bool operator==(const ClusterState&, const ClusterState&) = default;
 };
 
 // The roles whose loss ends the generation, apart from the logs.

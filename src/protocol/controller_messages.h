@@ -2,8 +2,11 @@
 
 // Requests to kControllerService. A node that is not the controller answers unknown_service.
 
+#include <optional>
+#include <string>
 #include <vector>
 
+#include "protocol/metadata.h"
 #include "protocol/node_messages.h"
 
 namespace cirrus {
@@ -59,6 +62,103 @@ struct WatchClientViewRequest {
   static constexpr rpc::MessageSpec kSpec{"controller.watch_client_view", rpc::Access::tenant,
                                           false};
   using Item = ClientView;
+};
+
+enum class RecoveryPhase : uint8_t { claim, fence, recruit, publish, complete };
+
+inline std::string_view get_phase_name(RecoveryPhase phase) {
+  switch (phase) {
+    case RecoveryPhase::claim:
+      return "claim";
+    case RecoveryPhase::fence:
+      return "fence";
+    case RecoveryPhase::recruit:
+      return "recruit";
+    case RecoveryPhase::publish:
+      return "publish";
+    case RecoveryPhase::complete:
+      return "complete";
+  }
+  return "unknown";
+}
+
+// The running recovery, or the last one if `phase` is complete.
+struct RecoveryStatus {
+  RecoveryPhase phase = RecoveryPhase::claim;
+  std::string reason;
+  std::string waiting_for;
+  std::string last_error;  // Why the previous attempt failed.
+  uint32_t attempt_count = 0;
+  Duration duration{};
+  // The generation that is being replaced; 0 until the register has been read.
+  GenerationId previous_generation = 0;
+};
+
+struct TeamStatus {
+  Team team;
+  uint32_t shard_count = 0;
+  uint32_t incoming_shard_count = 0;
+};
+
+struct ControllerStatus {
+  Address address;
+  RecoveryStatus recovery;
+  std::optional<ClusterView> view;  // The last one that this controller published.
+  std::vector<NodeStatus> nodes;
+  Version committed_version = 0;
+
+  // From the committed metadata at `metadata_position`.
+  Version metadata_position = 0;
+  std::vector<TeamStatus> teams;
+  uint64_t tenant_count = 0;
+};
+
+struct ControllerStatusRequest {
+  static constexpr rpc::MessageSpec kSpec{"controller.get_status", rpc::Access::administrator};
+  using Reply = ControllerStatus;
+};
+
+struct ShardReplicas {
+  KeyRange range;  // Absolute.
+  TeamId team = kNoTeam;
+  std::vector<NodeInfo> replicas;  // The ready members of `team`.
+};
+
+struct ListShardsReply {
+  std::vector<ShardReplicas> shards;  // Adjacent; the first one contains `begin_key`.
+};
+
+// Returns a bounded number of shards from the controller's committed metadata, which may be stale.
+struct ListShardsRequest {
+  static constexpr rpc::MessageSpec kSpec{"controller.list_shards", rpc::Access::administrator};
+  using Reply = ListShardsReply;
+
+  Bytes begin_key;
+};
+
+// Changes the fields that are set, and replies with the configuration once it is in the register.
+// Repeating a request has no further effect.
+struct ConfigureRequest {
+  static constexpr rpc::MessageSpec kSpec{"controller.configure", rpc::Access::administrator};
+  using Reply = ClusterConfiguration;
+
+  std::optional<uint32_t> commit_proxy_count;
+  std::optional<uint32_t> read_version_proxy_count;
+  std::optional<uint32_t> resolver_count;
+  std::optional<uint32_t> log_group_count;
+  std::optional<uint32_t> spare_storage_count;
+  std::vector<NodeId> nodes_to_drain;
+  std::vector<NodeId> nodes_to_undrain;
+};
+
+// Lets the recovery of `generation` proceed with one restarted log of a group instead of a
+// majority. Acknowledged commits are lost if that log's disk is an old copy.
+struct RecoverFromFewerLogsRequest {
+  static constexpr rpc::MessageSpec kSpec{"controller.recover_from_fewer_logs",
+                                          rpc::Access::administrator};
+  using Reply = rpc::Empty;
+
+  GenerationId generation = 0;
 };
 
 }  // namespace cirrus

@@ -1,0 +1,54 @@
+#pragma once
+
+// The state of a cluster as an outside observer sees it, for tools and tests.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster_file.h"
+#include "protocol/controller_messages.h"
+#include "rpc/transport.h"
+
+namespace cirrus {
+
+struct StatusOptions {
+  // Whether to ask every node for its metrics and a current report. Otherwise the reports are those
+  // of the last heartbeats.
+  bool include_metrics = false;
+  // Bounds each of the few consecutive steps.
+  Duration request_timeout = 1s;
+  // Further nodes to ask when no controller answers.
+  std::vector<Address> known_addresses;
+};
+
+struct ObservedNode : NodeStatus {
+  std::vector<RoleMetrics> metrics;
+};
+
+struct ClusterStatus {
+  // A proxy issued a read version, and every shard has a live replica.
+  bool is_available = false;
+  // Every shard and every retained log has `replica_count` live replicas.
+  bool is_fully_replicated = false;
+  // One sentence for each cause of unavailability, missing redundancy or other degradation.
+  std::vector<std::string> problems;
+
+  // Absent if no controller answered. Its `nodes` and `view` are moved to the members below.
+  std::optional<ControllerStatus> controller;
+  std::optional<ClusterView> view;  // The newest one found.
+  std::vector<ObservedNode> nodes;  // In address order.
+
+  GenerationId get_generation() const { return view ? view->get_generation().id : 0; }
+  const ObservedNode* find_node(NodeId node) const;
+};
+
+// Asks the controller or, in an outage, the coordinators' nodes and every node that they know of.
+Task<ClusterStatus> fetch_cluster_status(rpc::Transport& transport, ClusterFile cluster_file,
+                                         StatusOptions options = {});
+
+// Returns the distinct roles that `node` runs, in the order of RoleKind. A log counts only in the
+// current generation, and storage only in a team.
+std::vector<RoleKind> get_active_roles(const ClusterStatus& status, const ObservedNode& node);
+
+}  // namespace cirrus
