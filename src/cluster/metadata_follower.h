@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/view_holder.h"
+#include "protocol/log_messages.h"
 #include "protocol/metadata.h"
 #include "rpc/transport.h"
 #include "runtime/monotonic_value.h"
@@ -33,6 +34,9 @@ class MetadataFollower {
 
  private:
   Task<> follow_streams();
+  Task<> follow_deltas();
+  Task<> load_snapshot();
+  Status apply_entry(const StreamEntry& entry);
 
   rpc::Transport& transport_;
   ViewHolder& views_;

@@ -10,6 +10,11 @@ struct StreamCursorOptions {
   // Whether to deliver only committed versions. Such a cursor never rolls back, and is told of
   // progress without entries only a few times a second.
   bool is_committed_only = false;
+  // Whether to continue at the oldest retained version instead of failing with stream_trimmed.
+  // This suits a stream in which each entry replaces the earlier ones.
+  bool skips_trimmed_versions = false;
+  // The reader's own node. A replica on it is tried first.
+  NodeId local_node = 0;
 };
 
 struct CursorBatch {
@@ -28,7 +33,7 @@ class StreamCursor {
   ~StreamCursor();
 
   // Waits through any outage. Fails only with stream_trimmed, when the logs no longer retain the
-  // position.
+  // position. Cancelling the task loses no batch.
   Task<Result<CursorBatch>> read_next();
 
  private:

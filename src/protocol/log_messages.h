@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/cluster_state.h"
@@ -87,6 +88,23 @@ struct StreamBatch {
   Version end_version = 0;
   // May exceed end_version when the reader lags. Later entries may yet be discarded.
   Version known_committed_version = 0;
+};
+
+// Streams the entries of `stream` after `position`. Use it through StreamCursor. The stream ends
+// with end_of_stream when the log has no more to send, which may be short of `end_version`, or with
+// stream_trimmed or data_corrupt. Heartbeats replace the transport's monitoring.
+struct SubscribeRequest {
+  static constexpr rpc::MessageSpec kSpec{"log.subscribe", rpc::Access::node, false};
+  using Item = StreamBatch;
+
+  StreamId stream = 0;
+  Version position = 0;
+  // The end of an old generation's range, all of which is committed.
+  std::optional<Version> end_version;
+  bool is_committed_only = false;
+  bool skips_trimmed_versions = false;
+  // The longest pause between batches while the subscriber is up to date.
+  Duration heartbeat_interval{};
 };
 
 }  // namespace cirrus

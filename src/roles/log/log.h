@@ -4,10 +4,9 @@
 
 #include "cluster/role.h"
 #include "protocol/log_messages.h"
+#include "roles/log/log_options.h"
 
 namespace cirrus {
-
-struct LogOptions {};
 
 // All logs on one node. It deletes a log once a view with a later generation omits it.
 class LogHost {

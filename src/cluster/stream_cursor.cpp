@@ -1,0 +1,188 @@
+#include "cluster/stream_cursor.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "cluster/stream_cursor_failover.h"
+#include "runtime/combinators.h"
+
+namespace cirrus {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 100ms;
+constexpr Duration kCommittedOnlyHeartbeatInterval = 250ms;
+
+Task<> wait_for_view_change(ViewHolder& views, const ClusterView* known_view) {
+  if (views.get().get() == known_view) co_await views.wait_for_change();
+}
+
+}  // namespace
+
+class StreamCursor::Implementation {
+ public:
+  Implementation(rpc::Transport& transport, ViewHolder& views, StreamId stream, Version position,
+                 StreamCursorOptions options)
+      : transport_(transport),
+        runtime_(transport.get_runtime()),
+        views_(views),
+        stream_(stream),
+        options_(options),
+        position_(position),
+        known_committed_version_(position),
+        failover_(options.local_node, runtime_.get_random().draw_bits()) {}
+
+  Task<Result<CursorBatch>> read_next() {
+    if (views_.get() == nullptr) co_await views_.wait_for_generation(0);
+    while (true) {
+      if (std::optional<CursorBatch> rollback = adopt_view()) co_return *std::move(rollback);
+      if (!subscription_.has_value()) {
+        if (const Duration delay = retry_time_ - runtime_.get_time(); delay > 0s) {
+          co_await views_.wait_for_change(delay);
+          retry_time_ = {};
+          continue;
+        }
+        const Status status = subscribe();
+        CIRRUS_CO_RETURN_IF_ERROR(status);
+      }
+      if (subscription_->received.has_value()) {
+        if (std::optional<CursorBatch> batch = consume_received()) co_return *std::move(batch);
+      } else if (subscription_->stream.is_ready()) {
+        co_await receive();
+      } else {
+        co_await race(receive(), wait_for_view_change(views_, view_.get()));
+      }
+    }
+  }
+
+ private:
+  struct Subscription {
+    rpc::Stream<StreamBatch> stream;
+    NodeId node = 0;
+    std::optional<Version> end_version;
+    // When the next item is due, before the failover's grace period.
+    Instant due_time;
+    std::optional<Result<StreamBatch>> received;
+  };
+
+  Duration get_heartbeat_interval() const {
+    return options_.is_committed_only ? kCommittedOnlyHeartbeatInterval : kHeartbeatInterval;
+  }
+
+  // Returns a rollback if the newest view ends a generation of which uncommitted versions were
+  // delivered. The recovery may have discarded them.
+  std::optional<CursorBatch> adopt_view() {
+    if (view_ == views_.get()) return std::nullopt;
+    const GenerationId previous_generation = view_ == nullptr ? 0 : view_->get_generation().id;
+    const bool is_first_view = view_ == nullptr;
+    view_ = views_.get();
+    if (!is_first_view && view_->get_generation().id == previous_generation) return std::nullopt;
+
+    const Version delivered_version = position_;
+    position_ = std::min(position_, known_committed_version_);
+    known_committed_version_ =
+        std::max(known_committed_version_, view_->get_generation().start_version);
+    end_subscription();
+    if (position_ == delivered_version) return std::nullopt;
+    CIRRUS_PROBE("stream cursor rolls back at a generation change");
+    runtime_.log(Severity::debug, "stream_rolled_back", "stream {} from version {} to {}", stream_,
+                 delivered_version, position_);
+    return CursorBatch{position_, {{}, position_, known_committed_version_}};
+  }
+
+  void end_subscription() {
+    subscription_.reset();
+    retry_time_ = {};
+    failover_.reset_attempts();
+  }
+
+  Status subscribe() {
+    const std::vector<Generation>& generations = view_->state.generations;
+    if (options_.skips_trimmed_versions) {
+      position_ = std::max(position_, generations.front().begin_version);
+    }
+    const auto next =
+        std::ranges::upper_bound(generations, position_, {}, &Generation::begin_version);
+    if (next == generations.begin() || failover_.is_position_trimmed()) {
+      return make_error(ErrorCode::stream_trimmed,
+                        "the logs no longer retain stream {} after version {}", stream_, position_);
+    }
+    const Generation& generation = *std::prev(next);
+    const RoleInstance& replica = failover_.choose_replica(
+        generation.log_groups[generation.get_group_index(stream_)].replicas);
+
+    SubscribeRequest request{.stream = stream_,
+                             .position = position_,
+                             .is_committed_only = options_.is_committed_only,
+                             .skips_trimmed_versions = options_.skips_trimmed_versions,
+                             .heartbeat_interval = get_heartbeat_interval()};
+    if (next != generations.end()) request.end_version = next->begin_version;
+    subscription_.emplace(Subscription{transport_.open_stream(replica.get_endpoint(), request),
+                                       replica.node.id, request.end_version, runtime_.get_time()});
+    return {};
+  }
+
+  Task<> receive() {
+    const Instant deadline = subscription_->due_time + failover_.get_grace_period();
+    Result<StreamBatch> item = co_await subscription_->stream.read_next(
+        std::max<Duration>(deadline - runtime_.get_time(), 1ms));
+    subscription_->received.emplace(std::move(item));
+  }
+
+  // Returns the received batch, unless it is a heartbeat or the end of the subscription.
+  std::optional<CursorBatch> consume_received() {
+    Result<StreamBatch> item = *std::exchange(subscription_->received, std::nullopt);
+    if (!item.is_ok()) {
+      fail_over(item.get_error());
+      return std::nullopt;
+    }
+    failover_.record_success(subscription_->node);
+    subscription_->due_time = runtime_.get_time() + get_heartbeat_interval();
+    const bool is_news =
+        item->end_version > position_ || item->known_committed_version > known_committed_version_;
+    if (!is_news) return std::nullopt;
+
+    CIRRUS_ASSERT(item->end_version >= position_, "end_version {} is below position {}",
+                  item->end_version, position_);
+    position_ = item->end_version;
+    known_committed_version_ = std::max(known_committed_version_, item->known_committed_version);
+    item->known_committed_version = known_committed_version_;
+    if (position_ == subscription_->end_version) {
+      end_subscription();
+    } else {
+      failover_.reset_attempts();
+    }
+    return CursorBatch{std::nullopt, *std::move(item)};
+  }
+
+  // The position stays where it is, so a replica that ends short causes no gap.
+  void fail_over(const Error& error) {
+    runtime_.log(Severity::debug, "stream_failover", "stream {} at version {}, node {:x}: {}",
+                 stream_, position_, subscription_->node, error.to_string());
+    retry_time_ = runtime_.get_time() + failover_.record_failure(subscription_->node, error.code);
+    subscription_.reset();
+  }
+
+  rpc::Transport& transport_;
+  Runtime& runtime_;
+  ViewHolder& views_;
+  StreamId stream_;
+  StreamCursorOptions options_;
+
+  std::shared_ptr<const ClusterView> view_;
+  Version position_;
+  Version known_committed_version_;
+  ReplicaFailover failover_;
+  Instant retry_time_;
+  std::optional<Subscription> subscription_;
+};
+
+StreamCursor::StreamCursor(rpc::Transport& transport, ViewHolder& views, StreamId stream,
+                           Version position, StreamCursorOptions options)
+    : implementation_(
+          std::make_unique<Implementation>(transport, views, stream, position, options)) {}
+
+StreamCursor::~StreamCursor() = default;
+
+Task<Result<CursorBatch>> StreamCursor::read_next() { return implementation_->read_next(); }
+
+}  // namespace cirrus

@@ -1,0 +1,81 @@
+#include "cluster/stream_cursor_failover.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/probe.h"
+
+namespace cirrus {
+namespace {
+
+constexpr Duration kMaxGracePeriod = 5s;
+constexpr Duration kRetryDelayStep = 20ms;
+constexpr Duration kMaxRetryDelay = 250ms;
+constexpr size_t kMaxUnreachableNodeCount = 16;
+
+// An unreachable replica gets this many rounds to serve a position that another has trimmed. It
+// will receive the same trim, so waiting longer gains nothing.
+constexpr int kRoundCountBeforeTrimmed = 3;
+
+bool contains(const std::vector<NodeId>& nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
+bool is_answer_of_node(ErrorCode code) {
+  return code == ErrorCode::end_of_stream || code == ErrorCode::stream_trimmed ||
+         code == ErrorCode::data_corrupt;
+}
+
+}  // namespace
+
+const RoleInstance& ReplicaFailover::choose_replica(const std::vector<RoleInstance>& replicas) {
+  replica_count_ = replicas.size();
+  return *std::ranges::min_element(replicas, {}, [this](const RoleInstance& replica) {
+    const NodeId node = replica.node.id;
+    return std::tuple(contains(round_.tried_nodes, node), contains(unreachable_nodes_, node),
+                      node != local_node_, Random(seed_ ^ node).draw_bits());
+  });
+}
+
+void ReplicaFailover::record_success(NodeId node) {
+  std::erase(unreachable_nodes_, node);
+  grace_period_ = std::max(kMinGracePeriod, grace_period_ * 15 / 16);
+}
+
+Duration ReplicaFailover::record_failure(NodeId node, ErrorCode code) {
+  round_.tried_nodes.push_back(node);
+  round_.has_trimmed_replica |= code == ErrorCode::stream_trimmed;
+  if (code == ErrorCode::timed_out) ++round_.timeout_count;
+  if (!is_answer_of_node(code)) {
+    ++round_.unreachable_count;
+    std::erase(unreachable_nodes_, node);
+    unreachable_nodes_.push_back(node);
+    if (unreachable_nodes_.size() > kMaxUnreachableNodeCount) {
+      unreachable_nodes_.erase(unreachable_nodes_.begin());
+    }
+  }
+  return round_.tried_nodes.size() < replica_count_ ? Duration() : finish_round();
+}
+
+Duration ReplicaFailover::finish_round() {
+  const Round round = std::exchange(round_, {});
+  ++failed_round_count_;
+  if (round.has_trimmed_replica &&
+      (round.unreachable_count == 0 || failed_round_count_ >= kRoundCountBeforeTrimmed)) {
+    is_position_trimmed_ = true;
+    return {};
+  }
+  if (round.timeout_count > 0) {
+    CIRRUS_PROBE("stream cursor extends its timeout after a failed round");
+    grace_period_ = std::min(kMaxGracePeriod, grace_period_ * 3 / 2);
+  }
+  return std::min(kMaxRetryDelay, kRetryDelayStep * failed_round_count_);
+}
+
+void ReplicaFailover::reset_attempts() {
+  round_ = {};
+  failed_round_count_ = 0;
+  is_position_trimmed_ = false;
+}
+
+}  // namespace cirrus

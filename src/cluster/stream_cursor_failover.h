@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include "base/error.h"
+#include "protocol/identifiers.h"
+
+namespace cirrus {
+
+// Decides which log replica a StreamCursor tries next, how long it waits, and when the position
+// counts as trimmed. A round tries each replica of the group once.
+class ReplicaFailover {
+ public:
+  // `seed` spreads readers over the replicas.
+  ReplicaFailover(NodeId local_node, uint64_t seed) : local_node_(local_node), seed_(seed) {}
+
+  // Among the replicas not tried in this round, prefers one that has not been unreachable, and
+  // then the local one.
+  const RoleInstance& choose_replica(const std::vector<RoleInstance>& replicas);
+
+  // Records that `node` sent an item.
+  void record_success(NodeId node);
+
+  // Returns the delay before the next attempt.
+  Duration record_failure(NodeId node, ErrorCode code);
+
+  // Call it when the position or the generation changes.
+  void reset_attempts();
+
+  // How long an item may be overdue. It grows while every replica is too slow for it.
+  Duration get_grace_period() const { return grace_period_; }
+
+  // True once a replica has trimmed the position and no other one can serve it.
+  bool is_position_trimmed() const { return is_position_trimmed_; }
+
+ private:
+  static constexpr Duration kMinGracePeriod = 200ms;
+
+  struct Round {
+    std::vector<NodeId> tried_nodes;
+    size_t unreachable_count = 0;
+    size_t timeout_count = 0;
+    bool has_trimmed_replica = false;
+  };
+
+  Duration finish_round();
+
+  NodeId local_node_;
+  uint64_t seed_;
+  size_t replica_count_ = 0;
+  std::vector<NodeId> unreachable_nodes_;  // Oldest first.
+  Round round_;
+  int failed_round_count_ = 0;
+  Duration grace_period_ = kMinGracePeriod;
+  bool is_position_trimmed_ = false;
+};
+
+}  // namespace cirrus

@@ -1,0 +1,211 @@
+#include "roles/log/log.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/probe.h"
+#include "roles/log/log_server.h"
+#include "roles/log/tail_copy.h"
+
+namespace cirrus {
+namespace log_role {
+namespace {
+
+Status check_recruitment(const RecruitLogRequest& request) {
+  const Generation& generation = request.generation;
+  if (request.group_index >= generation.log_groups.size()) {
+    return make_error(ErrorCode::invalid_argument, "group_index {} is not below group count {}",
+                      request.group_index, generation.log_groups.size());
+  }
+  if (generation.begin_version > generation.recovery_version ||
+      generation.recovery_version >= generation.start_version) {
+    return make_error(ErrorCode::invalid_argument,
+                      "begin_version {}, recovery_version {} and start_version {} are out of order",
+                      generation.begin_version, generation.recovery_version,
+                      generation.start_version);
+  }
+  if (request.tail_sources.empty() && generation.begin_version < generation.recovery_version) {
+    return make_error(ErrorCode::invalid_argument, "versions ({}, {}] have no tail source",
+                      generation.begin_version, generation.recovery_version);
+  }
+  return {};
+}
+
+bool is_listed(const ClusterView& view, const LogId& id) {
+  for (const Generation& generation : view.state.generations) {
+    if (generation.id != id.generation) continue;
+    for (const LogGroup& group : generation.log_groups) {
+      if (std::ranges::count(group.replicas, id.service, &RoleInstance::service) > 0) return true;
+    }
+  }
+  return false;
+}
+
+class DiskLogHost final : public LogHost {
+ public:
+  DiskLogHost(RoleContext context, LogOptions options)
+      : context_(context),
+        runtime_(context.runtime),
+        options_(options),
+        tasks_(runtime_.get_scheduler()) {}
+
+  Task<Status> open() {
+    Disk& disk = runtime_.get_disk();
+    const Result<std::vector<LogId>> ids = co_await disk.run(
+        DiskLane::log_background,
+        [&file_system = disk.get_file_system()] { return LogDirectory::list_logs(file_system); });
+    CIRRUS_CO_RETURN_IF_ERROR(ids);
+    for (const LogId& id : *ids) {
+      const Status status = co_await reopen_log(id);
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+    }
+    tasks_.spawn(follow_views());
+    co_return Status();
+  }
+
+  Task<Status> recruit_log(RecruitLogRequest request) override {
+    CIRRUS_CO_RETURN_IF_ERROR(check_recruitment(request));
+    const LogId id{request.generation.id, request.instance.service};
+    const auto& view = context_.views.get();
+    if (view != nullptr && view->get_generation().id > id.generation) {
+      co_return make_error(ErrorCode::generation_ended, "generation {} precedes generation {}",
+                           id.generation, view->get_generation().id);
+    }
+    // A repeated request shares the outcome of the first.
+    const auto [position, is_new] = recruitments_.try_emplace(id);
+    const Future<Status> outcome = position->second;
+    if (is_new) tasks_.spawn(run_recruitment(std::move(request), id, outcome));
+    co_return co_await outcome;
+  }
+
+  std::vector<const Role*> get_roles() const override {
+    std::vector<const Role*> roles;
+    roles.reserve(logs_.size());
+    for (const auto& [id, log] : logs_) roles.push_back(log.get());
+    return roles;
+  }
+
+ private:
+  LogDirectory get_directory(const LogId& id) const {
+    return {runtime_.get_disk().get_file_system(), id};
+  }
+
+  Task<Status> reopen_log(LogId id) {
+    const LogDirectory directory = get_directory(id);
+    const Future<Result<ScannedLog>> scan = runtime_.get_disk().run(
+        DiskLane::log_background, [directory, extent_bytes = options_.extent_bytes] {
+          return scan_log(directory, extent_bytes);
+        });
+    Result<ScannedLog>& scanned = co_await scan;
+    if (scanned.has_error(ErrorCode::file_not_found)) {
+      CIRRUS_PROBE("restart finds an unfinished log recruitment");
+      co_await remove_files(id);
+      co_return Status();
+    }
+    CIRRUS_CO_RETURN_IF_ERROR(scanned);
+    if (scanned->damage.has_value()) {
+      runtime_.log(Severity::error, "log_damaged", "{}", scanned->damage->message);
+    }
+    auto store = std::make_unique<LogStore>(runtime_, options_, directory, *std::move(scanned));
+    runtime_.log(Severity::info, "log_reopened", "generation {}, log {:x}, versions ({}, {}]",
+                 id.generation, id.service, store->get_trimmed_version(),
+                 store->get_last_version());
+    logs_[id] = std::make_unique<LogServer>(context_, options_, id, std::move(store), std::nullopt);
+    co_return Status();
+  }
+
+  Task<> run_recruitment(RecruitLogRequest request, LogId id, Future<Status> outcome) {
+    const Status status = co_await create_log(request, id);
+    if (!status.is_ok()) recruitments_.erase(id);
+    outcome.set_value(status);
+    apply_view();
+  }
+
+  Task<Status> create_log(const RecruitLogRequest& request, LogId id) {
+    if (logs_.contains(id)) {
+      co_return make_error(ErrorCode::generation_ended, "log {:x} has restarted", id.service);
+    }
+    Result<std::vector<LogRecord>> records =
+        co_await fetch_initial_records(context_.transport, options_, request);
+    CIRRUS_CO_RETURN_IF_ERROR(records);
+
+    Disk& disk = runtime_.get_disk();
+    const LogDirectory directory = get_directory(id);
+    const Result<std::shared_ptr<File>> first_segment =
+        co_await disk.run(DiskLane::log_write, [directory]() -> Result<std::shared_ptr<File>> {
+          CIRRUS_RETURN_IF_ERROR(directory.create());
+          return directory.create_segment(0);
+        });
+    if (!first_segment.is_ok()) co_await runtime_.terminate_process(first_segment.get_error());
+
+    const LogManifest manifest{id, request.generation.begin_version,
+                               request.generation.start_version};
+    auto store = std::make_unique<LogStore>(runtime_, options_, directory, manifest.begin_version,
+                                            *first_segment);
+    for (LogRecord& record : *records) store->append(std::move(record));
+    co_await store->wait_until_durable(manifest.start_version);
+    const Status status = co_await disk.run(
+        DiskLane::log_write, [directory, manifest] { return directory.write_manifest(manifest); });
+    if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
+
+    runtime_.log(Severity::info, "log_recruited",
+                 "generation {}, log {:x}, group {}, {} copied records, start version {}",
+                 id.generation, id.service, request.group_index, records->size() - 1,
+                 manifest.start_version);
+    logs_[id] =
+        std::make_unique<LogServer>(context_, options_, id, std::move(store), request.sequencer);
+    co_return Status();
+  }
+
+  Task<> follow_views() {
+    while (true) {
+      apply_view();
+      co_await context_.views.wait_for_change();
+    }
+  }
+
+  // A log that the view omits may still be published by a register write in flight, unless the
+  // view has a later generation.
+  void apply_view() {
+    const std::shared_ptr<const ClusterView>& view = context_.views.get();
+    if (view == nullptr) return;
+    for (auto position = logs_.begin(); position != logs_.end();) {
+      const LogId id = position->first;
+      if (id.generation >= view->get_generation().id) break;
+      if (is_listed(*view, id)) {
+        (position++)->second->fence();
+        continue;
+      }
+      position = logs_.erase(position);
+      recruitments_.erase(id);
+      tasks_.spawn(remove_files(id));
+    }
+  }
+
+  Task<> remove_files(LogId id) {
+    const Status status = co_await runtime_.get_disk().run(
+        DiskLane::log_background, [directory = get_directory(id)] { return directory.remove(); });
+    if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
+    runtime_.log(Severity::info, "log_deleted", "generation {}, log {:x}", id.generation,
+                 id.service);
+  }
+
+  RoleContext context_;
+  Runtime& runtime_;
+  LogOptions options_;
+  std::map<LogId, std::unique_ptr<LogServer>> logs_;
+  std::map<LogId, Future<Status>> recruitments_;  // Those running, and those that succeeded.
+  TaskGroup tasks_;
+};
+
+}  // namespace
+}  // namespace log_role
+
+Task<Result<std::unique_ptr<LogHost>>> open_log_host(RoleContext context, LogOptions options) {
+  auto host = std::make_unique<log_role::DiskLogHost>(context, options);
+  const Status status = co_await host->open();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return std::move(host);
+}
+
+}  // namespace cirrus

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "roles/log/log_directory.h"
+
+namespace cirrus::log_role {
+
+// What a restart finds in a log's directory.
+struct ScannedLog {
+  // The intact frames before any damage.
+  SegmentIndex index;
+  std::vector<uint64_t> unused_segments;
+  std::optional<Error> damage;
+};
+
+// Syncs and verifies the log's files. It blocks. A write starts only after the previous one is
+// synced, which tells a torn write from damage:
+//
+//   Finding                                            Conclusion
+//   no manifest                                        unfinished recruitment: file_not_found
+//   invalid frame, and no frame header after it        torn write: the log ends before it
+//   invalid frame, and a frame header after it         damage
+//   a frame that does not follow its predecessor       damage
+//   no start record, or a missing uncommitted tail     damage
+//   a read error, or an invalid manifest               damage
+//
+// Also fails with unsupported_format, or with the error of a sync.
+Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes);
+
+}  // namespace cirrus::log_role

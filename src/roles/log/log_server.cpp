@@ -1,0 +1,199 @@
+#include "roles/log/log_server.h"
+
+#include "base/probe.h"
+#include "protocol/sequencer_messages.h"
+
+namespace cirrus::log_role {
+namespace {
+
+bool is_network_error(ErrorCode code) {
+  return code == ErrorCode::timed_out || code == ErrorCode::request_not_sent ||
+         code == ErrorCode::connection_failed;
+}
+
+}  // namespace
+
+LogServer::LogServer(RoleContext context, const LogOptions& options, LogId id,
+                     std::unique_ptr<LogStore> store, std::optional<rpc::Endpoint> sequencer)
+    : context_(context),
+      options_(options),
+      id_(id),
+      has_restarted_(!sequencer.has_value()),
+      store_(std::move(store)),
+      reorder_buffer_(options.max_reorder_bytes),
+      subscriptions_(context.runtime, options, *store_),
+      service_(context.transport, id.service),
+      open_tasks_(context.runtime.get_scheduler()) {
+  service_.add_handler(this, &LogServer::handle_append);
+  service_.add_handler(this, &LogServer::handle_confirm_open);
+  service_.add_handler(this, &LogServer::handle_fence);
+  service_.add_handler(this, &LogServer::handle_trim);
+  service_.add_handler(this, &LogServer::handle_read_tail);
+  service_.add_handler(&subscriptions_, &Subscriptions::serve);
+  if (!sequencer.has_value()) return;
+  open_tasks_.spawn(report_durable_versions(*sequencer));
+  open_tasks_.spawn(monitor_sequencer(*sequencer));
+  open_tasks_.spawn(monitor_chain());
+}
+
+void LogServer::fence() {
+  open_tasks_.cancel_all();
+  reorder_buffer_.clear();
+  if (store_->is_closed()) return;
+  store_->close();
+  context_.health_changed.notify_all();
+  context_.runtime.log(Severity::info, "log_fenced", "generation {}, log {:x}, last version {}",
+                       id_.generation, id_.service, store_->get_last_version());
+}
+
+void LogServer::handle_append(AppendMessage message) {
+  LogRecord& record = message.record;
+  if (store_->is_closed() || record.previous_version < store_->get_last_version() ||
+      record.version <= record.previous_version) {
+    return;
+  }
+  ++record_count_;
+  if (record.previous_version > store_->get_last_version()) {
+    gap_opened_.notify_all();
+    if (reorder_buffer_.insert(std::move(record))) return;
+    set_failure(chain_failure_, make_error(ErrorCode::server_overloaded,
+                                           "the records that wait for the successor of version {} "
+                                           "exceed max_reorder_bytes {}",
+                                           store_->get_last_version(), options_.max_reorder_bytes));
+    fence();
+    return;
+  }
+  store_->append(std::move(record));
+  while (auto successor = reorder_buffer_.take_successor(store_->get_last_version())) {
+    CIRRUS_PROBE("log appends a record that arrived early");
+    store_->append(*std::move(successor));
+  }
+}
+
+Result<rpc::Empty> LogServer::handle_confirm_open(const ConfirmOpenRequest& /*request*/) {
+  if (store_->is_closed()) return make_fenced_error();
+  return rpc::Empty{};
+}
+
+Task<Result<FenceReply>> LogServer::handle_fence(FenceRequest /*request*/) {
+  fence();
+  co_await store_->wait_until_durable(store_->get_last_version());
+  if (store_->get_damage().has_value()) co_return *store_->get_damage();
+  co_return FenceReply{store_->get_durable_version(), store_->get_known_committed_version(),
+                       has_restarted_};
+}
+
+void LogServer::handle_trim(const TrimMessage& message) { store_->trim(message.version); }
+
+Task<Result<EntryPage>> LogServer::handle_read_tail(ReadTailRequest request) {
+  if (request.query.end_version > store_->get_durable_version()) {
+    co_return make_error(ErrorCode::unavailable, "end_version {} is above durable_version {}",
+                         request.query.end_version, store_->get_durable_version());
+  }
+  co_return co_await store_->read_from_disk(request.query);
+}
+
+Error LogServer::make_fenced_error() const {
+  return make_error(ErrorCode::generation_ended, "log {:x} of generation {} {}", id_.service,
+                    id_.generation, has_restarted_ ? "has restarted" : "is fenced");
+}
+
+void LogServer::send_durable_version(const rpc::Endpoint& sequencer) {
+  context_.transport.send(sequencer,
+                          DurableVersionMessage{id_.service, store_->get_durable_version()});
+}
+
+Task<> LogServer::report_durable_versions(rpc::Endpoint sequencer) {
+  while (true) {
+    co_await store_->wait_until_durable(store_->get_durable_version() + 1);
+    send_durable_version(sequencer);
+  }
+}
+
+// Reports are one-way. While nothing commits, this repeats the last one in case it was lost, and
+// checks that the sequencer answers.
+Task<> LogServer::monitor_sequencer(rpc::Endpoint sequencer) {
+  co_await context_.views.wait_for_generation(id_.generation);
+  Instant last_contact_time = context_.runtime.get_time();
+  while (true) {
+    const Version known_committed_version = store_->get_known_committed_version();
+    co_await sleep_for(options_.health_check_interval);
+    bool has_contact = store_->get_known_committed_version() > known_committed_version;
+    if (!has_contact) {
+      send_durable_version(sequencer);
+      auto call = context_.transport.call(sequencer, CommittedVersionRequest{});
+      const auto reply = co_await call.get_result(options_.sequencer_timeout);
+      has_contact = reply.is_ok() || !is_network_error(reply.get_error().code);
+    }
+    if (has_contact) {
+      last_contact_time = context_.runtime.get_time();
+      set_failure(sequencer_failure_, std::nullopt);
+    } else if (context_.runtime.get_time() - last_contact_time >= options_.sequencer_timeout) {
+      CIRRUS_PROBE("log cannot reach the sequencer");
+      set_failure(sequencer_failure_,
+                  make_error(ErrorCode::unavailable, "the sequencer at {} is unreachable",
+                             sequencer.address.to_string()));
+    }
+  }
+}
+
+Task<> LogServer::monitor_chain() {
+  while (true) {
+    if (reorder_buffer_.is_empty()) co_await gap_opened_.wait();
+    const Version last_version = store_->get_last_version();
+    const Instant deadline = context_.runtime.get_time() + options_.gap_timeout;
+    while (!reorder_buffer_.is_empty() && store_->get_last_version() == last_version) {
+      if (context_.runtime.get_time() >= deadline) {
+        CIRRUS_PROBE("log misses a record of the chain");
+        set_failure(chain_failure_,
+                    make_error(ErrorCode::timed_out, "the record after version {} has not arrived",
+                               last_version));
+      }
+      co_await sleep_for(options_.health_check_interval);
+    }
+    set_failure(chain_failure_, std::nullopt);
+  }
+}
+
+void LogServer::set_failure(std::optional<Error>& slot, std::optional<Error> failure) {
+  if (slot.has_value() == failure.has_value()) return;
+  slot = std::move(failure);
+  context_.health_changed.notify_all();
+  if (!slot.has_value()) return;
+  context_.runtime.log(Severity::warning, "log_stalled", "generation {}, log {:x}: {}",
+                       id_.generation, id_.service, slot->message);
+}
+
+RoleHealth LogServer::get_health() const {
+  RoleHealth health{.kind = RoleKind::log, .service = id_.service};
+  if (store_->get_damage().has_value()) {
+    health.failure = store_->get_damage();
+  } else if (chain_failure_.has_value()) {
+    health.failure = chain_failure_;
+  } else if (store_->is_closed()) {
+    health.failure = make_fenced_error();
+  } else if (sequencer_failure_.has_value()) {
+    health.failure = sequencer_failure_;
+    health.suspected_nodes = {context_.views.get()->transaction_roles.sequencer.node.id};
+  }
+  return health;
+}
+
+std::vector<Metric> LogServer::get_metrics() const {
+  const auto make_metric = [](const char* name, auto value) {
+    return Metric{name, static_cast<double>(value)};
+  };
+  return {make_metric("generation", id_.generation),
+          make_metric("trimmed_version", store_->get_trimmed_version()),
+          make_metric("durable_version", store_->get_durable_version()),
+          make_metric("known_committed_version", store_->get_known_committed_version()),
+          make_metric("disk_bytes", store_->get_disk_byte_count()),
+          make_metric("cache_bytes", store_->get_cache().get_byte_count()),
+          make_metric("subscriber_count", subscriptions_.get_subscriber_count()),
+          make_metric("records_total", record_count_),
+          make_metric("syncs_total", store_->get_sync_count()),
+          make_metric("batches_sent_total", subscriptions_.get_batch_count()),
+          make_metric("disk_batches_sent_total", subscriptions_.get_disk_batch_count())};
+}
+
+}  // namespace cirrus::log_role

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "cluster/role.h"
+#include "roles/log/reorder_buffer.h"
+#include "roles/log/subscriptions.h"
+#include "rpc/service.h"
+
+namespace cirrus::log_role {
+
+// One log of one generation. It is fenced exactly when its store is closed.
+class LogServer final : public Role {
+ public:
+  // `sequencer` is absent for a log found at a restart.
+  LogServer(RoleContext context, const LogOptions& options, LogId id,
+            std::unique_ptr<LogStore> store, std::optional<rpc::Endpoint> sequencer);
+
+  void fence();
+
+  RoleHealth get_health() const override;
+  std::vector<Metric> get_metrics() const override;
+
+ private:
+  void handle_append(AppendMessage message);
+  Result<rpc::Empty> handle_confirm_open(const ConfirmOpenRequest& request);
+  Task<Result<FenceReply>> handle_fence(FenceRequest request);
+  void handle_trim(const TrimMessage& message);
+  Task<Result<EntryPage>> handle_read_tail(ReadTailRequest request);
+
+  Error make_fenced_error() const;
+  void set_failure(std::optional<Error>& slot, std::optional<Error> failure);
+
+  void send_durable_version(const rpc::Endpoint& sequencer);
+  Task<> report_durable_versions(rpc::Endpoint sequencer);
+  Task<> monitor_sequencer(rpc::Endpoint sequencer);
+  Task<> monitor_chain();
+
+  RoleContext context_;
+  const LogOptions& options_;
+  LogId id_;
+  bool has_restarted_;
+  std::unique_ptr<LogStore> store_;
+  ReorderBuffer reorder_buffer_;
+  Subscriptions subscriptions_;
+
+  std::optional<Error> chain_failure_;
+  std::optional<Error> sequencer_failure_;
+  Condition gap_opened_;
+  uint64_t record_count_ = 0;
+
+  rpc::Service service_;
+  TaskGroup open_tasks_;  // Cancelled by fence().
+};
+
+}  // namespace cirrus::log_role

@@ -1,0 +1,154 @@
+#include "roles/log/log_store.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace cirrus::log_role {
+namespace {
+
+// One read job scans at most this many times the size of a batch.
+constexpr size_t kScanBytesPerBatchByte = 16;
+
+}  // namespace
+
+LogStore::LogStore(Runtime& runtime, const LogOptions& options, const LogDirectory& directory,
+                   Version begin_version, std::shared_ptr<File> first_segment)
+    : runtime_(runtime),
+      options_(options),
+      directory_(directory),
+      index_(begin_version, options.extent_bytes),
+      last_version_(begin_version),
+      known_committed_version_(begin_version),
+      durable_version_(begin_version),
+      cache_(begin_version),
+      active_segment_{.file = std::move(first_segment)},
+      segments_(runtime, directory, options),
+      tasks_(runtime.get_scheduler()) {
+  tasks_.spawn(write_groups());
+}
+
+LogStore::LogStore(Runtime& runtime, const LogOptions& options, const LogDirectory& directory,
+                   ScannedLog scanned)
+    : runtime_(runtime),
+      options_(options),
+      directory_(directory),
+      index_(std::move(scanned.index)),
+      damage_(std::move(scanned.damage)),
+      is_closed_(true),
+      last_version_(index_.get_last_version()),
+      known_committed_version_(index_.get_known_committed_version()),
+      durable_version_(last_version_),
+      cache_(last_version_),
+      segments_(runtime, directory, options),
+      tasks_(runtime.get_scheduler()) {
+  segments_.close();
+  for (const uint64_t number : scanned.unused_segments) segments_.release_segment(number);
+}
+
+void LogStore::append(LogRecord record) {
+  CIRRUS_ASSERT(!is_closed_);
+  CIRRUS_ASSERT(record.previous_version == last_version_ && record.version > last_version_,
+                "record ({}, {}] does not follow version {}", record.previous_version,
+                record.version, last_version_);
+  last_version_ = record.version;
+  known_committed_version_ =
+      std::clamp(record.known_committed_version, known_committed_version_, record.version);
+  record.known_committed_version = known_committed_version_;
+
+  if (unwritten_groups_.empty() ||
+      unwritten_groups_.back().get_byte_count() >= options_.max_group_bytes) {
+    unwritten_groups_.emplace_back();
+  }
+  unwritten_groups_.back().add_record(record);
+  cache_.append(std::move(record));
+  appended_.notify_all();
+}
+
+void LogStore::close() {
+  is_closed_ = true;
+  appended_.notify_all();
+  cache_.wake_waiters();
+}
+
+void LogStore::trim(Version version) {
+  for (const uint64_t number : index_.trim(version)) segments_.release_segment(number);
+}
+
+// One write is in flight at a time; the records that arrive meanwhile form the next group.
+Task<> LogStore::write_groups() {
+  while (!is_closed_ || !unwritten_groups_.empty()) {
+    if (unwritten_groups_.empty()) {
+      co_await appended_.wait();
+      continue;
+    }
+    select_segment();
+    const Future<Result<FrameInfo>> written = write_next_group();
+    const Result<FrameInfo>& frame = co_await written;
+    if (!frame.is_ok()) co_await runtime_.terminate_process(frame.get_error());
+    ++sync_count_;
+    write_offset_ = frame->end_offset;
+    index_.add_frame(active_segment_.number, *frame);
+    durable_version_.advance_to(frame->directory.last_version);
+    cache_.evict(options_.cache_bytes, durable_version_.get());
+  }
+  active_segment_ = {};
+  segments_.close();
+  co_await sleep_for(options_.fenced_cache_lifetime);
+  cache_.evict(0, durable_version_.get());
+}
+
+void LogStore::select_segment() {
+  const uint64_t end_offset = write_offset_ + unwritten_groups_.front().get_byte_count();
+  if (write_offset_ > 0 && end_offset > active_segment_.capacity_bytes) {
+    if (std::optional<Segment> segment = segments_.take_segment()) {
+      active_segment_ = *std::move(segment);
+      write_offset_ = 0;
+      return;
+    }
+  }
+  if (write_offset_ >= active_segment_.capacity_bytes / 2) segments_.request_segment();
+}
+
+Future<Result<FrameInfo>> LogStore::write_next_group() {
+  auto write_frame = [group = std::move(unwritten_groups_.front()), file = active_segment_.file,
+                      segment_key = directory_.get_segment_key(active_segment_.number),
+                      offset = write_offset_,
+                      block_bytes = options_.block_bytes]() -> Result<FrameInfo> {
+    EncodedFrame frame = group.encode(segment_key, offset, block_bytes);
+    CIRRUS_RETURN_IF_ERROR(file->write(offset, frame.bytes));
+    CIRRUS_RETURN_IF_ERROR(file->sync());
+    return std::move(frame.info);
+  };
+  unwritten_groups_.pop_front();
+  return runtime_.get_disk().run(DiskLane::log_write, std::move(write_frame));
+}
+
+// The read and any later disposal of its segments share a lane, so the read comes first.
+Task<Result<EntryPage>> LogStore::read_from_disk(EntryQuery query) {
+  if (query.position < get_trimmed_version()) {
+    if (damage_.has_value()) co_return *damage_;
+    co_return make_error(ErrorCode::stream_trimmed, "position {} is below trimmed_version {}",
+                         query.position, get_trimmed_version());
+  }
+  const size_t max_bytes = options_.max_batch_bytes;
+  ReadPlan plan = index_.plan_read(query, kScanBytesPerBatchByte * max_bytes);
+  if (plan.extents.empty()) co_return EntryPage{.end_version = plan.end_version};
+
+  const Future<Result<EntryPage>> read = runtime_.get_disk().run(
+      DiskLane::log_background, [directory = directory_, plan = std::move(plan), query, max_bytes] {
+        return directory.read_entries(plan, query, max_bytes);
+      });
+  Result<EntryPage>& page = co_await read;
+  if (page.is_ok()) co_return std::move(page);
+
+  CIRRUS_PROBE("log finds damage while it serves a reader");
+  if (!damage_.has_value()) {
+    damage_ = Error{ErrorCode::data_corrupt, page.get_error().message};
+    runtime_.log(Severity::error, "log_damaged", "{}", damage_->message);
+    close();
+  }
+  co_return *damage_;
+}
+
+}  // namespace cirrus::log_role

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "roles/log/log_scan.h"
+#include "roles/log/segment_pool.h"
+#include "roles/log/stream_cache.h"
+#include "runtime/monotonic_value.h"
+
+namespace cirrus::log_role {
+
+// The records of one log, in memory and on disk. A failed write or sync ends the process.
+class LogStore {
+ public:
+  // An empty store that appends after `begin_version` to `first_segment`, which is segment 0.
+  LogStore(Runtime& runtime, const LogOptions& options, const LogDirectory& directory,
+           Version begin_version, std::shared_ptr<File> first_segment);
+
+  // A store found at a restart. It is closed.
+  LogStore(Runtime& runtime, const LogOptions& options, const LogDirectory& directory,
+           ScannedLog scanned);
+
+  // Makes the record readable now, and durable soon.
+  // Requires: !is_closed(), and the record follows get_last_version().
+  void append(LogRecord record);
+
+  // Ends appends. The accepted records still become durable.
+  void close();
+  bool is_closed() const { return is_closed_; }
+
+  void trim(Version version);
+
+  // Reads durable versions; the page ends after query.position if the store does. Fails with
+  // stream_trimmed or data_corrupt.
+  Task<Result<EntryPage>> read_from_disk(EntryQuery query);
+
+  // Set once the files have failed a check. A damaged store is closed.
+  const std::optional<Error>& get_damage() const { return damage_; }
+
+  Version get_trimmed_version() const { return index_.get_trimmed_version(); }
+  Version get_last_version() const { return last_version_; }
+  Version get_durable_version() const { return durable_version_.get(); }
+  Version get_known_committed_version() const { return known_committed_version_; }
+  uint64_t get_disk_byte_count() const { return index_.get_byte_count(); }
+  uint64_t get_sync_count() const { return sync_count_; }
+  StreamCache& get_cache() { return cache_; }
+  const StreamCache& get_cache() const { return cache_; }
+
+  MonotonicValue::Awaiter wait_until_durable(Version version) {
+    return durable_version_.wait_until_at_least(version);
+  }
+
+  // Resumes after the next append, or at close().
+  Suspension wait_for_append(Duration timeout) { return appended_.wait(timeout); }
+
+ private:
+  Task<> write_groups();
+  Future<Result<FrameInfo>> write_next_group();
+  void select_segment();
+
+  Runtime& runtime_;
+  const LogOptions& options_;
+  LogDirectory directory_;
+  SegmentIndex index_;
+  std::optional<Error> damage_;
+  bool is_closed_ = false;
+
+  Version last_version_;
+  Version known_committed_version_;
+  MonotonicValue durable_version_;
+  StreamCache cache_;
+  std::deque<FrameBuilder> unwritten_groups_;
+  Condition appended_;
+
+  Segment active_segment_;
+  uint64_t write_offset_ = 0;
+  uint64_t sync_count_ = 0;
+  SegmentPool segments_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::log_role

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <bitset>
+#include <deque>
+#include <vector>
+
+#include "roles/log/frame.h"
+
+namespace cirrus::log_role {
+
+// Consecutive frames of one segment, with the versions in (previous_version, last_version].
+struct Extent {
+  static constexpr size_t kStreamMaskBits = 256;
+
+  uint64_t segment_number = 0;
+  uint64_t begin_offset = 0;
+  uint64_t end_offset = 0;
+  Version previous_version = 0;
+  Version last_version = 0;
+  // The bit at each stream id modulo kStreamMaskBits is set if the stream has an entry here.
+  std::bitset<kStreamMaskBits> stream_mask;
+};
+
+// The extents that hold all of a query's entries through `end_version`.
+struct ReadPlan {
+  std::vector<Extent> extents;
+  Version end_version = 0;
+};
+
+// A sparse in-memory index of a log's durable frames.
+class SegmentIndex {
+ public:
+  SegmentIndex(Version begin_version, size_t extent_bytes)
+      : extent_bytes_(extent_bytes), trimmed_version_(begin_version) {}
+
+  bool is_empty() const { return extents_.empty(); }
+
+  // The index covers (trimmed version, last version].
+  Version get_trimmed_version() const { return trimmed_version_; }
+  Version get_last_version() const {
+    return extents_.empty() ? trimmed_version_ : extents_.back().last_version;
+  }
+  Version get_known_committed_version() const { return known_committed_version_; }
+  uint64_t get_byte_count() const { return byte_count_; }
+
+  // Requires: the frame is the first one, or follows get_last_version().
+  void add_frame(uint64_t segment_number, const FrameInfo& frame);
+
+  // Plans to scan about `max_scan_bytes` at most. Requires: the index covers query.position.
+  ReadPlan plan_read(const EntryQuery& query, size_t max_scan_bytes) const;
+
+  // Forgets the segments that hold only versions up to `version` and returns their numbers. It
+  // keeps the last segment and all versions above the known committed version, which a recovery
+  // may have to copy.
+  std::vector<uint64_t> trim(Version version);
+
+ private:
+  size_t extent_bytes_;
+  std::deque<Extent> extents_;
+  Version trimmed_version_;
+  Version known_committed_version_ = 0;
+  uint64_t byte_count_ = 0;
+};
+
+}  // namespace cirrus::log_role

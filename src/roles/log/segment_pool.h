@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "roles/log/log_directory.h"
+#include "roles/log/log_options.h"
+#include "runtime/runtime.h"
+#include "runtime/task_group.h"
+
+namespace cirrus::log_role {
+
+struct Segment {
+  uint64_t number = 0;
+  std::shared_ptr<File> file;
+  // The log moves to the next segment at this size if one is ready, and else extends this one.
+  uint64_t capacity_bytes = 0;
+};
+
+// Prepares segment files in the background, so that a sync on the commit path allocates no block,
+// and reuses or deletes the trimmed ones.
+class SegmentPool {
+ public:
+  // The caller creates segment 0.
+  SegmentPool(Runtime& runtime, LogDirectory directory, const LogOptions& options);
+
+  // Has a segment prepared, unless one is ready.
+  void request_segment();
+
+  // Returns the segment that follows the previously taken one, if it is ready.
+  std::optional<Segment> take_segment();
+
+  // Hands over a segment without needed frames. Release the oldest first, so that a crash leaves
+  // no hole.
+  void release_segment(uint64_t number);
+
+  // Deletes the spare segments, and from now on the released ones.
+  void close();
+
+ private:
+  Task<> maintain_segments();
+  Task<Status> allocate_segment();
+  Task<Status> dispose_segment(uint64_t number);
+
+  Runtime& runtime_;
+  LogDirectory directory_;
+  const LogOptions& options_;
+  uint64_t next_number_ = 1;
+  uint64_t next_capacity_bytes_;
+  bool is_segment_requested_ = false;
+  bool is_closed_ = false;
+  std::deque<Segment> spare_segments_;
+  std::deque<uint64_t> released_numbers_;
+  Condition has_work_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::log_role

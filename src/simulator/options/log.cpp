@@ -1,0 +1,22 @@
+#include "simulator/option_randomization.h"
+
+namespace cirrus::simulator {
+
+// Segments stay small in every seed, because the simulated disk holds their zeros in memory.
+void randomize_options(Random& random, LogOptions& options) {
+  const auto draw_power_of_two = [&random](int min_exponent, int max_exponent) {
+    return size_t{1} << random.draw_between(min_exponent, max_exponent);
+  };
+  options.segment_bytes = draw_power_of_two(12, 18);
+  options.initial_segment_bytes = draw_power_of_two(10, 15);
+  options.max_spare_segment_count = random.draw_below(4);
+  options.block_bytes = random.draw_boolean(0.9) ? 512 : 4096;
+  options.max_group_bytes = draw_power_of_two(16, 22);
+  options.extent_bytes = draw_power_of_two(9, 16);
+  options.cache_bytes = random.draw_boolean(0.3) ? draw_power_of_two(8, 16) : 8 * kMebibyte;
+  options.fenced_cache_lifetime = random.draw_duration(1ms, 5s);
+  options.max_batch_bytes = draw_power_of_two(13, 19);
+  options.max_batches_per_second = random.draw_boolean(0.8) ? 50'000 : 2'000;
+}
+
+}  // namespace cirrus::simulator
