@@ -1,0 +1,47 @@
+#include "protocol/cluster_file.h"
+
+#include <gtest/gtest.h>
+
+#include "support/temporary_directory.h"
+
+namespace cirrus {
+namespace {
+
+const ClusterFile kExpected{"main", {{"127.0.0.1", 4500}, {"db.example", 1}, {"::1", 2}}};
+
+TEST(ClusterFile, IgnoresLineEndingsSpacesAndComments) {
+  EXPECT_EQ(
+      *parse_cluster_file(
+          "\xef\xbb\xbf# comment\r\n\r\n main @ 127.0.0.1:4500 ,\tdb.example:1,[::1]:2, \r\n"),
+      kExpected);
+}
+
+TEST(ClusterFile, NamesTheCauseOfAnError) {
+  for (const auto& [text, cause] : {std::pair{"", "0 lines"},
+                                    {"a@b:1\nc@d:1", "2 lines"},
+                                    {"host:1", "no '@'"},
+                                    {"a b@c:1", "'a b'"},
+                                    {"a@", "no coordinator"},
+                                    {"a@host", "'host'"},
+                                    {"a@host:65536", "65535"},
+                                    {"a@b:1,b:1", "twice"}}) {
+    const Result<ClusterFile> result = parse_cluster_file(text);
+    ASSERT_TRUE(result.has_error(ErrorCode::invalid_cluster_file)) << text;
+    EXPECT_NE(result.get_error().message.find(cause), std::string::npos) << text;
+  }
+}
+
+TEST(ClusterFile, RoundTripsThroughAFile) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() + "/cirruskv.cluster";
+  EXPECT_NE(read_cluster_file(path).get_error().message.find(path), std::string::npos);
+  ASSERT_TRUE(write_cluster_file(path, kExpected).is_ok());
+  EXPECT_EQ(*read_cluster_file(path), kExpected);
+}
+
+TEST(ClusterFile, RefusesAnEndlessFile) {
+  EXPECT_TRUE(read_cluster_file("/dev/zero").has_error(ErrorCode::invalid_cluster_file));
+}
+
+}  // namespace
+}  // namespace cirrus
