@@ -79,6 +79,11 @@ struct CommitRequest {
   // Whether every mutation's key or range is a write conflict range, in addition to these.
   bool do_mutations_conflict = true;
   KeyRangeList write_ranges;
+
+  // Both only guide the scheduling of retries. The id is the same for all attempts of one
+  // transaction and unique within id.client; the count is that of its earlier conflicts.
+  uint64_t transaction_id = 0;
+  uint32_t conflict_count = 0;
 };
 
 }  // namespace cirrus

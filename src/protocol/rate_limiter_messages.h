@@ -1,0 +1,74 @@
+#pragma once
+
+// Requests to the rate limiter.
+
+#include <string>
+#include <vector>
+
+#include "base/key_range.h"
+#include "protocol/identifiers.h"
+
+namespace cirrus {
+
+enum class OperationKind : uint8_t { read, commit };
+
+// Rates of attempts, so aborted and throttled work counts.
+struct TenantUsage {
+  TenantId tenant = 0;
+  double operations_per_second = 0;
+  double bytes_per_second = 0;
+  double throttled_per_second = 0;
+};
+
+// The reporting role's share of a tenant's rate quota.
+struct TenantAllowance {
+  TenantId tenant = 0;
+  double operations_per_second = 0;
+};
+
+// The rate at which each tenant may write to a lagging team through one commit proxy.
+struct TeamLimit {
+  TeamId team = kNoTeam;
+  double bytes_per_second = 0;
+};
+
+struct ReportUsageReply {
+  std::vector<TenantAllowance> allowances;
+  std::vector<TeamLimit> team_limits;
+};
+
+// From a storage node or a commit proxy, a few times a second while it has traffic.
+struct ReportUsageRequest {
+  static constexpr rpc::MessageSpec kSpec{"rate_limiter.report_usage"};
+  using Reply = ReportUsageReply;
+
+  NodeId node = 0;
+  OperationKind kind = OperationKind::read;
+  std::vector<TenantUsage> tenants;  // The heaviest, and all that have a quota.
+};
+
+struct HotRange {
+  Bytes tenant_name;
+  KeyRange range;  // Tenant-relative.
+  double conflicts_per_second = 0;
+};
+
+struct HeavyTenant {
+  Bytes name;
+  double reads_per_second = 0;
+  double commits_per_second = 0;
+  double commit_bytes_per_second = 0;
+};
+
+struct DescribeLoadReply {
+  std::vector<HotRange> hottest_ranges;         // At most 10, hottest first.
+  std::vector<HeavyTenant> heaviest_tenants;    // At most 10, heaviest first.
+  std::vector<std::string> throttling_reasons;  // One sentence each.
+};
+
+struct DescribeLoadRequest {
+  static constexpr rpc::MessageSpec kSpec{"rate_limiter.describe_load", rpc::Access::administrator};
+  using Reply = DescribeLoadReply;
+};
+
+}  // namespace cirrus

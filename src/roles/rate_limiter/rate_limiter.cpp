@@ -1,0 +1,137 @@
+#include "roles/rate_limiter/rate_limiter.h"
+
+#include <algorithm>
+
+#include "protocol/resolver_messages.h"
+#include "protocol/sequencer_messages.h"
+#include "roles/rate_limiter/team_backpressure.h"
+#include "roles/rate_limiter/usage_table.h"
+#include "rpc/service.h"
+
+namespace cirrus::rate_limiter {
+namespace {
+
+constexpr Duration kRequestTimeout = 500ms;
+constexpr Duration kReportLifetime = 1s;
+constexpr size_t kDescribedRangeCount = 10;
+
+class RateLimiter final : public Role {
+ public:
+  RateLimiter(RoleContext context, const RateLimiterOptions& options, rpc::ServiceId service)
+      : context_(context),
+        options_(options),
+        service_id_(service),
+        backpressure_(options),
+        tasks_(context.runtime.get_scheduler()),
+        service_(context.transport, service) {
+    service_.add_handler(this, &RateLimiter::handle_report_usage);
+    service_.add_handler(this, &RateLimiter::handle_describe_load);
+    tasks_.spawn(poll_teams());
+  }
+
+  RoleHealth get_health() const override { return {RoleKind::rate_limiter, service_id_}; }
+
+  std::vector<Metric> get_metrics() const override {
+    return {{"limited_team_count", static_cast<double>(backpressure_.get_limits(1).size())}};
+  }
+
+ private:
+  const Metadata& get_metadata() const { return context_.metadata.get_metadata(); }
+
+  Result<ReportUsageReply> handle_report_usage(ReportUsageRequest request) {
+    ReportUsageReply reply;
+    if (request.kind == OperationKind::commit) {
+      reply.team_limits =
+          backpressure_.get_limits(context_.views.get()->transaction_roles.commit_proxies.size());
+    }
+    reply.allowances =
+        usage_.record_report(std::move(request), get_metadata(), context_.runtime.get_time());
+    return reply;
+  }
+
+  Task<> poll_teams() {
+    while (true) {
+      co_await sleep_for(options_.poll_interval);
+      usage_.remove_reports_before(context_.runtime.get_time() - kReportLifetime);
+      std::map<TeamId, TeamBacklog> backlogs;
+      if (usage_.get_max_commit_bytes_per_second() > 0) backlogs = co_await fetch_backlogs();
+      backpressure_.update(backlogs, usage_.get_max_commit_bytes_per_second());
+    }
+  }
+
+  Task<std::map<TeamId, TeamBacklog>> fetch_backlogs() {
+    const std::shared_ptr<const ClusterView> view = context_.views.get();
+    auto nodes_call =
+        context_.transport.call({view->controller, kControllerService}, ListNodesRequest{});
+    auto version_call = context_.transport.call(view->transaction_roles.sequencer.get_endpoint(),
+                                                CommittedVersionRequest{});
+    const Result<ListNodesReply> nodes = co_await nodes_call.get_result(kRequestTimeout);
+    const Result<CommittedVersionReply> version = co_await version_call.get_result(kRequestTimeout);
+    if (!nodes.is_ok() || !version.is_ok()) co_return {};
+    co_return measure_backlogs(nodes->nodes, get_metadata(), view->get_generation(),
+                               version->committed_version);
+  }
+
+  Task<Result<DescribeLoadReply>> handle_describe_load(DescribeLoadRequest /*request*/) {
+    DescribeLoadReply reply;
+    reply.hottest_ranges = co_await fetch_hottest_ranges();
+    reply.throttling_reasons = backpressure_.describe_limits();
+    usage_.describe_tenants(get_metadata(), reply);
+    describe_refused_growth(reply.throttling_reasons);
+    co_return reply;
+  }
+
+  Task<std::vector<HotRange>> fetch_hottest_ranges() {
+    std::vector<rpc::Call<ResolverLoadReply>> calls;
+    for (const RoleInstance& resolver : context_.views.get()->transaction_roles.resolvers) {
+      calls.push_back(context_.transport.call(resolver.get_endpoint(), ResolverLoadRequest{}));
+    }
+    std::vector<HotRange> ranges;
+    for (rpc::Call<ResolverLoadReply>& call : calls) {
+      const Result<ResolverLoadReply> load = co_await call.get_result(kRequestTimeout);
+      if (!load.is_ok()) continue;
+      for (const ConflictRate& rate : load->conflict_rates) {
+        const TenantInfo* tenant = get_metadata().find_tenant(rate.tenant);
+        if (tenant != nullptr) ranges.push_back({tenant->name, rate.range, rate.per_second});
+      }
+    }
+    std::ranges::stable_sort(ranges, std::greater(), &HotRange::conflicts_per_second);
+    ranges.resize(std::min(ranges.size(), kDescribedRangeCount));
+    co_return ranges;
+  }
+
+  void describe_refused_growth(std::vector<std::string>& reasons) const {
+    if (context_.views.get()->is_log_space_low) {
+      reasons.emplace_back("a log's disk is almost full; only clears commit");
+    }
+    for (const auto& [id, team] : get_metadata().get_teams()) {
+      if (!team.is_full) continue;
+      reasons.push_back(fmt::format("storage team {} is almost full; only clears commit", id));
+    }
+    for (const auto& [name, id] : get_metadata().get_tenant_names()) {
+      if (!get_metadata().find_tenant(id)->is_over_storage_quota) continue;
+      reasons.push_back(fmt::format("tenant \"{}\" exceeds its storage quota; only clears commit",
+                                    escape_bytes(name)));
+    }
+  }
+
+  RoleContext context_;
+  RateLimiterOptions options_;
+  rpc::ServiceId service_id_;
+  UsageTable usage_;
+  TeamBackpressure backpressure_;
+  TaskGroup tasks_;
+  rpc::Service service_;
+};
+
+}  // namespace
+}  // namespace cirrus::rate_limiter
+
+namespace cirrus {
+
+std::unique_ptr<Role> start_rate_limiter(RoleContext context, const RateLimiterOptions& options,
+                                         rpc::ServiceId service) {
+  return std::make_unique<rate_limiter::RateLimiter>(context, options, service);
+}
+
+}  // namespace cirrus
