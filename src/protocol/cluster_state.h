@@ -2,6 +2,7 @@
 
 // The value of the coordinators' register, and the view of it that the controller publishes.
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -37,6 +38,10 @@ struct ClusterConfiguration {
   uint32_t spare_storage_count = 0;
   // Nodes that must give up all roles and data.
   std::vector<NodeId> drained_nodes;
+
+  bool is_drained(NodeId node) const {
+    return std::ranges::find(drained_nodes, node) != drained_nodes.end();
+  }
 
   friend bool operator==(const ClusterConfiguration&, const ClusterConfiguration&) = default;
 };

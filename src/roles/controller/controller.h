@@ -6,7 +6,50 @@
 
 namespace cirrus {
 
-struct ControllerOptions {};
+struct ControllerOptions {
+  // Failure detection.
+  Duration tick_interval = 50ms;
+  Duration node_silence_timeout = 1s;
+  // A disk is slow once heartbeats with a stall of `slow_disk_stall` or more have outweighed the
+  // others by `slow_disk_period`.
+  Duration slow_disk_stall = 40ms;
+  Duration slow_disk_period = 2500ms;
+  Duration commit_probe_interval = 200ms;
+  // Doubles with each consecutive generation that commits nothing.
+  Duration commit_stall_timeout = 2s;
+  // A read version proxy is replaced after it has suspected a peer for this long.
+  Duration accusation_timeout = 1s;
+  // Placement avoids a node for this long after a fault. It doubles with each repeated fault.
+  Duration fault_penalty_duration = 30s;
+  Duration dead_node_retention = 600s;
+
+  // Recovery. A new controller recruits once no node has registered for the quiet period.
+  Duration registration_quiet_period = 100ms;
+  Duration max_registration_wait = 500ms;
+  // Bounds the wait for the old logs and the wait for enough nodes; the next attempt claims anew.
+  Duration phase_timeout = 5s;
+  Duration fence_retry_interval = 50ms;
+  // How long to wait for further live logs, which may serve as sources of the tail.
+  Duration live_log_wait = 20ms;
+  // How long to wait for every log of a group in which all that answered have restarted.
+  Duration restarted_log_wait = 1s;
+  // Doubles with each consecutive recruitment that times out.
+  Duration recruit_timeout = 1500ms;
+  Duration max_retry_delay = 500ms;
+
+  // Maintenance.
+  Duration maintenance_interval = 250ms;
+  // A placement that is better, but not needed, must stay available this long to cause a recovery.
+  Duration placement_improvement_delay = 3s;
+  // A storage node that is dead or has a slow disk for this long stops holding the trim version.
+  Duration trim_hold_timeout = 60s;
+  Duration low_space_trim_hold_timeout = 5s;
+  Duration coordinator_replacement_timeout = 10s;
+  // Space is low below the smaller of these two.
+  double low_space_fraction = 0.1;
+  uint64_t low_space_bytes = 2 * kGibibyte;
+  uint32_t max_listed_shard_count = 1000;
+};
 
 // Recovers the cluster and publishes views. The node runs it while it holds the election.
 std::unique_ptr<Role> start_controller(RoleContext context, const ControllerOptions& options,

@@ -1,0 +1,221 @@
+#include "roles/controller/controller.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "roles/controller/backoff.h"
+#include "roles/controller/generation_supervisor.h"
+#include "rpc/service.h"
+
+namespace cirrus {
+namespace controller {
+namespace {
+
+// A fault of uncertain cause is a repetition if its generation lasted less than this.
+constexpr Duration kShortGenerationDuration = 10s;
+constexpr Duration kRepeatedFaultDelay = 20ms;
+
+std::vector<TeamStatus> summarize_teams(const Metadata& metadata) {
+  std::map<TeamId, TeamStatus> teams;
+  for (const auto& [id, team] : metadata.get_teams()) teams[id].team = team;
+  for (const auto& shard : metadata.get_shards()) {
+    if (shard.value.owner != kNoTeam) ++teams[shard.value.owner].shard_count;
+    if (shard.value.destination != kNoTeam) ++teams[shard.value.destination].incoming_shard_count;
+  }
+  std::vector<TeamStatus> statuses;
+  statuses.reserve(teams.size());
+  for (auto& [id, status] : teams) statuses.push_back(std::move(status));
+  return statuses;
+}
+
+// Alternates between a Recovery and a GenerationSupervisor, and answers nodes, clients and tools.
+class Controller final : public Role {
+ public:
+  Controller(RoleContext context, const ControllerOptions& options,
+             std::vector<Address> coordinators)
+      : options_(options),
+        registry_(options_),
+        store_(context.transport, std::move(coordinators)),
+        context_{context, options_, registry_, store_, nodes_changed_},
+        service_(context.transport, kControllerService),
+        tasks_(context.runtime.get_scheduler()) {
+    service_.add_handler(this, &Controller::handle_register_node);
+    service_.add_handler(this, &Controller::handle_heartbeat);
+    service_.add_handler(this, &Controller::handle_watch_client_view);
+    service_.add_handler(this, &Controller::handle_list_nodes);
+    service_.add_handler(this, &Controller::handle_list_shards);
+    service_.add_handler(this, &Controller::handle_get_status);
+    service_.add_handler(this, &Controller::handle_configure);
+    service_.add_handler(this, &Controller::handle_recover_from_fewer_logs);
+    tasks_.spawn(run_clock());
+    tasks_.spawn(run_generations());
+  }
+
+  RoleHealth get_health() const override {
+    return {.kind = RoleKind::controller, .service = kControllerService};
+  }
+
+  std::vector<Metric> get_metrics() const override {
+    return {{"recoveries_total", static_cast<double>(recovery_count_)},
+            {"last_recovery_seconds", to_seconds(recovery_status_.duration)},
+            {"registered_node_count", static_cast<double>(registry_.get_records().size())}};
+  }
+
+ private:
+  Task<> run_clock() {
+    for (;;) {
+      const Instant start_time = context_.runtime.get_time();
+      co_await sleep_for(options_.tick_interval);
+      registry_.advance_clock(context_.runtime.get_time() - start_time);
+      nodes_changed_.notify_all();
+    }
+  }
+
+  Task<> run_generations() {
+    Fault fault{"a new controller was elected"};
+    uint32_t stalled_generation_count = 0;
+    for (;;) {
+      RecoveredGeneration recovered = co_await recover(std::move(fault.reason));
+      const Duration start_time = registry_.get_clock();
+      supervisor_.emplace(context_, publisher_, std::move(recovered),
+                          apply_backoff(options_.commit_stall_timeout, stalled_generation_count / 2));
+      fault = co_await supervisor_->run();
+      const bool has_stalled = !fault.is_cause_certain && !supervisor_->get_detector().has_committed();
+      stalled_generation_count = has_stalled ? stalled_generation_count + 1 : 0;
+      record_fault(fault, registry_.get_clock() - start_time);
+      supervisor_.reset();
+    }
+  }
+
+  Task<RecoveredGeneration> recover(std::string reason) {
+    context_.runtime.log(Severity::info, "recovery_started", "{}", reason);
+    recovery_status_ = {.reason = std::move(reason)};
+    recovery_start_time_ = context_.runtime.get_time();
+    if (uncertain_fault_count_ > 1) {
+      co_await sleep_for(apply_backoff(kRepeatedFaultDelay, uncertain_fault_count_ - 2));
+    }
+    recovery_.emplace(context_, recovery_status_);
+    RecoveredGeneration recovered = co_await recovery_->run();
+    recovery_.reset();
+    recovery_status_.duration = context_.runtime.get_time() - recovery_start_time_;
+    ++recovery_count_;
+    const Generation& generation = store_.get_state().generations.back();
+    context_.runtime.log(Severity::info, "recovery_completed",
+                         "generation {} after {:.1f} ms: begin_version {}, recovery_version {}, "
+                         "start_version {}",
+                         generation.id, 1000 * to_seconds(recovery_status_.duration),
+                         generation.begin_version, generation.recovery_version,
+                         generation.start_version);
+    co_return recovered;
+  }
+
+  void record_fault(Fault& fault, Duration generation_duration) {
+    if (fault.is_cause_certain || generation_duration >= kShortGenerationDuration) {
+      uncertain_fault_count_ = 0;
+    }
+    if (!fault.is_cause_certain && ++uncertain_fault_count_ > 1) {
+      // The previous blame was wrong or incomplete, so the next placement must differ in some way.
+      CIRRUS_PROBE("a fault of uncertain cause repeats");
+      for (const PlacedRole& role : supervisor_->get_detector().get_roles()) {
+        if (context_.runtime.get_random().draw_boolean()) fault.blamed_nodes.insert(role.instance.node.id);
+      }
+    }
+    for (const NodeId node : fault.blamed_nodes) registry_.record_fault(node);
+  }
+
+  Task<> handle_register_node(RegisterNodeRequest request, rpc::StreamWriter<ClusterView> writer) {
+    const NodeInfo node = request.report.node;
+    const SessionId session = registry_.open_session(std::move(request.report));
+    context_.runtime.log(Severity::debug, "node_registered", "{}", node.address.to_string());
+    nodes_changed_.notify_all();
+    co_await publisher_.serve_node(writer);
+    context_.runtime.log(Severity::info, "node_disconnected", "{}", node.address.to_string());
+    registry_.close_session(node.id, session);
+    nodes_changed_.notify_all();
+  }
+
+  void handle_heartbeat(HeartbeatMessage message) {
+    const bool has_failure = std::ranges::any_of(
+        message.report.roles, [](const RoleHealth& role) { return role.failure.has_value(); });
+    registry_.record_heartbeat(std::move(message.report));
+    if (has_failure) nodes_changed_.notify_all();
+  }
+
+  Task<> handle_watch_client_view(WatchClientViewRequest /*request*/,
+                                  rpc::StreamWriter<ClientView> writer) {
+    co_await publisher_.serve_client(writer);
+  }
+
+  Result<ListNodesReply> handle_list_nodes(ListNodesRequest /*request*/) {
+    return ListNodesReply{registry_.list_nodes()};
+  }
+
+  Result<ListShardsReply> handle_list_shards(const ListShardsRequest& request) {
+    const Metadata& metadata = context_.metadata.get_metadata();
+    ListShardsReply reply;
+    for (const auto& shard : metadata.get_shards().find_intersecting(request.begin_key, kAbsoluteKeyEnd)) {
+      const Team* team = metadata.find_team(shard.value.owner);
+      if (team == nullptr) return make_error(ErrorCode::unavailable, "no storage team exists yet");
+      ShardReplicas& entry = reply.shards.emplace_back(shard.get_range(), team->id);
+      for (const TeamMember& member : team->members) {
+        if (member.is_ready) entry.replicas.push_back(member.node);
+      }
+      if (reply.shards.size() >= options_.max_listed_shard_count) break;
+    }
+    return reply;
+  }
+
+  Result<ControllerStatus> handle_get_status(ControllerStatusRequest /*request*/) {
+    const Metadata& metadata = context_.metadata.get_metadata();
+    ControllerStatus status{.address = context_.node.address,
+                            .recovery = recovery_status_,
+                            .nodes = registry_.list_nodes(),
+                            .metadata_position = context_.metadata.get_position(),
+                            .teams = summarize_teams(metadata),
+                            .tenant_count = metadata.get_tenant_names().size()};
+    if (publisher_.get_view() != nullptr) status.view = *publisher_.get_view();
+    if (supervisor_) {
+      status.committed_version = supervisor_->get_detector().get_committed_version();
+    } else {
+      status.recovery.duration = context_.runtime.get_time() - recovery_start_time_;
+    }
+    return status;
+  }
+
+  Task<Result<ClusterConfiguration>> handle_configure(ConfigureRequest request) {
+    return store_.configure(std::move(request));
+  }
+
+  Result<rpc::Empty> handle_recover_from_fewer_logs(RecoverFromFewerLogsRequest request) {
+    if (!recovery_) return make_error(ErrorCode::invalid_argument, "no recovery is running");
+    CIRRUS_RETURN_IF_ERROR(recovery_->allow_fewer_logs(request.generation));
+    return rpc::Empty{};
+  }
+
+  ControllerOptions options_;
+  NodeRegistry registry_;
+  StateStore store_;
+  Condition nodes_changed_;
+  ControllerContext context_;
+  ViewPublisher publisher_;
+
+  std::optional<Recovery> recovery_;
+  std::optional<GenerationSupervisor> supervisor_;
+  RecoveryStatus recovery_status_;
+  Instant recovery_start_time_;
+  uint64_t recovery_count_ = 0;
+  uint32_t uncertain_fault_count_ = 0;  // Of consecutive generations.
+
+  rpc::Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+}  // namespace controller
+
+std::unique_ptr<Role> start_controller(RoleContext context, const ControllerOptions& options,
+                                       std::vector<Address> coordinators) {
+  return std::make_unique<controller::Controller>(context, options, std::move(coordinators));
+}
+
+}  // namespace cirrus

@@ -1,0 +1,94 @@
+#include "roles/controller/fault_detector.h"
+
+#include "base/probe.h"
+
+namespace cirrus::controller {
+
+FaultDetector::FaultDetector(const NodeRegistry& registry, const ClusterView& first_view,
+                             std::map<NodeId, BootId> boot_ids, Duration commit_stall_timeout)
+    : registry_(registry),
+      roles_(list_roles(first_view.get_generation().log_groups, first_view.transaction_roles)),
+      boot_ids_(std::move(boot_ids)),
+      first_view_id_(first_view.id),
+      commit_stall_timeout_(commit_stall_timeout),
+      start_version_(first_view.get_generation().start_version),
+      committed_version_(start_version_),
+      last_progress_time_(registry.get_clock()) {}
+
+void FaultDetector::record_committed_version(Version version) {
+  if (version <= committed_version_) return;
+  committed_version_ = version;
+  last_progress_time_ = registry_.get_clock();
+}
+
+std::optional<Fault> FaultDetector::find_fault() const {
+  // A lost node makes the roles on other nodes fail too, so it is the better explanation.
+  for (const PlacedRole& role : roles_) {
+    if (std::optional<Fault> fault = find_node_fault(role)) return fault;
+  }
+  for (const PlacedRole& role : roles_) {
+    if (std::optional<Fault> fault = find_role_fault(role)) return fault;
+  }
+  const Duration stall = registry_.get_clock() - last_progress_time_;
+  if (stall < commit_stall_timeout_) return std::nullopt;
+  CIRRUS_PROBE("commits stall while every node sends heartbeats");
+  return Fault{.reason = fmt::format("nothing was committed for {:.1f} s", to_seconds(stall)),
+               .blamed_nodes = assign_blame(true),
+               .is_cause_certain = false};
+}
+
+std::optional<Fault> FaultDetector::find_node_fault(const PlacedRole& role) const {
+  const NodeId node = role.instance.node.id;
+  const NodeRecord* record = registry_.find_node(node);
+  const auto make_fault = [&](std::string_view symptom) {
+    return Fault{fmt::format("{} {}", describe_role(role), symptom), {node}};
+  };
+  if (record == nullptr || record->session == 0) return make_fault("disconnected");
+  if (!registry_.is_alive(*record)) return make_fault("is silent");
+  if (record->report.boot_id != boot_ids_.at(node)) return make_fault("restarted");
+  return std::nullopt;
+}
+
+std::optional<Fault> FaultDetector::find_role_fault(const PlacedRole& role) const {
+  const NodeRecord& record = *registry_.find_node(role.instance.node.id);
+  const RoleHealth* health = record.find_role(role.instance.service);
+  // A report from before the first view may also predate the recruitment.
+  const bool is_missing = health == nullptr && record.report.view_id >= first_view_id_;
+  if (!is_missing && (health == nullptr || !health->failure)) return std::nullopt;
+  return Fault{.reason = is_missing ? describe_role(role) + " ended"
+                                    : describe_role(role) + " failed: " + health->failure->to_string(),
+               .blamed_nodes = assign_blame(false),
+               .is_cause_certain = false};
+}
+
+// Either end of a link may be the faulty one. The end that takes part in more accusations is.
+std::set<NodeId> FaultDetector::assign_blame(bool should_blame_accusers) const {
+  std::set<NodeId> blamed_nodes;
+  std::set<std::pair<NodeId, NodeId>> accusations;
+  for (const PlacedRole& role : roles_) {
+    const NodeId node = role.instance.node.id;
+    const NodeRecord& record = *registry_.find_node(node);
+    const bool has_hung_disk = record.report.disk_stall >= commit_stall_timeout_ / 2;
+    if (role.kind == RoleKind::log && has_hung_disk) blamed_nodes.insert(node);
+    const RoleHealth* health = record.find_role(role.instance.service);
+    if (health == nullptr) continue;
+    for (const NodeId suspect : health->suspected_nodes) accusations.emplace(node, suspect);
+  }
+  if (!blamed_nodes.empty()) return blamed_nodes;
+
+  std::map<NodeId, size_t> degrees;
+  for (const auto& [accuser, suspect] : accusations) {
+    ++degrees[accuser];
+    ++degrees[suspect];
+  }
+  for (const auto& [accuser, suspect] : accusations) {
+    if (degrees[suspect] >= degrees[accuser]) blamed_nodes.insert(suspect);
+    if (degrees[accuser] > degrees[suspect] ||
+        (should_blame_accusers && degrees[accuser] == degrees[suspect])) {
+      blamed_nodes.insert(accuser);
+    }
+  }
+  return blamed_nodes;
+}
+
+}  // namespace cirrus::controller

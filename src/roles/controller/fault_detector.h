@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "roles/controller/placement.h"
+
+namespace cirrus::controller {
+
+// Why a generation must end.
+struct Fault {
+  std::string reason;
+  // Placement avoids these nodes for a time.
+  std::set<NodeId> blamed_nodes;
+  // False if only the behaviour of the roles, and no node's own state, shows the fault.
+  bool is_cause_certain = true;
+};
+
+// Decides from heartbeats and from the committed version whether one generation can continue.
+class FaultDetector {
+ public:
+  FaultDetector(const NodeRegistry& registry, const ClusterView& first_view,
+                std::map<NodeId, BootId> boot_ids, Duration commit_stall_timeout);
+
+  void record_committed_version(Version version);
+  Version get_committed_version() const { return committed_version_; }
+  bool has_committed() const { return committed_version_ > start_version_; }
+
+  std::optional<Fault> find_fault() const;
+
+  const std::vector<PlacedRole>& get_roles() const { return roles_; }
+
+ private:
+  std::optional<Fault> find_node_fault(const PlacedRole& role) const;
+  std::optional<Fault> find_role_fault(const PlacedRole& role) const;
+  std::set<NodeId> assign_blame(bool should_blame_accusers) const;
+
+  const NodeRegistry& registry_;
+  std::vector<PlacedRole> roles_;
+  std::map<NodeId, BootId> boot_ids_;
+  ViewId first_view_id_;
+  Duration commit_stall_timeout_;
+  Version start_version_;
+  Version committed_version_;
+  Duration last_progress_time_;
+};
+
+}  // namespace cirrus::controller

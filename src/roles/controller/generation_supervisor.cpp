@@ -1,0 +1,160 @@
+#include "roles/controller/generation_supervisor.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "protocol/sequencer_messages.h"
+#include "roles/controller/coordinator_plan.h"
+#include "roles/controller/state_changes.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::controller {
+
+GenerationSupervisor::GenerationSupervisor(const ControllerContext& context,
+                                           ViewPublisher& publisher, RecoveredGeneration recovered,
+                                           Duration commit_stall_timeout)
+    : context_(context),
+      publisher_(publisher),
+      review_(context.registry, context.options, context.node.id, context.runtime.get_random()),
+      view_ballot_(context.store.get_ballot()),
+      detector_(context.registry, publish_first_view(std::move(recovered.transaction_roles)),
+                std::move(recovered.boot_ids), commit_stall_timeout) {}
+
+const ClusterView& GenerationSupervisor::publish_first_view(TransactionRoles roles) {
+  view_.state = context_.store.get_state();
+  view_.controller = context_.node.address;
+  view_.transaction_roles = std::move(roles);
+  view_.is_log_space_low = is_log_space_low();
+  review_.update_replaceable_roles(view_);
+  publish_view();
+  return *publisher_.get_view();
+}
+
+void GenerationSupervisor::publish_view() { publisher_.publish(view_, view_ballot_); }
+
+Task<Fault> GenerationSupervisor::run() {
+  co_await race(watch_roles(), probe_commits(), review_periodically(), maintain_register());
+  co_return *std::move(fault_);
+}
+
+Task<> GenerationSupervisor::watch_roles() {
+  for (;;) {
+    if (std::optional<Fault> fault = detector_.find_fault()) {
+      fault_ = std::move(fault);
+      co_return;
+    }
+    if (review_.has_lost_replaceable_role(view_) && review_.update_replaceable_roles(view_)) {
+      CIRRUS_PROBE("a role is replaced without a recovery");
+      context_.runtime.log(Severity::info, "role_replaced", "generation {} continues",
+                           view_.get_generation().id);
+      publish_view();
+    }
+    co_await context_.nodes_changed.wait();
+  }
+}
+
+Task<> GenerationSupervisor::probe_commits() {
+  for (;;) {
+    co_await sleep_for(context_.options.commit_probe_interval);
+    const Result<CommittedVersionReply> reply = co_await context_.transport.call(
+        view_.transaction_roles.sequencer.get_endpoint(), CommittedVersionRequest{});
+    if (reply.is_ok()) detector_.record_committed_version(reply->committed_version);
+  }
+}
+
+Task<> GenerationSupervisor::review_periodically() {
+  for (;;) {
+    co_await sleep_for(context_.options.maintenance_interval);
+    if (std::optional<Fault> fault = review_.find_recovery_reason(view_)) {
+      fault_ = std::move(fault);
+      co_return;
+    }
+    const bool has_space_changed = view_.is_log_space_low != is_log_space_low();
+    if (has_space_changed) {
+      view_.is_log_space_low = !view_.is_log_space_low;
+      context_.runtime.log(Severity::warning, "log_space_changed", "is_log_space_low is {}",
+                           view_.is_log_space_low);
+    }
+    if (review_.update_replaceable_roles(view_) || has_space_changed) publish_view();
+    trim_logs();
+    context_.registry.remove_expired_nodes();
+  }
+}
+
+// The generation keeps serving while the coordinators are unavailable.
+Task<> GenerationSupervisor::maintain_register() {
+  for (;;) {
+    co_await sleep_for(context_.options.maintenance_interval);
+    const Status status = co_await update_register();
+    if (status.is_ok()) continue;
+    if (status.has_error(ErrorCode::generation_ended)) {
+      fault_ = Fault{status.get_error().message};
+      co_return;
+    }
+    context_.runtime.log(Severity::warning, "register_update_failed", "{}",
+                         status.get_error().to_string());
+  }
+}
+
+Task<Status> GenerationSupervisor::update_register() {
+  StateStore& store = context_.store;
+  if (!store.is_claimed()) {
+    CIRRUS_PROBE("the controller claims the register again within a generation");
+    const Status status = co_await store.claim();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  ClusterState state = store.begin_change();
+  if (state.generations.empty() || state.generations.back().id != view_.get_generation().id) {
+    co_return make_error(ErrorCode::generation_ended, "the register has another generation");
+  }
+  make_trim_plan().retire_generations(state);
+  update_log_addresses(state, context_.registry);
+  state.coordinators =
+      plan_coordinators(state, context_.registry, context_.options.coordinator_replacement_timeout);
+  if (!store.is_write_needed(state)) co_return Status();
+
+  const Status status = co_await store.write(state);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  context_.runtime.log(Severity::info, "register_updated",
+                       "{} generations, {} coordinators{}, {} drained nodes",
+                       state.generations.size(), state.coordinators.size(),
+                       state.coordinators == view_.state.coordinators ? "" : " (changed)",
+                       state.configuration.drained_nodes.size());
+  view_.state = std::move(state);
+  view_ballot_ = store.get_ballot();
+  publish_view();
+  co_return Status();
+}
+
+TrimPlan GenerationSupervisor::make_trim_plan() const {
+  const MetadataFollower& follower = context_.metadata;
+  const ControllerOptions& options = context_.options;
+  return {{follower.get_metadata(), follower.get_position(), follower.get_snapshot_version()},
+          context_.registry,
+          view_.is_log_space_low ? options.low_space_trim_hold_timeout : options.trim_hold_timeout};
+}
+
+void GenerationSupervisor::trim_logs() {
+  const TrimPlan plan = make_trim_plan();
+  for (const Generation& generation : view_.state.generations) {
+    const std::vector<Version> versions = plan.get_trim_versions(generation);
+    for (size_t index = 0; index < versions.size(); ++index) {
+      if (versions[index] <= generation.begin_version) continue;
+      for (const RoleInstance& log : generation.log_groups[index].replicas) {
+        if (!context_.registry.is_alive(log.node.id)) continue;
+        context_.transport.send(log.get_endpoint(), TrimMessage{versions[index]});
+      }
+    }
+  }
+}
+
+bool GenerationSupervisor::is_log_space_low() const {
+  return std::ranges::any_of(view_.get_generation().log_groups, [&](const LogGroup& group) {
+    return std::ranges::any_of(group.replicas, [&](const RoleInstance& log) {
+      const NodeRecord* record = context_.registry.find_node(log.node.id);
+      return record != nullptr && record->is_space_low;
+    });
+  });
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "roles/controller/fault_detector.h"
+#include "roles/controller/placement_review.h"
+#include "roles/controller/recovery.h"
+#include "roles/controller/trim_plan.h"
+#include "roles/controller/view_publisher.h"
+
+namespace cirrus::controller {
+
+// Publishes a recovered generation and looks after it: watches its roles, trims the logs, and
+// keeps the register current.
+class GenerationSupervisor {
+ public:
+  // Requires: the store's last operation wrote the generation.
+  GenerationSupervisor(const ControllerContext& context, ViewPublisher& publisher,
+                       RecoveredGeneration recovered, Duration commit_stall_timeout);
+
+  // Returns when the generation must end.
+  Task<Fault> run();
+
+  const FaultDetector& get_detector() const { return detector_; }
+
+ private:
+  const ClusterView& publish_first_view(TransactionRoles roles);
+  void publish_view();
+
+  Task<> watch_roles();
+  Task<> probe_commits();
+  Task<> review_periodically();
+  Task<> maintain_register();
+  Task<Status> update_register();
+
+  TrimPlan make_trim_plan() const;
+  void trim_logs();
+  bool is_log_space_low() const;
+
+  ControllerContext context_;
+  ViewPublisher& publisher_;
+  PlacementReview review_;
+  ClusterView view_;
+  uint64_t view_ballot_;
+  FaultDetector detector_;
+  std::optional<Fault> fault_;
+};
+
+}  // namespace cirrus::controller

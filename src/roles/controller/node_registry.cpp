@@ -1,0 +1,136 @@
+#include "roles/controller/node_registry.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "roles/controller/backoff.h"
+
+namespace cirrus::controller {
+
+const RoleHealth* NodeRecord::find_role(rpc::ServiceId service) const {
+  const auto role = std::ranges::find(report.roles, service, &RoleHealth::service);
+  return role == report.roles.end() ? nullptr : &*role;
+}
+
+void NodeRegistry::advance_clock(Duration elapsed) {
+  clock_ += std::min(elapsed, 2 * options_.tick_interval);
+}
+
+bool NodeRegistry::is_foreign(const NodeRecord& record) const {
+  return instance_id_ != 0 && record.report.instance_id != 0 &&
+         record.report.instance_id != instance_id_;
+}
+
+SessionId NodeRegistry::open_session(NodeReport report) {
+  NodeRecord& record = records_[report.node.id];
+  record.session = ++last_session_;
+  record.last_report_time = clock_;
+  last_registration_time_ = clock_;
+  apply_report(record, std::move(report));
+  return record.session;
+}
+
+void NodeRegistry::close_session(NodeId node, SessionId session) {
+  const auto entry = records_.find(node);
+  if (entry != records_.end() && entry->second.session == session) entry->second.session = 0;
+}
+
+void NodeRegistry::record_heartbeat(NodeReport report) {
+  const auto entry = records_.find(report.node.id);
+  if (entry == records_.end() || entry->second.session == 0) return;
+  if (entry->second.report.boot_id != report.boot_id) return;
+  apply_report(entry->second, std::move(report));
+}
+
+void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
+  record.report = std::move(report);
+  update_disk_speed(record);
+  update_disk_space(record);
+  record.last_report_time = clock_;
+  if (!record.is_disk_slow) record.last_healthy_time = clock_;
+}
+
+void NodeRegistry::update_disk_speed(NodeRecord& record) const {
+  const Duration interval =
+      std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
+  const bool is_stalled = record.report.disk_stall >= options_.slow_disk_stall;
+  record.slow_disk_balance = std::clamp(record.slow_disk_balance + (is_stalled ? interval : -interval),
+                                        Duration(), options_.slow_disk_period);
+  if (record.slow_disk_balance == options_.slow_disk_period) {
+    if (!record.is_disk_slow) CIRRUS_PROBE("the controller detects a slow disk");
+    record.is_disk_slow = true;
+  } else if (record.is_disk_slow && record.slow_disk_balance == Duration()) {
+    record.is_disk_slow = false;
+  }
+}
+
+void NodeRegistry::update_disk_space(NodeRecord& record) const {
+  const DiskSpace& space = record.report.disk_space;
+  const double threshold =
+      std::min(static_cast<double>(space.total_bytes) * options_.low_space_fraction,
+               static_cast<double>(options_.low_space_bytes));
+  const double hysteresis = record.is_space_low ? 1.5 : 1;
+  record.is_space_low = static_cast<double>(space.available_bytes) < threshold * hysteresis;
+}
+
+void NodeRegistry::record_fault(NodeId node) {
+  const auto entry = records_.find(node);
+  if (entry == records_.end()) return;
+  NodeRecord& record = entry->second;
+  const bool is_repeated = clock_ < record.penalty_expiry + options_.fault_penalty_duration;
+  if (!is_repeated) record.fault_count = 0;
+  record.penalty_expiry =
+      clock_ + apply_backoff(options_.fault_penalty_duration, record.fault_count);
+  ++record.fault_count;
+}
+
+uint32_t NodeRegistry::get_penalty(const NodeRecord& record) const {
+  return clock_ < record.penalty_expiry ? record.fault_count : 0;
+}
+
+void NodeRegistry::remove_expired_nodes() {
+  std::erase_if(records_, [&](const auto& entry) {
+    return entry.second.session == 0 &&
+           clock_ - entry.second.last_report_time > options_.dead_node_retention;
+  });
+}
+
+const NodeRecord* NodeRegistry::find_node(NodeId node) const {
+  const auto entry = records_.find(node);
+  return entry == records_.end() ? nullptr : &entry->second;
+}
+
+bool NodeRegistry::is_alive(const NodeRecord& record) const {
+  return record.session != 0 && clock_ - record.last_report_time < options_.node_silence_timeout &&
+         !is_foreign(record);
+}
+
+bool NodeRegistry::is_alive(NodeId node) const {
+  const NodeRecord* record = find_node(node);
+  return record != nullptr && is_alive(*record);
+}
+
+Duration NodeRegistry::get_unhealthy_duration(NodeId node) const {
+  const NodeRecord* record = find_node(node);
+  if (record == nullptr || is_foreign(*record)) return clock_;
+  if (is_alive(*record) && !record->is_disk_slow) return {};
+  return clock_ - record->last_healthy_time;
+}
+
+const Address& NodeRegistry::resolve_address(const NodeInfo& node) const {
+  return is_alive(node.id) ? find_node(node.id)->report.node.address : node.address;
+}
+
+std::vector<NodeStatus> NodeRegistry::list_nodes() const {
+  std::vector<NodeStatus> nodes;
+  nodes.reserve(records_.size());
+  for (const auto& [id, record] : records_) {
+    nodes.push_back({.report = record.report,
+                     .is_alive = is_alive(record),
+                     .is_suspect = is_alive(record) && record.is_disk_slow,
+                     .silence = clock_ - record.last_report_time});
+  }
+  return nodes;
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/controller_messages.h"
+#include "roles/controller/controller.h"
+
+namespace cirrus::controller {
+
+using SessionId = uint64_t;
+
+// Times are readings of NodeRegistry::get_clock().
+struct NodeRecord {
+  NodeReport report;
+  SessionId session = 0;  // 0 while disconnected.
+  Duration last_report_time{};
+  Duration last_healthy_time{};
+
+  Duration slow_disk_balance{};
+  bool is_disk_slow = false;
+  bool is_space_low = false;
+
+  uint32_t fault_count = 0;
+  Duration penalty_expiry{};
+
+  const RoleHealth* find_role(rpc::ServiceId service) const;
+};
+
+// The nodes that have registered with this controller, and what their reports say of their health.
+class NodeRegistry {
+ public:
+  explicit NodeRegistry(const ControllerOptions& options) : options_(options) {}
+
+  // The time for which the controller has been able to observe. A gap of more than two ticks
+  // counts as two, so the controller's own pause does not look like the silence of every node.
+  Duration get_clock() const { return clock_; }
+  void advance_clock(Duration elapsed);
+
+  // Nodes that have joined another cluster instance count as dead.
+  void set_instance_id(uint64_t instance_id) { instance_id_ = instance_id; }
+  bool is_foreign(const NodeRecord& record) const;
+
+  // A node's new session replaces its previous one.
+  SessionId open_session(NodeReport report);
+  void close_session(NodeId node, SessionId session);
+
+  // Ignores a report from any process but that of the open session.
+  void record_heartbeat(NodeReport report);
+
+  // Makes placement avoid `node` for a time.
+  void record_fault(NodeId node);
+  uint32_t get_penalty(const NodeRecord& record) const;
+
+  void remove_expired_nodes();
+
+  const std::map<NodeId, NodeRecord>& get_records() const { return records_; }
+  const NodeRecord* find_node(NodeId node) const;
+  bool is_alive(const NodeRecord& record) const;
+  bool is_alive(NodeId node) const;
+
+  // How long `node` has been dead or had a slow disk; the whole clock if it never registered.
+  Duration get_unhealthy_duration(NodeId node) const;
+  Duration get_last_registration_time() const { return last_registration_time_; }
+
+  // Returns the address of `node` now, or the recorded one if it is not alive.
+  const Address& resolve_address(const NodeInfo& node) const;
+
+  std::vector<NodeStatus> list_nodes() const;
+
+ private:
+  void apply_report(NodeRecord& record, NodeReport report);
+  void update_disk_speed(NodeRecord& record) const;
+  void update_disk_space(NodeRecord& record) const;
+
+  const ControllerOptions& options_;
+  std::map<NodeId, NodeRecord> records_;
+  Duration clock_{};
+  Duration last_registration_time_{};
+  SessionId last_session_ = 0;
+  uint64_t instance_id_ = 0;
+};
+
+}  // namespace cirrus::controller

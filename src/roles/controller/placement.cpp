@@ -1,0 +1,195 @@
+#include "roles/controller/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace cirrus::controller {
+namespace {
+
+// Each further instance of a role splits its batches, so a cluster has one until it is large.
+constexpr uint32_t kStorageNodesPerCommitProxy = 40;
+constexpr uint32_t kStorageNodesPerReadVersionProxy = 50;
+constexpr uint32_t kStorageNodesPerResolver = 120;
+constexpr uint32_t kStorageNodesPerLogGroup = 60;
+
+// Relative demands on a node's event loop.
+constexpr uint32_t kStorageLoad = 8;
+constexpr uint32_t kBusyRoleLoad = 4;
+constexpr uint32_t kControllerLoad = 2;
+constexpr uint32_t kLightRoleLoad = 1;
+
+uint32_t get_role_load(RoleKind kind) {
+  const bool is_light = kind == RoleKind::distributor || kind == RoleKind::rate_limiter;
+  return is_light ? kLightRoleLoad : kBusyRoleLoad;
+}
+
+uint32_t choose_count(uint32_t configured_count, uint32_t storage_node_count,
+                      uint32_t storage_nodes_per_instance, uint32_t max_count) {
+  if (configured_count != 0) return configured_count;
+  const uint32_t needed_count =
+      (storage_node_count + storage_nodes_per_instance - 1) / storage_nodes_per_instance;
+  return std::max(1U, std::min(needed_count, max_count));
+}
+
+}  // namespace
+
+std::string describe_role(const PlacedRole& role) {
+  return fmt::format("the {} on {}", get_role_name(role.kind), role.instance.node.address.to_string());
+}
+
+std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
+                                   const TransactionRoles& transaction_roles) {
+  std::vector<PlacedRole> roles;
+  const auto append_roles = [&](RoleKind kind, const std::vector<RoleInstance>& instances) {
+    for (const RoleInstance& instance : instances) roles.push_back({kind, instance});
+  };
+  for (const LogGroup& group : log_groups) append_roles(RoleKind::log, group.replicas);
+  append_roles(RoleKind::commit_proxy, transaction_roles.commit_proxies);
+  append_roles(RoleKind::resolver, transaction_roles.resolvers);
+  roles.push_back({RoleKind::sequencer, transaction_roles.sequencer});
+  return roles;
+}
+
+Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& configuration,
+                     NodeId controller)
+    : configuration_(configuration) {
+  for (const auto& [id, record] : registry.get_records()) {
+    if (!registry.is_alive(record)) continue;
+    candidates_[id] = {.record = &record,
+                       .penalty = registry.get_penalty(record),
+                       .load = (record.report.capabilities.storage ? kStorageLoad : 0) +
+                               (id == controller ? kControllerLoad : 0),
+                       .zone_load = &zone_loads_[record.report.node.zone]};
+  }
+  for (const NodeId node : configuration.drained_nodes) {
+    if (const auto entry = candidates_.find(node); entry != candidates_.end()) {
+      entry->second.is_drained = true;
+    }
+  }
+}
+
+RoleCounts Placement::get_role_counts() const {
+  uint32_t storage_count = 0;
+  uint32_t log_count = 0;
+  uint32_t stateless_count = 0;
+  for (const auto& [id, candidate] : candidates_) {
+    if (candidate.is_drained) continue;
+    const NodeCapabilities& capabilities = candidate.record->report.capabilities;
+    storage_count += capabilities.storage ? 1 : 0;
+    log_count += capabilities.log ? 1 : 0;
+    stateless_count += capabilities.stateless ? 1 : 0;
+  }
+  return {.commit_proxies = choose_count(configuration_.commit_proxy_count, storage_count,
+                                         kStorageNodesPerCommitProxy, stateless_count / 2),
+          .read_version_proxies = choose_count(configuration_.read_version_proxy_count, storage_count,
+                                               kStorageNodesPerReadVersionProxy, stateless_count / 3),
+          .resolvers = choose_count(configuration_.resolver_count, storage_count,
+                                    kStorageNodesPerResolver, stateless_count / 6),
+          .log_groups = choose_count(configuration_.log_group_count, storage_count,
+                                     kStorageNodesPerLogGroup,
+                                     log_count / configuration_.replica_count)};
+}
+
+Result<GenerationRoles> Placement::place_generation(Random& random) {
+  const RoleCounts counts = get_role_counts();
+  GenerationRoles roles;
+  while (roles.log_groups.size() < counts.log_groups) {
+    Result<LogGroup> group = place_log_group(random);
+    CIRRUS_RETURN_IF_ERROR(group);
+    roles.log_groups.push_back(*std::move(group));
+  }
+  TransactionRoles& stateless = roles.transaction_roles;
+  CIRRUS_RETURN_IF_ERROR(place_stateless_roles(RoleKind::commit_proxy, counts.commit_proxies, random,
+                                               stateless.commit_proxies));
+  CIRRUS_RETURN_IF_ERROR(
+      place_stateless_roles(RoleKind::resolver, counts.resolvers, random, stateless.resolvers));
+  stateless.sequencer = *place_stateless_role(RoleKind::sequencer, random);
+  return roles;
+}
+
+Result<RoleInstance> Placement::place_stateless_role(RoleKind kind, Random& random) {
+  const Candidate* candidate = find_best_candidate(kind, {});
+  if (candidate == nullptr) {
+    return make_error(ErrorCode::unavailable, "a live node that accepts stateless roles");
+  }
+  return assign_role(kind, *candidate, random);
+}
+
+Status Placement::place_stateless_roles(RoleKind kind, uint32_t count, Random& random,
+                                        std::vector<RoleInstance>& instances) {
+  while (instances.size() < count) {
+    Result<RoleInstance> instance = place_stateless_role(kind, random);
+    CIRRUS_RETURN_IF_ERROR(instance);
+    instances.push_back(*std::move(instance));
+  }
+  return {};
+}
+
+Result<LogGroup> Placement::place_log_group(Random& random) {
+  LogGroup group;
+  while (group.replicas.size() < configuration_.replica_count) {
+    const Candidate* candidate = find_best_candidate(RoleKind::log, group.replicas);
+    if (candidate == nullptr) {
+      return make_error(ErrorCode::unavailable,
+                        "live nodes that accept logs in {} zones (found in {})",
+                        configuration_.replica_count, group.replicas.size());
+    }
+    group.replicas.push_back(assign_role(RoleKind::log, *candidate, random));
+  }
+  return group;
+}
+
+void Placement::add_role(const PlacedRole& role) {
+  const auto entry = candidates_.find(role.instance.node.id);
+  if (entry == candidates_.end()) return;
+  Candidate& candidate = entry->second;
+  const PlacementCost cost = compute_cost(role.kind, candidate);
+  cost_.unfitness += cost.unfitness;
+  cost_.penalty += cost.penalty;
+  cost_.contention += cost.contention;
+  ++role_count_;
+  candidate.load += get_role_load(role.kind);
+  *candidate.zone_load += get_role_load(role.kind);
+}
+
+bool Placement::is_fit(RoleKind kind, NodeId node) const {
+  const auto entry = candidates_.find(node);
+  return entry != candidates_.end() && compute_cost(kind, entry->second).unfitness == 0;
+}
+
+PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate) {
+  const NodeRecord& record = *candidate.record;
+  const bool is_log = kind == RoleKind::log;
+  // A node that could hold a log is kept free for one.
+  const bool takes_log_node = !is_log && record.report.capabilities.log;
+  return {.unfitness = (candidate.is_drained ? 1U : 0U) + (is_log && record.is_space_low ? 2U : 0U) +
+                       (record.is_disk_slow ? 4U : 0U),
+          .penalty = candidate.penalty,
+          .contention = candidate.load + (takes_log_node ? kLightRoleLoad : 0)};
+}
+
+const Placement::Candidate* Placement::find_best_candidate(
+    RoleKind kind, const std::vector<RoleInstance>& group) const {
+  const auto get_rank = [&](const Candidate& candidate) {
+    return std::tuple(compute_cost(kind, candidate), *candidate.zone_load);
+  };
+  const Candidate* best = nullptr;
+  for (const auto& [id, candidate] : candidates_) {
+    const NodeReport& report = candidate.record->report;
+    const bool is_capable =
+        kind == RoleKind::log ? report.capabilities.log : report.capabilities.stateless;
+    const bool is_zone_used = std::ranges::any_of(
+        group, [&](const RoleInstance& member) { return member.node.zone == report.node.zone; });
+    if (!is_capable || is_zone_used) continue;
+    if (best == nullptr || get_rank(candidate) < get_rank(*best)) best = &candidate;
+  }
+  return best;
+}
+
+RoleInstance Placement::assign_role(RoleKind kind, const Candidate& candidate, Random& random) {
+  PlacedRole role{kind, {candidate.record->report.node, draw_identifier(random)}};
+  add_role(role);
+  return role.instance;
+}
+
+}  // namespace cirrus::controller

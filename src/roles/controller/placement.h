@@ -1,0 +1,93 @@
+#pragma once
+
+#include <compare>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "roles/controller/node_registry.h"
+
+namespace cirrus::controller {
+
+struct RoleCounts {
+  uint32_t commit_proxies = 1;
+  uint32_t read_version_proxies = 1;
+  uint32_t resolvers = 1;
+  uint32_t log_groups = 1;
+};
+
+// The roles whose loss ends a generation.
+struct GenerationRoles {
+  std::vector<LogGroup> log_groups;
+  TransactionRoles transaction_roles;
+};
+
+struct PlacedRole {
+  RoleKind kind = RoleKind::log;
+  RoleInstance instance;
+};
+
+std::string describe_role(const PlacedRole& role);
+
+std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
+                                   const TransactionRoles& transaction_roles);
+
+// Sums over a set of roles. Lower is better.
+struct PlacementCost {
+  // Of nodes that are drained, have a slow disk, or lack the space for a log.
+  uint32_t unfitness = 0;
+  // Of nodes with recent faults.
+  uint32_t penalty = 0;
+  // Of other work on the same node.
+  uint32_t contention = 0;
+
+  friend auto operator<=>(const PlacementCost&, const PlacementCost&) = default;
+};
+
+// Assigns roles to live nodes, one at a time, each to the node where it costs least. An unfit node
+// is a last resort. Equal inputs give equal nodes.
+class Placement {
+ public:
+  Placement(const NodeRegistry& registry, const ClusterConfiguration& configuration,
+            NodeId controller);
+
+  // The configured counts, with each automatic one derived from the size of the cluster.
+  RoleCounts get_role_counts() const;
+
+  // Both fail with unavailable and a message that names the missing nodes.
+  Result<GenerationRoles> place_generation(Random& random);
+  Result<RoleInstance> place_stateless_role(RoleKind kind, Random& random);
+
+  // Accounts for a role that is running already.
+  void add_role(const PlacedRole& role);
+
+  bool is_fit(RoleKind kind, NodeId node) const;
+
+  // Of the roles placed or added so far.
+  const PlacementCost& get_cost() const { return cost_; }
+  size_t get_role_count() const { return role_count_; }
+
+ private:
+  struct Candidate {
+    const NodeRecord* record = nullptr;
+    bool is_drained = false;
+    uint32_t penalty = 0;
+    uint32_t load = 0;
+    uint32_t* zone_load = nullptr;
+  };
+
+  static PlacementCost compute_cost(RoleKind kind, const Candidate& candidate);
+  const Candidate* find_best_candidate(RoleKind kind, const std::vector<RoleInstance>& group) const;
+  RoleInstance assign_role(RoleKind kind, const Candidate& candidate, Random& random);
+  Result<LogGroup> place_log_group(Random& random);
+  Status place_stateless_roles(RoleKind kind, uint32_t count, Random& random,
+                               std::vector<RoleInstance>& instances);
+
+  const ClusterConfiguration& configuration_;
+  std::map<NodeId, Candidate> candidates_;
+  std::map<std::string_view, uint32_t> zone_loads_;
+  PlacementCost cost_;
+  size_t role_count_ = 0;
+};
+
+}  // namespace cirrus::controller

@@ -1,0 +1,159 @@
+#include "roles/controller/placement_review.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace cirrus::controller {
+namespace {
+
+std::vector<RoleInstance> list_replaceable_roles(const ClusterView& view) {
+  std::vector<RoleInstance> instances = view.read_version_proxies;
+  if (view.distributor) instances.push_back(*view.distributor);
+  if (view.rate_limiter) instances.push_back(*view.rate_limiter);
+  return instances;
+}
+
+bool differs_from_configuration(const ClusterView& view) {
+  const auto is_different = [](uint32_t configured_count, size_t count) {
+    return configured_count != 0 && configured_count != count;
+  };
+  const ClusterConfiguration& configuration = view.state.configuration;
+  const TransactionRoles& roles = view.transaction_roles;
+  return is_different(configuration.commit_proxy_count, roles.commit_proxies.size()) ||
+         is_different(configuration.resolver_count, roles.resolvers.size()) ||
+         is_different(configuration.log_group_count, view.get_generation().log_groups.size());
+}
+
+// A count that is a little too high is not worth a recovery: it may follow the loss of one node.
+bool differs_from_cluster_size(const ClusterView& view, const RoleCounts& counts) {
+  const auto is_different = [](size_t needed_count, size_t count) {
+    return count < needed_count || count > needed_count + 1 + needed_count / 4;
+  };
+  return is_different(counts.commit_proxies, view.transaction_roles.commit_proxies.size()) ||
+         is_different(counts.resolvers, view.transaction_roles.resolvers.size()) ||
+         is_different(counts.log_groups, view.get_generation().log_groups.size());
+}
+
+}  // namespace
+
+bool PlacementReview::has_lost_replaceable_role(const ClusterView& view) const {
+  return !std::ranges::all_of(list_replaceable_roles(view),
+                              [&](const RoleInstance& instance) { return is_running(instance); });
+}
+
+bool PlacementReview::update_replaceable_roles(ClusterView& view) {
+  const std::vector<RoleInstance> old_instances = list_replaceable_roles(view);
+  for (const RoleInstance& instance : old_instances) {
+    if (!is_running(instance)) registry_.record_fault(instance.node.id);
+  }
+  std::erase_if(view.read_version_proxies,
+                [&](const RoleInstance& proxy) { return is_isolated(proxy); });
+
+  Placement placement = make_placement(view);
+  update_instances(RoleKind::read_version_proxy, placement.get_role_counts().read_version_proxies,
+                   placement, view.read_version_proxies);
+  update_singleton(RoleKind::distributor, placement, view.distributor);
+  return list_replaceable_roles(view) != old_instances;
+}
+
+void PlacementReview::update_instances(RoleKind kind, uint32_t count, Placement& placement,
+                                       std::vector<RoleInstance>& instances) {
+  std::erase_if(instances, [&](const RoleInstance& instance) { return !is_running(instance); });
+  if (instances.size() > count) instances.resize(count);
+  for (const RoleInstance& instance : instances) placement.add_role({kind, instance});
+  for (RoleInstance& instance : instances) {
+    if (placement.is_fit(kind, instance.node.id)) continue;
+    const Result<RoleInstance> replacement = placement.place_stateless_role(kind, random_);
+    if (replacement.is_ok() && placement.is_fit(kind, replacement->node.id)) instance = *replacement;
+  }
+  while (instances.size() < count) {
+    const Result<RoleInstance> instance = placement.place_stateless_role(kind, random_);
+    if (!instance.is_ok()) break;
+    instances.push_back(*instance);
+  }
+}
+
+void PlacementReview::update_singleton(RoleKind kind, Placement& placement,
+                                       std::optional<RoleInstance>& instance) {
+  std::vector<RoleInstance> instances;
+  if (instance) instances.push_back(*instance);
+  update_instances(kind, 1, placement, instances);
+  instance = instances.empty() ? std::nullopt : std::optional(instances.front());
+}
+
+bool PlacementReview::is_running(const RoleInstance& instance) const {
+  if (!registry_.is_alive(instance.node.id)) return false;
+  const NodeRecord& record = *registry_.find_node(instance.node.id);
+  const RoleHealth* health = record.find_role(instance.service);
+  return record.report.node == instance.node && (health == nullptr || !health->failure);
+}
+
+bool PlacementReview::is_isolated(const RoleInstance& proxy) {
+  const NodeRecord* record = registry_.find_node(proxy.node.id);
+  const RoleHealth* health = record == nullptr ? nullptr : record->find_role(proxy.service);
+  if (health == nullptr || health->suspected_nodes.empty()) {
+    accusation_start_times_.erase(proxy.service);
+    return false;
+  }
+  const Duration now = registry_.get_clock();
+  const auto start_time = accusation_start_times_.try_emplace(proxy.service, now).first;
+  if (now - start_time->second < options_.accusation_timeout) return false;
+
+  CIRRUS_PROBE("a read version proxy cannot reach a live role");
+  accusation_start_times_.erase(start_time);
+  for (const NodeId suspect : health->suspected_nodes) accusers_[suspect].insert(proxy.node.id);
+  registry_.record_fault(proxy.node.id);
+  return true;
+}
+
+Placement PlacementReview::make_placement(const ClusterView& view) const {
+  Placement placement(registry_, view.state.configuration, controller_);
+  for (const PlacedRole& role :
+       list_roles(view.get_generation().log_groups, view.transaction_roles)) {
+    placement.add_role(role);
+  }
+  return placement;
+}
+
+std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& view) {
+  for (const auto& [suspect, accusers] : accusers_) {
+    if (accusers.size() < 2) continue;
+    return Fault{fmt::format("read version proxies on {} nodes cannot reach node {:016x}",
+                             accusers.size(), suspect),
+                 {suspect}};
+  }
+
+  Placement proposed(registry_, view.state.configuration, controller_);
+  if (!proposed.place_generation(random_).is_ok()) return std::nullopt;
+  if (differs_from_configuration(view)) return Fault{"the configured role counts changed"};
+
+  const Placement current = make_placement(view);
+  if (proposed.get_cost().unfitness < current.get_cost().unfitness) {
+    CIRRUS_PROBE("a recovery moves roles off unfit nodes");
+    Fault fault{"a role is on a node that is drained, has a slow disk or is low on space"};
+    // An idle disk shows no stall, so only a penalty keeps the next generations off it.
+    for (const auto& [id, record] : registry_.get_records()) {
+      if (record.is_disk_slow) fault.blamed_nodes.insert(id);
+    }
+    return fault;
+  }
+
+  const bool is_resized = differs_from_cluster_size(view, proposed.get_role_counts());
+  const bool is_as_healthy = proposed.get_cost().unfitness <= current.get_cost().unfitness &&
+                             proposed.get_cost().penalty <= current.get_cost().penalty;
+  const bool is_less_busy = proposed.get_role_count() == current.get_role_count() &&
+                            proposed.get_cost().contention < current.get_cost().contention;
+  const bool is_better = is_as_healthy && (is_resized || is_less_busy);
+  if (!is_better) {
+    improvement_start_time_.reset();
+    return std::nullopt;
+  }
+  if (!improvement_start_time_) improvement_start_time_ = registry_.get_clock();
+  if (registry_.get_clock() - *improvement_start_time_ < options_.placement_improvement_delay) {
+    return std::nullopt;
+  }
+  return Fault{is_resized ? "the size of the cluster changed" : "less busy nodes are available"};
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,55 @@
+#pragma once
+
+// Chooses the version at which a generation ends, from the replies of its fenced logs.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/log_messages.h"
+
+namespace cirrus::controller {
+
+struct FencedReplica {
+  RoleInstance instance;
+  std::optional<FenceReply> reply;
+  std::optional<Error> error;  // Of the last request, while there is no reply.
+
+  bool is_damaged() const { return !reply && error && error->code == ErrorCode::data_corrupt; }
+};
+
+using FencedGroup = std::vector<FencedReplica>;
+
+struct RecoveryConditions {
+  // A version that is known to be committed: at least the generation's start version.
+  Version known_committed_version = 0;
+  // Whether the wait for every replica of a restarted group has ended.
+  bool has_restart_wait_ended = false;
+  // Set by an operator: one restarted replica stands for its group.
+  bool may_use_minority = false;
+  // Set after a failed copy of the tail: end where every continuous replica can supply it.
+  bool should_maximize_sources = false;
+};
+
+struct RecoveryPoint {
+  Version begin_version = 0;
+  Version recovery_version = 0;
+  std::vector<TailSource> tail_sources;
+};
+
+// A replica is continuous if it has run since the generation began. Only a restarted one can have
+// an old disk, and a damaged one never counts.
+//
+//   Replies of a group                              Decision
+//   one or more continuous                          use the group's maximum
+//   restarted: every replica that is not damaged    use the group's maximum, if a majority
+//   restarted: a majority                           wait briefly, then use the group's maximum
+//   restarted: a minority                           wait, unless an operator allows it
+//   none                                            wait
+//
+// The recovery version is the minimum over the groups, and never below a known committed version.
+// Fails with unavailable and a message that names what is missing.
+Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& groups,
+                                            const RecoveryConditions& conditions);
+
+}  // namespace cirrus::controller

@@ -1,0 +1,87 @@
+#include "roles/controller/state_changes.h"
+
+#include <algorithm>
+
+namespace cirrus::controller {
+namespace {
+
+constexpr size_t kMaxDrainedNodeCount = 10'000;
+
+struct CountSetting {
+  std::string_view name;
+  std::optional<uint32_t> ConfigureRequest::* requested;
+  uint32_t ClusterConfiguration::* configured;
+  uint32_t maximum;
+};
+
+constexpr CountSetting kCountSettings[] = {
+    {"commit_proxy_count", &ConfigureRequest::commit_proxy_count,
+     &ClusterConfiguration::commit_proxy_count, 64},
+    {"read_version_proxy_count", &ConfigureRequest::read_version_proxy_count,
+     &ClusterConfiguration::read_version_proxy_count, 64},
+    {"resolver_count", &ConfigureRequest::resolver_count, &ClusterConfiguration::resolver_count, 32},
+    {"log_group_count", &ConfigureRequest::log_group_count, &ClusterConfiguration::log_group_count,
+     32},
+    {"spare_storage_count", &ConfigureRequest::spare_storage_count,
+     &ClusterConfiguration::spare_storage_count, 1000},
+};
+
+}  // namespace
+
+Version compute_start_version(Version recovery_version, const VersionLimits& limits) {
+  return recovery_version + limits.max_versions_in_flight + limits.max_commit_expiry + 1;
+}
+
+void append_generation(ClusterState& state, Generation generation) {
+  std::vector<VersionJump>& jumps = state.recent_jumps;
+  if (!jumps.empty() && jumps.back().to_version == generation.recovery_version) {
+    jumps.back().to_version = generation.start_version;
+  } else {
+    jumps.push_back({generation.recovery_version, generation.start_version});
+  }
+  const Version oldest_version = state.subtract_service_versions(
+      generation.start_version, std::max(state.limits.outcome_retention, state.limits.read_window));
+  std::erase_if(jumps, [&](const VersionJump& jump) { return jump.to_version < oldest_version; });
+  state.generations.push_back(std::move(generation));
+}
+
+void update_log_addresses(ClusterState& state, const NodeRegistry& registry) {
+  for (Generation& generation : state.generations) {
+    for (LogGroup& group : generation.log_groups) {
+      for (RoleInstance& log : group.replicas) log.node.address = registry.resolve_address(log.node);
+    }
+  }
+}
+
+Status check_configure_request(const ConfigureRequest& request) {
+  for (const CountSetting& setting : kCountSettings) {
+    const uint32_t count = (request.*setting.requested).value_or(0);
+    if (count > setting.maximum) {
+      return make_error(ErrorCode::invalid_argument, "{} {} exceeds the maximum of {}", setting.name,
+                        count, setting.maximum);
+    }
+  }
+  const size_t node_count = request.nodes_to_drain.size() + request.nodes_to_undrain.size();
+  if (node_count > kMaxDrainedNodeCount) {
+    return make_error(ErrorCode::invalid_argument, "the request names {} nodes; the maximum is {}",
+                      node_count, kMaxDrainedNodeCount);
+  }
+  return {};
+}
+
+void apply_configure_request(const ConfigureRequest& request, ClusterConfiguration& configuration) {
+  for (const CountSetting& setting : kCountSettings) {
+    if (const auto& count = request.*setting.requested) configuration.*setting.configured = *count;
+  }
+  std::vector<NodeId>& drained = configuration.drained_nodes;
+  for (const NodeId node : request.nodes_to_undrain) std::erase(drained, node);
+  for (const NodeId node : request.nodes_to_drain) {
+    if (!configuration.is_drained(node)) drained.push_back(node);
+  }
+  // The oldest entries name nodes that were wiped long ago.
+  if (drained.size() > kMaxDrainedNodeCount) {
+    drained.erase(drained.begin(), drained.end() - kMaxDrainedNodeCount);
+  }
+}
+
+}  // namespace cirrus::controller

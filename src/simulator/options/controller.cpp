@@ -1,0 +1,21 @@
+#include "simulator/option_randomization.h"
+
+namespace cirrus::simulator {
+
+void randomize_options(Random& random, ControllerOptions& options) {
+  options.tick_interval = random.draw_duration(20ms, 100ms);
+  options.fault_penalty_duration = random.draw_duration(2s, 30s);
+  options.dead_node_retention = random.draw_duration(5s, 600s);
+  options.registration_quiet_period = random.draw_duration(0ms, 200ms);
+  options.phase_timeout = random.draw_duration(2s, 5s);
+  options.fence_retry_interval = random.draw_duration(10ms, 100ms);
+  options.live_log_wait = random.draw_boolean() ? 0ms : random.draw_duration(1ms, 50ms);
+  options.restarted_log_wait = random.draw_duration(0ms, 1s);
+  options.maintenance_interval = random.draw_duration(20ms, 400ms);
+  options.placement_improvement_delay = random.draw_duration(500ms, 5s);
+  options.trim_hold_timeout = random.draw_boolean() ? 60s : random.draw_duration(2s, 10s);
+  options.coordinator_replacement_timeout = random.draw_duration(2s, 10s);
+  options.max_listed_shard_count = random.draw_boolean() ? 1000 : 2;
+}
+
+}  // namespace cirrus::simulator
