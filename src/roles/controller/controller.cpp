@@ -52,7 +52,7 @@ class Controller final : public Role {
   }
 
   RoleHealth get_health() const override {
-    return {.kind = RoleKind::controller, .service = kControllerService};
+    return {.kind = RoleKind::controller, .service = kControllerService, .failure = resignation_};
   }
 
   std::vector<Metric> get_metrics() const override {
@@ -68,7 +68,20 @@ class Controller final : public Role {
       co_await sleep_for(options_.tick_interval);
       registry_.advance_clock(context_.runtime.get_time() - start_time);
       nodes_changed_.notify_all();
+      if (!resignation_ && (resignation_ = find_resignation_reason())) {
+        context_.runtime.log(Severity::warning, "controller_resigned", "{}", resignation_->message);
+        context_.health_changed.notify_all();
+      }
     }
+  }
+
+  std::optional<Error> find_resignation_reason() const {
+    if (!recovery_) return std::nullopt;
+    const Duration timeout =
+        recovery_count_ > 0 ? options_.resignation_timeout : options_.successor_resignation_timeout;
+    if (recovery_->get_blocked_duration() < timeout) return std::nullopt;
+    return make_error(ErrorCode::unavailable, "the recovery is waiting for {}",
+                      recovery_status_.waiting_for);
   }
 
   Task<> run_generations() {
@@ -77,10 +90,12 @@ class Controller final : public Role {
     for (;;) {
       RecoveredGeneration recovered = co_await recover(std::move(fault.reason));
       const Duration start_time = registry_.get_clock();
-      supervisor_.emplace(context_, publisher_, std::move(recovered),
-                          apply_backoff(options_.commit_stall_timeout, stalled_generation_count / 2));
+      supervisor_.emplace(
+          context_, publisher_, std::move(recovered),
+          apply_backoff(options_.commit_stall_timeout, stalled_generation_count / 2));
       fault = co_await supervisor_->run();
-      const bool has_stalled = !fault.is_cause_certain && !supervisor_->get_detector().has_committed();
+      const bool has_stalled =
+          !fault.is_cause_certain && !supervisor_->get_detector().has_committed();
       stalled_generation_count = has_stalled ? stalled_generation_count + 1 : 0;
       record_fault(fault, registry_.get_clock() - start_time);
       supervisor_.reset();
@@ -117,7 +132,8 @@ class Controller final : public Role {
       // The previous blame was wrong or incomplete, so the next placement must differ in some way.
       CIRRUS_PROBE("a fault of uncertain cause repeats");
       for (const PlacedRole& role : supervisor_->get_detector().get_roles()) {
-        if (context_.runtime.get_random().draw_boolean()) fault.blamed_nodes.insert(role.instance.node.id);
+        if (context_.runtime.get_random().draw_boolean())
+          fault.blamed_nodes.insert(role.instance.node.id);
       }
     }
     for (const NodeId node : fault.blamed_nodes) registry_.record_fault(node);
@@ -153,7 +169,8 @@ class Controller final : public Role {
   Result<ListShardsReply> handle_list_shards(const ListShardsRequest& request) {
     const Metadata& metadata = context_.metadata.get_metadata();
     ListShardsReply reply;
-    for (const auto& shard : metadata.get_shards().find_intersecting(request.begin_key, kAbsoluteKeyEnd)) {
+    for (const auto& shard :
+         metadata.get_shards().find_intersecting(request.begin_key, kAbsoluteKeyEnd)) {
       const Team* team = metadata.find_team(shard.value.owner);
       if (team == nullptr) return make_error(ErrorCode::unavailable, "no storage team exists yet");
       ShardReplicas& entry = reply.shards.emplace_back(shard.get_range(), team->id);
@@ -203,6 +220,7 @@ class Controller final : public Role {
   std::optional<GenerationSupervisor> supervisor_;
   RecoveryStatus recovery_status_;
   Instant recovery_start_time_;
+  std::optional<Error> resignation_;
   uint64_t recovery_count_ = 0;
   uint32_t uncertain_fault_count_ = 0;  // Of consecutive generations.
 

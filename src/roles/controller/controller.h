@@ -36,6 +36,10 @@ struct ControllerOptions {
   // Doubles with each consecutive recruitment that times out.
   Duration recruit_timeout = 1500ms;
   Duration max_retry_delay = 500ms;
+  // A controller whose recovery is stuck may be the one that is cut off, so it resigns. Its
+  // successor waits longer, because the outage is then likely to be real.
+  Duration resignation_timeout = 3s;
+  Duration successor_resignation_timeout = 20s;
 
   // Maintenance.
   Duration maintenance_interval = 250ms;

@@ -48,9 +48,10 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
     members.push_back(record->report.node);
   }
 
-  // Drained members that are alive can still vote.
-  std::ranges::stable_partition(unsound_members,
-                                [&](const NodeInfo& member) { return registry.is_alive(member.id); });
+  // Drained members that are alive can still vote, so they come first.
+  std::ranges::sort(unsound_members, {}, [&](const NodeInfo& member) {
+    return std::pair(!registry.is_alive(member.id), member.id);
+  });
   for (const NodeInfo& member : unsound_members) {
     if (members.size() >= std::min<size_t>(configuration.replica_count, current_count)) break;
     if (std::ranges::find(members, member.address, &NodeInfo::address) == members.end()) {

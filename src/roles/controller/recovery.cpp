@@ -87,13 +87,7 @@ Task<Status> Recovery::claim_register() {
 Status Recovery::check_node_knowledge() const {
   for (const auto& [id, record] : context_.registry.get_records()) {
     const NodeReport& report = record.report;
-    if (context_.registry.is_foreign(record)) {
-      if (status_.previous_generation != 0 || record.session == 0) continue;
-      return make_error(ErrorCode::wrong_cluster,
-                        "node {} has the data of another cluster instance, so this new cluster may "
-                        "be a mistake; restore the coordinators' disks, or stop that node",
-                        report.node.address.to_string());
-    }
+    if (context_.registry.is_foreign(record)) continue;
     if (report.newest_generation > status_.previous_generation) {
       CIRRUS_PROBE("a node knows a newer generation than the claimed register");
       return make_error(ErrorCode::unavailable,
@@ -169,7 +163,8 @@ Task<> Recovery::fence_replica(FencedReplica& replica) {
 bool Recovery::is_live_log_pending(const std::vector<FencedGroup>& groups) const {
   return std::ranges::any_of(groups, [&](const FencedGroup& group) {
     return std::ranges::any_of(group, [&](const FencedReplica& replica) {
-      return !replica.reply && !replica.error && context_.registry.is_alive(replica.instance.node.id);
+      return !replica.reply && !replica.error &&
+             context_.registry.is_alive(replica.instance.node.id);
     });
   });
 }
@@ -240,11 +235,11 @@ Task<Status> Recovery::wait_for_recruits(std::vector<Recruit> recruits) {
   const Duration deadline = context_.registry.get_clock() +
                             apply_backoff(context_.options.recruit_timeout, recruit_timeout_count_);
   for (;;) {
+    last_progress_time_ = context_.registry.get_clock();
     CIRRUS_CO_RETURN_IF_ERROR(remove_finished_recruits(recruits));
     if (recruits.empty()) co_return Status();
-    report_progress(RecoveryPhase::recruit,
-                    fmt::format("{} recruits, such as {}", recruits.size(),
-                                describe_role(recruits.front().role)));
+    report_progress(RecoveryPhase::recruit, fmt::format("{} recruits, such as {}", recruits.size(),
+                                                        describe_role(recruits.front().role)));
     if (context_.registry.get_clock() >= deadline) break;
     co_await context_.nodes_changed.wait();
   }

@@ -30,9 +30,14 @@ class Recovery {
  public:
   // Keeps `status` current, apart from its reason and duration.
   Recovery(const ControllerContext& context, RecoveryStatus& status)
-      : context_(context), status_(status) {}
+      : context_(context), status_(status), last_progress_time_(context.registry.get_clock()) {}
 
   Task<RecoveredGeneration> run();
+
+  // How long the recovery has lacked the coordinators, the old logs or the nodes to recruit.
+  Duration get_blocked_duration() const {
+    return context_.registry.get_clock() - last_progress_time_;
+  }
 
   // Fails with invalid_argument unless the recovery is waiting for the logs of `generation`.
   Status allow_fewer_logs(GenerationId generation);
@@ -63,6 +68,7 @@ class Recovery {
 
   ControllerContext context_;
   RecoveryStatus& status_;
+  Duration last_progress_time_;
   GenerationId generation_with_fewer_logs_ = 0;
   uint32_t recruit_timeout_count_ = 0;
   bool has_recruitment_failed_ = false;
