@@ -26,3 +26,6 @@ if(CCACHE_PROGRAM)
   set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1
                                   ${CCACHE_PROGRAM})
 endif()
+
+# libstdc++ 12 calls its own deprecated functions in std::stable_sort, which clang reports.
+add_compile_options(-Wno-deprecated-declarations)

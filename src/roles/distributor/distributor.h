@@ -6,7 +6,34 @@
 
 namespace cirrus {
 
-struct DistributorOptions {};
+struct DistributorOptions {
+  // How often teams and shards are compared with the state of the nodes.
+  Duration planning_interval = 250ms;
+
+  // How often shard sizes and traffic are measured. It grows with the shard count.
+  Duration measurement_interval = 2s;
+
+  // A storage node that is dead or suspect for this long is replaced. A reboot should fit.
+  Duration failure_timeout = 30s;
+
+  // Teams form once no storage node has appeared for this long, so that nodes which start
+  // together are placed together.
+  Duration registration_quiet_period = 500ms;
+
+  // The size at which a shard splits follows the amount of data, between these bounds.
+  uint64_t min_split_bytes = 16 * kMebibyte;
+  uint64_t max_split_bytes = 500 * kMebibyte;
+
+  // Traffic below this rate never causes a split or a move.
+  double min_busy_operations_per_second = 2000;
+
+  // The moves that may leave or enter one team at a time.
+  size_t max_moves_per_team = 3;
+
+  // A team refuses growth while a member has less free space than this, or than 10% of its disk
+  // if that is smaller. The reserve leaves room for compaction.
+  uint64_t reserved_disk_bytes = 2 * kGibibyte;
+};
 
 // Manages tenants, teams and shards for the generation of the current view.
 std::unique_ptr<Role> start_distributor(RoleContext context, const DistributorOptions& options,

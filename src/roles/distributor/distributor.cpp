@@ -1,0 +1,130 @@
+#include "roles/distributor/distributor.h"
+
+#include "roles/distributor/shard_mover.h"
+#include "roles/distributor/shard_planner.h"
+#include "roles/distributor/storage_queries.h"
+#include "roles/distributor/team_planner.h"
+#include "roles/distributor/tenant_manager.h"
+
+namespace cirrus {
+namespace distributor {
+namespace {
+
+// Bounds the share of CPU that measuring and planning take on a large shard map.
+constexpr Duration kMeasurementIntervalPerShard = 250us;
+constexpr Duration kPlanningIntervalPerShard = 10us;
+
+constexpr Duration kListNodesTimeout = 2s;
+
+class Distributor final : public Role {
+ public:
+  Distributor(RoleContext context, const DistributorOptions& options, rpc::ServiceId service)
+      : context_(context),
+        options_(options),
+        service_(service),
+        editor_(context),
+        census_(options_),
+        shard_planner_(options_),
+        mover_(context, editor_, census_),
+        tenant_manager_(context, editor_, service, options.measurement_interval),
+        tasks_(context.runtime.get_scheduler()) {
+    tasks_.spawn(plan_periodically());
+    tasks_.spawn(measure_periodically());
+  }
+
+  RoleHealth get_health() const override { return {RoleKind::distributor, service_}; }
+
+  std::vector<Metric> get_metrics() const override {
+    return {{"tenants", static_cast<double>(get_metadata().get_tenant_names().size())},
+            {"teams", static_cast<double>(get_metadata().get_teams().size())},
+            {"shards", static_cast<double>(get_metadata().get_shards().size())},
+            {"moving_shards", static_cast<double>(mover_.get_running_move_count())},
+            {"shard_moves_total", static_cast<double>(mover_.get_completed_move_count())}};
+  }
+
+ private:
+  const Metadata& get_metadata() const { return context_.metadata.get_metadata(); }
+
+  Duration scale_interval(Duration minimum, Duration per_shard) const {
+    return std::max<Duration>(minimum, per_shard * get_metadata().get_shards().size());
+  }
+
+  Task<> plan_periodically() {
+    co_await editor_.synchronize();
+    while (true) {
+      const rpc::Endpoint controller{context_.views.get()->controller, kControllerService};
+      const Result<ListNodesReply> reply =
+          co_await context_.transport.call(controller, ListNodesRequest{})
+              .get_result(kListNodesTimeout);
+      if (reply.is_ok()) {
+        census_.update(reply->nodes, context_.views.get()->state.configuration,
+                       context_.runtime.get_time());
+        co_await commit_plan([this](const Metadata& metadata) {
+          return plan_team_changes(metadata, census_, context_.runtime.get_random());
+        });
+        co_await commit_plan(
+            [this](const Metadata& metadata) { return shard_planner_.plan(metadata, census_); });
+        mover_.supervise_moves();
+      }
+      co_await sleep_for(scale_interval(options_.planning_interval, kPlanningIntervalPerShard));
+    }
+  }
+
+  Task<> commit_plan(std::function<Changes(const Metadata&)> plan) {
+    static_cast<void>(co_await editor_.commit([&](const Metadata& metadata) {
+      Changes changes = plan(metadata);
+      for (const MetadataChange& change : changes) log_change(change);
+      return changes;
+    }));
+  }
+
+  void log_change(const MetadataChange& change) {
+    Runtime& runtime = context_.runtime;
+    if (const auto* put = std::get_if<PutTeam>(&change)) {
+      std::string members;
+      for (const TeamMember& member : put->team.members) {
+        members += " " + member.node.address.to_string() + (member.is_ready ? "" : " (copying)");
+      }
+      runtime.log(Severity::info, "team_changed", "team {}{}:{}", put->team.id,
+                  put->team.is_full ? " (full)" : "", members);
+    } else if (const auto* removal = std::get_if<RemoveTeam>(&change)) {
+      runtime.log(Severity::info, "team_removed", "team {}", removal->team);
+    } else if (const auto* assign = std::get_if<AssignShard>(&change)) {
+      const bool is_move = assign->shard.destination != kNoTeam;
+      runtime.log(is_move ? Severity::info : Severity::debug,
+                  is_move ? "shard_move_started" : "shard_assigned",
+                  "{} has owner {} and destination {}", assign->range.to_string(),
+                  assign->shard.owner, assign->shard.destination);
+    }
+  }
+
+  Task<> measure_periodically() {
+    co_await editor_.synchronize();
+    while (true) {
+      std::vector<KeyRange> ranges = split_by_shard(get_metadata(), {"", Bytes(kAbsoluteKeyEnd)});
+      shard_planner_.set_loads(co_await measure_ranges(context_, std::move(ranges)));
+      co_await sleep_for(
+          scale_interval(options_.measurement_interval, kMeasurementIntervalPerShard));
+    }
+  }
+
+  RoleContext context_;
+  DistributorOptions options_;
+  rpc::ServiceId service_;
+  MetadataEditor editor_;
+  NodeCensus census_;
+  ShardPlanner shard_planner_;
+  ShardMover mover_;
+  TenantManager tenant_manager_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+}  // namespace distributor
+
+std::unique_ptr<Role> start_distributor(RoleContext context, const DistributorOptions& options,
+                                        rpc::ServiceId service) {
+  return std::make_unique<distributor::Distributor>(context, options, service);
+}
+
+}  // namespace cirrus

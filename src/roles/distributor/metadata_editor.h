@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "cluster/role.h"
+#include "runtime/mutex.h"
+
+namespace cirrus::distributor {
+
+using Changes = std::vector<MetadataChange>;
+
+// Computes changes from the newest committed metadata. It may run several times, and its changes
+// may already have been applied, so it must derive them from `metadata` alone.
+using Edit = std::function<Result<Changes>(const Metadata& metadata)>;
+
+// Commits deltas through the sequencer, one at a time. A deposed distributor may still be running,
+// so safety rests on each delta's base version, not on being the only editor.
+class MetadataEditor {
+ public:
+  explicit MetadataEditor(RoleContext context);
+
+  // Runs `edit` and commits its changes, until it succeeds or returns an error. On return the
+  // follower includes the changes.
+  Task<Status> commit(Edit edit);
+
+  // Returns a read version, once the follower has every delta acknowledged before the call.
+  Task<Version> synchronize();
+
+  // Counts the deltas that this editor does not know to be its own. If two edits see the same
+  // count, nobody else changed the metadata between them. Call it only inside an Edit.
+  int64_t get_foreign_delta_count() const;
+
+ private:
+  Task<Result<Version>> try_to_synchronize();
+
+  RoleContext context_;
+  rpc::Endpoint sequencer_;
+  GenerationId generation_;
+  int64_t own_delta_count_ = 0;
+  Mutex mutex_;
+};
+
+}  // namespace cirrus::distributor

@@ -1,0 +1,214 @@
+#include "roles/distributor/move_planner.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/probe.h"
+#include "roles/distributor/team_planner.h"
+
+namespace cirrus::distributor {
+namespace {
+
+// Two teams count as even while they differ by less than this fraction of the mean.
+constexpr double kWeightTolerance = 0.2;
+constexpr double kTrafficTolerance = 0.4;
+
+// A shard below this fraction of both limits is not worth a boundary of its own.
+constexpr double kTinyShardFraction = 1.0 / 64;
+
+struct TeamLoad {
+  TeamId id = kNoTeam;
+  Load load;  // As it will be after the running moves.
+  std::vector<const PlacedShard*> idle_shards;
+  size_t move_count = 0;
+  double usable_bytes = std::numeric_limits<double>::infinity();
+  size_t live_count = 0;
+  size_t surviving_count = 0;  // The members that are not lost.
+  bool is_evacuating = false;
+  bool is_full = false;
+  bool can_receive = false;
+};
+
+class MovePlanner {
+ public:
+  MovePlanner(const Metadata& metadata, const NodeCensus& census, const ShardLayout& layout,
+              const DistributorOptions& options)
+      : layout_(layout),
+        options_(options),
+        replica_count_(census.get_configuration().replica_count) {
+    const std::set<TeamId> evacuating_teams = find_teams_to_evacuate(metadata, census);
+    for (const auto& [id, team] : metadata.get_teams()) {
+      teams_[id] = assess_team(team, census, evacuating_teams.contains(id));
+    }
+    for (const PlacedShard& shard : layout.shards) {
+      if (shard.is_moving()) {
+        count_move(shard, teams_.at(shard.placement.destination));
+      } else {
+        teams_.at(shard.placement.owner).idle_shards.push_back(&shard);
+      }
+      teams_.at(shard.placement.owner).load += shard.load;
+    }
+  }
+
+  Changes plan() {
+    for (auto& [id, team] : teams_) {
+      if (team.is_evacuating && team.idle_shards.empty() && team.move_count == 0) {
+        CIRRUS_PROBE("an evacuated team is removed");
+        changes_.emplace_back(RemoveTeam{id});
+      }
+      if (team.is_evacuating || team.is_full) unload_team(team);
+    }
+    if (layout_.is_fully_measured) {
+      balance(&Load::traffic, std::max(kTrafficTolerance * layout_.team_mean.traffic,
+                                       2 * options_.min_busy_operations_per_second));
+      balance(&Load::weight, get_weight_tolerance());
+      if (changes_.empty()) gather_tiny_shards();
+    }
+    return std::move(changes_);
+  }
+
+ private:
+  static TeamLoad assess_team(const Team& team, const NodeCensus& census, bool is_evacuating) {
+    using enum MemberState;
+    TeamLoad result{.id = team.id, .is_evacuating = is_evacuating, .is_full = team.is_full};
+    result.live_count = census.count_members(team, {serving, copying, leaving});
+    result.surviving_count = team.members.size() - census.count_members(team, {lost});
+    result.can_receive = !is_evacuating && can_receive_shards(team, census) &&
+                         result.live_count == result.surviving_count;
+    for (const TeamMember& member : team.members) {
+      if (const NodeReport* report = census.find_live_node(member.node.id)) {
+        const int64_t bytes = census.get_usable_bytes(*report) - census.get_reserved_bytes(*report);
+        result.usable_bytes = std::min(result.usable_bytes, static_cast<double>(bytes));
+      }
+    }
+    return result;
+  }
+
+  static double get_stored_bytes(const PlacedShard& shard) {
+    return shard.measurement == nullptr ? 0 : static_cast<double>(shard.measurement->stored_bytes);
+  }
+
+  double get_weight_tolerance() const {
+    return std::max(kWeightTolerance * layout_.team_mean.weight, layout_.shard_limit.weight);
+  }
+
+  void count_move(const PlacedShard& shard, TeamLoad& destination) {
+    TeamLoad& source = teams_.at(shard.placement.owner);
+    source.load -= shard.load;
+    destination.load += shard.load;
+    destination.usable_bytes -= get_stored_bytes(shard);
+    ++source.move_count;
+    ++destination.move_count;
+  }
+
+  void start_move(const PlacedShard& shard, TeamLoad& destination) {
+    std::erase(teams_.at(shard.placement.owner).idle_shards, &shard);
+    count_move(shard, destination);
+    changes_.emplace_back(AssignShard{shard.range, {shard.placement.owner, destination.id}});
+  }
+
+  bool can_send(const TeamLoad& team) const {
+    return team.move_count < options_.max_moves_per_team && team.live_count > 0 &&
+           !team.idle_shards.empty();
+  }
+
+  // A move never lowers the number of copies.
+  bool can_move(const TeamLoad& source, const TeamLoad& destination, double byte_count) const {
+    return destination.id != source.id && destination.can_receive &&
+           destination.move_count < options_.max_moves_per_team &&
+           destination.usable_bytes >= byte_count &&
+           destination.live_count >= std::min(replica_count_, source.surviving_count);
+  }
+
+  TeamLoad* find_lightest_destination(const TeamLoad& source, double Load::* quantity,
+                                      double byte_count) {
+    TeamLoad* lightest = nullptr;
+    for (auto& [id, team] : teams_) {
+      if (!can_move(source, team, byte_count)) continue;
+      if (lightest == nullptr || team.load.*quantity < lightest->load.*quantity) lightest = &team;
+    }
+    return lightest;
+  }
+
+  void unload_team(TeamLoad& source) {
+    while (can_send(source)) {
+      const PlacedShard& shard = **std::ranges::max_element(
+          source.idle_shards, {}, [](const PlacedShard* each) { return get_stored_bytes(*each); });
+      if (!source.is_evacuating && get_stored_bytes(shard) == 0) return;
+      TeamLoad* destination =
+          find_lightest_destination(source, &Load::weight, get_stored_bytes(shard));
+      if (destination == nullptr) return;
+      start_move(shard, *destination);
+    }
+  }
+
+  void balance(double Load::* quantity, double tolerance) {
+    std::vector<TeamLoad*> sources;
+    sources.reserve(teams_.size());
+    for (auto& [id, team] : teams_) sources.push_back(&team);
+    std::ranges::stable_sort(sources, std::greater<>(),
+                             [quantity](const TeamLoad* team) { return team->load.*quantity; });
+    for (TeamLoad* source : sources) {
+      while (source->load.*quantity > layout_.team_mean.*quantity && can_send(*source)) {
+        TeamLoad* destination = find_lightest_destination(*source, quantity, 0);
+        if (destination == nullptr) break;
+        if (source->load.*quantity - destination->load.*quantity <= tolerance) break;
+        const PlacedShard* shard = choose_shard(*source, *destination, quantity);
+        if (shard == nullptr) break;
+        start_move(*shard, *destination);
+      }
+    }
+  }
+
+  // Returns the shard that narrows the gap most. A move for size must not open a gap in traffic,
+  // or the two goals would undo each other.
+  const PlacedShard* choose_shard(const TeamLoad& source, const TeamLoad& destination,
+                                  double Load::* quantity) const {
+    const double gap = source.load.*quantity - destination.load.*quantity;
+    const double traffic_headroom =
+        std::max(layout_.team_mean.traffic * (1 + kTrafficTolerance / 2) - destination.load.traffic,
+                 options_.min_busy_operations_per_second / 8);
+    const PlacedShard* best = nullptr;
+    double best_gain = std::min(gap, layout_.shard_limit.*quantity) / 16;
+    for (const PlacedShard* shard : source.idle_shards) {
+      if (quantity == &Load::weight && shard->load.traffic > traffic_headroom) continue;
+      const double gain = std::min(shard->load.*quantity, gap - shard->load.*quantity);
+      if (gain <= best_gain || !can_move(source, destination, get_stored_bytes(*shard))) continue;
+      best = shard;
+      best_gain = gain;
+    }
+    return best;
+  }
+
+  void gather_tiny_shards() {
+    for (size_t index = 1; index < layout_.shards.size(); ++index) {
+      const PlacedShard& shard = layout_.shards[index];
+      const PlacedShard& neighbor = layout_.shards[index - 1];
+      const bool is_tiny = shard.load.weight < kTinyShardFraction * layout_.shard_limit.weight &&
+                           shard.load.traffic < kTinyShardFraction * layout_.shard_limit.traffic;
+      if (!is_tiny || shard.is_moving() || neighbor.is_moving()) continue;
+      const TeamLoad& source = teams_.at(shard.placement.owner);
+      TeamLoad& destination = teams_.at(neighbor.placement.owner);
+      if (can_send(source) && can_move(source, destination, get_stored_bytes(shard))) {
+        CIRRUS_PROBE("a tiny shard moves to its neighbor's team");
+        start_move(shard, destination);
+        ++index;
+      }
+    }
+  }
+
+  const ShardLayout& layout_;
+  const DistributorOptions& options_;
+  size_t replica_count_;
+  std::map<TeamId, TeamLoad> teams_;
+  Changes changes_;
+};
+
+}  // namespace
+
+Changes plan_moves(const Metadata& metadata, const NodeCensus& census, const ShardLayout& layout,
+                   const DistributorOptions& options) {
+  return MovePlanner(metadata, census, layout, options).plan();
+}
+
+}  // namespace cirrus::distributor

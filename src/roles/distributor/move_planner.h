@@ -1,0 +1,15 @@
+#pragma once
+
+#include "roles/distributor/metadata_editor.h"
+#include "roles/distributor/node_census.h"
+#include "roles/distributor/shard_layout.h"
+
+namespace cirrus::distributor {
+
+// Returns the starts of moves, in order of urgency: off teams that are evacuated or full, toward
+// even traffic, toward even size, and onto the team of a neighbor that a tiny shard can merge
+// with. Also removes evacuated teams once they are empty.
+Changes plan_moves(const Metadata& metadata, const NodeCensus& census, const ShardLayout& layout,
+                   const DistributorOptions& options);
+
+}  // namespace cirrus::distributor

@@ -1,0 +1,83 @@
+#include "roles/distributor/node_census.h"
+
+#include <algorithm>
+
+namespace cirrus::distributor {
+
+void NodeCensus::update(const std::vector<NodeStatus>& nodes,
+                        const ClusterConfiguration& configuration, Instant now) {
+  now_ = now;
+  configuration_ = configuration;
+  if (!first_update_time_.has_value()) first_update_time_ = now;
+  live_addresses_.clear();
+  for (auto& [id, entry] : nodes_) entry.status.is_alive = false;
+  for (const NodeStatus& status : nodes) {
+    const auto [position, is_new] =
+        nodes_.try_emplace(status.report.node.id, Entry{{}, now - status.silence});
+    Entry& entry = position->second;
+    if (is_new) last_registration_time_ = now;
+    entry.status = status;
+    if (!status.is_alive) continue;
+    live_addresses_.insert(status.report.node.address);
+    if (!status.is_suspect) entry.last_healthy_time = now;
+  }
+}
+
+MemberState NodeCensus::get_member_state(TeamId team, const TeamMember& member) const {
+  const auto entry = nodes_.find(member.node.id);
+  const Instant last_healthy_time =
+      entry == nodes_.end() ? first_update_time_.value_or(now_) : entry->second.last_healthy_time;
+  const bool has_timed_out = now_ - last_healthy_time > options_.failure_timeout;
+  const bool is_drained = std::ranges::count(configuration_.drained_nodes, member.node.id) > 0;
+
+  const NodeReport* report = find_live_node(member.node.id);
+  if (report == nullptr) {
+    const bool is_superseded = live_addresses_.contains(member.node.address);
+    return has_timed_out || is_superseded || is_drained ? MemberState::lost : MemberState::down;
+  }
+  if (has_timed_out || is_drained) return MemberState::leaving;
+  const StorageProgress& progress = *report->storage;
+  const bool has_copy = progress.team == team && progress.has_complete_copy &&
+                        progress.durable_version >= member.joined_version;
+  return has_copy ? MemberState::serving : MemberState::copying;
+}
+
+size_t NodeCensus::count_members(const Team& team,
+                                 std::initializer_list<MemberState> states) const {
+  return std::ranges::count_if(team.members, [&](const TeamMember& member) {
+    return std::ranges::count(states, get_member_state(team.id, member)) > 0;
+  });
+}
+
+const NodeReport* NodeCensus::find_live_node(NodeId id) const {
+  const auto entry = nodes_.find(id);
+  if (entry == nodes_.end()) return nullptr;
+  const NodeStatus& status = entry->second.status;
+  return status.is_alive && status.report.storage.has_value() ? &status.report : nullptr;
+}
+
+std::vector<const NodeReport*> NodeCensus::get_spares(const Metadata& metadata) const {
+  std::set<NodeId> unavailable(configuration_.drained_nodes.begin(),
+                               configuration_.drained_nodes.end());
+  for (const auto& [id, team] : metadata.get_teams()) {
+    for (const TeamMember& member : team.members) unavailable.insert(member.node.id);
+  }
+  std::vector<const NodeReport*> spares;
+  for (const auto& [id, entry] : nodes_) {
+    const NodeReport* report = find_live_node(id);
+    if (report == nullptr || entry.status.is_suspect || unavailable.contains(id)) continue;
+    spares.push_back(report);
+  }
+  return spares;
+}
+
+int64_t NodeCensus::get_reserved_bytes(const NodeReport& report) const {
+  return static_cast<int64_t>(
+      std::min(options_.reserved_disk_bytes, report.disk_space.total_bytes / 10));
+}
+
+int64_t NodeCensus::get_usable_bytes(const NodeReport& report) const {
+  return static_cast<int64_t>(report.disk_space.available_bytes) - get_reserved_bytes(report);
+}
+
+}  // namespace cirrus::distributor

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "protocol/controller_messages.h"
+#include "protocol/metadata.h"
+#include "roles/distributor/distributor.h"
+
+namespace cirrus::distributor {
+
+// A team member, as the distributor judges it.
+enum class MemberState : uint8_t {
+  serving,  // Alive, with a complete and durable copy.
+  copying,  // Alive, without one.
+  down,     // Dead, but it may yet return.
+  leaving,  // Alive, but drained or long suspect: it must be replaced.
+  lost,     // Dead for too long, or replaced by a new disk at its address.
+};
+
+// The controller's latest reports on the nodes, and how long each has been unhealthy.
+class NodeCensus {
+ public:
+  explicit NodeCensus(const DistributorOptions& options) : options_(options) {}
+
+  void update(const std::vector<NodeStatus>& nodes, const ClusterConfiguration& configuration,
+              Instant now);
+
+  MemberState get_member_state(TeamId team, const TeamMember& member) const;
+  size_t count_members(const Team& team, std::initializer_list<MemberState> states) const;
+
+  // Null unless the node is alive and runs the storage role.
+  const NodeReport* find_live_node(NodeId id) const;
+
+  // Healthy storage nodes that are in no team and not drained.
+  std::vector<const NodeReport*> get_spares(const Metadata& metadata) const;
+
+  // The free space above the node's reserve; negative once the node is into its reserve.
+  int64_t get_usable_bytes(const NodeReport& report) const;
+  int64_t get_reserved_bytes(const NodeReport& report) const;
+
+  bool have_registrations_settled() const {
+    return now_ - last_registration_time_ >= options_.registration_quiet_period;
+  }
+  const ClusterConfiguration& get_configuration() const { return configuration_; }
+
+ private:
+  struct Entry {
+    NodeStatus status;
+    Instant last_healthy_time;
+  };
+
+  const DistributorOptions& options_;
+  std::map<NodeId, Entry> nodes_;
+  std::set<Address> live_addresses_;
+  ClusterConfiguration configuration_;
+  std::optional<Instant> first_update_time_;
+  Instant last_registration_time_;
+  Instant now_;
+};
+
+}  // namespace cirrus::distributor

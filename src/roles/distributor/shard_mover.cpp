@@ -1,0 +1,100 @@
+#include "roles/distributor/shard_mover.h"
+
+#include "base/probe.h"
+#include "protocol/shard_messages.h"
+#include "roles/distributor/team_planner.h"
+
+namespace cirrus::distributor {
+namespace {
+
+constexpr Duration kConfirmationTimeout = 3s;
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+ShardMover::ShardMover(RoleContext context, MetadataEditor& editor, const NodeCensus& census)
+    : context_(context),
+      editor_(editor),
+      census_(census),
+      tasks_(context.runtime.get_scheduler()) {}
+
+void ShardMover::supervise_moves() {
+  for (const auto entry : context_.metadata.get_metadata().get_shards()) {
+    if (entry.value.destination != kNoTeam && supervised_ranges_.insert(entry.get_range()).second) {
+      tasks_.spawn(supervise_move(entry.get_range(), entry.value));
+    }
+  }
+}
+
+Task<> ShardMover::supervise_move(KeyRange range, Shard shard) {
+  Confirmation confirmation;
+  const Edit end_move = [&](const Metadata& metadata) {
+    return plan_move_end(metadata, range, shard, confirmation);
+  };
+  while (true) {
+    const Status status = co_await editor_.commit(end_move);
+    if (status.is_ok()) break;
+    co_await collect_confirmations(range, shard.destination, confirmation);
+  }
+  const bool has_moved =
+      context_.metadata.get_metadata().get_shards().find(range.begin).value.owner ==
+      shard.destination;
+  completed_move_count_ += has_moved ? 1 : 0;
+  context_.runtime.log(Severity::info, has_moved ? "shard_move_completed" : "shard_move_cancelled",
+                       "{} from team {} to team {}", range.to_string(), shard.owner,
+                       shard.destination);
+  supervised_ranges_.erase(range);
+}
+
+Task<> ShardMover::collect_confirmations(const KeyRange& range, TeamId team_id,
+                                         Confirmation& confirmation) {
+  const AwaitRangeDurableRequest request{team_id, range, confirmation.move_version};
+  std::vector<std::pair<NodeId, rpc::Call<rpc::Empty>>> calls;
+  if (const Team* team = context_.metadata.get_metadata().find_team(team_id)) {
+    for (const TeamMember& member : team->members) {
+      if (confirmation.nodes.contains(member.node.id)) continue;
+      if (census_.find_live_node(member.node.id) == nullptr) continue;
+      calls.emplace_back(member.node.id,
+                         context_.transport.call(member.node.get_storage_endpoint(), request));
+    }
+  }
+  bool has_progressed = false;
+  for (auto& [node, call] : calls) {
+    const Result<rpc::Empty> reply = co_await call.get_result(kConfirmationTimeout);
+    if (reply.is_ok()) has_progressed = confirmation.nodes.insert(node).second;
+  }
+  if (!has_progressed) co_await sleep_for(kRetryDelay);
+}
+
+// Returns unavailable while the move must continue.
+Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRange& range,
+                                          const Shard& shard, Confirmation& confirmation) {
+  const auto entry = metadata.get_shards().find(range.begin);
+  if (entry.get_range() != range || entry.value != shard) return Changes{};
+
+  const Team& source = *metadata.find_team(shard.owner);
+  const Team& destination = *metadata.find_team(shard.destination);
+  const auto count_surviving = [this](const Team& team) {
+    return team.members.size() - census_.count_members(team, {MemberState::lost});
+  };
+  const size_t required_count =
+      std::clamp<size_t>(count_surviving(source), 1, census_.get_configuration().replica_count);
+  if (!can_receive_shards(destination, census_) || count_surviving(destination) < required_count) {
+    CIRRUS_PROBE("a shard move is cancelled");
+    return Changes{AssignShard{range, {shard.owner}}};
+  }
+
+  // Another distributor may have cancelled this move and begun an identical one.
+  if (confirmation.foreign_delta_count != editor_.get_foreign_delta_count()) {
+    confirmation = {.foreign_delta_count = editor_.get_foreign_delta_count(),
+                    .move_version = context_.metadata.get_position()};
+  }
+  const bool is_durable = std::ranges::all_of(destination.members, [&](const TeamMember& member) {
+    return confirmation.nodes.contains(member.node.id) ||
+           census_.get_member_state(destination.id, member) == MemberState::lost;
+  });
+  if (!is_durable) return Error{ErrorCode::unavailable, {}};
+  return Changes{AssignShard{range, {shard.destination}}};
+}
+
+}  // namespace cirrus::distributor

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+
+#include "roles/distributor/metadata_editor.h"
+#include "roles/distributor/node_census.h"
+
+namespace cirrus::distributor {
+
+// Ends the moves that the metadata shows as running: it switches a shard's owner once the
+// destination's copies are durable, or cancels the move if the destination cannot receive.
+class ShardMover {
+ public:
+  ShardMover(RoleContext context, MetadataEditor& editor, const NodeCensus& census);
+
+  // Starts to supervise each running move that is not supervised yet.
+  void supervise_moves();
+
+  size_t get_running_move_count() const { return supervised_ranges_.size(); }
+  uint64_t get_completed_move_count() const { return completed_move_count_; }
+
+ private:
+  // The members of the destination whose copies are durable, for the move that runs at
+  // `move_version`.
+  struct Confirmation {
+    std::set<NodeId> nodes;
+    int64_t foreign_delta_count = -1;
+    Version move_version = 0;
+  };
+
+  Task<> supervise_move(KeyRange range, Shard shard);
+  Task<> collect_confirmations(const KeyRange& range, TeamId team, Confirmation& confirmation);
+  Result<Changes> plan_move_end(const Metadata& metadata, const KeyRange& range, const Shard& shard,
+                                Confirmation& confirmation);
+
+  RoleContext context_;
+  MetadataEditor& editor_;
+  const NodeCensus& census_;
+  std::set<KeyRange> supervised_ranges_;
+  uint64_t completed_move_count_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::distributor

@@ -1,0 +1,98 @@
+#include "roles/distributor/storage_queries.h"
+
+#include <map>
+
+#include "protocol/storage_messages.h"
+
+namespace cirrus::distributor {
+namespace {
+
+constexpr Duration kReadTimeout = 1s;
+constexpr Duration kMeasurementTimeout = 3s;
+
+std::vector<rpc::Endpoint> get_ready_replicas(const Metadata& metadata, BytesView key) {
+  std::vector<rpc::Endpoint> replicas;
+  const Team* team = metadata.find_team(metadata.get_shards().find(key).value.owner);
+  if (team == nullptr) return replicas;
+  for (const TeamMember& member : team->members) {
+    if (member.is_ready) replicas.push_back(member.node.get_storage_endpoint());
+  }
+  return replicas;
+}
+
+Task<Result<bool>> check_range_is_empty(RoleContext context, KeyRange range, Version version) {
+  const GetRangeRequest request{
+      .context = {get_tenant_of_key(range.begin), version},
+      .range = {Bytes(get_relative_key(range.begin)), Bytes(get_relative_key(range.end))},
+      .row_limit = 1};
+  std::vector<rpc::Endpoint> replicas =
+      get_ready_replicas(context.metadata.get_metadata(), range.begin);
+  context.runtime.get_random().shuffle(replicas);
+  for (const rpc::Endpoint& replica : replicas) {
+    const auto reply = co_await context.transport.call(replica, request).get_result(kReadTimeout);
+    if (reply.is_ok()) co_return reply->rows.empty();
+  }
+  co_return make_error(ErrorCode::unavailable, "no replica of {} answered", range.to_string());
+}
+
+void add_replica_load(ShardLoad& total, const ShardLoad& replica) {
+  total.stored_bytes = std::max(total.stored_bytes, replica.stored_bytes);
+  total.writes_per_second = std::max(total.writes_per_second, replica.writes_per_second);
+  if (total.size_split_key.empty()) total.size_split_key = replica.size_split_key;
+  if (total.traffic_split_key.empty() || replica.reads_per_second > total.reads_per_second) {
+    total.traffic_split_key = replica.traffic_split_key;
+  }
+  total.reads_per_second += replica.reads_per_second;
+}
+
+}  // namespace
+
+Task<Result<bool>> check_tenant_is_empty(RoleContext context, TenantId tenant, Version version) {
+  const std::vector<KeyRange> ranges =
+      split_by_shard(context.metadata.get_metadata(), get_tenant_range(tenant));
+  for (const KeyRange& range : ranges) {
+    const Result<bool> is_empty = co_await check_range_is_empty(context, range, version);
+    if (!is_empty.is_ok() || !*is_empty) co_return is_empty;
+  }
+  co_return true;
+}
+
+Task<std::vector<ShardLoad>> measure_ranges(RoleContext context, std::vector<KeyRange> ranges) {
+  const Metadata& metadata = context.metadata.get_metadata();
+  std::map<TeamId, ShardLoadsRequest> requests;
+  for (KeyRange& range : ranges) {
+    requests[metadata.get_shards().find(range.begin).value.owner].ranges.push_back(
+        std::move(range));
+  }
+  std::vector<rpc::Call<ShardLoadsReply>> calls;
+  for (const auto& [team, request] : requests) {
+    for (const auto& replica : get_ready_replicas(metadata, request.ranges.front().begin)) {
+      calls.push_back(context.transport.call(replica, request));
+    }
+  }
+
+  const Instant deadline = context.runtime.get_time() + kMeasurementTimeout;
+  std::map<KeyRange, ShardLoad> totals;
+  for (rpc::Call<ShardLoadsReply>& call : calls) {
+    const auto reply = co_await call.get_result(deadline - context.runtime.get_time());
+    if (!reply.is_ok()) continue;
+    for (const ShardLoad& load : reply->shards) {
+      const auto [total, is_first] = totals.try_emplace(load.range, load);
+      if (!is_first) add_replica_load(total->second, load);
+    }
+  }
+  std::vector<ShardLoad> loads;
+  loads.reserve(totals.size());
+  for (auto& [range, load] : totals) loads.push_back(std::move(load));
+  co_return loads;
+}
+
+std::vector<KeyRange> split_by_shard(const Metadata& metadata, const KeyRange& range) {
+  std::vector<KeyRange> parts;
+  for (const auto entry : metadata.get_shards().find_intersecting(range.begin, range.end)) {
+    parts.push_back(entry.get_range().intersect(range));
+  }
+  return parts;
+}
+
+}  // namespace cirrus::distributor

@@ -1,0 +1,202 @@
+#include "roles/distributor/team_planner.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace cirrus::distributor {
+namespace {
+
+using enum MemberState;
+
+// The zones of the members that are expected to stay in the team.
+std::set<std::string> get_staying_zones(const Team& team, const NodeCensus& census) {
+  std::set<std::string> zones;
+  for (const TeamMember& member : team.members) {
+    const MemberState state = census.get_member_state(team.id, member);
+    if (state != leaving && state != lost) zones.insert(member.node.zone);
+  }
+  return zones;
+}
+
+class TeamPlanner {
+ public:
+  TeamPlanner(const Metadata& metadata, const NodeCensus& census, Random& random)
+      : metadata_(metadata),
+        census_(census),
+        replica_count_(census.get_configuration().replica_count),
+        spares_(census.get_spares(metadata)) {
+    // Random order gives the nodes of one machine different teammates, which spreads its repair.
+    random.shuffle(spares_);
+  }
+
+  Changes plan() {
+    size_t reserved_spare_count = census_.get_configuration().spare_storage_count;
+    for (const auto& [id, current_team] : metadata_.get_teams()) {
+      Team team = current_team;
+      refresh_members(team);
+      remove_replaced_members(team);
+      add_replacements(team);
+      update_fullness(team);
+      reserved_spare_count += census_.count_members(team, {down});
+      if (serialize(team) != serialize(current_team)) changes_.emplace_back(PutTeam{team});
+    }
+    if (census_.have_registrations_settled()) form_teams(reserved_spare_count);
+    return std::move(changes_);
+  }
+
+ private:
+  void refresh_members(Team& team) const {
+    for (TeamMember& member : team.members) {
+      if (const NodeReport* report = census_.find_live_node(member.node.id)) {
+        member.node = report->node;
+      }
+      member.is_ready |= census_.get_member_state(team.id, member) == serving;
+    }
+  }
+
+  // A copy is deleted only while `replica_count` other members in distinct zones have theirs.
+  void remove_replaced_members(Team& team) const {
+    std::vector<TeamMember> candidates = team.members;
+    std::ranges::stable_partition(candidates, [&](const auto& m) { return !is_full(team, m); });
+    std::set<std::string> zones;
+    std::set<NodeId> kept_nodes;
+    for (const TeamMember& member : candidates) {
+      if (census_.get_member_state(team.id, member) == serving && zones.size() < replica_count_ &&
+          zones.insert(member.node.zone).second) {
+        kept_nodes.insert(member.node.id);
+      }
+    }
+    const bool is_replicated = kept_nodes.size() == replica_count_;
+    const bool has_full_member =
+        std::ranges::any_of(team.members, [&](const auto& m) { return is_full(team, m); });
+    std::erase_if(team.members, [&](const TeamMember& member) {
+      const MemberState state = census_.get_member_state(team.id, member);
+      const bool is_failed_joiner = !member.is_ready && (state == leaving || state == lost);
+      if (!is_replicated) return is_failed_joiner && !kept_nodes.empty();
+      return !kept_nodes.contains(member.node.id) && !(has_full_member && state == copying);
+    });
+  }
+
+  void add_replacements(Team& team) {
+    if (census_.count_members(team, {serving, leaving}) == 0) return;  // Nobody to copy from.
+    std::set<std::string> zones = get_staying_zones(team, census_);
+    int64_t stored_bytes = 0;
+    for (const TeamMember& member : team.members) {
+      const NodeReport* report = census_.find_live_node(member.node.id);
+      if (report == nullptr) continue;
+      stored_bytes = std::max(stored_bytes, static_cast<int64_t>(report->storage->stored_bytes));
+      const auto is_successor = [&](const TeamMember& other) {
+        return other.node.zone == member.node.zone && !is_full(team, other) &&
+               census_.get_member_state(team.id, other) == copying;
+      };
+      if (is_full(team, member) && std::ranges::none_of(team.members, is_successor)) {
+        zones.erase(member.node.zone);
+      }
+    }
+    while (zones.size() < replica_count_) {
+      const NodeReport* spare = take_spare(zones, stored_bytes);
+      if (spare == nullptr) return;
+      CIRRUS_PROBE("a spare joins a team");
+      zones.insert(spare->node.zone);
+      team.members.push_back({.node = spare->node});
+    }
+  }
+
+  // A full node stays full until it has half of its reserve again, so the flag does not flap.
+  bool is_full(const Team& team, const TeamMember& member) const {
+    const NodeReport* report = census_.find_live_node(member.node.id);
+    if (report == nullptr) return false;
+    return census_.get_usable_bytes(*report) <
+           (team.is_full ? census_.get_reserved_bytes(*report) / 2 : 0);
+  }
+
+  void update_fullness(Team& team) const {
+    team.is_full = std::ranges::any_of(
+        team.members, [&](const TeamMember& member) { return is_full(team, member); });
+  }
+
+  // Takes a spare outside `used_zones` with room for `byte_count`, from the zone with the most
+  // spares, which leaves the most choice for later teams.
+  const NodeReport* take_spare(const std::set<std::string>& used_zones, int64_t byte_count) {
+    std::map<std::string_view, size_t> zone_sizes;
+    for (const NodeReport* spare : spares_) ++zone_sizes[spare->node.zone];
+    const NodeReport* best = nullptr;
+    for (const NodeReport* spare : spares_) {
+      const bool has_room =
+          census_.get_usable_bytes(*spare) >= byte_count + census_.get_reserved_bytes(*spare);
+      if (!has_room || used_zones.contains(spare->node.zone)) continue;
+      if (best == nullptr || zone_sizes[spare->node.zone] > zone_sizes[best->node.zone]) {
+        best = spare;
+      }
+    }
+    std::erase(spares_, best);
+    return best;
+  }
+
+  void form_teams(size_t reserved_spare_count) {
+    const bool is_new_cluster = metadata_.get_teams().empty();
+    std::vector<TeamId> new_teams;
+    while (spares_.size() >= replica_count_ + reserved_spare_count ||
+           (is_new_cluster && new_teams.empty())) {
+      Team team{.id = static_cast<TeamId>(metadata_.get_next_team_id() + new_teams.size())};
+      std::set<std::string> zones;
+      while (zones.size() < replica_count_) {
+        const NodeReport* spare = take_spare(zones, 0);
+        if (spare == nullptr) break;
+        zones.insert(spare->node.zone);
+        team.members.push_back({.node = spare->node, .is_ready = true});
+      }
+      if (zones.size() < replica_count_) break;
+      new_teams.push_back(team.id);
+      changes_.emplace_back(PutTeam{std::move(team)});
+    }
+    if (is_new_cluster && !new_teams.empty()) initialize_key_space(new_teams);
+  }
+
+  void initialize_key_space(const std::vector<TeamId>& teams) {
+    Bytes begin;
+    for (size_t index = 0; index < teams.size(); ++index) {
+      const Bytes end = index + 1 == teams.size()
+                            ? Bytes(kAbsoluteKeyEnd)
+                            : encode_big_endian(UINT64_MAX / teams.size() * (index + 1));
+      changes_.emplace_back(AssignShard{{std::exchange(begin, end), end}, {teams[index]}});
+    }
+    changes_.emplace_back(PutTenant{{.id = make_tenant_id(metadata_.get_next_tenant_number()),
+                                     .name = Bytes(kDefaultTenantName)}});
+  }
+
+  const Metadata& metadata_;
+  const NodeCensus& census_;
+  size_t replica_count_;
+  std::vector<const NodeReport*> spares_;
+  Changes changes_;
+};
+
+}  // namespace
+
+Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, Random& random) {
+  return TeamPlanner(metadata, census, random).plan();
+}
+
+std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCensus& census) {
+  std::set<TeamId> teams;
+  // The team to keep if all lack a member: one that can receive, with the most copies.
+  std::tuple<bool, size_t, TeamId> best_team;
+  for (const auto& [id, team] : metadata.get_teams()) {
+    if (get_staying_zones(team, census).size() >= census.get_configuration().replica_count)
+      continue;
+    teams.insert(id);
+    best_team = std::max(best_team, {can_receive_shards(team, census),
+                                     census.count_members(team, {serving, leaving}), id});
+  }
+  if (teams.size() == metadata.get_teams().size()) teams.erase(std::get<TeamId>(best_team));
+  return teams;
+}
+
+bool can_receive_shards(const Team& team, const NodeCensus& census) {
+  return !team.is_full && std::ranges::all_of(team.members, &TeamMember::is_ready) &&
+         census.count_members(team, {serving, copying, leaving}) > 0;
+}
+
+}  // namespace cirrus::distributor

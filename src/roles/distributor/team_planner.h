@@ -1,0 +1,22 @@
+#pragma once
+
+#include <set>
+
+#include "roles/distributor/metadata_editor.h"
+#include "roles/distributor/node_census.h"
+
+namespace cirrus::distributor {
+
+// Returns the changes that form teams from free nodes, add spares to teams that lack a member,
+// and remove members whose replacements are durable. On a new cluster they also divide the key
+// space among the first teams and create the default tenant.
+Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, Random& random);
+
+// Returns the teams that lack a member which no spare replaces, and whose shards must therefore
+// move. It never returns all teams: the nodes of the emptied ones then repair the others.
+std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCensus& census);
+
+// Whether shards may move to `team`, or continue to.
+bool can_receive_shards(const Team& team, const NodeCensus& census);
+
+}  // namespace cirrus::distributor

@@ -1,0 +1,22 @@
+#pragma once
+
+// The decisions of tenant management, as functions of the metadata.
+
+#include "protocol/tenant_messages.h"
+#include "roles/distributor/metadata_editor.h"
+
+namespace cirrus::distributor {
+
+inline constexpr size_t kMaxTenantsPerRequest = 100'000;
+
+ListTenantsReply list_tenants(const Metadata& metadata, const ListTenantsRequest& request);
+
+// Returns the removals and creations that remain to be applied, or the reason to refuse them. It
+// does not check that the removed tenants are empty.
+Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenantsRequest& request);
+
+// Returns the changes that set the lock of each existing tenant in `tenants` to `is_locked`.
+Changes plan_tenant_locks(const Metadata& metadata, const std::vector<TenantId>& tenants,
+                          bool is_locked);
+
+}  // namespace cirrus::distributor

@@ -1,0 +1,185 @@
+#include "roles/distributor/tenant_manager.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/probe.h"
+#include "roles/distributor/storage_queries.h"
+#include "roles/distributor/tenant_changes.h"
+
+namespace cirrus::distributor {
+namespace {
+
+constexpr size_t kMaxPendingChanges = 1000;
+constexpr int kMaxEmptinessCheckAttempts = 5;
+constexpr Duration kEmptinessCheckRetryDelay = 100ms;
+
+Result<rpc::Empty> to_empty_reply(const Status& status) {
+  CIRRUS_RETURN_IF_ERROR(status);
+  return rpc::Empty{};
+}
+
+}  // namespace
+
+TenantManager::TenantManager(RoleContext context, MetadataEditor& editor, rpc::ServiceId service,
+                             Duration maintenance_interval)
+    : context_(context),
+      editor_(editor),
+      service_(context.transport, service),
+      tasks_(context.runtime.get_scheduler()) {
+  service_.add_handler(this, &TenantManager::handle_list);
+  service_.add_handler(this, &TenantManager::handle_change);
+  service_.add_handler(this, &TenantManager::handle_set_quota);
+  tasks_.spawn(maintain_tenants(maintenance_interval));
+}
+
+// Also waits for the first teams, because the default tenant is created with them.
+Task<> TenantManager::synchronize() {
+  co_await editor_.synchronize();
+  while (context_.metadata.get_metadata().get_teams().empty()) {
+    co_await context_.metadata.wait_for_change();
+  }
+}
+
+Task<Result<ListTenantsReply>> TenantManager::handle_list(ListTenantsRequest request) {
+  co_await synchronize();
+  co_return list_tenants(context_.metadata.get_metadata(), request);
+}
+
+Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest request) {
+  if (pending_change_count_ == kMaxPendingChanges) {
+    co_return make_error(ErrorCode::server_overloaded, "{} tenant changes are pending",
+                         pending_change_count_);
+  }
+  ++pending_change_count_;
+  const absl::Cleanup release_slot = [this] { --pending_change_count_; };
+  co_await synchronize();
+
+  Mutex::Guard guard;
+  if (!request.deleted_tenants.empty()) guard = co_await deletion_mutex_.lock();
+  Status status = Error{ErrorCode::stale_metadata, {}};
+  while (status.has_error(ErrorCode::stale_metadata)) status = co_await apply_request(request);
+  if (!status.is_ok()) co_await unlock_tenants(request.deleted_tenants);
+  co_return to_empty_reply(status);
+}
+
+// Deltas bypass the resolvers, so a removal must follow a lock, and a check for emptiness at or
+// after the lock's version.
+Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
+  int64_t foreign_delta_count = 0;
+  if (!request.deleted_tenants.empty()) {
+    const Status locked = co_await editor_.commit([&](const Metadata& metadata) -> Result<Changes> {
+      CIRRUS_RETURN_IF_ERROR(plan_tenant_changes(metadata, request));
+      foreign_delta_count = editor_.get_foreign_delta_count();
+      return plan_tenant_locks(metadata, request.deleted_tenants, true);
+    });
+    CIRRUS_CO_RETURN_IF_ERROR(locked);
+    const Status emptiness = co_await check_tenants_are_empty(request.deleted_tenants);
+    CIRRUS_CO_RETURN_IF_ERROR(emptiness);
+  }
+  co_return co_await editor_.commit([&](const Metadata& metadata) -> Result<Changes> {
+    if (!request.deleted_tenants.empty() &&
+        foreign_delta_count != editor_.get_foreign_delta_count()) {
+      CIRRUS_PROBE("another distributor may have unlocked a tenant during its deletion");
+      return Error{ErrorCode::stale_metadata, {}};
+    }
+    return plan_tenant_changes(metadata, request);
+  });
+}
+
+Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>& tenants) {
+  Version version = co_await editor_.synchronize();
+  int failure_count = 0;
+  for (size_t index = 0; index < tenants.size();) {
+    const TenantInfo* tenant = context_.metadata.get_metadata().find_tenant(tenants[index]);
+    if (tenant == nullptr) {
+      ++index;
+      continue;
+    }
+    const Bytes name = tenant->name;
+    const Result<bool> is_empty = co_await check_tenant_is_empty(context_, tenant->id, version);
+    if (!is_empty.is_ok()) {
+      if (++failure_count == kMaxEmptinessCheckAttempts) co_return is_empty.get_error();
+      co_await sleep_for(kEmptinessCheckRetryDelay);
+      version = co_await editor_.synchronize();
+    } else if (*is_empty) {
+      ++index;
+      failure_count = 0;
+    } else {
+      co_return make_error(ErrorCode::tenant_not_empty,
+                           "tenant '{}' still has keys; clear them before deleting it",
+                           escape_bytes(name));
+    }
+  }
+  co_return Status();
+}
+
+Task<> TenantManager::unlock_tenants(const std::vector<TenantId>& tenants) {
+  static_cast<void>(co_await editor_.commit(
+      [&](const Metadata& metadata) { return plan_tenant_locks(metadata, tenants, false); }));
+}
+
+Task<Result<rpc::Empty>> TenantManager::handle_set_quota(SetTenantQuotaRequest request) {
+  co_await synchronize();
+  const Status status = co_await editor_.commit([&](const Metadata& metadata) -> Result<Changes> {
+    const TenantInfo* tenant = metadata.find_tenant_by_name(request.name);
+    if (tenant == nullptr) {
+      return make_error(ErrorCode::tenant_not_found, "tenant '{}' does not exist",
+                        escape_bytes(request.name));
+    }
+    PutTenant change{*tenant};
+    change.tenant.quota = request.quota;
+    if (request.quota.storage_bytes == 0) change.tenant.is_over_storage_quota = false;
+    return Changes{std::move(change)};
+  });
+  co_return to_empty_reply(status);
+}
+
+Task<> TenantManager::maintain_tenants(Duration interval) {
+  co_await synchronize();
+  const Metadata& metadata = context_.metadata.get_metadata();
+  std::vector<TenantId> tenants_with_quota;
+  for (MetadataVersion scanned_version = -1;; co_await sleep_for(interval)) {
+    if (scanned_version != metadata.get_version()) {
+      // With the mutex held, every lock is left over from an interrupted deletion.
+      const Mutex::Guard guard = co_await deletion_mutex_.lock();
+      scanned_version = metadata.get_version();
+      std::vector<TenantId> locked_tenants;
+      tenants_with_quota.clear();
+      for (const auto& [name, id] : metadata.get_tenant_names()) {
+        const TenantInfo& tenant = *metadata.find_tenant(id);
+        if (tenant.is_locked) locked_tenants.push_back(id);
+        if (tenant.quota.storage_bytes != 0) tenants_with_quota.push_back(id);
+      }
+      co_await unlock_tenants(locked_tenants);
+    }
+    co_await update_quota_flags(tenants_with_quota);
+  }
+}
+
+Task<> TenantManager::update_quota_flags(const std::vector<TenantId>& tenants) {
+  std::vector<KeyRange> ranges;
+  for (const TenantId id : tenants) {
+    std::ranges::move(split_by_shard(context_.metadata.get_metadata(), get_tenant_range(id)),
+                      std::back_inserter(ranges));
+  }
+  const std::vector<ShardLoad> loads = co_await measure_ranges(context_, std::move(ranges));
+  std::map<TenantId, uint64_t> stored_bytes;
+  for (const ShardLoad& load : loads) {
+    stored_bytes[get_tenant_of_key(load.range.begin)] += load.stored_bytes;
+  }
+  static_cast<void>(co_await editor_.commit([&](const Metadata& metadata) {
+    Changes changes;
+    for (const auto& [id, byte_count] : stored_bytes) {
+      const TenantInfo* tenant = metadata.find_tenant(id);
+      if (tenant == nullptr || tenant->quota.storage_bytes == 0) continue;
+      PutTenant change{*tenant};
+      change.tenant.is_over_storage_quota = byte_count > tenant->quota.storage_bytes;
+      if (change.tenant.is_over_storage_quota != tenant->is_over_storage_quota) {
+        changes.emplace_back(std::move(change));
+      }
+    }
+    return changes;
+  }));
+}
+
+}  // namespace cirrus::distributor

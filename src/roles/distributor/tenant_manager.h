@@ -1,0 +1,35 @@
+#pragma once
+
+#include "protocol/tenant_messages.h"
+#include "roles/distributor/metadata_editor.h"
+#include "rpc/service.h"
+
+namespace cirrus::distributor {
+
+// Creates, lists and deletes tenants, and marks those that exceed their storage quota.
+class TenantManager {
+ public:
+  TenantManager(RoleContext context, MetadataEditor& editor, rpc::ServiceId service,
+                Duration maintenance_interval);
+
+ private:
+  Task<Result<ListTenantsReply>> handle_list(ListTenantsRequest request);
+  Task<Result<rpc::Empty>> handle_change(ChangeTenantsRequest request);
+  Task<Result<rpc::Empty>> handle_set_quota(SetTenantQuotaRequest request);
+
+  Task<> synchronize();
+  Task<Status> apply_request(const ChangeTenantsRequest& request);
+  Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants);
+  Task<> unlock_tenants(const std::vector<TenantId>& tenants);
+  Task<> maintain_tenants(Duration interval);
+  Task<> update_quota_flags(const std::vector<TenantId>& tenants);
+
+  RoleContext context_;
+  MetadataEditor& editor_;
+  Mutex deletion_mutex_;  // Held while this manager has tenants locked.
+  size_t pending_change_count_ = 0;
+  rpc::Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::distributor

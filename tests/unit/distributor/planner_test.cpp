@@ -1,0 +1,231 @@
+#include <gtest/gtest.h>
+
+#include "roles/distributor/shard_planner.h"
+#include "roles/distributor/team_planner.h"
+#include "roles/distributor/tenant_changes.h"
+
+namespace cirrus::distributor {
+namespace {
+
+// Runs the planners against a model in which copies and moves finish within one round.
+class PlannerTest : public testing::Test {
+ protected:
+  struct Row {
+    uint64_t byte_count = 0;
+    double reads_per_second = 0;
+  };
+
+  NodeId add_node(const std::string& zone) {
+    const NodeId id = nodes.size() + 1;
+    NodeStatus& node = nodes.emplace_back(NodeStatus{.is_alive = true});
+    node.report.node = {id, {"host", static_cast<uint16_t>(id)}, zone};
+    node.report.storage.emplace();
+    node.report.disk_space = {1000 * kGibibyte, 1000 * kGibibyte};
+    return id;
+  }
+
+  void add_nodes(int count) {
+    for (int index = 0; index < count; ++index) add_node(fmt::format("zone{}", nodes.size()));
+  }
+
+  void apply(Changes changes) {
+    change_count += changes.size();
+    metadata.apply({metadata.get_version(), std::move(changes)}, ++version);
+  }
+
+  ShardLoad measure(const KeyRange& range) const {
+    ShardLoad load{.range = range};
+    const auto begin = rows.lower_bound(range.begin);
+    const auto end = rows.lower_bound(range.end);
+    for (auto row = begin; row != end; ++row) {
+      load.stored_bytes += row->second.byte_count;
+      load.reads_per_second += row->second.reads_per_second;
+    }
+    Row below;
+    for (auto row = begin; row != end; ++row) {
+      if (2 * below.byte_count <= load.stored_bytes) load.size_split_key = row->first;
+      if (2 * below.reads_per_second <= load.reads_per_second) load.traffic_split_key = row->first;
+      below.byte_count += row->second.byte_count;
+      below.reads_per_second += row->second.reads_per_second;
+    }
+    return load;
+  }
+
+  void run_rounds(int round_count) {
+    for (int round = 0; round < round_count; ++round) {
+      now += 1s;
+      for (NodeStatus& node : nodes) {
+        const Team* team = metadata.find_team_of_node(node.report.node.id);
+        node.report.storage = {.team = team == nullptr ? kNoTeam : team->id,
+                               .has_complete_copy = can_finish_copies || is_ready(node),
+                               .durable_version = version};
+      }
+      census.update(nodes, configuration, now);
+      apply(plan_team_changes(metadata, census, random));
+      std::vector<ShardLoad> loads;
+      for (const auto entry : metadata.get_shards()) loads.push_back(measure(entry.get_range()));
+      shard_planner.set_loads(std::move(loads));
+      apply(shard_planner.plan(metadata, census));
+      finish_moves();
+    }
+  }
+
+  void finish_moves() {
+    Changes changes;
+    for (const auto entry : metadata.get_shards()) {
+      if (entry.value.destination == kNoTeam) continue;
+      changes.emplace_back(AssignShard{entry.get_range(), {entry.value.destination}});
+    }
+    apply(std::move(changes));
+  }
+
+  bool is_ready(const NodeStatus& node) const {
+    const Team* team = metadata.find_team_of_node(node.report.node.id);
+    return team != nullptr && team->find_member(node.report.node.id)->is_ready;
+  }
+
+  // The largest team's share of a quantity, relative to an even share.
+  template <typename Quantity>
+  double get_imbalance(Quantity ShardLoad::* quantity) const {
+    std::map<TeamId, double> totals;
+    double total = 0;
+    for (const auto entry : metadata.get_shards()) {
+      const auto amount = static_cast<double>(measure(entry.get_range()).*quantity);
+      totals[entry.value.owner] += amount;
+      total += amount;
+    }
+    double largest = 0;
+    for (const auto& [team, amount] : totals) largest = std::max(largest, amount);
+    return largest / total * static_cast<double>(metadata.get_teams().size());
+  }
+
+  void expect_no_further_changes() {
+    change_count = 0;
+    run_rounds(20);
+    EXPECT_EQ(change_count, 0);
+  }
+
+  const Team& get_first_team() const { return metadata.get_teams().begin()->second; }
+  NodeStatus& get_first_member() { return nodes[get_first_team().members[0].node.id - 1]; }
+
+  const TenantId tenant = make_tenant_id(100);
+  DistributorOptions options;
+  ClusterConfiguration configuration;
+  std::vector<NodeStatus> nodes;
+  std::map<Bytes, Row> rows;
+  bool can_finish_copies = true;
+  Metadata metadata;
+  NodeCensus census{options};
+  ShardPlanner shard_planner{options};
+  Random random{1};
+  Version version = 0;
+  Instant now;
+  size_t change_count = 0;
+};
+
+TEST_F(PlannerTest, FormsTeamsInDistinctZonesAndKeepsSpares) {
+  configuration.spare_storage_count = 2;
+  for (int index = 0; index < 20; ++index) add_node(fmt::format("machine{}", index % 5));
+  run_rounds(20);
+  ASSERT_EQ(metadata.get_teams().size(), 6);
+  for (const auto& [id, team] : metadata.get_teams()) {
+    std::set<std::string> zones;
+    for (const TeamMember& member : team.members) zones.insert(member.node.zone);
+    EXPECT_EQ(zones.size(), 3);
+  }
+  EXPECT_NE(metadata.find_tenant_by_name("default"), nullptr);
+  expect_no_further_changes();
+}
+
+TEST_F(PlannerTest, RemovesADeadMemberOnlyAfterItsReplacementIsDurable) {
+  add_nodes(4);
+  run_rounds(3);
+  can_finish_copies = false;
+  NodeStatus& dead_node = get_first_member();
+  dead_node.is_alive = false;
+  run_rounds(20);
+  EXPECT_EQ(get_first_team().members.size(), 3);
+  run_rounds(20);
+  EXPECT_EQ(get_first_team().members.size(), 4);
+  can_finish_copies = true;
+  run_rounds(1);
+  EXPECT_EQ(get_first_team().members.size(), 3);
+  EXPECT_EQ(get_first_team().find_member(dead_node.report.node.id), nullptr);
+}
+
+TEST_F(PlannerTest, EvacuatesATeamWhenThereIsNoSpare) {
+  add_nodes(9);
+  run_rounds(3);
+  for (const auto& [id, team] : metadata.get_teams()) {
+    nodes[team.members[0].node.id - 1].is_alive = false;
+  }
+  run_rounds(100);
+  ASSERT_EQ(metadata.get_teams().size(), 2);
+  for (const auto& [id, team] : metadata.get_teams()) {
+    EXPECT_EQ(census.count_members(team, {MemberState::serving}), 3);
+  }
+}
+
+TEST_F(PlannerTest, AnAddedNodeEndsAFullDisk) {
+  add_nodes(3);
+  run_rounds(3);
+  get_first_member().report.disk_space.available_bytes = kMebibyte;
+  run_rounds(3);
+  EXPECT_TRUE(get_first_team().is_full);
+  add_nodes(1);
+  run_rounds(3);
+  EXPECT_FALSE(get_first_team().is_full);
+  EXPECT_EQ(get_first_team().members.size(), 3);
+}
+
+TEST_F(PlannerTest, AddedTeamsTakeTheirShareOfOneTenantAndShardsMergeAfterAClear) {
+  add_nodes(3);
+  for (uint64_t index = 0; index < 2000; ++index) {
+    rows[make_absolute_key(tenant, encode_big_endian(index))] = {10 * kMebibyte};
+  }
+  run_rounds(20);
+  add_nodes(9);
+  run_rounds(60);
+  EXPECT_LT(get_imbalance(&ShardLoad::stored_bytes), 1.25);
+  for (const auto entry : metadata.get_shards()) {
+    EXPECT_LE(measure(entry.get_range()).stored_bytes, options.max_split_bytes);
+  }
+  expect_no_further_changes();
+
+  rows.clear();
+  run_rounds(100);
+  EXPECT_LE(metadata.get_shards().size(), 20);
+  expect_no_further_changes();
+}
+
+TEST_F(PlannerTest, SpreadsTheTrafficOfASmallBusyTenant) {
+  add_nodes(12);
+  for (uint64_t index = 0; index < 1000; ++index) {
+    rows[make_absolute_key(tenant, encode_big_endian(index))] = {100, 200};
+  }
+  run_rounds(60);
+  EXPECT_LT(get_imbalance(&ShardLoad::reads_per_second), 1.4);
+  expect_no_further_changes();
+}
+
+TEST_F(PlannerTest, ARepeatedTenantCreationIsIdempotentAndNeverResurrects) {
+  const ChangeTenantsRequest request{.request_id = 5, .created_names = {"shop", "shop"}};
+  apply(*plan_tenant_changes(metadata, request));
+  EXPECT_TRUE(plan_tenant_changes(metadata, request)->empty());
+  EXPECT_TRUE(plan_tenant_changes(metadata, {.request_id = 6, .created_names = {"shop"}})
+                  .has_error(ErrorCode::tenant_already_exists));
+  apply({RemoveTenant{metadata.find_tenant_by_name("shop")->id}});
+  EXPECT_TRUE(plan_tenant_changes(metadata, request).has_error(ErrorCode::not_committed));
+}
+
+TEST(ShardBoundary, NeverDividesAnOutcomeBucket) {
+  const TenantId bucket = make_tenant_id(1);
+  const Bytes key = make_absolute_key(bucket, "r");
+  const Bytes begin = encode_big_endian(bucket);
+  EXPECT_EQ(choose_boundary({"", Bytes(kAbsoluteKeyEnd)}, key), begin);
+  EXPECT_EQ(choose_boundary({begin, Bytes(kAbsoluteKeyEnd)}, key), encode_big_endian(bucket + 1));
+  EXPECT_EQ(choose_boundary({begin, encode_big_endian(bucket + 1)}, key), std::nullopt);
+}
+
+}  // namespace
+}  // namespace cirrus::distributor
