@@ -25,18 +25,21 @@ struct ConflictRanges {
   Version read_version = 0;
   EncodedRanges reads;
   EncodedRanges writes;
+  // Both only guide the scheduling of retries. The id is the same for all attempts.
+  uint64_t retry_id = 0;
+  uint32_t conflict_count = 0;
 
   void encode(Writer& writer) const {
     writer.write(tenant);
     writer.write(read_version);
     writer.write_bytes(reads.encoded);
     writer.write_bytes(writes.encoded);
+    writer.write(retry_id);
+    writer.write(conflict_count);
   }
   static ConflictRanges decode(Reader& reader) {
-    return {reader.read<TenantId>(),
-            reader.read<Version>(),
-            {reader.read_bytes()},
-            {reader.read_bytes()}};
+    return {reader.read<TenantId>(), reader.read<Version>(),  {reader.read_bytes()},
+            {reader.read_bytes()},   reader.read<uint64_t>(), reader.read<uint32_t>()};
   }
 };
 
@@ -60,6 +63,36 @@ struct ResolveRequest {
   Version version = 0;
   KeyRange owned_range;  // The absolute keys that the resolver owns at `version`.
   PackedList<ConflictRanges> transactions;
+};
+
+struct AwaitRetryReply {
+  Version version = 0;  // The retry's read version must be at or above this one.
+};
+
+// Replies when a transaction that this resolver has rejected should retry.
+struct AwaitRetryRequest {
+  static constexpr rpc::MessageSpec kSpec{"resolver.await_retry"};
+  using Reply = AwaitRetryReply;
+
+  Bytes transaction;  // The encoded ConflictRanges.
+};
+
+struct ConflictRate {
+  TenantId tenant = 0;
+  KeyRange range;  // Tenant-relative.
+  double per_second = 0;
+};
+
+struct ResolverLoadReply {
+  double transactions_per_second = 0;
+  std::vector<Bytes> sampled_keys;           // One absolute key of each sampled transaction.
+  std::vector<ConflictRate> conflict_rates;  // The highest ones.
+};
+
+// Describes about the last second.
+struct ResolverLoadRequest {
+  static constexpr rpc::MessageSpec kSpec{"resolver.get_load"};
+  using Reply = ResolverLoadReply;
 };
 
 }  // namespace cirrus

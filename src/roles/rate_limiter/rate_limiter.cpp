@@ -95,7 +95,7 @@ class RateLimiter final : public Role {
         if (tenant != nullptr) ranges.push_back({tenant->name, rate.range, rate.per_second});
       }
     }
-    std::ranges::stable_sort(ranges, std::greater(), &HotRange::conflicts_per_second);
+    std::ranges::sort(ranges, std::greater(), &HotRange::conflicts_per_second);
     ranges.resize(std::min(ranges.size(), kDescribedRangeCount));
     co_return ranges;
   }

@@ -92,7 +92,7 @@ void UsageTable::describe_tenants(const Metadata& metadata, DescribeLoadReply& r
     }
   }
   for (auto& [id, tenant] : tenants) reply.heaviest_tenants.push_back(std::move(tenant));
-  std::ranges::stable_sort(reply.heaviest_tenants, std::greater(), compute_weight);
+  std::ranges::sort(reply.heaviest_tenants, std::greater(), compute_weight);
   reply.heaviest_tenants.resize(std::min(tenants.size(), kDescribedTenantCount));
 }
 

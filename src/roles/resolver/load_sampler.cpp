@@ -52,7 +52,7 @@ void LoadSampler::advance_time(Instant now) {
     rates.back().per_second +=
         static_cast<double>(conflict_count_) / static_cast<double>(conflicts_.size()) / seconds;
   }
-  std::ranges::stable_sort(rates, std::greater(), &ConflictRate::per_second);
+  std::ranges::sort(rates, std::greater(), &ConflictRate::per_second);
   rates.resize(std::min(rates.size(), kReportedRangeCount));
   conflicts_.clear();
   conflict_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include <boost/container/small_vector.hpp>
 #include <map>
+#include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 

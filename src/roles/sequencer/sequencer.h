@@ -16,6 +16,12 @@ struct SequencerOptions {
   Duration stall_timeout = 2s;
   // The generation fails if a commit proxy opens no session this long after publication.
   Duration start_timeout = 3s;
+
+  // Resolver boundaries follow the load once a resolver exceeds the first rate. They divide only
+  // a tenant that exceeds the second.
+  Duration balance_interval = 2500ms;
+  double min_balanced_transactions_per_second = 10'000;
+  double tenant_split_transactions_per_second = 300'000;
 };
 
 // Grants commit versions, tracks the committed version and orders metadata deltas.
