@@ -22,50 +22,56 @@ enum class ReadMode : uint8_t {
 // Receives one row, and returns whether the scan continues. The views last for the call only.
 using RowVisitor = absl::FunctionRef<bool(BytesView key, BytesView value)>;
 
-// Thread-safe reads. Damaged data yields data_corrupt, never a wrong row.
-class EngineReader {
+// A thread-safe, single-version, ordered store for large, sorted batches. Damaged data yields
+// data_corrupt, never a wrong row. All members except the memory_only reads may block, so they
+// belong in Disk jobs, and so does destruction.
+class Engine {
  public:
-  virtual ~EngineReader() = default;
+  virtual ~Engine() = default;
 
   virtual Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) = 0;
 
   // Visits the rows of [begin, end) of one consistent state. It may fail after some rows.
   virtual Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
                       RowVisitor visit) = 0;
-};
 
-// A single-version, ordered store without a write-ahead log. After a crash it holds a prefix of
-// the written batches that includes all those written before the last flush(). All members except
-// the memory_only reads may block, so they belong in Disk jobs, and so does destruction.
-class Engine : public EngineReader {
- public:
-  // Applies `set`, `clear` and `clear_range` mutations in order, atomically.
+  // Applies `batch` atomically; it is durable on return. Waits while compaction is far behind.
+  // Requires: `clear_range` mutations come first, sorted and disjoint; `set` and `clear` mutations
+  // follow, with strictly increasing keys, and take precedence. Else fails with invalid_argument.
   virtual Status write(const MutationList& batch) = 0;
 
-  virtual Status flush() = 0;
+  // Has no effect, because write() is durable.
+  Status flush() { return {}; }
 
-  // Pins the current state without blocking. The engine must outlive the snapshot.
-  virtual std::unique_ptr<EngineReader> create_snapshot() = 0;
-
-  // Flushes, and creates the flat `directory`: its files, copied anywhere, open as an engine.
+  // Creates the flat `directory`, whose parent exists. Its files, copied anywhere, open as an
+  // engine.
   virtual Status create_checkpoint(const std::string& directory) = 0;
+
+  // Checks the checksums of all files.
+  virtual Status verify() = 0;
 
   // Approximates the bytes of the keys and values in `range`.
   virtual uint64_t estimate_bytes(const KeyRange& range) = 0;
 
-  // Returns existing or interpolated keys, strictly inside `range` and in order, that divide it
-  // into about `part_count` parts of equal bytes.
+  // Returns keys, strictly inside `range` and in order, that divide it into about `part_count`
+  // parts of equal bytes.
   virtual std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) = 0;
-
-  // Reclaims the space and the tombstones of `range`.
-  virtual Status compact(const KeyRange& range) = 0;
 };
+
+// Checks the precondition of Engine::write().
+Status check_batch_order(const MutationList& batch);
+
+// Exact forms of Engine's estimates, at the cost of reading `range`. A read error ends them early.
+uint64_t count_bytes_by_scan(Engine& engine, const KeyRange& range);
+std::vector<Bytes> find_split_keys_by_scan(Engine& engine, const KeyRange& range,
+                                           size_t part_count);
 
 struct EngineOptions {
   std::string directory;  // Relative to the data directory.
   // If false, a directory without a complete engine is data_corrupt.
   bool create_if_missing = false;
   size_t block_cache_bytes = 0;
+  // The usual size of a large batch. File and level sizes derive from it.
   size_t write_buffer_bytes = 0;
 };
 

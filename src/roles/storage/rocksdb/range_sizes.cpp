@@ -1,0 +1,85 @@
+#include "roles/storage/rocksdb/range_sizes.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "roles/storage/rocksdb/conversions.h"
+
+namespace cirrus::rocksdb_engine {
+namespace {
+
+constexpr int kMaxBisectionStepCount = 64;
+
+// Returns a key in (low, high], about halfway. Requires: low < high.
+Bytes interpolate_key(BytesView low, BytesView high) {
+  const size_t prefix_size = std::ranges::mismatch(low, high).in1 - low.begin();
+  Bytes key(low.substr(0, prefix_size));
+  append_big_endian(key, std::midpoint(decode_big_endian(high.substr(prefix_size)),
+                                       decode_big_endian(low.substr(prefix_size))));
+  return low < key && key <= high ? key : Bytes(high);
+}
+
+// Narrows [low, high], two existing keys, to the key with about `target_bytes` before it. Moving
+// each bound to an existing key skips the empty parts of the key space.
+Bytes bisect(rocksdb::DB& database, rocksdb::Iterator& rows, BytesView begin, Bytes low, Bytes high,
+             uint64_t target_bytes) {
+  for (int step = 0; step < kMaxBisectionStepCount && low < high; ++step) {
+    const Bytes middle = interpolate_key(low, high);
+    const bool is_too_low = get_file_bytes(database, begin, middle) < target_bytes;
+    rows.Seek(to_slice(middle));
+    if (!is_too_low && rows.Valid()) rows.Prev();
+    if (!rows.Valid()) break;
+    (is_too_low ? low : high) = to_view(rows.key());
+  }
+  return low;
+}
+
+}  // namespace
+
+uint64_t get_file_bytes(rocksdb::DB& database, BytesView begin, BytesView end) {
+  if (begin >= end) return 0;
+  const rocksdb::Range range(to_slice(begin), to_slice(end));
+  uint64_t byte_count = 0;
+  return database.GetApproximateSizes(&range, 1, &byte_count).ok() ? byte_count : 0;
+}
+
+double compute_compression_ratio(rocksdb::DB& database) {
+  rocksdb::TablePropertiesCollection tables;
+  if (!database.GetPropertiesOfAllTables(&tables).ok()) return 1;
+  constexpr uint64_t kInternalKeySuffixBytes = 8;
+  uint64_t row_bytes = 0;
+  uint64_t file_bytes = 0;
+  for (const auto& [path, table] : tables) {
+    row_bytes +=
+        table->raw_key_size + table->raw_value_size - kInternalKeySuffixBytes * table->num_entries;
+    file_bytes += table->data_size;
+  }
+  return file_bytes == 0 ? 1 : static_cast<double>(row_bytes) / static_cast<double>(file_bytes);
+}
+
+std::vector<Bytes> find_split_keys_by_bisection(rocksdb::DB& database, const KeyRange& range,
+                                                size_t part_count) {
+  const rocksdb::Slice begin = to_slice(range.begin);
+  const rocksdb::Slice end = to_slice(range.end);
+  rocksdb::ReadOptions options;
+  options.iterate_lower_bound = &begin;
+  options.iterate_upper_bound = &end;
+  const std::unique_ptr<rocksdb::Iterator> rows(database.NewIterator(options));
+  rows->SeekToLast();
+  if (!rows->Valid()) return {};
+  const Bytes last_key(to_view(rows->key()));
+  rows->SeekToFirst();
+  if (!rows->Valid()) return {};
+  const Bytes first_key(to_view(rows->key()));
+
+  const uint64_t total_bytes = get_file_bytes(database, first_key, last_key);
+  std::vector<Bytes> keys;
+  for (size_t part = 1; part < part_count; ++part) {
+    const Bytes& low = keys.empty() ? first_key : keys.back();
+    Bytes key = bisect(database, *rows, first_key, low, last_key, total_bytes * part / part_count);
+    if (key > low) keys.push_back(std::move(key));
+  }
+  return keys;
+}
+
+}  // namespace cirrus::rocksdb_engine

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "roles/storage/engine.h"
+
+namespace rocksdb {
+class Env;
+}
+
+namespace cirrus {
+
+// The production EngineOpener. RocksDB opens its files itself, below the file system's root path.
+Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
+                                                    const EngineOptions& options);
+
+// Takes files, time and background threads from `environment`, which must outlive the engine.
+Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(rocksdb::Env& environment,
+                                                       FileSystem& file_system,
+                                                       const EngineOptions& options);
+
+}  // namespace cirrus

@@ -1,0 +1,106 @@
+#include "simulator/engines/engine_openers.h"
+
+#include <array>
+
+#include "base/random.h"
+#include "roles/storage/rocksdb/rocksdb_engine.h"
+#include "simulator/engines/model_engine.h"
+#include "simulator/engines/rocksdb_environment.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// Makes the seeded choices that a real engine leaves to its cache and its threads.
+class SeededEngine final : public Engine {
+ public:
+  // `environment` is null for the model engine.
+  SeededEngine(std::shared_ptr<Engine> engine, std::unique_ptr<RocksDbEnvironment> environment,
+               uint64_t seed)
+      : environment_(std::move(environment)), engine_(std::move(engine)), random_(seed) {
+    static constexpr std::array kMissProbabilities = {0.0, 0.05, 0.05, 0.3, 1.0};
+    static constexpr std::array kCompactionProbabilities = {0.03, 0.5, 1.0};
+    miss_probability_ = random_.draw_element(kMissProbabilities);
+    compaction_probability_ = random_.draw_element(kCompactionProbabilities);
+  }
+
+  // RocksDB waits for its queued jobs when it closes.
+  ~SeededEngine() override {
+    if (environment_ != nullptr) environment_->run_background_jobs();
+  }
+
+  Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
+    if (draw_miss(mode)) return Error{ErrorCode::would_block, {}};
+    return engine_->get(key, mode);
+  }
+
+  Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
+              RowVisitor visit) override {
+    if (!draw_miss(mode)) return engine_->scan(begin, end, is_reverse, mode, visit);
+    uint64_t remaining_row_count = random_.draw_below(4);
+    bool is_stopped_by_visitor = false;
+    CIRRUS_RETURN_IF_ERROR(
+        engine_->scan(begin, end, is_reverse, mode, [&](BytesView key, BytesView value) {
+          if (remaining_row_count == 0) return false;
+          --remaining_row_count;
+          is_stopped_by_visitor = !visit(key, value);
+          return !is_stopped_by_visitor;
+        }));
+    return is_stopped_by_visitor ? Status() : Error{ErrorCode::would_block, {}};
+  }
+
+  Status write(const MutationList& batch) override {
+    Status status = engine_->write(batch);
+    if (environment_ != nullptr && random_.draw_boolean(compaction_probability_)) {
+      environment_->run_background_jobs();
+    }
+    return status;
+  }
+
+  Status create_checkpoint(const std::string& directory) override {
+    return engine_->create_checkpoint(directory);
+  }
+  Status verify() override { return engine_->verify(); }
+  uint64_t estimate_bytes(const KeyRange& range) override { return engine_->estimate_bytes(range); }
+  std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
+    return engine_->find_split_keys(range, part_count);
+  }
+
+ private:
+  bool draw_miss(ReadMode mode) {
+    return mode == ReadMode::memory_only && random_.draw_boolean(miss_probability_);
+  }
+
+  std::unique_ptr<RocksDbEnvironment> environment_;
+  std::shared_ptr<Engine> engine_;
+  Random random_;
+  double miss_probability_ = 0;
+  double compaction_probability_ = 0;
+};
+
+}  // namespace
+
+EngineOpener make_model_engine_opener(uint64_t seed) {
+  return [seeds = std::make_shared<Random>(seed)](
+             FileSystem& file_system,
+             const EngineOptions& options) -> Result<std::shared_ptr<Engine>> {
+    const Result<std::shared_ptr<Engine>> engine = open_model_engine(file_system, options);
+    CIRRUS_RETURN_IF_ERROR(engine);
+    return std::make_shared<SeededEngine>(*engine, nullptr, seeds->draw_bits());
+  };
+}
+
+EngineOpener make_simulated_rocksdb_opener(uint64_t seed) {
+  return [seeds = std::make_shared<Random>(seed)](
+             FileSystem& file_system, EngineOptions options) -> Result<std::shared_ptr<Engine>> {
+    // A large cache has shards, whose contents depend on RocksDB's unseeded session ids.
+    options.block_cache_bytes = std::min(options.block_cache_bytes, 8 * kMebibyte);
+    auto environment = std::make_unique<RocksDbEnvironment>(file_system);
+    Result<std::shared_ptr<Engine>> engine =
+        open_rocksdb_engine_in(*environment, file_system, options);
+    CIRRUS_RETURN_IF_ERROR(engine);
+    return std::make_shared<SeededEngine>(*std::move(engine), std::move(environment),
+                                          seeds->draw_bits());
+  };
+}
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,200 @@
+#include "simulator/engines/rocksdb_environment.h"
+
+#include <algorithm>
+#include <filesystem>
+
+namespace cirrus::simulator {
+namespace {
+
+// A full disk is a plain I/O error here, because NoSpace makes RocksDB start a recovery thread.
+template <typename Outcome>
+rocksdb::Status to_rocksdb_status(const Outcome& outcome) {
+  if (outcome.is_ok()) return {};
+  const std::string message = outcome.get_error().to_string();
+  return outcome.has_error(ErrorCode::file_not_found) ? rocksdb::Status::PathNotFound(message)
+                                                      : rocksdb::Status::IOError(message);
+}
+
+class FileInput final : public rocksdb::SequentialFile, public rocksdb::RandomAccessFile {
+ public:
+  explicit FileInput(std::unique_ptr<File> file) : file_(std::move(file)) {}
+
+  rocksdb::Status Read(uint64_t offset, size_t size, rocksdb::Slice* result,
+                       char* buffer) const override {
+    const Result<Bytes> bytes = file_->read(offset, size);
+    *result = {buffer, bytes.is_ok() ? bytes->copy(buffer, size) : 0};
+    return to_rocksdb_status(bytes);
+  }
+
+  rocksdb::Status Read(size_t size, rocksdb::Slice* result, char* buffer) override {
+    rocksdb::Status status = Read(offset_, size, result, buffer);
+    offset_ += result->size();
+    return status;
+  }
+
+  rocksdb::Status Skip(uint64_t size) override {
+    offset_ += size;
+    return {};
+  }
+
+ private:
+  std::unique_ptr<File> file_;
+  uint64_t offset_ = 0;
+};
+
+class FileOutput final : public rocksdb::WritableFile {
+ public:
+  explicit FileOutput(std::unique_ptr<File> file) : file_(std::move(file)) {}
+
+  using WritableFile::Append;
+  rocksdb::Status Append(const rocksdb::Slice& bytes) override {
+    const uint64_t offset = std::exchange(size_, size_ + bytes.size());
+    return to_rocksdb_status(file_->write(offset, {bytes.data(), bytes.size()}));
+  }
+  rocksdb::Status Sync() override { return to_rocksdb_status(file_->sync()); }
+  rocksdb::Status Flush() override { return {}; }
+  rocksdb::Status Close() override { return {}; }
+  uint64_t GetFileSize() override { return size_; }
+
+ private:
+  std::unique_ptr<File> file_;
+  uint64_t size_ = 0;
+};
+
+class DirectoryHandle final : public rocksdb::Directory {
+ public:
+  DirectoryHandle(FileSystem& file_system, std::string path)
+      : file_system_(file_system), path_(std::move(path)) {}
+
+  rocksdb::Status Fsync() override { return to_rocksdb_status(file_system_.sync_directory(path_)); }
+  rocksdb::Status Close() override { return {}; }
+
+ private:
+  FileSystem& file_system_;
+  std::string path_;
+};
+
+template <typename Adapter, typename Interface>
+rocksdb::Status adapt_file(Result<std::unique_ptr<File>> file, std::unique_ptr<Interface>* result) {
+  if (!file.is_ok()) return to_rocksdb_status(file);
+  *result = std::make_unique<Adapter>(*std::move(file));
+  return {};
+}
+
+}  // namespace
+
+std::string RocksDbEnvironment::make_relative_path(const std::string& path) const {
+  const std::string& root_path = files_.get_root_path();
+  CIRRUS_ASSERT(path.starts_with(root_path), "path {} is outside {}", path, root_path);
+  std::string relative_path =
+      std::filesystem::path(path.substr(root_path.size())).lexically_normal().relative_path();
+  if (relative_path.ends_with('/')) relative_path.pop_back();
+  return relative_path;
+}
+
+rocksdb::Status RocksDbEnvironment::NewSequentialFile(
+    const std::string& path, std::unique_ptr<rocksdb::SequentialFile>* result,
+    const rocksdb::EnvOptions& /*options*/) {
+  return adapt_file<FileInput>(files_.open_file(make_relative_path(path), OpenMode::existing),
+                               result);
+}
+
+rocksdb::Status RocksDbEnvironment::NewRandomAccessFile(
+    const std::string& path, std::unique_ptr<rocksdb::RandomAccessFile>* result,
+    const rocksdb::EnvOptions& /*options*/) {
+  return adapt_file<FileInput>(files_.open_file(make_relative_path(path), OpenMode::existing),
+                               result);
+}
+
+rocksdb::Status RocksDbEnvironment::NewWritableFile(const std::string& path,
+                                                    std::unique_ptr<rocksdb::WritableFile>* result,
+                                                    const rocksdb::EnvOptions& /*options*/) {
+  return adapt_file<FileOutput>(files_.open_file(make_relative_path(path), OpenMode::truncate),
+                                result);
+}
+
+rocksdb::Status RocksDbEnvironment::NewDirectory(const std::string& path,
+                                                 std::unique_ptr<rocksdb::Directory>* result) {
+  *result = std::make_unique<DirectoryHandle>(files_, make_relative_path(path));
+  return {};
+}
+
+rocksdb::Status RocksDbEnvironment::FileExists(const std::string& path) {
+  const std::filesystem::path relative_path = make_relative_path(path);
+  const Result<std::vector<std::string>> names = files_.list_directory(relative_path.parent_path());
+  if (!names.is_ok() && !names.has_error(ErrorCode::file_not_found))
+    return to_rocksdb_status(names);
+  const bool exists =
+      names.is_ok() && std::ranges::binary_search(*names, relative_path.filename().string());
+  return exists ? rocksdb::Status() : rocksdb::Status::NotFound();
+}
+
+rocksdb::Status RocksDbEnvironment::IsDirectory(const std::string& path, bool* is_directory) {
+  *is_directory = files_.list_directory(make_relative_path(path)).is_ok();
+  return {};
+}
+
+rocksdb::Status RocksDbEnvironment::GetChildren(const std::string& path,
+                                                std::vector<std::string>* names) {
+  const Result<std::vector<std::string>> listed = files_.list_directory(make_relative_path(path));
+  if (listed.has_error(ErrorCode::file_not_found)) return rocksdb::Status::NotFound();
+  if (listed.is_ok()) *names = *listed;
+  return to_rocksdb_status(listed);
+}
+
+rocksdb::Status RocksDbEnvironment::GetFileSize(const std::string& path, uint64_t* size) {
+  const Result<std::unique_ptr<File>> file =
+      files_.open_file(make_relative_path(path), OpenMode::existing);
+  const Result<uint64_t> file_size = file.is_ok() ? (*file)->get_size() : file.get_error();
+  *size = file_size.is_ok() ? *file_size : 0;
+  return to_rocksdb_status(file_size);
+}
+
+rocksdb::Status RocksDbEnvironment::GetFreeSpace(const std::string& /*path*/,
+                                                 uint64_t* byte_count) {
+  const Result<DiskSpace> space = files_.get_space();
+  *byte_count = space.is_ok() ? space->available_bytes : 0;
+  return to_rocksdb_status(space);
+}
+
+rocksdb::Status RocksDbEnvironment::CreateDir(const std::string& path) {
+  return to_rocksdb_status(files_.create_directory(make_relative_path(path)));
+}
+
+rocksdb::Status RocksDbEnvironment::DeleteFile(const std::string& path) {
+  return to_rocksdb_status(files_.remove_recursively(make_relative_path(path)));
+}
+
+rocksdb::Status RocksDbEnvironment::RenameFile(const std::string& source,
+                                               const std::string& target) {
+  return to_rocksdb_status(files_.rename(make_relative_path(source), make_relative_path(target)));
+}
+
+void RocksDbEnvironment::Schedule(void (*function)(void*), void* argument, Priority priority,
+                                  void* tag, void (*cancel)(void*)) {
+  jobs_.push_back({function, cancel, argument, tag, priority});
+}
+
+int RocksDbEnvironment::UnSchedule(void* tag, Priority priority) {
+  const auto is_cancelled = [&](const Job& job) {
+    return job.tag == tag && job.priority == priority;
+  };
+  for (const Job& job : jobs_) {
+    if (is_cancelled(job) && job.cancel != nullptr) job.cancel(job.argument);
+  }
+  return static_cast<int>(std::erase_if(jobs_, is_cancelled));
+}
+
+void RocksDbEnvironment::run_background_jobs() {
+  // A failed job sleeps before it returns, which must not start another one inside it.
+  if (is_running_jobs_) return;
+  is_running_jobs_ = true;
+  while (!jobs_.empty()) {
+    const Job job = jobs_.front();
+    jobs_.pop_front();
+    job.function(job.argument);
+  }
+  is_running_jobs_ = false;
+}
+
+}  // namespace cirrus::simulator
