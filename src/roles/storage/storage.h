@@ -4,13 +4,9 @@
 
 #include "cluster/role.h"
 #include "roles/storage/engine.h"
+#include "roles/storage/storage_options.h"
 
 namespace cirrus {
-
-struct StorageOptions {
-  // The budget for the version window, the caches and the engine's write buffers together.
-  size_t memory_bytes = 1 * kGibibyte;
-};
 
 class StorageRole : public Role {
  public:

@@ -1,0 +1,107 @@
+#include "roles/storage/checkpoint_sender.h"
+
+namespace cirrus::storage {
+namespace {
+
+constexpr size_t kMaxTransferCount = 2;
+
+// After a transfer the sender keeps retaining the stream until the receiver has had time to report
+// the checkpoint's version itself.
+constexpr Duration kRetentionHandover = 15s;
+
+// How far the rate limit lets a transfer catch up after a delay.
+constexpr Duration kMaxBurst = 5ms;
+
+}  // namespace
+
+void CheckpointSender::add_handlers(rpc::Service& service) {
+  service.add_handler(this, &CheckpointSender::handle_copy_checkpoint);
+}
+
+Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, Writer writer) {
+  // A node with an old disk learns that its position is trimmed before it follows the stream.
+  if (request.team != state_.team || !state_.is_following_stream ||
+      transfer_count_ >= kMaxTransferCount) {
+    co_return writer.fail(make_error(
+        ErrorCode::unavailable, "the node cannot send a checkpoint of team {} now", request.team));
+  }
+  Runtime& runtime = state_.get_runtime();
+  const auto retention = retained_versions_.insert(state_.durable.get());
+  const std::string directory = get_checkpoint_directory(runtime.get_random().draw_bits());
+  runtime.log(Severity::info, "storage_checkpoint_started", "team {} at or after version {}",
+              state_.team, *retention);
+  ++transfer_count_;
+  const Status status = co_await send_checkpoint(directory, writer);
+  --transfer_count_;
+  writer.fail(status.is_ok() ? Error{ErrorCode::end_of_stream} : status.get_error());
+
+  const auto removal =
+      runtime.get_disk().run(DiskLane::storage_background,
+                             [&file_system = runtime.get_disk().get_file_system(), directory] {
+                               return file_system.remove_recursively(directory);
+                             });
+  const Status& removed = co_await removal;
+  if (!removed.is_ok()) state_.fail(removed.get_error());
+  if (status.is_ok()) co_await sleep_for(kRetentionHandover);
+  retained_versions_.erase(retention);
+}
+
+Task<Status> CheckpointSender::send_checkpoint(std::string directory, Writer& writer) {
+  Disk& disk = state_.get_runtime().get_disk();
+  const auto creation = disk.run(DiskLane::storage_background,
+                                 [&file_system = disk.get_file_system(), engine = state_.engine,
+                                  directory]() -> Result<std::vector<std::string>> {
+                                   CIRRUS_RETURN_IF_ERROR(engine->create_checkpoint(directory));
+                                   return file_system.list_directory(directory);
+                                 });
+  const Result<std::vector<std::string>>& names = co_await creation;
+  if (!names.is_ok()) {
+    state_.fail(names.get_error());
+    co_return names.get_error();
+  }
+  for (const std::string& name : *names) {
+    const Status status = co_await send_file(directory, name, writer);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
+}
+
+Task<Status> CheckpointSender::send_file(std::string directory, std::string name, Writer& writer) {
+  Disk& disk = state_.get_runtime().get_disk();
+  const size_t chunk_bytes = state_.options.checkpoint_chunk_bytes;
+  const auto file = std::make_shared<std::unique_ptr<File>>();
+  const auto start_read = [&](uint64_t offset) {
+    return disk.run(DiskLane::storage_background,
+                    [&file_system = disk.get_file_system(), path = directory + "/" + name, file,
+                     offset, chunk_bytes]() -> Result<Bytes> {
+                      if (*file == nullptr) {
+                        auto opened = file_system.open_file(path, OpenMode::existing);
+                        CIRRUS_RETURN_IF_ERROR(opened);
+                        *file = *std::move(opened);
+                      }
+                      return (*file)->read(offset, chunk_bytes);
+                    });
+  };
+  Future<Result<Bytes>> next_read = start_read(0);
+  for (uint64_t offset = chunk_bytes;; offset += chunk_bytes) {
+    Result<Bytes> data = std::move(co_await next_read);
+    CIRRUS_CO_RETURN_IF_ERROR(data);
+    const bool is_last = data->size() < chunk_bytes;
+    if (!is_last) next_read = start_read(offset);
+    co_await limit_rate(data->size());
+    const bool is_open = co_await writer.wait_until_writable();
+    if (!is_open) co_return make_error(ErrorCode::operation_cancelled, "the receiver has stopped");
+    writer.write({name, *std::move(data)});
+    if (is_last) co_return Status();
+  }
+}
+
+Task<> CheckpointSender::limit_rate(size_t byte_count) {
+  const Instant now = state_.get_runtime().get_time();
+  next_send_time_ = std::max(next_send_time_, now - kMaxBurst) +
+                    from_seconds(static_cast<double>(byte_count) /
+                                 static_cast<double>(state_.options.checkpoint_bytes_per_second));
+  if (next_send_time_ > now) co_await sleep_for(next_send_time_ - now);
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,117 @@
+#include "roles/storage/disk_format.h"
+
+#include "runtime/checked_file.h"
+
+namespace cirrus::storage {
+namespace {
+
+constexpr const char* kManifestName = "manifest";
+
+std::string get_path(std::string_view name) {
+  return fmt::format("{}/{}", kStorageDirectory, name);
+}
+
+Bytes get_marker_key() { return concatenate(kAbsoluteKeyEnd, "marker"); }
+Bytes get_shard_map_key() { return concatenate(kAbsoluteKeyEnd, "shards"); }
+KeyRange get_tenant_keys() {
+  return {concatenate(kAbsoluteKeyEnd, "tenant/"), concatenate(kAbsoluteKeyEnd, "tenant0")};
+}
+
+template <typename Value>
+Result<Value> decode_stored(BytesView bytes, std::string_view name) {
+  Result<Value> value = deserialize<Value>(bytes);
+  if (value.is_ok()) return value;
+  return make_error(ErrorCode::data_corrupt, "cannot decode the storage {}", name);
+}
+
+template <typename Value>
+Result<Value> read_private_value(Engine& engine, const Bytes& key, std::string_view name) {
+  const Result<std::optional<Bytes>> bytes = engine.get(key, ReadMode::blocking);
+  CIRRUS_RETURN_IF_ERROR(bytes);
+  return decode_stored<Value>(bytes->value_or(Bytes()), name);
+}
+
+}  // namespace
+
+std::string get_engine_directory(uint64_t engine_id) {
+  return get_path(fmt::format("engine-{:016x}", engine_id));
+}
+
+std::string get_checkpoint_directory(uint64_t checkpoint_id) {
+  return get_path(fmt::format("checkpoint-{:016x}", checkpoint_id));
+}
+
+Result<Manifest> read_manifest(FileSystem& file_system) {
+  const Result<Bytes> payload = read_checked_file(file_system, get_path(kManifestName));
+  CIRRUS_RETURN_IF_ERROR(payload);
+  return decode_stored<Manifest>(*payload, "manifest");
+}
+
+Status write_manifest(FileSystem& file_system, const Manifest& manifest) {
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
+  return write_checked_file(file_system, get_path(kManifestName), serialize(manifest));
+}
+
+Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest>& manifest) {
+  CIRRUS_RETURN_IF_ERROR(file_system.create_directory(kStorageDirectory));
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(""));
+  if (!manifest) CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(get_path(kManifestName)));
+  // A previous process may have replaced the manifest without syncing the directory.
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
+  const Result<std::vector<std::string>> names = file_system.list_directory(kStorageDirectory);
+  CIRRUS_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    const std::string path = get_path(name);
+    const bool is_used =
+        manifest && (name == kManifestName || path == get_engine_directory(manifest->engine_id));
+    if (!is_used) CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(path));
+  }
+  return {};
+}
+
+void add_version_marker(EngineBatch& batch, const VersionMarker& marker) {
+  batch.rows.push_back({MutationType::set, get_marker_key(), serialize(marker)});
+}
+
+void add_shard_map(EngineBatch& batch, const ShardMap& shards) {
+  batch.rows.push_back({MutationType::set, get_shard_map_key(), serialize(shards.list_records())});
+}
+
+void add_tenant_change(EngineBatch& batch, TenantId tenant, bool is_removal) {
+  batch.rows.push_back({is_removal ? MutationType::clear : MutationType::set,
+                        get_tenant_keys().begin + encode_big_endian(tenant),
+                        {}});
+}
+
+uint64_t estimate_stored_bytes(Engine& engine) {
+  return engine.estimate_bytes({{}, Bytes(kAbsoluteKeyEnd)});
+}
+
+EngineOptions make_engine_options(const StorageOptions& options, uint64_t engine_id) {
+  return {.directory = get_engine_directory(engine_id),
+          .block_cache_bytes = options.get_block_cache_bytes(),
+          .write_buffer_bytes = options.get_batch_bytes()};
+}
+
+Result<StoredReplica> load_replica(std::shared_ptr<Engine> engine, TeamId team) {
+  const auto marker = read_private_value<VersionMarker>(*engine, get_marker_key(), "marker");
+  CIRRUS_RETURN_IF_ERROR(marker);
+  if (marker->team != team) {
+    return make_error(ErrorCode::data_corrupt, "the engine holds team {}, expected team {}",
+                      marker->team, team);
+  }
+  auto shards =
+      read_private_value<std::vector<ShardRecord>>(*engine, get_shard_map_key(), "shard map");
+  CIRRUS_RETURN_IF_ERROR(shards);
+
+  StoredReplica replica{engine, *marker, *std::move(shards), {}, estimate_stored_bytes(*engine)};
+  const KeyRange keys = get_tenant_keys();
+  CIRRUS_RETURN_IF_ERROR(engine->scan(
+      keys.begin, keys.end, false, ReadMode::blocking, [&](BytesView key, BytesView /*value*/) {
+        replica.tenants.push_back(decode_big_endian(key.substr(keys.begin.size())));
+        return true;
+      }));
+  return replica;
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "protocol/shard_messages.h"
+#include "protocol/storage_messages.h"
+#include "rpc/service.h"
+
+namespace cirrus::storage {
+
+// The storage endpoint of a node without an open copy. It sends clients to other replicas.
+class RefusingService {
+ public:
+  RefusingService(rpc::Transport& transport, NodeId node) : service_(transport, node) {
+    refuse_requests<GetValueRequest, GetRangeRequest, FindOutcomeRequest, EstimateSizeRequest,
+                    WatchRequest, RangeDigestRequest>();
+  }
+
+ private:
+  template <typename... Requests>
+  void refuse_requests() {
+    (service_.add_handler(this, &RefusingService::refuse<Requests>), ...);
+  }
+
+  template <typename Request>
+  void refuse(const Request& /*request*/, rpc::ReplyHandle handle) {
+    handle.fail({ErrorCode::wrong_shard, "the storage node has no open copy of any shard"});
+  }
+
+  rpc::Service service_;
+};
+
+}  // namespace cirrus::storage

@@ -1,0 +1,69 @@
+#include "roles/storage/replica.h"
+
+namespace cirrus::storage {
+
+Replica::Replica(const RoleContext& context, const StorageOptions& options,
+                 const StoredReplica& stored)
+    : state_(context, options, stored),
+      tasks_(context.runtime.get_scheduler()),
+      service_(context.transport, context.node.id) {
+  read_service_.add_handlers(service_);
+  shard_service_.add_handlers(service_);
+  checkpoint_sender_.add_handlers(service_);
+  service_.add_handler(this, &Replica::handle_suspect_damage);
+  tasks_.spawn(applier_.follow_stream());
+  tasks_.spawn(persister_.persist_batches());
+  tasks_.spawn(persister_.evict_rows());
+  tasks_.spawn(fetcher_.fetch_incomplete_ranges());
+  tasks_.spawn(scrub_engine());
+}
+
+StorageProgress Replica::get_progress() const {
+  const Version durable_version = state_.durable.get();
+  return {.team = state_.team,
+          .has_complete_copy = state_.has_complete_durable_copy &&
+                               state_.shards.get_latest().is_owned_data_complete(),
+          .applied_version = state_.applied.get(),
+          .durable_version = durable_version,
+          .retained_version = std::min(durable_version, checkpoint_sender_.get_retained_version()),
+          .stored_bytes = state_.stored_bytes,
+          .queued_bytes = state_.rows.get_unpersisted_bytes()};
+}
+
+std::vector<Metric> Replica::get_metrics() const {
+  const ReplicaCounters& counters = state_.counters;
+  const auto make_metric = [](const char* name, auto value) {
+    return Metric{name, static_cast<double>(value)};
+  };
+  return {make_metric("reads_total", counters.read_count),
+          make_metric("engine_reads_total", counters.engine_read_count),
+          make_metric("disk_reads_total", counters.disk_read_count),
+          make_metric("rejected_reads_total", counters.rejected_read_count),
+          make_metric("mutations_total", counters.mutation_count),
+          make_metric("persisted_rows_total", counters.persisted_row_count),
+          make_metric("fetched_bytes_total", counters.fetched_bytes),
+          make_metric("pending_reads", read_service_.get_pending_read_count()),
+          make_metric("watches", read_service_.get_watch_count()),
+          make_metric("memory_rows", state_.rows.get_row_count()),
+          make_metric("memory_bytes", state_.rows.get_memory_bytes())};
+}
+
+void Replica::handle_suspect_damage(const SuspectDamageMessage& /*message*/) {
+  damage_suspected_.notify_all();
+}
+
+// Finds damage in data that nobody reads, while the teammates' copies are still intact.
+Task<> Replica::scrub_engine() {
+  Runtime& runtime = state_.get_runtime();
+  const Duration interval = state_.options.scrub_interval;
+  while (true) {
+    co_await damage_suspected_.wait(
+        runtime.get_random().draw_duration(interval / 2, interval * 3 / 2));
+    const auto job = runtime.get_disk().run(DiskLane::storage_background,
+                                            [engine = state_.engine] { return engine->verify(); });
+    const Status& status = co_await job;
+    if (!status.is_ok()) co_return state_.fail(status.get_error());
+  }
+}
+
+}  // namespace cirrus::storage

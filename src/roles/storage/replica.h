@@ -1,0 +1,40 @@
+#pragma once
+
+#include "roles/storage/checkpoint_sender.h"
+#include "roles/storage/persister.h"
+#include "roles/storage/read_service.h"
+#include "roles/storage/shard_fetcher.h"
+#include "roles/storage/shard_service.h"
+
+namespace cirrus::storage {
+
+// An open copy of a team's data: it follows the team's stream and serves the node's storage
+// endpoint until it is destroyed.
+class Replica {
+ public:
+  Replica(const RoleContext& context, const StorageOptions& options, const StoredReplica& stored);
+
+  // Returns stream_trimmed, data_corrupt or the error of a failed write.
+  Task<Error> wait_for_failure() { co_return co_await state_.failure; }
+
+  StorageProgress get_progress() const;
+  std::vector<Metric> get_metrics() const;
+
+ private:
+  void handle_suspect_damage(const SuspectDamageMessage& message);
+  Task<> scrub_engine();
+
+  ReplicaState state_;
+  RowReader reader_{state_};
+  StreamApplier applier_{state_, reader_};
+  Persister persister_{state_};
+  ShardFetcher fetcher_{state_, applier_};
+  ShardService shard_service_{state_, reader_};
+  CheckpointSender checkpoint_sender_{state_};
+  ReadService read_service_{state_, reader_};
+  Condition damage_suspected_;
+  TaskGroup tasks_;
+  rpc::Service service_;
+};
+
+}  // namespace cirrus::storage

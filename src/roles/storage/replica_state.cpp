@@ -1,0 +1,42 @@
+#include "roles/storage/replica_state.h"
+
+#include "base/probe.h"
+
+namespace cirrus::storage {
+
+ReplicaState::ReplicaState(const RoleContext& role_context, const StorageOptions& storage_options,
+                           const StoredReplica& stored)
+    : context(role_context),
+      options(storage_options),
+      team(stored.marker.team),
+      engine(stored.engine),
+      rows(stored.marker.version),
+      shards(stored.marker.version, ShardMap(stored.shards)),
+      tenants(stored.tenants),
+      traffic(options.traffic_sample_interval, context.runtime.get_random().draw_bits(),
+              context.runtime.get_time()),
+      applied(stored.marker.version),
+      committed(stored.marker.version),
+      durable(stored.marker.version),
+      window_start(stored.marker.version),
+      has_complete_durable_copy(shards.get_latest().is_owned_data_complete()),
+      stored_bytes(stored.stored_bytes) {}
+
+Status ReplicaState::check_readable(BytesView begin, BytesView end, Version version) const {
+  if (version < get_oldest_readable_version()) {
+    return make_error(ErrorCode::transaction_too_old,
+                      "read version {} is below the oldest readable version {}; retry with a new "
+                      "read version",
+                      version, get_oldest_readable_version());
+  }
+  if (shards.get_at(version).has_copy_state(begin, end, CopyState::complete)) return {};
+  if (shards.get_latest().has_copy_state(begin, end, CopyState::complete)) {
+    CIRRUS_PROBE("storage refuses a version before the completion of a fetched range");
+    return make_error(ErrorCode::transaction_too_old,
+                      "the range moved to team {} after read version {}", team, version);
+  }
+  return make_error(ErrorCode::wrong_shard,
+                    "this member of team {} does not hold the range at version {}", team, version);
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,167 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+
+#include "base/packed_list.h"
+#include "roles/storage/empty_spans.h"
+#include "roles/storage/engine.h"
+#include "roles/storage/engine_batch.h"
+#include "roles/storage/row_index.h"
+
+namespace cirrus::storage {
+
+// All rows that the engine holds in `range`, in the order of the scan that loaded them.
+struct LoadedRows {
+  KeyRange range;
+  KeyValueList rows;
+  bool is_reverse = false;
+};
+
+struct ScanResult {
+  // Whether the visitor ended the scan.
+  bool is_stopped = false;
+  // Set if the scan reached keys that only the engine knows: the range that it has not visited.
+  std::optional<KeyRange> remaining_range;
+};
+
+// The multi-version rows in memory, above a single-version engine. It is both the version window
+// and a write-back cache: a row stays after the engine has it, until it is evicted. It does no I/O.
+//
+// Every version from get_oldest_version() on is readable. Where memory has no answer, the engine's
+// is correct, because a key that changed after the engine's version is always in memory.
+class RowTable {
+ public:
+  // Keeps in memory all that changes after the engine's current state, so that the result of an
+  // engine read that starts now stays usable however late it arrives.
+  class Pin {
+   public:
+    explicit Pin(RowTable& table)
+        : table_(table), position_(table.pinned_versions_.insert(table.engine_version_)) {}
+    Pin(const Pin&) = delete;
+    Pin& operator=(const Pin&) = delete;
+    ~Pin() { table_.pinned_versions_.erase(position_); }
+
+   private:
+    RowTable& table_;
+    std::multiset<Version>::iterator position_;
+  };
+
+  explicit RowTable(Version engine_version)
+      : engine_version_(engine_version), oldest_version_(engine_version) {}
+
+  // Writes. Versions never decrease, except by a rollback, and exceed get_oldest_version().
+
+  void write(BytesView key, OptionalValue value, Version version);
+
+  // Clears a prefix of [begin, end) that has at most `max_row_count` rows in memory. Returns the
+  // key at which to continue, or nothing if the whole range is cleared.
+  std::optional<Bytes> clear_range(BytesView begin, BytesView end, Version version,
+                                   size_t max_row_count);
+
+  // Discards the writes above `version`. Requires: version >= get_oldest_version().
+  void roll_back(Version version);
+
+  // Reads. They require version >= get_oldest_version().
+
+  // Returns null if only the engine knows the value. The result lasts until the next change.
+  const Revision* find(BytesView key, Version version);
+
+  ScanResult scan(BytesView begin, BytesView end, bool is_reverse, Version version,
+                  RowVisitor visit);
+
+  // The next three take the result of an engine read, which a Pin must have covered.
+
+  // Scans `loaded.range` without caching it. Returns whether the visitor ended the scan.
+  bool scan_loaded(const LoadedRows& loaded, Version version, RowVisitor visit) const;
+  void cache_value(BytesView key, OptionalValue value);
+  void cache_range(const LoadedRows& loaded);
+
+  // Persistence: begin_batch(), collect_batch() until it returns true, the engine's write, and
+  // finish_batch(). Reads and writes may run between the calls.
+
+  // Makes `version`, which must be committed, the oldest readable one.
+  void begin_batch(Version version);
+  bool collect_batch(EngineBatch& batch, size_t max_change_count);
+  void finish_batch();
+
+  // Returns the version at which the unpersisted changes reach `byte_count`, or kNever.
+  Version find_version_at_bytes(uint64_t byte_count) const;
+
+  // Eviction. Each examines at most `max_row_count` rows, and returns the number that it removed.
+
+  // Removes rows whose deletion the engine has, so that scans need not step over them.
+  size_t remove_deleted_rows(size_t max_row_count);
+  size_t evict(size_t target_memory_bytes, size_t max_row_count);
+  bool has_removable_deleted_rows() const {
+    return !deleted_keys_.empty() && deleted_keys_.front().version <= get_evictable_version();
+  }
+
+  Version get_oldest_version() const { return oldest_version_; }
+  size_t get_row_count() const { return index_.get_row_count(); }
+  size_t get_memory_bytes() const {
+    return index_.get_memory_bytes() + changes_.size() * sizeof(Change);
+  }
+  uint64_t get_unpersisted_bytes() const { return written_bytes_ - persisted_bytes_; }
+
+ private:
+  using Iterator = RowIndex::Iterator;
+
+  struct Change {
+    enum class Kind : uint8_t {
+      row,
+      covered_row,  // A range clear in the same version deletes the row in the engine.
+      range,        // The next element of cleared_ranges_.
+    };
+
+    Version version = 0;
+    Row* row = nullptr;
+    uint64_t written_bytes = 0;  // The running total, this change included.
+    Kind kind = Kind::row;
+  };
+
+  struct DeletedKey {
+    Version version = 0;
+    Bytes key;
+  };
+
+  Row& find_or_insert(BytesView key);
+  Iterator insert_after(Iterator previous, BytesView key);
+  void add_revision(Row& row, OptionalValue value, Version version, Change::Kind kind);
+  void add_change(Version version, Row* row, size_t byte_count, Change::Kind kind);
+  void discard_above(Row& row, Version version);
+  void set_base_value(Row& row, OptionalValue value);
+  void collect_row(const Change& change, EngineBatch& batch);
+
+  ScanResult scan_forward(BytesView begin, BytesView end, Version version, RowVisitor visit);
+  ScanResult scan_reverse(BytesView begin, BytesView end, Version version, RowVisitor visit);
+  Iterator skip_deleted_rows(Iterator position, BytesView end, Version version);
+
+  Version get_evictable_version() const;
+  bool is_evictable(Iterator position) const;
+  Iterator remove_row(Iterator position);
+
+  RowIndex index_;
+  EmptySpans empty_spans_;
+
+  // The changes that no batch has collected, in version order.
+  std::deque<Change> changes_;
+  std::deque<KeyRange> cleared_ranges_;
+  std::deque<DeletedKey> deleted_keys_;
+
+  Version engine_version_;
+  // Above engine_version_ while a batch is in progress.
+  Version oldest_version_;
+  std::multiset<Version> pinned_versions_;
+  uint32_t batch_number_ = 0;
+
+  uint64_t written_bytes_ = 0;
+  uint64_t collected_bytes_ = 0;
+  uint64_t persisted_bytes_ = 0;
+
+  // Where the eviction sweep continues.
+  Bytes sweep_key_;
+};
+
+}  // namespace cirrus::storage

@@ -1,0 +1,103 @@
+// Filling and eviction of a RowTable.
+
+#include <algorithm>
+
+#include "roles/storage/row_table.h"
+
+namespace cirrus::storage {
+
+// A row with a revision at or before oldest_version_ needs nothing from the engine. Any other row
+// has not changed between the engine's pinned state and oldest_version_.
+void RowTable::set_base_value(Row& row, OptionalValue value) {
+  Revision** link = &row.newest;
+  for (; *link != nullptr; link = &(*link)->older) {
+    if ((*link)->version <= oldest_version_) return;
+  }
+  index_.push_revision(*link, kBaseVersion, value);
+}
+
+void RowTable::cache_value(BytesView key, OptionalValue value) {
+  set_base_value(find_or_insert(key), value);
+}
+
+void RowTable::cache_range(const LoadedRows& loaded) {
+  const BytesView begin = loaded.range.begin;
+  const BytesView end = loaded.range.end;
+  for (const KeyValueView& row : loaded.rows) cache_value(row.key, row.value);
+
+  // The known gaps need a row at each bound, unless the key just before that bound has one.
+  const auto find_bounding_row = [&](BytesView key) -> Row& {
+    Row* previous = key.ends_with('\0') ? index_.find(key.substr(0, key.size() - 1)) : nullptr;
+    return previous != nullptr ? *previous : find_or_insert(key);
+  };
+  const Row& first = find_bounding_row(begin);
+  const Row& last = find_bounding_row(end);
+  for (Iterator position = index_.find_at_or_after(first.get_key());; ++position) {
+    Row& row = *position->row;
+    if (loaded.range.contains(row.get_key())) set_base_value(row, std::nullopt);
+    if (&row == &last) break;
+    // A gap that is already known keeps its version, which protects it for earlier pins.
+    if (row.gap_empty_since > oldest_version_) row.gap_empty_since = kBaseVersion;
+  }
+}
+
+Version RowTable::get_evictable_version() const {
+  return pinned_versions_.empty() ? engine_version_ : *pinned_versions_.begin();
+}
+
+// A row is evictable once the engine has its last change and the clears of both adjacent gaps.
+bool RowTable::is_evictable(Iterator position) const {
+  const Version evictable_version = get_evictable_version();
+  const auto has_pending_clear = [&](const Row& row) {
+    return row.gap_empty_since > evictable_version && row.gap_empty_since != kNever;
+  };
+  const Row& row = *position->row;
+  return position != index_.begin() &&
+         (row.newest == nullptr || row.newest->version <= evictable_version) &&
+         !has_pending_clear(row) && !has_pending_clear(*std::prev(position)->row);
+}
+
+RowTable::Iterator RowTable::remove_row(Iterator position) {
+  const Row& row = *position->row;
+  Version& merged_gap = std::prev(position)->row->gap_empty_since;
+  merged_gap = row.is_known_absent() ? std::max(merged_gap, row.gap_empty_since) : kNever;
+  return index_.erase(position);
+}
+
+size_t RowTable::remove_deleted_rows(size_t max_row_count) {
+  size_t removed_count = 0;
+  for (size_t count = 0; count < max_row_count && has_removable_deleted_rows(); ++count) {
+    const Iterator position = index_.find_at_or_before(deleted_keys_.front().key);
+    // A row at the edge of a cached range stays, because it bounds the range.
+    if (position->row->is_known_absent() && is_evictable(position) &&
+        (position->row->gap_empty_since == kNever) ==
+            (std::prev(position)->row->gap_empty_since == kNever)) {
+      remove_row(position);
+      ++removed_count;
+    }
+    deleted_keys_.pop_front();
+  }
+  return removed_count;
+}
+
+// The CLOCK algorithm in key order, which evicts adjacent rows together and needs no list.
+size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
+  size_t removed_count = 0;
+  Iterator position = index_.find_at_or_after(sweep_key_);
+  for (size_t count = 0; count < max_row_count && get_memory_bytes() > target_memory_bytes;
+       ++count) {
+    if (position == index_.end()) position = index_.begin();
+    Row& row = *position->row;
+    if (row.use_count == 0 && is_evictable(position)) {
+      position = remove_row(position);
+      ++removed_count;
+      continue;
+    }
+    if (row.use_count > 0) --row.use_count;
+    ++position;
+  }
+  sweep_key_ = position == index_.end() ? BytesView() : position->get_key();
+  return removed_count;
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,108 @@
+#include "roles/storage/shard_fetcher.h"
+
+#include "base/probe.h"
+#include "roles/storage/transfer_messages.h"
+
+namespace cirrus::storage {
+namespace {
+
+constexpr Duration kPageTimeout = 2s;
+constexpr Duration kRetryDelay = 50ms;
+
+}  // namespace
+
+Task<> ShardFetcher::fetch_incomplete_ranges() {
+  while (true) {
+    while (!state_.shards.get_latest().has_incomplete_range())
+      co_await state_.shards_changed.wait();
+    co_await wait_for_page_budget();
+    const std::optional<KeyRange> range = choose_range();
+    if (!range.has_value() || !state_.is_following_stream || state_.is_lagging) {
+      co_await state_.committed.wait_until_at_least(state_.committed.get() + 1, kRetryDelay);
+      continue;
+    }
+    const Status status = co_await fetch_page(*range);
+    applier_.end_fetch();
+    if (status.is_ok()) continue;
+    CIRRUS_PROBE("storage retries the fetch of a page");
+    state_.get_runtime().log(Severity::debug, "storage_fetch_failed", "{}: {}", range->to_string(),
+                             status.get_error().to_string());
+    ++failure_count_;
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+// Returns a range that has been incomplete since the committed version.
+std::optional<KeyRange> ShardFetcher::choose_range() const {
+  std::vector<KeyRange> ranges;
+  for (ShardRecord& record : state_.shards.get_latest().list_records()) {
+    if (state_.shards.is_incomplete_since(record.range, state_.committed.get())) {
+      ranges.push_back(std::move(record.range));
+    }
+  }
+  if (ranges.empty()) return std::nullopt;
+  // Each range gets several attempts, so that all of its sources are tried.
+  constexpr size_t kAttemptsPerRange = 5;
+  return ranges[failure_count_ / kAttemptsPerRange % ranges.size()];
+}
+
+// Fetched pages stay in memory until they leave the read window.
+Task<> ShardFetcher::wait_for_page_budget() {
+  while (!unpersisted_pages_.empty()) {
+    const InstalledPage page = unpersisted_pages_.front();
+    if (page.version > state_.durable.get()) {
+      if (unpersisted_bytes_ < state_.options.max_fetched_bytes) co_return;
+      state_.request_durability(page.version);
+      co_await state_.durable.wait_until_at_least(page.version);
+    }
+    unpersisted_bytes_ -= page.byte_count;
+    unpersisted_pages_.pop_front();
+  }
+}
+
+// Also clips `range` to the shard that it begins in. The owner may be the node's own team.
+Result<NodeInfo> ShardFetcher::choose_source(KeyRange& range) const {
+  const Metadata& metadata = state_.context.metadata.get_metadata();
+  const auto shard = metadata.get_shards().find(range.begin);
+  range.end = std::min(range.end, shard.end);
+  std::vector<NodeInfo> sources;
+  if (const Team* owner = metadata.find_team(shard.value.owner)) {
+    for (const TeamMember& member : owner->members) {
+      if (member.node.id != state_.context.node.id) sources.push_back(member.node);
+    }
+  }
+  if (sources.empty()) {
+    return make_error(ErrorCode::unavailable, "team {} has no other member", shard.value.owner);
+  }
+  return sources[(state_.context.node.id / 2 + failure_count_) % sources.size()];
+}
+
+Task<Status> ShardFetcher::fetch_page(KeyRange range) {
+  const Result<NodeInfo> source = choose_source(range);
+  CIRRUS_CO_RETURN_IF_ERROR(source);
+  const Version fetch_version = applier_.begin_fetch();
+  auto call = state_.context.transport.call(
+      source->get_storage_endpoint(),
+      FetchPageRequest{range, fetch_version, state_.options.fetch_page_bytes});
+  Result<FetchPageReply> reply = co_await call.get_result(kPageTimeout);
+  CIRRUS_CO_RETURN_IF_ERROR(reply);
+
+  const FetchedPage page{{range.begin, reply->end_key}, fetch_version, std::move(reply->rows)};
+  const std::optional<Version> version = co_await applier_.install_page(page);
+  if (!version.has_value()) {
+    co_return make_error(ErrorCode::unavailable, "the page of version {} is obsolete",
+                         fetch_version);
+  }
+  state_.counters.fetched_bytes += page.rows.get_byte_size();
+  unpersisted_pages_.push_back({*version, page.rows.get_byte_size()});
+  unpersisted_bytes_ += page.rows.get_byte_size();
+  const bool is_last_page = page.range.end == range.end;
+  if (is_last_page) state_.request_durability(*version);
+  state_.get_runtime().log(is_last_page ? Severity::info : Severity::debug,
+                           is_last_page ? "storage_range_fetched" : "storage_page_fetched",
+                           "{} as of version {}, readable from version {}", page.range.to_string(),
+                           fetch_version, *version);
+  co_return Status();
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "protocol/shard_messages.h"
+#include "roles/storage/row_reader.h"
+#include "roles/storage/transfer_messages.h"
+#include "rpc/service.h"
+
+namespace cirrus::storage {
+
+// Answers the distributor, the destinations of shard moves and the replica verifier.
+class ShardService {
+ public:
+  ShardService(ReplicaState& state, RowReader& reader) : state_(state), reader_(reader) {}
+
+  void add_handlers(rpc::Service& service);
+
+ private:
+  Task<Result<ShardLoadsReply>> handle_shard_loads(ShardLoadsRequest request);
+  Task<Result<rpc::Empty>> handle_await_range_durable(AwaitRangeDurableRequest request);
+  Task<Result<RangeDigestReply>> handle_range_digest(RangeDigestRequest request);
+  Task<Result<FetchPageReply>> handle_fetch_page(FetchPageRequest request);
+
+  bool is_range_durable(const AwaitRangeDurableRequest& request) const;
+
+  ReplicaState& state_;
+  RowReader& reader_;
+};
+
+}  // namespace cirrus::storage

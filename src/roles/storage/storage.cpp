@@ -1,0 +1,190 @@
+#include "roles/storage/storage.h"
+
+#include "base/probe.h"
+#include "roles/storage/refusing_service.h"
+#include "roles/storage/replica.h"
+#include "roles/storage/replica_store.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::storage {
+namespace {
+
+constexpr Duration kMinRebuildDelay = 200ms;
+constexpr Duration kMaxRebuildDelay = 2s;
+
+// Follows the node's team membership, and keeps a Replica open while it lasts.
+class StorageNode final : public StorageRole {
+ public:
+  StorageNode(const RoleContext& context, const StorageOptions& options, EngineOpener open_engine)
+      : context_(context),
+        options_(options),
+        store_(context, options_, std::move(open_engine)),
+        tasks_(context.runtime.get_scheduler()) {
+    close_replica();
+  }
+
+  Task<Status> start() {
+    const Status status = co_await store_.initialize();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    if (const std::optional<Membership> membership = store_.get_membership()) {
+      membership_ = *membership;
+      const Result<StoredReplica> stored = co_await store_.open_copy();
+      if (stored.has_error(ErrorCode::unsupported_format)) co_return stored.get_error();
+      if (stored.is_ok()) {
+        open_replica(*stored);
+      } else {
+        co_await handle_failure(stored.get_error());
+      }
+    }
+    tasks_.spawn(follow_memberships());
+    co_return Status();
+  }
+
+  RoleHealth get_health() const override { return {RoleKind::storage, context_.node.id}; }
+
+  std::vector<Metric> get_metrics() const override {
+    std::vector<Metric> metrics = replica_ ? replica_->get_metrics() : std::vector<Metric>();
+    metrics.push_back({"rebuilds_total", static_cast<double>(rebuild_count_)});
+    return metrics;
+  }
+
+  StorageProgress get_progress() const override {
+    StorageProgress progress{.team = membership_.team, .retained_version = retained_version_};
+    if (replica_ != nullptr) progress = replica_->get_progress();
+    progress.has_complete_copy &= progress.applied_version >= membership_.joined_version;
+    return progress;
+  }
+
+ private:
+  Task<> follow_memberships() {
+    while (true) {
+      if (membership_.team != kNoTeam) {
+        co_await race(keep_replica_open(), wait_for_membership_change());
+        context_.runtime.log(Severity::info, "storage_left_team", "team {}", membership_.team);
+        close_replica();
+        membership_ = {};
+        retained_version_ = 0;
+        co_await store_.delete_copy();
+      }
+      co_await wait_for_membership_change();
+      membership_ = find_membership();
+      context_.runtime.log(Severity::info, "storage_joined_team", "team {} at version {}",
+                           membership_.team, membership_.joined_version);
+      context_.health_changed.notify_all();
+    }
+  }
+
+  Membership find_membership() const {
+    const Team* team = context_.metadata.get_metadata().find_team_of_node(context_.node.id);
+    if (team == nullptr) return {};
+    return {team->id, team->find_member(context_.node.id)->joined_version};
+  }
+
+  // After a restart the follower replays metadata from before the node joined, which must not
+  // make the node delete its copy.
+  Task<> wait_for_membership_change() {
+    co_await context_.metadata.wait_for_position(membership_.joined_version);
+    while (find_membership() == membership_) co_await context_.metadata.wait_for_change();
+  }
+
+  Task<> keep_replica_open() {
+    while (true) {
+      if (replica_ == nullptr) co_await rebuild_replica();
+      const Error error = co_await replica_->wait_for_failure();
+      retained_version_ = replica_->get_progress().durable_version;
+      close_replica();
+      co_await handle_failure(error);
+      co_await store_.close_copy();
+    }
+  }
+
+  // A trimmed position and damage call for a rebuild; any other error is a failed write.
+  Task<> handle_failure(Error error) {
+    const bool is_trimmed = error.code == ErrorCode::stream_trimmed;
+    if (!is_trimmed && error.code != ErrorCode::data_corrupt) {
+      co_await context_.runtime.terminate_process(error);
+    }
+    context_.runtime.log(Severity::warning, is_trimmed ? "storage_trimmed" : "storage_damaged",
+                         "{}", error.to_string());
+  }
+
+  // Prefers a checkpoint unless the team is new. Without a source and without any copy to lose,
+  // the node tries the whole stream.
+  Task<> rebuild_replica() {
+    co_await context_.metadata.wait_for_position(membership_.joined_version);
+    for (Duration delay = kMinRebuildDelay;; delay = std::min(2 * delay, kMaxRebuildDelay)) {
+      if (find_membership() != membership_) co_await sleep_forever();
+      const Team team = *context_.metadata.get_metadata().find_team(membership_.team);
+      const Version team_age = context_.metadata.get_position() - team.created_version;
+      const bool has_copy = store_.get_membership().has_value();
+      if (has_copy || team_age > options_.max_replay_versions) {
+        co_await copy_from_teammate(team.members);
+        if (replica_ != nullptr) co_return;
+      }
+      if (!has_copy) {
+        const StoredReplica stored =
+            co_await store_.create_empty_copy(membership_, team.created_version - 1);
+        co_return open_replica(stored);
+      }
+      co_await sleep_for(delay);
+    }
+  }
+
+  Task<> copy_from_teammate(std::vector<TeamMember> members) {
+    context_.runtime.get_random().shuffle(members);
+    std::ranges::stable_partition(members, &TeamMember::is_ready);
+    for (const TeamMember& member : members) {
+      if (member.node.id == context_.node.id) continue;
+      const Result<StoredReplica> stored = co_await store_.fetch_copy(membership_, member.node);
+      if (stored.is_ok()) {
+        CIRRUS_PROBE("storage is rebuilt from a checkpoint");
+        ++rebuild_count_;
+        co_return open_replica(*stored);
+      }
+      context_.runtime.log(Severity::info, "storage_copy_failed", "from {}: {}",
+                           member.node.address.to_string(), stored.get_error().to_string());
+    }
+  }
+
+  void open_replica(const StoredReplica& stored) {
+    context_.runtime.log(Severity::info, "storage_opened", "team {} at version {}",
+                         stored.marker.team, stored.marker.version);
+    refusing_service_.reset();
+    replica_ = std::make_unique<Replica>(context_, options_, stored);
+    context_.health_changed.notify_all();
+  }
+
+  void close_replica() {
+    replica_.reset();
+    if (!refusing_service_) refusing_service_.emplace(context_.transport, context_.node.id);
+    context_.health_changed.notify_all();
+  }
+
+  RoleContext context_;
+  StorageOptions options_;
+  ReplicaStore store_;
+  Membership membership_;
+  // What the logs must keep while no replica is open.
+  Version retained_version_ = 0;
+  uint64_t rebuild_count_ = 0;
+
+  // Exactly one of the two serves the node's storage endpoint.
+  std::optional<RefusingService> refusing_service_;
+  std::unique_ptr<Replica> replica_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+}  // namespace cirrus::storage
+
+namespace cirrus {
+
+Task<Result<std::unique_ptr<StorageRole>>> open_storage(RoleContext context, StorageOptions options,
+                                                        EngineOpener open_engine) {
+  auto node = std::make_unique<storage::StorageNode>(context, options, std::move(open_engine));
+  const Status status = co_await node->start();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return std::unique_ptr<StorageRole>(std::move(node));
+}
+
+}  // namespace cirrus

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "protocol/identifiers.h"
+
+namespace cirrus {
+
+struct StorageOptions {
+  // The budget for the version window, the caches and the engine's write buffers together.
+  size_t memory_bytes = 1 * kGibibyte;
+
+  // Changes that have left the read window reach the engine after at most this delay. A longer one
+  // absorbs more overwrites, and lengthens the replay after a restart.
+  Duration persist_interval = 10s;
+
+  // Background work yields to the event loop after this many rows.
+  size_t slice_row_count = 512;
+
+  // A read waits this long for its version before it fails with future_version.
+  Duration version_wait_timeout = 1s;
+  // A node this far behind the committed version fails such reads at once, with process_behind.
+  Version max_lag_versions = kVersionsPerSecond / 4;
+
+  size_t max_reply_bytes = 256 * kKibibyte;
+  // Reads that wait for a version, the disk or their turn. One tenant may hold half of them.
+  size_t max_pending_read_count = 50'000;
+  size_t max_concurrent_load_count = 16;
+  // A range read that loads more rows than this from the engine bypasses the cache.
+  size_t max_cached_load_row_count = 128;
+  // One tenant may hold half of them.
+  size_t max_watch_count = 200'000;
+
+  // One operation in this many is sampled to estimate the traffic of shards.
+  uint32_t traffic_sample_interval = 64;
+
+  // A shard move copies pages of this size, and pauses while max_fetched_bytes await persistence.
+  size_t fetch_page_bytes = 256 * kKibibyte;
+  size_t max_fetched_bytes = 128 * kMebibyte;
+
+  // A new member of a team older than this copies a checkpoint instead of replaying the stream.
+  Version max_replay_versions = 10 * kVersionsPerSecond;
+  size_t checkpoint_chunk_bytes = 256 * kKibibyte;
+  size_t checkpoint_bytes_per_second = 400 * kMebibyte;
+
+  // The mean time between verifications of all checksums in the engine.
+  Duration scrub_interval = 24h;
+
+  // The division of memory_bytes. The remainder covers batches in flight and connection buffers.
+  size_t get_row_table_bytes() const { return memory_bytes / 100 * 70; }
+  size_t get_block_cache_bytes() const { return memory_bytes / 100 * 10; }
+  size_t get_batch_bytes() const { return memory_bytes / 100 * 5; }
+  // Of the row table. Above the first limit the read window shrinks; at the second the node stops
+  // reading its stream.
+  size_t get_max_window_bytes() const { return memory_bytes / 100 * 40; }
+  size_t get_max_unpersisted_bytes() const { return memory_bytes / 100 * 50; }
+};
+
+}  // namespace cirrus

@@ -1,0 +1,48 @@
+#pragma once
+
+// Requests between storage nodes. Keys are absolute.
+
+#include <string>
+
+#include "base/key_range.h"
+#include "base/packed_list.h"
+#include "protocol/identifiers.h"
+
+namespace cirrus::storage {
+
+struct FetchPageReply {
+  Bytes end_key;  // `rows` are all rows in [range.begin, end_key).
+  KeyValueList rows;
+};
+
+// Reads a prefix of `range` at the committed `version`.
+struct FetchPageRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.fetch_page"};
+  using Reply = FetchPageReply;
+
+  KeyRange range;
+  Version version = 0;
+  uint64_t byte_limit = 0;
+};
+
+// The next bytes of one file. Files arrive one after another, each in at least one chunk.
+struct CheckpointChunk {
+  std::string file_name;
+  Bytes data;
+};
+
+// Streams the files of a new checkpoint of the node's copy of `team`, then ends with
+// end_of_stream. The node retains the team's stream from the checkpoint's version meanwhile.
+struct CopyCheckpointRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.copy_checkpoint"};
+  using Item = CheckpointChunk;
+
+  TeamId team = kNoTeam;
+};
+
+// One-way: a copy of the node's checkpoint was damaged, so the node verifies its own engine.
+struct SuspectDamageMessage {
+  static constexpr rpc::MessageSpec kSpec{"storage.suspect_damage"};
+};
+
+}  // namespace cirrus::storage
