@@ -88,6 +88,12 @@ struct ClusterState {
   // Oldest first: the jumps within the outcome retention.
   std::vector<VersionJump> recent_jumps;
 
+  std::vector<Address> get_coordinator_addresses() const {
+    std::vector<Address> addresses(coordinators.size());
+    std::ranges::transform(coordinators, addresses.begin(), &NodeInfo::address);
+    return addresses;
+  }
+
   // Returns the version `span` before `version`, not counting recovery jumps; at least 0.
   Version subtract_service_versions(Version version, Version span) const;
 

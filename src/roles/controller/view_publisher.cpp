@@ -16,9 +16,9 @@ ClientView make_client_view(const ClusterView& view) {
   ClientView client_view{.id = view.id,
                          .generation = view.get_generation().id,
                          .limits = view.state.limits,
+                         .coordinators = view.state.get_coordinator_addresses(),
                          .read_version_proxies = get_endpoints(view.read_version_proxies),
                          .commit_proxies = get_endpoints(view.transaction_roles.commit_proxies)};
-  for (const NodeInfo& node : view.state.coordinators) client_view.coordinators.push_back(node.address);
   if (view.distributor) client_view.distributor = view.distributor->get_endpoint();
   return client_view;
 }

@@ -1,0 +1,115 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/status_format.h"
+
+namespace cirrus::cli {
+namespace {
+
+std::string format_bytes(uint64_t byte_count) {
+  constexpr std::string_view kUnits[] = {"B", "kB", "MB", "GB", "TB"};
+  auto value = static_cast<double>(byte_count);
+  size_t unit = 0;
+  for (; value >= 1000 && unit + 1 < std::size(kUnits); ++unit) value /= 1000;
+  return fmt::format("{:.{}f} {}", value, unit == 0 ? 0 : 1, kUnits[unit]);
+}
+
+std::string format_count(uint32_t count) {
+  return count == 0 ? "automatic" : std::to_string(count);
+}
+
+std::string format_summary(const ClusterStatus& status) {
+  const size_t live_count = std::ranges::count_if(status.nodes, &NodeStatus::is_alive);
+  std::string text =
+      fmt::format("Cluster     {}, {}\n", status.is_available ? "available" : "UNAVAILABLE",
+                  status.is_fully_replicated ? "fully replicated" : "NOT fully replicated");
+  text += fmt::format("Nodes       {} up, {} down\n", live_count, status.nodes.size() - live_count);
+  if (status.view) {
+    const ClusterView& view = *status.view;
+    text += fmt::format(
+        "Generation  {} ({} earlier retained); log groups {}, commit proxies {}, resolvers {}, "
+        "read version proxies {}\n",
+        view.get_generation().id, view.state.generations.size() - 1,
+        view.get_generation().log_groups.size(), view.transaction_roles.commit_proxies.size(),
+        view.transaction_roles.resolvers.size(), view.read_version_proxies.size());
+  }
+  if (!status.controller) return text;
+  uint64_t shard_count = 0;
+  uint64_t moving_count = 0;
+  for (const TeamStatus& team : status.controller->teams) {
+    shard_count += team.shard_count;
+    moving_count += team.incoming_shard_count;
+  }
+  text += fmt::format("Data        tenants {}, teams {}, shards {} ({} moving)\n",
+                      status.controller->tenant_count, status.controller->teams.size(), shard_count,
+                      moving_count);
+  const RecoveryStatus& recovery = status.controller->recovery;
+  if (recovery.phase == RecoveryPhase::complete) {
+    text += fmt::format("Recovery    the last one took {:.0f} ms, because {}\n",
+                        1000 * to_seconds(recovery.duration), recovery.reason);
+  }
+  return text;
+}
+
+std::string_view get_node_state(const ClusterStatus& status, const ObservedNode& node) {
+  if (!node.is_alive) return "DOWN";
+  if (node.is_suspect) return "SLOW";
+  return status.view && status.view->state.configuration.is_drained(node.report.node.id) ? "drain"
+                                                                                         : "up";
+}
+
+std::string format_roles(const ClusterStatus& status, const ObservedNode& node) {
+  std::vector<std::string> names;
+  for (const RoleKind kind : get_active_roles(status, node)) {
+    names.emplace_back(get_role_name(kind));
+    if (kind != RoleKind::storage) continue;
+    const StorageProgress& storage = *node.report.storage;
+    names.back() += fmt::format(" (team {}, {})", storage.team, format_bytes(storage.stored_bytes));
+  }
+  return names.empty() ? "-" : fmt::to_string(fmt::join(names, ", "));
+}
+
+std::string format_nodes(const ClusterStatus& status) {
+  size_t address_width = std::string_view("ADDRESS").size();
+  size_t zone_width = std::string_view("ZONE").size();
+  for (const ObservedNode& node : status.nodes) {
+    address_width = std::max(address_width, node.report.node.address.to_string().size());
+    zone_width = std::max(zone_width, node.report.node.zone.size());
+  }
+  const auto format_row = [&](const auto& address, const auto& zone, const auto&... columns) {
+    return fmt::format("{:{}}  {:{}}  {:5}  {:>9}  {:>9}  {}\n", address, address_width, zone,
+                       zone_width, columns...);
+  };
+  std::string text = format_row("ADDRESS", "ZONE", "STATE", "MEMORY", "FREE DISK", "ROLES");
+  for (const ObservedNode& node : status.nodes) {
+    const NodeReport& report = node.report;
+    text +=
+        format_row(report.node.address.to_string(), report.node.zone, get_node_state(status, node),
+                   node.is_alive ? format_bytes(report.resident_bytes) : "-",
+                   node.is_alive ? format_bytes(report.disk_space.available_bytes) : "-",
+                   format_roles(status, node));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_status_text(const ClusterStatus& status) {
+  std::string text = format_summary(status);
+  if (!status.problems.empty()) text += "\nProblems\n";
+  for (const std::string& problem : status.problems) text += fmt::format("  - {}.\n", problem);
+  return status.nodes.empty() ? text : text + "\n" + format_nodes(status);
+}
+
+std::string format_configuration(const ClusterConfiguration& configuration) {
+  return fmt::format(
+      "replicas: {}\ncommit proxies: {}\nread version proxies: {}\nresolvers: {}\nlog groups: {}\n"
+      "spare storage nodes: {}\n",
+      configuration.replica_count, format_count(configuration.commit_proxy_count),
+      format_count(configuration.read_version_proxy_count),
+      format_count(configuration.resolver_count), format_count(configuration.log_group_count),
+      configuration.spare_storage_count);
+}
+
+}  // namespace cirrus::cli

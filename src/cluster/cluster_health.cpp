@@ -1,0 +1,202 @@
+#include "cluster/cluster_health.h"
+
+#include <algorithm>
+#include <set>
+
+namespace cirrus {
+namespace {
+
+// A ready member that trails the committed version by more than this is reported.
+constexpr Version kReportedLag = 30 * kVersionsPerSecond;
+
+void append_address(std::string& list, const NodeInfo& node, std::string_view state) {
+  list += fmt::format("{}{} {}", list.empty() ? "" : ", ", node.address.to_string(), state);
+}
+
+class HealthAssessment {
+ public:
+  explicit HealthAssessment(ClusterStatus& status) : status_(status) {
+    for (const ObservedNode& node : status.nodes) {
+      if (node.is_alive) live_nodes_[node.report.node.id] = &node;
+    }
+  }
+
+  void assess(const Status& probe_status) {
+    status_.is_available = probe_status.is_ok();
+    status_.is_fully_replicated = status_.controller && status_.view;
+    if (status_.controller && status_.controller->recovery.phase != RecoveryPhase::complete) {
+      report_recovery(status_.controller->recovery);
+    } else if (!probe_status.is_ok()) {
+      add_problem("No read version can be obtained: {}", probe_status.get_error().to_string());
+    }
+    if (!status_.view) return;
+    check_coordinators();
+    for (const Generation& generation : status_.view->state.generations) check_logs(generation);
+    if (status_.controller) check_teams(status_.controller->teams);
+    check_disks();
+  }
+
+ private:
+  template <typename... Arguments>
+  void add_problem(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    status_.problems.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  const NodeReport* find_live_report(NodeId node) const {
+    const auto entry = live_nodes_.find(node);
+    return entry == live_nodes_.end() ? nullptr : &entry->second->report;
+  }
+
+  void report_recovery(const RecoveryStatus& recovery) {
+    status_.is_available = false;
+    status_.is_fully_replicated = false;
+    add_problem("Recovering for {:.1f} s because {}. Phase {} of attempt {} is waiting for {}",
+                to_seconds(recovery.duration), recovery.reason, get_phase_name(recovery.phase),
+                recovery.attempt_count, recovery.waiting_for);
+    if (!recovery.last_error.empty())
+      add_problem("The last attempt failed: {}", recovery.last_error);
+  }
+
+  void check_coordinators() {
+    std::string missing;
+    for (const NodeInfo& node : status_.view->state.coordinators) {
+      if (find_live_report(node.id) == nullptr) append_address(missing, node, "is down");
+    }
+    if (missing.empty()) return;
+    status_.is_fully_replicated = false;
+    add_problem("Of {} coordinators, {}", status_.view->state.coordinators.size(), missing);
+  }
+
+  std::string_view find_log_defect(const RoleInstance& log) const {
+    const NodeReport* report = find_live_report(log.node.id);
+    if (report == nullptr) return "is down";
+    const auto role = std::ranges::find(report->roles, log.service, &RoleHealth::service);
+    if (role == report->roles.end()) return "does not report the log";
+    return role->failure && role->failure->code == ErrorCode::data_corrupt ? "is damaged" : "";
+  }
+
+  void check_logs(const Generation& generation) {
+    std::string missing;
+    for (const LogGroup& group : generation.log_groups) {
+      for (const RoleInstance& log : group.replicas) {
+        const std::string_view defect = find_log_defect(log);
+        if (!defect.empty()) append_address(missing, log.node, defect);
+      }
+    }
+    if (missing.empty()) return;
+    status_.is_fully_replicated = false;
+    add_problem("The logs of generation {} are still needed and under-replicated: {}",
+                generation.id, missing);
+  }
+
+  void check_teams(const std::vector<TeamStatus>& teams) {
+    if (std::ranges::none_of(teams, [](const TeamStatus& team) { return team.shard_count > 0; })) {
+      status_.is_available = false;
+      status_.is_fully_replicated = false;
+      add_problem("No storage team is known; a team needs storage nodes in {} zones",
+                  status_.view->state.configuration.replica_count);
+    }
+    for (const TeamStatus& team : teams) {
+      if (team.shard_count > 0) check_team(team);
+      if (team.team.is_full)
+        add_problem("Team {} is low on space and refuses growth", team.team.id);
+    }
+  }
+
+  void check_team(const TeamStatus& team) {
+    uint32_t copy_count = 0;
+    std::string missing;
+    for (const TeamMember& member : team.team.members) {
+      const NodeReport* report = find_live_report(member.node.id);
+      if (report == nullptr) {
+        append_address(missing, member.node, "is down");
+      } else if (!member.is_ready || !report->storage || report->storage->team != team.team.id ||
+                 !report->storage->has_complete_copy) {
+        append_address(missing, member.node, "is copying");
+      } else {
+        ++copy_count;
+        check_lag(member.node, *report->storage);
+      }
+    }
+    const uint32_t replica_count = status_.view->state.configuration.replica_count;
+    if (copy_count >= replica_count) return;
+    status_.is_fully_replicated = false;
+    status_.is_available &= copy_count > 0;
+    add_problem("Team {} ({} shards) has {} of {} replicas: {}", team.team.id, team.shard_count,
+                copy_count, replica_count, missing);
+  }
+
+  void check_lag(const NodeInfo& node, const StorageProgress& progress) {
+    const Version committed_version = status_.controller->committed_version;
+    if (progress.applied_version >=
+        status_.view->state.subtract_service_versions(committed_version, kReportedLag)) {
+      return;
+    }
+    add_problem("Storage node {} is {} versions behind", node.address.to_string(),
+                committed_version - progress.applied_version);
+  }
+
+  void check_disks() {
+    if (status_.view->is_log_space_low) {
+      add_problem("A log is low on space, so growth is refused; add log nodes or free space");
+    }
+    for (const ObservedNode& node : status_.nodes) {
+      if (node.is_suspect)
+        add_problem("Node {} has a slow disk", node.report.node.address.to_string());
+    }
+  }
+
+  ClusterStatus& status_;
+  HashMap<NodeId, const ObservedNode*> live_nodes_;
+};
+
+}  // namespace
+
+std::vector<NodeDuty> list_duties(const ClusterView& view) {
+  std::vector<NodeDuty> duties;
+  const auto add_duties = [&](RoleKind kind, const std::vector<RoleInstance>& instances,
+                              bool is_current = true) {
+    for (const RoleInstance& instance : instances)
+      duties.push_back({instance.node, kind, is_current});
+  };
+  for (const NodeInfo& node : view.state.coordinators)
+    duties.push_back({node, RoleKind::coordinator});
+  for (const Generation& generation : view.state.generations) {
+    for (const LogGroup& group : generation.log_groups) {
+      add_duties(RoleKind::log, group.replicas, generation.id == view.get_generation().id);
+    }
+  }
+  add_duties(RoleKind::sequencer, {view.transaction_roles.sequencer});
+  add_duties(RoleKind::commit_proxy, view.transaction_roles.commit_proxies);
+  add_duties(RoleKind::resolver, view.transaction_roles.resolvers);
+  add_duties(RoleKind::read_version_proxy, view.read_version_proxies);
+  if (view.distributor) add_duties(RoleKind::distributor, {*view.distributor});
+  if (view.rate_limiter) add_duties(RoleKind::rate_limiter, {*view.rate_limiter});
+  return duties;
+}
+
+void assess_health(ClusterStatus& status, const Status& probe_status) {
+  HealthAssessment(status).assess(probe_status);
+}
+
+std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId node) {
+  // The read version shows that the view is current, and the position that the teams are.
+  if (!status.controller || !status.view || !status.is_available ||
+      status.controller->metadata_position < status.view->get_generation().start_version) {
+    return {"the cluster is unavailable"};
+  }
+  if (!status.view->state.configuration.is_drained(node)) return {"not marked as drained"};
+
+  std::set<std::string> blockers;
+  for (const NodeDuty& duty : list_duties(*status.view)) {
+    if (duty.node.id != node) continue;
+    blockers.emplace(duty.is_current ? get_role_name(duty.kind) : "log of an earlier generation");
+  }
+  for (const TeamStatus& team : status.controller->teams) {
+    if (team.team.find_member(node) == nullptr) continue;
+    blockers.insert(fmt::format("member of team {} ({} shards)", team.team.id, team.shard_count));
+  }
+  return {blockers.begin(), blockers.end()};
+}
+
+}  // namespace cirrus

@@ -1,0 +1,25 @@
+#pragma once
+
+// Conclusions from a ClusterStatus.
+
+#include "cluster/cluster_status.h"
+
+namespace cirrus {
+
+// Something that a view asks of a node.
+struct NodeDuty {
+  NodeInfo node;
+  RoleKind kind = RoleKind::log;
+  bool is_current = true;  // False for the log of an earlier generation.
+};
+
+std::vector<NodeDuty> list_duties(const ClusterView& view);
+
+// Sets `is_available` and `is_fully_replicated`, and appends to `problems`. `probe_status` is the
+// outcome of a request for a read version.
+void assess_health(ClusterStatus& status, const Status& probe_status);
+
+// Returns what the cluster still needs `node` for. If that is nothing, its disk may be wiped.
+std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId node);
+
+}  // namespace cirrus

@@ -1,0 +1,159 @@
+#include "cluster/cluster_status.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "cluster/cluster_health.h"
+#include "cluster/controller_discovery.h"
+#include "protocol/proxy_messages.h"
+#include "runtime/combinators.h"
+
+namespace cirrus {
+namespace {
+
+class StatusCollector {
+ public:
+  StatusCollector(rpc::Transport& transport, ClusterFile cluster_file, StatusOptions options)
+      : transport_(transport),
+        discovery_(transport, std::move(cluster_file)),
+        options_(std::move(options)) {}
+
+  Task<ClusterStatus> collect() {
+    const Status controller_status = co_await ask_controller();
+    if (!controller_status.is_ok()) {
+      status_.problems.push_back("No controller answers: " +
+                                 controller_status.get_error().to_string());
+      co_await describe_nodes(options_.known_addresses);
+    }
+    if (!status_.view) co_await describe_nodes(list_first_addresses());
+    add_referenced_nodes();
+    if (options_.include_metrics || !status_.controller)
+      co_await describe_nodes(list_node_addresses());
+    const Status probe_status = co_await probe_read_version();
+
+    for (auto& [id, node] : nodes_) status_.nodes.push_back(std::move(node));
+    std::ranges::sort(status_.nodes, {}, [](const ObservedNode& node) {
+      return std::tie(node.report.node.address, node.report.node.id);
+    });
+    assess_health(status_, probe_status);
+    co_return std::move(status_);
+  }
+
+ private:
+  Task<Status> ask_controller() {
+    const Result<Address> address = co_await discovery_.find_controller();
+    CIRRUS_CO_RETURN_IF_ERROR(address);
+    auto call = transport_.call({*address, kControllerService}, ControllerStatusRequest{});
+    Result<ControllerStatus> reply = co_await call.get_result(options_.request_timeout);
+    CIRRUS_CO_RETURN_IF_ERROR(reply);
+    for (NodeStatus& node : std::exchange(reply->nodes, {})) {
+      const NodeId id = node.report.node.id;
+      nodes_[id] = {std::move(node)};
+    }
+    status_.view = std::exchange(reply->view, std::nullopt);
+    status_.controller = *std::move(reply);
+    co_return Status();
+  }
+
+  std::vector<Address> list_first_addresses() const {
+    std::vector<Address> addresses = discovery_.get_cluster_file().coordinators;
+    if (status_.controller) addresses.push_back(status_.controller->address);
+    return addresses;
+  }
+
+  std::vector<Address> list_node_addresses() const {
+    std::vector<Address> addresses;
+    for (const auto& [id, node] : nodes_) {
+      if (node.is_alive || !status_.controller) addresses.push_back(node.report.node.address);
+    }
+    return addresses;
+  }
+
+  Task<> describe_nodes(std::vector<Address> addresses) {
+    TaskGroup requests(transport_.get_runtime().get_scheduler());
+    for (const Address& address : addresses) {
+      if (described_addresses_.insert(address).second) requests.spawn(describe_node(address));
+    }
+    co_await requests.join();
+  }
+
+  Task<> describe_node(Address address) {
+    auto call = transport_.call({address, kNodeService}, DescribeNodeRequest{});
+    Result<DescribeNodeReply> reply = co_await call.get_result(options_.request_timeout);
+    if (!reply.is_ok()) co_return;
+    ObservedNode& node = nodes_[reply->report.node.id];
+    node.report = std::move(reply->report);
+    node.metrics = std::move(reply->metrics);
+    node.is_alive = true;
+    if (reply->view && (!status_.view || status_.view->id < reply->view->id)) {
+      status_.view = std::move(reply->view);
+    }
+  }
+
+  // Lists as dead each node that the cluster depends on and that has not been heard from.
+  void add_referenced_nodes() {
+    const auto add_node = [&](const NodeInfo& info) {
+      nodes_.try_emplace(info.id, ObservedNode{{.report = {.node = info}}});
+    };
+    if (status_.view) {
+      for (const NodeDuty& duty : list_duties(*status_.view)) add_node(duty.node);
+    }
+    if (!status_.controller) return;
+    for (const TeamStatus& team : status_.controller->teams) {
+      for (const TeamMember& member : team.team.members) add_node(member.node);
+    }
+  }
+
+  Task<Status> probe_read_version() {
+    if (!status_.view || status_.view->read_version_proxies.empty()) {
+      co_return make_error(ErrorCode::unavailable, "no read version proxy is known");
+    }
+    const RoleInstance& proxy =
+        transport_.get_runtime().get_random().draw_element(status_.view->read_version_proxies);
+    auto call = transport_.call(proxy.get_endpoint(), ReadVersionRequest{});
+    const Result<ReadVersionReply> reply = co_await call.get_result(options_.request_timeout);
+    co_return reply.to_status();
+  }
+
+  rpc::Transport& transport_;
+  ControllerDiscovery discovery_;
+  StatusOptions options_;
+  ClusterStatus status_;
+  std::map<NodeId, ObservedNode> nodes_;
+  std::set<Address> described_addresses_;
+};
+
+bool is_role_active(const ClusterStatus& status, const NodeReport& report, const RoleHealth& role) {
+  if (role.kind == RoleKind::storage) return report.storage && report.storage->team != kNoTeam;
+  if (role.kind == RoleKind::controller) return true;
+  if (!status.view) return !role.failure;
+  return std::ranges::any_of(list_duties(*status.view), [&](const NodeDuty& duty) {
+    return duty.is_current && duty.kind == role.kind && duty.node.id == report.node.id;
+  });
+}
+
+}  // namespace
+
+const ObservedNode* ClusterStatus::find_node(NodeId node) const {
+  const auto entry = std::ranges::find(
+      nodes, node, [](const ObservedNode& observed) { return observed.report.node.id; });
+  return entry == nodes.end() ? nullptr : &*entry;
+}
+
+Task<ClusterStatus> fetch_cluster_status(rpc::Transport& transport, ClusterFile cluster_file,
+                                         StatusOptions options) {
+  StatusCollector collector(transport, std::move(cluster_file), std::move(options));
+  co_return co_await collector.collect();
+}
+
+std::vector<RoleKind> get_active_roles(const ClusterStatus& status, const ObservedNode& node) {
+  if (!node.is_alive) return {};
+  std::set<RoleKind> kinds;
+  for (const RoleHealth& role : node.report.roles) {
+    if (is_role_active(status, node.report, role)) kinds.insert(role.kind);
+  }
+  return {kinds.begin(), kinds.end()};
+}
+
+}  // namespace cirrus
