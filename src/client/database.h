@@ -61,7 +61,7 @@ class Database {
   // Reflects every tenant change acknowledged before the call. Fails with tenant_not_found.
   Task<Result<TenantId>> find_tenant_id(Bytes name);
 
-  // Tenant changes apply exactly once. Deletion fails with tenant_not_empty if a key remains.
+  // Lost replies are retried safely. Deletion fails with tenant_not_empty if a key remains.
   Task<Status> create_tenant(Bytes name);
   Task<Status> delete_tenant(Bytes name);
   Task<Status> change_tenants(TenantChanges changes);

@@ -54,6 +54,8 @@ struct DatabaseOptions {
   uint32_t max_read_version_batches = 2;
 
   uint32_t max_watch_count = 10'000;
+  // A watch moves to another replica at this interval, in case its replica is frozen.
+  Duration watch_renewal_interval = 10s;
 
   // The number of cached tenants above which those without a handle are evicted.
   size_t tenant_cache_capacity = 200'000;

@@ -13,9 +13,13 @@
 
 namespace cirrus {
 
+struct EstimateSizeReply;
+
 namespace client {
 class Attempt;
-}
+class WriteIndex;
+struct KeyWrite;
+}  // namespace client
 
 // The position of a committed transaction in the serial order.
 struct CommitPosition {
@@ -78,6 +82,9 @@ class Transaction {
   Status add_read_conflict_range(BytesView begin, BytesView end);
   Status add_write_conflict_range(BytesView begin, BytesView end);
 
+  // Makes every later read and the commit fail with `error`, as an invalid write does.
+  void fail_attempt(Error error);
+
   // The watch becomes active when the transaction commits.
   Watch watch(Bytes key);
 
@@ -85,9 +92,9 @@ class Transaction {
   size_t get_approximate_size() const;
 
   // Waits for the running reads, then commits. After a lost reply it finds the true outcome.
-  // The commit may have applied after three errors only: commit_unknown_result (the outcome is
-  // past its retention), transaction_timed_out and transaction_cancelled. The same holds if the
-  // Task is destroyed.
+  // The commit may have applied after these errors only: commit_unknown_result (the outcome is
+  // past its retention), transaction_timed_out, transaction_cancelled and used_during_commit. The
+  // same holds if the Task is destroyed.
   Task<Status> commit();
 
   // Empty before the commit, and after the commit of a read-only transaction.
@@ -112,11 +119,24 @@ class Transaction {
   void reset();
 
  private:
+  Duration get_remaining_time() const;
+  Duration draw_retry_delay(ErrorCode code);
+  std::shared_ptr<const client::WriteIndex> get_visible_writes(Isolation isolation);
+  Result<client::KeyWrite> find_visible_write(BytesView key, Isolation isolation);
+  Result<client::KeyWrite> prepare_watch(BytesView key);
+  Task<Result<EstimateSizeReply>> estimate_size(KeyRange range, uint64_t chunk_bytes);
+
+  // Runs the Task that `start_read(attempt)` returns, subject to the timeout and to cancel().
+  template <typename Value, typename Start>
+  Task<Result<Value>> run_read(Status argument_status, Start start_read);
+
   client::DatabaseContext& context_;
   Tenant tenant_;
   TransactionOptions options_;
   Instant start_time_;
+  uint64_t id_;
   uint32_t retry_count_ = 0;
+  uint32_t conflict_count_ = 0;
   std::shared_ptr<client::Attempt> attempt_;
 };
 

@@ -1,0 +1,124 @@
+#include "client/attempt.h"
+
+namespace cirrus::client {
+
+void Attempt::interrupt(Error error) {
+  if (interruption_.has_value()) return;
+  interruption_ = std::move(error);
+  interrupted_.notify_all();
+  progressed_.notify_all();
+}
+
+Status Attempt::check_usable() {
+  if (!write_status_.is_ok()) return write_status_;
+  if (is_commit_started_) interrupt({ErrorCode::used_during_commit, {}});
+  if (interruption_.has_value()) return *interruption_;
+  return {};
+}
+
+void Attempt::add_mutation(const MutationView& mutation) {
+  if (!check_usable().is_ok()) return;
+  record_write_failure(writes_.add_mutation(mutation, get_known_committed_version()));
+}
+
+void Attempt::record_write_failure(const Status& status) {
+  if (!status.is_ok() && write_status_.is_ok()) write_status_ = status;
+}
+
+void Attempt::record_read_failure(const Error& error) {
+  if (read_status_.is_ok()) read_status_ = error;
+}
+
+Task<Status> Attempt::prepare_reads() {
+  if (!read_version_.has_value()) {
+    const Result<Version> version = co_await obtain_read_version();
+    CIRRUS_CO_RETURN_IF_ERROR(version);
+  }
+  if (tenant_ != nullptr) co_return Status();
+  co_return co_await bind_tenant();
+}
+
+Task<Status> Attempt::bind_tenant() {
+  if (tenant_ != nullptr) co_return Status();
+  const TenantLookupResult tenant = co_await context_.locations.find_tenant(tenant_entry_);
+  CIRRUS_CO_RETURN_IF_ERROR(tenant);
+  if (tenant_ != nullptr) co_return Status();
+  if (requested_version_.has_value()) {
+    co_return make_error(ErrorCode::transaction_too_old,
+                         "tenant {} was created after the read version was requested",
+                         escape_bytes(tenant_entry_->name));
+  }
+  tenant_ = *tenant;
+  co_return Status();
+}
+
+Task<Result<Version>> Attempt::obtain_read_version() {
+  if (tenant_ == nullptr && !requested_version_.has_value()) tenant_ = tenant_entry_->current;
+  if (tenant_ == nullptr && !requested_version_.has_value()) {
+    // A read version exists without the tenant, so only later reads report a missing one.
+    const Status status = co_await bind_tenant();
+    if (!status.has_error(ErrorCode::tenant_not_found)) CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  if (read_version_.has_value()) co_return *read_version_;
+  if (!requested_version_.has_value()) {
+    requested_version_ = context_.read_versions.request_read_version();
+  }
+  const Result<Version>& version = co_await *requested_version_;
+  if (version.is_ok()) read_version_ = *version;
+  co_return version;
+}
+
+void Attempt::set_read_version(Version version) {
+  if (read_version_.has_value() || requested_version_.has_value()) {
+    return record_write_failure(Error{ErrorCode::read_version_already_set, {}});
+  }
+  if (version <= 0) {
+    return record_write_failure(
+        make_error(ErrorCode::version_invalid, "read version {} is not positive", version));
+  }
+  read_version_ = version;
+  is_version_set_ = true;
+}
+
+Task<Error> Attempt::translate_error(Error error) {
+  if (error.code != ErrorCode::tenant_not_found || tenant_ == nullptr) co_return error;
+  if (tenant_entry_->current == tenant_) tenant_entry_->current = nullptr;
+  const TenantLookupResult tenant = co_await context_.locations.find_tenant(tenant_entry_);
+  CIRRUS_CO_RETURN_IF_ERROR(tenant);
+  CIRRUS_PROBE("client finds a tenant name with a new id");
+  co_return make_error(ErrorCode::transaction_too_old,
+                       "tenant {} was created or replaced during the transaction; retry it",
+                       escape_bytes(tenant_entry_->name));
+}
+
+Task<Status> Attempt::commit(size_t size_limit_bytes) {
+  is_commit_started_ = true;
+  while (running_read_count_ > 0) co_await progressed_.wait();
+  Status status = read_status_;
+  if (status.is_ok() && !writes_.is_read_only()) status = co_await send_commit(size_limit_bytes);
+  commit_status_ = status;
+  progressed_.notify_all();
+  co_return status;
+}
+
+Task<Status> Attempt::send_commit(size_t size_limit_bytes) {
+  CIRRUS_CO_RETURN_IF_ERROR(writes_.fit_size_limit(size_limit_bytes));
+  CommitRequest& request = writes_.get_request();
+  if (!is_prepared()) {
+    const Status status = co_await (request.read_ranges.empty() ? bind_tenant() : prepare_reads());
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  request.tenant = tenant_->id;
+  request.read_version = read_version_.value_or(0);
+  const Result<CommitReply> reply = co_await context_.committer.commit(request);
+  if (!reply.is_ok()) co_return co_await translate_error(reply.get_error());
+  commit_reply_ = *reply;
+  co_return Status();
+}
+
+Task<Status> Attempt::wait_for_commit() {
+  while (!commit_status_.has_value() && !interruption_.has_value()) co_await progressed_.wait();
+  co_return commit_status_.has_value() ? *commit_status_ : Status(*interruption_);
+}
+
+}  // namespace cirrus::client

@@ -1,0 +1,129 @@
+#pragma once
+
+#include "client/database_context.h"
+#include "client/write_buffer.h"
+
+namespace cirrus::client {
+
+// The state of one try of a transaction. Running operations share it, so it outlives a reset.
+class Attempt {
+ public:
+  // Keeps the commit waiting while a read can still add a conflict range.
+  class ReadGuard {
+   public:
+    explicit ReadGuard(std::shared_ptr<Attempt> attempt) : attempt_(std::move(attempt)) {
+      ++attempt_->running_read_count_;
+    }
+    ReadGuard(ReadGuard&&) = default;
+    ~ReadGuard() {
+      if (attempt_ != nullptr && --attempt_->running_read_count_ == 0) {
+        attempt_->progressed_.notify_all();
+      }
+    }
+    Attempt* operator->() const { return attempt_.get(); }
+    Attempt& operator*() const { return *attempt_; }
+
+   private:
+    std::shared_ptr<Attempt> attempt_;
+  };
+
+  // Awaits a Task, but yields the interruption instead if that or the timeout comes first.
+  template <typename Outcome>
+  struct [[nodiscard]] Interruptible {
+    Attempt& attempt;
+    Task<Outcome> task;
+    Suspension suspension;
+
+    bool await_ready() const noexcept { return attempt.interruption_.has_value(); }
+
+    template <typename Promise>
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> parent) noexcept {
+      suspension.await_suspend(parent);
+      return task.await_suspend(parent);
+    }
+
+    Outcome await_resume() {
+      if (!suspension.await_resume()) attempt.interrupt({ErrorCode::transaction_timed_out, {}});
+      if (attempt.interruption_.has_value()) return *attempt.interruption_;
+      return task.await_resume();
+    }
+  };
+
+  Attempt(DatabaseContext& context, std::shared_ptr<TenantEntry> tenant_entry)
+      : context_(context), tenant_entry_(std::move(tenant_entry)) {}
+
+  DatabaseContext& get_context() { return context_; }
+  WriteBuffer& get_writes() { return writes_; }
+  std::shared_ptr<const WriteIndex> get_write_index() {
+    return writes_.get_index(get_known_committed_version());
+  }
+
+  template <typename Outcome>
+  Interruptible<Outcome> run_interruptibly(Task<Outcome> task, Duration timeout) {
+    if (timeout <= Duration::zero()) interrupt({ErrorCode::transaction_timed_out, {}});
+    return {*this, std::move(task), interrupted_.wait(timeout)};
+  }
+
+  // Fails the running and all later operations. The first error stays.
+  void interrupt(Error error);
+
+  // Fails if the attempt accepts no more reads or writes. Use during the commit interrupts it.
+  Status check_usable();
+  Status check_no_write_failed() const { return write_status_; }
+
+  void add_mutation(const MutationView& mutation);
+  void record_write_failure(const Status& status);
+
+  // A failed read also fails the commit.
+  void record_read_failure(const Error& error);
+
+  // Binds the tenant, and then the read version. In that order, the version is never older than
+  // the tenant, so it cannot show the name's earlier incarnation as empty.
+  Task<Status> prepare_reads();
+  bool is_prepared() const { return tenant_ != nullptr && read_version_.has_value(); }
+  Task<Status> bind_tenant();
+  Task<Result<Version>> obtain_read_version();
+  void set_read_version(Version version);
+
+  const std::optional<Version>& get_read_version() const { return read_version_; }
+  const std::shared_ptr<TenantShards>& get_tenant() const { return tenant_; }
+
+  // Requires: is_prepared().
+  ReadContext get_read_context() const { return {tenant_->id, *read_version_, !is_version_set_}; }
+
+  // Returns a server's error as the application sees it: tenant_not_found becomes retryable if
+  // the name belongs to a tenant now.
+  Task<Error> translate_error(Error error);
+
+  // Requires: check_usable() has succeeded.
+  Task<Status> commit(size_t size_limit_bytes);
+  Task<Status> wait_for_commit();
+  bool is_committed() const { return commit_status_.has_value() && commit_status_->is_ok(); }
+  const std::optional<CommitReply>& get_commit_reply() const { return commit_reply_; }
+
+ private:
+  Version get_known_committed_version() const {
+    return is_version_set_ ? 0 : read_version_.value_or(0);
+  }
+  Task<Status> send_commit(size_t size_limit_bytes);
+
+  DatabaseContext& context_;
+  std::shared_ptr<TenantEntry> tenant_entry_;
+  std::shared_ptr<TenantShards> tenant_;
+  std::optional<Future<Result<Version>>> requested_version_;
+  std::optional<Version> read_version_;
+  bool is_version_set_ = false;
+  bool is_commit_started_ = false;
+  uint32_t running_read_count_ = 0;
+  WriteBuffer writes_;
+  Status write_status_;
+  Status read_status_;
+  std::optional<Error> interruption_;
+  std::optional<Status> commit_status_;
+  std::optional<CommitReply> commit_reply_;
+  Condition interrupted_;
+  // Notified when the last read or the commit ends.
+  Condition progressed_;
+};
+
+}  // namespace cirrus::client

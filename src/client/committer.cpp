@@ -1,0 +1,112 @@
+#include "client/committer.h"
+
+#include "client/backoff.h"
+
+namespace cirrus::client {
+namespace {
+
+Version to_versions(Duration duration) {
+  return static_cast<Version>(to_seconds(duration) * kVersionsPerSecond);
+}
+
+// Whether the error says nothing about the transaction itself, so that it can be sent again.
+bool should_resend(ErrorCode code) {
+  return code == ErrorCode::commit_expired || code == ErrorCode::generation_ended ||
+         code == ErrorCode::request_not_sent || code == ErrorCode::unknown_service ||
+         code == ErrorCode::unavailable || code == ErrorCode::tenant_locked;
+}
+
+}  // namespace
+
+Committer::Committer(rpc::Transport& transport, ViewFollower& follower,
+                     ReadVersionBatcher& read_versions, StorageReader& storage,
+                     const DatabaseOptions& options, VersionObservation& observation)
+    : runtime_(transport.get_runtime()),
+      follower_(follower),
+      read_versions_(read_versions),
+      storage_(storage),
+      options_(options),
+      observation_(observation),
+      proxies_(transport, follower, options, RoleKind::commit_proxy),
+      last_id_{runtime_.get_random().draw_bits(), 0} {}
+
+Task<Result<CommitReply>> Committer::commit(CommitRequest& request) {
+  constexpr Duration kMaxMargin = 1h;
+  Duration margin = options_.commit_expiry;
+  std::optional<Version> expiry = estimate_expiry(margin);
+  for (uint32_t failure_count = 0;; ++failure_count) {
+    if (!expiry.has_value()) {
+      const Future<Result<Version>> read_version = read_versions_.request_read_version();
+      const Result<Version>& version = co_await read_version;
+      CIRRUS_CO_RETURN_IF_ERROR(version);
+      expiry = observation_.version +
+               std::min(to_versions(margin), follower_.get_view()->limits.max_commit_expiry);
+    }
+    request.expiry_version = *std::exchange(expiry, std::nullopt);
+    const std::optional<size_t> proxy_index = proxies_.choose_instance();
+    if (!proxy_index.has_value()) {
+      co_await follower_.back_off(failure_count);
+      continue;
+    }
+    ++last_id_.sequence;
+    request.id = last_id_;
+    const Version after_version = observation_.version;
+    Result<CommitReply> reply = co_await proxies_.call_instance(*proxy_index, request);
+
+    if (!reply.is_ok() && reply.get_error().get_class() == ErrorClass::unknown_outcome) {
+      reply = co_await find_outcome(*proxy_index,
+                                    {{}, request.id, after_version, request.expiry_version});
+    }
+    if (reply.is_ok()) observation_.record(reply->version, runtime_.get_time());
+    if (reply.is_ok() || !should_resend(reply.get_error().code)) co_return reply;
+
+    const bool is_expired = reply.has_error(ErrorCode::commit_expired);
+    if (is_expired) {
+      CIRRUS_PROBE("client resends an expired commit");
+      margin = std::min(2 * margin, kMaxMargin);
+    }
+    if (!is_expired || failure_count > 0) co_await follower_.back_off(failure_count);
+  }
+}
+
+std::optional<Version> Committer::estimate_expiry(Duration margin) const {
+  if (!observation_.time.has_value()) return std::nullopt;
+  const Version max_span = follower_.get_view()->limits.max_commit_expiry;
+  const Version span = to_versions(runtime_.get_time() - *observation_.time) +
+                       std::min(to_versions(margin), max_span / 2);
+  if (span > max_span) return std::nullopt;
+  return observation_.version + span;
+}
+
+Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcomeRequest request) {
+  const TenantId bucket_id = get_outcome_bucket(proxy_index);
+  TenantShards& bucket = outcome_buckets_.try_emplace(bucket_id, bucket_id).first->second;
+  for (uint32_t failure_count = 0;; ++failure_count) {
+    const Future<Result<Version>> read_version = read_versions_.request_read_version();
+    Result<FindOutcomeReply> reply = Error{};
+    if (const Result<Version>& version = co_await read_version; version.is_ok()) {
+      request.context = {bucket_id, *version};
+      reply = co_await storage_.read_shard(bucket, {}, request);
+    }
+    if (reply.is_ok() && reply->outcome == FindOutcomeReply::Outcome::committed) {
+      CIRRUS_PROBE("client finds that a commit with a lost reply applied");
+      co_return reply->commit;
+    }
+    // Below its expiry the commit may still be on its way into a later batch.
+    const bool is_final = request.context.version >= request.expiry_version;
+    if (is_final && reply.is_ok() && reply->outcome == FindOutcomeReply::Outcome::absent) {
+      CIRRUS_PROBE("client finds that a commit with a lost reply did not apply");
+      co_return Error{ErrorCode::commit_expired, {}};
+    }
+    if (is_final && (reply.is_ok() || reply.get_error().get_class() == ErrorClass::permanent)) {
+      CIRRUS_PROBE("client finds that an outcome is past its retention");
+      co_return make_error(ErrorCode::commit_unknown_result,
+                           "the outcome of the commit after version {} is no longer readable",
+                           request.after_version);
+    }
+    co_await sleep_for(draw_backoff(runtime_.get_random(), failure_count, options_.min_backoff,
+                                    options_.max_backoff));
+  }
+}
+
+}  // namespace cirrus::client

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "client/read_version_batcher.h"
+#include "client/storage_reader.h"
+
+namespace cirrus::client {
+
+// Sends commits so that each applies at most once, and finds the outcome when a reply is lost.
+class Committer {
+ public:
+  Committer(rpc::Transport& transport, ViewFollower& follower, ReadVersionBatcher& read_versions,
+            StorageReader& storage, const DatabaseOptions& options,
+            VersionObservation& observation);
+
+  // Sets the id and the expiry of `request`, anew for each transmission. After any error but
+  // commit_unknown_result, the commit has not applied and never will.
+  Task<Result<CommitReply>> commit(CommitRequest& request);
+
+ private:
+  // Returns nothing if the observed version is too old for an expiry `margin` in the future.
+  std::optional<Version> estimate_expiry(Duration margin) const;
+
+  // Returns the commit's position, commit_unknown_result, or commit_expired if it never applies.
+  Task<Result<CommitReply>> find_outcome(size_t proxy_index, FindOutcomeRequest request);
+
+  Runtime& runtime_;
+  ViewFollower& follower_;
+  ReadVersionBatcher& read_versions_;
+  StorageReader& storage_;
+  const DatabaseOptions& options_;
+  VersionObservation& observation_;
+  ProxyCaller proxies_;
+  CommitId last_id_;
+  std::map<TenantId, TenantShards> outcome_buckets_;
+};
+
+}  // namespace cirrus::client

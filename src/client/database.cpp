@@ -1,0 +1,116 @@
+#include "client/database.h"
+
+#include "client/database_context.h"
+#include "protocol/tenant_messages.h"
+#include "runtime/combinators.h"
+
+namespace cirrus {
+namespace {
+
+// Looks up many names per round trip. A missing name is an error only if `is_strict`.
+Task<Result<std::vector<TenantId>>> find_tenant_ids(Database& database,
+                                                    const std::vector<Bytes>& names,
+                                                    bool is_strict) {
+  constexpr size_t kMaxConcurrentLookups = 256;
+  std::vector<TenantId> ids;
+  for (size_t index = 0; index < names.size();) {
+    std::vector<Task<Result<TenantId>>> lookups;
+    while (index < names.size() && lookups.size() < kMaxConcurrentLookups) {
+      lookups.push_back(database.find_tenant_id(names[index++]));
+    }
+    const std::vector<Result<TenantId>> results = co_await run_all(std::move(lookups));
+    for (const Result<TenantId>& id : results) {
+      if (id.has_error(ErrorCode::tenant_not_found) && !is_strict) continue;
+      CIRRUS_CO_RETURN_IF_ERROR(id);
+      ids.push_back(*id);
+    }
+  }
+  co_return ids;
+}
+
+}  // namespace
+
+const Bytes& Tenant::get_name() const { return entry_->name; }
+
+Database::Database(Runtime& runtime, ClusterFile cluster_file, DatabaseOptions options) {
+  options.transport.cluster_id = cluster_file.cluster_id;
+  context_ = std::make_unique<client::DatabaseContext>(runtime, std::move(cluster_file),
+                                                       std::move(options));
+}
+
+Database::~Database() = default;
+
+Task<Status> Database::wait_until_connected(Duration timeout) {
+  return context_->follower.wait_for_view(timeout);
+}
+
+Tenant Database::open_tenant(BytesView name) { return Tenant(context_->locations.get_entry(name)); }
+
+Tenant Database::get_default_tenant() const { return Tenant(context_->default_tenant); }
+
+Task<Result<TenantId>> Database::find_tenant_id(Bytes name) {
+  const Result<FindTenantReply> reply = co_await context_->read_version_proxies.call_until_answered(
+      FindTenantRequest{std::move(name)});
+  CIRRUS_CO_RETURN_IF_ERROR(reply);
+  co_return reply->tenant;
+}
+
+Task<Status> Database::create_tenant(Bytes name) {
+  return change_tenants({.created_names = {std::move(name)}});
+}
+
+Task<Status> Database::delete_tenant(Bytes name) {
+  return change_tenants({.deleted_names = {std::move(name)}});
+}
+
+Task<Status> Database::change_tenants(TenantChanges changes) {
+  for (const Bytes& name : changes.created_names) {
+    CIRRUS_CO_RETURN_IF_ERROR(check_tenant_name(name));
+  }
+  Result<std::vector<TenantId>> deleted_ids =
+      co_await find_tenant_ids(*this, changes.deleted_names, changes.is_strict);
+  CIRRUS_CO_RETURN_IF_ERROR(deleted_ids);
+
+  ChangeTenantsRequest request{.request_id = draw_identifier(context_->runtime.get_random()),
+                               .deleted_tenants = *std::move(deleted_ids),
+                               .created_names = std::move(changes.created_names),
+                               .is_exclusive = changes.is_strict};
+  while (true) {
+    const Result<ListTenantsReply> listing =
+        co_await context_->distributor.call_until_answered(ListTenantsRequest{.limit = 1});
+    CIRRUS_CO_RETURN_IF_ERROR(listing);
+    request.removed_tenant_count = listing->removed_tenant_count;
+    const Result<rpc::Empty> reply = co_await context_->distributor.call_until_answered(request);
+    if (reply.has_error(ErrorCode::not_committed)) continue;
+    for (const Bytes& name : changes.deleted_names) context_->locations.forget_tenant(name);
+    co_return reply.to_status();
+  }
+}
+
+Task<Status> Database::set_tenant_quota(Bytes name, TenantQuota quota) {
+  const Result<rpc::Empty> reply = co_await context_->distributor.call_until_answered(
+      SetTenantQuotaRequest{std::move(name), quota});
+  co_return reply.to_status();
+}
+
+Task<Result<std::vector<TenantInfo>>> Database::list_tenants(KeyRange names, uint32_t limit) {
+  std::vector<TenantInfo> tenants;
+  while (!names.is_empty() && (limit == 0 || tenants.size() < limit)) {
+    const uint32_t remaining_count = limit == 0 ? 0 : limit - tenants.size();
+    Result<ListTenantsReply> reply = co_await context_->distributor.call_until_answered(
+        ListTenantsRequest{names, remaining_count});
+    CIRRUS_CO_RETURN_IF_ERROR(reply);
+    std::ranges::move(reply->tenants, std::back_inserter(tenants));
+    if (!reply->has_more || tenants.empty()) break;
+    names.begin = get_key_after(tenants.back().name);
+  }
+  co_return tenants;
+}
+
+DatabaseOptions& Database::get_options() { return context_->options; }
+
+Runtime& Database::get_runtime() { return context_->runtime; }
+
+rpc::Transport& Database::get_transport() { return context_->transport; }
+
+}  // namespace cirrus

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "client/committer.h"
+
+namespace cirrus::client {
+
+// The parts of a Database, in dependency order.
+struct DatabaseContext {
+  DatabaseContext(Runtime& process_runtime, ClusterFile cluster_file,
+                  DatabaseOptions database_options)
+      : runtime(process_runtime),
+        options(std::move(database_options)),
+        transport(runtime, options.transport),
+        follower(transport, std::move(cluster_file), options),
+        read_version_proxies(transport, follower, options, RoleKind::read_version_proxy),
+        distributor(transport, follower, options, RoleKind::distributor),
+        read_versions(runtime, read_version_proxies, options, observation),
+        locations(runtime, read_version_proxies, options),
+        storage(transport, locations, options),
+        committer(transport, follower, read_versions, storage, options, observation),
+        default_tenant(locations.get_entry(options.default_tenant_name)) {}
+
+  Runtime& runtime;
+  DatabaseOptions options;
+  rpc::Transport transport;
+  VersionObservation observation;
+  ViewFollower follower;
+  ProxyCaller read_version_proxies;
+  ProxyCaller distributor;
+  ReadVersionBatcher read_versions;
+  LocationCache locations;
+  StorageReader storage;
+  Committer committer;
+  std::shared_ptr<TenantEntry> default_tenant;
+  uint64_t last_transaction_id = 0;
+  uint32_t watch_count = 0;
+};
+
+}  // namespace cirrus::client

@@ -1,0 +1,60 @@
+#include "client/proxy_caller.h"
+
+#include <algorithm>
+
+namespace cirrus::client {
+
+ProxyCaller::ProxyCaller(rpc::Transport& transport, ViewFollower& follower,
+                         const DatabaseOptions& options, RoleKind role)
+    : transport_(transport),
+      follower_(follower),
+      options_(options),
+      role_(role),
+      rotation_(static_cast<uint32_t>(transport.get_runtime().get_random().draw_bits())) {}
+
+std::optional<size_t> ProxyCaller::choose_instance() {
+  const std::span<const rpc::Endpoint> instances = get_instances();
+  if (instances.empty()) return std::nullopt;
+  const Instant now = transport_.get_runtime().get_time();
+
+  // The commits of one turn share one write, and successive turns spread over the proxies. The
+  // other roles see few requests, so one connection is enough.
+  if (role_ == RoleKind::commit_proxy && std::exchange(rotation_time_, now) != now) ++rotation_;
+
+  if (!avoided_until_.empty()) {
+    erase_if(avoided_until_, [now](const auto& entry) { return entry.second <= now; });
+    for (size_t skipped_count = 0; skipped_count < instances.size(); ++skipped_count) {
+      if (!avoided_until_.contains(instances[rotation_ % instances.size()].service)) break;
+      ++rotation_;
+    }
+  }
+  return rotation_ % instances.size();
+}
+
+std::span<const rpc::Endpoint> ProxyCaller::get_instances() const {
+  const ClientView* view = follower_.get_view();
+  if (view == nullptr) return {};
+  if (role_ == RoleKind::commit_proxy) return view->commit_proxies;
+  if (role_ == RoleKind::read_version_proxy) return view->read_version_proxies;
+  if (!view->distributor.has_value()) return {};
+  return {&*view->distributor, 1};
+}
+
+bool ProxyCaller::is_listed(rpc::ServiceId service) const {
+  return std::ranges::any_of(get_instances(), [service](const rpc::Endpoint& instance) {
+    return instance.service == service;
+  });
+}
+
+void ProxyCaller::record_failure(rpc::ServiceId service, const Error& error) {
+  constexpr Duration kAvoidanceTime = 5s;
+  const bool is_instance_failure = error.get_class() == ErrorClass::unknown_outcome ||
+                                   error.code == ErrorCode::request_not_sent ||
+                                   error.code == ErrorCode::unavailable;
+  if (!is_instance_failure) return;
+  if (avoided_until_.size() >= get_instances().size()) avoided_until_.clear();
+  avoided_until_[service] = transport_.get_runtime().get_time() + kAvoidanceTime;
+  follower_.suspect_view();
+}
+
+}  // namespace cirrus::client

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <span>
+
+#include "client/view_follower.h"
+
+namespace cirrus::client {
+
+// Sends requests to the instances of one role in the view: read_version_proxy, commit_proxy or
+// distributor.
+class ProxyCaller {
+ public:
+  ProxyCaller(rpc::Transport& transport, ViewFollower& follower, const DatabaseOptions& options,
+              RoleKind role);
+
+  // Returns the index of the instance to use, or nothing if the view lists none.
+  std::optional<size_t> choose_instance();
+
+  // Sends `request` once. Fails with request_dropped if the instance leaves the view before it
+  // replies. Requires: no suspension since `index` was chosen.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_instance(size_t index, const Request& request) {
+    const rpc::ServiceId service = get_instances()[index].service;
+    auto call = transport_.call(get_instances()[index], request);
+    for (Duration timeout = options_.stall_timeout;; timeout = options_.stall_timeout / 4) {
+      if (co_await call.wait(timeout)) break;
+      if (!is_listed(service)) co_return Error{ErrorCode::request_dropped, {}};
+      follower_.suspect_view();
+    }
+    Result<typename Request::Reply> reply = call.take_result();
+    if (!reply.is_ok()) record_failure(service, reply.get_error());
+    co_return reply;
+  }
+
+  // Repeats an idempotent request until it succeeds, fails permanently or is not_committed.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_until_answered(Request request) {
+    for (uint32_t failure_count = 0;; ++failure_count) {
+      if (follower_.get_view() == nullptr) {
+        const Status status = co_await follower_.wait_for_view();
+        CIRRUS_CO_RETURN_IF_ERROR(status);
+      }
+      if (const std::optional<size_t> index = choose_instance()) {
+        auto reply = co_await call_instance(*index, request);
+        if (reply.is_ok() || reply.has_error(ErrorCode::not_committed) ||
+            reply.get_error().get_class() == ErrorClass::permanent) {
+          co_return reply;
+        }
+      }
+      co_await follower_.back_off(failure_count);
+    }
+  }
+
+ private:
+  std::span<const rpc::Endpoint> get_instances() const;
+  bool is_listed(rpc::ServiceId service) const;
+  void record_failure(rpc::ServiceId service, const Error& error);
+
+  rpc::Transport& transport_;
+  ViewFollower& follower_;
+  const DatabaseOptions& options_;
+  RoleKind role_;
+  size_t rotation_;
+  Instant rotation_time_;
+  // The instances that failed recently, with the time until which others are preferred.
+  HashMap<rpc::ServiceId, Instant> avoided_until_;
+};
+
+}  // namespace cirrus::client

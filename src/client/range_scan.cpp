@@ -1,0 +1,133 @@
+#include "client/range_scan.h"
+
+#include <limits>
+
+namespace cirrus::client {
+
+BytesView get_last_key(const KeyValueList& rows) {
+  BytesView key;
+  for (const KeyValueView& row : rows) key = row.key;
+  return key;
+}
+
+RangeScan::RangeScan(KeyRange range, const RangeOptions& options, const WriteIndex* writes)
+    : origin_(options.is_reverse ? range.end : range.begin),
+      unread_(std::move(range)),
+      options_(options),
+      writes_(writes) {}
+
+bool RangeScan::prepare_request(GetRangeRequest& request) {
+  do {
+    if (unread_.is_empty() || is_limit_reached()) return false;
+  } while (skip_cleared_range());
+
+  const auto compute_limit = [](uint32_t limit, size_t used, size_t extra) -> uint32_t {
+    if (limit == 0) return 0;
+    return std::min<size_t>(limit - used + extra, std::numeric_limits<uint32_t>::max());
+  };
+  constexpr size_t kAssumedRowBytes = 256;
+  request.row_limit = compute_limit(options_.row_limit, rows_.size(), hidden_row_count_);
+  request.byte_limit = compute_limit(options_.byte_limit, rows_.get_byte_size(),
+                                     hidden_row_count_ * kAssumedRowBytes);
+  request.is_reverse = options_.is_reverse;
+  return true;
+}
+
+void RangeScan::add_reply(const KeyRange& range, GetRangeReply reply) {
+  const bool is_row_limit_reached =
+      options_.row_limit != 0 && rows_.size() + reply.rows.size() >= options_.row_limit;
+  const bool is_byte_limit_reached =
+      options_.byte_limit != 0 &&
+      rows_.get_byte_size() + reply.rows.get_byte_size() >= options_.byte_limit;
+  // At a limit the result does not depend on the keys after the last row.
+  const bool ends_at_last_row =
+      reply.has_more || (writes_ == nullptr && (is_row_limit_reached || is_byte_limit_reached));
+  Bytes bound = ends_at_last_row && !reply.rows.empty()
+                    ? get_bound_after(get_last_key(reply.rows))
+                    : (options_.is_reverse ? range.begin : range.end);
+  if (writes_ != nullptr) return merge_rows(std::move(bound), reply.rows);
+  if (rows_.empty()) {
+    rows_ = std::move(reply.rows);
+  } else {
+    rows_.append(reply.rows);
+  }
+  advance_to(std::move(bound));
+}
+
+KeyRangeView RangeScan::get_covered_range() const {
+  if (options_.is_reverse) return {unread_.end, origin_};
+  return {origin_, unread_.begin};
+}
+
+bool RangeScan::is_limit_reached() const {
+  return (options_.row_limit != 0 && rows_.size() >= options_.row_limit) ||
+         (options_.byte_limit != 0 && rows_.get_byte_size() >= options_.byte_limit);
+}
+
+bool RangeScan::skip_cleared_range() {
+  if (writes_ == nullptr) return false;
+  const RangeSet& cleared_ranges = writes_->get_cleared_ranges();
+  if (options_.is_reverse) {
+    const std::optional<KeyRangeView> cleared = cleared_ranges.find_before(unread_.end);
+    if (!cleared.has_value()) return false;
+    merge_rows(Bytes(std::max<BytesView>(cleared->begin, unread_.begin)), {});
+  } else {
+    const std::optional<KeyRangeView> cleared = cleared_ranges.find_next(unread_.begin);
+    if (!cleared.has_value() || cleared->begin > unread_.begin) return false;
+    merge_rows(Bytes(std::min<BytesView>(cleared->end, unread_.end)), {});
+  }
+  return true;
+}
+
+void RangeScan::merge_rows(Bytes bound, const KeyValueList& stored_rows) {
+  const WriteIndex::KeyWrites& writes = writes_->get_key_writes();
+  if (options_.is_reverse) {
+    merge_rows(stored_rows, std::make_reverse_iterator(writes.lower_bound(unread_.end)),
+               std::make_reverse_iterator(writes.lower_bound(bound)));
+  } else {
+    merge_rows(stored_rows, writes.lower_bound(unread_.begin), writes.lower_bound(bound));
+  }
+  advance_to(is_limit_reached() ? get_bound_after(get_last_key(rows_)) : std::move(bound));
+}
+
+template <typename Iterator>
+void RangeScan::merge_rows(const KeyValueList& stored_rows, Iterator write, Iterator writes_end) {
+  KeyValueList::Iterator row = stored_rows.begin();
+  while (!is_limit_reached() && (row != stored_rows.end() || write != writes_end)) {
+    const bool has_row = row != stored_rows.end();
+    const bool is_row_first =
+        write == writes_end ||
+        (has_row && (options_.is_reverse ? row->key > write->first : row->key < write->first));
+    if (is_row_first) {
+      if (writes_->get_cleared_ranges().contains(row->key)) {
+        ++hidden_row_count_;
+      } else {
+        rows_.push_back(*row);
+      }
+      ++row;
+      continue;
+    }
+    std::optional<Bytes> value;
+    if (has_row && row->key == write->first) {
+      value = row->value;
+      ++row;
+    }
+    value = write->second.apply_to(std::move(value));
+    if (value.has_value()) {
+      rows_.push_back({write->first, *value});
+    } else {
+      ++hidden_row_count_;
+    }
+    ++write;
+  }
+}
+
+void RangeScan::advance_to(Bytes bound) {
+  (options_.is_reverse ? unread_.end : unread_.begin) = std::move(bound);
+}
+
+Bytes RangeScan::get_bound_after(BytesView key) const {
+  return options_.is_reverse ? Bytes(key) : get_key_after(key);
+}
+
+}  // namespace cirrus::client

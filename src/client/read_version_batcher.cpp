@@ -1,0 +1,39 @@
+#include "client/read_version_batcher.h"
+
+namespace cirrus::client {
+
+ReadVersionBatcher::ReadVersionBatcher(Runtime& runtime, ProxyCaller& proxies,
+                                       const DatabaseOptions& options,
+                                       VersionObservation& observation)
+    : runtime_(runtime),
+      proxies_(proxies),
+      options_(options),
+      observation_(observation),
+      tasks_(runtime.get_scheduler()) {}
+
+Future<Result<Version>> ReadVersionBatcher::request_read_version() {
+  if (!unsent_batch_.has_value()) {
+    unsent_batch_.emplace();
+    tasks_.spawn(send_batch());
+  }
+  ++unsent_transaction_count_;
+  return *unsent_batch_;
+}
+
+Task<> ReadVersionBatcher::send_batch() {
+  while (sent_batch_count_ >= options_.max_read_version_batches) co_await batch_answered_.wait();
+  co_await wait_for_phase(TurnPhase::end_of_turn);
+
+  const Future<Result<Version>> batch = *std::exchange(unsent_batch_, std::nullopt);
+  const ReadVersionRequest request{std::exchange(unsent_transaction_count_, 0)};
+  ++sent_batch_count_;
+  const Result<ReadVersionReply> reply = co_await proxies_.call_until_answered(request);
+  --sent_batch_count_;
+  batch_answered_.notify_all();
+
+  if (!reply.is_ok()) co_return batch.set_value(reply.get_error());
+  observation_.record(reply->version, runtime_.get_time());
+  batch.set_value(reply->version);
+}
+
+}  // namespace cirrus::client

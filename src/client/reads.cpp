@@ -1,0 +1,183 @@
+#include "client/reads.h"
+
+#include "client/range_scan.h"
+
+namespace cirrus::client {
+namespace {
+
+// The outcome of counting keys from a selector's base key.
+struct KeyCount {
+  // The last key counted; empty if the key space ended first.
+  std::optional<Bytes> last_key;
+  // The keys on which the count depends.
+  KeyRange covered;
+};
+
+// Returns the bound at which first_greater_or_equal has the selector's offset 1.
+Bytes get_base_key(const KeySelector& selector) {
+  const Bytes key = selector.or_equal ? get_key_after(selector.key) : selector.key;
+  return Bytes(std::min(truncate_bound(key), kUserKeyEnd));
+}
+
+// Counts `count` keys forward from `base_key`, or backward if negative. Adds no conflict range.
+Task<Result<KeyCount>> count_keys(Attempt& attempt, Bytes base_key, int64_t count,
+                                  const WriteSnapshot& writes) {
+  constexpr uint32_t kPageBytes = kMebibyte;
+  const bool is_reverse = count < 0;
+  KeyRange range = is_reverse ? KeyRange{{}, base_key} : KeyRange{base_key, Bytes(kUserKeyEnd)};
+  KeyCount result{std::nullopt, range};
+  for (auto remaining_count = static_cast<uint32_t>(std::abs(count));;) {
+    const Result<RangeResult> page = co_await read_range(
+        attempt, range, {remaining_count, kPageBytes, is_reverse, Isolation::snapshot}, writes);
+    CIRRUS_CO_RETURN_IF_ERROR(page);
+    if (!page->has_more) co_return result;
+    const BytesView last_key = get_last_key(page->rows);
+    Bytes bound = is_reverse ? Bytes(last_key) : get_key_after(last_key);
+    remaining_count -= page->rows.size();
+    if (remaining_count == 0) {
+      (is_reverse ? result.covered.begin : result.covered.end) = std::move(bound);
+      result.last_key = last_key;
+      co_return result;
+    }
+    (is_reverse ? range.end : range.begin) = std::move(bound);
+  }
+}
+
+// A range bound that is equivalent to a selector, and the keys on which that depends.
+struct ResolvedBound {
+  Bytes key;
+  KeyRange covered;
+};
+
+Task<Result<ResolvedBound>> resolve_bound(Attempt& attempt, const KeySelector& selector,
+                                          const WriteSnapshot& writes) {
+  const int64_t count = int64_t{selector.offset} - 1;
+  if (count == 0) co_return ResolvedBound{get_base_key(selector), {}};
+  const Result<KeyCount> counted =
+      co_await count_keys(attempt, get_base_key(selector), count, writes);
+  CIRRUS_CO_RETURN_IF_ERROR(counted);
+  co_return ResolvedBound{count < 0 ? counted->covered.begin : counted->covered.end,
+                          counted->covered};
+}
+
+}  // namespace
+
+Task<Result<std::optional<Bytes>>> read_value(Attempt& attempt, Bytes key, Result<KeyWrite> write,
+                                              Isolation isolation) {
+  CIRRUS_CO_RETURN_IF_ERROR(write);
+  if (write->is_independent) co_return std::move(write->value);
+  if (!attempt.is_prepared()) {
+    const Status status = co_await attempt.prepare_reads();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  GetValueRequest request{attempt.get_read_context(), std::move(key)};
+  Result<GetValueReply> reply = co_await attempt.get_context().storage.read_shard(
+      *attempt.get_tenant(), {request.key}, request);
+  if (!reply.is_ok()) co_return co_await attempt.translate_error(reply.get_error());
+  if (isolation == Isolation::serializable) attempt.get_writes().add_read_conflict(request.key);
+  co_return write->apply_to(std::move(reply->value));
+}
+
+Task<Result<RangeResult>> read_range(Attempt& attempt, KeyRange range, RangeOptions options,
+                                     WriteSnapshot writes) {
+  if (range.is_empty()) co_return RangeResult{};
+  if (writes != nullptr && !writes->intersects(range.begin, range.end)) writes = nullptr;
+  RangeScan scan(std::move(range), options, writes.get());
+  GetRangeRequest request;
+  while (scan.prepare_request(request)) {
+    if (!attempt.is_prepared()) {
+      const Status status = co_await attempt.prepare_reads();
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+    }
+    request.context = attempt.get_read_context();
+    const KeyRange& unread = scan.get_unread_range();
+    Result<GetRangeReply> reply = co_await attempt.get_context().storage.read_shard(
+        *attempt.get_tenant(), {unread.begin, unread.end, options.is_reverse}, request);
+    if (!reply.is_ok()) co_return co_await attempt.translate_error(reply.get_error());
+    scan.add_reply(request.range, *std::move(reply));
+  }
+  const auto [begin, end] = scan.get_covered_range();
+  if (writes != nullptr) CIRRUS_CO_RETURN_IF_ERROR(writes->check_readable(begin, end));
+  if (options.isolation == Isolation::serializable) {
+    attempt.get_writes().add_read_conflict(begin, end, writes.get());
+  }
+  co_return scan.take_result();
+}
+
+Task<Result<RangeResult>> read_selected_range(Attempt& attempt, KeySelector begin, KeySelector end,
+                                              RangeOptions options, WriteSnapshot writes) {
+  if (begin.offset == 1 && end.offset == 1) {
+    co_return co_await read_range(attempt, {get_base_key(begin), get_base_key(end)}, options,
+                                  std::move(writes));
+  }
+  if (begin.offset >= end.offset && get_base_key(begin) >= get_base_key(end)) {
+    co_return RangeResult{};
+  }
+  Result<ResolvedBound> lower = co_await resolve_bound(attempt, begin, writes);
+  CIRRUS_CO_RETURN_IF_ERROR(lower);
+  Result<ResolvedBound> upper = co_await resolve_bound(attempt, end, writes);
+  CIRRUS_CO_RETURN_IF_ERROR(upper);
+  Result<RangeResult> result =
+      co_await read_range(attempt, {lower->key, upper->key}, options, writes);
+  if (!result.is_ok() || options.isolation == Isolation::snapshot) co_return result;
+
+  // A scan that stopped before the far selector's base key does not depend on the keys beyond it.
+  if (result->has_more) {
+    const BytesView last_key = get_last_key(result->rows);
+    if (options.is_reverse && begin.offset < 1 && last_key >= lower->covered.end)
+      lower->covered = {};
+    if (!options.is_reverse && end.offset > 1 && last_key < upper->covered.begin)
+      upper->covered = {};
+  }
+  for (const KeyRange* covered : {&lower->covered, &upper->covered}) {
+    attempt.get_writes().add_read_conflict(covered->begin, covered->end, writes.get());
+  }
+  co_return result;
+}
+
+Task<Result<Bytes>> read_selected_key(Attempt& attempt, KeySelector selector, Isolation isolation,
+                                      WriteSnapshot writes) {
+  const bool is_forward = selector.offset > 0;
+  const int64_t count = is_forward ? selector.offset : int64_t{selector.offset} - 1;
+  const Result<KeyCount> counted =
+      co_await count_keys(attempt, get_base_key(selector), count, writes);
+  CIRRUS_CO_RETURN_IF_ERROR(counted);
+  if (isolation == Isolation::serializable) {
+    attempt.get_writes().add_read_conflict(counted->covered.begin, counted->covered.end,
+                                           writes.get());
+  }
+  co_return counted->last_key.value_or(is_forward ? Bytes(kUserKeyEnd) : Bytes());
+}
+
+Task<Result<EstimateSizeReply>> estimate_size(Attempt& attempt, KeyRange range,
+                                              uint64_t chunk_bytes) {
+  const Status status = co_await attempt.bind_tenant();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  EstimateSizeRequest request{attempt.get_tenant()->id, {}, chunk_bytes};
+  EstimateSizeReply total;
+  while (!range.is_empty()) {
+    Result<EstimateSizeReply> reply = co_await attempt.get_context().storage.read_shard(
+        *attempt.get_tenant(), {range.begin, range.end}, request);
+    if (!reply.is_ok()) co_return co_await attempt.translate_error(reply.get_error());
+    total.byte_count += reply->byte_count;
+    std::ranges::move(reply->split_keys, std::back_inserter(total.split_keys));
+    range.begin = request.range.end;
+    if (chunk_bytes != 0 && !range.is_empty()) total.split_keys.push_back(range.begin);
+  }
+  co_return total;
+}
+
+Task<Result<std::vector<Address>>> find_addresses(Attempt& attempt, Bytes key) {
+  const Status status = co_await attempt.bind_tenant();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const Result<ReplicaSet*> replicas =
+      co_await attempt.get_context().storage.locate_shard(*attempt.get_tenant(), {key});
+  if (!replicas.is_ok()) co_return co_await attempt.translate_error(replicas.get_error());
+  std::vector<Address> addresses;
+  for (const Replica* replica : (*replicas)->get_replicas()) {
+    addresses.push_back(replica->get_endpoint().address);
+  }
+  co_return addresses;
+}
+
+}  // namespace cirrus::client

@@ -1,0 +1,71 @@
+#include "client/replica_set.h"
+
+#include <algorithm>
+
+namespace cirrus::client {
+namespace {
+
+// Latencies below this are noise, and do not move requests to another connection.
+constexpr Duration kMinLatency = 500us;
+// An older latency is ignored, so that a replica that was slow once gets another request.
+constexpr Duration kLatencyLifetime = 1s;
+constexpr int kLatencySmoothing = 8;
+constexpr Duration kMinAvoidanceTime = 100ms;
+constexpr uint32_t kMaxAvoidanceDoublings = 5;
+constexpr Duration kAvoidedCost = 1000h;
+constexpr uint32_t kMaxRequestsPerChoice = 256;
+
+}  // namespace
+
+void Replica::record_reply(Instant send_time, Instant now) {
+  const Duration sample = now - send_time;
+  const bool is_expired = now - reply_time_ > kLatencyLifetime;
+  latency_ = is_expired ? sample : latency_ + (sample - latency_) / kLatencySmoothing;
+  reply_time_ = now;
+  failure_count_ = 0;
+}
+
+void Replica::record_failure(Instant now) {
+  if (now < avoided_until_) return;
+  avoided_until_ =
+      now + kMinAvoidanceTime * (1 << std::min(failure_count_++, kMaxAvoidanceDoublings));
+}
+
+Duration Replica::estimate_cost(Instant now) const {
+  if (now < avoided_until_) return kAvoidedCost + (avoided_until_ - now);
+  const bool is_expired = now - reply_time_ > kLatencyLifetime;
+  return (is_expired ? kMinLatency : std::max(latency_, kMinLatency)) * (outstanding_count_ + 1);
+}
+
+Replica& ReplicaSet::choose_replica(Instant now) {
+  if (choice_ == nullptr || now != choice_time_ || ++choice_use_count_ >= kMaxRequestsPerChoice) {
+    choice_ = *std::ranges::min_element(
+        replicas_, {}, [now](const Replica* replica) { return replica->estimate_cost(now); });
+    choice_time_ = now;
+    choice_use_count_ = 0;
+  }
+  return *choice_;
+}
+
+std::vector<Replica*> ReplicaSet::rank_replicas(Instant now) const {
+  std::vector<Replica*> ranking = replicas_;
+  std::ranges::sort(ranking, {},
+                    [now](const Replica* replica) { return replica->estimate_cost(now); });
+  return ranking;
+}
+
+ReplicaSet& ReplicaRegistry::get_replica_set(const std::vector<rpc::Endpoint>& endpoints) {
+  if (const auto found = replica_sets_.find(endpoints); found != replica_sets_.end()) {
+    return found->second;
+  }
+  std::vector<Replica*> members;
+  members.reserve(endpoints.size());
+  for (const rpc::Endpoint& endpoint : endpoints) {
+    members.push_back(&replicas_.try_emplace(endpoint, endpoint).first->second);
+  }
+  // Ties go to the first member, so each client needs its own order.
+  random_.shuffle(members);
+  return replica_sets_.try_emplace(endpoints, std::move(members)).first->second;
+}
+
+}  // namespace cirrus::client

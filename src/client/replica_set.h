@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/random.h"
+#include "rpc/message.h"
+
+namespace cirrus::client {
+
+// What this client has observed of one storage node.
+class Replica {
+ public:
+  explicit Replica(rpc::Endpoint endpoint) : endpoint_(std::move(endpoint)) {}
+
+  const rpc::Endpoint& get_endpoint() const { return endpoint_; }
+  Duration get_latency() const { return latency_; }
+
+  void begin_request() { ++outstanding_count_; }
+  void end_request() { --outstanding_count_; }
+  void record_reply(Instant send_time, Instant now);
+
+  // Makes the replica the last choice, for a time that grows with consecutive failures.
+  void record_failure(Instant now);
+
+  // The expected delay of one more request. Lower is better.
+  Duration estimate_cost(Instant now) const;
+
+ private:
+  rpc::Endpoint endpoint_;
+  uint32_t outstanding_count_ = 0;
+  uint32_t failure_count_ = 0;
+  Duration latency_{};
+  Instant reply_time_;
+  Instant avoided_until_ = Instant::min();
+};
+
+// The replicas of one team.
+class ReplicaSet {
+ public:
+  explicit ReplicaSet(std::vector<Replica*> replicas) : replicas_(std::move(replicas)) {}
+
+  // Returns the cheapest replica. The choice holds for a whole turn, up to a bounded number of
+  // requests, so that they share one write.
+  Replica& choose_replica(Instant now);
+
+  // Cheapest first.
+  std::vector<Replica*> rank_replicas(Instant now) const;
+
+  const std::vector<Replica*>& get_replicas() const { return replicas_; }
+
+ private:
+  std::vector<Replica*> replicas_;
+  Replica* choice_ = nullptr;
+  Instant choice_time_;
+  uint32_t choice_use_count_ = 0;
+};
+
+// Shares one Replica per storage node and one ReplicaSet per team among all cached shards.
+// References stay valid for the life of the registry.
+class ReplicaRegistry {
+ public:
+  explicit ReplicaRegistry(Random& random) : random_(random) {}
+
+  // Requires: `endpoints` is not empty.
+  ReplicaSet& get_replica_set(const std::vector<rpc::Endpoint>& endpoints);
+
+ private:
+  Random& random_;
+  std::map<rpc::Endpoint, Replica> replicas_;
+  std::map<std::vector<rpc::Endpoint>, ReplicaSet> replica_sets_;
+};
+
+}  // namespace cirrus::client

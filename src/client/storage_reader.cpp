@@ -1,0 +1,61 @@
+#include "client/storage_reader.h"
+
+#include "client/backoff.h"
+
+namespace cirrus::client {
+
+Task<Result<ReplicaSet*>> StorageReader::locate_shard(TenantShards& tenant, ShardTarget target) {
+  for (uint32_t failure_count = 0; find_shard(tenant, target).value == nullptr; ++failure_count) {
+    if (failure_count > 0) co_await back_off(failure_count);
+    KeyRange range = target.end.empty() ? make_single_key_range(target.begin)
+                                        : KeyRange{Bytes(target.begin), Bytes(target.end)};
+    const Status status =
+        co_await locations_.locate_shards(tenant, std::move(range), target.is_reverse);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return find_shard(tenant, target).value;
+}
+
+void StorageReader::forget_shard(TenantShards& tenant, const ShardTarget& target) {
+  CIRRUS_PROBE("client forgets a shard location");
+  const KeyRange range = find_shard(tenant, target).get_range();
+  tenant.shards.assign(range, nullptr);
+  tenant.shards.coalesce(range);
+}
+
+StorageReader::Reaction StorageReader::classify_error(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::transaction_too_old:
+    case ErrorCode::tenant_throttled:
+      return Reaction::report;
+    case ErrorCode::wrong_shard:
+      return Reaction::relocate;
+    case ErrorCode::future_version:
+    case ErrorCode::process_behind:
+    case ErrorCode::server_overloaded:
+      return Reaction::failover;
+    // These are permanent for one node only.
+    case ErrorCode::io_error:
+    case ErrorCode::data_corrupt:
+    case ErrorCode::wrong_cluster:
+    case ErrorCode::incompatible_protocol:
+      return Reaction::failover_relocate;
+    default:
+      return error.get_class() == ErrorClass::permanent ? Reaction::report
+                                                        : Reaction::failover_relocate;
+  }
+}
+
+Duration StorageReader::get_hedge_delay(const Replica& replica) const {
+  constexpr int kLatencyMultiple = 4;
+  constexpr Duration kMaxHedgeDelay = 500ms;
+  return std::max(options_.min_hedge_delay,
+                  std::min(kLatencyMultiple * replica.get_latency(), kMaxHedgeDelay));
+}
+
+Suspension StorageReader::back_off(uint32_t failure_count) {
+  return sleep_for(draw_backoff(runtime_.get_random(), failure_count, options_.min_backoff,
+                                options_.max_backoff));
+}
+
+}  // namespace cirrus::client

@@ -1,0 +1,182 @@
+#pragma once
+
+#include <list>
+
+#include "base/probe.h"
+#include "client/location_cache.h"
+#include "protocol/storage_messages.h"
+
+namespace cirrus::client {
+
+// Names the shard that a request goes to.
+struct ShardTarget {
+  BytesView begin;
+  // Empty for a single key.
+  BytesView end;
+  // Selects the last shard of the range instead of the first.
+  bool is_reverse = false;
+};
+
+// Sends reads to storage nodes, with hedging, failover and relocation.
+class StorageReader {
+ public:
+  StorageReader(rpc::Transport& transport, LocationCache& locations, const DatabaseOptions& options)
+      : transport_(transport),
+        runtime_(transport.get_runtime()),
+        locations_(locations),
+        options_(options) {}
+
+  // Reads from the first shard of `target`. If the request has a range, sets it to the part of
+  // `target` in that shard; `target` must then not point into it. Fails with transaction_too_old
+  // if no replica is reachable for kMaxReadDuration.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> read_shard(TenantShards& tenant, ShardTarget target,
+                                                   Request& request);
+
+  // Returns the replicas of the first shard of `target`, which is then in the cache.
+  Task<Result<ReplicaSet*>> locate_shard(TenantShards& tenant, ShardTarget target);
+  static void forget_shard(TenantShards& tenant, const ShardTarget& target);
+
+ private:
+  static constexpr Duration kMaxReadDuration = 5s;
+
+  // A request in flight, counted against its replica.
+  template <typename Reply>
+  struct ReplicaCall {
+    ReplicaCall(Replica& target, rpc::Call<Reply> sent_call, Instant now)
+        : replica(target), call(std::move(sent_call)), send_time(now) {
+      replica.begin_request();
+    }
+    ReplicaCall(const ReplicaCall&) = delete;
+    ReplicaCall& operator=(const ReplicaCall&) = delete;
+    ~ReplicaCall() { replica.end_request(); }
+
+    Replica& replica;
+    rpc::Call<Reply> call;
+    Instant send_time;
+    // Set if the call failed and its result has been taken.
+    std::optional<Error> taken_error;
+  };
+
+  enum class Reaction : uint8_t {
+    report,             // Every replica would answer the same.
+    relocate,           // The cached location is stale.
+    failover,           // Try the other replicas, then report the error.
+    failover_relocate,  // Try the other replicas, then locate the shard again.
+  };
+
+  static Reaction classify_error(const Error& error);
+  static RangeMap<ReplicaSet*>::Entry find_shard(const TenantShards& tenant,
+                                                 const ShardTarget& target) {
+    return target.is_reverse ? tenant.shards.find_before(target.end)
+                             : tenant.shards.find(target.begin);
+  }
+  Duration get_hedge_delay(const Replica& replica) const;
+  Suspension back_off(uint32_t failure_count);
+
+  // Continues after `first` has failed or is late: adds one replica at a time, and returns the
+  // first conclusive answer.
+  template <typename Request, typename Reply = typename Request::Reply>
+  Task<Result<Reply>> hedge_read(const ReplicaSet& replicas, ReplicaCall<Reply>& first,
+                                 const Request& request);
+
+  rpc::Transport& transport_;
+  Runtime& runtime_;
+  LocationCache& locations_;
+  const DatabaseOptions& options_;
+};
+
+template <typename Request>
+Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& tenant,
+                                                                ShardTarget target,
+                                                                Request& request) {
+  using Reply = typename Request::Reply;
+  const Instant start_time = runtime_.get_time();
+  for (uint32_t failure_count = 0;; ++failure_count) {
+    if (find_shard(tenant, target).value == nullptr) {
+      const Result<ReplicaSet*> located = co_await locate_shard(tenant, target);
+      CIRRUS_CO_RETURN_IF_ERROR(located);
+    }
+    const auto shard = find_shard(tenant, target);
+    ReplicaSet& replicas = *shard.value;
+    if constexpr (requires { request.range; }) {
+      request.range.begin = std::max<BytesView>(target.begin, shard.begin);
+      request.range.end = std::min<BytesView>(target.end, shard.end);
+    }
+    {
+      Replica& replica = replicas.choose_replica(runtime_.get_time());
+      ReplicaCall<Reply> first(replica, transport_.call(replica.get_endpoint(), request),
+                               runtime_.get_time());
+      if (co_await first.call.wait(get_hedge_delay(replica))) {
+        Result<Reply> reply = first.call.take_result();
+        if (reply.is_ok()) {
+          replica.record_reply(first.send_time, runtime_.get_time());
+          co_return reply;
+        }
+        first.taken_error = reply.get_error();
+      }
+      Result<Reply> reply = co_await hedge_read(replicas, first, request);
+      if (reply.is_ok()) co_return reply;
+      const Reaction reaction = classify_error(reply.get_error());
+      if (reaction == Reaction::report || reaction == Reaction::failover) co_return reply;
+      if (runtime_.get_time() - start_time > kMaxReadDuration) {
+        CIRRUS_PROBE("client finds no replica for a read");
+        co_return make_error(ErrorCode::transaction_too_old, "no replica served the read: {}",
+                             reply.get_error().to_string());
+      }
+    }
+    forget_shard(tenant, target);
+    if (failure_count > 0) co_await back_off(failure_count);
+  }
+}
+
+template <typename Request, typename Reply>
+Task<Result<Reply>> StorageReader::hedge_read(const ReplicaSet& replicas, ReplicaCall<Reply>& first,
+                                              const Request& request) {
+  std::vector<Replica*> unused = replicas.rank_replicas(runtime_.get_time());
+  std::erase(unused, &first.replica);
+  Condition answered;
+  std::list<ReplicaCall<Reply>> hedges;
+  std::vector<ReplicaCall<Reply>*> pending{&first};
+  first.call.set_listener(answered);
+  std::optional<Error> failure;
+
+  while (true) {
+    const Instant now = runtime_.get_time();
+    const auto ready =
+        std::ranges::find_if(pending, [](auto* sent) { return sent->call.is_ready(); });
+    if (ready != pending.end()) {
+      ReplicaCall<Reply>& sent = **ready;
+      Result<Reply> reply =
+          sent.taken_error.has_value() ? *sent.taken_error : sent.call.take_result();
+      if (reply.is_ok()) {
+        sent.replica.record_reply(sent.send_time, now);
+        // The replicas that were asked earlier have been overtaken.
+        std::for_each(pending.begin(), ready,
+                      [now](auto* late) { late->replica.record_failure(now); });
+        co_return reply;
+      }
+      const Reaction reaction = classify_error(reply.get_error());
+      if (reaction == Reaction::report) co_return reply;
+      sent.replica.record_failure(now);
+      if (reaction == Reaction::relocate) co_return reply;
+      if (!failure.has_value() || reaction == Reaction::failover) failure = reply.get_error();
+      pending.erase(ready);
+      continue;
+    }
+    if (unused.empty()) {
+      if (pending.empty()) co_return *failure;
+      if (!co_await answered.wait(kMaxReadDuration)) co_return Error{ErrorCode::timed_out, {}};
+      continue;
+    }
+    CIRRUS_PROBE("client sends a read to another replica");
+    Replica& replica = *unused.front();
+    unused.erase(unused.begin());
+    pending.push_back(
+        &hedges.emplace_back(replica, transport_.call(replica.get_endpoint(), request), now));
+    pending.back()->call.set_listener(answered);
+    co_await answered.wait(get_hedge_delay(replica));
+  }
+}
+
+}  // namespace cirrus::client

@@ -1,0 +1,308 @@
+#include "client/transaction.h"
+
+#include "client/backoff.h"
+#include "client/reads.h"
+#include "client/watch_state.h"
+
+namespace cirrus {
+namespace {
+
+using client::Attempt;
+
+Status check_range_bounds(BytesView begin, BytesView end) {
+  return client::check_user_bound(std::max(begin, end));
+}
+
+Status check_ordered_range(BytesView begin, BytesView end) {
+  if (begin > end) {
+    return make_error(ErrorCode::inverted_range, "begin key {} is greater than end key {}",
+                      escape_bytes(begin), escape_bytes(end));
+  }
+  if (begin == kMetadataVersionKey && KeyRangeView{begin, end}.is_single_key()) return {};
+  return check_range_bounds(begin, end);
+}
+
+KeyRange truncate_range(KeyRange range) {
+  range.begin.resize(client::truncate_bound(range.begin).size());
+  range.end.resize(client::truncate_bound(range.end).size());
+  return range;
+}
+
+Task<Status> sleep_before_retry(Duration delay) {
+  if (delay > Duration::zero()) co_await sleep_for(delay);
+  co_return Status();
+}
+
+}  // namespace
+
+Transaction::Transaction(Database& database)
+    : Transaction(database, database.get_default_tenant()) {}
+
+Transaction::Transaction(Database& database, Tenant tenant)
+    : context_(*database.context_),
+      tenant_(std::move(tenant)),
+      options_(context_.options.transaction),
+      start_time_(context_.runtime.get_time()),
+      id_(++context_.last_transaction_id),
+      attempt_(std::make_shared<Attempt>(context_, tenant_.entry_)) {}
+
+Transaction::~Transaction() { cancel(); }
+
+Duration Transaction::get_remaining_time() const {
+  if (options_.timeout == kNoTimeout) return kNoTimeout;
+  return options_.timeout - (context_.runtime.get_time() - start_time_);
+}
+
+std::shared_ptr<const client::WriteIndex> Transaction::get_visible_writes(Isolation isolation) {
+  const bool are_visible = options_.is_read_your_writes && (isolation == Isolation::serializable ||
+                                                            options_.is_snapshot_read_your_writes);
+  return are_visible ? attempt_->get_write_index() : nullptr;
+}
+
+template <typename Value, typename Start>
+Task<Result<Value>> Transaction::run_read(Status argument_status, Start start_read) {
+  const Attempt::ReadGuard attempt(attempt_);
+  CIRRUS_CO_RETURN_IF_ERROR(attempt->check_usable());
+  CIRRUS_CO_RETURN_IF_ERROR(argument_status);
+  Result<Value> result =
+      co_await attempt->run_interruptibly(start_read(*attempt), get_remaining_time());
+  if (!result.is_ok()) attempt->record_read_failure(result.get_error());
+  co_return result;
+}
+
+Task<Result<Version>> Transaction::get_read_version() {
+  const std::shared_ptr<Attempt> attempt = attempt_;
+  CIRRUS_CO_RETURN_IF_ERROR(attempt->check_no_write_failed());
+  co_return co_await attempt->run_interruptibly(attempt->obtain_read_version(),
+                                                get_remaining_time());
+}
+
+void Transaction::set_read_version(Version version) { attempt_->set_read_version(version); }
+
+Task<Result<std::optional<Bytes>>> Transaction::get(Bytes key, Isolation isolation) {
+  Status key_status = client::check_readable_key(key);
+  return run_read<std::optional<Bytes>>(
+      std::move(key_status), [this, key = std::move(key), isolation](Attempt& attempt) mutable {
+        Result<client::KeyWrite> write = find_visible_write(key, isolation);
+        return client::read_value(attempt, std::move(key), std::move(write), isolation);
+      });
+}
+
+Result<client::KeyWrite> Transaction::find_visible_write(BytesView key, Isolation isolation) {
+  // No stored key is this long.
+  if (key.size() > kMaxKeyBytes) return client::KeyWrite{.is_independent = true};
+  const client::WriteSnapshot writes = get_visible_writes(isolation);
+  if (writes == nullptr) return client::KeyWrite{};
+  return writes->find_write(key);
+}
+
+Task<Result<Bytes>> Transaction::get_key(KeySelector selector, Isolation isolation) {
+  Status key_status = client::check_user_bound(selector.key);
+  return run_read<Bytes>(std::move(key_status), [this, selector = std::move(selector),
+                                                 isolation](Attempt& attempt) mutable {
+    return client::read_selected_key(attempt, std::move(selector), isolation,
+                                     get_visible_writes(isolation));
+  });
+}
+
+Task<Result<RangeResult>> Transaction::get_range(KeyRange range, RangeOptions options) {
+  Status range_status = check_range_bounds(range.begin, range.end);
+  return run_read<RangeResult>(
+      std::move(range_status), [this, range = std::move(range), options](Attempt& attempt) mutable {
+        return client::read_range(attempt, truncate_range(std::move(range)), options,
+                                  get_visible_writes(options.isolation));
+      });
+}
+
+Task<Result<RangeResult>> Transaction::get_range(KeySelector begin, KeySelector end,
+                                                 RangeOptions options) {
+  Status range_status = check_range_bounds(begin.key, end.key);
+  return run_read<RangeResult>(
+      std::move(range_status),
+      [this, begin = std::move(begin), end = std::move(end), options](Attempt& attempt) mutable {
+        return client::read_selected_range(attempt, std::move(begin), std::move(end), options,
+                                           get_visible_writes(options.isolation));
+      });
+}
+
+Task<Result<EstimateSizeReply>> Transaction::estimate_size(KeyRange range, uint64_t chunk_bytes) {
+  Status range_status = check_ordered_range(range.begin, range.end);
+  return run_read<EstimateSizeReply>(
+      std::move(range_status), [range = std::move(range), chunk_bytes](Attempt& attempt) mutable {
+        return client::estimate_size(attempt, truncate_range(std::move(range)), chunk_bytes);
+      });
+}
+
+Task<Result<uint64_t>> Transaction::estimate_range_size(KeyRange range) {
+  const Result<EstimateSizeReply> estimate = co_await estimate_size(std::move(range), 0);
+  CIRRUS_CO_RETURN_IF_ERROR(estimate);
+  co_return estimate->byte_count;
+}
+
+Task<Result<std::vector<Bytes>>> Transaction::get_range_split_points(KeyRange range,
+                                                                     uint64_t chunk_bytes) {
+  Result<EstimateSizeReply> estimate =
+      co_await estimate_size(range, std::max<uint64_t>(chunk_bytes, 1));
+  CIRRUS_CO_RETURN_IF_ERROR(estimate);
+  std::vector<Bytes> keys = std::move(estimate->split_keys);
+  keys.insert(keys.begin(), std::move(range.begin));
+  keys.push_back(std::move(range.end));
+  co_return keys;
+}
+
+Task<Result<std::vector<Address>>> Transaction::get_addresses(Bytes key) {
+  Status key_status = client::check_readable_key(key);
+  key.resize(std::min(key.size(), kMaxKeyBytes));
+  return run_read<std::vector<Address>>(
+      std::move(key_status),
+      [key = std::move(key)](Attempt& attempt) { return client::find_addresses(attempt, key); });
+}
+
+void Transaction::set(BytesView key, BytesView value) {
+  attempt_->add_mutation({MutationType::set, key, value});
+}
+
+void Transaction::clear(BytesView key) { attempt_->add_mutation({MutationType::clear, key, {}}); }
+
+void Transaction::clear_range(BytesView begin, BytesView end) {
+  if (begin > end) return attempt_->record_write_failure(check_ordered_range(begin, end));
+  attempt_->add_mutation({MutationType::clear_range, begin, end});
+}
+
+void Transaction::apply_atomic(MutationType type, BytesView key, BytesView operand) {
+  if (is_atomic_operation(type) || type == MutationType::set_versionstamped_key ||
+      type == MutationType::set_versionstamped_value) {
+    return attempt_->add_mutation({type, key, operand});
+  }
+  attempt_->record_write_failure(make_error(ErrorCode::invalid_mutation_type,
+                                            "mutation type {} is not an atomic operation",
+                                            static_cast<int>(type)));
+}
+
+void Transaction::skip_next_write_conflict() { attempt_->get_writes().skip_next_write_conflict(); }
+
+Status Transaction::add_read_conflict_range(BytesView begin, BytesView end) {
+  CIRRUS_RETURN_IF_ERROR(attempt_->check_usable());
+  CIRRUS_RETURN_IF_ERROR(check_ordered_range(begin, end));
+  attempt_->get_writes().add_read_conflict(client::truncate_bound(begin),
+                                           client::truncate_bound(end),
+                                           get_visible_writes(Isolation::serializable).get());
+  return {};
+}
+
+Status Transaction::add_write_conflict_range(BytesView begin, BytesView end) {
+  CIRRUS_RETURN_IF_ERROR(attempt_->check_usable());
+  CIRRUS_RETURN_IF_ERROR(check_ordered_range(begin, end));
+  attempt_->get_writes().add_write_conflict(client::truncate_bound(begin),
+                                            client::truncate_bound(end));
+  return {};
+}
+
+void Transaction::fail_attempt(Error error) { attempt_->record_write_failure(std::move(error)); }
+
+Watch Transaction::watch(Bytes key) {
+  Result<client::KeyWrite> write = prepare_watch(key);
+  if (!write.is_ok())
+    return Watch(std::make_shared<client::WatchState>(context_, write.get_error()));
+  return Watch(std::make_shared<client::WatchState>(attempt_, std::move(key), *std::move(write),
+                                                    get_remaining_time()));
+}
+
+Result<client::KeyWrite> Transaction::prepare_watch(BytesView key) {
+  CIRRUS_RETURN_IF_ERROR(attempt_->check_usable());
+  if (!options_.is_read_your_writes) return Error{ErrorCode::watches_disabled, {}};
+  CIRRUS_RETURN_IF_ERROR(client::check_readable_key(key));
+  CIRRUS_RETURN_IF_ERROR(check_key(key));
+  if (context_.watch_count >= context_.options.max_watch_count) {
+    return make_error(ErrorCode::too_many_watches, "{} watches are open, which is max_watch_count",
+                      context_.watch_count);
+  }
+  return find_visible_write(key, Isolation::serializable);
+}
+
+size_t Transaction::get_approximate_size() const { return attempt_->get_writes().get_byte_size(); }
+
+Task<Status> Transaction::commit() {
+  const std::shared_ptr<Attempt> attempt = attempt_;
+  if (const Status status = attempt->check_usable(); !status.is_ok()) {
+    attempt->interrupt(status.get_error());
+    co_return status;
+  }
+  attempt->get_writes().get_request().transaction_id = id_;
+  attempt->get_writes().get_request().conflict_count = conflict_count_;
+  const Status status = co_await attempt->run_interruptibly(
+      attempt->commit(options_.size_limit_bytes), get_remaining_time());
+  co_return attempt->is_committed() ? Status() : status;
+}
+
+std::optional<CommitPosition> Transaction::get_commit_position() const {
+  const std::optional<CommitReply>& reply = attempt_->get_commit_reply();
+  if (!reply.has_value()) return std::nullopt;
+  return CommitPosition{reply->version, reply->batch_index};
+}
+
+Task<Result<Bytes>> Transaction::get_versionstamp() {
+  const std::shared_ptr<Attempt> attempt = attempt_;
+  static_cast<void>(
+      co_await attempt->run_interruptibly(attempt->wait_for_commit(), get_remaining_time()));
+  // The transaction may be reset between its commit and this point, so the commit decides.
+  const Status status = co_await attempt->wait_for_commit();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const std::optional<CommitReply>& reply = attempt->get_commit_reply();
+  if (!reply.has_value()) co_return Error{ErrorCode::no_commit_version, {}};
+  co_return make_versionstamp(reply->version, reply->batch_index);
+}
+
+std::optional<Version> Transaction::find_read_version() const {
+  return attempt_->get_read_version();
+}
+
+std::optional<TenantId> Transaction::find_tenant_id() const {
+  if (attempt_->get_tenant() == nullptr) return std::nullopt;
+  return attempt_->get_tenant()->id;
+}
+
+Task<Status> Transaction::on_error(Error error) {
+  const std::shared_ptr<Attempt> attempt = attempt_;
+  const bool is_retried =
+      (error.get_class() == ErrorClass::retryable ||
+       error.code == ErrorCode::commit_unknown_result) &&
+      (!options_.retry_limit.has_value() || retry_count_ < *options_.retry_limit);
+  const Duration delay = is_retried ? draw_retry_delay(error.code) : Duration::zero();
+  const Status status =
+      co_await attempt->run_interruptibly(sleep_before_retry(delay), get_remaining_time());
+  // After an interruption, this Transaction may no longer exist.
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  cancel();
+  if (!is_retried) co_return error;
+  ++retry_count_;
+  if (error.code == ErrorCode::not_committed) ++conflict_count_;
+  attempt_ = std::make_shared<Attempt>(context_, tenant_.entry_);
+  co_return Status();
+}
+
+Duration Transaction::draw_retry_delay(ErrorCode code) {
+  // The commit proxy holds a conflict's reply until a retry is likely to succeed.
+  if (code == ErrorCode::not_committed) return Duration::zero();
+  constexpr Duration kMaxVersionErrorDelay = 10ms;
+  const bool is_version_error =
+      code == ErrorCode::transaction_too_old || code == ErrorCode::future_version;
+  const Duration max_delay =
+      std::min(options_.max_retry_delay, is_version_error ? kMaxVersionErrorDelay : kNoTimeout);
+  return client::draw_backoff(context_.runtime.get_random(), retry_count_,
+                              context_.options.min_backoff, max_delay);
+}
+
+void Transaction::cancel() { attempt_->interrupt({ErrorCode::transaction_cancelled, {}}); }
+
+void Transaction::reset() {
+  cancel();
+  options_ = context_.options.transaction;
+  start_time_ = context_.runtime.get_time();
+  id_ = ++context_.last_transaction_id;
+  retry_count_ = 0;
+  conflict_count_ = 0;
+  attempt_ = std::make_shared<Attempt>(context_, tenant_.entry_);
+}
+
+}  // namespace cirrus

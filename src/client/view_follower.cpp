@@ -1,0 +1,87 @@
+#include "client/view_follower.h"
+
+#include "base/probe.h"
+#include "client/backoff.h"
+
+namespace cirrus::client {
+
+ViewFollower::ViewFollower(rpc::Transport& transport, ClusterFile cluster_file,
+                           const DatabaseOptions& options)
+    : transport_(transport),
+      runtime_(transport.get_runtime()),
+      options_(options),
+      discovery_(transport, std::move(cluster_file), options.on_cluster_file_change),
+      stream_task_(runtime_.get_scheduler()),
+      tasks_(runtime_.get_scheduler()) {
+  tasks_.spawn(follow_controllers());
+}
+
+Task<Status> ViewFollower::wait_for_view(Duration timeout) {
+  const Instant start_time = runtime_.get_time();
+  while (!view_.has_value()) {
+    const Duration elapsed = runtime_.get_time() - start_time;
+    const bool is_refused = connection_error_.get_class() == ErrorClass::permanent;
+    if (is_refused || elapsed >= timeout) co_return connection_error_;
+    co_await view_changed_.wait(timeout == kNoTimeout ? timeout : timeout - elapsed);
+  }
+  co_return Status();
+}
+
+void ViewFollower::suspect_view() {
+  is_view_suspected_ = true;
+  view_suspected_.notify_all();
+}
+
+Suspension ViewFollower::back_off(uint32_t failure_count) {
+  suspect_view();
+  return view_changed_.wait(draw_backoff(runtime_.get_random(), failure_count, options_.min_backoff,
+                                         options_.max_backoff));
+}
+
+Task<> ViewFollower::follow_controllers() {
+  // Searches slow down while they find nothing new, as under overload, to spare the coordinators.
+  constexpr uint32_t kSearchesPerDoubling = 16;
+  constexpr int kMaxSlowdown = 4;
+  while (true) {
+    Result<Address> controller = co_await discovery_.find_controller();
+    if (controller.is_ok()) {
+      // Opening the stream again also exposes a connection that the peer has silently lost.
+      stream_task_.cancel_all();
+      stream_task_.spawn(read_views(*std::move(controller)));
+    } else {
+      connection_error_ = controller.get_error();
+      if (!view_.has_value()) view_changed_.notify_all();
+    }
+    is_view_suspected_ = false;
+    co_await sleep_for(draw_backoff(runtime_.get_random(), search_count_++ / kSearchesPerDoubling,
+                                    options_.stall_timeout, kMaxSlowdown * options_.stall_timeout));
+    while (view_.has_value() && !is_view_suspected_) co_await view_suspected_.wait();
+  }
+}
+
+Task<> ViewFollower::read_views(Address controller) {
+  connection_error_ = make_error(ErrorCode::unavailable, "the controller at {} has no view yet",
+                                 controller.to_string());
+  rpc::Stream<ClientView> stream =
+      transport_.open_stream({controller, kControllerService}, WatchClientViewRequest{});
+  while (true) {
+    Result<ClientView> view = co_await stream.read_next();
+    if (!view.is_ok()) {
+      CIRRUS_PROBE("client loses the view stream");
+      suspect_view();
+      co_return;
+    }
+    if (!view_.has_value() || view->id > view_->id) adopt_view(*std::move(view));
+  }
+}
+
+void ViewFollower::adopt_view(ClientView view) {
+  runtime_.log(Severity::debug, "client_view_changed", "generation {}, view {}.{}", view.generation,
+               view.id.ballot, view.id.sequence);
+  discovery_.update_coordinators(view.coordinators);
+  view_ = std::move(view);
+  search_count_ = 0;
+  view_changed_.notify_all();
+}
+
+}  // namespace cirrus::client

@@ -1,0 +1,108 @@
+#include "client/watch.h"
+
+#include "client/backoff.h"
+#include "client/reads.h"
+#include "client/watch_state.h"
+
+namespace cirrus {
+namespace {
+
+Task<Status> wait_for_outcome(std::shared_ptr<client::WatchState> state) {
+  co_return co_await state->get_outcome();
+}
+
+}  // namespace
+
+Task<Status> Watch::wait_for_change() const { return wait_for_outcome(state_); }
+
+namespace client {
+
+WatchState::WatchState(DatabaseContext& context, Error error)
+    : context_(context), tasks_(context.runtime.get_scheduler()) {
+  outcome_.set_value(std::move(error));
+}
+
+WatchState::WatchState(const std::shared_ptr<Attempt>& attempt, Bytes key, KeyWrite write,
+                       Duration timeout)
+    : context_(attempt->get_context()),
+      request_{.key = std::move(key)},
+      tasks_(context_.runtime.get_scheduler()) {
+  ++context_.watch_count;
+  tasks_.spawn(run(attempt,
+                   read_value_and_commit(attempt, Attempt::ReadGuard(attempt), std::move(write)),
+                   timeout));
+}
+
+WatchState::~WatchState() {
+  if (!outcome_.is_ready()) --context_.watch_count;
+}
+
+Task<> WatchState::run(std::shared_ptr<Attempt> attempt, Task<Status> read, Duration timeout) {
+  Status status = co_await attempt->run_interruptibly(std::move(read), timeout);
+  // The transaction may be reset between its commit and this point, so the commit decides.
+  if (!status.is_ok() && tenant_ != nullptr) status = co_await attempt->wait_for_commit();
+  if (status.is_ok()) {
+    request_.context = attempt->get_read_context();
+    if (const std::optional<CommitReply>& commit = attempt->get_commit_reply()) {
+      request_.context = {tenant_->id, commit->version};
+    }
+    attempt = nullptr;
+    status = co_await wait_for_change();
+  }
+  --context_.watch_count;
+  outcome_.set_value(std::move(status));
+}
+
+Task<Status> WatchState::read_value_and_commit(std::shared_ptr<Attempt> attempt,
+                                               std::optional<Attempt::ReadGuard> guard,
+                                               KeyWrite write) {
+  const Status status = co_await attempt->prepare_reads();
+  Result<std::optional<Bytes>> value = status.is_ok() ? Error{} : status.get_error();
+  if (status.is_ok()) {
+    value = co_await read_value(*attempt, request_.key, std::move(write), Isolation::snapshot);
+  }
+  if (!value.is_ok()) {
+    attempt->record_read_failure(value.get_error());
+    co_return value.get_error();
+  }
+  request_.value = *std::move(value);
+  tenant_ = attempt->get_tenant();
+  guard.reset();
+  co_return co_await attempt->wait_for_commit();
+}
+
+Task<Status> WatchState::wait_for_change() {
+  Random& random = context_.runtime.get_random();
+  const DatabaseOptions& options = context_.options;
+  const ShardTarget target{request_.key};
+  uint32_t failure_count = 0;
+  for (size_t rotation = static_cast<uint32_t>(random.draw_bits());; ++rotation) {
+    const Result<ReplicaSet*> replica_set =
+        co_await context_.storage.locate_shard(*tenant_, target);
+    CIRRUS_CO_RETURN_IF_ERROR(replica_set);
+    const std::vector<Replica*>& replicas = (*replica_set)->get_replicas();
+    rpc::Stream<WatchFired> stream = context_.transport.open_stream(
+        replicas[rotation % replicas.size()]->get_endpoint(), request_);
+    // The stream is not monitored, so only the renewal leaves a frozen or lagging replica.
+    const Result<WatchFired> fired = co_await stream.read_next(
+        random.draw_duration(options.watch_renewal_interval / 2, options.watch_renewal_interval));
+    if (fired.is_ok() || fired.get_error().get_class() == ErrorClass::permanent) {
+      co_return fired.to_status();
+    }
+    if (fired.has_error(ErrorCode::timed_out)) {
+      failure_count = 0;
+    } else {
+      CIRRUS_PROBE("client moves a watch after a failure");
+      StorageReader::forget_shard(*tenant_, target);
+      co_await sleep_for(
+          draw_backoff(random, failure_count++, options.min_backoff, options.max_backoff));
+    }
+    const Future<Result<Version>> read_version = context_.read_versions.request_read_version();
+    const Result<Version>& version = co_await read_version;
+    CIRRUS_CO_RETURN_IF_ERROR(version);
+    request_.context = {tenant_->id, *version};
+  }
+}
+
+}  // namespace client
+}  // namespace cirrus

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/key_range.h"
+#include "client/range_set.h"
+#include "protocol/mutation.h"
+
+namespace cirrus::client {
+
+// The combined effect of a transaction's writes on one key. The default has no effect.
+struct KeyWrite {
+  struct Operation {
+    MutationType type;
+    Bytes operand;
+  };
+
+  // Whether the key's value is `value`, whatever the database holds.
+  bool is_independent = false;
+  std::optional<Bytes> value;
+  // If dependent: the atomic operations to apply to the stored value.
+  std::vector<Operation> operations;
+
+  std::optional<Bytes> apply_to(std::optional<Bytes> stored_value) const;
+};
+
+// Returns the keys that a set_versionstamped_key can write in a commit after `read_version`.
+KeyRange get_versionstamp_range(BytesView key_parameter, Version read_version);
+
+// A transaction's writes in key order, for read-your-writes.
+class WriteIndex {
+ public:
+  using KeyWrites = std::map<Bytes, KeyWrite, std::less<>>;
+
+  // `read_version` is 0 while unknown. Requires: `mutation` is valid.
+  void apply(const MutationView& mutation, Version read_version);
+
+  // Fails with accessed_unreadable.
+  Result<KeyWrite> find_write(BytesView key) const;
+  Status check_readable(BytesView begin, BytesView end) const;
+
+  bool intersects(BytesView begin, BytesView end) const;
+
+  // A key write takes precedence over a cleared range.
+  const KeyWrites& get_key_writes() const { return key_writes_; }
+  const RangeSet& get_cleared_ranges() const { return cleared_; }
+
+  // Appends the parts of [begin, end) in which a read depends on the database.
+  void append_dependent_ranges(BytesView begin, BytesView end, KeyRangeList& ranges) const;
+
+ private:
+  KeyWrite& get_or_create_write(BytesView key);
+  void append_ranges_between_writes(BytesView begin, BytesView end, KeyRangeList& ranges) const;
+
+  KeyWrites key_writes_;
+  RangeSet cleared_;
+  RangeSet unreadable_;
+};
+
+}  // namespace cirrus::client
