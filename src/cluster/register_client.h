@@ -1,8 +1,9 @@
 #pragma once
 
-#include <memory>
+#include <optional>
+#include <vector>
 
-#include "protocol/cluster_state.h"
+#include "protocol/coordinator_messages.h"
 #include "rpc/transport.h"
 
 namespace cirrus {
@@ -11,8 +12,8 @@ namespace cirrus {
 // has its own deadline.
 class RegisterClient {
  public:
-  RegisterClient(rpc::Transport& transport, std::vector<Address> coordinators);
-  ~RegisterClient();
+  RegisterClient(rpc::Transport& transport, std::vector<Address> coordinators)
+      : transport_(transport), contacts_(std::move(coordinators)) {}
 
   // Claims the register with a ballot above all earlier ones, so that no earlier claimant can
   // write again, and returns its value. The value may come from a write that reached no quorum:
@@ -25,11 +26,21 @@ class RegisterClient {
   Task<Status> write(ClusterState state);
 
   // The ballot of the last successful claim. No other claim succeeds with the same ballot.
-  uint64_t get_ballot() const;
+  uint64_t get_ballot() const { return ballot_.number; }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  Task<Status> find_newest_value();
+  Task<Status> claim_newest_value();
+  Task<Status> write_value(RegisterValue value);
+  Task<Status> finish_membership_change();
+
+  rpc::Transport& transport_;
+  std::vector<Address> contacts_;
+  // The highest promise and the newest value that any coordinator has reported.
+  RegisterState known_state_;
+  Ballot ballot_;
+  // The value that the next write replaces; empty unless this client holds a claim.
+  std::optional<RegisterValue> current_value_;
 };
 
 // Writes the first value of the register. Every coordinator must be running and must not belong
@@ -37,5 +48,11 @@ class RegisterClient {
 // cluster_already_exists.
 Task<Status> create_cluster(rpc::Transport& transport, std::vector<Address> coordinators,
                             ClusterConfiguration configuration, VersionLimits limits);
+
+// Makes the running nodes at `new_coordinators` the coordinators, without a majority of the
+// current ones, and copies to them the newest value that any of them or of `old_coordinators`
+// holds. That value may be stale, and the missing coordinators must never return.
+Task<Status> force_coordinators(rpc::Transport& transport, std::vector<Address> old_coordinators,
+                                std::vector<Address> new_coordinators);
 
 }  // namespace cirrus

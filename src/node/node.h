@@ -8,6 +8,7 @@
 #include "roles/coordinator/coordinator.h"
 #include "roles/distributor/distributor.h"
 #include "roles/log/log.h"
+#include "roles/rate_limiter/rate_limiter.h"
 #include "roles/read_version_proxy/read_version_proxy.h"
 #include "roles/resolver/resolver.h"
 #include "roles/sequencer/sequencer.h"
@@ -25,6 +26,7 @@ struct RoleOptions {
   LogOptions log;
   StorageOptions storage;
   DistributorOptions distributor;
+  RateLimiterOptions rate_limiter;
 };
 
 struct NodeOptions {

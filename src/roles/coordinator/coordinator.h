@@ -1,7 +1,38 @@
 #pragma once
 
+#include <memory>
+
+#include "cluster/role.h"
+#include "protocol/coordinator_messages.h"
+
 namespace cirrus {
 
-struct CoordinatorOptions {};
+struct CoordinatorOptions {
+  // A controller that has been silent for this long loses its nomination.
+  Duration election_lease = 1000ms;
+  // An adoption that has enough answers waits this long for the remaining peers.
+  Duration adoption_straggler_timeout = 250ms;
+  Duration adoption_retry_delay = 200ms;
+};
+
+// One replica of the register, and one voter in the election. Every node runs it, so that any
+// node can join the coordinators, and a former coordinator can name the current ones.
+class Coordinator : public Role {
+ public:
+  virtual bool is_member() const = 0;
+
+  // Reports a membership that other coordinators have confirmed.
+  virtual void observe_membership(const Membership& membership) = 0;
+};
+
+// The name of the coordinator's only file in the data directory.
+inline constexpr const char* kCoordinatorFileName = "coordinator";
+
+// Writes the empty state of a new node. Blocking. Afterwards, a missing file counts as damage.
+Status format_coordinator_file(FileSystem& file_system);
+
+// Fails with unsupported_format.
+Task<Result<std::unique_ptr<Coordinator>>> open_coordinator(RoleContext context,
+                                                            CoordinatorOptions options);
 
 }  // namespace cirrus

@@ -1,0 +1,55 @@
+#include "cluster/controller_discovery.h"
+
+#include <algorithm>
+
+#include "cluster/call_set.h"
+#include "cluster/election_tally.h"
+
+namespace cirrus {
+namespace {
+
+constexpr Duration kAnswerTimeout = 1500ms;
+
+// How long to wait for the other coordinators when a majority has answered but disagrees.
+constexpr Duration kStragglerTimeout = 100ms;
+
+}  // namespace
+
+ControllerDiscovery::ControllerDiscovery(rpc::Transport& transport, ClusterFile cluster_file,
+                                         ChangeCallback on_change)
+    : transport_(transport),
+      cluster_file_(std::move(cluster_file)),
+      on_change_(std::move(on_change)) {}
+
+Task<Result<Address>> ControllerDiscovery::find_controller() {
+  ElectionTally tally(cluster_file_.coordinators);
+  CallSet<Address, ElectionState> calls(transport_.get_runtime(), kAnswerTimeout);
+  HashSet<Address> asked_addresses;
+  std::optional<Candidacy> nominee;
+  while (!nominee.has_value() || !nominee->is_elected) {
+    for (const Address& address : tally.get_contacts()) {
+      if (!asked_addresses.insert(address).second) continue;
+      calls.add(address, transport_.call({address, kCoordinatorService}, GetElectionRequest{}));
+    }
+    auto completion = co_await calls.read_next();
+    if (!completion.has_value()) break;
+    tally.record_answer(completion->key, std::move(completion->result));
+    nominee = tally.find_majority_nominee();
+    if (tally.has_answers_of_majority()) calls.shorten_timeout(kStragglerTimeout);
+  }
+
+  if (const std::optional<Membership>& membership = tally.get_confirmed_membership()) {
+    update_coordinators(get_addresses(membership->coordinators));
+  }
+  if (!nominee.has_value()) nominee = tally.find_likely_controller();
+  if (!nominee.has_value()) co_return tally.describe_missing_controller();
+  co_return nominee->address;
+}
+
+void ControllerDiscovery::update_coordinators(std::vector<Address> coordinators) {
+  if (std::ranges::is_permutation(coordinators, cluster_file_.coordinators)) return;
+  cluster_file_.coordinators = std::move(coordinators);
+  if (on_change_) on_change_(cluster_file_);
+}
+
+}  // namespace cirrus

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/coordinator_messages.h"
+
+namespace cirrus {
+
+// Combines the answers of the coordinators: who they are now, and whom they nominate. Any answer
+// may be stale, or come from a node that is no longer a coordinator.
+class ElectionTally {
+ public:
+  explicit ElectionTally(std::vector<Address> seeds);
+
+  // Replaces the previous answer of `address`.
+  void record_answer(const Address& address, Result<ElectionState> answer);
+
+  // The addresses to ask. Old ones are dropped only when a membership is confirmed.
+  const std::set<Address>& get_contacts() const { return contacts_; }
+
+  // The newest membership that any answer has named.
+  const std::optional<Membership>& get_membership() const { return membership_; }
+
+  // The newest membership that a majority of its own coordinators has reported as current.
+  const std::optional<Membership>& get_confirmed_membership() const { return confirmed_; }
+
+  bool has_answers_of_majority() const;
+
+  // The candidacy that a majority of the coordinators nominates.
+  std::optional<Candidacy> find_majority_nominee() const;
+
+  // The elected candidacy with the most nominations, however few.
+  std::optional<Candidacy> find_likely_controller() const;
+
+  // The permanent error, such as wrong_cluster, with which a majority of the contacts answers.
+  std::optional<Error> find_refusal_of_majority() const;
+
+  // Why no controller is known.
+  Error describe_missing_controller() const;
+
+ private:
+  struct NominationCount {
+    Candidacy candidacy;
+    size_t count = 0;
+  };
+
+  uint64_t find_most_common_instance() const;
+  std::vector<Error> get_refusals() const;
+  void update_membership();
+  void update_contacts();
+  std::vector<const ElectionState*> get_coordinator_states() const;
+  std::map<uint64_t, NominationCount> count_nominations() const;
+  size_t get_required_count() const { return get_majority_size(membership_->coordinators.size()); }
+
+  std::set<Address> contacts_;
+  std::map<Address, ElectionState> states_;
+  std::map<Address, Error> errors_;
+  std::optional<Membership> membership_;
+  std::optional<Membership> confirmed_;
+};
+
+}  // namespace cirrus

@@ -1,0 +1,58 @@
+#pragma once
+
+// The round trips from which the operations on the register are built.
+
+#include <string>
+#include <vector>
+
+#include "protocol/coordinator_messages.h"
+#include "rpc/transport.h"
+
+namespace cirrus {
+
+// Counts answers against one or more voter sets.
+class QuorumCounter {
+ public:
+  explicit QuorumCounter(std::vector<VoterSet> voter_sets) : voter_sets_(std::move(voter_sets)) {}
+
+  // Each voter once, with its address in the first set that lists it.
+  VoterSet get_voters() const;
+
+  void record_success(NodeId voter) { successes_.insert(voter); }
+  void record_failure(const NodeInfo& voter, const std::string& cause);
+
+  bool is_reached() const;
+  bool is_unreachable() const;
+
+  // Names each voter that failed, with its cause.
+  const std::string& describe_failures() const { return failure_description_; }
+
+ private:
+  std::vector<VoterSet> voter_sets_;
+  HashSet<NodeId> successes_;
+  HashSet<NodeId> failures_;
+  std::string failure_description_;
+};
+
+// Sends the claim or write `request` to its voter sets, and succeeds once a majority of each has
+// voted for it and confirmed its boot id. Merges every reply into `known_state`. Fails with
+// ballot_superseded if a voter refuses the ballot or, in a claim, holds a newer value with other
+// voter sets; otherwise with timed_out.
+Task<Status> run_vote(rpc::Transport& transport, VoteRequest request, RegisterState& known_state);
+
+struct RegisterSurvey {
+  std::vector<ReadRegisterReply> replies;
+  RegisterState newest_state;
+  std::vector<Error> errors;  // One for each address without a reply.
+};
+
+enum class SurveyExtent : uint8_t {
+  majority,  // Ends once a majority of the addresses has returned a value.
+  all,
+};
+
+// Reads the state at each address, without a vote.
+Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Address> addresses,
+                                     SurveyExtent extent);
+
+}  // namespace cirrus

@@ -1,0 +1,82 @@
+#include "node/campaign.h"
+
+#include "base/probe.h"
+
+namespace cirrus::node {
+namespace {
+
+constexpr uint32_t kPenaltyPerResignation = 4;
+constexpr Duration kResignationMemory = 60s;
+
+}  // namespace
+
+Campaign::Campaign(Random& random, Address address, Duration lease)
+    : random_(random), lease_(lease), candidacy_{draw_identifier(random), std::move(address)} {}
+
+void Campaign::set_penalty(std::optional<uint32_t> penalty) {
+  base_penalty_ = penalty;
+  if (!penalty.has_value() && is_elected()) end_term();
+}
+
+void Campaign::resign(Instant now) {
+  if (!is_elected()) return;
+  ++resignation_count_;
+  last_resignation_time_ = now;
+  end_term();
+}
+
+// A new id makes the nominations of the ended term void.
+void Campaign::end_term() {
+  candidacy_.id = draw_identifier(random_);
+  candidacy_.is_elected = false;
+  controller_.reset();
+}
+
+// New coordinators may hear of another candidate before they hear of the controller.
+void Campaign::observe_membership(const ElectionTally& tally, Instant now) {
+  if (!tally.get_membership().has_value()) return;
+  const uint64_t number = tally.get_membership()->number;
+  if (std::exchange(membership_number_, number) != number && controller_.has_value()) {
+    earliest_term_time_ = now + lease_ / 2;
+  }
+}
+
+void Campaign::update(const ElectionTally& tally, Instant now) {
+  const bool was_paused = now - std::exchange(last_update_time_, now) > lease_;
+  if (now - last_resignation_time_ > kResignationMemory) resignation_count_ = 0;
+  observe_membership(tally, now);
+  can_reach_majority_ = tally.has_answers_of_majority();
+  if (was_paused) {
+    // The coordinators have dropped the candidacy, and their answers in `tally` predate that.
+    CIRRUS_PROBE("a candidate was paused for longer than its lease");
+    const std::optional<Candidacy> controller = is_elected() ? std::nullopt : controller_;
+    end_term();
+    controller_ = controller;
+    return;
+  }
+
+  const std::optional<Candidacy> nominee = tally.find_majority_nominee();
+  if (nominee.has_value() && nominee->id == candidacy_.id) {
+    last_majority_time_ = now;
+    if (base_penalty_.has_value() && now >= earliest_term_time_) {
+      candidacy_.is_elected = true;
+      controller_ = candidacy_;
+    }
+  } else if (nominee.has_value() && nominee->is_elected) {
+    if (is_elected()) end_term();
+    controller_ = nominee;
+  } else if (is_elected() && now - last_majority_time_ > lease_) {
+    CIRRUS_PROBE("a controller loses the majority of the coordinators");
+    end_term();
+  }
+}
+
+// A candidate that reaches only a minority could keep its votes from one that can win.
+std::optional<Candidacy> Campaign::get_candidacy() const {
+  if (!base_penalty_.has_value() || !(is_elected() || can_reach_majority_)) return std::nullopt;
+  Candidacy candidacy = candidacy_;
+  candidacy.penalty = *base_penalty_ + kPenaltyPerResignation * resignation_count_;
+  return candidacy;
+}
+
+}  // namespace cirrus::node

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+
+#include "base/random.h"
+#include "cluster/election_tally.h"
+
+namespace cirrus::node {
+
+// One node's decisions in the election: whether it is a candidate, and who the controller is.
+// The election only gives liveness, so two nodes may briefly both consider themselves elected.
+class Campaign {
+ public:
+  Campaign(Random& random, Address address, Duration lease);
+
+  // An empty `penalty` withdraws the node. Among the candidates, the lowest penalty wins.
+  void set_penalty(std::optional<uint32_t> penalty);
+
+  // Ends the node's term, and ranks it below the candidates that have resigned less often.
+  void resign(Instant now);
+
+  // Call after each change of `tally`, and several times per lease.
+  void update(const ElectionTally& tally, Instant now);
+
+  // What to tell the coordinators.
+  std::optional<Candidacy> get_candidacy() const;
+
+  bool is_elected() const { return candidacy_.is_elected; }
+
+  // The last candidacy that a majority reported as elected; the node's own during its term.
+  const std::optional<Candidacy>& get_controller() const { return controller_; }
+
+ private:
+  void end_term();
+  void observe_membership(const ElectionTally& tally, Instant now);
+
+  Random& random_;
+  Duration lease_;
+  Candidacy candidacy_;
+  std::optional<Candidacy> controller_;
+  std::optional<uint32_t> base_penalty_;
+  uint32_t resignation_count_ = 0;
+  bool can_reach_majority_ = false;
+  uint64_t membership_number_ = 0;
+  Instant last_update_time_;
+  Instant last_majority_time_;
+  Instant last_resignation_time_;
+  Instant earliest_term_time_;
+};
+
+}  // namespace cirrus::node

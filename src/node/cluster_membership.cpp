@@ -1,0 +1,103 @@
+#include "node/cluster_membership.h"
+
+#include <algorithm>
+
+namespace cirrus::node {
+namespace {
+
+constexpr Duration kReportInterval = 5s;
+
+}  // namespace
+
+ClusterMembership::ClusterMembership(RoleContext context, const NodeOptions& options,
+                                     NodeIdentity identity, Elector& elector,
+                                     Coordinator& coordinator)
+    : context_(context),
+      options_(options),
+      identity_(std::move(identity)),
+      elector_(elector),
+      coordinator_(coordinator),
+      cluster_file_(options.cluster_file),
+      last_report_time_(context.runtime.get_time()),
+      tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(record_generations());
+}
+
+Task<> ClusterMembership::wait_until_joined() {
+  while (identity_.instance_id == 0) co_await joined_.wait();
+}
+
+Task<Error> ClusterMembership::follow_coordinators() {
+  while (true) {
+    CIRRUS_CO_RETURN_IF_ERROR(check_cluster());
+    report_missing_controller();
+    if (const std::optional<Membership>& membership =
+            elector_.get_tally().get_confirmed_membership()) {
+      coordinator_.observe_membership(*membership);
+      update_cluster_file(*membership);
+      if (identity_.instance_id == 0) {
+        const NodeIdentity joined{identity_.cluster_id, identity_.node_id, membership->instance_id};
+        co_await store(joined);
+        identity_ = joined;
+        joined_.notify_all();
+        context_.runtime.log(Severity::info, "cluster_joined", "instance {:x}", joined.instance_id);
+        continue;
+      }
+    }
+    co_await elector_.wait_for_change(kReportInterval);
+  }
+}
+
+Status ClusterMembership::check_cluster() const {
+  const ElectionTally& tally = elector_.get_tally();
+  const std::optional<Membership>& membership = tally.get_confirmed_membership();
+  if (identity_.instance_id == 0) {
+    // A node with data keeps trying: the fault may be on the other side.
+    const std::optional<Error> refusal = tally.find_refusal_of_majority();
+    return refusal.has_value() ? Status(*refusal) : Status();
+  }
+  if (!membership.has_value() || membership->instance_id == identity_.instance_id) return {};
+  return make_error(ErrorCode::wrong_cluster,
+                    "data directory {} belongs to instance {:x} of cluster '{}', but the "
+                    "coordinators run instance {:x}; use an empty data directory",
+                    context_.runtime.get_disk().get_file_system().get_root_path(),
+                    identity_.instance_id, identity_.cluster_id, membership->instance_id);
+}
+
+void ClusterMembership::update_cluster_file(const Membership& membership) {
+  std::vector<Address> coordinators = get_addresses(membership.coordinators);
+  if (std::ranges::is_permutation(coordinators, cluster_file_.coordinators)) return;
+  cluster_file_.coordinators = std::move(coordinators);
+  context_.runtime.log(Severity::info, "cluster_file_changed", "{}", cluster_file_.to_string());
+  if (options_.on_cluster_file_change) options_.on_cluster_file_change(cluster_file_);
+}
+
+void ClusterMembership::report_missing_controller() {
+  const Instant now = context_.runtime.get_time();
+  const ElectionTally& tally = elector_.get_tally();
+  if (tally.find_majority_nominee().has_value()) last_report_time_ = now;
+  if (now - last_report_time_ < 2 * kReportInterval) return;
+  last_report_time_ = now;
+  context_.runtime.log(Severity::warning, "controller_missing", "{}",
+                       tally.describe_missing_controller().message);
+}
+
+Task<> ClusterMembership::record_generations() {
+  while (true) {
+    co_await context_.views.wait_for_generation(identity_.newest_generation + 1);
+    identity_.newest_generation = context_.views.get()->get_generation().id;
+    co_await store(identity_);
+  }
+}
+
+Task<> ClusterMembership::store(NodeIdentity identity) {
+  Disk& disk = context_.runtime.get_disk();
+  const Future<Status> write =
+      disk.run(DiskLane::control, [&file_system = disk.get_file_system(), identity] {
+        return store_identity(file_system, identity);
+      });
+  const Status status = co_await write;
+  if (!status.is_ok()) co_await context_.runtime.terminate_process(status.get_error());
+}
+
+}  // namespace cirrus::node

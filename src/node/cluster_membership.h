@@ -1,0 +1,42 @@
+#pragma once
+
+#include "node/elector.h"
+#include "node/node.h"
+#include "node/node_identity.h"
+
+namespace cirrus::node {
+
+// Keeps the node's records of its cluster current: the instance and the newest generation in its
+// identity, and the coordinators in its cluster file.
+class ClusterMembership {
+ public:
+  ClusterMembership(RoleContext context, const NodeOptions& options, NodeIdentity identity,
+                    Elector& elector, Coordinator& coordinator);
+
+  const NodeIdentity& get_identity() const { return identity_; }
+
+  // Returns once the disk durably belongs to a cluster instance.
+  Task<> wait_until_joined();
+
+  // Returns when the coordinators turn out to be those of another cluster.
+  Task<Error> follow_coordinators();
+
+ private:
+  Status check_cluster() const;
+  void update_cluster_file(const Membership& membership);
+  void report_missing_controller();
+  Task<> record_generations();
+  Task<> store(NodeIdentity identity);
+
+  RoleContext context_;
+  const NodeOptions& options_;
+  NodeIdentity identity_;
+  Elector& elector_;
+  Coordinator& coordinator_;
+  ClusterFile cluster_file_;
+  Instant last_report_time_;
+  Condition joined_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::node

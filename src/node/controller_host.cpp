@@ -1,0 +1,72 @@
+#include "node/controller_host.h"
+
+#include <algorithm>
+
+#include "runtime/combinators.h"
+
+namespace cirrus::node {
+namespace {
+
+constexpr uint32_t kDrainedPenalty = 1'000'000;
+
+// The controller should not share an event loop with the disk roles if another node is free.
+uint32_t get_penalty(const NodeCapabilities& capabilities) {
+  return (capabilities.log ? 1 : 0) + (capabilities.storage ? 2 : 0);
+}
+
+}  // namespace
+
+ControllerHost::ControllerHost(RoleContext context, const NodeOptions& options, Elector& elector)
+    : context_(context),
+      options_(options),
+      elector_(elector),
+      tasks_(context.runtime.get_scheduler()) {
+  if (!options.capabilities.stateless) return;
+  elector_.set_penalty(get_penalty(options.capabilities));
+  tasks_.spawn(serve_terms());
+  tasks_.spawn(follow_drain_requests());
+}
+
+Task<> ControllerHost::serve_terms() {
+  const Campaign& campaign = elector_.get_campaign();
+  while (true) {
+    while (!campaign.is_elected()) co_await elector_.wait_for_change();
+    const uint64_t term_id = campaign.get_controller()->id;
+    const std::set<Address>& contacts = elector_.get_tally().get_contacts();
+    context_.runtime.log(Severity::info, "controller_elected", "term {:x}", term_id);
+    controller_ =
+        start_controller(context_, options_.roles.controller, {contacts.begin(), contacts.end()});
+    co_await race(wait_until_term_ends(term_id), resign_on_failure());
+    controller_.reset();
+    context_.runtime.log(Severity::info, "controller_stopped", "term {:x}", term_id);
+    context_.health_changed.notify_all();
+  }
+}
+
+Task<> ControllerHost::wait_until_term_ends(uint64_t term_id) {
+  const Campaign& campaign = elector_.get_campaign();
+  while (campaign.is_elected() && campaign.get_controller()->id == term_id) {
+    co_await elector_.wait_for_change();
+  }
+}
+
+Task<> ControllerHost::resign_on_failure() {
+  while (!controller_->get_health().failure.has_value()) co_await context_.health_changed.wait();
+  context_.runtime.log(Severity::warning, "controller_resigned", "{}",
+                       controller_->get_health().failure->to_string());
+  elector_.resign();
+}
+
+Task<> ControllerHost::follow_drain_requests() {
+  for (bool was_drained = false;;) {
+    co_await context_.views.wait_for_change();
+    const std::vector<NodeId>& drained_nodes =
+        context_.views.get()->state.configuration.drained_nodes;
+    const bool is_drained = std::ranges::count(drained_nodes, context_.node.id) > 0;
+    if (std::exchange(was_drained, is_drained) == is_drained) continue;
+    elector_.set_penalty(is_drained ? kDrainedPenalty : get_penalty(options_.capabilities));
+    if (is_drained) elector_.resign();
+  }
+}
+
+}  // namespace cirrus::node

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "node/elector.h"
+#include "node/node.h"
+
+namespace cirrus::node {
+
+// Makes the node a candidate, and runs the controller for each term that it wins.
+class ControllerHost {
+ public:
+  ControllerHost(RoleContext context, const NodeOptions& options, Elector& elector);
+
+  // Null outside a term.
+  const Role* get_controller() const { return controller_.get(); }
+
+ private:
+  Task<> serve_terms();
+  Task<> wait_until_term_ends(uint64_t term_id);
+  Task<> resign_on_failure();
+  Task<> follow_drain_requests();
+
+  RoleContext context_;
+  const NodeOptions& options_;
+  Elector& elector_;
+  std::unique_ptr<Role> controller_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::node

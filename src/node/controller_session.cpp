@@ -1,0 +1,90 @@
+#include "node/controller_session.h"
+
+#include <algorithm>
+
+#include "protocol/controller_messages.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::node {
+namespace {
+
+constexpr Duration kCommitPathHeartbeatInterval = 100ms;
+constexpr Duration kHeartbeatInterval = 200ms;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+
+bool is_on_commit_path(const RoleHealth& role) {
+  return role.kind == RoleKind::sequencer || role.kind == RoleKind::commit_proxy ||
+         role.kind == RoleKind::resolver || role.kind == RoleKind::log;
+}
+
+}  // namespace
+
+ControllerSession::ControllerSession(RoleContext context, Elector& elector,
+                                     std::function<NodeReport()> make_report)
+    : context_(context),
+      elector_(elector),
+      make_report_(std::move(make_report)),
+      tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(follow_controllers());
+}
+
+Task<> ControllerSession::follow_controllers() {
+  while (true) {
+    const std::optional<Candidacy> controller = elector_.get_campaign().get_controller();
+    if (!controller.has_value()) {
+      co_await elector_.wait_for_change();
+      continue;
+    }
+    context_.runtime.log(Severity::info, "controller_found", "{}", controller->address.to_string());
+    co_await race(stay_registered(controller->address), wait_for_other_controller(controller->id));
+  }
+}
+
+Task<> ControllerSession::wait_for_other_controller(uint64_t term_id) {
+  const std::optional<Candidacy>& controller = elector_.get_campaign().get_controller();
+  while (controller.has_value() && controller->id == term_id) co_await elector_.wait_for_change();
+}
+
+Task<> ControllerSession::stay_registered(Address controller) {
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    co_await race(receive_views(controller, delay), send_heartbeats(controller));
+    co_await sleep_for(delay);
+  }
+}
+
+Task<> ControllerSession::receive_views(Address controller, Duration& retry_delay) {
+  const RegisterNodeRequest request{make_report_()};
+  rpc::Stream<ClusterView> views =
+      context_.transport.open_stream({controller, kControllerService}, request);
+  while (true) {
+    Result<ClusterView> view = co_await views.read_next();
+    if (!view.is_ok()) {
+      context_.runtime.log(Severity::debug, "controller_session_ended", "{}",
+                           view.get_error().to_string());
+      co_return;
+    }
+    // A controller of another cluster instance has no authority over this disk.
+    if (view->state.instance_id != request.report.instance_id || view->state.generations.empty()) {
+      co_return;
+    }
+    retry_delay = kMinRetryDelay;
+    context_.views.update(*std::move(view));
+  }
+}
+
+Task<> ControllerSession::send_heartbeats(Address controller) {
+  for (Duration interval = kCommitPathHeartbeatInterval;;) {
+    // Several changes in one turn share a heartbeat.
+    if (co_await context_.health_changed.wait(interval)) {
+      co_await wait_for_phase(TurnPhase::end_of_turn);
+    }
+    const HeartbeatMessage heartbeat{make_report_()};
+    context_.transport.send({controller, kControllerService}, heartbeat);
+    interval = std::ranges::any_of(heartbeat.report.roles, is_on_commit_path)
+                   ? kCommitPathHeartbeatInterval
+                   : kHeartbeatInterval;
+  }
+}
+
+}  // namespace cirrus::node

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/role.h"
+#include "node/elector.h"
+
+namespace cirrus::node {
+
+// Keeps the node registered with the elected controller: sends heartbeats, and receives views.
+class ControllerSession {
+ public:
+  ControllerSession(RoleContext context, Elector& elector, std::function<NodeReport()> make_report);
+
+ private:
+  Task<> follow_controllers();
+  Task<> wait_for_other_controller(uint64_t term_id);
+  Task<> stay_registered(Address controller);
+  Task<> receive_views(Address controller, Duration& retry_delay);
+  Task<> send_heartbeats(Address controller);
+
+  RoleContext context_;
+  Elector& elector_;
+  std::function<NodeReport()> make_report_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::node

@@ -1,0 +1,102 @@
+#include "node/elector.h"
+
+#include <algorithm>
+
+namespace cirrus::node {
+namespace {
+
+constexpr int kRenewalsPerLease = 5;
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 250ms;
+
+uint64_t get_controller_id(const Campaign& campaign) {
+  return campaign.get_controller().has_value() ? campaign.get_controller()->id : 0;
+}
+
+}  // namespace
+
+Elector::Elector(rpc::Transport& transport, const Address& address,
+                 std::vector<Address> coordinators, Duration lease)
+    : transport_(transport),
+      runtime_(transport.get_runtime()),
+      lease_(lease),
+      tally_(std::move(coordinators)),
+      campaign_(runtime_.get_random(), address, lease),
+      tasks_(runtime_.get_scheduler()) {
+  tasks_.spawn(run_campaign());
+}
+
+void Elector::set_penalty(std::optional<uint32_t> penalty) {
+  campaign_.set_penalty(penalty);
+  request_update();
+}
+
+void Elector::resign() {
+  campaign_.resign(runtime_.get_time());
+  request_update();
+}
+
+void Elector::request_update() {
+  is_update_needed_ = true;
+  update_needed_.notify_all();
+}
+
+Task<> Elector::watch_coordinator(Address address, Watch& watch) {
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    watch.id = draw_identifier(runtime_.get_random());
+    rpc::Stream<ElectionState> stream =
+        transport_.open_stream({address, kCoordinatorService}, WatchElectionRequest{watch.id});
+    send_candidacy(address, watch);
+    while (watch.id != 0) {
+      Result<ElectionState> state = co_await stream.read_next();
+      if (state.is_ok()) {
+        delay = kMinRetryDelay;
+      } else {
+        watch.id = 0;
+      }
+      tally_.record_answer(address, std::move(state));
+      request_update();
+    }
+    co_await sleep_for(delay);
+  }
+}
+
+Task<> Elector::run_campaign() {
+  std::optional<Candidacy> sent_candidacy;
+  uint64_t controller_id = 0;
+  Instant renewal_time;
+  while (true) {
+    const bool has_news = std::exchange(is_update_needed_, false);
+    const Instant now = runtime_.get_time();
+    update_watches();
+    campaign_.update(tally_, now);
+
+    const bool is_renewal_due = now >= renewal_time;
+    if (is_renewal_due) renewal_time = now + lease_ / kRenewalsPerLease;
+    const std::optional<Candidacy> candidacy = campaign_.get_candidacy();
+    if (candidacy != sent_candidacy || (is_renewal_due && candidacy.has_value())) {
+      sent_candidacy = candidacy;
+      for (const auto& [address, watch] : watches_) send_candidacy(address, watch);
+    }
+    if (has_news || controller_id != get_controller_id(campaign_)) changed_.notify_all();
+    controller_id = get_controller_id(campaign_);
+    if (!is_update_needed_) co_await update_needed_.wait(renewal_time - now);
+  }
+}
+
+void Elector::update_watches() {
+  const std::set<Address>& contacts = tally_.get_contacts();
+  std::erase_if(watches_, [&](const auto& entry) { return !contacts.contains(entry.first); });
+  for (const Address& address : contacts) {
+    const auto [entry, is_new] = watches_.try_emplace(address, runtime_.get_scheduler());
+    if (is_new) entry->second.task.spawn(watch_coordinator(address, entry->second));
+  }
+}
+
+void Elector::send_candidacy(const Address& address, const Watch& watch) {
+  if (watch.id == 0) return;
+  transport_.send({address, kCoordinatorService},
+                  CampaignMessage{watch.id, campaign_.get_candidacy(), lease_});
+}
+
+}  // namespace cirrus::node

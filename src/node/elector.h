@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/campaign.h"
+#include "rpc/transport.h"
+
+namespace cirrus::node {
+
+// Watches the election at every coordinator, follows changes of the coordinators, and sends the
+// node's candidacy.
+class Elector {
+ public:
+  Elector(rpc::Transport& transport, const Address& address, std::vector<Address> coordinators,
+          Duration lease);
+
+  const Campaign& get_campaign() const { return campaign_; }
+  const ElectionTally& get_tally() const { return tally_; }
+
+  // Resumes after each answer of a coordinator, and when the controller changes.
+  Suspension wait_for_change(Duration timeout = kNoTimeout) { return changed_.wait(timeout); }
+
+  // See Campaign.
+  void set_penalty(std::optional<uint32_t> penalty);
+  void resign();
+
+ private:
+  struct Watch {
+    explicit Watch(Scheduler& scheduler) : task(scheduler) {}
+
+    uint64_t id = 0;  // 0 while no stream is open.
+    TaskGroup task;
+  };
+
+  Task<> watch_coordinator(Address address, Watch& watch);
+  Task<> run_campaign();
+  void request_update();
+  void update_watches();
+  void send_candidacy(const Address& address, const Watch& watch);
+
+  rpc::Transport& transport_;
+  Runtime& runtime_;
+  Duration lease_;
+  ElectionTally tally_;
+  Campaign campaign_;
+  bool is_update_needed_ = false;
+  Condition update_needed_;
+  Condition changed_;
+  std::map<Address, Watch> watches_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::node

@@ -1,0 +1,185 @@
+#include "node/node.h"
+
+#include "node/cluster_membership.h"
+#include "node/controller_host.h"
+#include "node/controller_session.h"
+#include "node/resource_monitor.h"
+#include "node/role_host.h"
+#include "rpc/service.h"
+#include "runtime/combinators.h"
+
+namespace cirrus {
+namespace node {
+namespace {
+
+// Assembles the parts of a node. Members are in the order of their dependencies.
+class Node {
+ public:
+  Node(rpc::Transport& transport, const NodeOptions& options, const NodeIdentity& identity,
+       DiskSpace space)
+      : options_(options),
+        info_{identity.node_id, options.public_address, options.zone},
+        metadata_(transport, views_),
+        context_{transport.get_runtime(),
+                 transport,
+                 info_,
+                 draw_identifier(transport.get_runtime().get_random()),
+                 views_,
+                 metadata_,
+                 health_changed_},
+        resources_(context_.runtime, space),
+        elector_(transport, info_.address, options.cluster_file.coordinators,
+                 options.roles.coordinator.election_lease),
+        role_host_(context_, options.roles, identity.newest_generation),
+        service_(transport, kNodeService) {}
+
+  Task<Error> run(NodeIdentity identity) {
+    auto coordinator = co_await open_coordinator(context_, options_.roles.coordinator);
+    CIRRUS_CO_RETURN_IF_ERROR(coordinator);
+    coordinator_ = *std::move(coordinator);
+    membership_.emplace(context_, options_, std::move(identity), elector_, *coordinator_);
+    service_.add_handler(this, &Node::handle_describe);
+
+    std::optional<Error> error;
+    co_await race(store_result(membership_->follow_coordinators(), error),
+                  store_result(serve_roles(), error));
+    co_return *error;
+  }
+
+ private:
+  // The node registers only when its disk roles are open, so that no report lacks one of them.
+  Task<Error> serve_roles() {
+    if (options_.capabilities.log) {
+      auto log_host = co_await open_log_host(context_, options_.roles.log);
+      CIRRUS_CO_RETURN_IF_ERROR(log_host);
+      log_host_ = *std::move(log_host);
+    }
+    if (options_.capabilities.storage) {
+      auto storage = co_await open_storage(context_, options_.roles.storage, options_.open_engine);
+      CIRRUS_CO_RETURN_IF_ERROR(storage);
+      storage_ = *std::move(storage);
+    }
+    co_await membership_->wait_until_joined();
+    service_.add_handler(this, &Node::handle_recruit_role);
+    service_.add_handler(this, &Node::handle_recruit_log);
+    controller_host_.emplace(context_, options_, elector_);
+    session_.emplace(context_, elector_, [this] { return make_report(); });
+    while (true) co_await sleep_forever();
+  }
+
+  Result<rpc::Empty> handle_recruit_role(const RecruitRoleRequest& request) {
+    CIRRUS_RETURN_IF_ERROR(role_host_.recruit_role(request));
+    return rpc::Empty{};
+  }
+
+  Task<Result<rpc::Empty>> handle_recruit_log(RecruitLogRequest request) {
+    if (log_host_ == nullptr || request.instance.node.id != info_.id) {
+      co_return make_error(ErrorCode::unknown_service, "{} does not run the logs of node {:x}",
+                           info_.address.to_string(), request.instance.node.id);
+    }
+    const Status status = co_await log_host_->recruit_log(std::move(request));
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    health_changed_.notify_all();
+    co_return rpc::Empty{};
+  }
+
+  Result<DescribeNodeReply> handle_describe(const DescribeNodeRequest& /*request*/) {
+    resources_.sample_usage();
+    DescribeNodeReply reply{.report = make_report()};
+    for (const Role* role : get_roles()) {
+      reply.metrics.push_back({role->get_health().kind, role->get_metrics()});
+    }
+    if (views_.get() != nullptr) reply.view = *views_.get();
+    return reply;
+  }
+
+  std::vector<const Role*> get_roles() const {
+    std::vector<const Role*> roles = role_host_.get_roles();
+    if (coordinator_->is_member()) roles.push_back(coordinator_.get());
+    if (controller_host_.has_value() && controller_host_->get_controller() != nullptr) {
+      roles.push_back(controller_host_->get_controller());
+    }
+    if (log_host_ != nullptr) std::ranges::copy(log_host_->get_roles(), std::back_inserter(roles));
+    if (storage_ != nullptr) roles.push_back(storage_.get());
+    return roles;
+  }
+
+  NodeReport make_report() const {
+    NodeReport report{.node = info_,
+                      .boot_id = context_.boot_id,
+                      .capabilities = options_.capabilities,
+                      .instance_id = membership_->get_identity().instance_id,
+                      .newest_generation = membership_->get_identity().newest_generation};
+    if (const std::shared_ptr<const ClusterView>& view = views_.get()) {
+      report.view_id = view->id;
+      report.newest_generation = std::max(report.newest_generation, view->get_generation().id);
+    }
+    for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
+    if (storage_ != nullptr) report.storage = storage_->get_progress();
+    resources_.fill_report(report);
+    return report;
+  }
+
+  const NodeOptions& options_;
+  NodeInfo info_;
+  ViewHolder views_;
+  MetadataFollower metadata_;
+  Condition health_changed_;
+  RoleContext context_;
+  ResourceMonitor resources_;
+  Elector elector_;
+  std::unique_ptr<Coordinator> coordinator_;
+  std::optional<ClusterMembership> membership_;
+  std::unique_ptr<LogHost> log_host_;
+  std::unique_ptr<StorageRole> storage_;
+  RoleHost role_host_;
+  std::optional<ControllerHost> controller_host_;
+  std::optional<ControllerSession> session_;
+  rpc::Service service_;
+};
+
+struct OpenedDisk {
+  LoadedIdentity loaded;
+  DiskSpace space;
+};
+
+Future<Result<OpenedDisk>> open_disk(Runtime& runtime, const std::string& cluster_id) {
+  Disk& disk = runtime.get_disk();
+  const NodeId unused_node_id = draw_identifier(runtime.get_random());
+  return disk.run(DiskLane::control,
+                  [&file_system = disk.get_file_system(), cluster_id,
+                   unused_node_id]() -> Result<OpenedDisk> {
+                    auto loaded = load_identity(file_system, cluster_id, unused_node_id);
+                    CIRRUS_RETURN_IF_ERROR(loaded);
+                    const Result<DiskSpace> space = file_system.get_space();
+                    CIRRUS_RETURN_IF_ERROR(space);
+                    return OpenedDisk{*std::move(loaded), *space};
+                  });
+}
+
+}  // namespace
+}  // namespace node
+
+Task<Error> run_node(Runtime& runtime, NodeOptions options) {
+  if (options.public_address.port == 0) options.public_address = options.listen_address;
+  options.transport.cluster_id = options.cluster_file.cluster_id;
+  rpc::Transport transport(runtime, options.transport);
+  CIRRUS_CO_RETURN_IF_ERROR(transport.listen(options.listen_address, options.public_address));
+
+  const auto opening = node::open_disk(runtime, options.cluster_file.cluster_id);
+  const Result<node::OpenedDisk>& disk = co_await opening;
+  CIRRUS_CO_RETURN_IF_ERROR(disk);
+  const auto& [identity, quarantine_directory] = disk->loaded;
+  if (!quarantine_directory.empty()) {
+    runtime.log(Severity::error, "identity_lost",
+                "the identity files are damaged or missing; the old data is now in {}, and can be "
+                "deleted once the cluster is fully replicated",
+                quarantine_directory);
+  }
+  runtime.log(Severity::info, "node_started", "node {:x} at {} in zone {}", identity.node_id,
+              options.public_address.to_string(), options.zone);
+  node::Node node(transport, options, identity, disk->space);
+  co_return co_await node.run(identity);
+}
+
+}  // namespace cirrus

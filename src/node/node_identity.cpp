@@ -1,0 +1,94 @@
+#include "node/node_identity.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/probe.h"
+#include "base/serialization.h"
+#include "roles/coordinator/coordinator.h"
+#include "runtime/checked_file.h"
+
+namespace cirrus::node {
+namespace {
+
+// The first copy is written first, so it is never the older one.
+constexpr std::array kIdentityFileNames{"identity", "identity.copy"};
+constexpr std::array kRoleDirectoryNames{"logs", "storage"};
+
+// Yields nothing for a damaged or missing copy.
+Result<std::optional<NodeIdentity>> read_identity_copy(FileSystem& file_system, const char* name) {
+  const Result<Bytes> content = read_checked_file(file_system, name);
+  if (content.has_error(ErrorCode::data_corrupt) || content.has_error(ErrorCode::file_not_found)) {
+    return std::nullopt;
+  }
+  CIRRUS_RETURN_IF_ERROR(content);
+  Result<NodeIdentity> identity = deserialize<NodeIdentity>(*content);
+  if (!identity.is_ok()) return std::nullopt;
+  return *std::move(identity);
+}
+
+// Data without an identity may belong to any node of any cluster, so no role may open it. It is
+// kept, because it could be the last copy.
+Result<std::string> quarantine_role_data(FileSystem& file_system, NodeId node_id) {
+  const Result<std::vector<std::string>> names = file_system.list_directory("");
+  CIRRUS_RETURN_IF_ERROR(names);
+  const auto is_present = [&](const char* name) { return std::ranges::count(*names, name) > 0; };
+  if (std::ranges::none_of(kRoleDirectoryNames, is_present)) return std::string();
+
+  CIRRUS_PROBE("a node has lost both copies of its identity");
+  std::string directory = fmt::format("quarantine-{:x}", node_id);
+  CIRRUS_RETURN_IF_ERROR(file_system.create_directory(directory));
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(""));
+  std::vector<const char*> moved_names(kRoleDirectoryNames.begin(), kRoleDirectoryNames.end());
+  moved_names.push_back(kCoordinatorFileName);
+  for (const char* name : moved_names) {
+    if (is_present(name)) CIRRUS_RETURN_IF_ERROR(file_system.rename(name, directory + "/" + name));
+  }
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(directory));
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(""));
+  return directory;
+}
+
+Result<LoadedIdentity> format_directory(FileSystem& file_system, const NodeIdentity& identity) {
+  Result<std::string> quarantine_directory = quarantine_role_data(file_system, identity.node_id);
+  CIRRUS_RETURN_IF_ERROR(quarantine_directory);
+  CIRRUS_RETURN_IF_ERROR(format_coordinator_file(file_system));
+  CIRRUS_RETURN_IF_ERROR(store_identity(file_system, identity));
+  return LoadedIdentity{identity, *std::move(quarantine_directory)};
+}
+
+}  // namespace
+
+Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string& cluster_id,
+                                     NodeId unused_node_id) {
+  const auto first_copy = read_identity_copy(file_system, kIdentityFileNames[0]);
+  CIRRUS_RETURN_IF_ERROR(first_copy);
+  const auto second_copy = read_identity_copy(file_system, kIdentityFileNames[1]);
+  CIRRUS_RETURN_IF_ERROR(second_copy);
+  if (!first_copy->has_value() && !second_copy->has_value()) {
+    return format_directory(file_system, {cluster_id, unused_node_id});
+  }
+
+  NodeIdentity identity = first_copy->has_value() ? **first_copy : **second_copy;
+  // A node that has never joined a cluster holds no data, so a mistyped id can be corrected.
+  if (identity.cluster_id != cluster_id && identity.instance_id != 0) {
+    return make_error(ErrorCode::wrong_cluster,
+                      "data directory {} belongs to cluster '{}', but the cluster file has '{}'; "
+                      "check the cluster file, or use an empty data directory",
+                      file_system.get_root_path(), identity.cluster_id, cluster_id);
+  }
+  identity.cluster_id = cluster_id;
+  if (*first_copy != identity || *second_copy != identity) {
+    CIRRUS_RETURN_IF_ERROR(store_identity(file_system, identity));
+  }
+  return LoadedIdentity{std::move(identity)};
+}
+
+Status store_identity(FileSystem& file_system, const NodeIdentity& identity) {
+  for (const char* name : kIdentityFileNames) {
+    CIRRUS_RETURN_IF_ERROR(write_checked_file(file_system, name, serialize(identity)));
+  }
+  return {};
+}
+
+}  // namespace cirrus::node

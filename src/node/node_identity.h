@@ -1,0 +1,35 @@
+#pragma once
+
+// The identity of a data directory. All functions block.
+
+#include <string>
+
+#include "protocol/identifiers.h"
+#include "runtime/file_system.h"
+
+namespace cirrus::node {
+
+struct NodeIdentity {
+  std::string cluster_id;
+  NodeId node_id = 0;
+  uint64_t instance_id = 0;  // 0 until the node joins a cluster.
+  GenerationId newest_generation = 0;
+
+  friend bool operator==(const NodeIdentity&, const NodeIdentity&) = default;
+};
+
+struct LoadedIdentity {
+  NodeIdentity identity;
+  // Where the data of a lost identity has been moved; empty if there was none.
+  std::string quarantine_directory;
+};
+
+// Reads the identity from either of its two copies, and repairs the other. Without an intact copy,
+// the directory becomes the new node `unused_node_id`. Fails with wrong_cluster or
+// unsupported_format, and then changes nothing.
+Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string& cluster_id,
+                                     NodeId unused_node_id);
+
+Status store_identity(FileSystem& file_system, const NodeIdentity& identity);
+
+}  // namespace cirrus::node

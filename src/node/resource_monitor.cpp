@@ -1,0 +1,45 @@
+#include "node/resource_monitor.h"
+
+#include <algorithm>
+
+namespace cirrus::node {
+namespace {
+
+constexpr Duration kSampleInterval = 500ms;
+
+}  // namespace
+
+ResourceMonitor::ResourceMonitor(Runtime& runtime, DiskSpace initial_space)
+    : runtime_(runtime),
+      space_(initial_space),
+      usage_(runtime.get_usage()),
+      tasks_(runtime.get_scheduler()) {
+  tasks_.spawn(sample_periodically());
+}
+
+void ResourceMonitor::fill_report(NodeReport& report) const {
+  Disk& disk = runtime_.get_disk();
+  report.process_id = usage_.process_id;
+  report.data_directory = disk.get_file_system().get_root_path();
+  report.disk_space = space_;
+  report.disk_stall = std::max({disk.get_stall_duration(DiskLane::control),
+                                disk.get_stall_duration(DiskLane::log_write),
+                                disk.get_stall_duration(DiskLane::storage_read)});
+  report.cpu_time = usage_.cpu_time;
+  report.resident_bytes = usage_.resident_bytes;
+}
+
+Task<> ResourceMonitor::sample_periodically() {
+  Disk& disk = runtime_.get_disk();
+  while (true) {
+    co_await sleep_for(kSampleInterval);
+    sample_usage();
+    const Future<Result<DiskSpace>> measurement =
+        disk.run(DiskLane::control,
+                 [&file_system = disk.get_file_system()] { return file_system.get_space(); });
+    const Result<DiskSpace>& space = co_await measurement;
+    if (space.is_ok()) space_ = *space;
+  }
+}
+
+}  // namespace cirrus::node

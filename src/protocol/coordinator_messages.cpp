@@ -1,0 +1,37 @@
+#include "protocol/coordinator_messages.h"
+
+#include <algorithm>
+
+namespace cirrus {
+
+std::vector<Address> get_addresses(const VoterSet& voters) {
+  std::vector<Address> addresses;
+  addresses.reserve(voters.size());
+  for (const NodeInfo& voter : voters) addresses.push_back(voter.address);
+  return addresses;
+}
+
+bool contains_node(const VoterSet& voters, NodeId node) {
+  return std::ranges::find(voters, node, &NodeInfo::id) != voters.end();
+}
+
+std::vector<VoterSet> RegisterValue::get_voter_sets() const {
+  if (is_joint()) return {state.coordinators, membership.coordinators};
+  return {membership.coordinators};
+}
+
+bool RegisterState::merge(const RegisterState& other) {
+  const Ballot old_promise = promise;
+  if (other.promise.number > promise.number) {
+    promise = other.promise;
+  } else if (other.promise.number == promise.number && other.promise != promise) {
+    // Either claimant may have won this number, so neither may get another vote for it.
+    promise.claimant = 0;
+  }
+  const bool is_value_newer =
+      other.value.has_value() && (!value.has_value() || other.value->stamp > value->stamp);
+  if (is_value_newer) value = other.value;
+  return is_value_newer || promise != old_promise;
+}
+
+}  // namespace cirrus

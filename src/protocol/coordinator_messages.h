@@ -1,0 +1,150 @@
+#pragma once
+
+// Requests to kCoordinatorService: the quorum register and the election. Every node answers them.
+
+#include <compare>
+#include <optional>
+#include <vector>
+
+#include "protocol/cluster_state.h"
+
+namespace cirrus {
+
+// Coordinators of which a majority must agree.
+using VoterSet = std::vector<NodeInfo>;
+
+constexpr size_t get_majority_size(size_t voter_count) { return voter_count / 2 + 1; }
+
+std::vector<Address> get_addresses(const VoterSet& voters);
+bool contains_node(const VoterSet& voters, NodeId node);
+
+// A committed set of coordinators. Within one instance, a higher number is a later set.
+struct Membership {
+  uint64_t instance_id = 0;
+  uint64_t number = 0;
+  VoterSet coordinators;
+
+  friend bool operator==(const Membership&, const Membership&) = default;
+};
+
+// Only `number` orders ballots. `claimant` lets a coordinator recognise a claim whose promise it
+// has already adopted from a peer; 0 matches no claim.
+struct Ballot {
+  uint64_t number = 0;
+  uint64_t claimant = 0;
+
+  friend bool operator==(const Ballot&, const Ballot&) = default;
+};
+
+// Orders the values of the register.
+struct WriteStamp {
+  uint64_t ballot = 0;
+  uint64_t sequence = 0;
+
+  friend auto operator<=>(const WriteStamp&, const WriteStamp&) = default;
+};
+
+struct RegisterValue {
+  WriteStamp stamp;
+  Membership membership;
+  ClusterState state;
+
+  // A joint value is the first step of a change from `membership` to `state.coordinators`.
+  bool is_joint() const { return state.coordinators != membership.coordinators; }
+
+  // The sets that must each give a majority to an operation on this value, the new one first.
+  std::vector<VoterSet> get_voter_sets() const;
+};
+
+// What one coordinator has promised and accepted.
+struct RegisterState {
+  Ballot promise;
+  std::optional<RegisterValue> value;
+
+  // Raises the promise and the value to those of `other`. Returns whether either changed.
+  bool merge(const RegisterState& other);
+};
+
+struct ReadRegisterReply {
+  NodeInfo node;
+  // The node has lost its state, and has not adopted that of its peers yet.
+  bool is_damaged = false;
+  RegisterState state;
+};
+
+// Reads one node's state. The reply is not a vote: it may come from an old disk.
+struct ReadRegisterRequest {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.read_register"};
+  using Reply = ReadRegisterReply;
+};
+
+struct VoteReply {
+  bool is_granted = false;
+  BootId boot_id = 0;
+  RegisterState state;  // Without the value, if the request was a write.
+};
+
+// A claim, or a write if `value` is set. The vote is durable before the reply. It counts only
+// after a ConfirmBootRequest that was sent once a whole quorum had voted.
+struct VoteRequest {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.vote"};
+  using Reply = VoteReply;
+
+  NodeId voter = 0;  // Any other node at the address refuses the request.
+  std::vector<VoterSet> voter_sets;
+  Ballot ballot;
+  std::optional<RegisterValue> value;
+};
+
+// Succeeds only if the process still runs under `boot_id`.
+struct ConfirmBootRequest {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.confirm_boot"};
+  using Reply = rpc::Empty;
+
+  BootId boot_id = 0;
+};
+
+// One node's bid for one term as the controller.
+struct Candidacy {
+  uint64_t id = 0;
+  Address address;
+  bool is_elected = false;
+  // Among candidates that are not elected, the lowest penalty wins, and then the lowest id.
+  uint32_t penalty = 0;
+
+  friend bool operator==(const Candidacy&, const Candidacy&) = default;
+};
+
+struct ElectionState {
+  // The newest that the node knows, member or not. This forwards stale cluster files.
+  std::optional<Membership> membership;
+  // The target of an unfinished change of `membership`, or empty.
+  std::vector<Address> next_coordinators;
+  std::optional<Candidacy> nominee;
+
+  friend bool operator==(const ElectionState&, const ElectionState&) = default;
+};
+
+struct GetElectionRequest {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.get_election", rpc::Access::tenant};
+  using Reply = ElectionState;
+};
+
+// Streams the current state and each change. The end of the stream withdraws its candidacy.
+struct WatchElectionRequest {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.watch_election"};
+  using Item = ElectionState;
+
+  uint64_t watch_id = 0;
+};
+
+// One-way. Enters, renews or withdraws the candidacy of an open watch.
+struct CampaignMessage {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.campaign"};
+
+  uint64_t watch_id = 0;
+  std::optional<Candidacy> candidacy;
+  Duration lease{};
+};
+
+}  // namespace cirrus

@@ -1,0 +1,124 @@
+#include "roles/coordinator/coordinator.h"
+
+#include "base/probe.h"
+#include "roles/coordinator/election_server.h"
+#include "roles/coordinator/register_server.h"
+
+namespace cirrus {
+namespace coordinator {
+namespace {
+
+// Joins the register and the election: it derives the membership that the election publishes, and
+// adopts the peers' state as soon as the node is a member, while the peers are still there.
+class CoordinatorRole final : public Coordinator {
+ public:
+  CoordinatorRole(RoleContext context, const CoordinatorOptions& options,
+                  std::optional<RegisterState> stored_state)
+      : context_(context),
+        options_(options),
+        register_(context, options, std::move(stored_state)),
+        election_(context.runtime),
+        service_(context.transport, kCoordinatorService),
+        tasks_(context.runtime.get_scheduler()) {
+    register_.add_handlers(service_);
+    election_.add_handlers(service_);
+    update_membership();
+    tasks_.spawn(follow_register());
+    tasks_.spawn(adopt_current_voter_sets());
+  }
+
+  bool is_member() const override {
+    return !voter_sets_.empty() && contains_node(voter_sets_.back(), context_.node.id);
+  }
+
+  void observe_membership(const Membership& membership) override {
+    if (observed_membership_ == membership) return;
+    observed_membership_ = membership;
+    update_membership();
+  }
+
+  RoleHealth get_health() const override {
+    return {.kind = RoleKind::coordinator, .service = kCoordinatorService};
+  }
+
+  std::vector<Metric> get_metrics() const override {
+    const RegisterReplica& replica = register_.get_replica();
+    const bool can_vote = is_member() && replica.has_adopted(voter_sets_.back());
+    return {{"promised_ballot", static_cast<double>(replica.get_state().promise.number)},
+            {"can_vote", can_vote ? 1.0 : 0.0}};
+  }
+
+ private:
+  void update_membership() {
+    const std::optional<RegisterValue>& value = register_.get_replica().get_state().value;
+    std::vector<VoterSet> voter_sets;
+    if (value.has_value() && (!observed_membership_.has_value() ||
+                              value->membership.number >= observed_membership_->number)) {
+      voter_sets = value->get_voter_sets();
+      election_.set_membership(value->membership, value->is_joint()
+                                                      ? get_addresses(value->state.coordinators)
+                                                      : std::vector<Address>());
+    } else if (observed_membership_.has_value()) {
+      voter_sets = {observed_membership_->coordinators};
+      election_.set_membership(observed_membership_, {});
+    }
+    if (voter_sets == voter_sets_) return;
+    voter_sets_ = std::move(voter_sets);
+    voter_sets_changed_.notify_all();
+    context_.health_changed.notify_all();
+  }
+
+  Task<> follow_register() {
+    while (true) {
+      update_membership();
+      co_await register_.wait_for_change();
+    }
+  }
+
+  Task<> adopt_current_voter_sets() {
+    while (true) {
+      const std::vector<VoterSet> voter_sets = voter_sets_;
+      const Status status = co_await register_.adopt_from_peers(voter_sets);
+      if (voter_sets != voter_sets_) continue;
+      co_await voter_sets_changed_.wait(status.is_ok() ? kNoTimeout
+                                                       : options_.adoption_retry_delay);
+    }
+  }
+
+  RoleContext context_;
+  CoordinatorOptions options_;
+  RegisterServer register_;
+  ElectionServer election_;
+  std::optional<Membership> observed_membership_;
+  // Those of the newest known membership; the last one is the committed set.
+  std::vector<VoterSet> voter_sets_;
+  Condition voter_sets_changed_;
+  rpc::Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+}  // namespace coordinator
+
+Status format_coordinator_file(FileSystem& file_system) {
+  return coordinator::write_register_state(file_system, {});
+}
+
+Task<Result<std::unique_ptr<Coordinator>>> open_coordinator(RoleContext context,
+                                                            CoordinatorOptions options) {
+  Disk& disk = context.runtime.get_disk();
+  const auto read = disk.run(DiskLane::control, [&file_system = disk.get_file_system()] {
+    return coordinator::read_register_state(file_system);
+  });
+  Result<std::optional<RegisterState>> stored_state = co_await read;
+  CIRRUS_CO_RETURN_IF_ERROR(stored_state);
+  if (!stored_state->has_value()) {
+    CIRRUS_PROBE("a coordinator starts with a damaged state file");
+    context.runtime.log(Severity::warning, "coordinator_file_damaged",
+                        "this node votes only after it has copied the state of its peers");
+  }
+  co_return std::make_unique<coordinator::CoordinatorRole>(context, options,
+                                                           *std::move(stored_state));
+}
+
+}  // namespace cirrus

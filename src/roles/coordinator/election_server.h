@@ -1,0 +1,36 @@
+#pragma once
+
+#include "roles/coordinator/nomination.h"
+#include "rpc/service.h"
+
+namespace cirrus::coordinator {
+
+// Publishes one coordinator's nominee, and the membership that it knows. All state is in memory.
+class ElectionServer {
+ public:
+  explicit ElectionServer(Runtime& runtime);
+
+  void add_handlers(rpc::Service& service);
+
+  const ElectionState& get_state() const { return state_; }
+  void set_membership(std::optional<Membership> membership, std::vector<Address> next_coordinators);
+
+ private:
+  Result<ElectionState> handle_get(const GetElectionRequest& request);
+  void handle_watch(const WatchElectionRequest& request, rpc::StreamWriter<ElectionState> writer);
+  void handle_campaign(const CampaignMessage& message);
+
+  Task<> serve_watch(uint64_t watch_id, rpc::StreamWriter<ElectionState> writer);
+  Task<> write_changes(rpc::StreamWriter<ElectionState>& writer);
+  Task<> expire_nominees();
+  void publish_nominee();
+
+  Runtime& runtime_;
+  HashSet<uint64_t> open_watches_;
+  Nomination nomination_;
+  ElectionState state_;
+  Condition state_changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::coordinator

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "protocol/coordinator_messages.h"
+
+namespace cirrus::coordinator {
+
+// Chooses one coordinator's nominee among the candidacies whose lease has not expired. All
+// coordinators use the same order, so they agree once they know the same candidates. An elected
+// candidate outranks the others, so a returning node never deposes a working controller.
+class Nomination {
+ public:
+  // Enters or renews the candidacy of `watch_id`.
+  void renew(uint64_t watch_id, const Candidacy& candidacy, Instant expiry_time, Instant now);
+  void withdraw(uint64_t watch_id, Instant now);
+
+  // Chooses again. Call it at get_expiry_time().
+  void choose_nominee(Instant now);
+
+  std::optional<Candidacy> get_nominee() const;
+  std::optional<Instant> get_expiry_time() const;
+
+ private:
+  struct Entry {
+    Candidacy candidacy;
+    Instant expiry_time;
+  };
+
+  std::map<uint64_t, Entry> entries_;
+  const Entry* nominee_ = nullptr;
+};
+
+}  // namespace cirrus::coordinator

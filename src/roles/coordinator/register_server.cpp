@@ -1,0 +1,135 @@
+#include "roles/coordinator/register_server.h"
+
+#include "base/probe.h"
+#include "cluster/call_set.h"
+#include "runtime/checked_file.h"
+
+namespace cirrus::coordinator {
+namespace {
+
+constexpr Duration kAdoptionTimeout = 1500ms;
+constexpr Duration kSyncTimeout = 5s;
+
+}  // namespace
+
+Result<std::optional<RegisterState>> read_register_state(FileSystem& file_system) {
+  const Result<Bytes> content = read_checked_file(file_system, kCoordinatorFileName);
+  if (content.has_error(ErrorCode::data_corrupt) || content.has_error(ErrorCode::file_not_found)) {
+    return std::nullopt;
+  }
+  CIRRUS_RETURN_IF_ERROR(content);
+  Result<RegisterState> state = deserialize<RegisterState>(*content);
+  if (!state.is_ok()) return std::nullopt;
+  return *std::move(state);
+}
+
+Status write_register_state(FileSystem& file_system, const RegisterState& state) {
+  return write_checked_file(file_system, kCoordinatorFileName, serialize(state));
+}
+
+RegisterServer::RegisterServer(RoleContext context, const CoordinatorOptions& options,
+                               std::optional<RegisterState> stored_state)
+    : context_(context),
+      options_(options),
+      replica_(std::move(stored_state)),
+      tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(persist_changes());
+}
+
+void RegisterServer::add_handlers(rpc::Service& service) {
+  service.add_handler(this, &RegisterServer::handle_read);
+  service.add_handler(this, &RegisterServer::handle_vote);
+  service.add_handler(this, &RegisterServer::handle_confirm_boot);
+}
+
+Result<ReadRegisterReply> RegisterServer::handle_read(const ReadRegisterRequest& /*request*/) {
+  return ReadRegisterReply{context_.node, replica_.is_damaged(), replica_.get_state()};
+}
+
+Task<Result<VoteReply>> RegisterServer::handle_vote(VoteRequest request) {
+  if (request.voter != context_.node.id) {
+    CIRRUS_PROBE("a vote request reaches a stranger");
+    co_return make_error(ErrorCode::unknown_service, "node {:x} has been replaced by node {:x}",
+                         request.voter, context_.node.id);
+  }
+  const Status adopted = co_await adopt_from_peers(std::move(request.voter_sets));
+  CIRRUS_CO_RETURN_IF_ERROR(adopted);
+
+  const bool is_write = request.value.has_value();
+  VoteReply reply{.boot_id = context_.boot_id};
+  reply.is_granted =
+      is_write ? replica_.write(request.ballot, *request.value) : replica_.claim(request.ballot);
+  reply.state.promise = replica_.get_state().promise;
+  if (!is_write) reply.state.value = replica_.get_state().value;
+  state_changed_.notify_all();
+
+  if (!co_await durable_change_count_.wait_until_at_least(replica_.get_change_count(),
+                                                          kSyncTimeout)) {
+    co_return make_error(ErrorCode::timed_out, "the disk has not synced the vote");
+  }
+  co_return reply;
+}
+
+Result<rpc::Empty> RegisterServer::handle_confirm_boot(const ConfirmBootRequest& request) {
+  if (request.boot_id == context_.boot_id) return rpc::Empty{};
+  return make_error(ErrorCode::unavailable, "the coordinator has restarted since its vote");
+}
+
+Task<Status> RegisterServer::adopt_from_peers(std::vector<VoterSet> voter_sets) {
+  for (const VoterSet& voters : voter_sets) {
+    if (!contains_node(voters, context_.node.id) || replica_.has_adopted(voters)) continue;
+    const Result<RegisterState> peer_state = co_await read_peer_states(voters);
+    CIRRUS_CO_RETURN_IF_ERROR(peer_state);
+    replica_.adopt(voters, *peer_state);
+    state_changed_.notify_all();
+    context_.runtime.log(Severity::debug, "register_adopted", "promise {}, {} coordinators",
+                         replica_.get_state().promise.number, voters.size());
+  }
+  co_return Status();
+}
+
+// Asks all peers rather than just enough of them, which also covers a second old disk unless the
+// peers with the newest state are slow or down.
+Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& voters) {
+  CallSet<NodeId, ReadRegisterReply> calls(context_.runtime, kAdoptionTimeout);
+  for (const NodeInfo& peer : voters) {
+    if (peer.id == context_.node.id) continue;
+    calls.add(peer.id,
+              context_.transport.call({peer.address, kCoordinatorService}, ReadRegisterRequest{}));
+  }
+  const size_t required_count = replica_.get_required_peer_count(voters.size());
+  size_t answer_count = 0;
+  RegisterState peer_state;
+  while (const auto completion = co_await calls.read_next()) {
+    const auto& [peer_id, reply] = *completion;
+    if (!reply.is_ok() || reply->node.id != peer_id || reply->is_damaged) continue;
+    peer_state.merge(reply->state);
+    if (++answer_count == required_count) {
+      calls.shorten_timeout(options_.adoption_straggler_timeout);
+    }
+  }
+  if (answer_count >= required_count) co_return peer_state;
+  co_return make_error(ErrorCode::unavailable,
+                       "has restarted, and needs the state of {} other coordinators to vote, but "
+                       "{} answered",
+                       required_count, answer_count);
+}
+
+Task<> RegisterServer::persist_changes() {
+  Disk& disk = context_.runtime.get_disk();
+  while (true) {
+    while (durable_change_count_.get() == replica_.get_change_count()) {
+      co_await state_changed_.wait();
+    }
+    const int64_t change_count = replica_.get_change_count();
+    const Future<Status> write = disk.run(
+        DiskLane::control, [&file_system = disk.get_file_system(), state = replica_.get_state()] {
+          return write_register_state(file_system, state);
+        });
+    const Status status = co_await write;
+    if (!status.is_ok()) co_await context_.runtime.terminate_process(status.get_error());
+    durable_change_count_.advance_to(change_count);
+  }
+}
+
+}  // namespace cirrus::coordinator

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "roles/coordinator/coordinator.h"
+#include "roles/coordinator/register_replica.h"
+#include "rpc/service.h"
+#include "runtime/monotonic_value.h"
+
+namespace cirrus::coordinator {
+
+// Blocking. Yields nothing for a damaged or missing file, and fails with unsupported_format.
+Result<std::optional<RegisterState>> read_register_state(FileSystem& file_system);
+Status write_register_state(FileSystem& file_system, const RegisterState& state);
+
+// Performs the I/O of a RegisterReplica: votes, the state file, and adoption from peers.
+class RegisterServer {
+ public:
+  RegisterServer(RoleContext context, const CoordinatorOptions& options,
+                 std::optional<RegisterState> stored_state);
+
+  void add_handlers(rpc::Service& service);
+
+  const RegisterReplica& get_replica() const { return replica_; }
+  Suspension wait_for_change() { return state_changed_.wait(); }
+
+  // Adopts the state of the peers in each of `voter_sets` that includes this node, unless it has
+  // done so already.
+  Task<Status> adopt_from_peers(std::vector<VoterSet> voter_sets);
+
+ private:
+  Result<ReadRegisterReply> handle_read(const ReadRegisterRequest& request);
+  Task<Result<VoteReply>> handle_vote(VoteRequest request);
+  Result<rpc::Empty> handle_confirm_boot(const ConfirmBootRequest& request);
+
+  Task<Result<RegisterState>> read_peer_states(const VoterSet& voters);
+  Task<> persist_changes();
+
+  RoleContext context_;
+  CoordinatorOptions options_;
+  RegisterReplica replica_;
+  MonotonicValue durable_change_count_;
+  Condition state_changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::coordinator
