@@ -66,6 +66,12 @@ PowerLossModel PowerLossModel::draw(Random& random) {
   return {random.draw_element(kSurvivalProbabilities), random.draw_element(kGarbageProbabilities)};
 }
 
+bool FileContent::has_unsynced(BytesView bytes) const {
+  return std::ranges::any_of(unsynced_changes_, [&](const Change& change) {
+    return change.bytes.find(bytes) != Bytes::npos;
+  });
+}
+
 void FileContent::write(uint64_t offset, BytesView bytes) {
   if (bytes.empty()) return;
   cached_.write(offset, bytes);

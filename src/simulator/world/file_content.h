@@ -40,6 +40,9 @@ class FileContent {
  public:
   const SparseBytes& get_bytes() const { return cached_; }
 
+  // Whether one of the writes that the next sync() makes durable contains `bytes`.
+  bool has_unsynced(BytesView bytes) const;
+
   void write(uint64_t offset, BytesView bytes);
   void resize(uint64_t size);
   void sync();

@@ -50,7 +50,7 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
     if (!is_alive()) return;
     process_.exit_error_ = error;
     process_.stop();
-    process_.log(Severity::error, "process_exited", error.to_string());
+    process_.log(Severity::error, kExitEvent, error.to_string());
   }
 
   Process& process_;
@@ -63,6 +63,9 @@ Process::Process(World& world, std::string name, size_t index)
       index_(index),
       clock_origin_(world.get_random().draw_duration(1h, 1000h)),
       turn_([this] { run_turn(); }) {
+  device_.sync_observer = [this](const FileContent& file) {
+    if (world_.get_trace().sync_observer) world_.get_trace().sync_observer(*this, file);
+  };
   restart();
 }
 

@@ -20,13 +20,18 @@ class Process {
  public:
   using Main = std::function<Task<>(Runtime&)>;
 
+  static constexpr uint16_t kPort = 4500;
+
+  // The trace event of a process that has called Runtime::terminate_process().
+  static constexpr std::string_view kExitEvent = "process_exited";
+
   Process(World& world, std::string name, size_t index);
   ~Process();
 
   World& get_world() const { return world_; }
   const std::string& get_name() const { return name_; }
   size_t get_index() const { return index_; }
-  Address get_address() const { return {name_, 4500}; }
+  Address get_address() const { return {name_, kPort}; }
 
   // The Runtime of the latest start. After a crash it stays valid, but runs and sends nothing.
   Runtime& get_runtime();
@@ -70,6 +75,7 @@ class Process {
   bool is_running() const { return is_running_; }  // True while paused too.
   bool is_paused() const { return is_paused_; }
   bool has_power() const { return has_power_; }
+  bool is_in_turn() const { return is_in_turn_; }
 
   // The argument of Runtime::terminate_process(), if that ended the latest start.
   const std::optional<Error>& get_exit_error() const { return exit_error_; }

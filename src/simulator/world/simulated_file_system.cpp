@@ -30,6 +30,7 @@ class SimulatedFileSystem::SimulatedFile final : public File {
 
   Status sync() override {
     CIRRUS_RETURN_IF_ERROR(owner_.begin_write(0));
+    if (owner_.device_.sync_observer) owner_.device_.sync_observer(inode_->content);
     inode_->content.sync();
     ++owner_.work_.sync_count;
     return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <memory>
 
@@ -21,6 +22,9 @@ struct DiskDevice {
   Duration stalled_until{};
   // The next write, resize or sync fails with io_error.
   bool should_fail_next_write = false;
+
+  // Sees each file just before it is synced.
+  std::function<void(const FileContent&)> sync_observer;
 };
 
 // What the operations of a FileSystem have asked of the medium.

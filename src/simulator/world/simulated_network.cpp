@@ -105,6 +105,15 @@ void SimulatedNetwork::heal() {
   retransmit_all();
 }
 
+void SimulatedNetwork::heal_one_way(const ProcessList& senders, const ProcessList& receivers) {
+  for (const Process* sender : senders) {
+    for (const Process* receiver : receivers) {
+      blocked_routes_.erase(get_route_key(*sender, *receiver));
+    }
+  }
+  retransmit_all();
+}
+
 void SimulatedNetwork::delay_traffic(const Process& sender, const Process& receiver,
                                      Duration delay) {
   route_delays_[get_route_key(sender, receiver)] = delay;

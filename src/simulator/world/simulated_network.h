@@ -27,7 +27,9 @@ class SimulatedNetwork {
 
   // Partitions `processes` from all other current processes.
   void isolate(const ProcessList& processes);
+
   void heal();
+  void heal_one_way(const ProcessList& senders, const ProcessList& receivers);
 
   // Adds `delay` to all that `sender` sends to `receiver`, until heal().
   void delay_traffic(const Process& sender, const Process& receiver, Duration delay);

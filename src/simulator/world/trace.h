@@ -8,6 +8,7 @@
 
 namespace cirrus::simulator {
 
+class FileContent;
 class Process;
 
 struct TraceEvent {
@@ -41,6 +42,9 @@ class Trace {
 
   void add_to_hash(uint64_t value) { hash_ = Random(hash_ ^ value).draw_bits(); }
   uint64_t get_hash() const { return hash_; }
+
+  // Sees each file just before it is synced.
+  std::function<void(const Process&, const FileContent&)> sync_observer;
 
  private:
   std::optional<Severity> printed_severity_;

@@ -1,0 +1,76 @@
+#include "simulator/checks/replica_comparison.h"
+
+#include "protocol/shard_messages.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr Duration kRequestTimeout = 3s;
+constexpr uint64_t kDigestBytes = 4 * kMebibyte;
+
+// Compares a prefix of `range`, and returns its end.
+Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, KeyRange range) {
+  Transaction transaction(cluster.get_database());
+  transaction.get_options().timeout = kRequestTimeout;
+  const Result<Version> version = co_await transaction.get_read_version();
+  CIRRUS_CO_RETURN_IF_ERROR(version);
+
+  std::vector<std::pair<std::string, rpc::Call<RangeDigestReply>>> calls;
+  for (const TeamMember& member : team.members) {
+    if (!member.is_ready) continue;
+    calls.emplace_back(
+        member.node.address.host,
+        cluster.get_transport().call(member.node.get_storage_endpoint(),
+                                     RangeDigestRequest{range, *version, kDigestBytes}));
+  }
+  std::optional<RangeDigestReply> first;
+  for (auto& [host, call] : calls) {
+    const Result<RangeDigestReply> reply = co_await call.get_result(kRequestTimeout);
+    if (!reply.is_ok()) {
+      co_return make_error(reply.get_error().code, "no digest of {} from {}: {}", range.to_string(),
+                           host, reply.get_error().message);
+    }
+    if (!first.has_value()) first = *reply;
+    if (serialize(*reply) != serialize(*first)) {
+      co_return make_error(ErrorCode::check_failed,
+                           "replicas differ in {} at version {}: {} has {} rows, {} has {} rows",
+                           range.to_string(), *version, calls.front().first, first->row_count, host,
+                           reply->row_count);
+    }
+  }
+  if (first.has_value()) co_return first->end_key;
+  co_return make_error(ErrorCode::unavailable, "team {} has no ready member", team.id);
+}
+
+// Advances `position` over the keys that it has compared.
+Task<Status> compare_shards(SimulatedCluster& cluster, const Metadata& metadata, Bytes& position) {
+  while (position < kAbsoluteKeyEnd) {
+    const auto shard = metadata.get_shards().find(position);
+    const Team* team = metadata.find_team(shard.value.owner);
+    if (team == nullptr) co_return make_error(ErrorCode::unavailable, "a shard has no team");
+    const Result<Bytes> end_key = co_await compare_prefix(cluster, *team, {position, shard.end});
+    CIRRUS_CO_RETURN_IF_ERROR(end_key);
+    position = *end_key;
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Status compare_replicas(SimulatedCluster& cluster, Duration timeout) {
+  World& world = cluster.get_world();
+  const Duration deadline = world.get_time() + timeout;
+  Bytes position;
+  while (true) {
+    const ClusterSnapshot snapshot = cluster.inspect_with_metadata();
+    Status status = make_error(ErrorCode::unavailable, "the current metadata cannot be read");
+    if (snapshot.metadata.has_value()) {
+      status = cluster.run(compare_shards(cluster, *snapshot.metadata, position), 1h);
+    }
+    if (status.is_ok() || status.has_error(ErrorCode::check_failed)) return status;
+    if (world.get_time() >= deadline) return status;
+    world.run_for(200ms);
+  }
+}
+
+}  // namespace cirrus::simulator

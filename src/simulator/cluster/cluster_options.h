@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "client/options.h"
+#include "node/node.h"
+#include "simulator/world/world_options.h"
+
+namespace cirrus::simulator {
+
+enum class EngineKind : uint8_t { model, rocksdb };
+
+// The capabilities of each node of one machine. A machine is a zone.
+using MachineLayout = std::vector<NodeCapabilities>;
+
+inline constexpr NodeCapabilities kAnyRole = {true, true, true};
+inline constexpr NodeCapabilities kStatelessOnly = {true, false, false};
+inline constexpr NodeCapabilities kLogOnly = {false, true, false};
+inline constexpr NodeCapabilities kStorageOnly = {false, false, true};
+
+struct ClusterOptions {
+  // By default each role has processes of its own, so that a fault affects one kind of role.
+  std::vector<MachineLayout> machines =
+      std::vector<MachineLayout>(6, {kStatelessOnly, kLogOnly, kStorageOnly});
+
+  // The first node of each of the first machines is a coordinator.
+  size_t coordinator_count = 5;
+
+  ClusterConfiguration configuration;
+  VersionLimits limits;
+  RoleOptions roles;
+  rpc::TransportOptions transport;
+  DatabaseOptions database;
+  EngineKind engine = EngineKind::model;
+  WorldOptions world;
+
+  // Prints the events of at least this severity.
+  std::optional<Severity> printed_severity;
+};
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,107 @@
+#include "simulator/faults/fault_catalog.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// Reserves the restart that follows if `victim` terminates itself over a disk error.
+bool allow_exit(FaultContext& context, const Process& victim) {
+  if (!context.budget.try_restart({context.get_zone(victim)})) return false;
+  context.processes_with_disk_faults.insert(victim.get_name());
+  return true;
+}
+
+bool slow_disk(FaultContext& context, Process& victim) {
+  constexpr std::array kSlowdowns = {10, 100, 1000};
+  victim.get_device().slowdown = context.random.draw_element(kSlowdowns);
+  context.end_fault_after(context.draw_duration(), [&victim] { victim.get_device().slowdown = 1; });
+  return true;
+}
+
+bool hang_disk(FaultContext& context, Process& victim) {
+  const Duration duration = context.draw_duration();
+  victim.stall_disk(duration);
+  context.end_fault_after(duration, [&victim] { victim.stall_disk({}); });
+  return true;
+}
+
+bool fail_write(FaultContext& context, Process& victim) {
+  if (!allow_exit(context, victim)) return false;
+  victim.get_device().should_fail_next_write = true;
+  context.end_fault_after(2s, [&victim] { victim.get_device().should_fail_next_write = false; });
+  return true;
+}
+
+bool fill_disk(FaultContext& context, Process& victim) {
+  if (!allow_exit(context, victim)) return false;
+  DiskDevice& device = victim.get_device();
+  device.capacity_bytes = device.image.get_used_bytes() + context.random.draw_below(64 * kKibibyte);
+  context.end_fault_after(context.draw_duration(),
+                          [&device] { device.capacity_bytes = DiskDevice::kDefaultCapacityBytes; });
+  return true;
+}
+
+bool wipe_disk(FaultContext& context, Process& victim) {
+  if (!context.budget.try_lose_data(context.get_zone(victim))) return false;
+  victim.lose_power();
+  victim.wipe_disk();
+  context.restart_later(victim);
+  return true;
+}
+
+// Takes a snapshot of the disk now, and puts it back later.
+bool restore_old_disk(FaultContext& context, Process& victim) {
+  const auto snapshot = std::make_shared<DiskImage>(victim.snapshot_disk());
+  context.end_fault_after(context.draw_duration(), [&context, &victim, snapshot] {
+    if (!context.budget.try_lose_data(context.get_zone(victim))) return;
+    victim.lose_power();
+    victim.restore_disk(*snapshot);
+    context.world.log("old_disk_restored", victim.get_name());
+    context.restart_later(victim);
+  });
+  return true;
+}
+
+bool flip_bits(FaultContext& context, Process& victim) {
+  if (!context.budget.try_damage(context.get_zone(victim))) return false;
+  context.processes_with_disk_faults.insert(victim.get_name());
+  for (int64_t count = context.random.draw_between(1, 3); count > 0; --count) victim.corrupt_disk();
+  if (context.random.draw_boolean(0.7)) {
+    victim.crash();
+    context.restart_later(victim);
+  }
+  return true;
+}
+
+bool truncate_file(FaultContext& context, Process& victim) {
+  DiskImage& image = victim.get_device().image;
+  if (!context.budget.try_damage(context.get_zone(victim))) return false;
+  context.processes_with_disk_faults.insert(victim.get_name());
+  victim.lose_power();
+  context.restart_later(victim);
+  const std::vector<std::string> paths = image.list_files();
+  if (paths.empty()) return true;
+  const std::string& path = context.random.draw_element(paths);
+  FileContent& content = image.find(path)->content;
+  if (content.get_bytes().size() == 0) return true;
+  content.resize(content.get_bytes().draw_written_offset(context.random));
+  content.sync();
+  context.world.log("file_truncated", fmt::format("{} to {}", path, content.get_bytes().size()));
+  return true;
+}
+
+constexpr auto kFaults = std::to_array<FaultKind>({
+    {"slow_disk", FaultLevel::transient, slow_disk},
+    {"hung_disk", FaultLevel::transient, hang_disk},
+    {"write_error", FaultLevel::transient, fail_write},
+    {"full_disk", FaultLevel::all, fill_disk},
+    {"empty_disk", FaultLevel::all, wipe_disk},
+    {"old_disk", FaultLevel::all, restore_old_disk},
+    {"bit_flip", FaultLevel::all, flip_bits},
+    {"truncated_file", FaultLevel::all, truncate_file},
+});
+
+}  // namespace
+
+std::span<const FaultKind> get_disk_faults() { return kFaults; }
+
+}  // namespace cirrus::simulator

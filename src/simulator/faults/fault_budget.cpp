@@ -1,0 +1,47 @@
+#include "simulator/faults/fault_budget.h"
+
+#include <algorithm>
+
+namespace cirrus::simulator {
+
+FaultBudget::FaultBudget(size_t replica_count, size_t coordinator_count)
+    : tolerance_(std::min(replica_count - 1, (coordinator_count - 1) / 2)),
+      can_restart_all_after_one_loss_(tolerance_ >= 2) {}
+
+bool FaultBudget::is_survivable(const Zones& lost_zones, Zones restarted_zones) const {
+  if (lost_zones.empty()) return true;
+  if (!has_been_replicated_) return false;
+  if (lost_zones.size() == 1 && can_restart_all_after_one_loss_) return true;
+  restarted_zones.insert(lost_zones.begin(), lost_zones.end());
+  return restarted_zones.size() <= tolerance_;
+}
+
+bool FaultBudget::try_restart(const Zones& zones) {
+  Zones restarted_zones = restarted_zones_;
+  restarted_zones.insert(zones.begin(), zones.end());
+  if (!is_survivable(lost_zones_, restarted_zones)) return false;
+  restarted_zones_ = std::move(restarted_zones);
+  return true;
+}
+
+bool FaultBudget::try_lose_data(const std::string& zone) {
+  Zones lost_zones = lost_zones_;
+  lost_zones.insert(zone);
+  if (!is_survivable(lost_zones, restarted_zones_)) return false;
+  lost_zones_ = std::move(lost_zones);
+  return true;
+}
+
+bool FaultBudget::try_damage(const std::string& zone) {
+  if (!try_lose_data(zone)) return false;
+  damaged_zones_.insert(zone);
+  return true;
+}
+
+void FaultBudget::reset() {
+  has_been_replicated_ = true;
+  restarted_zones_.clear();
+  lost_zones_ = damaged_zones_;
+}
+
+}  // namespace cirrus::simulator

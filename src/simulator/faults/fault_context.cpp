@@ -1,0 +1,68 @@
+#include "simulator/faults/fault_context.h"
+
+namespace cirrus::simulator {
+
+FaultContext::FaultContext(SimulatedCluster& simulated_cluster, ProcessList client_processes,
+                           Duration max_duration)
+    : cluster(simulated_cluster),
+      world(cluster.get_world()),
+      random(world.get_random()),
+      clients(std::move(client_processes)),
+      budget(cluster.get_options().configuration.replica_count,
+             cluster.get_options().coordinator_count),
+      max_duration_(max_duration) {}
+
+std::vector<const Machine*> FaultContext::get_machines() const {
+  std::vector<const Machine*> machines;
+  for (const Machine& machine : cluster.get_machines()) {
+    if (!destroyed_zones_.contains(machine.zone)) machines.push_back(&machine);
+  }
+  return machines;
+}
+
+ProcessList FaultContext::get_nodes() const {
+  ProcessList nodes = cluster.get_nodes();
+  std::erase_if(nodes, [&](Process* node) { return destroyed_zones_.contains(get_zone(*node)); });
+  return nodes;
+}
+
+ProcessList FaultContext::get_nodes_and_clients() const {
+  ProcessList processes = get_nodes();
+  processes.insert(processes.end(), clients.begin(), clients.end());
+  return processes;
+}
+
+Duration FaultContext::draw_duration() {
+  constexpr std::array<Duration, 6> kBounds = {10ms, 300ms, 2s, 2s, 6s, 30s};
+  return random.draw_duration(1ms, std::min(random.draw_element(kBounds), max_duration_));
+}
+
+void FaultContext::end_fault_after(Duration delay, std::function<void()> action) {
+  const uint64_t fault_index = fault_count_++;
+  endings_[fault_index] = std::move(action);
+  world.call_after(delay, [this, fault_index] { end_fault(fault_index); });
+}
+
+void FaultContext::end_fault(uint64_t fault_index) {
+  if (const auto ending = endings_.extract(fault_index)) ending.mapped()();
+}
+
+void FaultContext::end_all_faults() {
+  while (!endings_.empty()) end_fault(endings_.begin()->first);
+}
+
+void FaultContext::restart_later(Process& process) {
+  end_fault_after(draw_duration(), [this, &process] {
+    if (!process.is_running() && std::ranges::count(get_nodes_and_clients(), &process) > 0) {
+      process.restart();
+    }
+  });
+}
+
+void FaultContext::destroy_machine(const Machine& machine) {
+  destroyed_zones_.insert(machine.zone);
+  budget.forget_damage(machine.zone);
+  for (Process* node : machine.nodes) node->lose_power();
+}
+
+}  // namespace cirrus::simulator

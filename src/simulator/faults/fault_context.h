@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "simulator/faults/fault_budget.h"
+#include "simulator/simulated_cluster.h"
+
+namespace cirrus::simulator {
+
+// The state that all faults of one run share.
+class FaultContext {
+ public:
+  FaultContext(SimulatedCluster& simulated_cluster, ProcessList client_processes,
+               Duration max_duration);
+
+  // The machines that have not been destroyed, and their nodes.
+  std::vector<const Machine*> get_machines() const;
+  ProcessList get_nodes() const;
+  ProcessList get_nodes_and_clients() const;
+  const std::string& get_zone(const Process& node) const { return cluster.get_machine(node).zone; }
+
+  // Spread evenly over the orders of magnitude from a millisecond to the maximum.
+  Duration draw_duration();
+
+  // Runs `action` after `delay`, or in end_all_faults() if that comes first.
+  void end_fault_after(Duration delay, std::function<void()> action);
+  void end_all_faults();
+  bool has_active_faults() const { return !endings_.empty(); }
+
+  // Restarts `process` later, unless it is running by then or its machine has been destroyed.
+  void restart_later(Process& process);
+
+  // Powers `machine` off for good.
+  void destroy_machine(const Machine& machine);
+
+  SimulatedCluster& cluster;
+  World& world;
+  Random& random;
+  const ProcessList clients;
+  FaultBudget budget;
+
+  // The processes that have a reason to terminate themselves.
+  std::set<std::string> processes_with_disk_faults;
+
+ private:
+  void end_fault(uint64_t fault_index);
+
+  Duration max_duration_;
+  FaultBudget::Zones destroyed_zones_;
+  uint64_t fault_count_ = 0;
+  std::map<uint64_t, std::function<void()>> endings_;
+};
+
+}  // namespace cirrus::simulator

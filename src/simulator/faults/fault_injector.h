@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "simulator/faults/fault_catalog.h"
+
+namespace cirrus::simulator {
+
+struct FaultMix {
+  // A kind may appear several times, which makes it more likely.
+  std::vector<FaultKind> kinds;
+  Duration mean_interval = 2s;
+  Duration max_duration = 6s;
+  // The chance that a node's first event of some name triggers a fault.
+  double trigger_probability = 0;
+
+  // Draws a subset of the kinds: a run without some faults goes deeper into the others.
+  static FaultMix draw(Random& random, FaultLevel level);
+};
+
+// Injects faults at random times, and at the moment when a node logs an event. The rarer an event
+// has been in the run, the likelier it triggers, which aims faults at the phases of recoveries,
+// shard moves and coordinator changes.
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, ProcessList clients, FaultMix mix);
+
+  // Runs the world for a random interval, and injects a burst of faults or lets the cluster heal.
+  void run_step();
+
+  // Ends every temporary fault, and injects no more.
+  void stop();
+
+  // Makes as many machines fail for good as the cluster tolerates, or fewer. Requires: the
+  // cluster is fully replicated. Returns whether it must become so again, which a machine that
+  // still answers some peers does not demand.
+  bool inject_permanent_failures();
+
+  bool has_disk_fault(const Process& process) const {
+    return context_.processes_with_disk_faults.contains(process.get_name());
+  }
+  uint64_t get_fault_count() const { return fault_count_; }
+
+ private:
+  void handle_event(const TraceEvent& event);
+  void inject_fault(Process& victim, std::string_view cause);
+  void wait_for_repair();
+  Process& draw_victim();
+  bool fail_machine(const Machine& machine);
+
+  FaultContext context_;
+  FaultMix mix_;
+  ClusterSnapshot snapshot_;
+  bool is_stopped_ = false;
+  int remaining_trigger_count_ = 0;
+  std::map<std::string, int, std::less<>> event_counts_;
+  uint64_t fault_count_ = 0;
+};
+
+}  // namespace cirrus::simulator

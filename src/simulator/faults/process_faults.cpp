@@ -1,0 +1,107 @@
+#include "simulator/faults/fault_catalog.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr size_t kMaxMachineCount = 20;
+
+void pause_temporarily(FaultContext& context, Process& process) {
+  process.pause();
+  context.end_fault_after(context.draw_duration(), [&process] { process.resume(); });
+}
+
+void interrupt_power(FaultContext& context, const ProcessList& processes) {
+  for (Process* process : processes) {
+    process->lose_power();
+    context.restart_later(*process);
+  }
+}
+
+bool crash_node(FaultContext& context, Process& victim) {
+  if (!context.budget.try_restart({context.get_zone(victim)})) return false;
+  victim.crash();
+  context.restart_later(victim);
+  return true;
+}
+
+bool cut_machine_power(FaultContext& context, Process& victim) {
+  if (!context.budget.try_restart({context.get_zone(victim)})) return false;
+  interrupt_power(context, context.cluster.get_machine(victim).nodes);
+  return true;
+}
+
+bool cut_cluster_power(FaultContext& context, Process& /*victim*/) {
+  FaultBudget::Zones zones;
+  for (const Machine* machine : context.get_machines()) zones.insert(machine->zone);
+  if (!context.budget.try_restart(zones)) return false;
+  interrupt_power(context, context.get_nodes());
+  return true;
+}
+
+bool pause_node(FaultContext& context, Process& victim) {
+  pause_temporarily(context, victim);
+  return true;
+}
+
+bool disturb_client(FaultContext& context, Process& /*victim*/) {
+  Process& client = *context.random.draw_element(context.clients);
+  if (context.random.draw_boolean()) {
+    pause_temporarily(context, client);
+  } else {
+    context.random.draw_boolean() ? client.crash() : client.lose_power();
+    context.restart_later(client);
+  }
+  return true;
+}
+
+Process& draw_victim_or_client(FaultContext& context, Process& victim) {
+  return context.random.draw_boolean(0.8) ? victim : *context.random.draw_element(context.clients);
+}
+
+bool skew_clock(FaultContext& context, Process& victim) {
+  Process& process = draw_victim_or_client(context, victim);
+  process.set_clock_drift(context.random.draw_between(-500'000, 1'000'000));
+  context.end_fault_after(context.draw_duration() * 2, [&process] { process.set_clock_drift(0); });
+  return true;
+}
+
+bool advance_clock(FaultContext& context, Process& victim) {
+  Process& process = draw_victim_or_client(context, victim);
+  const Duration jump = context.draw_duration();
+  process.advance_clock(context.random.draw_boolean(0.1) ? jump * 1000 : jump);
+  return true;
+}
+
+bool add_machine(FaultContext& context, Process& victim) {
+  if (context.cluster.get_machines().size() >= kMaxMachineCount) return false;
+  context.cluster.add_machine(context.cluster.get_machine(victim).layout);
+  return true;
+}
+
+bool replace_machine(FaultContext& context, Process& victim) {
+  const Machine& machine = context.cluster.get_machine(victim);
+  if (context.cluster.get_machines().size() >= kMaxMachineCount) return false;
+  if (!context.budget.try_lose_data(machine.zone)) return false;
+  context.destroy_machine(machine);
+  context.end_fault_after(context.draw_duration(),
+                          [&context, &machine] { context.cluster.add_machine(machine.layout); });
+  return true;
+}
+
+constexpr auto kFaults = std::to_array<FaultKind>({
+    {"crash", FaultLevel::transient, crash_node},
+    {"machine_power_loss", FaultLevel::transient, cut_machine_power},
+    {"cluster_power_loss", FaultLevel::transient, cut_cluster_power},
+    {"pause", FaultLevel::transient, pause_node},
+    {"client_failure", FaultLevel::transient, disturb_client},
+    {"clock_skew", FaultLevel::transient, skew_clock},
+    {"clock_jump", FaultLevel::transient, advance_clock},
+    {"machine_addition", FaultLevel::all, add_machine},
+    {"machine_replacement", FaultLevel::all, replace_machine},
+});
+
+}  // namespace
+
+std::span<const FaultKind> get_process_faults() { return kFaults; }
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,182 @@
+#include <fmt/format.h>
+
+#include "simulator/checks/commit_prober.h"
+#include "simulator/checks/replica_comparison.h"
+#include "simulator/faults/fault_injector.h"
+#include "simulator/scenarios/random_options.h"
+#include "simulator/scenarios/scenario.h"
+#include "simulator/scenarios/workload_driver.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// Commits must resume within this time of a tolerated failure.
+constexpr Duration kRecoveryLimit = 5s;
+
+// Bounds each wait for commits, for repair and for the workloads' final checks.
+constexpr Duration kLivenessTimeout = 120s;
+
+constexpr std::string_view kModelWorkload = "random-operations";
+
+struct RunPlan {
+  ClusterOptions cluster;
+  std::vector<std::string> workload_names;
+  size_t client_count = 0;
+  FaultMix faults;
+  Duration fault_phase_duration{};
+  bool has_permanent_failures = false;
+};
+
+RunPlan draw_plan(const RunRequest& request) {
+  Random random(request.seed);
+  RunPlan plan{draw_cluster_options(random)};
+  plan.cluster.engine = request.engine.value_or(plan.cluster.engine);
+  plan.cluster.printed_severity = request.printed_severity;
+  plan.client_count = random.draw_between(1, 3);
+  plan.fault_phase_duration = random.draw_duration(5s, 40s);
+  plan.has_permanent_failures = random.draw_boolean(0.7) && request.fault_level == FaultLevel::all;
+  Random fault_random(random.draw_bits());
+  plan.faults = FaultMix::draw(fault_random, request.fault_level);
+  for (const std::string_view name : get_workload_names()) {
+    const double probability = name == kModelWorkload ? 0.85 : 0.15;
+    if (random.draw_boolean(probability)) plan.workload_names.emplace_back(name);
+  }
+  if (plan.workload_names.empty()) plan.workload_names.emplace_back(kModelWorkload);
+  if (!request.workload_names.empty()) plan.workload_names = request.workload_names;
+  return plan;
+}
+
+std::string describe_plan(const RunPlan& plan) {
+  const ClusterOptions& cluster = plan.cluster;
+  return fmt::format(
+      "{} machines of {} nodes, replica_count {}, {} coordinators, {} engine, read_window {}, "
+      "max_versions_in_flight {}, max_commit_expiry {}, {} clients running {}",
+      cluster.machines.size(), cluster.machines.front().size(), cluster.configuration.replica_count,
+      cluster.coordinator_count, cluster.engine == EngineKind::model ? "model" : "rocksdb",
+      cluster.limits.read_window, cluster.limits.max_versions_in_flight,
+      cluster.limits.max_commit_expiry, plan.client_count, fmt::join(plan.workload_names, ", "));
+}
+
+// The phases of one run. It ends at the first violation, so that the trace ends there too.
+class RandomRun {
+ public:
+  RandomRun(uint64_t seed, RunPlan plan)
+      : plan_(std::move(plan)),
+        cluster_(seed, plan_.cluster),
+        world_(cluster_.get_world()),
+        prober_(cluster_, violations_),
+        workloads_(cluster_, plan_.workload_names, plan_.client_count),
+        injector_(cluster_, workloads_.get_clients(), plan_.faults) {
+    world_.log("run_planned", describe_plan(plan_));
+    world_.get_trace().add_observer([this](const TraceEvent& event) { check_exit(event); });
+  }
+  ~RandomRun() { world_.shut_down(); }
+
+  RunResult run() {
+    for (const auto phase : {&RandomRun::inject_faults, &RandomRun::wait_for_recovery,
+                             &RandomRun::fail_permanently, &RandomRun::finish_workloads}) {
+      if (!has_failed()) (this->*phase)();
+    }
+    std::vector<std::string> violations = workloads_.get_violations();
+    std::ranges::copy(violations_.get_messages(), std::back_inserter(violations));
+    measurements_["commit_count"] = static_cast<double>(workloads_.get_commit_count());
+    measurements_["fault_count"] = static_cast<double>(injector_.get_fault_count());
+    return {world_.get_trace().get_hash(), world_.get_time(), violations, measurements_};
+  }
+
+ private:
+  bool has_failed() const {
+    return violations_.get_count() > 0 || !workloads_.get_violations().empty();
+  }
+
+  // Returns false after `timeout`, unless there is a violation already.
+  bool wait_until(absl::FunctionRef<bool()> is_done, Duration timeout = kLivenessTimeout) {
+    const Duration deadline = world_.get_time() + timeout;
+    while (!is_done() && !has_failed()) {
+      if (world_.get_time() >= deadline) return false;
+      world_.run_for(50ms);
+    }
+    return true;
+  }
+
+  void check_exit(const TraceEvent& event) {
+    if (event.name != Process::kExitEvent || injector_.has_disk_fault(*event.process)) return;
+    violations_.add("{} exited without a disk fault: {}", event.process->get_name(), event.message);
+  }
+
+  void inject_faults() {
+    while (world_.get_time() < plan_.fault_phase_duration && !has_failed()) injector_.run_step();
+    if (!has_failed()) injector_.stop();
+  }
+
+  void wait_for_recovery() {
+    const uint64_t commit_count = prober_.get_commit_count();
+    if (!wait_until([&] { return prober_.get_commit_count() > commit_count + 1; })) {
+      violations_.add("liveness: nothing commits after the faults have ended: {}",
+                      describe_shortfall());
+    }
+    wait_for_repair("the faults have ended");
+  }
+
+  void wait_for_repair(std::string_view occasion) {
+    if (has_failed()) return;
+    const Status status = cluster_.wait_until_fully_replicated(kLivenessTimeout);
+    if (status.is_ok()) return world_.log("fully_replicated", {});
+    violations_.add("liveness: not fully replicated after {}: {}", occasion,
+                    status.get_error().message);
+  }
+
+  std::string describe_shortfall() {
+    const Status status = cluster_.inspect_with_metadata().check_full_replication();
+    return status.is_ok() ? "the cluster is fully replicated" : status.get_error().message;
+  }
+
+  // Healing everything would hide livelocks, so the last failures stay in place.
+  void fail_permanently() {
+    if (!plan_.has_permanent_failures) return;
+    const uint64_t commit_count = prober_.get_commit_count();
+    wait_until([&] { return prober_.get_commit_count() > commit_count; });
+    if (!cluster_.wait_until_fully_replicated(kLivenessTimeout).is_ok()) {
+      return wait_for_repair("a repair");
+    }
+    prober_.reset_max_latency();
+    can_compare_replicas_ = injector_.inject_permanent_failures();
+    const auto is_late = [&] { return prober_.get_max_latency() > kRecoveryLimit; };
+    wait_until(is_late, kRecoveryLimit + 1s);
+    measurements_["max_outage_seconds"] = to_seconds(prober_.get_max_latency());
+    if (is_late()) {
+      violations_.add("liveness: a tolerated failure blocked commits for more than {} s: {}",
+                      to_seconds(kRecoveryLimit), describe_shortfall());
+    }
+    if (can_compare_replicas_) wait_for_repair("a permanent failure");
+  }
+
+  void finish_workloads() {
+    workloads_.request_stop();
+    if (!wait_until([&] { return workloads_.is_finished(); })) {
+      violations_.add("liveness: the workloads do not finish: {}; {}",
+                      workloads_.describe_progress(), describe_shortfall());
+    }
+    if (has_failed() || !can_compare_replicas_) return;
+    const Status status = compare_replicas(cluster_, kLivenessTimeout);
+    if (!status.is_ok()) violations_.add("replica comparison: {}", status.get_error().to_string());
+  }
+
+  RunPlan plan_;
+  Violations violations_;
+  std::map<std::string, double> measurements_;
+  bool can_compare_replicas_ = true;
+  SimulatedCluster cluster_;
+  World& world_;
+  CommitProber prober_;
+  WorkloadDriver workloads_;
+  FaultInjector injector_;
+};
+
+}  // namespace
+
+RunResult run_random_scenario(const RunRequest& request) {
+  return RandomRun(request.seed, draw_plan(request)).run();
+}
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulator/faults/fault_catalog.h"
+
+namespace cirrus::simulator {
+
+// Everything that determines a run. An empty field is drawn from the seed.
+struct RunRequest {
+  uint64_t seed = 0;
+  std::optional<EngineKind> engine;
+  FaultLevel fault_level = FaultLevel::all;
+  std::vector<std::string> workload_names;
+
+  // Has no influence on the run.
+  std::optional<Severity> printed_severity;
+};
+
+struct RunResult {
+  uint64_t trace_hash = 0;
+  Duration simulated_time{};
+  std::vector<std::string> violations;
+  std::map<std::string, double> measurements;
+};
+
+using Scenario = RunResult (*)(const RunRequest&);
+
+// Draws a cluster, its options, workloads and faults from the seed, and checks every promise.
+RunResult run_random_scenario(const RunRequest& request);
+
+}  // namespace cirrus::simulator

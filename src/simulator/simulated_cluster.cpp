@@ -1,0 +1,182 @@
+#include "simulator/simulated_cluster.h"
+
+#include "cluster/register_client.h"
+#include "simulator/engines/engine_openers.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr std::string_view kClusterId = "simulated";
+constexpr Duration kPollInterval = 500ms;
+
+std::string make_node_name(size_t machine_index, size_t node_index) {
+  return fmt::format("m{}n{}", machine_index, node_index);
+}
+
+ClusterFile make_cluster_file(size_t coordinator_count) {
+  ClusterFile cluster_file{std::string(kClusterId), {}};
+  for (size_t index = 0; index < coordinator_count; ++index) {
+    cluster_file.coordinators.push_back({make_node_name(index, 0), Process::kPort});
+  }
+  return cluster_file;
+}
+
+rpc::TransportOptions add_cluster_id(rpc::TransportOptions options) {
+  options.cluster_id = kClusterId;
+  return options;
+}
+
+Task<> create_cluster_with_retries(rpc::Transport& transport, std::vector<Address> coordinators,
+                                   const ClusterOptions& options) {
+  while (true) {
+    co_await sleep_for(20ms);
+    const Status status =
+        co_await create_cluster(transport, coordinators, options.configuration, options.limits);
+    if (status.is_ok() || status.has_error(ErrorCode::cluster_already_exists)) co_return;
+    transport.get_runtime().log(Severity::warning, "creation_failed", "{}",
+                                status.get_error().to_string());
+  }
+}
+
+Task<Status> write_key(Transaction& transaction, Bytes key, Bytes value) {
+  transaction.set(key, value);
+  co_return Status();
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterOptions options)
+    : options_(std::move(options)),
+      cluster_file_(make_cluster_file(options_.coordinator_count)),
+      world_(seed, options_.world),
+      client_(world_.add_process("operator")),
+      transport_(client_.emplace<rpc::Transport>(client_.get_runtime(),
+                                                 add_cluster_id(options_.transport))),
+      database_(open_database(client_)) {
+  if (options_.printed_severity.has_value()) {
+    world_.get_trace().enable_printing(*options_.printed_severity);
+  }
+  world_.get_trace().add_observer([this](const TraceEvent& event) {
+    if (event.name == Process::kExitEvent && nodes_.contains(event.process->get_name())) {
+      restart_after_exit(*event.process);
+    }
+  });
+  for (const MachineLayout& layout : options_.machines) add_machine(layout);
+  run(create_cluster_with_retries(transport_, cluster_file_.coordinators, options_));
+}
+
+const Machine& SimulatedCluster::add_machine(const MachineLayout& layout) {
+  const size_t machine_index = machines_.size();
+  Machine& machine = machines_.emplace_back(Machine{fmt::format("m{}", machine_index), layout, {}});
+  for (const NodeCapabilities& capabilities : layout) {
+    Process& process = world_.add_process(make_node_name(machine_index, machine.nodes.size()));
+    machine.nodes.push_back(&process);
+    nodes_[process.get_name()] = {&machine, capabilities, cluster_file_};
+    process.set_main(
+        [this, &process](Runtime& runtime) { return run_node_process(runtime, process); });
+  }
+  return machine;
+}
+
+Task<> SimulatedCluster::run_node_process(Runtime& runtime, Process& process) {
+  NodeSettings& settings = nodes_.at(process.get_name());
+  NodeOptions options;
+  options.cluster_file = settings.cluster_file;
+  options.on_cluster_file_change = [&settings](const ClusterFile& cluster_file) {
+    settings.cluster_file = cluster_file;
+  };
+  options.listen_address = process.get_address();
+  options.public_address = process.get_address();
+  options.zone = settings.machine->zone;
+  options.capabilities = settings.capabilities;
+  options.transport = options_.transport;
+  options.roles = options_.roles;
+  const uint64_t engine_seed = runtime.get_random().draw_bits();
+  options.open_engine = options_.engine == EngineKind::model
+                            ? make_model_engine_opener(engine_seed)
+                            : make_simulated_rocksdb_opener(engine_seed);
+  const Error error = co_await run_node(runtime, std::move(options));
+  co_await runtime.terminate_process(error);
+}
+
+void SimulatedCluster::restart_after_exit(Process& process) {
+  world_.call_after(world_.get_random().draw_duration(100ms, 2s), [&process] {
+    if (process.get_exit_error().has_value() && process.has_power()) process.restart();
+  });
+}
+
+ProcessList SimulatedCluster::get_nodes() const {
+  ProcessList nodes;
+  for (const Machine& machine : machines_) {
+    nodes.insert(nodes.end(), machine.nodes.begin(), machine.nodes.end());
+  }
+  return nodes;
+}
+
+void SimulatedCluster::update_cluster_file(const Process& node) {
+  nodes_.at(node.get_name()).cluster_file = cluster_file_;
+}
+
+Database& SimulatedCluster::open_database(Process& process) {
+  return process.emplace<Database>(process.get_runtime(), cluster_file_, options_.database);
+}
+
+Status SimulatedCluster::set_value(Bytes key, Bytes value, Duration timeout) {
+  const auto body = [&](Transaction& transaction) { return write_key(transaction, key, value); };
+  return world_
+      .try_run(client_, run_transaction(database_, database_.get_default_tenant(), body), timeout)
+      .value_or(Error{ErrorCode::timed_out, {}});
+}
+
+Result<std::optional<Bytes>> SimulatedCluster::get_value(Bytes key, Duration timeout) {
+  const auto body = [&](Transaction& transaction) { return transaction.get(key); };
+  return world_
+      .try_run(client_, run_transaction(database_, database_.get_default_tenant(), body), timeout)
+      .value_or(Error{ErrorCode::timed_out, {}});
+}
+
+ClusterSnapshot SimulatedCluster::inspect() { return collect_snapshot(false); }
+
+ClusterSnapshot SimulatedCluster::inspect_with_metadata() { return collect_snapshot(true); }
+
+ClusterSnapshot SimulatedCluster::collect_snapshot(bool should_read_metadata) {
+  std::vector<Address> addresses;
+  const SimulatedNetwork& network = world_.get_network();
+  for (const Process* node : get_nodes()) {
+    if (node->is_running() && !node->is_paused() && network.can_reach(client_, *node) &&
+        network.can_reach(*node, client_)) {
+      addresses.push_back(node->get_address());
+    }
+  }
+  ClusterSnapshot snapshot = run(take_snapshot(transport_, addresses, should_read_metadata));
+  if (snapshot.view.has_value() && snapshot.view->id > newest_view_id_) {
+    newest_view_id_ = snapshot.view->id;
+    cluster_file_.coordinators = snapshot.find_role_addresses(RoleKind::coordinator);
+  }
+  return snapshot;
+}
+
+ProcessList SimulatedCluster::find_roles(RoleKind role) {
+  ProcessList processes;
+  for (const Address& address : inspect().find_role_addresses(role)) {
+    processes.push_back(&get_process(address));
+  }
+  return processes;
+}
+
+Process& SimulatedCluster::find_role(RoleKind role) {
+  const ProcessList processes = find_roles(role);
+  CIRRUS_ASSERT(!processes.empty(), "no node holds the role {}", get_role_name(role));
+  return *processes.front();
+}
+
+Status SimulatedCluster::wait_until_fully_replicated(Duration timeout) {
+  const Duration deadline = world_.get_time() + timeout;
+  while (true) {
+    Status status = inspect_with_metadata().check_full_replication();
+    if (status.is_ok() || world_.get_time() >= deadline) return status;
+    world_.run_for(kPollInterval);
+  }
+}
+
+}  // namespace cirrus::simulator
