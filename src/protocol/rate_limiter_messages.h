@@ -34,7 +34,7 @@ struct TeamLimit {
 
 struct ReportUsageReply {
   std::vector<TenantAllowance> allowances;
-  std::vector<TeamLimit> team_limits;
+  std::vector<TeamLimit> team_limits;  // In team order.
 };
 
 // From a storage node or a commit proxy, a few times a second while it has traffic.

@@ -51,7 +51,7 @@ struct Rejection {
 };
 
 struct ResolveReply {
-  std::vector<Rejection> rejections;
+  std::vector<Rejection> rejections;  // In index order.
 };
 
 // Every resolver receives every batch, and answers in chain order.

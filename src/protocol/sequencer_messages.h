@@ -49,6 +49,15 @@ struct RequestGrantMessage {
   uint32_t proxy_index = 0;
 };
 
+// One-way. A proxy is told when its own batches commit; this asks for all commits through
+// `version`.
+struct WatchCommitMessage {
+  static constexpr rpc::MessageSpec kSpec{"sequencer.watch_commit"};
+
+  uint32_t proxy_index = 0;
+  Version version = 0;
+};
+
 // One-way, from a log after each sync.
 struct DurableVersionMessage {
   static constexpr rpc::MessageSpec kSpec{"sequencer.report_durable_version"};

@@ -2,18 +2,6 @@
 
 namespace cirrus::commit_proxy {
 
-namespace {
-
-Error make_rejection_error(Verdict verdict, Version read_version) {
-  if (verdict == Verdict::conflict) return {ErrorCode::not_committed, {}};
-  return make_error(ErrorCode::transaction_too_old,
-                    "read_version {} is outside the read window or precedes a recovery; retry "
-                    "with a new read version",
-                    read_version);
-}
-
-}  // namespace
-
 Batch::Batch(const VersionGrant& grant, const Metadata& metadata,
              const std::vector<Bytes>& resolver_boundaries, TenantId outcome_bucket,
              RecordBuilder record)
@@ -39,17 +27,30 @@ void Batch::add_refusal(TransactionPointer transaction, Error error) {
   refusals_.push_back({std::move(transaction), std::move(error)});
 }
 
-void Batch::apply_verdicts(size_t resolver_index, const ResolveReply& reply) {
+std::vector<Conflict> Batch::apply_verdicts(size_t resolver_index, const ResolveReply& reply) {
   const std::vector<uint32_t>& indexes = resolve_requests_.get_transaction_indexes(resolver_index);
+  auto ranges = resolve_requests_.get_request(resolver_index).transactions.begin();
+  uint32_t ranges_index = 0;
+  std::vector<Conflict> conflicts;
   for (const Rejection& rejection : reply.rejections) {
     CIRRUS_ASSERT(rejection.transaction_index < indexes.size());
-    const TransactionPointer transaction =
-        std::move(transactions_[indexes[rejection.transaction_index]]);
+    for (; ranges_index < rejection.transaction_index; ++ranges_index) ++ranges;
+    const TransactionPointer transaction = std::move(transactions_[indexes[ranges_index]]);
     if (transaction == nullptr) continue;
     ++rejected_count_;
-    transaction->responder.fail(
-        make_rejection_error(rejection.verdict, transaction->request.read_version));
+    if (rejection.verdict == Verdict::conflict) {
+      conflicts.push_back({std::move(transaction->responder), {}});
+      Writer writer(conflicts.back().request.transaction);
+      ranges->encode(writer);
+    } else {
+      transaction->responder.fail(make_error(
+          ErrorCode::transaction_too_old,
+          "read_version {} is outside the read window or precedes a recovery; retry with a new "
+          "read version",
+          ranges->read_version));
+    }
   }
+  return conflicts;
 }
 
 std::vector<std::vector<StreamPayload>> Batch::take_payloads(const Generation& generation) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "roles/commit_proxy/record_builder.h"
+#include "roles/commit_proxy/reply_holder.h"
 #include "roles/commit_proxy/resolve_request_builder.h"
 #include "roles/commit_proxy/transaction.h"
 
@@ -27,8 +28,8 @@ class Batch {
     return resolve_requests_.get_request(resolver_index);
   }
 
-  // Answers and removes the transactions that a resolver has rejected.
-  void apply_verdicts(size_t resolver_index, const ResolveReply& reply);
+  // Removes the transactions that a resolver has rejected, and answers all but the conflicts.
+  std::vector<Conflict> apply_verdicts(size_t resolver_index, const ResolveReply& reply);
 
   // Returns the payloads of each log group. Requires: every resolver's verdicts are applied.
   std::vector<std::vector<StreamPayload>> take_payloads(const Generation& generation);

@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
-#include "base/probe.h"
 #include "cluster/health_reporter.h"
 #include "roles/commit_proxy/admission.h"
 #include "roles/commit_proxy/batch.h"
-#include "roles/commit_proxy/fair_queue.h"
+#include "roles/commit_proxy/commit_queue.h"
 #include "roles/commit_proxy/system_writer.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
@@ -28,9 +27,11 @@ class CommitProxy final : public Role {
         layout_(layout),
         proxy_index_(find_proxy_index(layout, service)),
         health_(context, RoleKind::commit_proxy, service),
-        queue_(options.max_queued_bytes),
+        queue_(context, options, changed_),
         maintenance_(options),
         committed_version_(layout.generation.start_version),
+        holder_(context.transport, layout_.roles, proxy_index_, committed_version_,
+                options.max_held_replies),
         batch_tasks_(context.runtime.get_scheduler()),
         tasks_(context.runtime.get_scheduler()),
         service_(context.transport, service) {
@@ -44,6 +45,7 @@ class CommitProxy final : public Role {
     return {{"commits_total", static_cast<double>(commit_count_)},
             {"conflicts_total", static_cast<double>(conflict_count_)},
             {"batches_total", static_cast<double>(batch_count_)},
+            {"held_reply_count", static_cast<double>(holder_.get_held_count())},
             {"queued_bytes", static_cast<double>(queue_.get_queued_bytes())}};
   }
 
@@ -56,19 +58,7 @@ class CommitProxy final : public Role {
   }
 
   void handle_commit(CommitRequest request, rpc::Responder<CommitReply> responder) {
-    if (health_.has_failed()) return responder.fail(make_ended_error());
-    const Result<RequestSummary> summary = validate_request(request, responder.get_principal());
-    if (!summary.is_ok()) return responder.fail(summary.get_error());
-    const TenantId tenant = request.tenant;
-    if (!queue_.has_capacity(tenant, summary->byte_count)) {
-      CIRRUS_PROBE("the commit queue is full");
-      return responder.fail(make_error(ErrorCode::server_overloaded,
-                                       "{} bytes of commits are queued",
-                                       queue_.get_queued_bytes()));
-    }
-    if (queue_.is_empty()) changed_.notify_all();
-    queue_.push(tenant, summary->byte_count,
-                std::make_unique<Transaction>(std::move(request), *summary, std::move(responder)));
+    queue_.add_request(std::move(request), std::move(responder));
   }
 
   Task<> run() {
@@ -78,7 +68,8 @@ class CommitProxy final : public Role {
     metadata_ = context_.metadata.get_metadata();
     co_await race(read_session(), request_grants(), health_.wait_for_failure());
     batch_tasks_.cancel_all();
-    while (!queue_.is_empty()) queue_.pop()->responder.fail(make_ended_error());
+    holder_.release_all();
+    queue_.close(make_ended_error());
   }
 
   void report_peer_failure(const RoleInstance& peer, RoleKind kind, const Error& error) {
@@ -106,12 +97,14 @@ class CommitProxy final : public Role {
   Task<> request_grants() {
     const Duration interval =
         options_.min_batch_interval * static_cast<int64_t>(layout_.roles.commit_proxies.size());
+    Instant earliest_start;
     while (true) {
       while (!should_request_grant()) co_await changed_.wait(options_.snapshot_interval / 4);
+      if (get_time() < earliest_start) co_await sleep_for(earliest_start - get_time());
+      earliest_start = get_time() + interval;
       is_grant_requested_ = true;
       context_.transport.send(layout_.roles.sequencer.get_endpoint(),
                               RequestGrantMessage{proxy_index_});
-      co_await sleep_for(interval);
     }
   }
 
@@ -167,11 +160,7 @@ class CommitProxy final : public Role {
 
   void fill_batch(Batch& batch) {
     const Admission admission(metadata_, *context_.views.get(), batch.get_grant().version);
-    size_t byte_count = 0;
-    while (!queue_.is_empty() && byte_count < options_.max_batch_bytes &&
-           batch.get_accepted_count() < options_.max_batch_transactions) {
-      TransactionPointer transaction = queue_.pop();
-      byte_count += transaction->summary.byte_count;
+    for (TransactionPointer& transaction : queue_.take_batch()) {
       const Status status = admission.check_transaction(transaction->request, transaction->summary);
       if (status.is_ok()) {
         batch.add_transaction(std::move(transaction), metadata_);
@@ -210,7 +199,9 @@ class CommitProxy final : public Role {
         report_peer_failure(resolvers[index], RoleKind::resolver, reply.get_error());
         co_return false;
       }
-      batch.apply_verdicts(index, *reply);
+      for (Conflict& conflict : batch.apply_verdicts(index, *reply)) {
+        holder_.hold_reply(index, std::move(conflict));
+      }
     }
     co_return true;
   }
@@ -233,7 +224,8 @@ class CommitProxy final : public Role {
   GenerationLayout layout_;
   uint32_t proxy_index_;
   HealthReporter health_;
-  FairQueue<TransactionPointer> queue_;
+  Condition changed_;
+  CommitQueue queue_;
   Maintenance maintenance_;
   // Both are those of the newest update from the sequencer.
   Metadata metadata_;
@@ -244,7 +236,7 @@ class CommitProxy final : public Role {
   uint64_t commit_count_ = 0;
   uint64_t conflict_count_ = 0;
   uint64_t batch_count_ = 0;
-  Condition changed_;
+  ReplyHolder holder_;
   TaskGroup batch_tasks_;
   TaskGroup tasks_;
   rpc::Service service_;

@@ -16,6 +16,13 @@ struct CommitProxyOptions {
 
   // Above this size the queue admits only tenants that hold less than an equal share of it.
   size_t max_queued_bytes = 32 * kMebibyte;
+  // A commit that backpressure would delay for longer fails with tenant_throttled.
+  Duration max_pacing_delay = 500ms;
+
+  // Beyond this count, not_committed is sent at once and not when the retry can succeed.
+  size_t max_held_replies = 100'000;
+  // Whether retries precede first attempts within a batch.
+  bool do_retries_go_first = true;
 
   // The first proxy writes a metadata snapshot this often, or less often if the snapshots would
   // otherwise exceed the byte rate.

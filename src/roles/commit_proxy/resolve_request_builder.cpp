@@ -36,12 +36,17 @@ void ResolveRequestBuilder::add_transaction(uint32_t transaction_index,
                                             const CommitRequest& request) {
   collect_writes(request);
   const TenantId tenant = request.tenant;
+  const uint64_t retry_id = Random(request.id.client).draw_bits() + request.transaction_id;
   for (ResolverBatch& resolver : resolvers_) {
     if (tenant < resolver.first_tenant || tenant > resolver.last_tenant) continue;
     const auto add_ranges = [&](const KeyRangeList& reads, const KeyRangeList& writes) {
       if (reads.empty() && writes.empty()) return;
-      resolver.request.transactions.push_back(
-          {tenant, request.read_version, {reads.get_encoded()}, {writes.get_encoded()}});
+      resolver.request.transactions.push_back({tenant,
+                                               request.read_version,
+                                               {reads.get_encoded()},
+                                               {writes.get_encoded()},
+                                               retry_id,
+                                               request.conflict_count});
       resolver.transaction_indexes.push_back(transaction_index);
     };
     if (tenant > resolver.first_tenant && tenant < resolver.last_tenant) {

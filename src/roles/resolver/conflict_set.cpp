@@ -46,19 +46,20 @@ void ConflictSet::discard_old_writes() {
   }
 }
 
-Verdict ConflictSet::resolve_transaction(const ConflictRanges& transaction) {
-  if (!transaction.reads.empty() && transaction.read_version < oldest_read_version_) {
-    CIRRUS_PROBE("a resolver refuses an old read version");
-    return Verdict::too_old;
-  }
+std::optional<KeyRangeView> ConflictSet::find_conflict(const ConflictRanges& transaction) {
+  if (transaction.reads.empty()) return std::nullopt;
   TenantWrites& writes = tenants_[transaction.tenant];
   for (const KeyRangeView& read : transaction.reads) {
-    if (has_conflict(writes, transaction, read)) return Verdict::conflict;
+    if (has_conflict(writes, transaction, read)) return read;
   }
+  return std::nullopt;
+}
+
+void ConflictSet::record_writes(const ConflictRanges& transaction) {
+  TenantWrites& writes = tenants_[transaction.tenant];
   for (const KeyRangeView& write : transaction.writes) {
     record_write(writes, transaction.tenant, write);
   }
-  return Verdict::accepted;
 }
 
 bool ConflictSet::has_conflict(TenantWrites& writes, const ConflictRanges& transaction,

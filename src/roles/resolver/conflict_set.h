@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "base/hash_map.h"
@@ -20,9 +21,15 @@ class ConflictSet {
   // version, because another resolver holds their history. Requires: versions increase.
   void begin_batch(Version version, const KeyRange& owned_range);
 
-  // Checks a transaction against all earlier ones, including those of the current batch, and
-  // records its writes if it is accepted.
-  Verdict resolve_transaction(const ConflictRanges& transaction);
+  bool is_too_old(const ConflictRanges& transaction) const {
+    return !transaction.reads.empty() && transaction.read_version < oldest_read_version_;
+  }
+
+  // Returns a read that a recorded write invalidates. Requires: !is_too_old(transaction).
+  std::optional<KeyRangeView> find_conflict(const ConflictRanges& transaction);
+
+  // Records the writes at the current batch's version.
+  void record_writes(const ConflictRanges& transaction);
 
   size_t get_key_byte_size() const { return keys_.get_byte_size(); }
 

@@ -1,9 +1,10 @@
 #include "roles/resolver/resolver.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/probe.h"
-#include "roles/resolver/conflict_set.h"
+#include "roles/resolver/batch_resolver.h"
 #include "rpc/service.h"
 
 namespace cirrus::resolver {
@@ -13,20 +14,20 @@ class Resolver final : public Role {
  public:
   Resolver(RoleContext context, const ResolverOptions& options, rpc::ServiceId service,
            const GenerationLayout& layout)
-      : service_id_(service),
-        version_(layout.generation.start_version),
-        conflicts_(version_, layout.limits.read_window, options.key_table_slot_count),
+      : runtime_(context.runtime),
+        service_id_(service),
+        read_window_(layout.limits.read_window),
+        batches_(options, layout.generation.start_version, read_window_, runtime_.get_time()),
+        tasks_(runtime_.get_scheduler()),
         service_(context.transport, service) {
     service_.add_handler(this, &Resolver::handle_resolve);
+    service_.add_handler(this, &Resolver::handle_await_retry);
+    service_.add_handler(this, &Resolver::handle_get_load);
+    tasks_.spawn(release_waiters());
   }
 
   RoleHealth get_health() const override { return {RoleKind::resolver, service_id_}; }
-
-  std::vector<Metric> get_metrics() const override {
-    return {{"transactions_total", static_cast<double>(transaction_count_)},
-            {"rejections_total", static_cast<double>(rejection_count_)},
-            {"key_bytes", static_cast<double>(conflicts_.get_key_byte_size())}};
-  }
+  std::vector<Metric> get_metrics() const override { return batches_.get_metrics(); }
 
  private:
   struct EarlyBatch {
@@ -34,47 +35,69 @@ class Resolver final : public Role {
     rpc::Responder<ResolveReply> responder;
   };
 
+  // The verdicts never wait for the retry scheduler, which would stall the version chain.
   void handle_resolve(ResolveRequest request, rpc::Responder<ResolveReply> responder) {
     const Version previous_version = request.previous_version;
-    if (previous_version < version_ || request.version <= previous_version) {
+    if (previous_version < batches_.get_version() || request.version <= previous_version) {
       return responder.fail(make_error(ErrorCode::invalid_argument,
                                        "batch ({}, {}] does not follow the resolved version {}",
-                                       previous_version, request.version, version_));
+                                       previous_version, request.version, batches_.get_version()));
     }
-    if (previous_version > version_) {
+    if (previous_version > batches_.get_version()) {
       CIRRUS_PROBE("a batch reaches a resolver before its predecessor");
       early_batches_.emplace(previous_version,
                              EarlyBatch{std::move(request), std::move(responder)});
       return;
     }
-    responder.reply(resolve_batch(request));
-    while (auto batch = early_batches_.extract(version_)) {
-      batch.mapped().responder.reply(resolve_batch(batch.mapped().request));
+    responder.reply(batches_.resolve_batch(request));
+    while (auto batch = early_batches_.extract(batches_.get_version())) {
+      batch.mapped().responder.reply(batches_.resolve_batch(batch.mapped().request));
+    }
+    batches_.get_sampler().advance_time(runtime_.get_time());
+    if (!waiters_.empty()) retries_changed_.notify_all();
+  }
+
+  void handle_await_retry(const AwaitRetryRequest& request,
+                          rpc::Responder<AwaitRetryReply> responder) {
+    Reader reader(request.transaction);
+    const ConflictRanges transaction = ConflictRanges::decode(reader);
+    const Version version = batches_.get_version();
+    const Version age =
+        version - std::clamp(transaction.read_version, version - read_window_, version);
+    const std::optional<RetryScheduler::WaiterId> waiter = batches_.get_retries().add_waiter(
+        transaction, Duration(1s) / kVersionsPerSecond * age, runtime_.get_time());
+    if (!waiter.has_value()) return responder.reply({version});
+    waiters_.emplace(*waiter, std::move(responder));
+    retries_changed_.notify_all();
+  }
+
+  Task<> release_waiters() {
+    RetryScheduler& retries = batches_.get_retries();
+    while (true) {
+      for (const RetryScheduler::WaiterId id : retries.release_waiters(runtime_.get_time())) {
+        const auto waiter = waiters_.find(id);
+        waiter->second.reply({batches_.get_version()});
+        waiters_.erase(waiter);
+      }
+      const std::optional<Instant> deadline = retries.get_next_deadline();
+      co_await retries_changed_.wait(deadline.has_value() ? *deadline - runtime_.get_time()
+                                                          : kNoTimeout);
     }
   }
 
-  ResolveReply resolve_batch(const ResolveRequest& request) {
-    version_ = request.version;
-    conflicts_.begin_batch(version_, request.owned_range);
-    ResolveReply reply;
-    uint32_t index = 0;
-    for (const ConflictRanges& transaction : request.transactions) {
-      const Verdict verdict = conflicts_.resolve_transaction(transaction);
-      if (verdict != Verdict::accepted) reply.rejections.push_back({index, verdict});
-      ++index;
-    }
-    transaction_count_ += index;
-    rejection_count_ += reply.rejections.size();
-    return reply;
+  Result<ResolverLoadReply> handle_get_load(const ResolverLoadRequest& /*request*/) {
+    return batches_.get_sampler().get_load();
   }
 
+  Runtime& runtime_;
   rpc::ServiceId service_id_;
-  Version version_;
-  ConflictSet conflicts_;
+  Version read_window_;
+  BatchResolver batches_;
   // By previous version. The limits on open batches bound it.
   std::map<Version, EarlyBatch> early_batches_;
-  uint64_t transaction_count_ = 0;
-  uint64_t rejection_count_ = 0;
+  HashMap<RetryScheduler::WaiterId, rpc::Responder<AwaitRetryReply>> waiters_;
+  Condition retries_changed_;
+  TaskGroup tasks_;
   rpc::Service service_;
 };
 

@@ -72,4 +72,17 @@ std::optional<std::vector<Bytes>> balance_boundaries(const std::vector<ResolverL
   return boundaries;
 }
 
+Task<std::optional<std::vector<Bytes>>> plan_boundaries(rpc::Transport& transport,
+                                                        const std::vector<RoleInstance>& resolvers,
+                                                        const SequencerOptions& options) {
+  std::vector<ResolverLoadReply> loads;
+  for (const RoleInstance& resolver : resolvers) {
+    Result<ResolverLoadReply> load =
+        co_await transport.call(resolver.get_endpoint(), ResolverLoadRequest{});
+    if (!load.is_ok()) co_return std::nullopt;
+    loads.push_back(*std::move(load));
+  }
+  co_return balance_boundaries(loads, options);
+}
+
 }  // namespace cirrus::sequencer

@@ -17,4 +17,9 @@ std::vector<Bytes> make_even_boundaries(size_t resolver_count);
 std::optional<std::vector<Bytes>> balance_boundaries(const std::vector<ResolverLoadReply>& loads,
                                                      const SequencerOptions& options);
 
+// Asks the resolvers for their loads, and balances them.
+Task<std::optional<std::vector<Bytes>>> plan_boundaries(rpc::Transport& transport,
+                                                        const std::vector<RoleInstance>& resolvers,
+                                                        const SequencerOptions& options);
+
 }  // namespace cirrus::sequencer

@@ -24,10 +24,12 @@ class Sequencer final : public Role {
         health_(context, RoleKind::sequencer, layout.roles.sequencer.service),
         chain_(layout.generation, layout.limits.max_versions_in_flight, get_time()),
         sessions_(layout.roles.commit_proxies.size()),
+        watched_versions_(sessions_.size()),
         tasks_(context.runtime.get_scheduler()),
         service_(context.transport, layout.roles.sequencer.service) {
     service_.add_handler(this, &Sequencer::handle_open_session);
     service_.add_handler(this, &Sequencer::handle_request_grant);
+    service_.add_handler(this, &Sequencer::handle_watch_commit);
     service_.add_handler(this, &Sequencer::handle_durable_version);
     service_.add_handler(this, &Sequencer::handle_propose_delta);
     service_.add_handler(this, &Sequencer::handle_committed_version);
@@ -64,7 +66,7 @@ class Sequencer final : public Role {
       is_granting_ = true;
       broadcast({.resolver_boundaries = make_even_boundaries(layout_.roles.resolvers.size())});
       issue_grants();
-      co_await race(run_timers(), health_.wait_for_failure());
+      co_await race(run_timers(), balance_resolvers(), health_.wait_for_failure());
     }
     is_granting_ = false;
     for (std::optional<Session>& session : sessions_) {
@@ -109,6 +111,19 @@ class Sequencer final : public Role {
     }
   }
 
+  Task<> balance_resolvers() {
+    if (layout_.roles.resolvers.size() == 1) co_await sleep_forever();
+    while (true) {
+      co_await sleep_for(options_.balance_interval);
+      const std::optional<std::vector<Bytes>> boundaries =
+          co_await plan_boundaries(context_.transport, layout_.roles.resolvers, options_);
+      if (!boundaries.has_value()) continue;
+      context_.runtime.log(Severity::info, "resolver_boundaries_moved", "after version {}",
+                           chain_.get_granted_version());
+      broadcast({.resolver_boundaries = *boundaries});
+    }
+  }
+
   void report_stall() {
     CIRRUS_PROBE("the commit chain stalls");
     const OpenBatch& batch = chain_.get_open_batches().front();
@@ -149,6 +164,17 @@ class Sequencer final : public Role {
     if (message.proxy_index >= sessions_.size() || health_.has_failed()) return;
     requesting_proxies_.push_back(message.proxy_index);
     issue_grants();
+  }
+
+  void handle_watch_commit(const WatchCommitMessage& message) {
+    if (!is_granting_ || message.proxy_index >= sessions_.size()) return;
+    watched_versions_[message.proxy_index] = message.version;
+    if (message.version <= chain_.get_committed_version())
+      send_committed_version(message.proxy_index);
+  }
+
+  void send_committed_version(size_t proxy_index) {
+    sessions_[proxy_index]->write({.committed_version = chain_.get_committed_version()});
   }
 
   void handle_propose_delta(ProposeDeltaRequest request,
@@ -217,9 +243,14 @@ class Sequencer final : public Role {
         chain_.record_durable_version(message.log, message.durable_version);
     if (batches.empty()) return;
     progress_time_ = get_time();
-    const ProxyUpdate update{.committed_version = chain_.get_committed_version()};
+    for (uint32_t index = 0; index < sessions_.size(); ++index) {
+      const auto is_awaited = [&](const OpenBatch& batch) {
+        return batch.version <= watched_versions_[index] ||
+               (batch.proxy_index == index && batch.kind == BatchKind::transactions);
+      };
+      if (std::ranges::any_of(batches, is_awaited)) send_committed_version(index);
+    }
     for (const OpenBatch& batch : batches) {
-      if (batch.kind == BatchKind::transactions) sessions_[batch.proxy_index]->write(update);
       if (batch.kind != BatchKind::empty) schedule_follow_up();
     }
     acknowledge_deltas();
@@ -250,6 +281,7 @@ class Sequencer final : public Role {
   HealthReporter health_;
   VersionChain chain_;
   std::vector<std::optional<Session>> sessions_;
+  std::vector<Version> watched_versions_;  // By proxy index.
   std::deque<uint32_t> requesting_proxies_;
   std::deque<Proposal> proposals_;
   std::deque<UncommittedDelta> uncommitted_deltas_;

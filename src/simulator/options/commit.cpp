@@ -1,3 +1,4 @@
+#include "roles/rate_limiter/rate_limiter.h"
 #include "simulator/option_randomization.h"
 
 namespace cirrus::simulator {
@@ -5,6 +6,11 @@ namespace cirrus::simulator {
 void randomize_options(Random& random, SequencerOptions& options) {
   if (random.draw_boolean(0.3)) options.idle_batch_interval = random.draw_duration(20ms, 200ms);
   if (random.draw_boolean(0.3)) options.follow_up_delay = random.draw_duration(100us, 20ms);
+  if (random.draw_boolean(0.7)) {
+    options.balance_interval = random.draw_duration(300ms, 3s);
+    options.min_balanced_transactions_per_second = 1;
+    options.tenant_split_transactions_per_second = random.draw_boolean() ? 1 : 1000;
+  }
 }
 
 void randomize_options(Random& random, ReadVersionProxyOptions& options) {
@@ -21,10 +27,20 @@ void randomize_options(Random& random, CommitProxyOptions& options) {
   if (random.draw_boolean(0.2)) options.max_batch_bytes = random.draw_between(1, 4 * kKibibyte);
   if (random.draw_boolean(0.1)) options.max_queued_bytes = random.draw_between(2, 64) * kKibibyte;
   if (random.draw_boolean(0.7)) options.snapshot_interval = random.draw_duration(200ms, 5s);
+  if (random.draw_boolean(0.2)) options.max_held_replies = random.draw_between(0, 3);
+  options.do_retries_go_first = random.draw_boolean(0.8);
 }
 
 void randomize_options(Random& random, ResolverOptions& options) {
   if (random.draw_boolean(0.5)) options.key_table_slot_count = 1 << random.draw_between(0, 6);
+  if (random.draw_boolean(0.2)) options.max_waiter_count = random.draw_between(0, 8);
+  if (random.draw_boolean(0.2)) options.max_wait = random.draw_duration(1ms, 200ms);
+  if (random.draw_boolean(0.2)) options.max_reservation = random.draw_duration(100us, 20ms);
+}
+
+void randomize_options(Random& random, RateLimiterOptions& options) {
+  if (random.draw_boolean(0.3)) options.max_team_lag = random.draw_duration(5ms, 200ms);
+  if (random.draw_boolean(0.2)) options.max_team_queued_bytes = 64 * kKibibyte;
 }
 
 }  // namespace cirrus::simulator

@@ -1,0 +1,39 @@
+#include "roles/commit_proxy/reply_holder.h"
+
+#include "base/probe.h"
+#include "protocol/sequencer_messages.h"
+
+namespace cirrus::commit_proxy {
+
+ReplyHolder::ReplyHolder(rpc::Transport& transport, const TransactionRoles& roles,
+                         uint32_t proxy_index, MonotonicValue& committed_version,
+                         size_t max_held_count)
+    : transport_(transport),
+      roles_(roles),
+      proxy_index_(proxy_index),
+      committed_version_(committed_version),
+      max_held_count_(max_held_count),
+      tasks_(transport.get_runtime().get_scheduler()) {}
+
+void ReplyHolder::hold_reply(size_t resolver_index, Conflict conflict) {
+  HeldReply reply(std::move(conflict.responder));
+  if (tasks_.size() >= max_held_count_) {
+    CIRRUS_PROBE("too many replies are held");
+    return;
+  }
+  const rpc::Endpoint resolver = roles_.resolvers[resolver_index].get_endpoint();
+  tasks_.spawn(reply_on_release(std::move(reply), transport_.call(resolver, conflict.request)));
+}
+
+Task<> ReplyHolder::reply_on_release(HeldReply /*reply*/, rpc::Call<AwaitRetryReply> call) {
+  const Result<AwaitRetryReply> release = co_await call;
+  if (!release.is_ok()) co_return;
+  if (release->version > std::max(watched_version_, committed_version_.get())) {
+    watched_version_ = release->version;
+    transport_.send(roles_.sequencer.get_endpoint(),
+                    WatchCommitMessage{proxy_index_, watched_version_});
+  }
+  co_await committed_version_.wait_until_at_least(release->version);
+}
+
+}  // namespace cirrus::commit_proxy

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "protocol/node_messages.h"
+#include "protocol/proxy_messages.h"
+#include "protocol/resolver_messages.h"
+#include "rpc/responder.h"
+#include "rpc/transport.h"
+#include "runtime/monotonic_value.h"
+
+namespace cirrus::commit_proxy {
+
+// A transaction that a resolver has rejected for a conflict.
+struct Conflict {
+  rpc::Responder<CommitReply> responder;
+  AwaitRetryRequest request;
+};
+
+// Holds the not_committed replies until a retry can succeed: the resolver has found the keys free,
+// and their last write is committed. This paces clients whether or not they back off.
+class ReplyHolder {
+ public:
+  ReplyHolder(rpc::Transport& transport, const TransactionRoles& roles, uint32_t proxy_index,
+              MonotonicValue& committed_version, size_t max_held_count);
+
+  void hold_reply(size_t resolver_index, Conflict conflict);
+
+  // Sends all held replies now.
+  void release_all() { tasks_.cancel_all(); }
+
+  size_t get_held_count() const { return tasks_.size(); }
+
+ private:
+  // Sends not_committed when it is destroyed.
+  struct HeldReply : rpc::Responder<CommitReply> {
+    explicit HeldReply(Responder responder) : Responder(std::move(responder)) {}
+    HeldReply(HeldReply&&) = default;
+    ~HeldReply() { fail({ErrorCode::not_committed, {}}); }
+  };
+
+  Task<> reply_on_release(HeldReply reply, rpc::Call<AwaitRetryReply> call);
+
+  rpc::Transport& transport_;
+  const TransactionRoles& roles_;
+  uint32_t proxy_index_;
+  MonotonicValue& committed_version_;
+  size_t max_held_count_;
+  Version watched_version_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::commit_proxy

@@ -1,0 +1,59 @@
+#include "roles/resolver/batch_resolver.h"
+
+#include "base/probe.h"
+
+namespace cirrus::resolver {
+
+BatchResolver::BatchResolver(const ResolverOptions& options, Version start_version,
+                             Version read_window, Instant now)
+    : version_(start_version),
+      conflicts_(start_version, read_window, options.key_table_slot_count),
+      retries_(options),
+      sampler_(start_version, now) {}
+
+ResolveReply BatchResolver::resolve_batch(const ResolveRequest& request) {
+  CIRRUS_ASSERT(request.previous_version == version_);
+  version_ = request.version;
+  conflicts_.begin_batch(version_, request.owned_range);
+  ResolveReply reply;
+  uint32_t index = 0;
+  for (const ConflictRanges& transaction : request.transactions) {
+    const bool is_contended = retries_.is_contended(transaction.tenant);
+    const Verdict verdict = check_transaction(transaction, is_contended);
+    if (verdict == Verdict::accepted) {
+      conflicts_.record_writes(transaction);
+    } else {
+      reply.rejections.push_back({index, verdict});
+    }
+    if (is_contended) retries_.record_verdict(transaction, verdict == Verdict::accepted);
+    sampler_.record_transaction(transaction);
+    ++index;
+  }
+  transaction_count_ += index;
+  rejection_count_ += reply.rejections.size();
+  return reply;
+}
+
+Verdict BatchResolver::check_transaction(const ConflictRanges& transaction, bool is_contended) {
+  if (conflicts_.is_too_old(transaction)) {
+    CIRRUS_PROBE("a resolver refuses an old read version");
+    return Verdict::too_old;
+  }
+  if (const std::optional<KeyRangeView> read = conflicts_.find_conflict(transaction)) {
+    sampler_.record_conflict(transaction.tenant, *read);
+    return Verdict::conflict;
+  }
+  if (is_contended && retries_.is_blocked(transaction)) {
+    CIRRUS_PROBE("a reservation aborts a first attempt");
+    return Verdict::conflict;
+  }
+  return Verdict::accepted;
+}
+
+std::vector<Metric> BatchResolver::get_metrics() const {
+  return {{"transactions_total", static_cast<double>(transaction_count_)},
+          {"rejections_total", static_cast<double>(rejection_count_)},
+          {"key_bytes", static_cast<double>(conflicts_.get_key_byte_size())}};
+}
+
+}  // namespace cirrus::resolver
