@@ -40,9 +40,6 @@ class Engine {
   // follow, with strictly increasing keys, and take precedence. Else fails with invalid_argument.
   virtual Status write(const MutationList& batch) = 0;
 
-  // Has no effect, because write() is durable.
-  Status flush() { return {}; }
-
   // Creates the flat `directory`, whose parent exists. Its files, copied anywhere, open as an
   // engine.
   virtual Status create_checkpoint(const std::string& directory) = 0;

@@ -1,15 +1,21 @@
 #pragma once
 
+#include <rocksdb/options.h>
 #include <rocksdb/slice.h>
 #include <rocksdb/status.h>
 
-#include "base/bytes.h"
-#include "base/error.h"
+#include "roles/storage/engine.h"
 
 namespace cirrus::rocksdb_engine {
 
 inline rocksdb::Slice to_slice(BytesView bytes) { return {bytes.data(), bytes.size()}; }
 inline BytesView to_view(const rocksdb::Slice& slice) { return {slice.data(), slice.size()}; }
+
+inline rocksdb::ReadOptions make_read_options(ReadMode mode) {
+  rocksdb::ReadOptions options;
+  if (mode == ReadMode::memory_only) options.read_tier = rocksdb::kBlockCacheTier;
+  return options;
+}
 
 // Damage also shows as a missing file, or as an unknown format or argument read from a file.
 inline Status to_status(const rocksdb::Status& status) {

@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "roles/storage/rocksdb/checked_scan.h"
+
 namespace cirrus::rocksdb_engine {
 namespace {
 
@@ -45,6 +47,7 @@ rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOp
   database.env = &environment;
   database.create_if_missing = options.create_if_missing;
   database.info_log = std::make_shared<DiscardingLogger>();
+  database.statistics = make_block_load_statistics();
   database.db_host_id.clear();
   database.stats_dump_period_sec = 0;
   database.stats_persist_period_sec = 0;

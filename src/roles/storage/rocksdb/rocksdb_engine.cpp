@@ -9,6 +9,7 @@
 
 #include "base/probe.h"
 #include "roles/storage/rocksdb/batch_file.h"
+#include "roles/storage/rocksdb/checked_scan.h"
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/database_options.h"
 #include "roles/storage/rocksdb/range_sizes.h"
@@ -20,21 +21,9 @@ namespace {
 // Below this many file bytes, block boundaries distort an estimate, so the range is read instead.
 constexpr uint64_t kMaxScannedFileBytes = 64 * kKibibyte;
 
-// A memory_only scan gives up after this many consecutive tombstones, to spare the event loop.
-constexpr uint64_t kMaxSkippedEntryCount = 1000;
-
 // RocksDB does not throttle ingestion. Each level-0 file slows every scan.
 constexpr int kMaxLevel0FileCount = 24;
 constexpr int kCompactionPollMicroseconds = 10'000;
-
-rocksdb::ReadOptions make_read_options(ReadMode mode) {
-  rocksdb::ReadOptions options;
-  if (mode == ReadMode::memory_only) {
-    options.read_tier = rocksdb::kBlockCacheTier;
-    options.max_skippable_internal_keys = kMaxSkippedEntryCount;
-  }
-  return options;
-}
 
 class RocksDbEngine final : public Engine {
  public:
@@ -55,18 +44,7 @@ class RocksDbEngine final : public Engine {
 
   Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
               RowVisitor visit) override {
-    if (begin >= end) return {};
-    const rocksdb::Slice lower_bound = to_slice(begin);
-    const rocksdb::Slice upper_bound = to_slice(end);
-    rocksdb::ReadOptions options = make_read_options(mode);
-    options.iterate_lower_bound = &lower_bound;
-    options.iterate_upper_bound = &upper_bound;
-    const std::unique_ptr<rocksdb::Iterator> rows(database_->NewIterator(options));
-    is_reverse ? rows->SeekToLast() : rows->Seek(lower_bound);
-    while (rows->Valid() && visit(to_view(rows->key()), to_view(rows->value()))) {
-      is_reverse ? rows->Prev() : rows->Next();
-    }
-    return to_status(rows->status());
+    return scan_rows(*database_, begin, end, is_reverse, mode, visit);
   }
 
   Status write(const MutationList& batch) override {

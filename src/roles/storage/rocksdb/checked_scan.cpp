@@ -1,0 +1,66 @@
+#include "roles/storage/rocksdb/checked_scan.h"
+
+#include "base/probe.h"
+#include "roles/storage/rocksdb/conversions.h"
+
+namespace cirrus::rocksdb_engine {
+namespace {
+
+// A memory_only scan gives up after this many consecutive tombstones, to spare the event loop.
+constexpr uint64_t kMaxSkippedEntryCount = 1000;
+
+// Cache misses minus insertions. Only its change during one call into RocksDB has a meaning.
+constinit thread_local uint64_t unloaded_block_count = 0;
+
+class BlockLoadStatistics final : public rocksdb::Statistics {
+ public:
+  BlockLoadStatistics() { set_stats_level(rocksdb::kExceptHistogramOrTimers); }
+
+  void recordTick(uint32_t ticker, uint64_t count) override {
+    if (ticker == rocksdb::BLOCK_CACHE_MISS) unloaded_block_count += count;
+    if (ticker == rocksdb::BLOCK_CACHE_ADD) unloaded_block_count -= count;
+  }
+
+  const char* Name() const override { return "BlockLoadStatistics"; }
+  uint64_t getTickerCount(uint32_t /*ticker*/) const override { return 0; }
+  uint64_t getAndResetTickerCount(uint32_t /*ticker*/) override { return 0; }
+  void setTickerCount(uint32_t /*ticker*/, uint64_t /*count*/) override {}
+  void histogramData(uint32_t /*type*/, rocksdb::HistogramData* /*data*/) const override {}
+  void recordInHistogram(uint32_t /*type*/, uint64_t /*value*/) override {}
+  bool HistEnabledForType(uint32_t /*type*/) const override { return false; }
+};
+
+}  // namespace
+
+std::shared_ptr<rocksdb::Statistics> make_block_load_statistics() {
+  return std::make_shared<BlockLoadStatistics>();
+}
+
+Status scan_rows(rocksdb::DB& database, BytesView begin, BytesView end, bool is_reverse,
+                 ReadMode mode, RowVisitor visit) {
+  if (begin >= end) return {};
+  const rocksdb::Slice lower_bound = to_slice(begin);
+  const rocksdb::Slice upper_bound = to_slice(end);
+  rocksdb::ReadOptions options = make_read_options(mode);
+  options.iterate_lower_bound = &lower_bound;
+  options.iterate_upper_bound = &upper_bound;
+  if (mode == ReadMode::memory_only) options.max_skippable_internal_keys = kMaxSkippedEntryCount;
+
+  uint64_t expected_count = unloaded_block_count;
+  const std::unique_ptr<rocksdb::Iterator> rows(database.NewIterator(options));
+  is_reverse ? rows->SeekToLast() : rows->Seek(lower_bound);
+  while (unloaded_block_count == expected_count && rows->Valid()) {
+    if (!visit(to_view(rows->key()), to_view(rows->value()))) return {};
+    expected_count = unloaded_block_count;
+    is_reverse ? rows->Prev() : rows->Next();
+  }
+  if (unloaded_block_count == expected_count || !rows->status().ok()) {
+    return to_status(rows->status());
+  }
+  CIRRUS_PROBE("RocksDB's iterator drops an error");
+  if (mode == ReadMode::memory_only) return Error{ErrorCode::would_block, {}};
+  return make_error(ErrorCode::data_corrupt, "RocksDB cannot load a block of the range [{}, {})",
+                    escape_bytes(begin), escape_bytes(end));
+}
+
+}  // namespace cirrus::rocksdb_engine

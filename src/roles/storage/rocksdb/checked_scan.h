@@ -1,0 +1,24 @@
+#pragma once
+
+// RocksDB 7.8's merging iterator drops the error of a block that it fails to load next to a range
+// tombstone, and goes on without that file's rows (fixed in 8.7). The result would be missing or
+// stale rows. So scans watch RocksDB's statistics, where such a failure is a block cache miss that
+// no insertion follows.
+
+#include <rocksdb/db.h>
+#include <rocksdb/statistics.h>
+
+#include <memory>
+
+#include "roles/storage/engine.h"
+
+namespace cirrus::rocksdb_engine {
+
+// The database's options must have these statistics.
+std::shared_ptr<rocksdb::Statistics> make_block_load_statistics();
+
+// Implements Engine::scan().
+Status scan_rows(rocksdb::DB& database, BytesView begin, BytesView end, bool is_reverse,
+                 ReadMode mode, RowVisitor visit);
+
+}  // namespace cirrus::rocksdb_engine

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "simulator/engines/engine_openers.h"
+#include "simulator/world/simulated_file_system.h"
+
+namespace cirrus::simulator {
+
+using Rows = std::map<Bytes, Bytes>;
+
+inline Bytes make_key(uint64_t number) { return fmt::format("key/{:08}", number); }
+
+// Returns a batch in engine order over `key_count` keys, and applies it to `rows`.
+inline MutationList draw_batch(Random& random, uint64_t key_count, Rows& rows) {
+  MutationList batch;
+  for (uint64_t begin = random.draw_below(2 * key_count); begin < key_count;) {
+    const uint64_t end = begin + random.draw_below(key_count / 8);
+    batch.push_back({MutationType::clear_range, make_key(begin), make_key(end)});
+    rows.erase(rows.lower_bound(make_key(begin)), rows.lower_bound(make_key(end)));
+    begin = end + random.draw_below(key_count);
+  }
+  const uint64_t max_stride = 1 + random.draw_below(20);
+  const double clear_probability = random.draw_boolean(0.2) ? 0.99 : 0.2;
+  for (uint64_t number = random.draw_below(key_count);
+       number < key_count && !random.draw_boolean(0.005);
+       number += 1 + random.draw_below(max_stride)) {
+    const Bytes key = make_key(number);
+    if (random.draw_boolean(clear_probability)) {
+      batch.push_back({MutationType::clear, key, {}});
+      rows.erase(key);
+    } else {
+      rows[key] = random.draw_bytes(random.draw_below(200));
+      batch.push_back({MutationType::set, key, rows[key]});
+    }
+  }
+  return batch;
+}
+
+inline Result<Rows> read_all_rows(Engine& engine) {
+  Rows rows;
+  const Status status =
+      engine.scan("", "\xff", false, ReadMode::blocking, [&](BytesView key, BytesView value) {
+        rows.emplace(key, value);
+        return true;
+      });
+  CIRRUS_RETURN_IF_ERROR(status);
+  return rows;
+}
+
+inline EngineOptions make_engine_options(std::string directory, bool create_if_missing) {
+  return {.directory = std::move(directory),
+          .create_if_missing = create_if_missing,
+          .block_cache_bytes = 64 * kKibibyte,
+          .write_buffer_bytes = 4 * kKibibyte};
+}
+
+}  // namespace cirrus::simulator
