@@ -274,9 +274,10 @@ Status Recovery::remove_finished_recruits(std::vector<Recruit>& recruits) {
 
 void Recovery::report_progress(RecoveryPhase phase, std::string waiting_for) {
   if (phase == status_.phase && waiting_for == status_.waiting_for) return;
+  const Severity severity = phase == status_.phase ? Severity::debug : Severity::info;
   status_.phase = phase;
   status_.waiting_for = std::move(waiting_for);
-  context_.runtime.log(Severity::debug, "recovery_progress", "phase {}: waiting for {}",
+  context_.runtime.log(severity, "recovery_progress", "phase {}: waiting for {}",
                        get_phase_name(phase), status_.waiting_for);
 }
 

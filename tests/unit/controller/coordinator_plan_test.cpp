@@ -1,0 +1,61 @@
+#include "roles/controller/coordinator_plan.h"
+
+#include "unit/controller/registry_fixture.h"
+
+namespace cirrus::controller {
+namespace {
+
+constexpr Duration kReplacementTimeout = 10s;
+
+class CoordinatorPlanTest : public RegistryFixture {
+ protected:
+  void add_coordinators(size_t count) {
+    while (state.coordinators.size() < count) state.coordinators.push_back(reports[add_node()].node);
+  }
+
+  std::set<NodeId> plan_members() const {
+    std::set<NodeId> members;
+    for (const NodeInfo& node : plan_coordinators(state, registry, kReplacementTimeout)) {
+      members.insert(node.id);
+    }
+    return members;
+  }
+
+  ClusterState state;
+};
+
+TEST_F(CoordinatorPlanTest, GrowsIntoFurtherZonesOnly) {
+  add_coordinators(3);
+  add_node({}, "zone-1");
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3}));
+  add_nodes(3);
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3, 5, 6}));
+}
+
+TEST_F(CoordinatorPlanTest, ReplacesADeadMemberAfterTheTimeoutAndADrainedOneAtOnce) {
+  add_coordinators(5);
+  add_nodes(2);
+  disconnect_node(1);
+  state.configuration.drained_nodes = {2};
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 3, 4, 5, 6}));
+  run_for(kReplacementTimeout);
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{3, 4, 5, 6, 7}));
+}
+
+TEST_F(CoordinatorPlanTest, NeverShrinksBelowTheReplicaCount) {
+  add_coordinators(4);
+  disconnect_node(1);
+  state.configuration.drained_nodes = {2};
+  run_for(kReplacementTimeout);
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, 4}));
+}
+
+TEST_F(CoordinatorPlanTest, FollowsAMemberToItsNewAddress) {
+  add_coordinators(3);
+  reports[2].node.address.port = 999;
+  run_for(100ms);
+  EXPECT_EQ(plan_coordinators(state, registry, kReplacementTimeout).at(1).address.port, 999);
+}
+
+}  // namespace
+}  // namespace cirrus::controller

@@ -1,0 +1,91 @@
+#include "unit/controller/registry_fixture.h"
+
+namespace cirrus::controller {
+namespace {
+
+using NodeRegistryTest = RegistryFixture;
+
+TEST_F(NodeRegistryTest, DisconnectionCountsAtOnceAndSilenceAfterTheTimeout) {
+  add_nodes(3);
+  disconnect_node(1);
+  silent_nodes.insert(2);
+  EXPECT_FALSE(registry.is_alive(1));
+  run_for(options.node_silence_timeout - options.tick_interval);
+  EXPECT_TRUE(registry.is_alive(2));
+  run_for(options.tick_interval);
+  EXPECT_FALSE(registry.is_alive(1));
+  EXPECT_FALSE(registry.is_alive(2));
+  EXPECT_TRUE(registry.is_alive(3));
+}
+
+TEST_F(NodeRegistryTest, OwnPauseIsNotSilence) {
+  add_node();
+  registry.advance_clock(60s);
+  EXPECT_TRUE(registry.is_alive(1));
+}
+
+TEST_F(NodeRegistryTest, PreviousProcessCannotAffectTheNewSession) {
+  add_node();
+  NodeReport restarted = reports[1];
+  restarted.boot_id = 2;
+  registry.open_session(restarted);
+  disconnect_node(1);
+  registry.record_heartbeat(reports[1]);
+  EXPECT_TRUE(registry.is_alive(1));
+  EXPECT_EQ(get_record(1).report.boot_id, 2);
+}
+
+TEST_F(NodeRegistryTest, NodeOfAnotherInstanceIsDead) {
+  add_node();
+  reports[1].instance_id = 7;
+  registry.set_instance_id(8);
+  run_for(100ms);
+  EXPECT_FALSE(registry.is_alive(1));
+}
+
+TEST_F(NodeRegistryTest, OnlyASustainedStallMakesADiskSlow) {
+  add_node();
+  for (int stall_index = 0; stall_index < 5; ++stall_index) {
+    reports[1].disk_stall = 500ms;
+    run_for(1s);
+    EXPECT_FALSE(get_record(1).is_disk_slow);
+    reports[1].disk_stall = 1ms;
+    run_for(1s);
+  }
+  reports[1].disk_stall = 100ms;
+  run_for(3s);
+  EXPECT_TRUE(get_record(1).is_disk_slow);
+  reports[1].disk_stall = 1ms;
+  run_for(1s);
+  EXPECT_TRUE(get_record(1).is_disk_slow);
+  run_for(2s);
+  EXPECT_FALSE(get_record(1).is_disk_slow);
+}
+
+TEST_F(NodeRegistryTest, LowSpaceHasHysteresis) {
+  add_node();
+  const auto report_space = [&](uint64_t available_mebibytes) {
+    reports[1].disk_space.available_bytes = available_mebibytes * kMebibyte;
+    run_for(options.tick_interval);
+    return get_record(1).is_space_low;
+  };
+  EXPECT_FALSE(report_space(2500));
+  EXPECT_TRUE(report_space(2000));
+  EXPECT_TRUE(report_space(2500));
+  EXPECT_FALSE(report_space(3500));
+}
+
+TEST_F(NodeRegistryTest, RepeatedFaultDoublesThePenaltyDuration) {
+  add_node();
+  registry.record_fault(1);
+  run_for(options.fault_penalty_duration);
+  EXPECT_EQ(registry.get_penalty(get_record(1)), 0);
+  registry.record_fault(1);
+  run_for(options.fault_penalty_duration);
+  EXPECT_EQ(registry.get_penalty(get_record(1)), 2);
+  run_for(options.fault_penalty_duration);
+  EXPECT_EQ(registry.get_penalty(get_record(1)), 0);
+}
+
+}  // namespace
+}  // namespace cirrus::controller

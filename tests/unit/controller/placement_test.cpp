@@ -1,0 +1,165 @@
+#include "roles/controller/placement_review.h"
+#include "unit/controller/registry_fixture.h"
+
+namespace cirrus::controller {
+namespace {
+
+class PlacementTest : public RegistryFixture {
+ protected:
+  Result<GenerationRoles> place_generation() {
+    return Placement(registry, view.state.configuration, 0).place_generation(random);
+  }
+
+  // Makes `view` that of a new generation whose roles report as healthy.
+  void start_generation() {
+    const GenerationRoles roles = *place_generation();
+    view.state.generations = {{.log_groups = roles.log_groups}};
+    view.transaction_roles = roles.transaction_roles;
+    review.emplace(registry, options, 0, random);
+    review->update_replaceable_roles(view);
+    std::map<NodeId, BootId> boot_ids;
+    for (const PlacedRole& role : list_roles(roles.log_groups, roles.transaction_roles)) {
+      boot_ids[role.instance.node.id] = 1;
+      reports[role.instance.node.id].roles.push_back({role.kind, role.instance.service});
+    }
+    detector.emplace(registry, view, boot_ids, 2s);
+    run_for(options.tick_interval);
+  }
+
+  std::set<NodeId> get_log_nodes() const {
+    std::set<NodeId> nodes;
+    for (const LogGroup& group : view.get_generation().log_groups) {
+      for (const RoleInstance& log : group.replicas) nodes.insert(log.node.id);
+    }
+    return nodes;
+  }
+
+  RoleHealth& get_health(const RoleInstance& instance) {
+    return *std::ranges::find(reports[instance.node.id].roles, instance.service, &RoleHealth::service);
+  }
+
+  bool is_recovery_proposed_within(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
+      run_for(250ms);
+      if (review->find_recovery_reason(view)) return true;
+    }
+    return false;
+  }
+
+  ClusterView view;
+  std::optional<PlacementReview> review;
+  std::optional<FaultDetector> detector;
+};
+
+TEST_F(PlacementTest, LogsNeedDistinctZones) {
+  for (const char* zone : {"a", "a", "b", "b"}) add_node({}, zone);
+  EXPECT_TRUE(place_generation().has_error(ErrorCode::unavailable));
+  add_node({}, "c");
+  start_generation();
+  EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{1, 3, 5}));
+}
+
+TEST_F(PlacementTest, AvoidsUnfitNodesUnlessNoOtherExists) {
+  add_nodes(3, kLog);
+  add_node(kStateless);
+  view.state.configuration.drained_nodes = {1};
+  reports[2].disk_space.available_bytes = 0;
+  registry.record_fault(3);
+  run_for(100ms);
+  start_generation();
+  EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{1, 2, 3}));
+  EXPECT_FALSE(is_recovery_proposed_within(10s));
+  add_nodes(3, kLog);
+  EXPECT_TRUE(is_recovery_proposed_within(250ms));
+  start_generation();
+  EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{5, 6, 7}));
+}
+
+TEST_F(PlacementTest, SmallClusterHasOneOfEachRole) {
+  add_nodes(15);
+  const RoleCounts counts = Placement(registry, view.state.configuration, 0).get_role_counts();
+  EXPECT_EQ(counts.commit_proxies + counts.read_version_proxies + counts.resolvers + counts.log_groups, 4);
+}
+
+TEST_F(PlacementTest, FleetSpreadsEachRoleOverItsOwnNode) {
+  add_nodes(900, kStorage);
+  add_nodes(50, kLog);
+  add_nodes(60, kStateless);
+  start_generation();
+  const std::vector<PlacedRole> roles = list_roles(view.get_generation().log_groups, view.transaction_roles);
+  std::set<NodeId> nodes;
+  for (const PlacedRole& role : roles) nodes.insert(role.instance.node.id);
+  EXPECT_GT(view.get_generation().log_groups.size(), 10);
+  EXPECT_EQ(nodes.size(), roles.size());
+  disconnect_node(1);
+  EXPECT_FALSE(is_recovery_proposed_within(5s));
+}
+
+TEST_F(PlacementTest, OnlyAStrictImprovementCausesARecovery) {
+  add_nodes(3, kLog);
+  add_node(kStateless);
+  start_generation();
+  add_nodes(3, kLog);
+  add_nodes(3, kStorage);
+  EXPECT_FALSE(is_recovery_proposed_within(10s));
+  add_nodes(3, kStateless);
+  EXPECT_FALSE(is_recovery_proposed_within(2s));
+  EXPECT_TRUE(is_recovery_proposed_within(2s));
+  start_generation();
+  EXPECT_FALSE(is_recovery_proposed_within(10s));
+}
+
+TEST_F(PlacementTest, ConfiguredCountsApply) {
+  add_nodes(4);
+  start_generation();
+  view.state.configuration.read_version_proxy_count = 3;
+  EXPECT_TRUE(review->update_replaceable_roles(view));
+  EXPECT_EQ(view.read_version_proxies.size(), 3);
+  EXPECT_FALSE(is_recovery_proposed_within(5s));
+  view.state.configuration.log_group_count = 2;
+  EXPECT_TRUE(is_recovery_proposed_within(250ms));
+  start_generation();
+  EXPECT_EQ(view.get_generation().log_groups.size(), 2);
+  EXPECT_FALSE(is_recovery_proposed_within(5s));
+}
+
+TEST_F(PlacementTest, LostReadVersionProxyIsReplacedWithoutAFault) {
+  add_nodes(3, kLog);
+  add_nodes(8, kStateless);
+  start_generation();
+  const NodeId lost_node = view.read_version_proxies[0].node.id;
+  disconnect_node(lost_node);
+  EXPECT_FALSE(detector->find_fault());
+  EXPECT_TRUE(review->has_lost_replaceable_role(view));
+  EXPECT_TRUE(review->update_replaceable_roles(view));
+  EXPECT_NE(view.read_version_proxies.at(0).node.id, lost_node);
+  EXPECT_FALSE(review->update_replaceable_roles(view));
+}
+
+TEST_F(PlacementTest, QuickRestartIsAFault) {
+  add_nodes(5);
+  start_generation();
+  const NodeId node = view.transaction_roles.sequencer.node.id;
+  reports[node].boot_id = 2;
+  registry.open_session(reports[node]);
+  ASSERT_TRUE(detector->find_fault());
+  EXPECT_EQ(detector->find_fault()->blamed_nodes, std::set{node});
+}
+
+TEST_F(PlacementTest, StallBlamesTheNodeInMostAccusations) {
+  add_nodes(3, kLog);
+  add_nodes(3, kStateless);
+  start_generation();
+  get_health(view.transaction_roles.sequencer).suspected_nodes = {2};
+  get_health(view.transaction_roles.commit_proxies[0]).suspected_nodes = {2};
+  run_for(1500ms);
+  detector->record_committed_version(1);
+  run_for(1500ms);
+  EXPECT_FALSE(detector->find_fault());
+  run_for(500ms);
+  ASSERT_TRUE(detector->find_fault());
+  EXPECT_EQ(detector->find_fault()->blamed_nodes, std::set<NodeId>{2});
+}
+
+}  // namespace
+}  // namespace cirrus::controller

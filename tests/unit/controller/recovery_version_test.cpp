@@ -1,0 +1,130 @@
+#include "roles/controller/recovery_version.h"
+
+#include <gtest/gtest.h>
+
+#include "roles/controller/state_changes.h"
+
+namespace cirrus::controller {
+namespace {
+
+FencedReplica make_continuous(Version durable_version, Version known_committed_version = 0) {
+  return {.reply = FenceReply{durable_version, known_committed_version, false}};
+}
+FencedReplica make_restarted(Version durable_version, Version known_committed_version = 0) {
+  return {.reply = FenceReply{durable_version, known_committed_version, true}};
+}
+FencedReplica make_damaged() { return {.error = Error{ErrorCode::data_corrupt, {}}}; }
+FencedReplica make_silent() { return {}; }
+
+// Returns -1 for the decision to wait.
+Version choose_version(const std::vector<FencedGroup>& groups, RecoveryConditions conditions = {}) {
+  const Result<RecoveryPoint> point = choose_recovery_point(groups, conditions);
+  return point.is_ok() ? point->recovery_version : -1;
+}
+
+TEST(RecoveryVersion, OneContinuousReplicaSuffices) {
+  EXPECT_EQ(choose_version({{make_silent(), make_continuous(50), make_damaged()}}), 50);
+}
+
+TEST(RecoveryVersion, OldDiskCannotLowerTheVersion) {
+  EXPECT_EQ(choose_version({{make_restarted(10), make_restarted(50), make_restarted(52)}}), 52);
+  EXPECT_EQ(choose_version({{make_restarted(10), make_continuous(50), make_silent()}}), 50);
+}
+
+TEST(RecoveryVersion, MajorityOfRestartedReplicasWaitsBriefly) {
+  const std::vector<FencedGroup> groups{{make_restarted(10), make_restarted(50), make_silent()}};
+  EXPECT_EQ(choose_version(groups), -1);
+  EXPECT_EQ(choose_version(groups, {.has_restart_wait_ended = true}), 50);
+  EXPECT_EQ(choose_version({{make_restarted(10), make_restarted(50), make_damaged()}}), 50);
+}
+
+TEST(RecoveryVersion, MinorityOfRestartedReplicasNeedsTheOperator) {
+  const std::vector<FencedGroup> groups{{make_restarted(50), make_damaged(), make_damaged()}};
+  EXPECT_EQ(choose_version(groups, {.has_restart_wait_ended = true}), -1);
+  EXPECT_EQ(choose_version(groups, {.may_use_minority = true}), 50);
+  EXPECT_EQ(choose_version({{make_damaged(), make_damaged(), make_damaged()}}, {.may_use_minority = true}), -1);
+}
+
+TEST(RecoveryVersion, EveryGroupMustAnswer) {
+  const Result<RecoveryPoint> point =
+      choose_recovery_point({{make_continuous(50)}, {make_silent()}}, {});
+  ASSERT_FALSE(point.is_ok());
+  EXPECT_NE(point.get_error().message.find("group 1"), std::string::npos);
+}
+
+TEST(RecoveryVersion, TakesTheMinimumOverGroupsAndListsTheSources) {
+  const Result<RecoveryPoint> point = choose_recovery_point(
+      {{make_continuous(60, 30), make_continuous(55, 40), make_continuous(45, 20)},
+       {make_continuous(50, 35), make_continuous(49, 35), make_silent()}},
+      {});
+  ASSERT_TRUE(point.is_ok());
+  EXPECT_EQ(point->begin_version, 40);
+  EXPECT_EQ(point->recovery_version, 50);
+  EXPECT_EQ(point->tail_sources[0].replicas.size(), 2);
+  EXPECT_EQ(point->tail_sources[1].replicas.size(), 1);
+}
+
+TEST(RecoveryVersion, NeverEndsBelowAKnownCommittedVersion) {
+  const FencedGroup old_disks{make_restarted(10), make_restarted(20), make_damaged()};
+  EXPECT_EQ(choose_version({old_disks}, {.known_committed_version = 21}), -1);
+  EXPECT_EQ(choose_version({old_disks, {make_continuous(60, 40)}}), -1);
+}
+
+TEST(RecoveryVersion, MaximizingSourcesTrustsOnlyContinuousReplicas) {
+  const RecoveryConditions conditions{.should_maximize_sources = true};
+  EXPECT_EQ(choose_version({{make_continuous(60), make_continuous(50), make_restarted(10)}}, conditions), 50);
+  EXPECT_EQ(choose_version({{make_restarted(60), make_restarted(50), make_restarted(10)}}, conditions), 60);
+}
+
+// The model: every replica had the committed version, and at most one per group has an old disk.
+TEST(RecoveryVersion, KeepsEveryCommittedVersionInRandomCases) {
+  constexpr Version kCommittedVersion = 100;
+  Random random(1);
+  int decision_count = 0;
+  for (int trial = 0; trial < 20'000; ++trial) {
+    std::vector<FencedGroup> groups(random.draw_between(1, 3));
+    const uint64_t replica_count = random.draw_between(2, 5);
+    for (FencedGroup& group : groups) {
+      group.push_back(make_restarted(random.draw_between(0, kCommittedVersion)));
+      while (group.size() < replica_count) {
+        const Version version = kCommittedVersion + random.draw_between(0, 9);
+        const FencedGroup choices{make_continuous(version), make_restarted(version), make_damaged(), make_silent()};
+        group.push_back(random.draw_element(choices));
+      }
+    }
+    const Result<RecoveryPoint> point = choose_recovery_point(
+        groups, {.has_restart_wait_ended = trial % 2 == 0, .should_maximize_sources = trial % 3 == 0});
+    if (!point.is_ok()) continue;
+    ++decision_count;
+    ASSERT_GE(point->recovery_version, kCommittedVersion);
+    for (const TailSource& source : point->tail_sources) ASSERT_FALSE(source.replicas.empty());
+  }
+  EXPECT_GT(decision_count, 1000);
+}
+
+TEST(StateChanges, StartVersionExceedsEveryGrantAndExpiry) {
+  const VersionLimits limits{.max_versions_in_flight = 30, .max_commit_expiry = 50};
+  EXPECT_GT(compute_start_version(100, limits), 100 + 30 + 50);
+}
+
+TEST(StateChanges, JumpsMergeAndExpire) {
+  ClusterState state{.limits = {.read_window = 10, .outcome_retention = 100}};
+  append_generation(state, {.recovery_version = 0, .start_version = 1000});
+  append_generation(state, {.recovery_version = 1000, .start_version = 2000});
+  append_generation(state, {.recovery_version = 2060, .start_version = 3000});
+  EXPECT_EQ(state.recent_jumps, (std::vector<VersionJump>{{0, 2000}, {2060, 3000}}));
+  append_generation(state, {.recovery_version = 3060, .start_version = 4000});
+  EXPECT_EQ(state.recent_jumps, (std::vector<VersionJump>{{2060, 3000}, {3060, 4000}}));
+}
+
+TEST(StateChanges, ConfigureRequestIsCheckedAndIdempotent) {
+  EXPECT_TRUE(check_configure_request({.resolver_count = 1000}).has_error(ErrorCode::invalid_argument));
+  ClusterConfiguration configuration{.commit_proxy_count = 2, .drained_nodes = {1}};
+  const ConfigureRequest request{.resolver_count = 3, .nodes_to_drain = {2}, .nodes_to_undrain = {1}};
+  apply_configure_request(request, configuration);
+  apply_configure_request(request, configuration);
+  EXPECT_EQ(configuration, (ClusterConfiguration{.commit_proxy_count = 2, .resolver_count = 3, .drained_nodes = {2}}));
+}
+
+}  // namespace
+}  // namespace cirrus::controller
