@@ -62,6 +62,25 @@ Json convert_team(const TeamStatus& team) {
           {"members", std::move(members)}};
 }
 
+void add_load(const DescribeLoadReply& load, Json& json) {
+  json["throttling_reasons"] = load.throttling_reasons;
+  json["heaviest_tenants"] = Json::array();
+  for (const HeavyTenant& tenant : load.heaviest_tenants) {
+    json["heaviest_tenants"].push_back(
+        {{"name", escape_bytes(tenant.name)},
+         {"reads_per_second", tenant.reads_per_second},
+         {"commits_per_second", tenant.commits_per_second},
+         {"commit_bytes_per_second", tenant.commit_bytes_per_second}});
+  }
+  json["hottest_ranges"] = Json::array();
+  for (const HotRange& range : load.hottest_ranges) {
+    json["hottest_ranges"].push_back({{"tenant", escape_bytes(range.tenant_name)},
+                                      {"begin", escape_bytes(range.range.begin)},
+                                      {"end", escape_bytes(range.range.end)},
+                                      {"conflicts_per_second", range.conflicts_per_second}});
+  }
+}
+
 void add_view(const ClusterView& view, Json& json) {
   const ClusterConfiguration& configuration = view.state.configuration;
   json["configuration"] = {{"replica_count", configuration.replica_count},
@@ -106,6 +125,7 @@ std::string format_status_json(const ClusterStatus& status) {
                {"problems", status.problems}};
   if (status.view) add_view(*status.view, json);
   if (status.controller) add_controller(*status.controller, json);
+  add_load(status.load, json);
   json["nodes"] = Json::array();
   for (const ObservedNode& node : status.nodes) json["nodes"].push_back(convert_node(status, node));
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";

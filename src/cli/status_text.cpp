@@ -7,6 +7,8 @@
 namespace cirrus::cli {
 namespace {
 
+constexpr size_t kListedLoadCount = 5;
+
 std::string format_bytes(uint64_t byte_count) {
   constexpr std::string_view kUnits[] = {"B", "kB", "MB", "GB", "TB"};
   auto value = static_cast<double>(byte_count);
@@ -50,6 +52,29 @@ std::string format_summary(const ClusterStatus& status) {
                         1000 * to_seconds(recovery.duration), recovery.reason);
   }
   return text;
+}
+
+std::string format_section(std::string_view title, const std::vector<std::string>& lines) {
+  return lines.empty() ? "" : fmt::format("\n{}\n  {}\n", title, fmt::join(lines, "\n  "));
+}
+
+std::string format_load(const DescribeLoadReply& load) {
+  std::vector<std::string> tenants;
+  for (const HeavyTenant& tenant : load.heaviest_tenants) {
+    if (tenants.size() == kListedLoadCount) break;
+    tenants.push_back(
+        fmt::format("{}: {:.0f} reads/s, {:.0f} commits/s, {}/s written", escape_bytes(tenant.name),
+                    tenant.reads_per_second, tenant.commits_per_second,
+                    format_bytes(static_cast<uint64_t>(tenant.commit_bytes_per_second))));
+  }
+  std::vector<std::string> ranges;
+  for (const HotRange& range : load.hottest_ranges) {
+    if (ranges.size() == kListedLoadCount) break;
+    ranges.push_back(fmt::format("{} {}: {:.0f} conflicts/s", escape_bytes(range.tenant_name),
+                                 range.range.to_string(), range.conflicts_per_second));
+  }
+  return format_section("Throttling", load.throttling_reasons) +
+         format_section("Heaviest tenants", tenants) + format_section("Hottest ranges", ranges);
 }
 
 std::string_view get_node_state(const ClusterStatus& status, const ObservedNode& node) {
@@ -96,9 +121,8 @@ std::string format_nodes(const ClusterStatus& status) {
 }  // namespace
 
 std::string format_status_text(const ClusterStatus& status) {
-  std::string text = format_summary(status);
-  if (!status.problems.empty()) text += "\nProblems\n";
-  for (const std::string& problem : status.problems) text += fmt::format("  - {}.\n", problem);
+  const std::string text = format_summary(status) + format_section("Problems", status.problems) +
+                           format_load(status.load);
   return status.nodes.empty() ? text : text + "\n" + format_nodes(status);
 }
 

@@ -31,6 +31,7 @@ class StatusCollector {
     if (options_.include_metrics || !status_.controller)
       co_await describe_nodes(list_node_addresses());
     const Status probe_status = co_await probe_read_version();
+    if (probe_status.is_ok()) co_await describe_load();
 
     for (auto& [id, node] : nodes_) status_.nodes.push_back(std::move(node));
     std::ranges::sort(status_.nodes, {}, [](const ObservedNode& node) {
@@ -114,6 +115,13 @@ class StatusCollector {
     auto call = transport_.call(proxy.get_endpoint(), ReadVersionRequest{});
     const Result<ReadVersionReply> reply = co_await call.get_result(options_.request_timeout);
     co_return reply.to_status();
+  }
+
+  Task<> describe_load() {
+    if (!status_.view->rate_limiter) co_return;
+    auto call = transport_.call(status_.view->rate_limiter->get_endpoint(), DescribeLoadRequest{});
+    Result<DescribeLoadReply> reply = co_await call.get_result(options_.request_timeout);
+    if (reply.is_ok()) status_.load = *std::move(reply);
   }
 
   rpc::Transport& transport_;

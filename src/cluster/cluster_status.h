@@ -8,6 +8,7 @@
 
 #include "protocol/cluster_file.h"
 #include "protocol/controller_messages.h"
+#include "protocol/rate_limiter_messages.h"
 #include "rpc/transport.h"
 
 namespace cirrus {
@@ -38,6 +39,7 @@ struct ClusterStatus {
   std::optional<ControllerStatus> controller;
   std::optional<ClusterView> view;  // The newest one found.
   std::vector<ObservedNode> nodes;  // In address order.
+  DescribeLoadReply load;           // Empty if the rate limiter did not answer.
 
   GenerationId get_generation() const { return view ? view->get_generation().id : 0; }
   const ObservedNode* find_node(NodeId node) const;

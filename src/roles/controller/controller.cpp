@@ -69,7 +69,6 @@ class Controller final : public Role {
       registry_.advance_clock(context_.runtime.get_time() - start_time);
       nodes_changed_.notify_all();
       if (!resignation_ && (resignation_ = find_resignation_reason())) {
-        context_.runtime.log(Severity::warning, "controller_resigned", "{}", resignation_->message);
         context_.health_changed.notify_all();
       }
     }

@@ -54,6 +54,7 @@ bool PlacementReview::update_replaceable_roles(ClusterView& view) {
   update_instances(RoleKind::read_version_proxy, placement.get_role_counts().read_version_proxies,
                    placement, view.read_version_proxies);
   update_singleton(RoleKind::distributor, placement, view.distributor);
+  update_singleton(RoleKind::rate_limiter, placement, view.rate_limiter);
   return list_replaceable_roles(view) != old_instances;
 }
 
@@ -65,7 +66,8 @@ void PlacementReview::update_instances(RoleKind kind, uint32_t count, Placement&
   for (RoleInstance& instance : instances) {
     if (placement.is_fit(kind, instance.node.id)) continue;
     const Result<RoleInstance> replacement = placement.place_stateless_role(kind, random_);
-    if (replacement.is_ok() && placement.is_fit(kind, replacement->node.id)) instance = *replacement;
+    if (replacement.is_ok() && placement.is_fit(kind, replacement->node.id))
+      instance = *replacement;
   }
   while (instances.size() < count) {
     const Result<RoleInstance> instance = placement.place_stateless_role(kind, random_);
