@@ -18,6 +18,15 @@ inline constexpr NodeCapabilities kStatelessOnly = {true, false, false};
 inline constexpr NodeCapabilities kLogOnly = {false, true, false};
 inline constexpr NodeCapabilities kStorageOnly = {false, false, true};
 
+// The production defaults, except for log files small enough to preallocate in memory.
+inline RoleOptions make_default_role_options() {
+  RoleOptions options;
+  options.log.segment_bytes = 256 * kKibibyte;
+  options.log.initial_segment_bytes = 32 * kKibibyte;
+  options.log.block_bytes = 512;
+  return options;
+}
+
 struct ClusterOptions {
   // By default each role has processes of its own, so that a fault affects one kind of role.
   std::vector<MachineLayout> machines =
@@ -28,7 +37,7 @@ struct ClusterOptions {
 
   ClusterConfiguration configuration;
   VersionLimits limits;
-  RoleOptions roles;
+  RoleOptions roles = make_default_role_options();
   rpc::TransportOptions transport;
   DatabaseOptions database;
   EngineKind engine = EngineKind::model;

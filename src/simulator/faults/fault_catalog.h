@@ -27,4 +27,7 @@ std::span<const FaultKind> get_process_faults();
 std::span<const FaultKind> get_network_faults();
 std::span<const FaultKind> get_disk_faults();
 
+// Not failures, but what an operator does to a live cluster.
+std::span<const FaultKind> get_operator_actions();
+
 }  // namespace cirrus::simulator

@@ -3,8 +3,6 @@
 namespace cirrus::simulator {
 namespace {
 
-constexpr size_t kMaxMachineCount = 20;
-
 void pause_temporarily(FaultContext& context, Process& process) {
   process.pause();
   context.end_fault_after(context.draw_duration(), [&process] { process.resume(); });
@@ -72,22 +70,6 @@ bool advance_clock(FaultContext& context, Process& victim) {
   return true;
 }
 
-bool add_machine(FaultContext& context, Process& victim) {
-  if (context.cluster.get_machines().size() >= kMaxMachineCount) return false;
-  context.cluster.add_machine(context.cluster.get_machine(victim).layout);
-  return true;
-}
-
-bool replace_machine(FaultContext& context, Process& victim) {
-  const Machine& machine = context.cluster.get_machine(victim);
-  if (context.cluster.get_machines().size() >= kMaxMachineCount) return false;
-  if (!context.budget.try_lose_data(machine.zone)) return false;
-  context.destroy_machine(machine);
-  context.end_fault_after(context.draw_duration(),
-                          [&context, &machine] { context.cluster.add_machine(machine.layout); });
-  return true;
-}
-
 constexpr auto kFaults = std::to_array<FaultKind>({
     {"crash", FaultLevel::transient, crash_node},
     {"machine_power_loss", FaultLevel::transient, cut_machine_power},
@@ -96,8 +78,6 @@ constexpr auto kFaults = std::to_array<FaultKind>({
     {"client_failure", FaultLevel::transient, disturb_client},
     {"clock_skew", FaultLevel::transient, skew_clock},
     {"clock_jump", FaultLevel::transient, advance_clock},
-    {"machine_addition", FaultLevel::all, add_machine},
-    {"machine_replacement", FaultLevel::all, replace_machine},
 });
 
 }  // namespace

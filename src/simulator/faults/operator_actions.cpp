@@ -1,0 +1,54 @@
+#include "protocol/controller_messages.h"
+#include "simulator/faults/fault_catalog.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr size_t kMaxMachineCount = 20;
+
+// The change may be lost, like that of an operator who interrupts the command.
+Task<> send_configuration(SimulatedCluster& cluster, ConfigureRequest request) {
+  rpc::Transport& transport = cluster.get_transport();
+  ControllerDiscovery discovery(transport, cluster.get_cluster_file());
+  const Result<Address> controller = co_await discovery.find_controller();
+  if (controller.is_ok())
+    co_await transport.call({*controller, kControllerService}, request).wait(1s);
+}
+
+bool change_role_count(FaultContext& context, Process& /*victim*/) {
+  ConfigureRequest request;
+  const std::array counts = {&request.commit_proxy_count, &request.read_version_proxy_count,
+                             &request.resolver_count, &request.log_group_count};
+  std::optional<uint32_t>& count = *context.random.draw_element(counts);
+  count = context.random.draw_between(0, 3);
+  context.cluster.get_client().spawn(send_configuration(context.cluster, request));
+  return true;
+}
+
+bool add_machine(FaultContext& context, Process& victim) {
+  if (context.cluster.get_machines().size() >= kMaxMachineCount) return false;
+  context.cluster.add_machine(context.cluster.get_machine(victim).layout);
+  return true;
+}
+
+bool replace_machine(FaultContext& context, Process& victim) {
+  const Machine& machine = context.cluster.get_machine(victim);
+  if (context.cluster.get_machines().size() >= kMaxMachineCount) return false;
+  if (!context.budget.try_lose_data(machine.zone)) return false;
+  context.destroy_machine(machine);
+  context.end_fault_after(context.draw_duration(),
+                          [&context, &machine] { context.cluster.add_machine(machine.layout); });
+  return true;
+}
+
+constexpr auto kActions = std::to_array<FaultKind>({
+    {"reconfiguration", FaultLevel::transient, change_role_count},
+    {"machine_addition", FaultLevel::all, add_machine},
+    {"machine_replacement", FaultLevel::all, replace_machine},
+});
+
+}  // namespace
+
+std::span<const FaultKind> get_operator_actions() { return kActions; }
+
+}  // namespace cirrus::simulator
