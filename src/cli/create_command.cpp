@@ -1,0 +1,73 @@
+#include "cli/cluster_creation.h"
+#include "cli/command.h"
+#include "cluster/register_client.h"
+
+namespace cirrus::cli {
+namespace {
+
+constexpr Duration kRetryDelay = 20ms;
+constexpr uint32_t kMaxReplicaCount = 5;
+constexpr uint32_t kMaxRoleCount = 64;
+
+struct CreateOptions {
+  ConnectionOptions connection;
+  ClusterConfiguration configuration;
+  double timeout_seconds = 10;
+};
+
+Task<Status> create(ClusterSession& session, const CreateOptions& options) {
+  const Status status = co_await create_cluster_when_ready(session, options.configuration,
+                                                           from_seconds(options.timeout_seconds));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  fmt::print(
+      "Created cluster {} with {} replicas. It serves once it has log and storage nodes in "
+      "that many zones; see `cirruskv status`.\n",
+      session.settings.cluster_file.cluster_id, options.configuration.replica_count);
+  co_return Status();
+}
+
+}  // namespace
+
+void add_configuration_options(CLI::App& command, ClusterConfiguration& configuration) {
+  command.add_option("--replicas", configuration.replica_count, "Copies of all data; by default 3")
+      ->check(CLI::Range(1U, kMaxReplicaCount));
+  for (const auto& [name, count] :
+       {std::pair("--commit-proxies", &configuration.commit_proxy_count),
+        std::pair("--read-version-proxies", &configuration.read_version_proxy_count),
+        std::pair("--resolvers", &configuration.resolver_count),
+        std::pair("--log-groups", &configuration.log_group_count)}) {
+    command.add_option(name, *count, "By default automatic")->check(CLI::Range(0U, kMaxRoleCount));
+  }
+}
+
+Task<Status> create_cluster_when_ready(ClusterSession& session, ClusterConfiguration configuration,
+                                       Duration timeout) {
+  const Instant deadline = session.runtime.get_time() + timeout;
+  while (true) {
+    const Status status = co_await create_cluster(
+        session.transport, session.settings.cluster_file.coordinators, configuration, {});
+    if (status.is_ok() || status.get_error().get_class() == ErrorClass::permanent) co_return status;
+    if (session.runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::unavailable,
+                           "{}; every coordinator in the cluster file must be running",
+                           status.get_error().message);
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+void add_create_command(CommandSet& commands) {
+  auto options = std::make_shared<CreateOptions>();
+  CLI::App& command = commands.add("create", "Create a cluster on running, empty nodes", [options] {
+    return run_with_cluster(options->connection,
+                            [&](ClusterSession& session) { return create(session, *options); });
+  });
+  add_connection_options(command, options->connection);
+  add_configuration_options(command, options->configuration);
+  command.add_option("--spare-storage-nodes", options->configuration.spare_storage_count,
+                     "Storage nodes to keep out of teams, for repairs");
+  command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for the coordinators")
+      ->check(CLI::Range(0.0, 86400.0));
+}
+
+}  // namespace cirrus::cli

@@ -1,0 +1,52 @@
+#include "cli/command.h"
+#include "cli/connection.h"
+#include "cluster/register_client.h"
+
+namespace cirrus::cli {
+namespace {
+
+struct ForceOptions {
+  ConnectionOptions connection;
+  std::vector<std::string> addresses;
+  bool is_loss_accepted = false;
+};
+
+Task<Status> replace_coordinators(ClusterSession& session, const ForceOptions& options) {
+  ClusterFile cluster_file{.cluster_id = session.settings.cluster_file.cluster_id};
+  for (const std::string& text : options.addresses) {
+    const Result<Address> address = parse_address(text);
+    CIRRUS_CO_RETURN_IF_ERROR(address);
+    cluster_file.coordinators.push_back(*address);
+  }
+  if (!options.is_loss_accepted) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the surviving coordinators may have a stale state, so this can lose "
+                         "acknowledged commits; make sure that the lost coordinators never return, "
+                         "then pass --accept-data-loss");
+  }
+  const Status status = co_await force_coordinators(
+      session.transport, session.settings.cluster_file.coordinators, cluster_file.coordinators);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  fmt::print("The cluster file is now: {}\n", cluster_file.to_string());
+  co_return write_cluster_file(options.connection.cluster_file_path, cluster_file);
+}
+
+}  // namespace
+
+void add_force_coordinators_command(CommandSet& commands) {
+  auto options = std::make_shared<ForceOptions>();
+  CLI::App& command = commands.add(
+      "force-coordinators", "Replace the coordinators after losing their majority", [options] {
+        return run_with_cluster(options->connection, [&](ClusterSession& session) {
+          return replace_coordinators(session, *options);
+        });
+      });
+  add_connection_options(command, options->connection);
+  command
+      .add_option("addresses", options->addresses,
+                  "HOST:PORT of each new coordinator; include the surviving ones")
+      ->required();
+  command.add_flag("--accept-data-loss", options->is_loss_accepted, "Required to proceed");
+}
+
+}  // namespace cirrus::cli

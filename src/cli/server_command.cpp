@@ -1,0 +1,155 @@
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+
+#include "cli/command.h"
+#include "cli/connection.h"
+#include "node/node.h"
+#include "roles/storage/rocksdb/rocksdb_engine.h"
+#include "runtime/real/real_runtime.h"
+#include "runtime/real/tcp_network.h"
+
+namespace cirrus::cli {
+namespace {
+
+constexpr size_t kMinMemoryBytes = 64 * kMebibyte;
+
+struct ServerOptions {
+  ConnectionOptions connection;
+  std::string listen_address;
+  std::string public_address;
+  std::string data_directory;
+  std::string zone;
+  std::vector<std::string> roles{"stateless", "log", "storage"};
+  size_t memory_bytes = StorageOptions().memory_bytes;
+  Severity log_level = Severity::info;
+  bool is_insecure = false;
+};
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+// A node has a connection for each client process, and the storage engine has many open files.
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Status set_addresses(const ServerOptions& options, NodeOptions& node) {
+  const Result<Address> listen_address = parse_address(options.listen_address);
+  CIRRUS_RETURN_IF_ERROR(listen_address);
+  const Result<Address> public_address =
+      options.public_address.empty() ? listen_address : parse_address(options.public_address);
+  CIRRUS_RETURN_IF_ERROR(public_address);
+  if (!options.is_insecure && !is_loopback_address(*listen_address)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--listen {} is not a loopback address, so anyone who reaches it could read "
+                      "and write all data; pass --insecure to accept that",
+                      options.listen_address);
+  }
+  if (public_address->host == "0.0.0.0" || public_address->host == "::") {
+    return make_error(ErrorCode::invalid_argument,
+                      "peers cannot connect to the wildcard address {}; pass --public-address",
+                      public_address->to_string());
+  }
+  node.listen_address = *listen_address;
+  node.public_address = *public_address;
+  return {};
+}
+
+Result<NodeOptions> make_node_options(const ServerOptions& options) {
+  const Result<ConnectionSettings> settings = load_connection_settings(options.connection);
+  CIRRUS_RETURN_IF_ERROR(settings);
+  const auto has_role = [&](const char* role) {
+    return std::ranges::count(options.roles, role) > 0;
+  };
+  NodeOptions node{.cluster_file = settings->cluster_file,
+                   .zone = options.zone.empty() ? get_host_name() : options.zone,
+                   .capabilities = {has_role("stateless"), has_role("log"), has_role("storage")},
+                   .transport = settings->transport};
+  CIRRUS_RETURN_IF_ERROR(set_addresses(options, node));
+  if (options.memory_bytes < kMinMemoryBytes) {
+    return make_error(ErrorCode::invalid_argument, "--memory {} is below the minimum of {} MiB",
+                      options.memory_bytes, kMinMemoryBytes / kMebibyte);
+  }
+  node.roles.storage.memory_bytes = options.memory_bytes;
+  node.open_engine = open_rocksdb_engine;
+  return node;
+}
+
+// The write leaves the event loop. If it fails, the node still follows the coordinators in memory.
+Task<> rewrite_cluster_file(Runtime& runtime, std::string path, ClusterFile cluster_file) {
+  const Future<Status> write = runtime.get_disk().run(
+      DiskLane::control, [path, cluster_file] { return write_cluster_file(path, cluster_file); });
+  const Status status = co_await write;
+  if (status.is_ok()) co_return;
+  runtime.log(Severity::warning, "cluster_file_not_written", "{}; its content should now be {}",
+              status.get_error().message, cluster_file.to_string());
+}
+
+// A node recovers from a crash at any point, so it exits without waiting for its disk threads.
+Task<> exit_on_signal(RealRuntime& runtime) {
+  co_await runtime.wait_for_termination_signal();
+  runtime.log(Severity::info, "node_stopped", "received a termination signal");
+  std::_Exit(EXIT_SUCCESS);
+}
+
+Status run_server(const ServerOptions& options) {
+  Result<NodeOptions> node = make_node_options(options);
+  CIRRUS_RETURN_IF_ERROR(node);
+  RealRuntime::block_termination_signals();
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_open_file_limit();
+
+  RealRuntime runtime;
+  runtime.set_minimum_severity(options.log_level);
+  CIRRUS_RETURN_IF_ERROR(runtime.open_data_directory(options.data_directory));
+  TaskGroup tasks(runtime.get_scheduler());
+  tasks.spawn(exit_on_signal(runtime));
+  node->on_cluster_file_change = [&](const ClusterFile& cluster_file) {
+    tasks.spawn(rewrite_cluster_file(runtime, options.connection.cluster_file_path, cluster_file));
+  };
+  return runtime.run(run_node(runtime, *std::move(node)));
+}
+
+}  // namespace
+
+void add_server_command(CommandSet& commands) {
+  auto options = std::make_shared<ServerOptions>();
+  CLI::App& command =
+      commands.add("server", "Run one node", [options] { return run_server(*options); });
+  add_connection_options(command, options->connection);
+  command.add_option("--listen", options->listen_address, "HOST:PORT to bind")->required();
+  command.add_option("--public-address", options->public_address,
+                     "HOST:PORT that peers and clients use; by default that of --listen");
+  command.add_option("--data-directory", options->data_directory, "Created if it is absent")
+      ->required();
+  command.add_option("--zone", options->zone,
+                     "The failure domain, which holds at most one replica of anything; by default "
+                     "the host name");
+  command.add_option("--roles", options->roles, "The kinds of work to accept; by default all")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"stateless", "log", "storage"}));
+  command.add_option("--memory", options->memory_bytes, "Memory for storage; by default 1GiB")
+      ->transform(CLI::AsSizeValue(true).description(""))
+      ->type_name("SIZE");
+  const std::map<std::string, Severity> levels{{"debug", Severity::debug},
+                                               {"info", Severity::info},
+                                               {"warning", Severity::warning},
+                                               {"error", Severity::error}};
+  command.add_option("--log-level", options->log_level, "debug, info (default), warning or error")
+      ->transform(CLI::CheckedTransformer(levels).description(""))
+      ->type_name("LEVEL");
+  command.add_flag("--insecure", options->is_insecure,
+                   "Allow a non-loopback address without encryption or authentication");
+}
+
+}  // namespace cirrus::cli
