@@ -1,0 +1,83 @@
+#include "unit/log/log_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class MetadataFollowing : public LogFixture {
+ protected:
+  MetadataFollower& start_follower() {
+    return driver_.emplace<MetadataFollower>(transport_, views_);
+  }
+
+  LogRecord make_tenant_record(const Bytes& name, bool has_snapshot) {
+    const TenantInfo tenant{make_tenant_id(metadata_.get_next_tenant_number()), name};
+    const MetadataDelta delta{metadata_.get_version(), {PutTenant{tenant}}};
+    metadata_.apply(delta, last_version_ + 10);
+    std::vector<StreamPayload> payloads = {
+        {kMetadataDeltaStream, serialize(MetadataStreamEntry{delta, has_snapshot})}};
+    if (has_snapshot) payloads.push_back({kMetadataSnapshotStream, serialize(metadata_)});
+    return make_record(std::move(payloads));
+  }
+
+  // Returns the commit version.
+  Version commit_tenant(const Bytes& name, bool has_snapshot = false) {
+    send_record(make_tenant_record(name, has_snapshot));
+    wait_for_commit();
+    const Version version = last_version_;
+    commit_record({});
+    return version;
+  }
+
+  void expect_current_metadata(const MetadataFollower& follower, Version version) {
+    EXPECT_TRUE(world_.run_until([&] { return follower.get_position() >= version; }, 1s));
+    EXPECT_EQ(follower.get_metadata().get_tenant_names(), metadata_.get_tenant_names());
+  }
+
+  Metadata metadata_;
+};
+
+TEST_F(MetadataFollowing, AppliesCommittedDeltasAndNeverADiscardedOne) {
+  start_first_generation();
+  const MetadataFollower& follower = start_follower();
+  expect_current_metadata(follower, commit_tenant("first"));
+
+  const Metadata committed_metadata = metadata_;
+  send_record(make_tenant_record("discarded", false));
+  world_.run_for(1s);
+  metadata_ = committed_metadata;
+  publish_generation(recruit_generation({{3, 4, 5}}, committed_version_, committed_version_));
+  world_.run_for(10ms);
+  EXPECT_EQ(follower.get_position(), get_generation().start_version);
+  expect_current_metadata(follower, commit_tenant("second"));
+}
+
+TEST_F(MetadataFollowing, BootstrapsFromASnapshotAfterATrim) {
+  options_.cache_bytes = 0;
+  start_first_generation();
+  commit_tenant("first", true);
+  commit_records(100);
+  const Version snapshot_version = commit_tenant("second", true);
+  commit_records(100);
+  const Version last_delta_version = commit_tenant("third");
+  trim_logs(snapshot_version - 1);
+  ASSERT_GT(nodes_[0].get_metric("trimmed_version"), get_generation().start_version + 100);
+
+  const MetadataFollower& follower = start_follower();
+  expect_current_metadata(follower, last_delta_version);
+  EXPECT_EQ(follower.get_snapshot_version(), snapshot_version);
+}
+
+TEST_F(MetadataFollowing, BootstrapsFromASnapshotAfterAGenerationRetires) {
+  start_first_generation();
+  commit_tenant("first");
+  publish_generation(recruit_generation({{3, 4, 5}}, last_version_, last_version_));
+  view_.state.generations = {get_generation()};
+  publish_view();
+  const MetadataFollower& follower = start_follower();
+  world_.run_for(1s);
+  EXPECT_EQ(follower.get_position(), 0);
+  expect_current_metadata(follower, commit_tenant("second", true));
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
