@@ -17,6 +17,8 @@ class Replica {
   // Returns stream_trimmed, data_corrupt or the error of a failed write.
   Task<Error> wait_for_failure() { co_return co_await state_.failure; }
 
+  void request_durability(Version version) { state_.request_durability(version); }
+
   StorageProgress get_progress() const;
   std::vector<Metric> get_metrics() const;
 

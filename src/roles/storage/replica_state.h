@@ -45,6 +45,7 @@ struct ReplicaState {
 
   // Requests persistence through `version` as soon as it leaves the read window.
   void request_durability(Version version) {
+    if (version <= durable.get()) return;
     requested_durable_versions.insert(version);
     persistence_needed.notify_all();
   }

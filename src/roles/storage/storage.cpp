@@ -151,6 +151,8 @@ class StorageNode final : public StorageRole {
                          stored.marker.team, stored.marker.version);
     refusing_service_.reset();
     replica_ = std::make_unique<Replica>(context_, options_, stored);
+    // The distributor marks the member ready once this version is durable.
+    replica_->request_durability(membership_.joined_version);
     context_.health_changed.notify_all();
   }
 

@@ -1,0 +1,128 @@
+#include "simulator/engines/engine_openers.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace cirrus::storage {
+namespace {
+
+// The parameter selects RocksDB instead of the model engine.
+class StorageRepair : public StorageFixture, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    if (GetParam()) open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+    options_.checkpoint_chunk_bytes = 512;
+    start_cluster();
+    set("a", "0");
+    world_.run_for(2 * kPersistenceDelay);
+  }
+
+  void trim_logs() { log_.trim_teams(nodes_[1].role->get_progress().retained_version); }
+
+  // Returns the file's path.
+  std::string flip_stored_bit(size_t index, BytesView pattern) {
+    simulator::SimulatedFileSystem file_system(nodes_[index].process->get_device());
+    const auto directories = file_system.list_directory("storage");
+    for (const std::string& directory : *directories) {
+      if (!directory.starts_with("engine-")) continue;
+      const auto names = file_system.list_directory("storage/" + directory);
+      for (const std::string& name : *names) {
+        std::string path = fmt::format("storage/{}/{}", directory, name);
+        const auto file = *file_system.open_file(path, OpenMode::existing);
+        const size_t offset = file->read(0, kMebibyte)->find(pattern);
+        if (offset == Bytes::npos) continue;
+        EXPECT_TRUE(file->write(offset, Bytes(1, static_cast<char>(pattern[0] ^ 1))).is_ok());
+        return path;
+      }
+    }
+    return {};
+  }
+};
+
+TEST_P(StorageRepair, SpareCopiesCheckpointAndFormerMemberDeletesItsData) {
+  trim_logs();
+  write(MutationType::append_if_fits, "a", "+");
+  assign_members(kTeam, {0, 1, 4});
+  world_.run_for(kPersistenceDelay);
+  EXPECT_TRUE(nodes_[4].role->get_progress().has_complete_copy);
+  assign_members(kTeam, {1, 4});
+  empty_cache(4);
+  EXPECT_EQ(scan(4), "a=0+");
+  EXPECT_EQ(scan(0), "wrong_shard");
+  EXPECT_EQ(nodes_[0].role->get_progress().team, kNoTeam);
+  simulator::SimulatedFileSystem file_system(nodes_[0].process->get_device());
+  EXPECT_TRUE(file_system.list_directory("storage")->empty());
+}
+
+TEST_P(StorageRepair, OldDiskIsRebuiltAndNeverServesStaleData) {
+  const simulator::DiskImage old_disk = nodes_[0].process->snapshot_disk();
+  set("a", "1");
+  world_.run_for(kPersistenceDelay);
+  trim_logs();
+  nodes_[0].process->crash();
+  nodes_[0].process->restore_disk(old_disk);
+  restart_node(0);
+  EXPECT_NE(get(0, "a"), "0");
+  world_.run_for(3s);
+  EXPECT_EQ(get(0, "a"), "1");
+  EXPECT_EQ(get_metric(0, "rebuilds_total"), 1);
+}
+
+TEST_P(StorageRepair, DamagedCopyIsNeverServedAndIsRebuilt) {
+  const Bytes value = Random(1).draw_bytes(20'000);
+  set("b", value);
+  world_.run_for(kPersistenceDelay);
+  nodes_[0].process->crash();
+  ASSERT_NE(flip_stored_bit(0, BytesView(value).substr(10'000, 16)), "");
+  restart_node(0);
+  world_.run_for(100ms);
+  const auto reply = call(0, GetValueRequest{{tenant_, log_.get_version()}, "b"});
+  EXPECT_TRUE(!reply.is_ok() || reply->value == value);
+  world_.run_for(3s);
+  EXPECT_TRUE(get(0, "b") == value);
+  EXPECT_EQ(get_metric(0, "rebuilds_total"), 1);
+}
+
+TEST_P(StorageRepair, InterruptedCopyStartsAgain) {
+  trim_logs();
+  assign_members(kTeam, {0, 1, 4});
+  bool has_lost_power = false;
+  world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
+    if (event.name != "storage_checkpoint_received" || std::exchange(has_lost_power, true)) return;
+    nodes_[4].process->lose_power();
+  });
+  ASSERT_TRUE(world_.run_until([&] { return has_lost_power; }, 3s));
+  restart_node(4);
+  world_.run_for(3s);
+  EXPECT_EQ(scan(4), "a=0");
+}
+
+// After a restart the metadata follower passes through states from before the node joined.
+TEST_P(StorageRepair, OldMetadataDoesNotDeleteTheCopy) {
+  const Version joined_version = assign_members(kTeam, {0, 1, 4});
+  world_.run_for(kPersistenceDelay);
+  trim_logs();
+  for (const size_t index : {0, 1}) nodes_[index].process->crash();
+  log_.pause_stream(kMetadataDeltaStream, joined_version - 1);
+  empty_cache(4);
+  log_.resume_stream(kMetadataDeltaStream);
+  EXPECT_EQ(scan(4), "a=0");
+}
+
+TEST_P(StorageRepair, IdleNodeAdvancesItsDurableVersion) {
+  const Version version = log_.get_version();
+  world_.run_for(kPersistenceDelay);
+  EXPECT_GE(nodes_[2].role->get_progress().retained_version, version);
+}
+
+TEST_P(StorageRepair, FailedWriteEndsTheProcess) {
+  nodes_[0].process->get_device().should_fail_next_write = true;
+  world_.run_for(kPersistenceDelay);
+  EXPECT_TRUE(nodes_[0].process->get_exit_error().has_value());
+  restart_node(0);
+  world_.run_for(1s);
+  EXPECT_EQ(scan(0), "a=0");
+}
+
+INSTANTIATE_TEST_SUITE_P(Engines, StorageRepair, testing::Bool());
+
+}  // namespace
+}  // namespace cirrus::storage

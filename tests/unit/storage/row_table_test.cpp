@@ -1,0 +1,282 @@
+#include "roles/storage/row_table.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+#include <map>
+
+namespace cirrus::storage {
+namespace {
+
+using RowMap = std::map<Bytes, Bytes>;
+using Rows = std::vector<std::pair<Bytes, Bytes>>;
+
+Rows select_rows(const RowMap& map, const KeyRange& range, bool is_reverse, size_t row_limit) {
+  Rows rows(map.lower_bound(range.begin), map.lower_bound(range.end));
+  if (is_reverse) std::reverse(rows.begin(), rows.end());
+  rows.resize(std::min(rows.size(), row_limit));
+  return rows;
+}
+
+void apply_batch(const EngineBatch& batch, RowMap& engine) {
+  for (const MutationView& mutation : batch.to_sorted_mutations()) {
+    const Bytes key(mutation.key);
+    if (mutation.type == MutationType::set) {
+      engine[key] = mutation.value;
+    } else if (mutation.type == MutationType::clear) {
+      engine.erase(key);
+    } else {
+      engine.erase(engine.lower_bound(key), engine.lower_bound(Bytes(mutation.value)));
+    }
+  }
+}
+
+LoadedRows load_rows(const RowMap& engine, KeyRange range, bool is_reverse, size_t row_limit) {
+  const Rows rows = select_rows(engine, range, is_reverse, row_limit);
+  if (rows.size() == row_limit && is_reverse) range.begin = rows.back().first;
+  if (rows.size() == row_limit && !is_reverse) range.end = get_key_after(rows.back().first);
+  LoadedRows loaded{range, {}, is_reverse};
+  for (const auto& [key, value] : rows) loaded.rows.push_back({key, value});
+  return loaded;
+}
+
+// Runs random operations in any order that a replica permits, and compares each read with a full
+// copy of the data at that version.
+class RowTableModel {
+ public:
+  explicit RowTableModel(uint64_t seed)
+      : random_(seed),
+        key_count_(uint64_t{4} << random_.draw_below(7)),
+        key_prefix_(random_.draw_below(2) * 30, 'k'),
+        version_step_(random_.draw_boolean() ? 1 : kVersionsPerSecond / 100) {
+    for (auto& weight : weights_) weight = random_.draw_between(1, 10);
+    for (uint64_t count = 0; count < key_count_; ++count) engine_[draw_key()] = "initial";
+    history_[1] = engine_;
+  }
+
+  void run_step() {
+    using Step = void (RowTableModel::*)();
+    static constexpr std::array<Step, 8> kSteps{
+        &RowTableModel::write_version, &RowTableModel::commit_or_roll_back,
+        &RowTableModel::persist,       &RowTableModel::evict,
+        &RowTableModel::start_load,    &RowTableModel::finish_load,
+        &RowTableModel::check_get,     &RowTableModel::check_scan};
+    const size_t index = random_.draw_below(kSteps.size());
+    if (random_.draw_between(1, 10) <= weights_[index]) (this->*kSteps[index])();
+  }
+
+ private:
+  struct PendingLoad {
+    explicit PendingLoad(RowTable& table) : pin(table) {}
+
+    RowTable::Pin pin;
+    LoadedRows loaded;
+  };
+
+  Version get_applied_version() const { return history_.rbegin()->first; }
+  const RowMap& get_expected(Version version) const {
+    return std::prev(history_.upper_bound(version))->second;
+  }
+  Version draw_read_version() {
+    if (random_.draw_boolean()) return get_applied_version();
+    return random_.draw_between(table_.get_oldest_version(), get_applied_version());
+  }
+  Bytes draw_key() {
+    const Bytes key = fmt::format("{}{:03}", key_prefix_, random_.draw_below(key_count_));
+    return random_.draw_boolean(0.1) ? get_key_after(key) : key;
+  }
+  KeyRange draw_range() {
+    KeyRange range{draw_key(), {}};
+    range.end = random_.draw_boolean(0.1) ? get_key_after(range.begin) : draw_key();
+    if (range.begin > range.end) std::swap(range.begin, range.end);
+    if (range.is_empty()) range = {"", "z"};
+    return range;
+  }
+
+  void write_version() {
+    const Version version = get_applied_version() + version_step_;
+    RowMap rows = history_.rbegin()->second;
+    for (int64_t count = random_.draw_between(0, 6); count > 0; --count) {
+      const Bytes key = draw_key();
+      if (random_.draw_boolean(0.05)) {
+        const KeyRange range = draw_range();
+        rows.erase(rows.lower_bound(range.begin), rows.lower_bound(range.end));
+        for (std::optional<Bytes> begin = range.begin; begin.has_value();) {
+          begin = table_.clear_range(*begin, range.end, version, random_.draw_between(1, 200));
+          evict();
+        }
+      } else if (random_.draw_boolean(0.4)) {
+        rows.erase(key);
+        table_.write(key, std::nullopt, version);
+      } else {
+        rows[key] = random_.draw_bytes(random_.draw_below(5));
+        table_.write(key, rows[key], version);
+      }
+    }
+    history_[version] = std::move(rows);
+  }
+
+  void commit_or_roll_back() {
+    committed_version_ = std::prev(history_.upper_bound(random_.draw_between(
+                                       committed_version_, get_applied_version())))
+                             ->first;
+    if (!random_.draw_boolean(0.2)) return;
+    table_.roll_back(committed_version_);
+    history_.erase(history_.upper_bound(committed_version_), history_.end());
+  }
+
+  // Advances a batch by one of its stages.
+  void persist() {
+    if (!batch_.has_value()) {
+      if (committed_version_ <= table_.get_oldest_version()) return;
+      table_.begin_batch(random_.draw_between(table_.get_oldest_version() + 1, committed_version_));
+      batch_.emplace();
+      is_batch_written_ = false;
+    } else if (is_batch_written_) {
+      table_.finish_batch();
+      batch_.reset();
+    } else if (table_.collect_batch(*batch_, random_.draw_between(1, 40))) {
+      apply_batch(*batch_, engine_);
+      is_batch_written_ = true;
+      ASSERT_EQ(engine_, get_expected(table_.get_oldest_version()));
+    }
+  }
+
+  void evict() {
+    table_.remove_deleted_rows(random_.draw_below(4));
+    table_.evict(0, random_.draw_below(weights_[3] * 4));
+  }
+
+  void start_load() {
+    if (loads_.size() == 3) return;
+    const KeyRange range = draw_range();
+    const bool is_reverse = random_.draw_boolean();
+    loads_.emplace_back(table_).loaded =
+        load_rows(engine_, range, is_reverse, random_.draw_between(1, 40));
+  }
+
+  void finish_load() {
+    if (loads_.empty()) return;
+    const auto load = std::next(loads_.begin(), random_.draw_between(0, loads_.size() - 1));
+    const LoadedRows& loaded = load->loaded;
+    const Version version = draw_read_version();
+    Rows rows;
+    table_.scan_loaded(loaded, version, [&](BytesView key, BytesView value) {
+      rows.emplace_back(key, value);
+      return true;
+    });
+    ASSERT_EQ(rows, select_rows(get_expected(version), loaded.range, loaded.is_reverse, SIZE_MAX));
+    if (random_.draw_boolean(0.8)) {
+      table_.cache_range(loaded);
+      const ScanResult cached =
+          table_.scan(loaded.range.begin, loaded.range.end, loaded.is_reverse, version,
+                      [](BytesView /*key*/, BytesView /*value*/) { return true; });
+      ASSERT_FALSE(cached.remaining_range.has_value());
+    } else {
+      for (const KeyValueView& row : loaded.rows) table_.cache_value(row.key, row.value);
+    }
+    loads_.erase(load);
+  }
+
+  void check_get() {
+    const auto find_value = [](const RowMap& rows, const Bytes& key) {
+      return rows.contains(key) ? OptionalValue(rows.at(key)) : std::nullopt;
+    };
+    const Bytes key = draw_key();
+    const Version version = draw_read_version();
+    if (table_.find(key, version) == nullptr) table_.cache_value(key, find_value(engine_, key));
+    ASSERT_NE(table_.find(key, version), nullptr);
+    ASSERT_EQ(table_.find(key, version)->get_value(), find_value(get_expected(version), key));
+  }
+
+  void check_scan() {
+    const KeyRange range = draw_range();
+    const bool is_reverse = random_.draw_boolean();
+    const Version version = draw_read_version();
+    const size_t row_limit = random_.draw_between(1, 30);
+    Rows rows;
+    const auto visit = [&](BytesView key, BytesView value) {
+      rows.emplace_back(key, value);
+      return rows.size() < row_limit;
+    };
+    const ScanResult result = table_.scan(range.begin, range.end, is_reverse, version, visit);
+    if (result.remaining_range.has_value()) {
+      table_.scan_loaded(load_rows(engine_, *result.remaining_range, is_reverse, SIZE_MAX), version,
+                         visit);
+    }
+    ASSERT_EQ(rows, select_rows(get_expected(version), range, is_reverse, row_limit));
+  }
+
+  Random random_;
+  uint64_t key_count_;
+  Bytes key_prefix_;
+  Version version_step_;
+  std::array<int64_t, 8> weights_{};
+
+  RowMap engine_;
+  std::map<Version, RowMap> history_;
+  Version committed_version_ = 1;
+  RowTable table_{1};
+  std::optional<EngineBatch> batch_;
+  bool is_batch_written_ = false;
+  std::list<PendingLoad> loads_;
+};
+
+TEST(RowTable, MatchesModel) {
+  for (uint64_t seed = 0; seed < 1500; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RowTableModel model(seed);
+    for (int step = 0; step < 2000; ++step) ASSERT_NO_FATAL_FAILURE(model.run_step());
+  }
+}
+
+EngineBatch persist_through(RowTable& table, Version version) {
+  EngineBatch batch;
+  table.begin_batch(version);
+  EXPECT_TRUE(table.collect_batch(batch, SIZE_MAX));
+  table.finish_batch();
+  return batch;
+}
+
+TEST(RowTable, BatchOmitsOverwrittenValuesAndShortLivedKeys) {
+  RowTable table(1);
+  table.cache_range({{"queue/", "queue0"}});
+  table.write("counter", "1", 2);
+  table.write("queue/1", "item", 2);
+  table.write("counter", "2", 3);
+  table.clear_range("queue/", "queue/2", 3, 100);
+  table.write("counter", "3", 4);
+
+  const EngineBatch batch = persist_through(table, 3);
+  EXPECT_TRUE(batch.cleared_ranges.empty());
+  ASSERT_EQ(batch.rows.size(), 1);
+  EXPECT_EQ(batch.rows.begin()->key, "counter");
+  EXPECT_EQ(batch.rows.begin()->value, "2");
+}
+
+TEST(RowTable, EvictionFreesAllPersistedRowsAndNoOthers) {
+  RowTable table(1);
+  const size_t empty_bytes = table.get_memory_bytes();
+  for (int index = 0; index < 100; ++index) table.write(std::to_string(index), "value", 2);
+  EXPECT_EQ(table.evict(0, 1000), 0);
+  persist_through(table, 2);
+  EXPECT_EQ(table.get_unpersisted_bytes(), 0);
+  EXPECT_EQ(table.evict(0, 1000), 100);
+  EXPECT_EQ(table.get_memory_bytes(), empty_bytes);
+}
+
+// The second load sees the clear in the engine. It must not lift the protection that the first,
+// stale load needs.
+TEST(RowTable, StaleLoadDoesNotRestoreClearedRow) {
+  RowTable table(1);
+  const RowTable::Pin stale_pin(table);
+  table.clear_range("a", "z", 2, 100);
+  persist_through(table, 2);
+  table.cache_range({{"a", "z"}});
+  table.evict(0, 100);
+  table.cache_value("m", "stale");
+  EXPECT_EQ(table.find("m", 2)->get_value(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace cirrus::storage

@@ -1,0 +1,128 @@
+#include "unit/storage/storage_fixture.h"
+
+namespace cirrus::storage {
+namespace {
+
+class ShardMoves : public StorageFixture {
+ protected:
+  void SetUp() override {
+    options_.fetch_page_bytes = 1;
+    start_cluster();
+    for (const char* key : {"a", "b", "c"}) set(key, "0");
+  }
+
+  Version begin_move() { return log_.append_delta({AssignShard{range_, {kTeam, kOtherTeam}}}); }
+  Version switch_owner() { return log_.append_delta({AssignShard{range_, {kOtherTeam}}}); }
+
+  void wait_until_durable(size_t index, Version move_version) {
+    for (int attempt = 0; attempt < 10; ++attempt) {
+      if (call(index, AwaitRangeDurableRequest{kOtherTeam, range_, move_version}).is_ok()) return;
+      world_.run_for(10ms);
+    }
+    FAIL() << "the range is not durable on node " << index;
+  }
+
+  void isolate_from_sources(size_t index) {
+    world_.get_network().partition({nodes_[index].process}, {nodes_[0].process, nodes_[1].process});
+  }
+
+  KeyRange range_ = get_tenant_range(tenant_);
+};
+
+TEST_F(ShardMoves, AppliesConcurrentAtomicOperationsOnce) {
+  const Version move_version = begin_move();
+  for (int count = 0; count < 100; ++count) {
+    for (const char* key : {"a", "c"}) write(MutationType::append_if_fits, key, "+");
+    if (count == 2) write(MutationType::clear_range, "b", "c");
+    world_.run_for(1ms);
+  }
+  const std::string expected = fmt::format("a=0{0} c=0{0}", std::string(100, '+'));
+  wait_until_durable(2, move_version);
+  switch_owner();
+  EXPECT_EQ(scan(2), expected);
+  EXPECT_EQ(scan(3), expected);
+  EXPECT_EQ(scan(0), "wrong_shard");
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(nodes_[0].role->get_progress().stored_bytes, 0);
+}
+
+TEST_F(ShardMoves, NeverServesVersionsBeforeTheCopy) {
+  isolate_from_sources(2);
+  const Version move_version = begin_move();
+  EXPECT_EQ(get(2, "a", move_version), "wrong_shard");
+  set("a", "1");
+  world_.get_network().heal();
+  world_.run_for(3s);
+  EXPECT_EQ(get(2, "a"), "1");
+  EXPECT_EQ(get(2, "a", move_version), "transaction_too_old");
+}
+
+TEST_F(ShardMoves, IsDurableOnlyOnceItSurvivesPowerLoss) {
+  isolate_from_sources(2);
+  const Version move_version = begin_move();
+  world_.run_for(kPersistenceDelay);
+  world_.get_network().heal();
+  wait_until_durable(2, move_version);
+  for (const size_t index : {0, 1, 2, 3}) nodes_[index].process->lose_power();
+  restart_node(2);
+  world_.get_network().reset_connections(*nodes_[2].process);
+  world_.run_for(1s);
+  EXPECT_EQ(scan(2), "a=0 b=0 c=0");
+}
+
+// The former owner has dropped the range, so the teammate is the only source.
+TEST_F(ShardMoves, RefetchesIncompleteRangeFromTheNewOwnerAfterRestart) {
+  isolate_from_sources(2);
+  wait_until_durable(3, begin_move());
+  nodes_[3].process->pause();
+  switch_owner();
+  write(MutationType::append_if_fits, "a", "+");
+  empty_cache(2);
+  EXPECT_EQ(scan(2), "wrong_shard");
+  EXPECT_FALSE(nodes_[2].role->get_progress().has_complete_copy);
+  nodes_[3].process->resume();
+  world_.run_for(2 * kPersistenceDelay);
+  EXPECT_EQ(scan(2), "a=0+ b=0 c=0");
+  EXPECT_TRUE(nodes_[2].role->get_progress().has_complete_copy);
+}
+
+TEST_F(ShardMoves, RefetchesIncompleteRangeAfterCheckpointCopy) {
+  world_.get_network().partition({nodes_[2].process, nodes_[3].process},
+                                 {nodes_[0].process, nodes_[1].process});
+  const Version move_version = begin_move();
+  world_.run_for(2 * kPersistenceDelay);
+  assign_members(kOtherTeam, {2, 3, 4});
+  wait_until_durable(4, move_version);
+  EXPECT_EQ(get_metric(4, "rebuilds_total"), 1);
+  EXPECT_EQ(scan(4), "a=0 b=0 c=0");
+}
+
+TEST_F(ShardMoves, RollbackUndoesPagesAndOwnership) {
+  const Version move_version = begin_move();
+  log_.hold_commits();
+  write(MutationType::append_if_fits, "a", "+");
+  world_.run_for(1s);
+  switch_owner();
+  world_.run_for(100ms);
+  recover(move_version);
+  EXPECT_EQ(scan(0), "a=0 b=0 c=0");
+  wait_until_durable(2, move_version);
+  EXPECT_EQ(scan(2), "a=0 b=0 c=0");
+}
+
+// The node misses the write between the two moves, so a page from the first one is obsolete.
+TEST_F(ShardMoves, DiscardsPageOfCancelledMove) {
+  for (const size_t index : {0, 1}) nodes_[index].process->pause();
+  begin_move();
+  world_.run_for(100ms);
+  log_.append_delta({AssignShard{range_, {kTeam}}});
+  set("a", "1");
+  const Version move_version = begin_move();
+  world_.run_for(100ms);
+  for (const size_t index : {0, 1}) nodes_[index].process->resume();
+  wait_until_durable(2, move_version);
+  EXPECT_EQ(scan(2), "a=1 b=0 c=0");
+}
+
+}  // namespace
+}  // namespace cirrus::storage
