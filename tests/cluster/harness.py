@@ -1,0 +1,150 @@
+"""Runs cirruskv commands and clusters of real processes on loopback."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(os.environ.get("CIRRUSKV_BUILD_DIRECTORY", REPOSITORY / "build"))
+CIRRUSKV = BUILD_DIRECTORY / "bin" / "cirruskv"
+
+# FIRST-LAST. The default lies below the kernel's ephemeral ports.
+PORT_RANGE = os.environ.get("CIRRUSKV_TEST_PORTS", "20000-29999")
+
+
+def is_port_free(port):
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
+
+
+def find_free_ports(count):
+    """Returns the first of `count` consecutive free ports."""
+    first_port, last_port = map(int, PORT_RANGE.split("-"))
+    for _ in range(1000):
+        base_port = random.randint(first_port, last_port - count + 1)
+        if all(is_port_free(base_port + offset) for offset in range(count)):
+            return base_port
+    raise RuntimeError(f"no {count} consecutive ports are free in {PORT_RANGE}")
+
+
+def wait_until(get_result, description, timeout_seconds=60):
+    """Polls `get_result` and returns its first true result."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := get_result()):
+        assert time.monotonic() < deadline, f"not within {timeout_seconds} s: {description}"
+        time.sleep(0.05)
+    return result
+
+
+def make_command(*arguments):
+    return [str(argument) for argument in (CIRRUSKV, *arguments)]
+
+
+def run_cirruskv(*arguments, check=True, timeout_seconds=180, **options):
+    """Returns the CompletedProcess. With `check`, a non-zero exit status fails the test."""
+    result = subprocess.run(
+        make_command(*arguments), capture_output=True, text=True, timeout=timeout_seconds, **options
+    )
+    assert not check or result.returncode == 0, f"{result.args}:\n{result.stdout}{result.stderr}"
+    return result
+
+
+def get_error_output(*arguments, **options):
+    """Runs a command that must fail without crashing, and returns its stderr."""
+    result = run_cirruskv(*arguments, check=False, **options)
+    assert result.returncode > 0, f"{result.args} has exit status {result.returncode}"
+    return result.stderr
+
+
+def is_process_running(process_id):
+    """A zombie counts as running until its last thread has released its files."""
+    try:
+        state = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[0]
+        return state != "Z" or len(os.listdir(f"/proc/{process_id}/task")) > 1
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class LocalCluster:
+    """A cluster of `cirruskv local`. Nodes are identified by their zone, such as `log-0`."""
+
+    MAX_NODE_COUNT = 32
+
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self.cluster_file = self.directory / "cirruskv.cluster"
+        self.base_port = find_free_ports(self.MAX_NODE_COUNT)
+
+    def start(self, *arguments):
+        """Starts the nodes that are down. `arguments` go to `cirruskv local start`."""
+        location = ("--directory", self.directory, "--base-port", self.base_port)
+        return run_cirruskv("local", "start", *location, *arguments)
+
+    def stop(self):
+        if (self.directory / "local.json").exists():
+            run_cirruskv("local", "stop", "--directory", self.directory)
+
+    def get_environment(self):
+        return os.environ | {"FDB_CLUSTER_FILE": str(self.cluster_file)}
+
+    def run(self, *arguments, **options):
+        """Runs a cirruskv command against this cluster; see run_cirruskv."""
+        return run_cirruskv(*arguments, env=self.get_environment(), **options)
+
+    def spawn(self, *arguments):
+        """Starts a cirruskv command against this cluster, and returns its Popen."""
+        return subprocess.Popen(
+            make_command(*arguments),
+            env=self.get_environment(),
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+
+    def get_status(self):
+        return json.loads(self.run("status", "--json", check=False).stdout)
+
+    def wait_until_healthy(self, timeout_seconds=60):
+        """Returns the status once the cluster is available and fully replicated."""
+
+        def get_healthy_status():
+            status = self.get_status()
+            return status["available"] and status["fully_replicated"] and status
+
+        return wait_until(get_healthy_status, "a fully replicated cluster", timeout_seconds)
+
+    def get_node_names(self):
+        layout = json.loads((self.directory / "local.json").read_text())
+        return [node["name"] for node in layout["nodes"]]
+
+    def find_nodes(self, role):
+        """Returns the names of the nodes that run `role` now."""
+        return [node["zone"] for node in self.get_status()["nodes"] if role in node["roles"]]
+
+    def get_process_id(self, name):
+        return int((self.directory / f"{name}.pid").read_text())
+
+    def signal_node(self, name, signal_number):
+        os.kill(self.get_process_id(name), signal_number)
+
+    def kill_nodes(self, *names, signal_number=signal.SIGKILL):
+        """Signals all of `names`, then waits until they have exited."""
+        process_ids = [self.get_process_id(name) for name in names]
+        for process_id in process_ids:
+            os.kill(process_id, signal_number)
+        wait_until(lambda: not any(map(is_process_running, process_ids)), f"the exit of {names}")
+
+    def read_events(self, name):
+        """Returns the records of the node's structured log."""
+        lines = (self.directory / f"{name}.log").read_text().splitlines()
+        return [json.loads(line) for line in lines if line.startswith("{")]
