@@ -10,6 +10,8 @@ namespace {
 
 constexpr double kDecreaseFactor = 0.7;
 constexpr double kIncreaseFactor = 1.15;
+// A backlog counts as shrinking once it falls to this fraction between two updates.
+constexpr double kRequiredPressureRatio = 0.95;
 // A limit that the heaviest tenant uses less than this fraction of is removed.
 constexpr double kMinLimitUtilization = 0.25;
 
@@ -66,7 +68,7 @@ void TeamBackpressure::update(const std::map<TeamId, TeamBacklog>& backlogs,
     if (pressure <= 1) {
       if (max_tenant_bytes_per_second < limit.bytes_per_second * kMinLimitUtilization) continue;
       limit.bytes_per_second *= kIncreaseFactor;
-    } else if (pressure >= compute_pressure(limit.backlog)) {
+    } else if (pressure >= compute_pressure(limit.backlog) * kRequiredPressureRatio) {
       limit.bytes_per_second =
           std::min(limit.bytes_per_second, max_tenant_bytes_per_second) * kDecreaseFactor;
     }

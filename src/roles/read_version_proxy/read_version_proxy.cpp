@@ -93,7 +93,10 @@ class ReadVersionProxy final : public Role {
     const VersionBatcher::VersionFuture batch = batcher_.join_next_batch();
     const Result<CommittedVersionReply>& reply = co_await batch;
     CIRRUS_CO_RETURN_IF_ERROR(reply);
-    co_return co_await wait_for_metadata(reply->last_delta_version);
+    const Status status = co_await wait_for_metadata(reply->last_delta_version);
+    if (!status.is_ok() || !get_metadata().get_teams().empty()) co_return status;
+    // The default tenant is created with the first teams.
+    co_return make_error(ErrorCode::unavailable, "the cluster has no storage team yet");
   }
 
   Task<Status> wait_for_metadata(Version version) {

@@ -1,0 +1,90 @@
+// The transactions per second that one resolver checks, from decoding a request to its verdicts.
+
+#include <benchmark/benchmark.h>
+
+#include <cmath>
+
+#include "protocol/key_space.h"
+#include "roles/resolver/batch_resolver.h"
+
+namespace cirrus::resolver {
+namespace {
+
+constexpr int kBatchCount = 2000;
+constexpr Version kVersionsPerBatch = 250;
+
+struct Traffic {
+  int64_t tenant_count = 0;
+  int64_t key_count = 0;  // Each transaction reads and writes this many keys.
+  int64_t range_read_percent = 0;
+  Version read_age = 0;
+};
+
+// Tenants are drawn with a probability inverse to their rank, and keys uniformly.
+Bytes encode_batch(const Traffic& traffic, int64_t transaction_count, Random& random) {
+  PackedList<ConflictRanges> transactions;
+  for (int64_t count = 0; count < transaction_count; ++count) {
+    const double rank = std::pow(traffic.tenant_count, random.draw_fraction());
+    const bool is_range_read = random.draw_between(0, 99) < traffic.range_read_percent;
+    KeyRangeList reads;
+    KeyRangeList writes;
+    for (int64_t index = 0; index < traffic.key_count; ++index) {
+      const Bytes key = "session/" + random.draw_bytes(16);
+      reads.push_back({key, is_range_read ? key + "\xff" : get_key_after(key)});
+      writes.push_back({key, get_key_after(key)});
+    }
+    transactions.push_back({make_tenant_id(static_cast<uint64_t>(rank)),
+                            0,
+                            {reads.get_encoded()},
+                            {writes.get_encoded()}});
+  }
+  return transactions.get_encoded();
+}
+
+// Rewrites the read versions, which also stands for the cost of receiving the batch.
+ResolveRequest make_request(const Bytes& batch, Version previous_version, Version read_age) {
+  ResolveRequest request{
+      previous_version, previous_version + kVersionsPerBatch, {{}, Bytes(kAbsoluteKeyEnd)}};
+  request.transactions.reserve_bytes(batch.size());
+  for (PackedList<ConflictRanges>::Iterator next(batch); next != std::default_sentinel; ++next) {
+    ConflictRanges transaction = *next;
+    transaction.read_version = std::max<Version>(0, previous_version - read_age);
+    request.transactions.push_back(transaction);
+  }
+  return request;
+}
+
+// Versions advance as they would at 2 million keys a second.
+void resolve_batches(benchmark::State& state) {
+  const Traffic traffic{state.range(0), state.range(1), state.range(2), state.range(3)};
+  const int64_t transaction_count = std::max<int64_t>(1, 500 / traffic.key_count);
+  Random random(1);
+  std::vector<Bytes> batches(kBatchCount * 500 / (transaction_count * traffic.key_count));
+  for (Bytes& batch : batches) batch = encode_batch(traffic, transaction_count, random);
+
+  BatchResolver resolver({}, 0, VersionLimits().read_window, {});
+  size_t batch_count = 0;
+  size_t rejection_count = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    const Bytes& batch = batches[batch_count++ % batches.size()];
+    const ResolveRequest request = make_request(batch, resolver.get_version(), traffic.read_age);
+    rejection_count += resolver.resolve_batch(request).rejections.size();
+  }
+  state.SetItemsProcessed(state.iterations() * transaction_count);
+  state.counters["rejections"] = static_cast<double>(rejection_count);
+}
+
+BENCHMARK(resolve_batches)
+    ->ArgNames({"tenants", "keys", "range_percent", "read_age_us"})
+    ->Args({4000, 1, 0, 2000})
+    ->Args({4000, 1, 15, 2000})
+    ->Args({100'000, 1, 15, 2000})
+    ->Args({1, 1, 0, 2000})
+    ->Args({1, 1, 15, 2000})
+    ->Args({4000, 1, 15, 100'000})
+    ->Args({1, 1000, 100, 2000})
+    ->Args({1, 10'000, 100, 2000})
+    ->MinTime(4);
+
+}  // namespace
+}  // namespace cirrus::resolver

@@ -1,0 +1,123 @@
+#include "roles/resolver/conflict_set.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/key_space.h"
+
+namespace cirrus::resolver {
+namespace {
+
+// Keeps every write, and compares each read with each of them.
+struct ConflictModel {
+  struct Write {
+    KeyRange range;
+    Version version = 0;
+  };
+
+  bool has_conflict(const ConflictRanges& transaction) const {
+    for (const KeyRangeView& read : transaction.reads) {
+      const KeyRange range = make_absolute_range(transaction.tenant, read.begin, read.end);
+      for (auto write = writes.rbegin();
+           write != writes.rend() && write->version > transaction.read_version; ++write) {
+        if (write->range.intersects(range)) return true;
+      }
+    }
+    return false;
+  }
+
+  std::vector<Write> writes;
+};
+
+KeyRangeList draw_ranges(Random& random, int64_t key_count, double range_probability) {
+  KeyRangeList ranges;
+  for (int64_t count = random.draw_between(0, 3); count > 0; --count) {
+    const int64_t index = random.draw_between(0, key_count);
+    Bytes begin = encode_big_endian(index);
+    if (random.draw_boolean(0.1)) begin.push_back('\0');
+    Bytes end = get_key_after(begin);
+    if (random.draw_boolean(range_probability)) {
+      end = std::max(begin, encode_big_endian(index + random.draw_between(0, 8)));
+    }
+    ranges.push_back({begin, end});
+  }
+  return ranges;
+}
+
+class ConflictSetModel : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ConflictSetModel, AgreesWithTheModel) {
+  Random random(GetParam());
+  const Version read_window = int64_t{1} << random.draw_between(3, 11);
+  const int64_t key_count = int64_t{1} << random.draw_between(4, 16);
+  const double range_probability = random.draw_fraction();
+  const KeyRange all_keys = {{}, Bytes(kAbsoluteKeyEnd)};
+  ConflictSet conflicts(0, read_window, size_t{1} << random.draw_between(0, 10));
+  ConflictModel model;
+  int conflict_count = 0;
+  for (Version version = 1; version < 3000; version += random.draw_between(1, 3)) {
+    conflicts.begin_batch(version, all_keys);
+    for (int64_t count = random.draw_between(0, 8); count > 0; --count) {
+      const KeyRangeList reads = draw_ranges(random, key_count, range_probability);
+      const KeyRangeList writes = draw_ranges(random, key_count, range_probability);
+      const TenantId tenant = random.draw_below(2);
+      const Version age = random.draw_between(1, random.draw_boolean(0.2) ? read_window + 2 : 4);
+      const ConflictRanges transaction{
+          tenant, version - age, {reads.get_encoded()}, {writes.get_encoded()}};
+      const bool is_too_old = !reads.empty() && age > std::min(version, read_window);
+      ASSERT_EQ(conflicts.is_too_old(transaction), is_too_old);
+      if (is_too_old) continue;
+      const bool has_conflict = model.has_conflict(transaction);
+      ASSERT_EQ(conflicts.find_conflict(transaction).has_value(), has_conflict) << version;
+      conflict_count += has_conflict ? 1 : 0;
+      if (has_conflict) continue;
+      conflicts.record_writes(transaction);
+      for (const KeyRangeView& write : writes) {
+        model.writes.push_back({make_absolute_range(tenant, write.begin, write.end), version});
+      }
+    }
+  }
+  EXPECT_GT(model.writes.size() + conflict_count, 1000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ConflictSetModel, testing::Range<uint64_t>(0, 40));
+
+TEST(WriteHistory, FindsEachWriteOfALongHistoryOnlyBeforeItsVersion) {
+  KeyArena arena;
+  WriteHistory history;
+  const auto make_range = [](Version version) {
+    return make_single_key_range(encode_big_endian(Random(version).draw_bits()));
+  };
+  for (Version version = 1; version <= 100'000; ++version) {
+    const KeyRange range = make_range(version);
+    history.append(arena.store_range({range.begin, range.end}, version), version);
+  }
+  for (Version oldest_version = 0; oldest_version < 100'000; oldest_version += 30'001) {
+    history.discard_through(oldest_version);
+    arena.discard_through(oldest_version);
+    for (Version version = oldest_version + 1; version <= 100'000; version += 97) {
+      const KeyRange range = make_range(version);
+      ASSERT_TRUE(history.intersects_after({range.begin, range.end}, oldest_version));
+      ASSERT_TRUE(history.intersects_after({range.begin, range.end}, version - 1));
+      ASSERT_FALSE(history.intersects_after({range.begin, range.end}, version));
+    }
+  }
+  EXPECT_LT(arena.get_byte_size(), 600 * kKibibyte);
+}
+
+TEST(ConflictSet, GainedRangeCountsAsWrittenAtTheHandover) {
+  ConflictSet conflicts(100, 1000, 16);
+  conflicts.begin_batch(110, make_absolute_range(1, "m", "p"));
+  conflicts.begin_batch(120, make_absolute_range(1, "f", "t"));
+  const auto has_conflict = [&](const Bytes& key, Version read_version) {
+    KeyRangeList reads;
+    reads.push_back({key, get_key_after(key)});
+    return conflicts.find_conflict({1, read_version, {reads.get_encoded()}}).has_value();
+  };
+  EXPECT_TRUE(has_conflict("g", 109));
+  EXPECT_TRUE(has_conflict("s", 109));
+  EXPECT_FALSE(has_conflict("n", 100));
+  EXPECT_FALSE(has_conflict("g", 110));
+}
+
+}  // namespace
+}  // namespace cirrus::resolver

@@ -1,0 +1,130 @@
+#include <gtest/gtest.h>
+
+#include "protocol/controller_messages.h"
+#include "protocol/rate_limiter_messages.h"
+#include "roles/commit_proxy/fair_queue.h"
+#include "rpc/service.h"
+#include "unit/commit/pipeline.h"
+
+namespace cirrus {
+namespace {
+
+TEST(FairQueue, ServesALightTenantBeforeTheBacklogOfAHeavyOne) {
+  commit_proxy::FairQueue<int> queue(10'000);
+  for (int item = 0; item < 50; ++item) queue.push(1, 100, item);
+  EXPECT_EQ(queue.pop(), 0);
+  queue.push(2, 50, -1);
+  EXPECT_EQ(queue.pop(), -1);
+  for (int item = 1; item < 50; ++item) EXPECT_EQ(queue.pop(), item);
+  EXPECT_EQ(queue.get_queued_bytes(), 0);
+}
+
+TEST(FairQueue, FullQueueRefusesOnlyTenantsAboveTheirShare) {
+  commit_proxy::FairQueue<int> queue(1000);
+  while (queue.has_capacity(1, 100)) queue.push(1, 100, 0);
+  EXPECT_EQ(queue.get_queued_bytes(), 1000);
+  TenantId tenant = 2;
+  for (; queue.has_capacity(tenant, 100); ++tenant) queue.push(tenant, 100, 0);
+  EXPECT_GT(tenant, 2);
+  EXPECT_LE(queue.get_queued_bytes(), 2000);
+}
+
+// Two tenants commit in closed loops. The test acts as the controller and reports the first team.
+class RateLimits : public testing::Test, public Pipeline {
+ protected:
+  RateLimits() {
+    client->process.emplace<rpc::Service>(client->transport, kControllerService)
+        .add_handler(this, &RateLimits::list_nodes);
+  }
+  ~RateLimits() override { world.shut_down(); }
+
+  Result<ListNodesReply> list_nodes(const ListNodesRequest& /*request*/) {
+    const StorageProgress progress{.applied_version = latest_version_ - lag_versions_};
+    return ListNodesReply{
+        {{.report = {.node = {kFirstTeam}, .storage = progress}, .is_alive = true}}};
+  }
+
+  Task<> commit_repeatedly(TenantId id, size_t value_size, size_t proxy_index, Duration pause) {
+    CommitRequest request{id};
+    request.mutations.push_back({MutationType::set, "key", Bytes(value_size, 'v')});
+    while (true) {
+      request.expiry_version = latest_version_ + view.state.limits.max_commit_expiry;
+      const Result<CommitReply> reply =
+          co_await client->transport.call(commit_proxies[proxy_index]->get_endpoint(), request);
+      if (reply.is_ok()) {
+        latest_version_ = reply->version;
+        ++commit_counts_[id];
+      }
+      co_await sleep_for(pause);
+    }
+  }
+
+  void start_tenants() {
+    client->process.spawn(commit_repeatedly(tenant.id, 10'000, 0, 0ms));
+    client->process.spawn(commit_repeatedly(tenant.id, 10'000, 1, 1ms));
+    client->process.spawn(commit_repeatedly(other_tenant.id, 10, 0, 18ms));
+  }
+
+  // Counts the commits of one second, after the limits have settled.
+  void measure_commits() {
+    world.run_for(8s);
+    commit_counts_.clear();
+    world.run_for(1s);
+  }
+
+  Version latest_version_ = kStartVersion;
+  Version lag_versions_ = 0;
+  std::map<TenantId, int> commit_counts_;
+};
+
+TEST_F(RateLimits, CommitQuotaHoldsAcrossProxies) {
+  tenant.quota.commits_per_second = 100;
+  apply_delta({PutTenant{tenant}});
+  start_tenants();
+  measure_commits();
+  EXPECT_NEAR(commit_counts_[tenant.id], 100, 15);
+  EXPECT_GE(commit_counts_[other_tenant.id], 45);
+
+  const DescribeLoadReply load = *call(*rate_limiter, DescribeLoadRequest{});
+  EXPECT_EQ(load.heaviest_tenants.at(0).name, tenant.name);
+  EXPECT_TRUE(load.throttling_reasons.at(0).starts_with("tenant \"first\" exceeds its quota"));
+}
+
+TEST_F(RateLimits, LaggingTeamSlowsOnlyItsHeavyTenantUntilItCatchesUp) {
+  start_tenants();
+  lag_versions_ = 2 * kVersionsPerSecond;
+  world.run_for(10s);
+  measure_commits();
+  EXPECT_LT(commit_counts_[tenant.id], 20);
+  EXPECT_GE(commit_counts_[other_tenant.id], 45);
+  EXPECT_TRUE(call(*rate_limiter, DescribeLoadRequest{})
+                  ->throttling_reasons.at(0)
+                  .starts_with("storage team 3 lags"));
+
+  lag_versions_ = 0;
+  measure_commits();
+  EXPECT_GT(commit_counts_[tenant.id], 500);
+}
+
+TEST_F(RateLimits, LaggingTeamDoesNotSlowWritesToAnotherTeam) {
+  apply_delta({AssignShard{get_tenant_range(tenant.id), {kFirstTeam, kSecondTeam}}});
+  apply_delta({AssignShard{get_tenant_range(tenant.id), {kSecondTeam}}});
+  start_tenants();
+  lag_versions_ = 2 * kVersionsPerSecond;
+  measure_commits();
+  EXPECT_GT(commit_counts_[tenant.id], 500);
+}
+
+TEST_F(RateLimits, DescribesTheHottestRange) {
+  const CommitRequest stale = make_commit({"hot"}, {});
+  ASSERT_TRUE(commit(make_commit({}, {"hot"})).is_ok());
+  ASSERT_FALSE(commit(stale).is_ok());
+  world.run_for(1200ms);
+  const DescribeLoadReply load = *call(*rate_limiter, DescribeLoadRequest{});
+  ASSERT_EQ(load.hottest_ranges.size(), 1);
+  EXPECT_EQ(load.hottest_ranges[0].range, make_single_key_range("hot"));
+  EXPECT_EQ(load.hottest_ranges[0].tenant_name, tenant.name);
+}
+
+}  // namespace
+}  // namespace cirrus

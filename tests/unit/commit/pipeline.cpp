@@ -1,0 +1,144 @@
+#include "unit/commit/pipeline.h"
+
+namespace cirrus {
+
+namespace {
+
+Task<Status> start_log(PipelineHost& host, LogOptions options, RecruitLogRequest request) {
+  Result<std::unique_ptr<LogHost>> logs = co_await open_log_host(host.get_context(), options);
+  host.logs = *std::move(logs);
+  co_return co_await host.logs->recruit_log(std::move(request));
+}
+
+Team make_team(TeamId id) {
+  return {.id = id, .members = {{.node = {id, {"storage", 4500}, "zone"}, .is_ready = true}}};
+}
+
+}  // namespace
+
+PipelineHost::PipelineHost(simulator::Process& owner, NodeId id)
+    : process(owner),
+      node{id, owner.get_address(), owner.get_name()},
+      transport(owner.get_runtime(), {}) {
+  const Status status = transport.listen(node.address);
+  CIRRUS_ASSERT(status.is_ok());
+}
+
+Pipeline::Pipeline(const RoleOptions& options, const VersionLimits& limits) {
+  view.state.limits = limits;
+  add_hosts();
+  start_roles(options);
+  apply_delta({PutTeam{make_team(kFirstTeam)}, PutTeam{make_team(kSecondTeam)},
+               AssignShard{{{}, Bytes(kAbsoluteKeyEnd)}, {kFirstTeam}}, PutTenant{tenant},
+               PutTenant{other_tenant}});
+  world.run_for(50ms);
+}
+
+PipelineHost* Pipeline::add_host(const std::string& name) {
+  simulator::Process& process = world.add_process(name);
+  return hosts_.emplace_back(&process.emplace<PipelineHost>(process, hosts_.size() + 1));
+}
+
+void Pipeline::add_hosts() {
+  client = add_host("client");
+  sequencer = add_host("sequencer");
+  read_version_proxy = add_host("read-version-proxy");
+  rate_limiter = add_host("rate-limiter");
+  view.controller = client->node.address;
+  view.transaction_roles.sequencer = sequencer->get_instance();
+  view.read_version_proxies = {read_version_proxy->get_instance()};
+  view.rate_limiter = rate_limiter->get_instance();
+  Generation generation{.id = 1, .start_version = kStartVersion};
+  for (int index = 0; index < 2; ++index) {
+    commit_proxies.push_back(add_host(fmt::format("commit-proxy-{}", index)));
+    view.transaction_roles.commit_proxies.push_back(commit_proxies.back()->get_instance());
+    resolvers.push_back(add_host(fmt::format("resolver-{}", index)));
+    view.transaction_roles.resolvers.push_back(resolvers.back()->get_instance());
+    LogGroup& group = generation.log_groups.emplace_back();
+    for (int replica = 0; replica < 2; ++replica) {
+      logs.push_back(add_host(fmt::format("log-{}", logs.size())));
+      group.replicas.push_back(logs.back()->get_instance());
+    }
+  }
+  view.state.generations = {generation};
+}
+
+void Pipeline::start_roles(const RoleOptions& options) {
+  const GenerationLayout layout{view.get_generation(), view.transaction_roles, view.state.limits};
+  sequencer->role = start_sequencer(sequencer->get_context(), options.sequencer, layout);
+  for (PipelineHost* host : commit_proxies) {
+    host->role = start_commit_proxy(host->get_context(), options.commit_proxy,
+                                    host->get_instance().service, layout);
+  }
+  for (PipelineHost* host : resolvers) {
+    host->role =
+        start_resolver(host->get_context(), options.resolver, host->get_instance().service, layout);
+  }
+  for (uint32_t index = 0; index < logs.size(); ++index) {
+    const RecruitLogRequest request{logs[index]->get_instance(), layout.generation, index / 2,
+                                    sequencer->get_endpoint()};
+    const Status status =
+        world.run(logs[index]->process, start_log(*logs[index], options.log, request));
+    CIRRUS_ASSERT(status.is_ok());
+  }
+  publish_view();
+  read_version_proxy->role =
+      start_read_version_proxy(read_version_proxy->get_context(), options.read_version_proxy,
+                               read_version_proxy->get_instance().service);
+  rate_limiter->role = start_rate_limiter(rate_limiter->get_context(), options.rate_limiter,
+                                          rate_limiter->get_instance().service);
+}
+
+void Pipeline::publish_view() {
+  ++view.id.sequence;
+  for (PipelineHost* host : hosts_) host->views.update(view);
+}
+
+Version Pipeline::apply_delta(std::vector<MetadataChange> changes) {
+  return call(*sequencer, ProposeDeltaRequest{{metadata_version_++, std::move(changes)}})
+      ->commit_version;
+}
+
+CommitRequest Pipeline::make_commit(const std::vector<Bytes>& read_keys,
+                                    const std::vector<Bytes>& written_keys) {
+  CommitRequest request{tenant.id, {1, ++commit_count_}, get_read_version()};
+  request.expiry_version = request.read_version + view.state.limits.max_commit_expiry;
+  request.transaction_id = commit_count_;
+  for (const Bytes& key : read_keys) request.read_ranges.push_back({key, get_key_after(key)});
+  for (const Bytes& key : written_keys) request.mutations.push_back({MutationType::set, key, "v"});
+  return request;
+}
+
+std::vector<StreamEntry> Pipeline::read_stream(StreamId stream) {
+  return world.run(client->process, read_entries(stream, get_read_version()));
+}
+
+Task<std::vector<StreamEntry>> Pipeline::read_entries(StreamId stream, Version end_version) {
+  StreamCursor cursor(client->transport, client->views, stream, 0, {});
+  std::vector<StreamEntry> entries;
+  for (Version position = 0; position < end_version;) {
+    const Result<CursorBatch> next = co_await cursor.read_next();
+    entries.insert(entries.end(), next->batch.entries.begin(), next->batch.entries.end());
+    position = next->batch.end_version;
+  }
+  co_return entries;
+}
+
+std::vector<LoggedMutation> Pipeline::read_mutations(TeamId team,
+                                                     std::optional<TenantId> selected_tenant) {
+  std::vector<LoggedMutation> mutations;
+  for (const StreamEntry& entry : read_stream(team)) {
+    const Result<MutationList> list = MutationList::from_encoded(entry.payload);
+    for (const MutationView& mutation : *list) {
+      if (mutation.type == MutationType::control) continue;
+      const TenantId id = get_tenant_of_key(mutation.key);
+      if (selected_tenant.value_or(id) != id) continue;
+      const bool is_range = mutation.type == MutationType::clear_range;
+      mutations.push_back({entry.version, mutation.type, id, Bytes(get_relative_key(mutation.key)),
+                           Bytes(is_range ? get_relative_key(mutation.value) : mutation.value)});
+    }
+  }
+  return mutations;
+}
+
+}  // namespace cirrus
