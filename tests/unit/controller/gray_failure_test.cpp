@@ -1,0 +1,121 @@
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class GrayFailure : public ClusterFixture {
+ protected:
+  void SetUp() override { start_cluster(); }
+
+  // The fault stays, and the cluster must avoid it within 5 s and then leave things alone.
+  void expect_stable_service() {
+    EXPECT_LT(run_transactions(5s), 5s);
+    EXPECT_GE(recovery_count, 1);
+    const size_t settled_recovery_count = recovery_count;
+    EXPECT_LT(run_transactions(20s), 250ms);
+    EXPECT_EQ(recovery_count, settled_recovery_count);
+    check_acknowledged_commits();
+  }
+
+  // Leaves `node` connected to the controller and the other coordinators only.
+  void cut_off_from_peers(Process& node) {
+    Process& controller = cluster->find_role(RoleKind::controller);
+    ProcessList peers = get_other_nodes({&node, &controller});
+    peers.push_back(&cluster->get_client());
+    get_network().partition({&node}, peers);
+  }
+};
+
+TEST_F(GrayFailure, HungLogDisk) {
+  Process& log = find_worker(RoleKind::log);
+  log.stall_disk(1000s);
+  expect_stable_service();
+  EXPECT_FALSE(has_role(log, RoleKind::log));
+  EXPECT_TRUE(has_problem("slow disk"));
+}
+
+TEST_F(GrayFailure, SlowLogDisk) {
+  Process& log = find_worker(RoleKind::log);
+  log.get_device().slowdown = 1000;
+  expect_stable_service();
+  EXPECT_FALSE(has_role(log, RoleKind::log));
+}
+
+TEST_F(GrayFailure, LogThatOnlyTheControllerCanReach) {
+  Process& log = find_worker(RoleKind::log);
+  cut_off_from_peers(log);
+  expect_stable_service();
+  EXPECT_FALSE(has_role(log, RoleKind::log));
+}
+
+TEST_F(GrayFailure, SequencerThatOnlyTheControllerCanReach) {
+  cut_off_from_peers(find_worker(RoleKind::sequencer));
+  expect_stable_service();
+}
+
+TEST_F(GrayFailure, ResolverThatOnlyTheControllerCanReach) {
+  cut_off_from_peers(find_worker(RoleKind::resolver));
+  expect_stable_service();
+}
+
+TEST_F(GrayFailure, CommitProxyThatOnlyTheControllerCanReach) {
+  cut_off_from_peers(find_worker(RoleKind::commit_proxy));
+  expect_stable_service();
+}
+
+TEST_F(GrayFailure, OneWayPartitionFromCommitProxyToLog) {
+  get_network().partition_one_way({&cluster->find_role(RoleKind::commit_proxy)}, {&find_worker(RoleKind::log)});
+  expect_stable_service();
+}
+
+TEST_F(GrayFailure, OneWayPartitionFromLogToSequencer) {
+  get_network().partition_one_way({&find_worker(RoleKind::log)}, {&cluster->find_role(RoleKind::sequencer)});
+  expect_stable_service();
+}
+
+TEST_F(GrayFailure, OneWayPartitionFromCommitProxyToResolver) {
+  get_network().partition_one_way({&cluster->find_role(RoleKind::commit_proxy)}, {&cluster->find_role(RoleKind::resolver)});
+  expect_stable_service();
+}
+
+TEST_F(GrayFailure, ReadVersionProxyThatCannotReachALog) {
+  get_network().partition_one_way({&cluster->find_role(RoleKind::read_version_proxy)}, {&find_worker(RoleKind::log)});
+  EXPECT_LT(run_transactions(5s), 5s);
+  EXPECT_LT(run_transactions(20s), 250ms);
+}
+
+TEST_F(GrayFailure, ControllerThatCannotReachTheLogs) {
+  ProcessList log_nodes;
+  for (const Machine& machine : cluster->get_machines()) log_nodes.push_back(machine.nodes[1]);
+  get_network().partition({&cluster->find_role(RoleKind::controller)}, log_nodes);
+  expect_stable_service();
+}
+
+// An idle disk shows no stall, so only the recruitment reveals that it hangs.
+TEST_F(GrayFailure, RecruitsThatNeverAnswer) {
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  ProcessList spares;
+  for (const Machine& machine : cluster->get_machines()) {
+    if (std::ranges::count(logs, machine.nodes[1]) == 0) spares.push_back(machine.nodes[1]);
+  }
+  call_on_event("recovery_started", "", [&](Process& /*controller*/) {
+    for (Process* spare : spares) spare->stall_disk(1000s);
+  });
+  call_on_event("recovery_attempt_failed", "phase recruit", [&](Process& /*controller*/) {
+    const Machine& machine = cluster->add_machine({kLogOnly});
+    spares.push_back(machine.nodes[0]);
+  });
+  logs[0]->crash();
+  expect_stable_service();
+  EXPECT_TRUE(has_role(*spares.back(), RoleKind::log));
+}
+
+TEST_F(GrayFailure, PermanentFaultIsRetriedEverMoreRarely) {
+  cut_off_from_peers(find_worker(RoleKind::commit_proxy));
+  get_world().run_for(300s);
+  EXPECT_LE(recovery_count, 8);
+  EXPECT_LT(run_transactions(1s), 5s);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator

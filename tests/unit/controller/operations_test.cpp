@@ -1,0 +1,146 @@
+#include "cluster/cluster_health.h"
+#include "cluster/replica_verifier.h"
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class Operations : public ClusterFixture {
+ protected:
+  std::vector<NodeId> get_node_ids(const ProcessList& nodes) {
+    std::vector<NodeId> ids;
+    for (const Process* node : nodes) ids.push_back(get_node_id(*node));
+    return ids;
+  }
+
+  bool is_drained(const std::vector<NodeId>& nodes) {
+    cluster->inspect();
+    const ClusterStatus status = fetch_status();
+    return std::ranges::all_of(nodes, [&](NodeId node) { return find_drain_blockers(status, node).empty(); });
+  }
+
+  VerifyReport verify_cluster() {
+    const VerifyOptions options{.chunk_bytes = 500, .range_timeout = 5s};
+    return *cluster->run(verify_replicas(cluster->get_transport(), cluster->get_cluster_file(), options), 600s);
+  }
+};
+
+TEST_F(Operations, StatusReportsHealthAndMissingReplicas) {
+  start_cluster();
+  ClusterStatus status = fetch_status();
+  EXPECT_TRUE(status.is_available && status.is_fully_replicated);
+  EXPECT_EQ(status.problems, std::vector<std::string>());
+  EXPECT_EQ(status.nodes.size(), cluster->get_nodes().size());
+
+  Process& storage = cluster->find_role(RoleKind::storage);
+  storage.crash();
+  status = fetch_status();
+  EXPECT_TRUE(status.is_available);
+  EXPECT_FALSE(status.is_fully_replicated);
+  EXPECT_TRUE(has_problem("2 of 3 replicas: " + storage.get_address().to_string() + " is down"));
+}
+
+TEST_F(Operations, StatusAnswersWithoutAController) {
+  start_cluster();
+  const GenerationId generation = fetch_status().get_generation();
+  const ProcessList coordinators = cluster->find_roles(RoleKind::coordinator);
+  for (size_t index = 0; index < 4; ++index) coordinators[index]->crash();
+  get_world().run_for(5s);
+  const ClusterStatus status = fetch_status();
+  EXPECT_FALSE(status.is_available);
+  EXPECT_FALSE(status.controller);
+  EXPECT_EQ(status.get_generation(), generation);
+  EXPECT_TRUE(has_problem(coordinators[0]->get_address().to_string() + " is down"));
+}
+
+TEST_F(Operations, RoleCountsChangeOnALiveCluster) {
+  start_cluster();
+  ASSERT_TRUE(configure({.commit_proxy_count = 3, .read_version_proxy_count = 2, .resolver_count = 2, .log_group_count = 2}).is_ok());
+  EXPECT_LT(run_transactions(5s), 250ms);
+  EXPECT_EQ(cluster->find_roles(RoleKind::commit_proxy).size(), 3);
+  EXPECT_EQ(cluster->find_roles(RoleKind::read_version_proxy).size(), 2);
+  EXPECT_EQ(cluster->find_roles(RoleKind::log).size(), 6);
+  EXPECT_EQ(recovery_count, 1);
+
+  ASSERT_TRUE(configure({.commit_proxy_count = 0, .read_version_proxy_count = 0, .resolver_count = 0, .log_group_count = 0}).is_ok());
+  EXPECT_LT(run_transactions(5s), 250ms);
+  EXPECT_EQ(cluster->find_roles(RoleKind::commit_proxy).size(), 1);
+  EXPECT_EQ(cluster->find_roles(RoleKind::log).size(), 3);
+  check_acknowledged_commits();
+}
+
+TEST_F(Operations, DeadCoordinatorIsReplacedWithoutARecovery) {
+  ClusterOptions options{.machines = std::vector<MachineLayout>(6, {kStorageOnly, kStatelessOnly, kLogOnly})};
+  start_cluster(options);
+  Process& coordinator = cluster->find_role(RoleKind::coordinator);
+  coordinator.crash();
+  EXPECT_LT(run_transactions(12s), 250ms);
+  EXPECT_FALSE(has_role(coordinator, RoleKind::coordinator));
+  EXPECT_EQ(cluster->find_roles(RoleKind::coordinator).size(), 5);
+  EXPECT_EQ(recovery_count, 0);
+}
+
+TEST_F(Operations, LogsMoveToNodesWithSpace) {
+  start_cluster({.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}), .coordinator_count = 3});
+  Process& log = cluster->find_role(RoleKind::log);
+  const DiskSpace space = fetch_status().find_node(get_node_id(log))->report.disk_space;
+  log.get_device().capacity_bytes = (space.total_bytes - space.available_bytes) * 21 / 20;
+  get_world().run_for(3s);
+  EXPECT_TRUE(has_problem("A log is low on space"));
+  EXPECT_TRUE(cluster->set_value("growth", "value").has_error(ErrorCode::disk_full));
+  check_acknowledged_commits();
+
+  cluster->add_machine({kLogOnly});
+  get_world().run_for(3s);
+  EXPECT_FALSE(has_role(log, RoleKind::log));
+  EXPECT_LT(run_transactions(1s), 250ms);
+}
+
+TEST_F(Operations, DrainWithoutAReplacementBlocksAndCanBeUndone) {
+  start_cluster({.machines = std::vector<MachineLayout>(3, {kAnyRole}), .coordinator_count = 3});
+  const std::vector<NodeId> nodes = get_node_ids(cluster->get_machines()[0].nodes);
+  ASSERT_TRUE(configure({.nodes_to_drain = nodes}).is_ok());
+  EXPECT_FALSE(run_transactions_until([&] { return is_drained(nodes); }, 10s));
+  EXPECT_TRUE(fetch_status().is_fully_replicated);
+  const Result<ClusterConfiguration> configuration = configure({.nodes_to_undrain = nodes});
+  EXPECT_TRUE(configuration.is_ok() && configuration->drained_nodes.empty());
+}
+
+TEST_F(Operations, EveryMachineCanBeDrainedAndWiped) {
+  start_cluster();
+  const size_t machine_count = cluster->get_machines().size();
+  for (size_t index = 0; index < machine_count; ++index) {
+    const Machine old_machine = cluster->get_machines()[index];
+    cluster->add_machine(old_machine.layout);
+    const std::vector<NodeId> nodes = get_node_ids(old_machine.nodes);
+    ASSERT_TRUE(configure({.nodes_to_drain = nodes}).is_ok());
+    ASSERT_TRUE(run_transactions_until([&] { return is_drained(nodes); }, 60s)) << index;
+    for (Process* node : old_machine.nodes) {
+      node->lose_power();
+      node->wipe_disk();
+    }
+    EXPECT_LT(run_transactions(1500ms), 250ms);
+    EXPECT_TRUE(cluster->wait_until_fully_replicated(10s).is_ok());
+  }
+  check_acknowledged_commits();
+  EXPECT_TRUE(verify_cluster().is_clean());
+}
+
+TEST_F(Operations, VerifyCountsRowsAndNamesAnUnreachableReplica) {
+  ClusterOptions options;
+  options.roles.distributor.failure_timeout = 1000s;
+  start_cluster(options);
+  run_transactions(1s);
+  const VerifyReport report = verify_cluster();
+  EXPECT_TRUE(report.is_clean());
+  EXPECT_GE(report.row_count, commit_count);
+
+  Process& storage = cluster->find_role(RoleKind::storage);
+  storage.crash();
+  const std::vector<std::string> unverified_ranges = verify_cluster().unverified_ranges;
+  ASSERT_FALSE(unverified_ranges.empty());
+  EXPECT_NE(unverified_ranges[0].find(storage.get_address().to_string()), std::string::npos);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator

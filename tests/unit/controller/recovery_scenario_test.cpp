@@ -1,0 +1,249 @@
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr RoleKind kGenerationRoles[] = {RoleKind::log, RoleKind::sequencer, RoleKind::commit_proxy,
+                                         RoleKind::resolver};
+
+class RecoveryScenario : public ClusterFixture {
+ protected:
+  static void restart_nodes(const ProcessList& nodes) {
+    for (Process* node : nodes) node->restart();
+  }
+
+  static void cut_power(const ProcessList& nodes) {
+    for (Process* node : nodes) node->lose_power();
+  }
+};
+
+TEST_F(RecoveryScenario, CommitsResumeSoonAfterTheCrashOfEachRole) {
+  for (const RoleKind role : kGenerationRoles) {
+    SCOPED_TRACE(get_role_name(role));
+    start_cluster();
+    find_worker(role).crash();
+    EXPECT_LT(run_transactions(3s), 250ms);
+    EXPECT_EQ(recovery_count, 1);
+    check_acknowledged_commits();
+  }
+}
+
+TEST_F(RecoveryScenario, CommitsResumeSoonAfterThePauseOfEachRole) {
+  for (const RoleKind role : kGenerationRoles) {
+    SCOPED_TRACE(get_role_name(role));
+    start_cluster();
+    Process& node = find_worker(role);
+    node.pause();
+    EXPECT_LT(run_transactions(3s), 1500ms);
+    node.resume();
+    EXPECT_LT(run_transactions(3s), 250ms);
+    EXPECT_EQ(recovery_count, 1);
+    check_acknowledged_commits();
+  }
+}
+
+TEST_F(RecoveryScenario, LossOfAReplaceableRoleCausesNoRecovery) {
+  for (const RoleKind role : {RoleKind::read_version_proxy, RoleKind::distributor, RoleKind::rate_limiter}) {
+    SCOPED_TRACE(get_role_name(role));
+    start_cluster({.machines = std::vector<MachineLayout>(6, {kStatelessOnly, kStatelessOnly, kLogOnly, kStorageOnly})});
+    Process& node = find_worker(role);
+    node.crash();
+    EXPECT_LT(run_transactions(3s), 250ms);
+    EXPECT_NE(&cluster->find_role(role), &node);
+    EXPECT_EQ(recovery_count, 0);
+  }
+}
+
+TEST_F(RecoveryScenario, ShortPauseOfTheControllerCausesNoRecovery) {
+  ClusterOptions options;
+  options.roles.controller.node_silence_timeout = 400ms;
+  start_cluster(options);
+  Process& controller = cluster->find_role(RoleKind::controller);
+  controller.pause();
+  get_world().run_for(450ms);
+  controller.resume();
+  run_transactions(3s);
+  EXPECT_EQ(recovery_count, 0);
+}
+
+TEST_F(RecoveryScenario, SurvivesAFailureInEachPhase) {
+  const std::pair<const char*, const char*> phases[] = {{"recovery_started", ""},
+                                                        {"recovery_progress", "phase fence"},
+                                                        {"recovery_progress", "phase recruit"},
+                                                        {"recovery_progress", "phase publish"},
+                                                        {"recovery_completed", ""}};
+  enum class Victim : uint8_t { controller, old_log, spare_logs, everything };
+  uint64_t seed = 0;
+  for (const auto& [event, prefix] : phases) {
+    for (const Victim victim : {Victim::controller, Victim::old_log, Victim::spare_logs, Victim::everything}) {
+      SCOPED_TRACE(fmt::format("{} {}, victim {}", event, prefix, static_cast<int>(victim)));
+      start_cluster({}, ++seed);
+      const ProcessList logs = cluster->find_roles(RoleKind::log);
+      ProcessList victims{victim == Victim::controller ? &cluster->find_role(RoleKind::controller) : logs[1]};
+      if (victim == Victim::everything) victims = cluster->get_nodes();
+      if (victim == Victim::spare_logs) {
+        victims = get_other_nodes(logs);
+        std::erase_if(victims, [](const Process* node) { return !node->get_name().ends_with("n1"); });
+      }
+      bool has_struck = false;
+      call_on_event(event, prefix, [&](Process& /*controller*/) {
+        has_struck = true;
+        cut_power(victims);
+        get_world().call_after(2s, [victims] { restart_nodes(victims); });
+      });
+      logs[0]->crash();
+      EXPECT_LT(run_transactions(5s), 6s);
+      EXPECT_TRUE(has_struck);
+      check_acknowledged_commits();
+    }
+  }
+}
+
+// The coordinators accept the new generation, but the controller never learns of that.
+TEST_F(RecoveryScenario, PublicationThatTimedOutMayStillWin) {
+  start_cluster();
+  Process& controller = cluster->find_role(RoleKind::controller);
+  const GenerationId old_generation = fetch_status().get_generation();
+  call_on_event("recovery_progress", "phase publish", [&](Process& /*controller*/) {
+    get_network().partition_one_way(get_other_nodes({&controller}), {&controller});
+  });
+  find_worker(RoleKind::log).crash();
+  ASSERT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 5s));
+  get_network().heal();
+  get_world().run_for(20ms);
+  const ClusterView view = *cluster->inspect().view;
+  EXPECT_EQ(view.state.generations.size(), 3);
+  EXPECT_EQ(view.state.generations.front().id, old_generation);
+  run_transactions(1s);
+  check_acknowledged_commits();
+}
+
+TEST_F(RecoveryScenario, GenerationIsRetiredInTheRegisterFirst) {
+  start_cluster();
+  const ProcessList coordinators = cluster->find_roles(RoleKind::coordinator);
+  call_on_event("recovery_completed", "", [&](Process& /*controller*/) {
+    for (Process* node : coordinators) node->stall_disk(25s);
+  });
+  find_worker(RoleKind::log).crash();
+  get_world().run_for(20s);
+  EXPECT_EQ(cluster->inspect().view->state.generations.size(), 2);
+  get_world().run_for(10s);
+  EXPECT_TRUE(cluster->wait_until_fully_replicated().is_ok());
+  check_acknowledged_commits();
+}
+
+TEST_F(RecoveryScenario, OneOldLogDiskLosesNothing) {
+  for (size_t index = 0; index < 3; ++index) {
+    start_cluster();
+    const ProcessList logs = cluster->find_roles(RoleKind::log);
+    run_transactions(100ms);
+    const DiskImage old_disk = logs[index]->snapshot_disk();
+    ASSERT_TRUE(cluster->set_value("last", "value").is_ok());
+    cut_power(cluster->get_nodes());
+    logs[index]->restore_disk(old_disk);
+    restart_nodes(cluster->get_nodes());
+    const Result<std::optional<Bytes>> value = cluster->get_value("last");
+    ASSERT_TRUE(value.is_ok());
+    EXPECT_EQ(*value, "value");
+    check_acknowledged_commits();
+  }
+}
+
+TEST_F(RecoveryScenario, EmptyOrDamagedLogDiskLosesNothing) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    start_cluster({}, seed);
+    Process& log = cluster->find_role(RoleKind::log);
+    run_transactions(500ms);
+    cut_power(cluster->get_nodes());
+    if (seed == 1) {
+      log.wipe_disk();
+    } else {
+      ASSERT_TRUE(log.corrupt_disk("log"));
+    }
+    restart_nodes(cluster->get_nodes());
+    EXPECT_LT(run_transactions(1s), 5s);
+    check_acknowledged_commits();
+    EXPECT_TRUE(cluster->wait_until_fully_replicated().is_ok());
+  }
+}
+
+TEST_F(RecoveryScenario, OneRestartedLogNeedsTheOperator) {
+  start_cluster();
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  const GenerationId generation = fetch_status().get_generation();
+  cut_power(logs);
+  logs[2]->restart();
+  get_world().run_for(10s);
+  EXPECT_FALSE(fetch_status().is_available);
+  EXPECT_TRUE(has_problem(logs[0]->get_address().to_string() + " does not answer"));
+
+  EXPECT_FALSE(call_controller(RecoverFromFewerLogsRequest{generation + 1}).is_ok());
+  EXPECT_TRUE(call_controller(RecoverFromFewerLogsRequest{generation}).is_ok());
+  EXPECT_LT(run_transactions(1s), 3s);
+  check_acknowledged_commits();
+}
+
+TEST_F(RecoveryScenario, StopsIfTheRegisterHasLostAGeneration) {
+  start_cluster();
+  const ProcessList coordinators = cluster->find_roles(RoleKind::coordinator);
+  std::vector<DiskImage> old_disks;
+  for (const Process* node : coordinators) old_disks.push_back(node->snapshot_disk());
+  find_worker(RoleKind::log).restart();
+  run_transactions(500ms);
+
+  cut_power(cluster->get_nodes());
+  for (size_t index = 0; index < coordinators.size(); ++index) {
+    coordinators[index]->restore_disk(old_disks[index]);
+  }
+  restart_nodes(cluster->get_nodes());
+  get_world().run_for(10s);
+  EXPECT_EQ(recovery_count, 1);
+  EXPECT_TRUE(has_problem("but the register ends at generation"));
+}
+
+TEST_F(RecoveryScenario, FindsLogsAtNewAddresses) {
+  start_cluster();
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  cut_power(logs);
+  for (const Process* log : logs) {
+    Process& moved = *cluster->add_machine({kLogOnly}).nodes[0];
+    moved.crash();
+    moved.restore_disk(log->snapshot_disk());
+    moved.restart();
+  }
+  EXPECT_LT(run_transactions(1s), 5s);
+  check_acknowledged_commits();
+  EXPECT_TRUE(cluster->wait_until_fully_replicated().is_ok());
+}
+
+TEST_F(RecoveryScenario, HundredthRecoveryWithAStorageNodeDownIsAsFastAsTheFirst) {
+  ClusterOptions options;
+  options.roles.controller.trim_hold_timeout = 1000s;
+  options.roles.distributor.failure_timeout = 1000s;
+  start_cluster(options);
+  Process& storage = cluster->find_role(RoleKind::storage);
+  storage.crash();
+  std::vector<Duration> durations;
+  while (durations.size() < 100) {
+    find_worker(RoleKind::log).restart();
+    run_transactions(300ms);
+    durations.push_back(fetch_status().controller->recovery.duration);
+  }
+  EXPECT_GT(fetch_status().view->state.generations.size(), 100);
+  const auto get_median = [](std::vector<Duration> samples) {
+    std::ranges::sort(samples);
+    return samples[samples.size() / 2];
+  };
+  const Duration first = get_median({durations.begin(), durations.begin() + 9});
+  const Duration last = get_median({durations.end() - 9, durations.end()});
+  RecordProperty("first_recovery_microseconds", static_cast<int>(first / 1us));
+  RecordProperty("last_recovery_microseconds", static_cast<int>(last / 1us));
+  EXPECT_LT(last, first * 5 / 4);
+
+  storage.restart();
+  EXPECT_TRUE(cluster->wait_until_fully_replicated().is_ok());
+  check_acknowledged_commits();
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
