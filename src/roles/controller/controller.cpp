@@ -11,9 +11,7 @@ namespace cirrus {
 namespace controller {
 namespace {
 
-// A fault of uncertain cause is a repetition if its generation lasted less than this.
-constexpr Duration kShortGenerationDuration = 10s;
-constexpr Duration kRepeatedFaultDelay = 20ms;
+constexpr Duration kRepeatedStallDelay = 20ms;
 
 std::vector<TeamStatus> summarize_teams(const Metadata& metadata) {
   std::map<TeamId, TeamStatus> teams;
@@ -85,18 +83,16 @@ class Controller final : public Role {
 
   Task<> run_generations() {
     Fault fault{"a new controller was elected"};
-    uint32_t stalled_generation_count = 0;
     for (;;) {
       RecoveredGeneration recovered = co_await recover(std::move(fault.reason));
-      const Duration start_time = registry_.get_clock();
       supervisor_.emplace(
           context_, publisher_, std::move(recovered),
-          apply_backoff(options_.commit_stall_timeout, stalled_generation_count / 2));
+          apply_backoff(options_.commit_stall_timeout, stalled_generation_count_ / 2));
       fault = co_await supervisor_->run();
       const bool has_stalled =
           !fault.is_cause_certain && !supervisor_->get_detector().has_committed();
-      stalled_generation_count = has_stalled ? stalled_generation_count + 1 : 0;
-      record_fault(fault, registry_.get_clock() - start_time);
+      stalled_generation_count_ = has_stalled ? stalled_generation_count_ + 1 : 0;
+      for (const NodeId node : fault.blamed_nodes) registry_.record_fault(node);
       supervisor_.reset();
     }
   }
@@ -105,8 +101,9 @@ class Controller final : public Role {
     context_.runtime.log(Severity::info, "recovery_started", "{}", reason);
     recovery_status_ = {.reason = std::move(reason)};
     recovery_start_time_ = context_.runtime.get_time();
-    if (uncertain_fault_count_ > 1) {
-      co_await sleep_for(apply_backoff(kRepeatedFaultDelay, uncertain_fault_count_ - 2));
+    if (stalled_generation_count_ > 1) {
+      CIRRUS_PROBE("consecutive generations commit nothing");
+      co_await sleep_for(apply_backoff(kRepeatedStallDelay, stalled_generation_count_ - 2));
     }
     recovery_.emplace(context_, recovery_status_);
     RecoveredGeneration recovered = co_await recovery_->run();
@@ -121,21 +118,6 @@ class Controller final : public Role {
                          generation.begin_version, generation.recovery_version,
                          generation.start_version);
     co_return recovered;
-  }
-
-  void record_fault(Fault& fault, Duration generation_duration) {
-    if (fault.is_cause_certain || generation_duration >= kShortGenerationDuration) {
-      uncertain_fault_count_ = 0;
-    }
-    if (!fault.is_cause_certain && ++uncertain_fault_count_ > 1) {
-      // The previous blame was wrong or incomplete, so the next placement must differ in some way.
-      CIRRUS_PROBE("a fault of uncertain cause repeats");
-      for (const PlacedRole& role : supervisor_->get_detector().get_roles()) {
-        if (context_.runtime.get_random().draw_boolean())
-          fault.blamed_nodes.insert(role.instance.node.id);
-      }
-    }
-    for (const NodeId node : fault.blamed_nodes) registry_.record_fault(node);
   }
 
   Task<> handle_register_node(RegisterNodeRequest request, rpc::StreamWriter<ClusterView> writer) {
@@ -221,7 +203,7 @@ class Controller final : public Role {
   Instant recovery_start_time_;
   std::optional<Error> resignation_;
   uint64_t recovery_count_ = 0;
-  uint32_t uncertain_fault_count_ = 0;  // Of consecutive generations.
+  uint32_t stalled_generation_count_ = 0;  // Consecutive ones that committed nothing.
 
   rpc::Service service_;
   TaskGroup tasks_;

@@ -18,7 +18,7 @@ struct ControllerOptions {
   // Doubles with each consecutive generation that commits nothing.
   Duration commit_stall_timeout = 2s;
   // A read version proxy is replaced after it has suspected a peer for this long.
-  Duration accusation_timeout = 1s;
+  Duration accusation_timeout = 300ms;
   // Placement avoids a node for this long after a fault. It doubles with each repeated fault.
   Duration fault_penalty_duration = 30s;
   Duration dead_node_retention = 600s;
@@ -33,7 +33,8 @@ struct ControllerOptions {
   Duration live_log_wait = 20ms;
   // How long to wait for every log of a group in which all that answered have restarted.
   Duration restarted_log_wait = 1s;
-  // Doubles with each consecutive recruitment that times out.
+  // Both grow when they expire repeatedly.
+  Duration link_check_timeout = 400ms;
   Duration recruit_timeout = 1500ms;
   Duration max_retry_delay = 500ms;
   // A controller whose recovery is stuck may be the one that is cut off, so it resigns. Its

@@ -1,6 +1,7 @@
 #include "roles/controller/fault_detector.h"
 
 #include "base/probe.h"
+#include "roles/controller/link_check.h"
 
 namespace cirrus::controller {
 
@@ -33,7 +34,7 @@ std::optional<Fault> FaultDetector::find_fault() const {
   if (stall < commit_stall_timeout_) return std::nullopt;
   CIRRUS_PROBE("commits stall while every node sends heartbeats");
   return Fault{.reason = fmt::format("nothing was committed for {:.1f} s", to_seconds(stall)),
-               .blamed_nodes = assign_blame(true),
+               .blamed_nodes = find_suspects(),
                .is_cause_certain = false};
 }
 
@@ -55,16 +56,16 @@ std::optional<Fault> FaultDetector::find_role_fault(const PlacedRole& role) cons
   // A report from before the first view may also predate the recruitment.
   const bool is_missing = health == nullptr && record.report.view_id >= first_view_id_;
   if (!is_missing && (health == nullptr || !health->failure)) return std::nullopt;
-  return Fault{.reason = is_missing ? describe_role(role) + " ended"
-                                    : describe_role(role) + " failed: " + health->failure->to_string(),
-               .blamed_nodes = assign_blame(false),
+  return Fault{.reason = is_missing
+                             ? describe_role(role) + " ended"
+                             : describe_role(role) + " failed: " + health->failure->to_string(),
+               .blamed_nodes = find_suspects(),
                .is_cause_certain = false};
 }
 
-// Either end of a link may be the faulty one. The end that takes part in more accusations is.
-std::set<NodeId> FaultDetector::assign_blame(bool should_blame_accusers) const {
+std::set<NodeId> FaultDetector::find_suspects() const {
   std::set<NodeId> blamed_nodes;
-  std::set<std::pair<NodeId, NodeId>> accusations;
+  BrokenLinks accusations;
   for (const PlacedRole& role : roles_) {
     const NodeId node = role.instance.node.id;
     const NodeRecord& record = *registry_.find_node(node);
@@ -74,21 +75,7 @@ std::set<NodeId> FaultDetector::assign_blame(bool should_blame_accusers) const {
     if (health == nullptr) continue;
     for (const NodeId suspect : health->suspected_nodes) accusations.emplace(node, suspect);
   }
-  if (!blamed_nodes.empty()) return blamed_nodes;
-
-  std::map<NodeId, size_t> degrees;
-  for (const auto& [accuser, suspect] : accusations) {
-    ++degrees[accuser];
-    ++degrees[suspect];
-  }
-  for (const auto& [accuser, suspect] : accusations) {
-    if (degrees[suspect] >= degrees[accuser]) blamed_nodes.insert(suspect);
-    if (degrees[accuser] > degrees[suspect] ||
-        (should_blame_accusers && degrees[accuser] == degrees[suspect])) {
-      blamed_nodes.insert(accuser);
-    }
-  }
-  return blamed_nodes;
+  return blamed_nodes.empty() ? assign_blame(accusations, false) : blamed_nodes;
 }
 
 }  // namespace cirrus::controller

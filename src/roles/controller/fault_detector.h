@@ -31,12 +31,10 @@ class FaultDetector {
 
   std::optional<Fault> find_fault() const;
 
-  const std::vector<PlacedRole>& get_roles() const { return roles_; }
-
  private:
   std::optional<Fault> find_node_fault(const PlacedRole& role) const;
   std::optional<Fault> find_role_fault(const PlacedRole& role) const;
-  std::set<NodeId> assign_blame(bool should_blame_accusers) const;
+  std::set<NodeId> find_suspects() const;
 
   const NodeRegistry& registry_;
   std::vector<PlacedRole> roles_;

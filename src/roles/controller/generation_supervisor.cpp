@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/controller/coordinator_plan.h"
+#include "roles/controller/link_check.h"
 #include "roles/controller/state_changes.h"
 #include "runtime/combinators.h"
 
@@ -33,7 +34,8 @@ const ClusterView& GenerationSupervisor::publish_first_view(TransactionRoles rol
 void GenerationSupervisor::publish_view() { publisher_.publish(view_, view_ballot_); }
 
 Task<Fault> GenerationSupervisor::run() {
-  co_await race(watch_roles(), probe_commits(), review_periodically(), maintain_register());
+  co_await race(watch_roles(), probe_commits(), wait_for_better_placement(), maintain_view(),
+                maintain_register());
   co_return *std::move(fault_);
 }
 
@@ -62,13 +64,27 @@ Task<> GenerationSupervisor::probe_commits() {
   }
 }
 
-Task<> GenerationSupervisor::review_periodically() {
+Task<> GenerationSupervisor::wait_for_better_placement() {
   for (;;) {
     co_await sleep_for(context_.options.maintenance_interval);
-    if (std::optional<Fault> fault = review_.find_recovery_reason(view_)) {
+    std::optional<Fault> fault = review_.find_recovery_reason(view_);
+    if (!fault) continue;
+    Result<GenerationRoles> roles = review_.propose_roles(view_);
+    if (!roles.is_ok()) continue;
+    // A generation that works is not given up for one that cannot.
+    const std::set<NodeId> blamed_nodes = co_await check_links(
+        context_.transport, *std::move(roles), context_.options.link_check_timeout);
+    for (const NodeId node : blamed_nodes) context_.registry.record_fault(node);
+    if (blamed_nodes.empty()) {
       fault_ = std::move(fault);
       co_return;
     }
+  }
+}
+
+Task<> GenerationSupervisor::maintain_view() {
+  for (;;) {
+    co_await sleep_for(context_.options.maintenance_interval);
     const bool has_space_changed = view_.is_log_space_low != is_log_space_low();
     if (has_space_changed) {
       view_.is_log_space_low = !view_.is_log_space_low;

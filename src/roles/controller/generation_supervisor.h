@@ -27,7 +27,8 @@ class GenerationSupervisor {
 
   Task<> watch_roles();
   Task<> probe_commits();
-  Task<> review_periodically();
+  Task<> wait_for_better_placement();
+  Task<> maintain_view();
   Task<> maintain_register();
   Task<Status> update_register();
 

@@ -118,6 +118,10 @@ Placement PlacementReview::make_placement(const ClusterView& view) const {
   return placement;
 }
 
+Result<GenerationRoles> PlacementReview::propose_roles(const ClusterView& view) {
+  return Placement(registry_, view.state.configuration, controller_).place_generation(random_);
+}
+
 std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& view) {
   for (const auto& [suspect, accusers] : accusers_) {
     if (accusers.size() < 2) continue;

@@ -24,6 +24,9 @@ class PlacementReview {
   // Returns why a new generation would be better than that of `view`.
   std::optional<Fault> find_recovery_reason(const ClusterView& view);
 
+  // The roles that a recovery would recruit now.
+  Result<GenerationRoles> propose_roles(const ClusterView& view);
+
  private:
   bool is_running(const RoleInstance& instance) const;
   bool is_isolated(const RoleInstance& proxy);

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "roles/controller/backoff.h"
+#include "roles/controller/link_check.h"
 #include "roles/controller/state_changes.h"
 
 namespace cirrus::controller {
@@ -53,7 +54,10 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
     const NodeId node = role.instance.node.id;
     recovered.boot_ids[node] = context_.registry.find_node(node)->report.boot_id;
   }
-  status = co_await wait_for_recruits(send_recruitments(layout, point->tail_sources));
+  std::vector<Recruit> recruits = send_recruitments(layout, point->tail_sources);
+  status = co_await verify_links(*roles);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  status = co_await wait_for_recruits(std::move(recruits));
   has_recruitment_failed_ |= !status.is_ok();
   CIRRUS_CO_RETURN_IF_ERROR(status);
 
@@ -229,6 +233,21 @@ std::vector<Recovery::Recruit> Recovery::send_recruitments(
     }
   }
   return recruits;
+}
+
+Task<Status> Recovery::verify_links(GenerationRoles roles) {
+  report_progress(RecoveryPhase::recruit, "the recruits to reach each other");
+  const Duration timeout =
+      apply_backoff(context_.options.link_check_timeout, link_failure_count_ / 3);
+  const std::set<NodeId> blamed_nodes =
+      co_await check_links(context_.transport, std::move(roles), timeout);
+  if (blamed_nodes.empty()) co_return Status();
+  CIRRUS_PROBE("recruits cannot reach each other");
+  ++link_failure_count_;
+  for (const NodeId node : blamed_nodes) context_.registry.record_fault(node);
+  co_return make_error(
+      ErrorCode::unavailable, "node {} is cut off from other recruits",
+      context_.registry.find_node(*blamed_nodes.begin())->report.node.address.to_string());
 }
 
 Task<Status> Recovery::wait_for_recruits(std::vector<Recruit> recruits) {

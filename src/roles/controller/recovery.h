@@ -61,6 +61,7 @@ class Recovery {
   Task<Result<GenerationRoles>> place_roles(ClusterConfiguration configuration);
   std::vector<Recruit> send_recruitments(const GenerationLayout& layout,
                                          const std::vector<TailSource>& tail_sources);
+  Task<Status> verify_links(GenerationRoles roles);
   Task<Status> wait_for_recruits(std::vector<Recruit> recruits);
   Status remove_finished_recruits(std::vector<Recruit>& recruits);
 
@@ -70,6 +71,7 @@ class Recovery {
   RecoveryStatus& status_;
   Duration last_progress_time_;
   GenerationId generation_with_fewer_logs_ = 0;
+  uint32_t link_failure_count_ = 0;
   uint32_t recruit_timeout_count_ = 0;
   bool has_recruitment_failed_ = false;
 };
