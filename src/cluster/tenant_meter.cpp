@@ -50,8 +50,8 @@ Status TenantMeter::charge_quota(TenantId tenant, Meter& meter) {
 Task<> TenantMeter::report_usage() {
   Instant start_time = context_.runtime.get_time();
   while (true) {
-    while (meters_.empty()) {
-      team_limits_.clear();
+    // A limit outlasts the traffic, because the writes that it delays are not counted again.
+    while (meters_.empty() && team_limits_.empty()) {
       co_await has_traffic_.wait();
       start_time = context_.runtime.get_time();
     }

@@ -32,7 +32,7 @@ class RateLimiter final : public Role {
   RoleHealth get_health() const override { return {RoleKind::rate_limiter, service_id_}; }
 
   std::vector<Metric> get_metrics() const override {
-    return {{"limited_team_count", static_cast<double>(backpressure_.get_limits(1).size())}};
+    return {{"limited_team_count", static_cast<double>(backpressure_.get_limited_team_count())}};
   }
 
  private:
@@ -54,7 +54,10 @@ class RateLimiter final : public Role {
       co_await sleep_for(options_.poll_interval);
       usage_.remove_reports_before(context_.runtime.get_time() - kReportLifetime);
       std::map<TeamId, TeamBacklog> backlogs;
-      if (usage_.get_max_commit_bytes_per_second() > 0) backlogs = co_await fetch_backlogs();
+      if (usage_.get_max_commit_bytes_per_second() > 0 ||
+          backpressure_.get_limited_team_count() > 0) {
+        backlogs = co_await fetch_backlogs();
+      }
       backpressure_.update(backlogs, usage_.get_max_commit_bytes_per_second());
     }
   }

@@ -31,6 +31,7 @@ class TeamBackpressure {
 
   void update(const std::map<TeamId, TeamBacklog>& backlogs, double max_tenant_bytes_per_second);
 
+  size_t get_limited_team_count() const { return limits_.size(); }
   std::vector<TeamLimit> get_limits(size_t commit_proxy_count) const;
   std::vector<std::string> describe_limits() const;
 
