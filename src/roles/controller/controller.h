@@ -14,6 +14,8 @@ struct ControllerOptions {
   // others by `slow_disk_period`.
   Duration slow_disk_stall = 40ms;
   Duration slow_disk_period = 2500ms;
+  // A recovery avoids a disk with a stall of this length at once, as a recruit and as a source.
+  Duration hung_disk_stall = 500ms;
   Duration commit_probe_interval = 200ms;
   // Doubles with each consecutive generation that commits nothing.
   Duration commit_stall_timeout = 2s;

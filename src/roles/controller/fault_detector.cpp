@@ -69,8 +69,7 @@ std::set<NodeId> FaultDetector::find_suspects() const {
   for (const PlacedRole& role : roles_) {
     const NodeId node = role.instance.node.id;
     const NodeRecord& record = *registry_.find_node(node);
-    const bool has_hung_disk = record.report.disk_stall >= commit_stall_timeout_ / 2;
-    if (role.kind == RoleKind::log && has_hung_disk) blamed_nodes.insert(node);
+    if (role.kind == RoleKind::log && registry_.has_hung_disk(node)) blamed_nodes.insert(node);
     const RoleHealth* health = record.find_role(role.instance.service);
     if (health == nullptr) continue;
     for (const NodeId suspect : health->suspected_nodes) accusations.emplace(node, suspect);

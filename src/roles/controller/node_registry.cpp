@@ -110,6 +110,10 @@ bool NodeRegistry::is_alive(NodeId node) const {
   return record != nullptr && is_alive(*record);
 }
 
+bool NodeRegistry::has_hung_disk(NodeId node) const {
+  return is_alive(node) && find_node(node)->report.disk_stall >= options_.hung_disk_stall;
+}
+
 Duration NodeRegistry::get_unhealthy_duration(NodeId node) const {
   const NodeRecord* record = find_node(node);
   if (record == nullptr || is_foreign(*record)) return clock_;

@@ -58,6 +58,7 @@ class NodeRegistry {
   const NodeRecord* find_node(NodeId node) const;
   bool is_alive(const NodeRecord& record) const;
   bool is_alive(NodeId node) const;
+  bool has_hung_disk(NodeId node) const;
 
   // How long `node` has been dead or had a slow disk; the whole clock if it never registered.
   Duration get_unhealthy_duration(NodeId node) const;

@@ -18,6 +18,9 @@ constexpr uint32_t kBusyRoleLoad = 4;
 constexpr uint32_t kControllerLoad = 2;
 constexpr uint32_t kLightRoleLoad = 1;
 
+// Above that of any history of faults.
+constexpr uint32_t kHungDiskPenalty = 1'000'000;
+
 uint32_t get_role_load(RoleKind kind) {
   const bool is_light = kind == RoleKind::distributor || kind == RoleKind::rate_limiter;
   return is_light ? kLightRoleLoad : kBusyRoleLoad;
@@ -56,7 +59,8 @@ Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& c
   for (const auto& [id, record] : registry.get_records()) {
     if (!registry.is_alive(record)) continue;
     candidates_[id] = {.record = &record,
-                       .penalty = registry.get_penalty(record),
+                       .has_hung_disk = registry.has_hung_disk(id),
+.penalty = registry.get_penalty(record),
                        .load = (record.report.capabilities.storage ? kStorageLoad : 0) +
                                (id == controller ? kControllerLoad : 0),
                        .zone_load = &zone_loads_[record.report.node.zone]};
@@ -164,7 +168,7 @@ PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate)
   const bool takes_log_node = !is_log && record.report.capabilities.log;
   return {.unfitness = (candidate.is_drained ? 1U : 0U) + (is_log && record.is_space_low ? 2U : 0U) +
                        (record.is_disk_slow ? 4U : 0U),
-          .penalty = candidate.penalty,
+          .penalty = candidate.penalty + (is_log && candidate.has_hung_disk ? kHungDiskPenalty : 0),
           .contention = candidate.load + (takes_log_node ? kLightRoleLoad : 0)};
 }
 

@@ -36,7 +36,7 @@ std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
 struct PlacementCost {
   // Of nodes that are drained, have a slow disk, or lack the space for a log.
   uint32_t unfitness = 0;
-  // Of nodes with recent faults.
+  // Of nodes with recent faults, or whose disk hangs at the moment.
   uint32_t penalty = 0;
   // Of other work on the same node.
   uint32_t contention = 0;
@@ -71,6 +71,7 @@ class Placement {
   struct Candidate {
     const NodeRecord* record = nullptr;
     bool is_drained = false;
+    bool has_hung_disk = false;
     uint32_t penalty = 0;
     uint32_t load = 0;
     uint32_t* zone_load = nullptr;

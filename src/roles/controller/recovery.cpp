@@ -130,11 +130,7 @@ Task<Result<RecoveryPoint>> Recovery::fence_logs() {
   const Instant start_time = context_.runtime.get_time();
   for (;;) {
     const Duration elapsed = context_.runtime.get_time() - start_time;
-    Result<RecoveryPoint> point = choose_recovery_point(
-        groups, {.known_committed_version = get_known_committed_version(),
-                 .has_restart_wait_ended = elapsed >= options.restarted_log_wait,
-                 .may_use_minority = generation_with_fewer_logs_ == status_.previous_generation,
-                 .should_maximize_sources = has_recruitment_failed_});
+    Result<RecoveryPoint> point = choose_point(groups, elapsed >= options.restarted_log_wait);
     if (point.is_ok()) {
       if (elapsed >= options.live_log_wait || !is_live_log_pending(groups)) co_return point;
       co_await context_.nodes_changed.wait(options.live_log_wait - elapsed);
@@ -147,6 +143,23 @@ Task<Result<RecoveryPoint>> Recovery::fence_logs() {
     co_await context_.nodes_changed.wait();
     CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
   }
+}
+
+// An idle log on a hung disk can answer the fence, but cannot supply the tail.
+Result<RecoveryPoint> Recovery::choose_point(const std::vector<FencedGroup>& groups, bool has_wait_ended) const {
+  const RecoveryConditions conditions{
+      .known_committed_version = get_known_committed_version(),
+      .has_restart_wait_ended = has_wait_ended,
+      .may_use_minority = generation_with_fewer_logs_ == status_.previous_generation,
+      .should_maximize_sources = has_recruitment_failed_};
+  std::vector<FencedGroup> responsive_groups = groups;
+  for (FencedGroup& group : responsive_groups) {
+    for (FencedReplica& replica : group) {
+      if (context_.registry.has_hung_disk(replica.instance.node.id)) replica.reply.reset();
+    }
+  }
+  Result<RecoveryPoint> point = choose_recovery_point(responsive_groups, conditions);
+  return point.is_ok() || !has_wait_ended ? point : choose_recovery_point(groups, conditions);
 }
 
 Task<> Recovery::fence_replica(FencedReplica& replica) {
@@ -251,15 +264,22 @@ Task<Status> Recovery::verify_links(GenerationRoles roles) {
 }
 
 Task<Status> Recovery::wait_for_recruits(std::vector<Recruit> recruits) {
-  const Duration deadline = context_.registry.get_clock() +
-                            apply_backoff(context_.options.recruit_timeout, recruit_timeout_count_);
+  const NodeRegistry& registry = context_.registry;
+  const Duration timeout = apply_backoff(context_.options.recruit_timeout, recruit_timeout_count_ / 2);
+  const Duration start_time = registry.get_clock();
+  const auto has_hung_disk = [&](const Recruit& recruit) {
+    return recruit.role.kind == RoleKind::log && registry.has_hung_disk(recruit.role.instance.node.id);
+  };
   for (;;) {
-    last_progress_time_ = context_.registry.get_clock();
+    last_progress_time_ = registry.get_clock();
     CIRRUS_CO_RETURN_IF_ERROR(remove_finished_recruits(recruits));
     if (recruits.empty()) co_return Status();
+    const Duration elapsed = registry.get_clock() - start_time;
+    const bool is_cause_known = elapsed >= timeout / 2 && std::ranges::any_of(recruits, has_hung_disk);
+    if (is_cause_known) std::erase_if(recruits, std::not_fn(has_hung_disk));
     report_progress(RecoveryPhase::recruit, fmt::format("{} recruits, such as {}", recruits.size(),
                                                         describe_role(recruits.front().role)));
-    if (context_.registry.get_clock() >= deadline) break;
+    if (is_cause_known || elapsed >= timeout) break;
     co_await context_.nodes_changed.wait();
   }
   CIRRUS_PROBE("a recruit does not answer before recruit_timeout");

@@ -54,6 +54,7 @@ class Recovery {
   Version get_known_committed_version() const;
 
   Task<Result<RecoveryPoint>> fence_logs();
+  Result<RecoveryPoint> choose_point(const std::vector<FencedGroup>& groups, bool has_wait_ended) const;
   Task<> fence_replica(FencedReplica& replica);
   bool is_live_log_pending(const std::vector<FencedGroup>& groups) const;
 
