@@ -42,11 +42,20 @@ class StatusCollector {
   }
 
  private:
+  // A connection from before a peer's restart fails on its first use.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> send_request(rpc::Endpoint endpoint, Request request) {
+    for (bool is_retry = false;; is_retry = true) {
+      auto call = transport_.call(endpoint, request);
+      Result<typename Request::Reply> reply = co_await call.get_result(options_.request_timeout);
+      if (is_retry || !reply.has_error(ErrorCode::connection_failed)) co_return reply;
+    }
+  }
+
   Task<Status> ask_controller() {
     const Result<Address> address = co_await discovery_.find_controller();
     CIRRUS_CO_RETURN_IF_ERROR(address);
-    auto call = transport_.call({*address, kControllerService}, ControllerStatusRequest{});
-    Result<ControllerStatus> reply = co_await call.get_result(options_.request_timeout);
+    Result<ControllerStatus> reply = co_await send_request({*address, kControllerService}, ControllerStatusRequest{});
     CIRRUS_CO_RETURN_IF_ERROR(reply);
     for (NodeStatus& node : std::exchange(reply->nodes, {})) {
       const NodeId id = node.report.node.id;
@@ -80,8 +89,7 @@ class StatusCollector {
   }
 
   Task<> describe_node(Address address) {
-    auto call = transport_.call({address, kNodeService}, DescribeNodeRequest{});
-    Result<DescribeNodeReply> reply = co_await call.get_result(options_.request_timeout);
+    Result<DescribeNodeReply> reply = co_await send_request({address, kNodeService}, DescribeNodeRequest{});
     if (!reply.is_ok()) co_return;
     ObservedNode& node = nodes_[reply->report.node.id];
     node.report = std::move(reply->report);
@@ -112,15 +120,13 @@ class StatusCollector {
     }
     const RoleInstance& proxy =
         transport_.get_runtime().get_random().draw_element(status_.view->read_version_proxies);
-    auto call = transport_.call(proxy.get_endpoint(), ReadVersionRequest{});
-    const Result<ReadVersionReply> reply = co_await call.get_result(options_.request_timeout);
+    const Result<ReadVersionReply> reply = co_await send_request(proxy.get_endpoint(), ReadVersionRequest{});
     co_return reply.to_status();
   }
 
   Task<> describe_load() {
     if (!status_.view->rate_limiter) co_return;
-    auto call = transport_.call(status_.view->rate_limiter->get_endpoint(), DescribeLoadRequest{});
-    Result<DescribeLoadReply> reply = co_await call.get_result(options_.request_timeout);
+    Result<DescribeLoadReply> reply = co_await send_request(status_.view->rate_limiter->get_endpoint(), DescribeLoadRequest{});
     if (reply.is_ok()) status_.load = *std::move(reply);
   }
 

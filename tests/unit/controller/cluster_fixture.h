@@ -30,7 +30,7 @@ class ClusterFixture : public testing::Test {
 
   template <typename Request>
   Result<typename Request::Reply> call_controller(const Request& request) {
-    const Address address = cluster->find_role(RoleKind::controller).get_address();
+    const Address address = fetch_status().controller.value().address;
     return cluster->run(send_request(rpc::Endpoint{address, kControllerService}, request));
   }
 
