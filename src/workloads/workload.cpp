@@ -1,14 +1,43 @@
 #include "workloads/workload.h"
 
 #include "workloads/random_operations/random_operations.h"
+#include "workloads/traffic/catalog.h"
+#include "workloads/traffic/traffic_workload.h"
+#include "workloads/watches.h"
 
 namespace cirrus {
+namespace {
 
-std::vector<std::string_view> get_workload_names() { return {"random-operations"}; }
+// Shrinks a measured workload to a few hundred kilobytes and tens of transactions per second.
+std::unique_ptr<Workload> make_small_workload(traffic::CatalogEntry entry, uint64_t seed) {
+  Random random(seed);
+  traffic::TrafficOptions& options = entry.options;
+  options.seed = random.draw_bits();
+  options.dataset = entry.name;
+  options.tenant_count = std::min<uint32_t>(options.tenant_count, random.draw_between(1, 12));
+  options.key_count = std::min<uint64_t>(options.key_count, random.draw_between(4, 500));
+  options.max_write_key_count = std::min(options.max_write_key_count, 5U);
+  options.clear_key_count = std::min(options.clear_key_count, 200U);
+  traffic::LoadOptions load{.seed = random.draw_bits()};
+  load.client_count = random.draw_between(2, 16);
+  load.rate_per_second = static_cast<double>(random.draw_between(10, 60));
+  load.is_retry_immediate = random.draw_boolean(0.2);
+  return std::make_unique<traffic::TrafficWorkload>(options, load);
+}
+
+}  // namespace
+
+std::vector<std::string_view> get_workload_names() {
+  return {"random-operations", "tenant-mix", "hot-range", "queue",
+          "list-append",       "wide-clear", "watches"};
+}
 
 Result<std::unique_ptr<Workload>> make_workload(std::string_view name, uint64_t seed) {
   if (name == "random-operations") return make_random_operations_workload(seed);
-  return make_error(ErrorCode::invalid_argument, "no workload has the name '{}'", name);
+  if (name == "watches") return make_watches_workload(seed);
+  Result<traffic::CatalogEntry> entry = traffic::find_catalog_entry(name);
+  CIRRUS_RETURN_IF_ERROR(entry);
+  return make_small_workload(*std::move(entry), seed);
 }
 
 }  // namespace cirrus

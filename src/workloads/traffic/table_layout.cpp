@@ -1,0 +1,103 @@
+#include "workloads/traffic/table_layout.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/random.h"
+#include "workloads/traffic/value_codec.h"
+
+namespace cirrus::traffic {
+namespace {
+
+// A block of config keys consists of groups of 2, 3, 4, 5 and 6 keys.
+constexpr uint32_t kBlockKeyCount = 20;
+constexpr uint32_t kBlockGroupCount = 5;
+constexpr std::array<uint8_t, kBlockGroupCount + 1> kGroupOffsets = {0, 2, 5, 9, 14, 20};
+constexpr std::array<uint8_t, kBlockKeyCount> kGroupOfOffset = {0, 0, 1, 1, 1, 2, 2, 2, 2, 3,
+                                                                3, 3, 3, 3, 4, 4, 4, 4, 4, 4};
+
+// Of every 100 keys, 80 are sessions and 20 are config keys; one queue comes with them.
+constexpr double kSessionFraction = 0.8;
+constexpr double kKeysPerQueue = 100;
+constexpr uint32_t kMinSessionCount = 4;
+
+constexpr size_t kChunkBytes = 200 * kKibibyte;
+constexpr size_t kMeanValueBytes = 300;
+
+void add_chunks(std::vector<TableChunk>& chunks, uint32_t tenant, TableChunk::Kind kind,
+                uint32_t total_count, uint32_t count_per_chunk) {
+  for (uint32_t first = 0; first < total_count; first += count_per_chunk) {
+    chunks.push_back({tenant, kind, {first, std::min(count_per_chunk, total_count - first)}});
+  }
+}
+
+}  // namespace
+
+void Section::make_key(uint32_t index, Bytes& key) const {
+  key.assign(prefix);
+  append_index(key, index);
+}
+
+IndexRange Section::get_group(uint32_t index) const {
+  if (!is_grouped) return {index, 1};
+  const uint32_t offset = index % kBlockKeyCount;
+  const uint32_t group = kGroupOfOffset[offset];
+  return {index - offset + kGroupOffsets[group],
+          static_cast<uint32_t>(kGroupOffsets[group + 1] - kGroupOffsets[group])};
+}
+
+uint64_t Section::get_counter(uint32_t index) const {
+  if (!is_grouped) return first_counter + index;
+  return first_counter + index / kBlockKeyCount * kBlockGroupCount +
+         kGroupOfOffset[index % kBlockKeyCount];
+}
+
+void make_queue_key(uint32_t queue, QueueEnd end, Bytes& key) {
+  key.assign("queue/");
+  append_index(key, queue);
+  key.append(end == QueueEnd::head ? "/head" : "/tail");
+}
+
+void make_item_key(uint32_t queue, uint32_t item, Bytes& key) {
+  key.assign("queue/");
+  append_index(key, queue);
+  key.append("/item/");
+  append_index(key, item);
+}
+
+TableLayout::TableLayout(const TrafficOptions& options) {
+  double total_weight = 0;
+  for (uint32_t rank = 1; rank <= options.tenant_count; ++rank) {
+    total_weight += std::pow(rank, -options.zipf_exponent);
+  }
+  const uint32_t keys_per_chunk =
+      kChunkBytes / std::max<size_t>(options.value_bytes, kMeanValueBytes);
+  const uint32_t blocks_per_chunk = std::max(1U, keys_per_chunk / kBlockKeyCount);
+  tenants.reserve(options.tenant_count);
+  for (uint32_t tenant = 0; tenant < options.tenant_count; ++tenant) {
+    const double key_count = static_cast<double>(options.key_count) *
+                             std::pow(tenant + 1, -options.zipf_exponent) / total_weight;
+    const auto session_count =
+        std::max(kMinSessionCount, static_cast<uint32_t>(std::ceil(key_count * kSessionFraction)));
+    const auto block_count = static_cast<uint32_t>(std::ceil(key_count / kKeysPerQueue));
+    const uint32_t config_count = block_count * kBlockKeyCount;
+    const uint32_t queue_count = block_count;
+    const uint64_t first_config_counter = counter_count + session_count;
+    const uint64_t first_queue_counter = first_config_counter + block_count * kBlockGroupCount;
+    tenants.push_back({{"session/", session_count, false, counter_count,
+                        ZipfDistribution(session_count, options.zipf_exponent)},
+                       {"config/", config_count, true, first_config_counter,
+                        ZipfDistribution(config_count, options.zipf_exponent)},
+                       queue_count,
+                       first_queue_counter});
+    counter_count = first_queue_counter + 2 * queue_count;
+    add_chunks(chunks, tenant, TableChunk::Kind::sessions, session_count, keys_per_chunk);
+    add_chunks(chunks, tenant, TableChunk::Kind::configs, config_count,
+               blocks_per_chunk * kBlockKeyCount);
+    add_chunks(chunks, tenant, TableChunk::Kind::queues, queue_count, blocks_per_chunk * 2);
+  }
+  // Concurrent chunks then belong to different tenants, and so to different storage nodes.
+  Random(options.seed).shuffle(chunks);
+}
+
+}  // namespace cirrus::traffic

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+namespace cirrus::traffic {
+
+enum class DataModel : uint8_t { table, sequential, list_append };
+
+// The transactions on the table of sessions, config keys and queues.
+enum class TransactionKind : uint8_t {
+  read_session,
+  read_four_sessions,
+  read_config_range,
+  scan_sessions,
+  rewrite_sessions,
+  write_sessions_blindly,
+  change_config,
+  enqueue,
+  dequeue,
+};
+
+struct WeightedKind {
+  TransactionKind kind = TransactionKind::read_session;
+  uint32_t weight = 0;
+};
+
+struct TrafficOptions {
+  DataModel data_model = DataModel::table;
+  // Tenant names begin with this and the data's dimensions. Runs with equal names share data, and
+  // must not overlap in time.
+  std::string dataset = "table";
+  uint64_t seed = 1;
+
+  uint32_t tenant_count = 4000;
+  // Sessions and config keys; queues come on top. For list-append, the keys active at one time.
+  uint64_t key_count = 2'000'000;
+  // 0 means 50 to 2,000 bytes, with a median of 230.
+  uint32_t value_bytes = 0;
+  double zipf_exponent = 0.99;
+
+  std::array<WeightedKind, 7> mix{};
+  // Sessions or sequential keys written by one transaction.
+  uint32_t min_write_key_count = 1;
+  uint32_t max_write_key_count = 1;
+  uint32_t max_queue_batch = 5;
+  uint32_t scan_row_count = 50;
+  bool is_scan_reverse = false;
+  // Explicit conflict ranges added to each rewrite, half of them reads and half writes.
+  uint32_t conflict_range_count = 0;
+  // Sequential keys are cleared in ranges of this many. 0 means never.
+  uint32_t clear_key_count = 0;
+
+  // Where list-append writes its history, if not empty.
+  std::string history_path;
+};
+
+}  // namespace cirrus::traffic

@@ -1,0 +1,61 @@
+#include "workloads/traffic/traffic_workload.h"
+
+#include "runtime/combinators.h"
+#include "workloads/traffic/catalog.h"
+#include "workloads/traffic/native_store.h"
+
+namespace cirrus::traffic {
+namespace {
+
+constexpr size_t kConcurrentChunkCount = 16;
+
+}  // namespace
+
+TrafficWorkload::TrafficWorkload(const TrafficOptions& traffic_options,
+                                 const LoadOptions& load_options)
+    : traffic_(make_traffic(traffic_options)),
+      load_options_(load_options),
+      random_(load_options.seed) {}
+
+Task<> TrafficWorkload::set_up(Runtime&, Database& database) {
+  NativeStore store(database, traffic_->get_tenant_names());
+  report_failure(co_await store.create_tenants());
+  co_await process_all_chunks(store, ChunkAction::prepare);
+}
+
+Task<> TrafficWorkload::run_client(Runtime& runtime, Database& database) {
+  NativeStore store(database, traffic_->get_tenant_names());
+  LoadOptions options = load_options_;
+  options.seed = random_.draw_bits();
+  LoadGenerator generator({.traffic = *traffic_,
+                           .store = store,
+                           .statistics = statistics_,
+                           .violations = get_violations(),
+                           .is_stopping = [this] { return is_stopping(); },
+                           .read_clock = [&runtime] { return runtime.get_time(); }},
+                          options);
+  co_await generator.run();
+}
+
+Task<> TrafficWorkload::check(Runtime&, Database& database) {
+  NativeStore store(database, traffic_->get_tenant_names());
+  co_await process_all_chunks(store, ChunkAction::audit);
+}
+
+Task<> TrafficWorkload::process_all_chunks(Store& store, ChunkAction action) {
+  size_t next_chunk = 0;
+  std::vector<Task<Status>> tasks;
+  while (tasks.size() < kConcurrentChunkCount) {
+    tasks.push_back(process_chunks(
+        *traffic_, store, action, [&] { return next_chunk++; }, get_violations(),
+        random_.draw_bits()));
+  }
+  const std::vector<Status> statuses = co_await run_all(std::move(tasks));
+  for (const Status& status : statuses) report_failure(status);
+}
+
+void TrafficWorkload::report_failure(const Status& status) {
+  if (!status.is_ok()) get_violations().add("unexpected error: {}", status.get_error().to_string());
+}
+
+}  // namespace cirrus::traffic
