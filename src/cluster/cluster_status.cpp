@@ -53,9 +53,12 @@ class StatusCollector {
   }
 
   Task<Status> ask_controller() {
-    const Result<Address> address = co_await discovery_.find_controller();
+    Result<Address> address = co_await discovery_.find_controller();
+    // The first failure may only have discarded stale connections.
+    if (!address.is_ok()) address = co_await discovery_.find_controller();
     CIRRUS_CO_RETURN_IF_ERROR(address);
-    Result<ControllerStatus> reply = co_await send_request({*address, kControllerService}, ControllerStatusRequest{});
+    Result<ControllerStatus> reply =
+        co_await send_request({*address, kControllerService}, ControllerStatusRequest{});
     CIRRUS_CO_RETURN_IF_ERROR(reply);
     for (NodeStatus& node : std::exchange(reply->nodes, {})) {
       const NodeId id = node.report.node.id;
@@ -89,7 +92,8 @@ class StatusCollector {
   }
 
   Task<> describe_node(Address address) {
-    Result<DescribeNodeReply> reply = co_await send_request({address, kNodeService}, DescribeNodeRequest{});
+    Result<DescribeNodeReply> reply =
+        co_await send_request({address, kNodeService}, DescribeNodeRequest{});
     if (!reply.is_ok()) co_return;
     ObservedNode& node = nodes_[reply->report.node.id];
     node.report = std::move(reply->report);
@@ -120,13 +124,15 @@ class StatusCollector {
     }
     const RoleInstance& proxy =
         transport_.get_runtime().get_random().draw_element(status_.view->read_version_proxies);
-    const Result<ReadVersionReply> reply = co_await send_request(proxy.get_endpoint(), ReadVersionRequest{});
+    const Result<ReadVersionReply> reply =
+        co_await send_request(proxy.get_endpoint(), ReadVersionRequest{});
     co_return reply.to_status();
   }
 
   Task<> describe_load() {
     if (!status_.view->rate_limiter) co_return;
-    Result<DescribeLoadReply> reply = co_await send_request(status_.view->rate_limiter->get_endpoint(), DescribeLoadRequest{});
+    Result<DescribeLoadReply> reply =
+        co_await send_request(status_.view->rate_limiter->get_endpoint(), DescribeLoadRequest{});
     if (reply.is_ok()) status_.load = *std::move(reply);
   }
 
