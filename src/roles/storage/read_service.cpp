@@ -45,6 +45,7 @@ ReadService::ReadService(ReplicaState& state, RowReader& reader)
     : state_(state),
       reader_(reader),
       meter_(state.context, OperationKind::read),
+      turns_(state.get_runtime().get_scheduler(), state.options.tenant_turn_budget),
       read_slots_(state.options.max_pending_read_count),
       watch_slots_(state.options.max_watch_count),
       tasks_(state.get_runtime().get_scheduler()) {}
@@ -61,7 +62,7 @@ void ReadService::handle_get_value(GetValueRequest request, ValueResponder respo
   const TenantId tenant = request.context.tenant;
   if (!authorize(tenant, responder) || !accept(check_key(request.key), responder)) return;
   if (!accept(meter_.admit_operation(tenant), responder)) return;
-  if (try_get_value(request, responder)) return;
+  if (turns_.can_run(tenant) && try_get_value(request, responder)) return;
   if (std::optional<Slot> slot = acquire_read_slot(tenant, responder)) {
     tasks_.spawn(finish_get_value(std::move(request), std::move(responder), *std::move(slot)));
   }
@@ -87,16 +88,18 @@ bool ReadService::try_get_value(const GetValueRequest& request, ValueResponder& 
 
 Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder responder,
                                      Slot /*slot*/) {
+  const TenantId tenant = request.context.tenant;
   const ReadPoint point = get_read_point(request.context);
-  do {
+  if (!turns_.can_run(tenant)) co_await turns_.wait_for_turn(tenant);
+  while (!try_get_value(request, responder)) {
     Status status;
     if (reader_.has_version(point)) {
-      status = co_await reader_.load_key(make_absolute_key(request.context.tenant, request.key));
+      status = co_await reader_.load_key(make_absolute_key(tenant, request.key));
     } else {
       status = co_await reader_.wait_for_version(point);
     }
     if (!accept(status, responder)) co_return;
-  } while (!try_get_value(request, responder));
+  }
 }
 
 void ReadService::handle_get_range(const GetRangeRequest& request, RangeResponder responder) {
@@ -118,7 +121,7 @@ void ReadService::handle_get_range(const GetRangeRequest& request, RangeResponde
   scan_.is_stopped = false;
   range_reply_.rows.clear();
 
-  if (reader_.has_version(scan_.point)) {
+  if (reader_.has_version(scan_.point) && turns_.can_run(context.tenant)) {
     const KeyRange& range = scan_.range;
     if (!accept(check_tenant_range(context.tenant, range.begin, range.end, context.version),
                 responder)) {
@@ -135,7 +138,10 @@ void ReadService::handle_get_range(const GetRangeRequest& request, RangeResponde
 
 Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
                                      RangeResponder responder, Slot /*slot*/) {
-  Status status = co_await wait_until_readable(context, scan.range);
+  Status status = co_await reader_.wait_for_version(scan.point);
+  if (!accept(status, responder)) co_return;
+  if (!turns_.can_run(context.tenant)) co_await turns_.wait_for_turn(context.tenant);
+  status = co_await wait_until_readable(context, scan.range);
   if (!accept(status, responder)) co_return;
   const auto append_row = append_rows_to(reply);
   status = co_await reader_.scan(scan, append_row);
@@ -257,6 +263,7 @@ std::optional<ReadService::Slot> ReadService::acquire_read_slot(TenantId tenant,
 
 void ReadService::record_read(BytesView key, size_t byte_count) {
   ++state_.counters.read_count;
+  turns_.charge_read(get_tenant_of_key(key), byte_count);
   state_.traffic.record(key, byte_count, false, state_.get_runtime().get_time());
 }
 

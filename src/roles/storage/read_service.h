@@ -4,6 +4,7 @@
 #include "protocol/storage_messages.h"
 #include "roles/storage/row_reader.h"
 #include "roles/storage/tenant_slots.h"
+#include "roles/storage/turn_scheduler.h"
 #include "rpc/service.h"
 
 namespace cirrus::storage {
@@ -50,6 +51,7 @@ class ReadService {
   ReplicaState& state_;
   RowReader& reader_;
   TenantMeter meter_;
+  TurnScheduler turns_;
   TenantSlots read_slots_;
   TenantSlots watch_slots_;
 

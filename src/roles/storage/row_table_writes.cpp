@@ -116,7 +116,9 @@ void RowTable::begin_batch(Version version) {
 }
 
 bool RowTable::collect_batch(EngineBatch& batch, size_t max_change_count) {
-  for (size_t count = 0; count < max_change_count; ++count, changes_.pop_front()) {
+  const size_t max_batch_bytes = batch.rows.get_byte_size() + max_change_count * kKibibyte;
+  for (size_t count = 0; count < max_change_count && batch.rows.get_byte_size() < max_batch_bytes;
+       ++count, changes_.pop_front()) {
     if (changes_.empty() || changes_.front().version > oldest_version_) return true;
     const Change& change = changes_.front();
     collected_bytes_ = change.written_bytes;

@@ -14,7 +14,8 @@ struct StorageOptions {
   // absorbs more overwrites, and lengthens the replay after a restart.
   Duration persist_interval = 10s;
 
-  // Background work yields to the event loop after this many rows.
+  // Background work yields to the event loop after this many rows; a row counts once more for each
+  // KiB.
   size_t slice_row_count = 512;
 
   // A read waits this long for its version before it fails with future_version.
@@ -26,6 +27,8 @@ struct StorageOptions {
   // Reads that wait for a version, the disk or their turn. One tenant may hold half of them.
   size_t max_pending_read_count = 50'000;
   size_t max_concurrent_load_count = 16;
+  // The reads of one tenant in one event-loop turn; a read counts once more for each KiB.
+  size_t tenant_turn_budget = 256;
   // A range read that loads more rows than this from the engine bypasses the cache.
   size_t max_cached_load_row_count = 128;
   // One tenant may hold half of them.

@@ -83,7 +83,7 @@ void StreamApplier::advance_versions(Version applied_version, Version log_commit
 Task<> StreamApplier::apply_mutations(BytesView encoded, Version version) {
   for (MutationList::Iterator position(encoded); position != std::default_sentinel; ++position) {
     ++state_.counters.mutation_count;
-    if (++slice_row_count_ >= state_.options.slice_row_count) co_await yield_to_event_loop();
+    if (is_slice_full(position->value)) co_await yield_to_event_loop();
     if (defer_if_incomplete(*position, version)) continue;
     if (try_apply_mutation(*position, version)) continue;
     if (is_atomic_operation(position->type)) co_await load_atomic_keys(position);
@@ -200,6 +200,12 @@ Task<> StreamApplier::apply_control(BytesView encoded, Version version) {
   state_.shards_changed.notify_all();
 }
 
+// Counts one more row in the current slice.
+bool StreamApplier::is_slice_full(BytesView value) {
+  slice_row_count_ += 1 + value.size() / kKibibyte;
+  return slice_row_count_ >= state_.options.slice_row_count;
+}
+
 Task<> StreamApplier::yield_to_event_loop() {
   slice_row_count_ = 0;
   state_.notify_if_over_budget();
@@ -234,7 +240,7 @@ Task<std::optional<Version>> StreamApplier::install_page(const FetchedPage& page
   state_.shards.modify(version).set_copy_state(page.range, CopyState::complete);
   for (const KeyValueView& row : page.rows) {
     state_.rows.write(row.key, row.value, version);
-    if (++slice_row_count_ >= state_.options.slice_row_count) co_await yield_to_event_loop();
+    if (is_slice_full(row.value)) co_await yield_to_event_loop();
   }
   co_await apply_mutations(later_mutations.get_encoded(), version);
   co_return version;

@@ -52,6 +52,7 @@ class StreamApplier {
   Task<> load_atomic_keys(MutationList::Iterator position);
   Task<> clear_range(BytesView begin, BytesView end, Version version);
   Task<> apply_control(BytesView encoded, Version version);
+  bool is_slice_full(BytesView value);
   Task<> yield_to_event_loop();
 
   ReplicaState& state_;

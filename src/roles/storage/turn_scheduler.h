@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "roles/storage/fair_semaphore.h"
+#include "runtime/task_group.h"
+
+namespace cirrus::storage {
+
+// Gives each tenant the same budget of read work in each event-loop turn. What exceeds it waits
+// for later turns, so a heavy tenant lengthens a turn by one budget at most, yet may use all the
+// time that others leave idle.
+class TurnScheduler {
+ public:
+  TurnScheduler(Scheduler& scheduler, size_t turn_budget)
+      : turn_budget_(turn_budget), tasks_(scheduler) {
+    tasks_.spawn(reset_costs());
+  }
+
+  // Whether a new read may run now.
+  bool can_run(TenantId tenant) const { return has_budget(tenant) && !queues_.contains(tenant); }
+
+  // Returns once the tenant has budget and its earlier waiters have run.
+  Task<> wait_for_turn(TenantId tenant);
+
+  // A read costs 1, and 1 more for each KiB.
+  void charge_read(TenantId tenant, size_t byte_count) {
+    costs_[tenant] += 1 + byte_count / kKibibyte;
+    has_costs_.notify_all();
+  }
+
+ private:
+  struct Queue {
+    FairSemaphore head{1};
+    size_t waiter_count = 0;
+  };
+
+  bool has_budget(TenantId tenant) const {
+    const auto position = costs_.find(tenant);
+    return position == costs_.end() || position->second < turn_budget_;
+  }
+  Task<> reset_costs();
+
+  size_t turn_budget_;
+  HashMap<TenantId, size_t> costs_;  // In the current turn.
+  std::map<TenantId, Queue> queues_;
+  Condition has_costs_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::storage
