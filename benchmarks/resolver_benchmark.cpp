@@ -3,6 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include <cmath>
+#include <cstring>
 
 #include "protocol/key_space.h"
 #include "roles/resolver/batch_resolver.h"
@@ -20,9 +21,15 @@ struct Traffic {
   Version read_age = 0;
 };
 
+struct EncodedBatch {
+  Bytes bytes;
+  std::vector<size_t> offsets;  // Of each transaction.
+};
+
 // Tenants are drawn with a probability inverse to their rank, and keys uniformly.
-Bytes encode_batch(const Traffic& traffic, int64_t transaction_count, Random& random) {
+EncodedBatch encode_batch(const Traffic& traffic, int64_t transaction_count, Random& random) {
   PackedList<ConflictRanges> transactions;
+  std::vector<size_t> offsets;
   for (int64_t count = 0; count < transaction_count; ++count) {
     const double rank = std::pow(traffic.tenant_count, random.draw_fraction());
     const bool is_range_read = random.draw_between(0, 99) < traffic.range_read_percent;
@@ -33,25 +40,22 @@ Bytes encode_batch(const Traffic& traffic, int64_t transaction_count, Random& ra
       reads.push_back({key, is_range_read ? key + "\xff" : get_key_after(key)});
       writes.push_back({key, get_key_after(key)});
     }
+    offsets.push_back(transactions.get_byte_size());
     transactions.push_back({make_tenant_id(static_cast<uint64_t>(rank)),
                             0,
                             {reads.get_encoded()},
                             {writes.get_encoded()}});
   }
-  return transactions.get_encoded();
+  return {transactions.get_encoded(), offsets};
 }
 
-// Rewrites the read versions, which also stands for the cost of receiving the batch.
-ResolveRequest make_request(const Bytes& batch, Version previous_version, Version read_age) {
-  ResolveRequest request{
-      previous_version, previous_version + kVersionsPerBatch, {{}, Bytes(kAbsoluteKeyEnd)}};
-  request.transactions.reserve_bytes(batch.size());
-  for (PackedList<ConflictRanges>::Iterator next(batch); next != std::default_sentinel; ++next) {
-    ConflictRanges transaction = *next;
-    transaction.read_version = std::max<Version>(0, previous_version - read_age);
-    request.transactions.push_back(transaction);
+// Sets the read versions in place. Each follows the tenant id in a transaction's encoding.
+void set_read_versions(ResolveRequest& request, const std::vector<size_t>& offsets,
+                       Version version) {
+  char* encoded = const_cast<char*>(request.transactions.get_encoded().data());
+  for (const size_t offset : offsets) {
+    std::memcpy(encoded + offset + sizeof(TenantId), &version, sizeof(version));
   }
-  return request;
 }
 
 // Versions advance as they would at 2 million keys a second.
@@ -59,15 +63,20 @@ void resolve_batches(benchmark::State& state) {
   const Traffic traffic{state.range(0), state.range(1), state.range(2), state.range(3)};
   const int64_t transaction_count = std::max<int64_t>(1, 500 / traffic.key_count);
   Random random(1);
-  std::vector<Bytes> batches(kBatchCount * 500 / (transaction_count * traffic.key_count));
-  for (Bytes& batch : batches) batch = encode_batch(traffic, transaction_count, random);
+  std::vector<EncodedBatch> batches(kBatchCount * 500 / (transaction_count * traffic.key_count));
+  for (EncodedBatch& batch : batches) batch = encode_batch(traffic, transaction_count, random);
 
   BatchResolver resolver({}, 0, VersionLimits().read_window, {});
   size_t batch_count = 0;
   size_t rejection_count = 0;
   for ([[maybe_unused]] auto iteration : state) {
-    const Bytes& batch = batches[batch_count++ % batches.size()];
-    const ResolveRequest request = make_request(batch, resolver.get_version(), traffic.read_age);
+    const EncodedBatch& batch = batches[batch_count++ % batches.size()];
+    const Version version = resolver.get_version();
+    ResolveRequest request{version,
+                           version + kVersionsPerBatch,
+                           {{}, Bytes(kAbsoluteKeyEnd)},
+                           *PackedList<ConflictRanges>::from_encoded(batch.bytes)};
+    set_read_versions(request, batch.offsets, std::max<Version>(0, version - traffic.read_age));
     rejection_count += resolver.resolve_batch(request).rejections.size();
   }
   state.SetItemsProcessed(state.iterations() * transaction_count);
@@ -84,7 +93,7 @@ BENCHMARK(resolve_batches)
     ->Args({4000, 1, 15, 100'000})
     ->Args({1, 1000, 100, 2000})
     ->Args({1, 10'000, 100, 2000})
-    ->MinTime(4);
+    ->MinTime(3);
 
 }  // namespace
 }  // namespace cirrus::resolver

@@ -4,6 +4,8 @@
 
 namespace cirrus::resolver {
 
+constexpr uint32_t kPrefetchCount = 16;
+
 BatchResolver::BatchResolver(const ResolverOptions& options, Version start_version,
                              Version read_window, Instant now)
     : version_(start_version),
@@ -17,7 +19,13 @@ ResolveReply BatchResolver::resolve_batch(const ResolveRequest& request) {
   conflicts_.begin_batch(version_, request.owned_range);
   ResolveReply reply;
   uint32_t index = 0;
+  auto ahead = request.transactions.begin();
   for (const ConflictRanges& transaction : request.transactions) {
+    if (index % kPrefetchCount == 0) {
+      for (uint32_t count = 0; count < kPrefetchCount && ahead != std::default_sentinel;
+           ++count, ++ahead)
+        conflicts_.prefetch(*ahead);
+    }
     const bool is_contended = retries_.is_contended(transaction.tenant);
     const Verdict verdict = check_transaction(transaction, is_contended);
     if (verdict == Verdict::accepted) {

@@ -46,6 +46,13 @@ void ConflictSet::discard_old_writes() {
   }
 }
 
+void ConflictSet::prefetch(const ConflictRanges& transaction) {
+  __builtin_prefetch(
+      &get_slot(compute_checksum(transaction.writes.begin()->begin, transaction.tenant)));
+  const auto writes = tenants_.find(transaction.tenant);
+  if (writes != tenants_.end()) writes->second.keys.prefetch_end();
+}
+
 std::optional<KeyRangeView> ConflictSet::find_conflict(const ConflictRanges& transaction) {
   if (transaction.reads.empty()) return std::nullopt;
   TenantWrites& writes = tenants_[transaction.tenant];

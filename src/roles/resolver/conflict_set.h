@@ -21,6 +21,9 @@ class ConflictSet {
   // version, because another resolver holds their history. Requires: versions increase.
   void begin_batch(Version version, const KeyRange& owned_range);
 
+  // Starts loading the memory that the transaction will need. Call it a few transactions ahead.
+  void prefetch(const ConflictRanges& transaction);
+
   bool is_too_old(const ConflictRanges& transaction) const {
     return !transaction.reads.empty() && transaction.read_version < oldest_read_version_;
   }

@@ -1,6 +1,7 @@
 #include "roles/resolver/write_history.h"
 
 #include <algorithm>
+#include <array>
 
 namespace cirrus::resolver {
 
@@ -19,32 +20,36 @@ uint64_t choose_block_size(uint64_t begin, uint64_t end) {
 
 }  // namespace
 
-KeyRangeView KeyArena::store_range(KeyRangeView range, Version version) {
-  const BytesView end = store_key(range.end, version);
-  if (range.is_single_key()) return {end.substr(0, range.begin.size()), end};
-  return {store_key(range.begin, version), end};
-}
-
-BytesView KeyArena::store_key(BytesView key, Version version) {
-  if (chunks_.empty() || chunks_.back().bytes.size() + key.size() > kChunkBytes) {
+StoredRange KeyArena::store_range(KeyRangeView range, Version version) {
+  const size_t max_size = range.begin.size() + range.end.size();
+  CIRRUS_ASSERT(max_size <= UINT16_MAX);
+  if (chunks_.empty() || chunks_.back().bytes.size() + max_size > kChunkBytes) {
     chunks_.emplace_back().bytes.reserve(kChunkBytes);
   }
   Chunk& chunk = chunks_.back();
   chunk.last_version = version;
-  chunk.bytes.append(key);
-  return BytesView(chunk.bytes).substr(chunk.bytes.size() - key.size());
+  StoredRange stored{chunk.bytes.data() + chunk.bytes.size(),
+                     static_cast<uint16_t>(range.end.size()),
+                     static_cast<uint16_t>(range.begin.size())};
+  chunk.bytes.append(range.end);
+  if (!range.end.starts_with(range.begin)) {
+    stored.begin_offset = stored.end_size;
+    chunk.bytes.append(range.begin);
+  }
+  return stored;
 }
 
 void KeyArena::discard_through(Version version) {
   while (!chunks_.empty() && chunks_.front().last_version <= version) chunks_.pop_front();
 }
 
-bool WriteHistory::intersects_after(KeyRangeView range, Version read_version) {
+bool WriteHistory::search_from(uint64_t sequence, KeyRangeView range) {
   const uint64_t end = first_sequence_ + writes_.size();
-  for (uint64_t sequence = find_first_after(read_version); sequence < end;) {
+  while (sequence < end) {
     const uint64_t block_size = choose_block_size(sequence, end);
     if (block_size == 1) {
-      if (do_ranges_intersect(writes_[sequence - first_sequence_].range, range)) return true;
+      if (do_ranges_intersect(writes_[sequence - first_sequence_].range.get_view(), range))
+        return true;
     } else {
       const Summary& summary = get_summary({sequence, block_size});
       const auto written = std::ranges::upper_bound(summary, range.begin, {}, &KeyRangeView::end);
@@ -67,14 +72,16 @@ uint64_t WriteHistory::find_first_after(Version version) const {
 }
 
 const WriteHistory::Summary& WriteHistory::get_summary(Block block) {
-  Summary& summary = summaries_[block];
+  if (summaries_ == nullptr) summaries_ = std::make_unique<std::map<Block, Summary>>();
+  Summary& summary = (*summaries_)[block];
   if (!summary.empty()) return summary;
   Summary ranges;
   ranges.reserve(block.size);
   for (uint64_t offset = 0; offset < block.size; ++offset) {
-    ranges.push_back(writes_[block.begin - first_sequence_ + offset].range);
+    ranges.push_back(writes_[block.begin - first_sequence_ + offset].range.get_view());
   }
   std::ranges::sort(ranges, {}, &KeyRangeView::begin);
+  summary.reserve(ranges.size());
   for (const KeyRangeView& range : ranges) {
     if (summary.empty() || summary.back().end < range.begin) {
       summary.push_back(range);
@@ -89,7 +96,8 @@ void WriteHistory::discard_through(Version version) {
   const uint64_t first_kept = find_first_after(version);
   writes_.erase(writes_.begin(), writes_.begin() + (first_kept - first_sequence_));
   first_sequence_ = first_kept;
-  summaries_.erase(summaries_.begin(), summaries_.lower_bound({first_kept, 0}));
+  if (summaries_ != nullptr)
+    summaries_->erase(summaries_->begin(), summaries_->lower_bound({first_kept, 0}));
 }
 
 }  // namespace cirrus::resolver

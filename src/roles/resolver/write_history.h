@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <deque>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "base/packed_list.h"
@@ -10,11 +10,21 @@
 
 namespace cirrus::resolver {
 
+// A range in a KeyArena. The begin key of a single key is a prefix of its end key.
+struct StoredRange {
+  const char* end = nullptr;
+  uint16_t end_size = 0;
+  uint16_t begin_size = 0;
+  uint16_t begin_offset = 0;
+
+  KeyRangeView get_view() const { return {{end + begin_offset, begin_size}, {end, end_size}}; }
+};
+
 // Owns the keys of recent writes, and frees them in bulk.
 class KeyArena {
  public:
   // The result is valid until discard_through(version). Requires: versions do not decrease.
-  KeyRangeView store_range(KeyRangeView range, Version version);
+  StoredRange store_range(KeyRangeView range, Version version);
   void discard_through(Version version);
   size_t get_byte_size() const { return chunks_.size() * kChunkBytes; }
 
@@ -26,8 +36,6 @@ class KeyArena {
     Version last_version = 0;
   };
 
-  BytesView store_key(BytesView key, Version version);
-
   std::deque<Chunk> chunks_;
 };
 
@@ -37,18 +45,24 @@ class KeyArena {
 class WriteHistory {
  public:
   // Requires: versions do not decrease, and the keys of `range` stay valid while it is queried.
-  void append(KeyRangeView range, Version version) { writes_.push_back({range, version}); }
+  void append(StoredRange range, Version version) {
+    writes_.push_back({range, version});
+    last_version_ = version;
+  }
 
   // Whether a write after `read_version` intersects the non-empty `range`.
   // Requires: read_version is at or above every discarded version.
-  bool intersects_after(KeyRangeView range, Version read_version);
+  bool intersects_after(KeyRangeView range, Version read_version) {
+    return last_version_ > read_version && search_from(find_first_after(read_version), range);
+  }
 
   void discard_through(Version version);
+  void prefetch_end() const { __builtin_prefetch(writes_.data() + writes_.size()); }
   bool is_empty() const { return writes_.empty(); }
 
  private:
   struct Write {
-    KeyRangeView range;
+    StoredRange range;
     Version version = 0;
   };
 
@@ -64,11 +78,13 @@ class WriteHistory {
   };
 
   uint64_t find_first_after(Version version) const;
+  bool search_from(uint64_t sequence, KeyRangeView range);
   const Summary& get_summary(Block block);
 
+  Version last_version_ = 0;
   std::vector<Write> writes_;
-  uint64_t first_sequence_ = 0;  // The sequence number of writes_[0].
-  std::map<Block, Summary> summaries_;
+  uint64_t first_sequence_ = 0;                          // The sequence number of writes_[0].
+  std::unique_ptr<std::map<Block, Summary>> summaries_;  // Most tenants never need one.
 };
 
 inline bool do_ranges_intersect(KeyRangeView left, KeyRangeView right) {
