@@ -23,6 +23,7 @@ class RangeSet {
   // Returns the range that contains the keys just below `key`.
   std::optional<KeyRangeView> find_before(BytesView key) const;
 
+  bool is_empty() const { return ranges_.empty(); }
   bool contains(BytesView key) const;
   bool intersects(BytesView begin, BytesView end) const;
   KeyRangeList to_list() const;

@@ -28,6 +28,11 @@ KeyRange truncate_range(KeyRange range) {
   return range;
 }
 
+Task<Status> run_to_completion(Task<> task) {
+  co_await task;
+  co_return Status();
+}
+
 Task<Status> sleep_before_retry(Duration delay) {
   if (delay > Duration::zero()) co_await sleep_for(delay);
   co_return Status();
@@ -68,6 +73,20 @@ Task<Result<Value>> Transaction::run_read(Status argument_status, Start start_re
       co_await attempt->run_interruptibly(start_read(*attempt), get_remaining_time());
   if (!result.is_ok()) attempt->record_read_failure(result.get_error());
   co_return result;
+}
+
+void Transaction::set_timeout(Duration timeout, Instant start_time) {
+  if (get_remaining_time() <= Duration::zero())
+    attempt_->interrupt({ErrorCode::transaction_timed_out, {}});
+  options_.timeout = timeout;
+  start_time_ = start_time;
+}
+
+Task<Status> Transaction::run_interruptibly(Task<> task) {
+  const std::shared_ptr<Attempt> attempt = attempt_;
+  CIRRUS_CO_RETURN_IF_ERROR(attempt->check_usable());
+  co_return co_await attempt->run_interruptibly(run_to_completion(std::move(task)),
+                                                get_remaining_time());
 }
 
 Task<Result<Version>> Transaction::get_read_version() {

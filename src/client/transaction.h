@@ -49,6 +49,12 @@ class Transaction {
   // Changes affect the operations that start afterwards.
   TransactionOptions& get_options() { return options_; }
 
+  // Counts the timeout from `start_time`. An earlier timeout that has expired stays in effect.
+  void set_timeout(Duration timeout, Instant start_time);
+
+  // Runs other work under this transaction's timeout and cancellation.
+  Task<Status> run_interruptibly(Task<> task);
+
   Task<Result<Version>> get_read_version();
   void set_read_version(Version version);
 

@@ -1,0 +1,170 @@
+// The database and tenant functions of the C ABI.
+
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/c_api/database_handle.h"
+#include "client/c_api/option_values.h"
+
+using namespace cirrus;
+using namespace cirrus::c_api;
+
+// The cluster object of API versions below 610.
+struct FDB_cluster {  // NOLINT(readability-identifier-naming)
+  std::string cluster_file_path;
+};
+
+namespace {
+
+Result<std::string> find_cluster_file(const char* path) {
+  if (path == nullptr || *path == '\0') path = std::getenv("FDB_CLUSTER_FILE");
+  if (path != nullptr && *path != '\0') {
+    if (access(path, F_OK) == 0) return path;
+    return Error{ErrorCode::no_cluster_file_found, {}};
+  }
+  for (const char* default_path :
+       {"cirruskv.cluster", "fdb.cluster", "/etc/cirruskv/cirruskv.cluster"}) {
+    if (access(default_path, F_OK) == 0) return default_path;
+  }
+  return Error{ErrorCode::no_cluster_file_found, {}};
+}
+
+fdb_error_t open_database(Result<ClusterFile> cluster_file, std::string path,
+                          FDBDatabase** result) {
+  Result<DatabaseOptions> options = make_database_options();
+  if (!options.is_ok()) return to_number(options.get_error().code);
+  if (!cluster_file.is_ok()) return to_number(cluster_file.get_error().code);
+
+  auto* handle = new FDBDatabase;
+  handle->cluster_file_path = std::move(path);
+  handle->cluster_file = *std::move(cluster_file);
+  options->on_cluster_file_change = [handle](const ClusterFile& changed) {
+    handle->cluster_file = changed;
+    // A file that cannot be written stays as it is; this process follows the change regardless.
+    if (access(handle->cluster_file_path.c_str(), W_OK) == 0) {
+      static_cast<void>(write_cluster_file(handle->cluster_file_path, changed));
+    }
+  };
+  auto* posted_options = new DatabaseOptions(*std::move(options));
+  get_network_thread().post(Urgency::immediate, [handle, posted_options](BytesView, BytesView) {
+    const std::unique_ptr<DatabaseOptions> owned_options(posted_options);
+    handle->database.emplace(get_network_thread().get_runtime(), handle->cluster_file,
+                             std::move(*owned_options));
+  });
+  *result = handle;
+  return 0;
+}
+
+void destroy_handle(Handle* handle) {
+  get_network_thread().post(Urgency::immediate, [handle](BytesView, BytesView) {
+    handle->release_application_reference();
+  });
+}
+
+Task<Bytes> describe_client(FDBDatabase& handle) {
+  const Status status = co_await handle.database->wait_until_connected(Duration::zero());
+  nlohmann::json description{{"Healthy", status.is_ok()},
+                             {"ConnectionRecord", handle.cluster_file.to_string()}};
+  if (!status.is_ok()) description["Error"] = status.get_error().to_string();
+  co_return description.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+Task<Result<uint64_t>> find_tenant_number(FDBTenant& handle) {
+  const Result<TenantId> id =
+      co_await handle.database->database->find_tenant_id(handle.tenant->get_name());
+  CIRRUS_CO_RETURN_IF_ERROR(id);
+  // Reversing the bits is its own inverse.
+  co_return make_tenant_id(*id);
+}
+
+}  // namespace
+
+fdb_error_t fdb_create_database(const char* cluster_file_path, FDBDatabase** database) {
+  const Result<std::string> path = find_cluster_file(cluster_file_path);
+  if (!path.is_ok()) return open_database(path.get_error(), {}, database);
+  return open_database(read_cluster_file(*path), *path, database);
+}
+
+fdb_error_t fdb_create_database_from_connection_string(const char* connection_string,
+                                                       FDBDatabase** database) {
+  return open_database(parse_cluster_file(connection_string == nullptr ? "" : connection_string),
+                       {}, database);
+}
+
+void fdb_database_destroy(FDBDatabase* database) { destroy_handle(database); }
+
+fdb_error_t fdb_database_set_option(FDBDatabase* database, FDBDatabaseOption option,
+                                    const uint8_t* value, int value_length) {
+  DatabaseOptions trial_options;
+  const Status status = apply_database_option(option, to_view(value, value_length), trial_options);
+  if (!status.is_ok()) return to_number(status.get_error().code);
+  get_network_thread().post(
+      Urgency::deferred,
+      [database, option](BytesView copy, BytesView) {
+        int& disable_count = database->snapshot_read_your_writes_disable_count;
+        if (option == FDB_DB_OPTION_SNAPSHOT_RYW_DISABLE) ++disable_count;
+        if (option == FDB_DB_OPTION_SNAPSHOT_RYW_ENABLE) --disable_count;
+        static_cast<void>(apply_database_option(option, copy, database->database->get_options()));
+      },
+      to_view(value, value_length));
+  return 0;
+}
+
+fdb_error_t fdb_database_open_tenant(FDBDatabase* database, const uint8_t* name, int name_length,
+                                     FDBTenant** tenant) {
+  auto* handle = new FDBTenant;
+  get_network_thread().post(
+      Urgency::deferred,
+      [database, handle](BytesView copy, BytesView) {
+        handle->database = database;
+        handle->tenant = database->database->open_tenant(copy);
+      },
+      to_view(name, name_length));
+  *tenant = handle;
+  return 0;
+}
+
+double fdb_database_get_main_thread_busyness(FDBDatabase* /*database*/) {
+  return get_network_thread().measure_busyness();
+}
+
+FDBFuture* fdb_database_get_client_status(FDBDatabase* database) {
+  return database->start_operation(
+      [database](BytesView, BytesView) { return describe_client(*database); });
+}
+
+FDBFuture* fdb_tenant_get_id(FDBTenant* tenant) {
+  return tenant->start_operation(
+      [tenant](BytesView, BytesView) { return find_tenant_number(*tenant); });
+}
+
+void fdb_tenant_destroy(FDBTenant* tenant) { destroy_handle(tenant); }
+
+// The futures of the cluster functions hold the path, and their getters create the objects.
+
+FDBFuture* fdb_create_cluster(const char* cluster_file_path) {
+  return FDBFuture::make_ready(find_cluster_file(cluster_file_path));
+}
+
+fdb_error_t fdb_future_get_cluster(FDBFuture* future, FDBCluster** cluster) {
+  return future->read_value<Bytes>([&](const Bytes& path) { *cluster = new FDBCluster{path}; });
+}
+
+void fdb_cluster_destroy(FDBCluster* cluster) { delete cluster; }
+
+fdb_error_t fdb_cluster_set_option(FDBCluster* /*cluster*/, int /*option*/,
+                                   const uint8_t* /*value*/, int /*value_length*/) {
+  return 0;
+}
+
+FDBFuture* fdb_cluster_create_database(FDBCluster* cluster, const uint8_t* name, int name_length) {
+  if (to_view(name, name_length) == "DB") return FDBFuture::make_ready(cluster->cluster_file_path);
+  return FDBFuture::make_ready(Error{ErrorCode::invalid_database_name, {}});
+}
+
+fdb_error_t fdb_future_get_database(FDBFuture* future, FDBDatabase** database) {
+  std::string path;
+  const fdb_error_t error = future->read_value<Bytes>([&](const Bytes& stored) { path = stored; });
+  return error != 0 ? error : fdb_create_database(path.c_str(), database);
+}

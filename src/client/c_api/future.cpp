@@ -1,0 +1,184 @@
+#include "client/c_api/future.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "client/c_api/library.h"
+
+using namespace cirrus;
+using namespace cirrus::c_api;
+
+void FDB_future::store(const Status& status) {
+  if (!status.is_ok()) store(status.get_error());
+}
+
+void FDB_future::store(std::optional<Bytes> value) {
+  value_.emplace<std::optional<Bytes>>(std::move(value));
+}
+
+void FDB_future::store(RangeResult result) {
+  RowArray& array = value_.emplace<RowArray>(RowArray{std::move(result)});
+  array.rows.reserve(array.result.rows.size());
+  for (const auto& [key, value] : array.result.rows) {
+    array.rows.push_back({to_pointer(key), static_cast<int>(key.size()), to_pointer(value),
+                          static_cast<int>(value.size())});
+  }
+}
+
+void FDB_future::store(std::vector<Bytes> keys) {
+  KeyArray& array = value_.emplace<KeyArray>(KeyArray{std::move(keys)});
+  for (const Bytes& key : array.owned_keys) {
+    array.keys.push_back({to_pointer(key), static_cast<int>(key.size())});
+  }
+}
+
+void FDB_future::store(const std::vector<Address>& addresses) {
+  StringArray& array = value_.emplace<StringArray>();
+  for (const Address& address : addresses) array.owned_strings.push_back(address.to_string());
+  for (const std::string& text : array.owned_strings) array.strings.push_back(text.c_str());
+}
+
+void FDB_future::publish() {
+  const int flags = flags_.fetch_or(kReady, std::memory_order_acq_rel);
+  if ((flags & kHasWaiter) != 0) syscall(SYS_futex, &flags_, FUTEX_WAKE_PRIVATE, INT_MAX);
+  if ((flags & kHasCallback) != 0) callback_(this, callback_parameter_);
+  release_reference();
+}
+
+// std::atomic::wait yields the processor several times before it sleeps, which costs more CPU
+// than a whole read.
+void FDB_future::block_until_ready() {
+  for (int flags = flags_.fetch_or(kHasWaiter) | kHasWaiter; (flags & kReady) == 0;
+       flags = flags_) {
+    syscall(SYS_futex, &flags_, FUTEX_WAIT_PRIVATE, flags, nullptr);
+  }
+}
+
+fdb_error_t FDB_future::set_callback(FDBCallback callback, void* parameter) {
+  const int flags = flags_.load(std::memory_order_acquire);
+  if ((flags & kReady) == 0) {
+    if ((flags & kHasCallback) != 0) return to_number(ErrorCode::client_invalid_operation);
+    callback_ = callback;
+    callback_parameter_ = parameter;
+    if ((flags_.fetch_or(kHasCallback, std::memory_order_acq_rel) & kReady) == 0) return 0;
+  }
+  callback(this, parameter);
+  return 0;
+}
+
+void FDB_future::cancel() {
+  if (is_ready()) return;
+  ++reference_count_;
+  get_network_thread().post(Urgency::immediate, [this](BytesView, BytesView) {
+    if (!is_ready()) {
+      operation_.destroy();
+      store(Error{ErrorCode::operation_cancelled, {}});
+      publish();
+    }
+    release_reference();
+  });
+}
+
+void FDB_future::release_memory() {
+  if (get_error() != 0) return;
+  value_ = std::monostate();
+  error_ = to_number(ErrorCode::future_released);
+}
+
+void FDB_future::release_reference() {
+  if (reference_count_.fetch_sub(1, std::memory_order_acq_rel) == 1) delete this;
+}
+
+fdb_error_t FDB_future::get_error() const {
+  return is_ready() ? error_ : to_number(ErrorCode::future_not_set);
+}
+
+void fdb_future_cancel(FDBFuture* future) { future->cancel(); }
+
+void fdb_future_release_memory(FDBFuture* future) { future->release_memory(); }
+
+void fdb_future_destroy(FDBFuture* future) {
+  future->cancel();
+  future->release_reference();
+}
+
+fdb_error_t fdb_future_block_until_ready(FDBFuture* future) {
+  if (future->is_ready()) return 0;
+  if (get_network_thread().is_current_thread()) {
+    return to_number(ErrorCode::blocked_from_network_thread);
+  }
+  future->block_until_ready();
+  return 0;
+}
+
+fdb_bool_t fdb_future_is_ready(FDBFuture* future) { return future->is_ready(); }
+
+fdb_error_t fdb_future_set_callback(FDBFuture* future, FDBCallback callback, void* parameter) {
+  return future->set_callback(callback, parameter);
+}
+
+fdb_error_t fdb_future_get_error(FDBFuture* future) { return future->get_error(); }
+
+fdb_error_t fdb_future_get_int64(FDBFuture* future, int64_t* result) {
+  return future->read_value<int64_t>([&](int64_t number) { *result = number; });
+}
+
+fdb_error_t fdb_future_get_version(FDBFuture* future, int64_t* version) {
+  return fdb_future_get_int64(future, version);
+}
+
+fdb_error_t fdb_future_get_uint64(FDBFuture* future, uint64_t* result) {
+  return future->read_value<int64_t>([&](int64_t number) { *result = number; });
+}
+
+fdb_error_t fdb_future_get_bool(FDBFuture* future, fdb_bool_t* result) {
+  return future->read_value<int64_t>([&](int64_t number) { *result = number != 0; });
+}
+
+fdb_error_t fdb_future_get_double(FDBFuture* future, double* result) {
+  return future->read_value<int64_t>(
+      [&](int64_t number) { *result = static_cast<double>(number); });
+}
+
+fdb_error_t fdb_future_get_key(FDBFuture* future, const uint8_t** key, int* key_length) {
+  return future->read_value<Bytes>([&](const Bytes& bytes) {
+    *key = to_pointer(bytes);
+    *key_length = static_cast<int>(bytes.size());
+  });
+}
+
+fdb_error_t fdb_future_get_value(FDBFuture* future, fdb_bool_t* is_present, const uint8_t** value,
+                                 int* value_length) {
+  return future->read_value<std::optional<Bytes>>([&](const std::optional<Bytes>& bytes) {
+    *is_present = bytes.has_value();
+    if (!bytes.has_value()) return;
+    *value = to_pointer(*bytes);
+    *value_length = static_cast<int>(bytes->size());
+  });
+}
+
+fdb_error_t fdb_future_get_keyvalue_array(FDBFuture* future, const FDBKeyValue** rows, int* count,
+                                          fdb_bool_t* has_more) {
+  return future->read_value<RowArray>([&](const RowArray& array) {
+    *rows = array.rows.data();
+    *count = static_cast<int>(array.rows.size());
+    *has_more = array.result.has_more;
+  });
+}
+
+fdb_error_t fdb_future_get_key_array(FDBFuture* future, const FDBKey** keys, int* count) {
+  return future->read_value<KeyArray>([&](const KeyArray& array) {
+    *keys = array.keys.data();
+    *count = static_cast<int>(array.keys.size());
+  });
+}
+
+fdb_error_t fdb_future_get_string_array(FDBFuture* future, const char*** strings, int* count) {
+  return future->read_value<StringArray>([&](StringArray& array) {
+    *strings = array.strings.data();
+    *count = static_cast<int>(array.strings.size());
+  });
+}

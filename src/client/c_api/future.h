@@ -1,0 +1,96 @@
+#pragma once
+
+#include <atomic>
+#include <coroutine>
+#include <variant>
+#include <vector>
+
+#include "client/c_api/conversions.h"
+#include "client/read_options.h"
+#include "runtime/address.h"
+
+namespace cirrus::c_api {
+
+// Results with the arrays through which C reads them. The arrays point into the owning member.
+struct RowArray {
+  RangeResult result;
+  std::vector<FDBKeyValue> rows;
+};
+struct KeyArray {
+  std::vector<Bytes> owned_keys;
+  std::vector<FDBKey> keys;
+};
+struct StringArray {
+  std::vector<std::string> owned_strings;
+  std::vector<const char*> strings;
+};
+
+}  // namespace cirrus::c_api
+
+// Shared by the application and one operation. Only the network thread completes it, apart from a
+// future that is created ready.
+struct FDB_future {  // NOLINT(readability-identifier-naming)
+ public:
+  // Returns a ready future that only the application owns.
+  template <typename Outcome>
+  static FDBFuture* make_ready(Outcome outcome) {
+    auto* future = new FDBFuture;
+    future->store(std::move(outcome));
+    future->publish();
+    return future;
+  }
+
+  // The operation's side: store() once, then publish(), which gives up its reference.
+  template <typename Value>
+  void store(cirrus::Result<Value> result) {
+    result.is_ok() ? store(*std::move(result)) : store(result.get_error());
+  }
+  void store(const cirrus::Status& status);
+  void store(const cirrus::Error& error) { error_ = cirrus::c_api::to_number(error.code); }
+  void store(int64_t number) { value_ = number; }
+  void store(uint64_t number) { value_ = static_cast<int64_t>(number); }
+  void store(cirrus::Bytes key) { value_.emplace<cirrus::Bytes>(std::move(key)); }
+  void store(std::optional<cirrus::Bytes> value);
+  void store(cirrus::RangeResult result);
+  void store(std::vector<cirrus::Bytes> keys);
+  void store(const std::vector<cirrus::Address>& addresses);
+  void publish();
+
+  // The coroutine that a cancellation destroys.
+  void set_operation(std::coroutine_handle<> operation) { operation_ = operation; }
+
+  // The application's side.
+  bool is_ready() const { return (flags_.load(std::memory_order_acquire) & kReady) != 0; }
+  void block_until_ready();
+  fdb_error_t set_callback(FDBCallback callback, void* parameter);
+  void cancel();
+  void release_memory();
+  void release_reference();
+  fdb_error_t get_error() const;
+
+  // Passes the value to `read` if the future has succeeded with that type.
+  template <typename Value>
+  fdb_error_t read_value(const auto& read) {
+    if (const fdb_error_t error = get_error(); error != 0) return error;
+    Value* value = std::get_if<Value>(&value_);
+    if (value == nullptr)
+      return cirrus::c_api::to_number(cirrus::ErrorCode::client_invalid_operation);
+    read(*value);
+    return 0;
+  }
+
+ private:
+  static constexpr int kReady = 1;
+  static constexpr int kHasCallback = 2;
+  static constexpr int kHasWaiter = 4;
+
+  std::atomic<int> flags_ = 0;
+  std::atomic<int> reference_count_ = 2;
+  fdb_error_t error_ = 0;
+  FDBCallback callback_ = nullptr;
+  void* callback_parameter_ = nullptr;
+  std::coroutine_handle<> operation_;
+  std::variant<std::monostate, int64_t, cirrus::Bytes, std::optional<cirrus::Bytes>,
+               cirrus::c_api::RowArray, cirrus::c_api::KeyArray, cirrus::c_api::StringArray>
+      value_;
+};

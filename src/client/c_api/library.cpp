@@ -1,0 +1,131 @@
+// The process-wide functions of the C ABI: versions, errors and the network thread.
+
+#include "client/c_api/library.h"
+
+#include <cstdlib>
+
+#include "client/c_api/option_values.h"
+
+namespace cirrus::c_api {
+namespace {
+
+constexpr int kMinApiVersion = 510;
+
+// The C ABI has no handle for this state, so it is the project's only mutable global.
+struct Library {
+  std::atomic<int> api_version = 0;
+  std::atomic<NetworkThread*> network_thread = nullptr;
+  std::atomic<bool> has_network_run = false;
+
+  std::mutex mutex;
+  NetworkSettings settings;
+  std::vector<std::pair<void (*)(void*), void*>> completion_hooks;
+};
+
+// Never destroyed, because the network thread may still run while the process exits.
+Library& get_library() {
+  static Library& library = *new Library;
+  return library;
+}
+
+}  // namespace
+
+NetworkThread& get_network_thread() { return *get_library().network_thread; }
+
+int get_api_version() { return get_library().api_version; }
+
+Result<DatabaseOptions> make_database_options() {
+  Library& library = get_library();
+  if (library.network_thread == nullptr) return Error{ErrorCode::network_not_setup, {}};
+  DatabaseOptions options;
+  if (const char* name = std::getenv("CIRRUSKV_TENANT"); name != nullptr && *name != '\0') {
+    options.default_tenant_name = name;
+  }
+  const std::lock_guard lock(library.mutex);
+  CIRRUS_RETURN_IF_ERROR(library.settings.apply_to(options));
+  return options;
+}
+
+}  // namespace cirrus::c_api
+
+using namespace cirrus;
+using namespace cirrus::c_api;
+
+fdb_error_t fdb_select_api_version_impl(int runtime_version, int header_version) {
+  if (get_api_version() != 0) return to_number(ErrorCode::api_version_already_set);
+  if (runtime_version > header_version) return to_number(ErrorCode::api_version_invalid);
+  if (runtime_version < kMinApiVersion || runtime_version > FDB_LATEST_API_VERSION) {
+    return to_number(ErrorCode::api_version_not_supported);
+  }
+  get_library().api_version = runtime_version;
+  return 0;
+}
+
+int fdb_get_max_api_version() { return FDB_LATEST_API_VERSION; }
+
+const char* fdb_get_client_version() { return CIRRUS_VERSION ",cirruskv,0"; }
+
+const char* fdb_get_error(fdb_error_t code) {
+  return code == 0 ? "Success" : get_error_definition(to_error_code(code)).description;
+}
+
+fdb_bool_t fdb_error_predicate(int predicate, fdb_error_t code) {
+  const ErrorCode error = to_error_code(code);
+  const bool is_maybe_committed = error == ErrorCode::commit_unknown_result;
+  const bool is_not_committed = get_error_definition(error).error_class == ErrorClass::retryable;
+  switch (predicate) {
+    case FDB_ERROR_PREDICATE_RETRYABLE:
+      return is_maybe_committed || is_not_committed;
+    case FDB_ERROR_PREDICATE_MAYBE_COMMITTED:
+      return is_maybe_committed;
+    case FDB_ERROR_PREDICATE_RETRYABLE_NOT_COMMITTED:
+      return is_not_committed;
+    default:
+      return false;
+  }
+}
+
+fdb_error_t fdb_network_set_option(FDBNetworkOption option, const uint8_t* value,
+                                   int value_length) {
+  Library& library = get_library();
+  const std::lock_guard lock(library.mutex);
+  library.settings.set_option(option, to_view(value, value_length));
+  return 0;
+}
+
+fdb_error_t fdb_setup_network() {
+  Library& library = get_library();
+  const std::lock_guard lock(library.mutex);
+  if (library.api_version == 0) return to_number(ErrorCode::api_version_unset);
+  if (library.network_thread != nullptr) return to_number(ErrorCode::network_already_setup);
+  library.network_thread = new NetworkThread;
+  return 0;
+}
+
+fdb_error_t fdb_run_network() {
+  Library& library = get_library();
+  if (library.network_thread == nullptr) return to_number(ErrorCode::network_not_setup);
+  if (library.has_network_run.exchange(true)) {
+    return to_number(ErrorCode::network_cannot_be_restarted);
+  }
+  get_network_thread().run();
+  std::unique_lock lock(library.mutex);
+  const auto hooks = std::move(library.completion_hooks);
+  lock.unlock();
+  for (const auto& [hook, parameter] : hooks) hook(parameter);
+  return 0;
+}
+
+fdb_error_t fdb_stop_network() {
+  if (get_library().network_thread == nullptr) return to_number(ErrorCode::network_not_setup);
+  get_network_thread().stop();
+  return 0;
+}
+
+fdb_error_t fdb_add_network_thread_completion_hook(void (*hook)(void*), void* parameter) {
+  Library& library = get_library();
+  if (library.network_thread == nullptr) return to_number(ErrorCode::network_not_setup);
+  const std::lock_guard lock(library.mutex);
+  library.completion_hooks.emplace_back(hook, parameter);
+  return 0;
+}

@@ -1,0 +1,32 @@
+#pragma once
+
+// Translates the numbered options of the C ABI. Options that tune or trace FoundationDB's
+// internals are accepted and have no effect.
+
+#include <map>
+
+#include "client/c_api/conversions.h"
+#include "client/options.h"
+
+namespace cirrus::c_api {
+
+// The network options that affect the databases opened afterwards.
+class NetworkSettings {
+ public:
+  void set_option(FDBNetworkOption option, BytesView value) { values_[option] = value; }
+
+  // The variable FDB_NETWORK_OPTION_<NAME> supplies an option that has not been set.
+  Status apply_to(DatabaseOptions& options) const;
+
+ private:
+  std::optional<Bytes> find_value(FDBNetworkOption option, const char* name) const;
+
+  std::map<FDBNetworkOption, Bytes> values_;
+};
+
+// Both fail with invalid_option_value.
+Status apply_database_option(FDBDatabaseOption option, BytesView value, DatabaseOptions& options);
+Status apply_transaction_option(FDBTransactionOption option, BytesView value,
+                                TransactionOptions& options);
+
+}  // namespace cirrus::c_api

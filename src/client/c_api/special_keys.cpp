@@ -1,0 +1,170 @@
+#include "client/c_api/special_keys.h"
+
+#include <absl/strings/escaping.h>
+
+#include <limits>
+#include <nlohmann/json.hpp>
+
+namespace cirrus::c_api {
+namespace {
+
+constexpr BytesView kTenantMapPrefix = "\xff\xff/management/tenant/map/";
+constexpr BytesView kTenantMapEnd = "\xff\xff/management/tenant/map0";
+constexpr BytesView kShardBoundaryPrefix = "\xff/keyServers/";
+
+using Rows = std::map<Bytes, Bytes>;
+
+// Returns the part of `bound` after `prefix`, limited to the application's key space.
+Bytes remove_prefix(BytesView bound, BytesView prefix) {
+  if (bound.starts_with(prefix)) return Bytes(std::min(bound.substr(prefix.size()), kUserKeyEnd));
+  return bound < prefix ? Bytes() : Bytes(kUserKeyEnd);
+}
+
+// Returns the suffixes after `prefix` of all the keys on which the selectors can depend.
+KeyRange get_suffix_range(const SelectedRange& range, BytesView prefix) {
+  if (range.begin.offset != 1 || range.end.offset != 1) return {{}, Bytes(kUserKeyEnd)};
+  return {remove_prefix(range.begin.key, prefix),
+          remove_prefix(get_key_after(range.end.key), prefix)};
+}
+
+int64_t resolve_selector(const Rows& rows, const KeySelector& selector) {
+  const auto base =
+      selector.or_equal ? rows.upper_bound(selector.key) : rows.lower_bound(selector.key);
+  return std::clamp<int64_t>(std::distance(rows.begin(), base) + selector.offset - 1, 0,
+                             std::ssize(rows));
+}
+
+// The rows are in memory already, so the byte limit is ignored.
+RangeResult select_rows(const Rows& rows, const SelectedRange& range) {
+  const int64_t begin = resolve_selector(rows, range.begin);
+  const int64_t end = std::max(begin, resolve_selector(rows, range.end));
+  std::vector<KeyValueView> selected;
+  std::for_each(std::next(rows.begin(), begin), std::next(rows.begin(), end),
+                [&](const auto& row) { selected.push_back({row.first, row.second}); });
+  if (range.options.is_reverse) std::ranges::reverse(selected);
+  RangeResult result;
+  result.has_more = range.options.row_limit != 0 && selected.size() > range.options.row_limit;
+  if (result.has_more) selected.resize(range.options.row_limit);
+  for (const KeyValueView& row : selected) result.rows.push_back(row);
+  return result;
+}
+
+Bytes describe_tenant(const TenantInfo& tenant) {
+  // The id is the tenant's number: reversing the bits is its own inverse.
+  const nlohmann::json description{{"id", make_tenant_id(tenant.id)},
+                                   {"name",
+                                    {{"printable", escape_bytes(tenant.name, kMaxTenantNameBytes)},
+                                     {"base64", absl::Base64Escape(tenant.name)}}},
+                                   {"lock_state", "unlocked"}};
+  return description.dump();
+}
+
+Error make_no_module_error(ErrorCode code, BytesView key) {
+  return make_error(code, "special key {} is not supported", escape_bytes(key));
+}
+
+}  // namespace
+
+Task<Result<std::optional<Bytes>>> SpecialKeys::get(FDBDatabase& database, BytesView key) const {
+  return read_key(*this, database, Bytes(key));
+}
+
+Task<Result<RangeResult>> SpecialKeys::get_range(Database& database, SelectedRange range) const {
+  return read_range(*this, database, std::move(range));
+}
+
+Task<Status> SpecialKeys::commit(Database& database) const {
+  return change_tenants(*this, database);
+}
+
+Status SpecialKeys::add_mutation(const MutationView& mutation) {
+  const auto& [type, key, value] = mutation;
+  if (!are_writes_enabled_) return Error{ErrorCode::special_keys_write_disabled, {}};
+  if (!key.starts_with(kTenantMapPrefix) ||
+      (type == MutationType::clear_range && value > kTenantMapEnd)) {
+    return make_no_module_error(ErrorCode::special_keys_no_write_module_found, key);
+  }
+  const BytesView name = key.substr(kTenantMapPrefix.size());
+  if (type == MutationType::set) {
+    created_names_.emplace(name);
+    return {};
+  }
+  const bool is_single = type == MutationType::clear;
+  const Bytes end = is_single ? get_key_after(name) : remove_prefix(value, kTenantMapPrefix);
+  if (name >= end) return {};
+  is_default_deleted_ |= is_single && name == kDefaultTenantName;
+  created_names_.erase(created_names_.lower_bound(name), created_names_.lower_bound(end));
+  cleared_names_.insert(name, end);
+  return {};
+}
+
+bool SpecialKeys::is_deleted(BytesView name) const {
+  return cleared_names_.contains(name) && !created_names_.contains(name) &&
+         (name != kDefaultTenantName || is_default_deleted_);
+}
+
+Task<Result<std::optional<Bytes>>> SpecialKeys::read_key(SpecialKeys keys, FDBDatabase& database,
+                                                         Bytes key) {
+  if (key == "\xff\xff/connection_string") co_return database.cluster_file.to_string();
+  if (key == "\xff\xff/cluster_file_path") co_return database.cluster_file_path;
+  if (!key.starts_with(kTenantMapPrefix)) {
+    co_return make_no_module_error(ErrorCode::special_keys_no_module_found, key);
+  }
+  const Bytes name = key.substr(kTenantMapPrefix.size());
+  if (keys.created_names_.contains(name)) co_return Bytes();
+  if (keys.is_deleted(name)) co_return std::nullopt;
+  const Result<std::vector<TenantInfo>> tenants =
+      co_await database.database->list_tenants(make_single_key_range(name));
+  CIRRUS_CO_RETURN_IF_ERROR(tenants);
+  if (tenants->empty()) co_return std::nullopt;
+  co_return describe_tenant(tenants->front());
+}
+
+Task<Result<RangeResult>> SpecialKeys::read_range(SpecialKeys keys, Database& database,
+                                                  SelectedRange range) {
+  if (range.begin.key > kTenantMapEnd || range.end.key < kTenantMapPrefix) {
+    co_return make_no_module_error(ErrorCode::special_keys_no_module_found, range.begin.key);
+  }
+  const Result<std::vector<TenantInfo>> tenants =
+      co_await database.list_tenants(get_suffix_range(range, kTenantMapPrefix));
+  CIRRUS_CO_RETURN_IF_ERROR(tenants);
+  Rows rows;
+  for (const Bytes& name : keys.created_names_) rows[concatenate(kTenantMapPrefix, name)];
+  for (const TenantInfo& tenant : *tenants) {
+    if (tenant.name == kDefaultTenantName || keys.is_deleted(tenant.name)) continue;
+    rows.emplace(concatenate(kTenantMapPrefix, tenant.name), describe_tenant(tenant));
+  }
+  co_return select_rows(rows, range);
+}
+
+Task<Status> SpecialKeys::change_tenants(SpecialKeys keys, Database& database) {
+  TenantChanges changes{.created_names = {keys.created_names_.begin(), keys.created_names_.end()},
+                        .is_strict = false};
+  const KeyRangeList cleared_ranges = keys.cleared_names_.to_list();
+  for (const KeyRangeView& range : cleared_ranges) {
+    const Result<std::vector<TenantInfo>> tenants =
+        co_await database.list_tenants({Bytes(range.begin), Bytes(range.end)});
+    CIRRUS_CO_RETURN_IF_ERROR(tenants);
+    for (const TenantInfo& tenant : *tenants) {
+      if (keys.is_deleted(tenant.name)) changes.deleted_names.push_back(tenant.name);
+    }
+  }
+  co_return co_await database.change_tenants(std::move(changes));
+}
+
+bool is_shard_boundary_range(const SelectedRange& range) {
+  return range.begin.key.starts_with(kShardBoundaryPrefix);
+}
+
+Task<Result<RangeResult>> read_shard_boundaries(Transaction& transaction, SelectedRange range) {
+  // With chunks larger than any shard, the split points are the shard boundaries.
+  Result<std::vector<Bytes>> boundaries = co_await transaction.get_range_split_points(
+      {{}, Bytes(kUserKeyEnd)}, std::numeric_limits<int64_t>::max());
+  CIRRUS_CO_RETURN_IF_ERROR(boundaries);
+  boundaries->pop_back();
+  Rows rows;
+  for (const Bytes& key : *boundaries) rows[concatenate(kShardBoundaryPrefix, key)];
+  co_return select_rows(rows, range);
+}
+
+}  // namespace cirrus::c_api

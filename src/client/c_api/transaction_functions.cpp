@@ -1,0 +1,272 @@
+// The transaction functions of the C ABI. Each copies its arguments into a command.
+
+#include "client/c_api/transaction_handle.h"
+
+using namespace cirrus;
+using namespace cirrus::c_api;
+
+namespace {
+
+Instant read_clock() { return std::chrono::steady_clock::now(); }
+
+Isolation to_isolation(fdb_bool_t is_snapshot) {
+  return is_snapshot != 0 ? Isolation::snapshot : Isolation::serializable;
+}
+
+void post_mutation(FDBTransaction* transaction, MutationType type, BytesView key, BytesView value) {
+  get_network_thread().post(
+      Urgency::deferred,
+      [transaction, type](BytesView key_copy, BytesView value_copy) {
+        transaction->add_mutation({type, key_copy, value_copy});
+      },
+      key, value);
+}
+
+// Returns the most bytes that one call returns in `mode`, or 0 for no limit.
+Result<uint32_t> get_mode_byte_limit(FDBStreamingMode mode, int iteration) {
+  constexpr int kMaxDoublings = 7;
+  switch (mode) {
+    case FDB_STREAMING_MODE_EXACT:
+      return 0;
+    case FDB_STREAMING_MODE_SMALL:
+      return 256;
+    case FDB_STREAMING_MODE_MEDIUM:
+      return kKibibyte;
+    case FDB_STREAMING_MODE_LARGE:
+      return 4 * kKibibyte;
+    case FDB_STREAMING_MODE_SERIAL:
+    case FDB_STREAMING_MODE_WANT_ALL:
+      return 512 * kKibibyte;
+    case FDB_STREAMING_MODE_ITERATOR:
+      if (iteration > 0) return 4 * kKibibyte << std::min(iteration - 1, kMaxDoublings);
+  }
+  return Error{ErrorCode::client_invalid_operation, {}};
+}
+
+Result<RangeOptions> make_range_limits(int row_limit, int byte_limit, FDBStreamingMode mode,
+                                       int iteration) {
+  // FoundationDB takes -1 for no limit, too.
+  if (row_limit < -1 || byte_limit < -1) return Error{ErrorCode::range_limits_invalid, {}};
+  RangeOptions options{static_cast<uint32_t>(std::max(row_limit, 0)),
+                       static_cast<uint32_t>(std::max(byte_limit, 0))};
+  if (mode == FDB_STREAMING_MODE_EXACT && options.row_limit == 0 && options.byte_limit == 0) {
+    return Error{ErrorCode::exact_mode_without_limits, {}};
+  }
+  const Result<uint32_t> mode_limit = get_mode_byte_limit(mode, iteration);
+  CIRRUS_RETURN_IF_ERROR(mode_limit);
+  if (options.byte_limit == 0 || (*mode_limit != 0 && *mode_limit < options.byte_limit)) {
+    options.byte_limit = *mode_limit;
+  }
+  return options;
+}
+
+Task<Result<uint64_t>> get_approximate_size(Transaction& transaction) {
+  co_return transaction.get_approximate_size();
+}
+
+}  // namespace
+
+fdb_error_t fdb_database_create_transaction(FDBDatabase* database, FDBTransaction** transaction) {
+  auto* handle = *transaction = new FDBTransaction;
+  get_network_thread().post(Urgency::deferred, [=, now = read_clock()](BytesView, BytesView) {
+    handle->open(*database, database->database->get_default_tenant(), now);
+  });
+  return 0;
+}
+
+fdb_error_t fdb_tenant_create_transaction(FDBTenant* tenant, FDBTransaction** transaction) {
+  auto* handle = *transaction = new FDBTransaction;
+  get_network_thread().post(Urgency::deferred, [=, now = read_clock()](BytesView, BytesView) {
+    handle->open(*tenant->database, *tenant->tenant, now);
+  });
+  return 0;
+}
+
+void fdb_transaction_destroy(FDBTransaction* transaction) {
+  get_network_thread().post(transaction->get_urgency(), [=](BytesView, BytesView) {
+    transaction->get_transaction().cancel();
+    transaction->release_application_reference();
+  });
+}
+
+void fdb_transaction_cancel(FDBTransaction* transaction) {
+  get_network_thread().post(transaction->get_urgency(),
+                            [=](BytesView, BytesView) { transaction->get_transaction().cancel(); });
+}
+
+void fdb_transaction_reset(FDBTransaction* transaction) {
+  transaction->clear_committed_version();
+  get_network_thread().post(
+      transaction->get_urgency(),
+      [=, now = read_clock()](BytesView, BytesView) { transaction->reset(now); });
+}
+
+fdb_error_t fdb_transaction_set_option(FDBTransaction* transaction, FDBTransactionOption option,
+                                       const uint8_t* value, int value_length) {
+  // Whether an earlier timeout has expired depends on when its replacement runs.
+  get_network_thread().post(
+      option == FDB_TR_OPTION_TIMEOUT ? Urgency::immediate : Urgency::deferred,
+      [=](BytesView copy, BytesView) { transaction->set_option(option, copy); },
+      to_view(value, value_length));
+  return 0;
+}
+
+void fdb_transaction_set_read_version(FDBTransaction* transaction, int64_t version) {
+  get_network_thread().post(Urgency::deferred, [=](BytesView, BytesView) {
+    transaction->get_transaction().set_read_version(version);
+  });
+}
+
+FDBFuture* fdb_transaction_get_read_version(FDBTransaction* transaction) {
+  return transaction->start_operation(
+      [=](BytesView, BytesView) { return transaction->get_transaction().get_read_version(); });
+}
+
+FDBFuture* fdb_transaction_get(FDBTransaction* transaction, const uint8_t* key, int key_length,
+                               fdb_bool_t is_snapshot) {
+  return transaction->start_operation(
+      [=](BytesView copy, BytesView) { return transaction->get(copy, to_isolation(is_snapshot)); },
+      to_view(key, key_length));
+}
+
+FDBFuture* fdb_transaction_get_key(FDBTransaction* transaction, const uint8_t* key, int key_length,
+                                   fdb_bool_t or_equal, int offset, fdb_bool_t is_snapshot) {
+  return transaction->start_operation(
+      [=](BytesView copy, BytesView) {
+        return transaction->get_key({Bytes(copy), or_equal != 0, offset},
+                                    to_isolation(is_snapshot));
+      },
+      to_view(key, key_length));
+}
+
+FDBFuture* fdb_transaction_get_range(FDBTransaction* transaction, const uint8_t* begin_key,
+                                     int begin_length, fdb_bool_t begin_or_equal, int begin_offset,
+                                     const uint8_t* end_key, int end_length,
+                                     fdb_bool_t end_or_equal, int end_offset, int row_limit,
+                                     int byte_limit, FDBStreamingMode mode, int iteration,
+                                     fdb_bool_t is_snapshot, fdb_bool_t is_reverse) {
+  const Result<RangeOptions> limits = make_range_limits(row_limit, byte_limit, mode, iteration);
+  if (!limits.is_ok()) return FDBFuture::make_ready(limits.get_error());
+  const RangeOptions options{limits->row_limit, limits->byte_limit, is_reverse != 0,
+                             to_isolation(is_snapshot)};
+  return transaction->start_operation(
+      [=](BytesView begin, BytesView end) {
+        return transaction->get_range({{Bytes(begin), begin_or_equal != 0, begin_offset},
+                                       {Bytes(end), end_or_equal != 0, end_offset},
+                                       options});
+      },
+      to_view(begin_key, begin_length), to_view(end_key, end_length));
+}
+
+FDBFuture* fdb_transaction_get_addresses_for_key(FDBTransaction* transaction, const uint8_t* key,
+                                                 int key_length) {
+  return transaction->start_operation(
+      [=](BytesView copy, BytesView) {
+        return transaction->get_transaction().get_addresses(Bytes(copy));
+      },
+      to_view(key, key_length));
+}
+
+FDBFuture* fdb_transaction_get_estimated_range_size_bytes(FDBTransaction* transaction,
+                                                          const uint8_t* begin_key,
+                                                          int begin_length, const uint8_t* end_key,
+                                                          int end_length) {
+  return transaction->start_operation(
+      [=](BytesView begin, BytesView end) {
+        return transaction->get_transaction().estimate_range_size({Bytes(begin), Bytes(end)});
+      },
+      to_view(begin_key, begin_length), to_view(end_key, end_length));
+}
+
+FDBFuture* fdb_transaction_get_range_split_points(FDBTransaction* transaction,
+                                                  const uint8_t* begin_key, int begin_length,
+                                                  const uint8_t* end_key, int end_length,
+                                                  int64_t chunk_bytes) {
+  return transaction->start_operation(
+      [=](BytesView begin, BytesView end) {
+        return transaction->get_transaction().get_range_split_points(
+            {Bytes(begin), Bytes(end)}, std::max<int64_t>(chunk_bytes, 0));
+      },
+      to_view(begin_key, begin_length), to_view(end_key, end_length));
+}
+
+void fdb_transaction_set(FDBTransaction* transaction, const uint8_t* key, int key_length,
+                         const uint8_t* value, int value_length) {
+  post_mutation(transaction, MutationType::set, to_view(key, key_length),
+                to_view(value, value_length));
+}
+
+void fdb_transaction_clear(FDBTransaction* transaction, const uint8_t* key, int key_length) {
+  post_mutation(transaction, MutationType::clear, to_view(key, key_length), {});
+}
+
+void fdb_transaction_clear_range(FDBTransaction* transaction, const uint8_t* begin_key,
+                                 int begin_length, const uint8_t* end_key, int end_length) {
+  post_mutation(transaction, MutationType::clear_range, to_view(begin_key, begin_length),
+                to_view(end_key, end_length));
+}
+
+void fdb_transaction_atomic_op(FDBTransaction* transaction, const uint8_t* key, int key_length,
+                               const uint8_t* operand, int operand_length, FDBMutationType type) {
+  get_network_thread().post(
+      Urgency::deferred,
+      [=](BytesView key_copy, BytesView operand_copy) {
+        transaction->apply_atomic(type, key_copy, operand_copy);
+      },
+      to_view(key, key_length), to_view(operand, operand_length));
+}
+
+fdb_error_t fdb_transaction_add_conflict_range(FDBTransaction* transaction,
+                                               const uint8_t* begin_key, int begin_length,
+                                               const uint8_t* end_key, int end_length,
+                                               FDBConflictRangeType type) {
+  if (to_view(begin_key, begin_length) > to_view(end_key, end_length)) {
+    return to_number(ErrorCode::inverted_range);
+  }
+  if (type != FDB_CONFLICT_RANGE_TYPE_READ && type != FDB_CONFLICT_RANGE_TYPE_WRITE) {
+    return to_number(ErrorCode::client_invalid_operation);
+  }
+  get_network_thread().post(
+      Urgency::deferred,
+      [=](BytesView begin, BytesView end) {
+        Transaction& native = transaction->get_transaction();
+        const Status status = type == FDB_CONFLICT_RANGE_TYPE_READ
+                                  ? native.add_read_conflict_range(begin, end)
+                                  : native.add_write_conflict_range(begin, end);
+        if (!status.is_ok()) native.fail_attempt(status.get_error());
+      },
+      to_view(begin_key, begin_length), to_view(end_key, end_length));
+  return 0;
+}
+
+FDBFuture* fdb_transaction_watch(FDBTransaction* transaction, const uint8_t* key, int key_length) {
+  return transaction->start_operation(
+      [=](BytesView copy, BytesView) {
+        return transaction->get_transaction().watch(Bytes(copy)).wait_for_change();
+      },
+      to_view(key, key_length));
+}
+
+FDBFuture* fdb_transaction_get_approximate_size(FDBTransaction* transaction) {
+  return transaction->start_operation(
+      [=](BytesView, BytesView) { return get_approximate_size(transaction->get_transaction()); });
+}
+
+FDBFuture* fdb_transaction_commit(FDBTransaction* transaction) {
+  return transaction->start_operation([=](BytesView, BytesView) { return transaction->commit(); });
+}
+
+fdb_error_t fdb_transaction_get_committed_version(FDBTransaction* transaction, int64_t* version) {
+  *version = transaction->get_committed_version();
+  return 0;
+}
+
+FDBFuture* fdb_transaction_get_versionstamp(FDBTransaction* transaction) {
+  return transaction->start_operation(
+      [=](BytesView, BytesView) { return transaction->get_transaction().get_versionstamp(); });
+}
+
+FDBFuture* fdb_transaction_on_error(FDBTransaction* transaction, fdb_error_t error) {
+  return transaction->start_operation(
+      [=](BytesView, BytesView) { return transaction->on_error(to_error_code(error)); });
+}

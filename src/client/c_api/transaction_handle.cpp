@@ -1,0 +1,176 @@
+#include "client/c_api/transaction_handle.h"
+
+#include "client/c_api/option_values.h"
+
+using namespace cirrus;
+using namespace cirrus::c_api;
+
+namespace {
+
+// Runs work outside the transaction's keys, subject to its timeout and cancellation.
+template <typename Value>
+Task<Value> run_interruptibly(Transaction& transaction, Task<Value> task) {
+  std::optional<Value> result;
+  const Status status =
+      co_await transaction.run_interruptibly(store_result(std::move(task), result));
+  if (!result.has_value()) co_return status.get_error();
+  co_return *std::move(result);
+}
+
+Task<Result<std::optional<Bytes>>> read_absent_key() { co_return std::nullopt; }
+
+}  // namespace
+
+void FDB_transaction::open(FDBDatabase& database, Tenant tenant, Instant start_time) {
+  database_ = &database;
+  start_time_ = start_time;
+  transaction_.emplace(*database.database, std::move(tenant));
+  transaction_->set_timeout(transaction_->get_options().timeout, start_time);
+  begin_attempt();
+}
+
+void FDB_transaction::reset(Instant start_time) {
+  start_time_ = start_time;
+  transaction_->reset();
+  transaction_->set_timeout(transaction_->get_options().timeout, start_time);
+  begin_attempt();
+}
+
+void FDB_transaction::begin_attempt() {
+  attempt_ = {};
+  clear_committed_version();
+  add_snapshot_disable_count(database_->snapshot_read_your_writes_disable_count);
+}
+
+void FDB_transaction::add_snapshot_disable_count(int increment) {
+  attempt_.snapshot_read_your_writes_disable_count += increment;
+  transaction_->get_options().is_snapshot_read_your_writes =
+      attempt_.snapshot_read_your_writes_disable_count <= 0;
+}
+
+void FDB_transaction::set_option(FDBTransactionOption option, BytesView value) {
+  switch (option) {
+    case FDB_TR_OPTION_NEXT_WRITE_NO_WRITE_CONFLICT_RANGE:
+      return transaction_->skip_next_write_conflict();
+    case FDB_TR_OPTION_SPECIAL_KEY_SPACE_ENABLE_WRITES:
+      return attempt_.special_keys.enable_writes();
+    case FDB_TR_OPTION_SNAPSHOT_RYW_DISABLE:
+      return add_snapshot_disable_count(1);
+    case FDB_TR_OPTION_SNAPSHOT_RYW_ENABLE:
+      return add_snapshot_disable_count(-1);
+    case FDB_TR_OPTION_ACCESS_SYSTEM_KEYS:
+    case FDB_TR_OPTION_READ_SYSTEM_KEYS:
+      attempt_.can_read_system_keys = true;
+      return;
+    case FDB_TR_OPTION_READ_YOUR_WRITES_DISABLE:
+      if (!attempt_.has_reads && !attempt_.has_writes) break;
+      return transaction_->fail_attempt({ErrorCode::client_invalid_operation, {}});
+    default:
+      break;
+  }
+  TransactionOptions options = transaction_->get_options();
+  const Status status = apply_transaction_option(option, value, options);
+  if (!status.is_ok()) return transaction_->fail_attempt(status.get_error());
+  transaction_->set_timeout(options.timeout, start_time_);
+  transaction_->get_options() = options;
+}
+
+void FDB_transaction::add_mutation(const MutationView& mutation) {
+  const auto& [type, key, value] = mutation;
+  if (key.starts_with(kSpecialKeyPrefix) && (type != MutationType::clear_range || key <= value)) {
+    const Status status = attempt_.special_keys.add_mutation(mutation);
+    if (!status.is_ok()) transaction_->fail_attempt(status.get_error());
+    return;
+  }
+  attempt_.has_writes = true;
+  if (type == MutationType::set) return transaction_->set(key, value);
+  if (type == MutationType::clear) return transaction_->clear(key);
+  transaction_->clear_range(key, value);
+}
+
+void FDB_transaction::apply_atomic(FDBMutationType type, BytesView key, BytesView operand) {
+  constexpr int kFourByteOffsetVersion = 520;
+  attempt_.has_writes = true;
+  const auto native_type = static_cast<MutationType>(type);
+  if (static_cast<int>(native_type) != type) {
+    return transaction_->fail_attempt({ErrorCode::invalid_mutation_type, {}});
+  }
+  if (get_api_version() < kFourByteOffsetVersion) {
+    // A key then had a 2-byte offset, and a value had its versionstamp at the start.
+    if (native_type == MutationType::set_versionstamped_key) {
+      return transaction_->apply_atomic(native_type, concatenate(key, Bytes(2, '\0')), operand);
+    }
+    if (native_type == MutationType::set_versionstamped_value) {
+      return transaction_->apply_atomic(native_type, key, concatenate(operand, Bytes(4, '\0')));
+    }
+  }
+  transaction_->apply_atomic(native_type, key, operand);
+}
+
+Task<Result<std::optional<Bytes>>> FDB_transaction::get(BytesView key, Isolation isolation) {
+  if (key.starts_with(kSpecialKeyPrefix)) {
+    return run_interruptibly(*transaction_, attempt_.special_keys.get(*database_, key));
+  }
+  attempt_.has_reads = true;
+  if (attempt_.can_read_system_keys && key >= kUserKeyEnd && key != kMetadataVersionKey) {
+    return run_interruptibly(*transaction_, read_absent_key());
+  }
+  return transaction_->get(Bytes(key), isolation);
+}
+
+Task<Result<Bytes>> FDB_transaction::get_key(KeySelector selector, Isolation isolation) {
+  attempt_.has_reads = true;
+  limit_to_user_keys(selector);
+  return transaction_->get_key(std::move(selector), isolation);
+}
+
+Task<Result<RangeResult>> FDB_transaction::get_range(SelectedRange range) {
+  if (range.begin.key.starts_with(kSpecialKeyPrefix) &&
+      range.end.key.starts_with(kSpecialKeyPrefix)) {
+    return run_interruptibly(
+        *transaction_, attempt_.special_keys.get_range(*database_->database, std::move(range)));
+  }
+  attempt_.has_reads = true;
+  if (attempt_.can_read_system_keys && is_shard_boundary_range(range)) {
+    return read_shard_boundaries(*transaction_, std::move(range));
+  }
+  limit_to_user_keys(range.begin);
+  limit_to_user_keys(range.end);
+  return transaction_->get_range(std::move(range.begin), std::move(range.end), range.options);
+}
+
+void FDB_transaction::limit_to_user_keys(KeySelector& selector) const {
+  if (attempt_.can_read_system_keys && selector.key > kUserKeyEnd &&
+      selector.key <= kSpecialKeyPrefix) {
+    selector.key = kUserKeyEnd;
+  }
+}
+
+Task<Status> FDB_transaction::commit() {
+  if (attempt_.special_keys.has_writes()) {
+    // Tenant changes bypass the commit proxies, so they cannot be atomic with other writes.
+    if (attempt_.has_writes) transaction_->fail_attempt({ErrorCode::unsupported_operation, {}});
+    const Status status = co_await run_interruptibly(
+        *transaction_, attempt_.special_keys.commit(*database_->database));
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  const Status status = co_await transaction_->commit();
+  if (const std::optional<CommitPosition> position = transaction_->get_commit_position()) {
+    committed_version_ = position->version;
+  }
+  co_return status;
+}
+
+Task<Status> FDB_transaction::on_error(ErrorCode code) {
+  const Status status = co_await transaction_->on_error({code, {}});
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  // Only these three options persist across attempts.
+  TransactionOptions& options = transaction_->get_options();
+  const TransactionOptions previous =
+      std::exchange(options, database_->database->get_options().transaction);
+  options.timeout = previous.timeout;
+  options.retry_limit = previous.retry_limit;
+  options.max_retry_delay = previous.max_retry_delay;
+  begin_attempt();
+  co_return Status();
+}

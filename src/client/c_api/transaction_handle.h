@@ -1,0 +1,52 @@
+#pragma once
+
+#include "client/c_api/special_keys.h"
+
+// Adds to a native Transaction what only the C ABI has: numbered options, special keys and old
+// API versions. Apart from the two committed version functions, it is for the network thread only.
+struct FDB_transaction : cirrus::c_api::Handle {  // NOLINT(readability-identifier-naming)
+ public:
+  // `start_time` is that of the application's call, from which the timeout counts.
+  void open(FDBDatabase& database, cirrus::Tenant tenant, cirrus::Instant start_time);
+  void reset(cirrus::Instant start_time);
+  void set_option(FDBTransactionOption option, cirrus::BytesView value);
+  void add_mutation(const cirrus::MutationView& mutation);
+  void apply_atomic(FDBMutationType type, cirrus::BytesView key, cirrus::BytesView operand);
+
+  cirrus::Transaction& get_transaction() { return *transaction_; }
+
+  cirrus::Task<cirrus::Result<std::optional<cirrus::Bytes>>> get(cirrus::BytesView key,
+                                                                 cirrus::Isolation isolation);
+  cirrus::Task<cirrus::Result<cirrus::Bytes>> get_key(cirrus::KeySelector selector,
+                                                      cirrus::Isolation isolation);
+  cirrus::Task<cirrus::Result<cirrus::RangeResult>> get_range(cirrus::c_api::SelectedRange range);
+  cirrus::Task<cirrus::Status> commit();
+  cirrus::Task<cirrus::Status> on_error(cirrus::ErrorCode code);
+
+  int64_t get_committed_version() const { return committed_version_; }
+  void clear_committed_version() { committed_version_ = kNoVersion; }
+
+ private:
+  static constexpr int64_t kNoVersion = -1;
+
+  // What on_error() and reset() discard.
+  struct AttemptState {
+    cirrus::c_api::SpecialKeys special_keys;
+    int snapshot_read_your_writes_disable_count = 0;
+    bool can_read_system_keys = false;
+    bool has_reads = false;
+    bool has_writes = false;
+  };
+
+  void begin_attempt();
+  void add_snapshot_disable_count(int increment);
+
+  // The system keys hold no data, so a permitted selector among them stops at their begin.
+  void limit_to_user_keys(cirrus::KeySelector& selector) const;
+
+  boost::intrusive_ptr<FDBDatabase> database_;
+  std::optional<cirrus::Transaction> transaction_;
+  cirrus::Instant start_time_;
+  AttemptState attempt_;
+  std::atomic<int64_t> committed_version_ = kNoVersion;
+};
