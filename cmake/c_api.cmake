@@ -6,7 +6,7 @@ set(c_api_exports ${PROJECT_SOURCE_DIR}/src/client/c_api/exports.map)
 add_library(fdb_c SHARED ${c_api_sources})
 target_include_directories(fdb_c PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_definitions(fdb_c PRIVATE CIRRUS_VERSION="${PROJECT_VERSION}")
-target_link_libraries(fdb_c PRIVATE cirrus_client absl::strings)
+target_link_libraries(fdb_c PRIVATE cirrus_client)
 # The network thread may outlive a dlclose(), so the library is never unloaded.
 target_link_options(fdb_c PRIVATE LINKER:--version-script=${c_api_exports} LINKER:--as-needed
                     LINKER:-Bsymbolic LINKER:-z,nodelete)

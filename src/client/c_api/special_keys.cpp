@@ -1,7 +1,6 @@
 #include "client/c_api/special_keys.h"
 
-#include <absl/strings/escaping.h>
-
+#include <boost/beast/core/detail/base64.hpp>
 #include <limits>
 #include <nlohmann/json.hpp>
 
@@ -49,12 +48,19 @@ RangeResult select_rows(const Rows& rows, const SelectedRange& range) {
   return result;
 }
 
+std::string encode_base64(BytesView bytes) {
+  namespace base64 = boost::beast::detail::base64;
+  std::string text(base64::encoded_size(bytes.size()), '\0');
+  base64::encode(text.data(), bytes.data(), bytes.size());
+  return text;
+}
+
 Bytes describe_tenant(const TenantInfo& tenant) {
   // The id is the tenant's number: reversing the bits is its own inverse.
   const nlohmann::json description{{"id", make_tenant_id(tenant.id)},
                                    {"name",
                                     {{"printable", escape_bytes(tenant.name, kMaxTenantNameBytes)},
-                                     {"base64", absl::Base64Escape(tenant.name)}}},
+                                     {"base64", encode_base64(tenant.name)}}},
                                    {"lock_state", "unlocked"}};
   return description.dump();
 }
