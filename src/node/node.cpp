@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "cluster/link_service.h"
 #include "node/cluster_membership.h"
 #include "node/controller_host.h"
 #include "node/controller_session.h"
@@ -31,6 +32,7 @@ class Node {
         elector_(transport, info_.address, options.cluster_file.coordinators,
                  options.roles.coordinator.election_lease),
         role_host_(context_, options.roles, identity.newest_generation),
+        link_service_(transport),
         service_(transport, kNodeService) {}
 
   Task<Error> run(NodeIdentity identity) {
@@ -135,6 +137,7 @@ class Node {
   RoleHost role_host_;
   std::optional<ControllerHost> controller_host_;
   std::optional<ControllerSession> session_;
+  LinkService link_service_;
   rpc::Service service_;
 };
 
@@ -146,15 +149,15 @@ struct OpenedDisk {
 Future<Result<OpenedDisk>> open_disk(Runtime& runtime, const std::string& cluster_id) {
   Disk& disk = runtime.get_disk();
   const NodeId unused_node_id = draw_identifier(runtime.get_random());
-  return disk.run(DiskLane::control,
-                  [&file_system = disk.get_file_system(), cluster_id,
-                   unused_node_id]() -> Result<OpenedDisk> {
-                    auto loaded = load_identity(file_system, cluster_id, unused_node_id);
-                    CIRRUS_RETURN_IF_ERROR(loaded);
-                    const Result<DiskSpace> space = file_system.get_space();
-                    CIRRUS_RETURN_IF_ERROR(space);
-                    return OpenedDisk{*std::move(loaded), *space};
-                  });
+  return disk.run(
+      DiskLane::control,
+      [&file_system = disk.get_file_system(), cluster_id, unused_node_id]() -> Result<OpenedDisk> {
+        auto loaded = load_identity(file_system, cluster_id, unused_node_id);
+        CIRRUS_RETURN_IF_ERROR(loaded);
+        const Result<DiskSpace> space = file_system.get_space();
+        CIRRUS_RETURN_IF_ERROR(space);
+        return OpenedDisk{*std::move(loaded), *space};
+      });
 }
 
 }  // namespace

@@ -1,0 +1,110 @@
+#include "node/node_identity.h"
+
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "runtime/checked_file.h"
+#include "unit/coordination/coordinator_world.h"
+
+namespace cirrus::simulator {
+namespace {
+
+using node::load_identity;
+using node::NodeIdentity;
+
+class Identity : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(load_identity(files_, "first", joined_.node_id).is_ok());
+    ASSERT_TRUE(node::store_identity(files_, joined_).is_ok());
+    ASSERT_TRUE(files_.create_directory("storage").is_ok());
+    ASSERT_TRUE(replace_file(files_, "storage/data", "rows").is_ok());
+  }
+
+  void overwrite(const std::string& path, BytesView content) {
+    ASSERT_TRUE(replace_file(files_, path, content).is_ok());
+  }
+
+  const NodeIdentity joined_{"first", 100, 5, 9};
+  DiskDevice device_;
+  SimulatedFileSystem files_{device_};
+};
+
+TEST_F(Identity, EachCopyRepairsTheOther) {
+  for (const char* name : {"identity", "identity.copy", "identity"}) {
+    overwrite(name, "damaged");
+    EXPECT_EQ(load_identity(files_, "first", 200)->identity, joined_);
+  }
+  EXPECT_NE(device_.image.find("storage/data"), nullptr);
+}
+
+TEST_F(Identity, DataWithoutAnIdentityIsQuarantined) {
+  overwrite("identity", "");
+  overwrite("identity.copy", "damaged");
+  overwrite("notes.txt", "an operator's file");
+  const auto loaded = load_identity(files_, "first", 200);
+  EXPECT_EQ(loaded->identity, (NodeIdentity{"first", 200}));
+  EXPECT_EQ(device_.image.find("storage"), nullptr);
+  EXPECT_NE(device_.image.find(loaded->quarantine_directory + "/storage/data"), nullptr);
+  EXPECT_NE(device_.image.find("notes.txt"), nullptr);
+}
+
+TEST_F(Identity, PowerLossDuringQuarantineNeverGivesOldDataANewIdentity) {
+  overwrite("identity", "");
+  overwrite("identity.copy", "");
+  const DiskImage damaged_image = device_.image.clone();
+  Random random(1);
+  for (uint64_t attempt = 0; attempt < 400; ++attempt) {
+    device_.image = damaged_image.clone();
+    SimulatedFileSystem interrupted(device_);
+    interrupted.disconnect_after(attempt % 40);
+    static_cast<void>(load_identity(interrupted, "first", 200));
+    device_.image.lose_power(PowerLossModel::draw(random), random);
+
+    ASSERT_TRUE(load_identity(files_, "first", 300).is_ok());
+    ASSERT_EQ(device_.image.find("storage"), nullptr);
+    ASSERT_EQ(std::ranges::count_if(device_.image.list_files(),
+                                    [](const auto& path) { return path.ends_with("/data"); }),
+              1);
+  }
+}
+
+TEST_F(Identity, OtherClusterIdIsRefusedOnceTheNodeHasJoined) {
+  EXPECT_TRUE(load_identity(files_, "second", 200).has_error(ErrorCode::wrong_cluster));
+  ASSERT_TRUE(node::store_identity(files_, {"first", 100}).is_ok());
+  EXPECT_EQ(load_identity(files_, "second", 200)->identity, (NodeIdentity{"second", 100}));
+}
+
+TEST_F(Identity, NewerFormatIsRefusedAndKept) {
+  Bytes content;
+  Writer(content).write_fixed(compute_checksum("payload", kDiskFormatVersion + 1));
+  Writer(content).write_fixed(kDiskFormatVersion + 1);
+  overwrite("identity", content + "payload");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_TRUE(load_identity(files_, "first", 200).has_error(ErrorCode::unsupported_format));
+  }
+}
+
+TEST(NodeInstance, DiskOfADeletedClusterDoesNotJoinItsSuccessor) {
+  CoordinatorWorld test(1, 3, 3);
+  ASSERT_TRUE(test.create_cluster().is_ok());
+  const DiskImage first_instance_disk = test.get_node(0).snapshot_disk();
+  for (Process* node : test.nodes) node->crash();
+  for (Process* node : test.nodes) {
+    node->wipe_disk();
+    node->restart();
+  }
+  test.world.run_for(100ms);
+  ASSERT_TRUE(test.create_cluster().is_ok());
+
+  test.get_node(0).crash();
+  test.get_node(0).restore_disk(first_instance_disk);
+  test.get_node(0).restart();
+  test.world.run_for(2s);
+  ASSERT_TRUE(test.get_node(0).get_exit_error().has_value());
+  EXPECT_EQ(test.get_node(0).get_exit_error()->code, ErrorCode::wrong_cluster);
+  EXPECT_TRUE(test.append(test.add_client(), 1).is_ok());
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
