@@ -2,6 +2,7 @@
 
 #include "client/transaction.h"
 #include "runtime/task_group.h"
+#include "workloads/full_disk.h"
 
 namespace cirrus {
 namespace {
@@ -32,12 +33,20 @@ Task<Status> apply_mutation(Transaction& transaction, const Bytes& key, Mutation
   co_return Status();
 }
 
+template <typename Body>
+Task<Status> run_in_tenant(Database& database, Body body) {
+  return retry_while_disk_full([&database, body] {
+    return run_transaction(database, database.open_tenant(kTenantName), body);
+  });
+}
+
 class Watches final : public Workload {
  public:
   explicit Watches(uint64_t seed) : random_(seed) {}
 
   Task<> set_up(Runtime&, Database& database) override {
-    report_failure(co_await database.create_tenant(Bytes(kTenantName)));
+    report_failure(
+        co_await apply_tenant_changes(database, {.created_names = {Bytes(kTenantName)}}));
   }
 
   Task<> run_client(Runtime& runtime, Database& database) override {
@@ -63,9 +72,9 @@ class Watches final : public Workload {
   Task<Status> watch_and_change(Database& database, Bytes key) {
     const bool is_read = random_.draw_boolean();
     std::optional<Watch> watch;
-    Status status = co_await run_transaction(
-        database, database.open_tenant(kTenantName),
-        [&](Transaction& transaction) { return start_watch(transaction, key, is_read, watch); });
+    Status status = co_await run_in_tenant(database, [&](Transaction& transaction) {
+      return start_watch(transaction, key, is_read, watch);
+    });
     CIRRUS_CO_RETURN_IF_ERROR(status);
     bool is_change_submitted = false;
     TaskGroup waiter(database.get_runtime().get_scheduler());
@@ -85,9 +94,8 @@ class Watches final : public Workload {
   }
 
   Task<Status> mutate_key(Database& database, const Bytes& key, MutationType type) {
-    const Status status = co_await run_transaction(
-        database, database.open_tenant(kTenantName),
-        [&](Transaction& transaction) { return apply_mutation(transaction, key, type); });
+    const Status status = co_await run_in_tenant(
+        database, [&](Transaction& transaction) { return apply_mutation(transaction, key, type); });
     if (status.is_ok()) ++commit_count_;
     co_return status;
   }

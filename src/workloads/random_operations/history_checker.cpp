@@ -55,7 +55,7 @@ void check_real_time_order(const Attempt& attempt, Violations& violations) {
 
 bool is_limit_reached(const Operation& read) {
   size_t byte_count = 0;
-  for (const Row& row : read.result->rows) byte_count += row.key.size() + row.value.size();
+  for (const Row& row : read.result->rows) byte_count += get_row_bytes(row);
   return (read.row_limit != 0 && read.result->rows.size() == read.row_limit) ||
          (read.byte_limit != 0 && byte_count >= read.byte_limit);
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "workloads/full_disk.h"
 #include "workloads/random_operations/attempt_runner.h"
 #include "workloads/random_operations/history_checker.h"
 #include "workloads/random_operations/operation_generator.h"
@@ -56,7 +57,7 @@ class RandomOperations final : public Workload {
   Task<> set_up(Runtime&, Database& database) override {
     TenantChanges changes;
     for (const TenantState& tenant : tenants_) changes.created_names.push_back(tenant.name);
-    report_failure("creating the tenants", co_await database.change_tenants(changes));
+    report_failure("creating the tenants", co_await apply_tenant_changes(database, changes));
     for (TenantState& tenant : tenants_) {
       const TransactionPlan plan = make_plan(tenant, generator_.draw_initial_data());
       report_failure("loading a tenant", co_await run_plan(database, tenant, plan));
@@ -115,7 +116,7 @@ class RandomOperations final : public Workload {
       tenant.is_deleted = false;
       ++tenant.creation_count;
       const TenantChanges creation{.created_names = {tenant.name}, .is_strict = false};
-      report_failure("creating a tenant", co_await database.change_tenants(creation));
+      report_failure("creating a tenant", co_await apply_tenant_changes(database, creation));
       co_await sleep_for(random_.draw_duration(0ms, 3s));
       co_await try_delete_tenant(database, tenant);
       co_await sleep_for(random_.draw_duration(0ms, 1s));
@@ -134,7 +135,7 @@ class RandomOperations final : public Workload {
       if (!is_expected_result(status, tenant, plan)) report_failure("emptying a tenant", status);
     }
     const TenantChanges deletion{.deleted_names = {tenant.name}, .is_strict = false};
-    const Status status = co_await database.change_tenants(deletion);
+    const Status status = co_await apply_tenant_changes(database, deletion);
     tenant.is_deleted = status.is_ok();
     if (!status.has_error(ErrorCode::tenant_not_empty)) report_failure("deleting a tenant", status);
   }
@@ -182,7 +183,7 @@ class RandomOperations final : public Workload {
     while (true) {
       Status status = co_await run_attempt(database.get_runtime(), transaction, tenant, plan);
       if (status.is_ok() || status.has_error(ErrorCode::commit_unknown_result)) co_return status;
-      status = co_await transaction.on_error(status.get_error());
+      status = co_await prepare_retry(transaction, status.get_error());
       CIRRUS_CO_RETURN_IF_ERROR(status);
     }
   }
@@ -245,6 +246,8 @@ class RandomOperations final : public Workload {
         return true;
       case ErrorCode::transaction_timed_out:
         return plan.options.timeout != kNoTimeout;
+      case ErrorCode::version_invalid:
+        return plan.attempt.is_read_version_set;
       case ErrorCode::tenant_not_found:
         return tenant.is_transient || plan.attempt.is_read_version_set;
       default:

@@ -130,7 +130,7 @@ ReadResult SerialModel::read_range(const Operation& operation) const {
   while (begin != end) {
     const auto& [key, value] = operation.is_reverse ? *--end : *begin++;
     result.rows.push_back({key, value});
-    byte_count += key.size() + value.size();
+    byte_count += get_row_bytes(result.rows.back());
     if (result.rows.size() == operation.row_limit) break;
     if (operation.byte_limit != 0 && byte_count >= operation.byte_limit) break;
   }
@@ -148,6 +148,13 @@ void SerialModel::write_value(const Bytes& key, std::optional<Bytes> value) {
   undo_log_.emplace_back(key, find_value(key));
   rows_.erase(key);
   if (value) rows_.emplace(key, *std::move(value));
+}
+
+size_t get_row_bytes(const Row& row) {
+  const auto add_length = [](size_t size) {
+    return size + (size < 128 ? 1 : size < 16384 ? 2 : 3);
+  };
+  return add_length(row.key.size()) + add_length(row.value.size());
 }
 
 KeyRange get_written_range(const Operation& operation, BytesView versionstamp) {

@@ -35,6 +35,9 @@ class SerialModel {
   std::vector<std::pair<Bytes, std::optional<Bytes>>> undo_log_;
 };
 
+// What a row counts towards a byte limit: its key and value, each with a base-128 length.
+size_t get_row_bytes(const Row& row);
+
 // Returns the keys for which a mutation or an explicit write conflict range causes conflicts.
 KeyRange get_written_range(const Operation& operation, BytesView versionstamp);
 

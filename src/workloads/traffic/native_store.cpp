@@ -2,6 +2,7 @@
 
 #include "client/transaction.h"
 #include "runtime/task_group.h"
+#include "workloads/full_disk.h"
 
 namespace cirrus::traffic {
 namespace {
@@ -50,7 +51,9 @@ class NativeSession final : public Session {
   }
 
   Task<Status> commit() override { return transaction_->commit(); }
-  Task<Status> on_error(Error error) override { return transaction_->on_error(std::move(error)); }
+  Task<Status> on_error(Error error) override {
+    return prepare_retry(*transaction_, std::move(error));
+  }
 
  private:
   Task<> read_value(const Bytes& key, std::optional<Bytes>& value) {
@@ -86,7 +89,7 @@ Task<Status> NativeStore::create_tenants() {
     while (index < tenants_.size() && changes.created_names.size() < kTenantsPerRequest) {
       changes.created_names.push_back(tenants_[index++].get_name());
     }
-    const Status status = co_await database_.change_tenants(std::move(changes));
+    const Status status = co_await apply_tenant_changes(database_, std::move(changes));
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   co_return Status();

@@ -21,7 +21,6 @@ class TableClient final : public TrafficClient {
     const uint32_t tenant = tenant_popularity_.draw_rank(access_.get_random());
     access_.select_tenant(tenant);
     kind_ = draw_kind();
-    indexes_.clear();
     draw_keys();
     return {tenant, kind_ >= TransactionKind::rewrite_sessions};
   }
@@ -37,6 +36,7 @@ class TableClient final : public TrafficClient {
       case TransactionKind::scan_sessions:
         return sections_.scan(layout.sessions, range_, table_.options.is_scan_reverse);
       case TransactionKind::rewrite_sessions:
+        if (table_.options.is_redrawing_keys) draw_keys();
         return sections_.rewrite(layout.sessions, indexes_, table_.options.conflict_range_count);
       case TransactionKind::write_sessions_blindly:
         return sections_.write_blindly(layout.sessions, indexes_);
@@ -73,6 +73,7 @@ class TableClient final : public TrafficClient {
   void draw_keys() {
     const TenantLayout& layout = access_.get_layout();
     Random& random = access_.get_random();
+    indexes_.clear();
     switch (kind_) {
       case TransactionKind::read_session:
         return indexes_.push_back(layout.sessions.popularity.draw_index(random));

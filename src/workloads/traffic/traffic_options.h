@@ -51,6 +51,8 @@ struct TrafficOptions {
   uint32_t conflict_range_count = 0;
   // Sequential keys are cleared in ranges of this many. 0 means never.
   uint32_t clear_key_count = 0;
+  // Whether each retry of a rewrite draws other sessions.
+  bool is_redrawing_keys = false;
 
   // Where list-append writes its history, if not empty.
   std::string history_path;

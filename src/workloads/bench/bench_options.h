@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster_file.h"
+#include "rpc/transport.h"
+#include "workloads/bench/library_store.h"
+#include "workloads/traffic/load_generator.h"
+#include "workloads/traffic/traffic_options.h"
+
+namespace cirrus::bench {
+
+// One workload, and the client processes that run it.
+struct JobOptions {
+  std::string workload_name;
+  traffic::TrafficOptions traffic;
+  traffic::LoadOptions load;  // Totals over all threads.
+  uint32_t process_count = 1;
+  uint32_t threads_per_process = 1;
+  bool is_timing_operations = false;
+
+  uint32_t get_worker_count() const { return process_count * threads_per_process; }
+};
+
+struct BenchOptions {
+  // The first job is the measured one; the others are its neighbors.
+  std::vector<JobOptions> jobs;
+
+  // Absent if the cluster is not CirrusKV.
+  std::optional<ClusterFile> cluster_file;
+  rpc::TransportOptions transport;
+
+  // Empty for the native client.
+  std::string library_path;
+  std::string cluster_file_path;
+  KeyMode key_mode = KeyMode::tenants;
+
+  // If not empty, server CPU time is that of these local processes.
+  std::vector<int> server_process_ids;
+
+  Duration warmup = 2s;
+  Duration duration = 10s;
+  // Fails the run if preparing, draining or auditing makes no progress for this long.
+  Duration stall_timeout = 120s;
+  bool is_audited = true;
+  bool is_printing_progress = true;
+};
+
+}  // namespace cirrus::bench

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "client/transaction.h"
+
+namespace cirrus {
+
+// A commit that fails with disk_full has not applied, and on_error() does not retry it. Workloads
+// wait for space instead, since faults fill disks temporarily.
+inline constexpr Duration kFullDiskRetryDelay = 300ms;
+
+// As Transaction::on_error(), but it also retries disk_full.
+inline Task<Status> prepare_retry(Transaction& transaction, Error error) {
+  if (error.code == ErrorCode::disk_full) {
+    co_await sleep_for(kFullDiskRetryDelay);
+    error.code = ErrorCode::server_overloaded;
+  }
+  co_return co_await transaction.on_error(std::move(error));
+}
+
+// Calls `make_task` until its Task<Status> does not fail with disk_full.
+template <typename Function>
+Task<Status> retry_while_disk_full(Function make_task) {
+  while (true) {
+    const Status status = co_await make_task();
+    if (!status.has_error(ErrorCode::disk_full)) co_return status;
+    co_await sleep_for(kFullDiskRetryDelay);
+  }
+}
+
+inline Task<Status> apply_tenant_changes(Database& database, TenantChanges changes) {
+  return retry_while_disk_full([&database, changes] { return database.change_tenants(changes); });
+}
+
+}  // namespace cirrus
