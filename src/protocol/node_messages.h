@@ -47,6 +47,10 @@ struct NodeReport {
   NodeCapabilities capabilities;
   uint32_t process_id = 0;
   std::string data_directory;
+  // The credential that the node presents on new connections; 0 without TLS.
+  uint64_t credential_id = 0;
+  // The node exits within seconds, or as soon as the view gives it no role.
+  bool is_stopping = false;
 
   // The cluster instance that the disk has joined, or 0, and the newest published generation that
   // it has recorded. Recovery stops if they contradict the register.
