@@ -43,9 +43,11 @@ TEST_F(RecoveryScenario, CommitsResumeSoonAfterThePauseOfEachRole) {
 }
 
 TEST_F(RecoveryScenario, LossOfAReplaceableRoleCausesNoRecovery) {
-  for (const RoleKind role : {RoleKind::read_version_proxy, RoleKind::distributor, RoleKind::rate_limiter}) {
+  for (const RoleKind role :
+       {RoleKind::read_version_proxy, RoleKind::distributor, RoleKind::rate_limiter}) {
     SCOPED_TRACE(get_role_name(role));
-    start_cluster({.machines = std::vector<MachineLayout>(6, {kStatelessOnly, kStatelessOnly, kLogOnly, kStorageOnly})});
+    start_cluster({.machines = std::vector<MachineLayout>(
+                       6, {kStatelessOnly, kStatelessOnly, kLogOnly, kStorageOnly})});
     Process& node = find_worker(role);
     node.crash();
     EXPECT_LT(run_transactions(3s), 250ms);
@@ -75,15 +77,18 @@ TEST_F(RecoveryScenario, SurvivesAFailureInEachPhase) {
   enum class Victim : uint8_t { controller, old_log, spare_logs, everything };
   uint64_t seed = 0;
   for (const auto& [event, prefix] : phases) {
-    for (const Victim victim : {Victim::controller, Victim::old_log, Victim::spare_logs, Victim::everything}) {
+    for (const Victim victim :
+         {Victim::controller, Victim::old_log, Victim::spare_logs, Victim::everything}) {
       SCOPED_TRACE(fmt::format("{} {}, victim {}", event, prefix, static_cast<int>(victim)));
       start_cluster({}, ++seed);
       const ProcessList logs = cluster->find_roles(RoleKind::log);
-      ProcessList victims{victim == Victim::controller ? &cluster->find_role(RoleKind::controller) : logs[1]};
+      ProcessList victims{victim == Victim::controller ? &cluster->find_role(RoleKind::controller)
+                                                       : logs[1]};
       if (victim == Victim::everything) victims = cluster->get_nodes();
       if (victim == Victim::spare_logs) {
         victims = get_other_nodes(logs);
-        std::erase_if(victims, [](const Process* node) { return !node->get_name().ends_with("n1"); });
+        std::erase_if(victims,
+                      [](const Process* node) { return !node->get_name().ends_with("n1"); });
       }
       bool has_struck = false;
       call_on_event(event, prefix, [&](Process& /*controller*/) {
@@ -97,6 +102,18 @@ TEST_F(RecoveryScenario, SurvivesAFailureInEachPhase) {
       check_acknowledged_commits();
     }
   }
+}
+
+// A client can then learn at once that a commit with an unknown outcome will never apply.
+TEST_F(RecoveryScenario, EveryEarlierCommitHasExpiredAfterARecovery) {
+  start_cluster();
+  const ClusterStatus before = fetch_status();
+  find_worker(RoleKind::commit_proxy).crash();
+  run_transactions(100ms);
+  const VersionLimits& limits = before.view->state.limits;
+  EXPECT_GT(fetch_status().view->get_generation().start_version,
+            before.controller->committed_version + limits.max_versions_in_flight +
+                limits.max_commit_expiry);
 }
 
 // The coordinators accept the new generation, but the controller never learns of that.
