@@ -59,6 +59,11 @@ KeyRangeView RangeScan::get_covered_range() const {
   return {origin_, unread_.begin};
 }
 
+RangeResult RangeScan::take_result() {
+  const bool has_more = is_limit_reached();
+  return {std::move(rows_), has_more};
+}
+
 bool RangeScan::is_limit_reached() const {
   return (options_.row_limit != 0 && rows_.size() >= options_.row_limit) ||
          (options_.byte_limit != 0 && rows_.get_byte_size() >= options_.byte_limit);

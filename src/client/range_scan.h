@@ -26,7 +26,7 @@ class RangeScan {
   KeyRangeView get_covered_range() const;
 
   // Requires: the scan is complete.
-  RangeResult take_result() { return {std::move(rows_), is_limit_reached()}; }
+  RangeResult take_result();
 
  private:
   bool is_limit_reached() const;

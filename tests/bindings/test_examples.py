@@ -1,0 +1,104 @@
+"""The programs in examples/, through the official Python binding."""
+
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import fdb
+import pytest
+from config_registry import ConfigRegistry, StaleRevisionError
+from harness import REPOSITORY, LocalCluster
+from session_cache import SessionCache
+from task_queue import TaskQueue
+
+RESULT_TIMEOUT_SECONDS = 120
+
+
+def run_queue(tenant, producer_count, item_count, disturb=lambda: None):
+    """Runs as many consumers as producers, and checks delivery and order."""
+    queue = TaskQueue("jobs")
+
+    def produce_items(producer):
+        for index in range(item_count):
+            if producer == 0 and index == item_count // 2:
+                disturb()
+            queue.push_items(tenant, fdb.tuple.pack((producer, index)))
+
+    def consume_items():
+        return [fdb.tuple.unpack(queue.wait_for_item(tenant)) for _ in range(item_count)]
+
+    with ThreadPoolExecutor(2 * producer_count) as pool:
+        consumers = [pool.submit(consume_items) for _ in range(producer_count)]
+        list(pool.map(produce_items, range(producer_count)))
+        deliveries = [consumer.result(RESULT_TIMEOUT_SECONDS) for consumer in consumers]
+
+    pushed = [
+        (producer, index) for producer in range(producer_count) for index in range(item_count)
+    ]
+    assert sorted(item for delivered in deliveries for item in delivered) == pushed
+    for delivered in deliveries:
+        for producer in range(producer_count):
+            indexes = [index for source, index in delivered if source == producer]
+            assert indexes == sorted(indexes)
+    assert queue.pop_item(tenant) is None
+
+
+def test_queue_delivers_each_item_once_in_order(tenant):
+    run_queue(tenant, producer_count=4, item_count=100)
+
+
+def test_queue_delivers_each_item_once_when_a_commit_proxy_is_killed(tmp_path):
+    cluster = LocalCluster(tmp_path)
+    cluster.start()
+    try:
+        proxy = cluster.find_nodes("commit_proxy")[0]
+        database = fdb.open(str(cluster.cluster_file))
+        run_queue(database, 4, 200, disturb=lambda: cluster.kill_nodes(proxy))
+    finally:
+        cluster.stop()
+
+
+def test_queue_keeps_the_order_within_one_push(tenant):
+    queue = TaskQueue("jobs")
+    queue.push_items(tenant, b"c", b"a", b"b")
+    assert [queue.pop_item(tenant) for _ in range(4)] == [b"c", b"a", b"b", None]
+
+
+def test_sessions_expire_unless_renewed(tenant):
+    now = 0
+    cache = SessionCache(lifetime_seconds=10, get_time=lambda: now)
+    cache.put_session(tenant, "idle", b"1")
+    cache.put_session(tenant, "active", b"2")
+    now = 8
+    cache.put_session(tenant, "active", b"3")
+    assert cache.get_session(tenant, "idle") == b"1"
+    now = 12
+    assert cache.get_session(tenant, "idle") is None
+    assert cache.remove_expired_sessions(tenant) == 1
+    assert cache.get_session(tenant, "active") == b"3"
+    cache.delete_session(tenant, "active")
+    assert tenant[:] == []
+
+
+def test_config_update_wakes_a_reader_and_refuses_a_stale_revision(tenant):
+    registry = ConfigRegistry("checkout")
+    revision = registry.update_config(tenant, {"region": "eu", "debug": "on"})
+    with ThreadPoolExecutor() as pool:
+        reader = pool.submit(registry.wait_for_config, tenant, revision)
+        registry.update_config(tenant, {"region": "us", "debug": None}, revision)
+        assert reader.result(RESULT_TIMEOUT_SECONDS) == (2, {"region": "us"})
+    with pytest.raises(StaleRevisionError):
+        registry.update_config(tenant, {"region": "eu"}, revision)
+
+
+@pytest.mark.parametrize(
+    ("program", "expected_output"),
+    [
+        ("task_queue.py", "b'first' b'second'"),
+        ("session_cache.py", "user=alice"),
+        ("config_registry.py", "revision=1"),
+    ],
+)
+def test_example_runs_as_a_program(client_environment, program, expected_output):
+    command = [sys.executable, REPOSITORY / "examples" / program]
+    assert expected_output in subprocess.check_output(command, env=client_environment, text=True)
