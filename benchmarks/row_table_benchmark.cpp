@@ -96,6 +96,13 @@ void overwrite_row(benchmark::State& state) {
   const std::vector<Bytes> keys = draw_keys(false);
   size_t index = 0;
   for (auto iteration : state) {
+    if (index % RowPrefetcher::kCapacity == 0) {
+      RowPrefetcher prefetcher;
+      for (size_t offset = 0; offset < RowPrefetcher::kCapacity; ++offset) {
+        prefetcher.add_row(table.rows.guess_row(keys[(index + offset) % keys.size()]));
+      }
+      prefetcher.prefetch_revisions();
+    }
     table.write(keys[index++ % keys.size()], table.value);
     if (index % kRowsPerBatch == 0) table.persist();
   }

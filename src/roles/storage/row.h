@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -23,6 +25,16 @@ struct Revision {
   bool is_present = false;
 
   BytesView get_bytes() const { return {reinterpret_cast<const char*>(this + 1), value_size}; }
+  // The hardware prefetcher takes over for the rest of a long value.
+  void prefetch_value() const {
+    constexpr size_t kCacheLineBytes = 64;
+    constexpr size_t kMaxPrefetchBytes = 512;
+    const BytesView bytes = get_bytes().substr(0, kMaxPrefetchBytes);
+    for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) {
+      __builtin_prefetch(&bytes[std::min(offset + kCacheLineBytes, bytes.size()) - 1]);
+    }
+  }
+
   OptionalValue get_value() const { return is_present ? OptionalValue(get_bytes()) : std::nullopt; }
 };
 
@@ -53,6 +65,42 @@ struct Row {
     constexpr uint8_t kMaxUseCount = 3;
     if (use_count < kMaxUseCount) ++use_count;
   }
+};
+
+// Loads a group of rows into the CPU cache. Each row costs three dependent cache misses; taking
+// them stage by stage overlaps the misses of the whole group.
+class RowPrefetcher {
+ public:
+  static constexpr size_t kCapacity = 16;
+
+  bool is_full() const { return row_count_ == kCapacity; }
+
+  // Ignores null.
+  void add_row(const Row* row) {
+    if (row == nullptr) return;
+    __builtin_prefetch(row);
+    __builtin_prefetch(row + 1);
+    rows_[row_count_++] = row;
+  }
+
+  void prefetch_revisions() const {
+    for (size_t index = 0; index < row_count_; ++index) __builtin_prefetch(rows_[index]->newest);
+  }
+
+  // Also prefetches the previous revisions, if `is_history_needed`.
+  void prefetch_values(bool is_history_needed = false) const {
+    prefetch_revisions();
+    for (size_t index = 0; index < row_count_; ++index) {
+      const Revision* revision = rows_[index]->newest;
+      if (revision == nullptr) continue;
+      revision->prefetch_value();
+      if (is_history_needed) __builtin_prefetch(revision->older);
+    }
+  }
+
+ private:
+  std::array<const Row*, kCapacity> rows_;
+  size_t row_count_ = 0;
 };
 
 }  // namespace cirrus::storage

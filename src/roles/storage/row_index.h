@@ -66,6 +66,14 @@ class RowIndex {
     return position == rows.end() ? nullptr : *position;
   }
 
+  // Returns the likely row of `key`, or null, without touching any row. It suits prefetching.
+  const Row* guess_row(BytesView key) const {
+    const HashOnly hashed{compute_checksum(key)};
+    const HashedRows& rows = partitions_[hashed.hash % kPartitionCount];
+    const auto position = rows.find(hashed);
+    return position == rows.end() ? nullptr : *position;
+  }
+
   Iterator begin() const { return ordered_.begin(); }
   Iterator end() const { return ordered_.end(); }
   Iterator find_at_or_before(BytesView key) const {
@@ -101,10 +109,15 @@ class RowIndex {
     uint64_t hash;
   };
 
+  struct HashOnly {
+    uint64_t hash;
+  };
+
   struct KeyHash {
     using is_transparent = void;
 
     size_t operator()(const HashedKey& key) const { return key.hash; }
+    size_t operator()(HashOnly key) const { return key.hash; }
     size_t operator()(const Row* row) const { return compute_checksum(row->get_key()); }
   };
 
@@ -112,6 +125,7 @@ class RowIndex {
     using is_transparent = void;
 
     bool operator()(const Row* left, const Row* right) const { return left == right; }
+    bool operator()(HashOnly /*key*/, const Row* /*row*/) const { return true; }
     bool operator()(const HashedKey& key, const Row* row) const {
       return key.key == row->get_key();
     }

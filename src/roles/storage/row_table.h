@@ -68,6 +68,8 @@ class RowTable {
   // Returns null if only the engine knows the value. The result lasts until the next change.
   const Revision* find(BytesView key, Version version);
 
+  const Row* guess_row(BytesView key) const { return index_.guess_row(key); }
+
   ScanResult scan(BytesView begin, BytesView end, bool is_reverse, Version version,
                   RowVisitor visit);
 
@@ -132,10 +134,13 @@ class RowTable {
   void add_change(Version version, Row* row, size_t byte_count, Change::Kind kind);
   void discard_above(Row& row, Version version);
   void set_base_value(Row& row, OptionalValue value);
+  void prefetch_changes() const;
   void collect_row(const Change& change, EngineBatch& batch);
 
   ScanResult scan_forward(BytesView begin, BytesView end, Version version, RowVisitor visit);
   ScanResult scan_reverse(BytesView begin, BytesView end, Version version, RowVisitor visit);
+  void prefetch_forward(Iterator position, BytesView end) const;
+  void prefetch_reverse(Iterator position, BytesView begin) const;
   Iterator skip_deleted_rows(Iterator position, BytesView end, Version version);
 
   Version get_evictable_version() const;

@@ -85,13 +85,15 @@ ScanResult RowTable::scan(BytesView begin, BytesView end, bool is_reverse, Versi
 ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version version,
                                   RowVisitor visit) {
   Iterator position = index_.find_at_or_before(begin);
+  prefetch_forward(position, end);
   if (position->get_key() < begin) {
     position->row->record_use();
     if (position->row->gap_empty_since > version) return make_incomplete_result(begin, end);
     ++position;
   }
   size_t deleted_row_count = 0;
-  for (; position->get_key() < end; ++position) {
+  for (size_t count = 1; position->get_key() < end; ++position, ++count) {
+    if (count % RowPrefetcher::kCapacity == 0) prefetch_forward(position, end);
     if (deleted_row_count == kDeletedRowsBeforeSkip) {
       position = skip_deleted_rows(position, end, version);
       if (position->get_key() >= end) return {};
@@ -110,6 +112,25 @@ ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version versio
   }
   position->row->record_use();
   return {};
+}
+
+void RowTable::prefetch_forward(Iterator position, BytesView end) const {
+  const KeyPrefix last(end);
+  RowPrefetcher prefetcher;
+  for (; !prefetcher.is_full() && position != index_.end() && position->prefix <= last;
+       ++position) {
+    prefetcher.add_row(position->row);
+  }
+  prefetcher.prefetch_values();
+}
+
+void RowTable::prefetch_reverse(Iterator position, BytesView begin) const {
+  const KeyPrefix first(begin);
+  RowPrefetcher prefetcher;
+  while (!prefetcher.is_full() && position != index_.begin() && (--position)->prefix >= first) {
+    prefetcher.add_row(position->row);
+  }
+  prefetcher.prefetch_values();
 }
 
 // Returns the first row at or after `position` that is not part of a run of old deletions, and
@@ -147,7 +168,9 @@ ScanResult RowTable::scan_reverse(BytesView begin, BytesView end, Version versio
   Iterator position = index_.find_at_or_after(end);
   if (position != index_.end()) position->row->record_use();
   size_t deleted_row_count = 0;
+  size_t count = 0;
   for (BytesView upper = end; upper > begin; upper = position->get_key()) {
+    if (count++ % RowPrefetcher::kCapacity == 0) prefetch_reverse(position, begin);
     Row& row = *(--position)->row;
     row.record_use();
     if (row.gap_empty_since > version && !is_last_possible_key(row.get_key(), upper)) {

@@ -120,6 +120,7 @@ bool RowTable::collect_batch(EngineBatch& batch, size_t max_change_count) {
   for (size_t count = 0; count < max_change_count && batch.rows.get_byte_size() < max_batch_bytes;
        ++count, changes_.pop_front()) {
     if (changes_.empty() || changes_.front().version > oldest_version_) return true;
+    if (count % RowPrefetcher::kCapacity == 0) prefetch_changes();
     const Change& change = changes_.front();
     collected_bytes_ = change.written_bytes;
     if (change.kind == Change::Kind::range) {
@@ -130,6 +131,13 @@ bool RowTable::collect_batch(EngineBatch& batch, size_t max_change_count) {
     }
   }
   return false;
+}
+
+void RowTable::prefetch_changes() const {
+  RowPrefetcher prefetcher;
+  const size_t count = std::min(changes_.size(), RowPrefetcher::kCapacity);
+  for (size_t index = 0; index < count; ++index) prefetcher.add_row(changes_[index].row);
+  prefetcher.prefetch_values(true);
 }
 
 // Adds the row's value at oldest_version_ to `batch`, and frees the revisions before that value.

@@ -6,7 +6,16 @@
 namespace cirrus::storage {
 namespace {
 
-constexpr size_t kMaxPrefetchCount = 256;
+constexpr size_t kMaxParallelLoadCount = 256;
+
+void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
+  RowPrefetcher prefetcher;
+  for (size_t count = 0; count < RowPrefetcher::kCapacity && position != std::default_sentinel;
+       ++count, ++position) {
+    prefetcher.add_row(rows.guess_row(position->key));
+  }
+  prefetcher.prefetch_revisions();
+}
 
 }  // namespace
 
@@ -81,7 +90,9 @@ void StreamApplier::advance_versions(Version applied_version, Version log_commit
 }
 
 Task<> StreamApplier::apply_mutations(BytesView encoded, Version version) {
+  size_t count = 0;
   for (MutationList::Iterator position(encoded); position != std::default_sentinel; ++position) {
+    if (count++ % RowPrefetcher::kCapacity == 0) prefetch_rows(state_.rows, position);
     ++state_.counters.mutation_count;
     if (is_slice_full(position->value)) co_await yield_to_event_loop();
     if (defer_if_incomplete(*position, version)) continue;
@@ -148,7 +159,7 @@ Task<> StreamApplier::apply_slow_mutation(MutationView mutation, Version version
 Task<> StreamApplier::load_atomic_keys(MutationList::Iterator position) {
   CIRRUS_PROBE("an atomic operation waits for the disk");
   TaskGroup loads(state_.get_runtime().get_scheduler());
-  for (size_t count = 0; count < kMaxPrefetchCount && position != std::default_sentinel;
+  for (size_t count = 0; count < kMaxParallelLoadCount && position != std::default_sentinel;
        ++count, ++position) {
     if (!is_atomic_operation(position->type)) continue;
     if (state_.rows.find(position->key, kNever - 1) != nullptr) continue;
