@@ -9,7 +9,7 @@ include(cmake/layers.cmake)
 cirrus_add_layer(base SOURCES src/base USES fmt::fmt-header-only Boost::headers absl::btree
                                             absl::function_ref)
 cirrus_add_layer(runtime SOURCES src/runtime USES cirrus_base Threads::Threads)
-cirrus_add_layer(rpc SOURCES src/rpc USES cirrus_runtime)
+cirrus_add_layer(rpc SOURCES src/rpc USES cirrus_runtime OpenSSL::SSL)
 cirrus_add_layer(protocol SOURCES src/protocol USES cirrus_rpc)
 cirrus_add_layer(cluster SOURCES src/cluster USES cirrus_protocol)
 cirrus_add_layer(roles SOURCES src/roles USES cirrus_cluster cirrus_rocksdb)

@@ -76,6 +76,7 @@ Task<Status> Channel::exchange_hellos(Connection& connection) {
 }
 
 Status Channel::check_hello(const Frame& frame, const Address& peer_address) const {
+  if (frame.kind == FrameKind::refusal) return decode_error(frame.payload);
   // A later wire version may append fields, so trailing bytes are allowed.
   Reader reader(frame.payload);
   const auto hello = reader.read<Hello>();
@@ -100,8 +101,14 @@ Status Channel::check_hello(const Frame& frame, const Address& peer_address) con
   return {};
 }
 
-Task<> Channel::transfer(Connection& connection) {
-  return race(read_frames(connection), write_frames(connection));
+Task<> Channel::transfer(const PeerConnection& peer, Authenticator& authenticator) {
+  return race(read_frames(peer.get()), write_frames(peer.get()),
+              close_when_invalid(peer, authenticator));
+}
+
+Task<> Channel::close_when_invalid(const PeerConnection& peer, Authenticator& authenticator) {
+  const Error error = co_await authenticator.wait_until_invalid(peer);
+  refuse_input(peer.get(), error);
 }
 
 Task<> Channel::transfer_locally(Channel& peer) {
@@ -171,7 +178,6 @@ Result<size_t> Channel::dispatch_frames(BytesView input) {
   return offset;
 }
 
-// Tells the peer why the connection ends, if the socket accepts the bytes at once.
 void Channel::refuse_input(Connection& connection, const Error& error) {
   runtime_.log(Severity::warning, "connection_refused", "peer {}: {}",
                connection.get_peer_address().to_string(), error.to_string());

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/hash_map.h"
+#include "rpc/authenticator.h"
 #include "rpc/frame.h"
 #include "runtime/runtime.h"
 
@@ -27,6 +28,9 @@ struct TransportOptions {
 
   // A stream's writer may be this many bytes, plus one item, ahead of its reader.
   size_t stream_window_bytes = 2 * kMebibyte;
+
+  // If set, every connection uses mutual TLS. Otherwise every peer has node access.
+  std::shared_ptr<TlsContext> tls;
 };
 
 // Frames over one connection. Requests flow in one direction only, from a ClientChannel to a
@@ -58,8 +62,11 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   // Exchanges hello frames. On success the channel is open for transfer().
   Task<Status> exchange_hellos(Connection& connection);
 
-  // Reads and writes frames until the connection fails.
-  Task<> transfer(Connection& connection);
+  // Reads and writes frames until the connection fails or the peer's credential becomes invalid.
+  Task<> transfer(const PeerConnection& peer, Authenticator& authenticator);
+
+  // Tells the peer why the connection ends, if the socket accepts the bytes at once.
+  void refuse_input(Connection& connection, const Error& error);
 
   // Hands frames to `peer` in this process, without a socket.
   Task<> transfer_locally(Channel& peer);
@@ -90,7 +97,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   Result<size_t> dispatch_frames(BytesView input);
   Status check_hello(const Frame& frame, const Address& peer_address) const;
   void consume_input(size_t byte_count);
-  void refuse_input(Connection& connection, const Error& error);
+  Task<> close_when_invalid(const PeerConnection& peer, Authenticator& authenticator);
 
   Bytes input_;
   size_t input_size_ = 0;

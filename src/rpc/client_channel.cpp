@@ -7,13 +7,6 @@ namespace {
 
 constexpr int kChecksPerSilenceTimeout = 5;
 
-Error decode_error(BytesView payload) {
-  Reader reader(payload);
-  Error error = reader.read<Error>();
-  if (reader.has_failed()) return make_error(ErrorCode::connection_failed, "undecodable error");
-  return error;
-}
-
 // Whether the peer refused the connection for a reason that a retry does not remove.
 bool is_refusal(const Error& error) {
   return error.code == ErrorCode::wrong_cluster || error.code == ErrorCode::incompatible_protocol ||
@@ -47,8 +40,9 @@ void ClientChannel::unregister_call(PendingCall& call) {
   if (call.is_monitored_) --monitored_call_count_;
 }
 
-Task<> ClientChannel::run(Address address) {
-  return race(connect_and_transfer(address), monitor_silence(address), wait_until_closed());
+Task<> ClientChannel::run(Address address, Authenticator& authenticator) {
+  return race(connect_and_transfer(address, authenticator), monitor_silence(address),
+              wait_until_closed());
 }
 
 Task<> ClientChannel::run_locally(Channel& server) {
@@ -56,13 +50,16 @@ Task<> ClientChannel::run_locally(Channel& server) {
   return race(transfer_locally(server), wait_until_closed());
 }
 
-Task<> ClientChannel::connect_and_transfer(Address address) {
-  const auto connection = co_await runtime_.get_network().connect(address);
-  if (!connection.is_ok()) co_return close(connection.get_error());
-  const Status greeted = co_await exchange_hellos(**connection);
+Task<> ClientChannel::connect_and_transfer(Address address, Authenticator& authenticator) {
+  auto socket = co_await runtime_.get_network().connect(address);
+  if (!socket.is_ok()) co_return close(socket.get_error());
+  PeerConnection peer{*std::move(socket)};
+  const Status authenticated = co_await authenticator.authenticate_server(peer);
+  if (!authenticated.is_ok()) co_return close(authenticated.get_error());
+  const Status greeted = co_await exchange_hellos(peer.get());
   if (!greeted.is_ok()) co_return close(greeted.get_error());
   is_established_ = true;
-  co_await transfer(**connection);
+  co_await transfer(peer, authenticator);
 }
 
 // Counts silent checks rather than elapsed time, so that a pause of this process does not look

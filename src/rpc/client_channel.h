@@ -42,11 +42,11 @@ class ClientChannel final : public Channel {
   void unregister_call(PendingCall& call);
 
   // Both return when the channel closes.
-  Task<> run(Address address);
+  Task<> run(Address address, Authenticator& authenticator);
   Task<> run_locally(Channel& server);
 
  private:
-  Task<> connect_and_transfer(Address address);
+  Task<> connect_and_transfer(Address address, Authenticator& authenticator);
   Task<> monitor_silence(Address address);
   Status handle_frame(const Frame& frame) override;
   void handle_close(const Error& error) override;

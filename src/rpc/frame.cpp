@@ -47,4 +47,11 @@ Result<std::optional<Frame>> parse_frame(BytesView input, size_t max_payload_siz
   return Frame{header.kind, header.call_id, input.substr(sizeof(FrameHeader), payload_size)};
 }
 
+Error decode_error(BytesView payload) {
+  Reader reader(payload);
+  Error error = reader.read<Error>();
+  if (reader.has_failed()) return make_error(ErrorCode::connection_failed, "undecodable error");
+  return error;
+}
+
 }  // namespace cirrus::rpc

@@ -61,4 +61,7 @@ void end_frame(Bytes& output, size_t frame_offset, FrameKind kind, uint32_t call
 // message_too_large as soon as the header is present, or with malformed_message.
 Result<std::optional<Frame>> parse_frame(BytesView input, size_t max_payload_size);
 
+// Decodes the payload of a refusal or failure frame.
+Error decode_error(BytesView payload);
+
 }  // namespace cirrus::rpc

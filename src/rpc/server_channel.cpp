@@ -1,8 +1,25 @@
 #include "rpc/server_channel.h"
 
+#include <array>
+
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
+namespace {
+
+// Closing a socket with unread input resets it, and the peer might then miss a refusal.
+Task<> discard_input(Connection& socket) {
+  constexpr size_t kMaxDiscardedBytes = 64 * kKibibyte;
+  std::array<char, 1024> buffer{};
+  for (size_t total_size = 0; total_size < kMaxDiscardedBytes;) {
+    const Result<size_t> size = socket.read_some(buffer);
+    if (!size.is_ok()) co_return;
+    if (*size == 0) co_await socket.readable.wait();
+    total_size += *size;
+  }
+}
+
+}  // namespace
 
 void ServerChannel::register_stream(uint32_t call_id, StreamWindow& window) {
   window.available_bytes =
@@ -10,11 +27,23 @@ void ServerChannel::register_stream(uint32_t call_id, StreamWindow& window) {
   streams_[call_id] = &window;
 }
 
-Task<> ServerChannel::run(std::unique_ptr<Connection> connection) {
-  const std::optional<Status> greeted =
-      co_await run_with_timeout(exchange_hellos(*connection), 4 * options_.silence_timeout);
-  if (!greeted.has_value() || !greeted->is_ok()) co_return;
-  co_await race(transfer(*connection), wait_until_closed());
+Task<> ServerChannel::run(std::unique_ptr<Connection> socket, Authenticator& authenticator) {
+  PeerConnection peer{std::move(socket)};
+  const std::optional<Status> admitted =
+      co_await run_with_timeout(admit_peer(peer, authenticator), 4 * options_.silence_timeout);
+  if (!admitted.has_value() || !admitted->is_ok()) co_return;
+  co_await race(transfer(peer, authenticator), wait_until_closed());
+}
+
+Task<Status> ServerChannel::admit_peer(PeerConnection& peer, Authenticator& authenticator) {
+  const Status status = co_await authenticator.authenticate_client(peer);
+  if (!status.is_ok()) {
+    refuse_input(peer.get(), status.get_error());
+    co_await discard_input(*peer.socket);
+    co_return status;
+  }
+  if (peer.credential.has_value()) principal_ = peer.credential->principal;
+  co_return co_await exchange_hellos(peer.get());
 }
 
 Task<> ServerChannel::run_locally(Channel& client) {

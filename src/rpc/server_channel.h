@@ -38,10 +38,11 @@ class ServerChannel final : public Channel {
   void unregister_stream(uint32_t call_id) { streams_.erase(call_id); }
 
   // Both return when the channel closes.
-  Task<> run(std::unique_ptr<Connection> connection);
+  Task<> run(std::unique_ptr<Connection> socket, Authenticator& authenticator);
   Task<> run_locally(Channel& client);
 
  private:
+  Task<Status> admit_peer(PeerConnection& peer, Authenticator& authenticator);
   Status handle_frame(const Frame& frame) override;
   void handle_close(const Error& error) override;
   size_t get_max_input_frame_bytes() const override;

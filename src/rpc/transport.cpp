@@ -5,7 +5,10 @@
 namespace cirrus::rpc {
 
 Transport::Transport(Runtime& runtime, TransportOptions options)
-    : runtime_(runtime), options_(std::move(options)), tasks_(runtime.get_scheduler()) {}
+    : runtime_(runtime),
+      options_(std::move(options)),
+      authenticator_(runtime, options_.tls),
+      tasks_(runtime.get_scheduler()) {}
 
 Transport::~Transport() {
   for (const auto& [address, channel] : client_channels_) {
@@ -40,7 +43,7 @@ Task<> Transport::run_client_channel(boost::intrusive_ptr<ClientChannel> channel
     server->close(error);
     channel->close(error);
   } else {
-    co_await channel->run(address);
+    co_await channel->run(address, authenticator_);
   }
   const auto position = client_channels_.find(address);
   if (position != client_channels_.end() && position->second == channel) {
@@ -50,7 +53,7 @@ Task<> Transport::run_client_channel(boost::intrusive_ptr<ClientChannel> channel
 
 Task<> Transport::run_server_channel(std::unique_ptr<Connection> connection) {
   const boost::intrusive_ptr channel(new ServerChannel(runtime_, options_, services_));
-  co_await channel->run(std::move(connection));
+  co_await channel->run(std::move(connection), authenticator_);
 }
 
 Task<> Transport::accept_connections(std::unique_ptr<Listener> listener) {

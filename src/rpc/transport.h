@@ -44,6 +44,11 @@ class Transport {
     send_request(endpoint, message, nullptr);
   }
 
+  // Refuses these credentials from now on, and closes their open connections.
+  void set_revoked_credentials(const std::vector<CredentialId>& ids) {
+    authenticator_.set_revoked_credentials(ids);
+  }
+
   Runtime& get_runtime() { return runtime_; }
 
  private:
@@ -65,6 +70,7 @@ class Transport {
 
   Runtime& runtime_;
   TransportOptions options_;
+  Authenticator authenticator_;
   std::optional<Address> local_address_;
   ServiceTable services_;
   HashMap<Address, boost::intrusive_ptr<ClientChannel>> client_channels_;

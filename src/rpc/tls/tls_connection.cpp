@@ -1,0 +1,178 @@
+#include "rpc/tls/tls_connection.h"
+
+#include <openssl/err.h>
+
+#include "rpc/tls/certificate.h"
+
+namespace cirrus::rpc {
+namespace {
+
+// Bounds the ciphertext that waits for the socket.
+constexpr size_t kMaxWriteBytes = 256 * kKibibyte;
+constexpr size_t kMaxRetainedBufferBytes = 2 * kMaxWriteBytes;
+
+// Below the amount of data that is safe under one AES-GCM key.
+constexpr uint64_t kBytesPerKey = 64 * kGibibyte;
+
+}  // namespace
+
+TlsConnection::TlsConnection(Scheduler& scheduler, Connection& socket, const TlsContext& context,
+                             bool is_server)
+    : socket_(socket), session_(SSL_new(context.get_openssl_context().get())), tasks_(scheduler) {
+  BIO* bio = BIO_new(get_socket_method());
+  CIRRUS_ASSERT(session_ != nullptr && bio != nullptr, "{}", take_openssl_error());
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+  is_server ? SSL_set_accept_state(session_.get()) : SSL_set_connect_state(session_.get());
+  tasks_.spawn(forward_readability());
+  tasks_.spawn(flush_when_writable());
+}
+
+const BIO_METHOD* TlsConnection::get_socket_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "connection");
+    BIO_meth_set_read_ex(method, read_ciphertext);
+    BIO_meth_set_write_ex(method, queue_ciphertext);
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return method;
+  }();
+  return kMethod;
+}
+
+int TlsConnection::read_ciphertext(BIO* bio, char* data, size_t size, size_t* read_size) {
+  auto& connection = *static_cast<TlsConnection*>(BIO_get_data(bio));
+  const Result<size_t> received = connection.socket_.read_some({data, size});
+  BIO_clear_retry_flags(bio);
+  if (!received.is_ok()) connection.error_ = received.get_error();
+  if (!received.is_ok() || *received == 0) {
+    BIO_set_retry_read(bio);
+    return 0;
+  }
+  if (!connection.is_peer_plaintext_.has_value()) {
+    connection.is_peer_plaintext_ = data[0] != SSL3_RT_HANDSHAKE && data[0] != SSL3_RT_ALERT;
+  }
+  *read_size = *received;
+  return 1;
+}
+
+int TlsConnection::queue_ciphertext(BIO* bio, const char* data, size_t size, size_t* written_size) {
+  static_cast<TlsConnection*>(BIO_get_data(bio))->ciphertext_.append(data, size);
+  *written_size = size;
+  return 1;
+}
+
+Task<Result<Credential>> TlsConnection::shake_hands() {
+  while (true) {
+    ERR_clear_error();
+    const int result = SSL_do_handshake(session_.get());
+    if (result != 1) record_failure(result);
+    // A plaintext peer cannot read an alert, so the caller tells it in its own protocol.
+    if (is_peer_plaintext()) {
+      ciphertext_.clear();
+      co_return make_error(ErrorCode::permission_denied, "{} does not use TLS",
+                           get_peer_address().to_string());
+    }
+    flush_ciphertext();
+    if (error_.has_value()) co_return *error_;
+    if (result == 1) co_return read_credential(*SSL_get0_peer_certificate(session_.get()));
+    co_await readable.wait();
+  }
+}
+
+Result<size_t> TlsConnection::read_some(std::span<char> buffer) {
+  size_t total_size = 0;
+  // The application may share this thread's error queue, and may have left an entry in it.
+  if (ERR_peek_error() != 0) ERR_clear_error();
+  while (total_size < buffer.size() && !error_.has_value()) {
+    size_t size = 0;
+    const int result =
+        SSL_read_ex(session_.get(), &buffer[total_size], buffer.size() - total_size, &size);
+    if (result != 1) {
+      record_failure(result);
+      break;
+    }
+    total_size += size;
+  }
+  if (total_size == 0 && error_.has_value()) return *error_;
+  return total_size;
+}
+
+Result<size_t> TlsConnection::write_some(BytesView bytes) {
+  if (error_.has_value()) return *error_;
+  if (!ciphertext_.empty() || bytes.empty()) return size_t{0};
+  if (byte_count_since_key_update_ >= kBytesPerKey) {
+    SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    byte_count_since_key_update_ = 0;
+  }
+  size_t size = 0;
+  const int result =
+      SSL_write_ex(session_.get(), bytes.data(), std::min(bytes.size(), kMaxWriteBytes), &size);
+  if (result != 1) error_ = describe_protocol_error();
+  byte_count_since_key_update_ += size;
+  flush_ciphertext();
+  if (error_.has_value()) return *error_;
+  return size;
+}
+
+void TlsConnection::record_failure(int result) {
+  if (SSL_want_read(session_.get()) || error_.has_value()) return;
+  if (SSL_get_error(session_.get(), result) == SSL_ERROR_WANT_READ) return;
+  error_ = describe_protocol_error();
+}
+
+// Only a rejection of this process's credential, or a foreign authority, is permanent. A server
+// whose certificate has expired counts as down, so that clients use another one.
+Error TlsConnection::describe_protocol_error() {
+  const std::string peer = get_peer_address().to_string();
+  const bool is_alert = ERR_GET_REASON(ERR_peek_error()) >= SSL_AD_REASON_OFFSET &&
+                        ERR_GET_LIB(ERR_peek_error()) == ERR_LIB_SSL;
+  const std::string reason = take_openssl_error();
+  const long verification = SSL_get_verify_result(session_.get());
+  if (verification == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY) {
+    return make_error(ErrorCode::permission_denied,
+                      "the certificate of {} is from an authority that this process does not "
+                      "trust; check that the credential belongs to this cluster",
+                      peer);
+  }
+  if (verification != X509_V_OK) {
+    return make_error(ErrorCode::connection_failed, "the certificate of {} is invalid: {}", peer,
+                      X509_verify_cert_error_string(verification));
+  }
+  if (is_alert) {
+    return make_error(ErrorCode::permission_denied, "{} rejected this process's credential: {}",
+                      peer, reason);
+  }
+  return make_error(ErrorCode::connection_failed, "TLS with {} failed: {}", peer, reason);
+}
+
+void TlsConnection::flush_ciphertext() {
+  while (sent_byte_count_ < ciphertext_.size()) {
+    const auto written = socket_.write_some(BytesView(ciphertext_).substr(sent_byte_count_));
+    if (!written.is_ok() && !error_.has_value()) error_ = written.get_error();
+    if (!written.is_ok() || *written == 0) return;
+    sent_byte_count_ += *written;
+  }
+  ciphertext_.clear();
+  sent_byte_count_ = 0;
+  if (ciphertext_.capacity() > kMaxRetainedBufferBytes) ciphertext_.shrink_to_fit();
+}
+
+Task<> TlsConnection::forward_readability() {
+  while (true) {
+    readable.notify_all();
+    co_await socket_.readable.wait();
+  }
+}
+
+Task<> TlsConnection::flush_when_writable() {
+  while (true) {
+    flush_ciphertext();
+    if (ciphertext_.empty() || error_.has_value()) writable.notify_all();
+    co_await socket_.writable.wait();
+  }
+}
+
+}  // namespace cirrus::rpc

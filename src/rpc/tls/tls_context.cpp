@@ -1,0 +1,160 @@
+#include "rpc/tls/tls_context.h"
+
+#include <openssl/x509v3.h>
+
+#include "base/checksum.h"
+#include "rpc/tls/certificate.h"
+#include "rpc/tls/openssl_objects.h"
+#include "runtime/real/posix_file_system.h"
+
+namespace cirrus::rpc {
+namespace {
+
+constexpr size_t kMaxPemBytes = 1 * kMebibyte;
+
+// One read from the socket takes several records.
+constexpr size_t kReadBufferBytes = 64 * kKibibyte;
+
+struct PemTexts {
+  std::string certificate;
+  std::string key;
+  std::string authority;
+};
+
+Error make_credential_error(const PemSource& source, std::string_view cause) {
+  return make_error(ErrorCode::invalid_credential, "credential {}: {}",
+                    source.path.empty() ? "given as bytes" : source.path, cause);
+}
+
+// A file that holds all three is read once, so that a replacement cannot fall between two reads.
+Result<PemTexts> read_texts(const CredentialSource& source) {
+  const Result<std::string> certificate = read_pem(source.certificate);
+  CIRRUS_RETURN_IF_ERROR(certificate);
+  const Result<std::string> key = source.key.is_empty() ? certificate : read_pem(source.key);
+  CIRRUS_RETURN_IF_ERROR(key);
+  const Result<std::string> authority =
+      source.authority.is_empty() ? certificate : read_pem(source.authority);
+  CIRRUS_RETURN_IF_ERROR(authority);
+  return PemTexts{*certificate, *key, *authority};
+}
+
+Owned<SSL_CTX> make_openssl_context() {
+  Owned<SSL_CTX> context(SSL_CTX_new(TLS_method()));
+  CIRRUS_ASSERT(context != nullptr, "{}", take_openssl_error());
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Without resumption, each connection presents a certificate that is verified in full.
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  SSL_CTX_set_default_read_buffer_len(context.get(), kReadBufferBytes);
+  return context;
+}
+
+Status use_certificate(SSL_CTX& context, const CredentialSource& source, const PemTexts& texts) {
+  const std::vector<Owned<X509>> certificates = parse_certificates(texts.certificate);
+  if (certificates.empty()) return make_credential_error(source.certificate, "has no certificate");
+  const Owned<EVP_PKEY> key = parse_private_key(texts.key, source.password);
+  if (key == nullptr) {
+    return make_credential_error(source.key.is_empty() ? source.certificate : source.key,
+                                 "has no private key, or the password is wrong");
+  }
+  if (SSL_CTX_use_cert_and_key(&context, certificates[0].get(), key.get(), nullptr, 1) != 1) {
+    return make_credential_error(source.certificate, take_openssl_error());
+  }
+  for (size_t index = 1; index < certificates.size(); ++index) {
+    const bool is_intermediate = X509_self_signed(certificates[index].get(), 0) == 0;
+    if (is_intermediate) SSL_CTX_add1_chain_cert(&context, certificates[index].get());
+  }
+  return {};
+}
+
+Status trust_authorities(SSL_CTX& context, const CredentialSource& source, const PemTexts& texts) {
+  std::vector<Owned<X509>> authorities = parse_certificates(texts.authority);
+  std::erase_if(authorities, [](const auto& entry) { return X509_check_ca(entry.get()) != 1; });
+  if (authorities.empty()) {
+    return make_credential_error(
+        source.authority.is_empty() ? source.certificate : source.authority,
+        "has no certificate of an authority");
+  }
+  for (const Owned<X509>& authority : authorities) {
+    X509_STORE_add_cert(SSL_CTX_get_cert_store(&context), authority.get());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> read_pem(const PemSource& source) {
+  if (source.path.empty()) return source.content;
+  const Result<std::unique_ptr<File>> file = open_posix_file_for_reading(source.path);
+  if (!file.is_ok()) return make_credential_error(source, file.get_error().message);
+  const Result<uint64_t> size = (*file)->get_size();
+  Result<Bytes> content =
+      size.is_ok() ? (*file)->read(0, std::min<uint64_t>(*size, kMaxPemBytes)) : size.get_error();
+  if (!content.is_ok()) return make_credential_error(source, content.get_error().message);
+  return content;
+}
+
+Result<Credential> read_credential(const PemSource& source) {
+  const Result<std::string> pem = read_pem(source);
+  CIRRUS_RETURN_IF_ERROR(pem);
+  const std::vector<Owned<X509>> certificates = parse_certificates(*pem);
+  if (certificates.empty()) return make_credential_error(source, "has no certificate");
+  Result<Credential> credential = read_credential(*certificates[0]);
+  if (!credential.is_ok()) return make_credential_error(source, credential.get_error().message);
+  return credential;
+}
+
+Result<std::shared_ptr<TlsContext>> TlsContext::load(CredentialSource source) {
+  std::shared_ptr<TlsContext> context(new TlsContext(std::move(source)));
+  CIRRUS_RETURN_IF_ERROR(context->reload());
+  return context;
+}
+
+Result<bool> TlsContext::reload() {
+  const Result<PemTexts> texts = read_texts(source_);
+  const uint64_t checksum =
+      compute_checksum(texts.is_ok() ? texts->certificate + texts->key + texts->authority
+                                     : texts.get_error().message);
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(content_checksum_, checksum) == checksum) return false;
+  CIRRUS_RETURN_IF_ERROR(texts);
+
+  Owned<SSL_CTX> context = make_openssl_context();
+  CIRRUS_RETURN_IF_ERROR(use_certificate(*context, source_, *texts));
+  CIRRUS_RETURN_IF_ERROR(trust_authorities(*context, source_, *texts));
+  Result<Credential> credential = read_credential(*SSL_CTX_get0_certificate(context.get()));
+  if (!credential.is_ok()) {
+    return make_credential_error(source_.certificate, credential.get_error().message);
+  }
+  if (credential->expiry_time <= get_wall_time()) {
+    return make_credential_error(source_.certificate,
+                                 fmt::format("has expired ({})", credential->to_string()));
+  }
+  // A mistaken replacement must not lock a running process out of its cluster.
+  const Principal& principal = credential->principal;
+  if (openssl_context_ != nullptr && principal.access != credential_.principal.access) {
+    return make_credential_error(
+        source_.certificate,
+        fmt::format("has changed its scope from {} to {}", get_scope_name(credential_.principal),
+                    get_scope_name(principal)));
+  }
+  credential_ = *std::move(credential);
+  openssl_context_ = std::move(context);
+  return true;
+}
+
+Credential TlsContext::get_credential() const {
+  const std::scoped_lock lock(mutex_);
+  return credential_;
+}
+
+std::shared_ptr<SSL_CTX> TlsContext::get_openssl_context() const {
+  const std::scoped_lock lock(mutex_);
+  return openssl_context_;
+}
+
+}  // namespace cirrus::rpc

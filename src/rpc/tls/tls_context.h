@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/error.h"
+#include "rpc/tls/credential.h"
+
+struct ssl_ctx_st;
+
+namespace cirrus::rpc {
+
+// PEM text: the file at `path`, or else `content`.
+struct PemSource {
+  std::string path;
+  std::string content;
+
+  bool is_empty() const { return path.empty() && content.empty(); }
+};
+
+// An empty `key` or `authority` is read from `certificate`, so one file can hold all three.
+struct CredentialSource {
+  PemSource certificate;
+  PemSource key;
+  PemSource authority;
+  std::string password;  // Of an encrypted key.
+};
+
+// The credential that a process presents, and the authorities that it trusts. Thread-safe.
+class TlsContext {
+ public:
+  // Fails with invalid_credential.
+  static Result<std::shared_ptr<TlsContext>> load(CredentialSource source);
+
+  // Reads the files again, and returns whether they have changed. New connections then use the new
+  // content. After an error the previous content stays in use; one content fails only once.
+  Result<bool> reload();
+
+  Credential get_credential() const;
+  std::shared_ptr<ssl_ctx_st> get_openssl_context() const;
+
+ private:
+  explicit TlsContext(CredentialSource source) : source_(std::move(source)) {}
+
+  CredentialSource source_;
+  mutable std::mutex mutex_;
+  std::optional<uint64_t> content_checksum_;
+  Credential credential_;
+  std::shared_ptr<ssl_ctx_st> openssl_context_;
+};
+
+// Blocking. Fails with invalid_credential.
+Result<std::string> read_pem(const PemSource& source);
+
+// Reads the first certificate of `source`, without verifying it.
+Result<Credential> read_credential(const PemSource& source);
+
+}  // namespace cirrus::rpc
