@@ -47,6 +47,7 @@ struct RequestGrantMessage {
   static constexpr rpc::MessageSpec kSpec{"sequencer.request_grant"};
 
   uint32_t proxy_index = 0;
+  bool is_contended = false;  // Whether many transactions are waiting for keys.
 };
 
 // One-way. A proxy is told when its own batches commit; this asks for all commits through
@@ -83,6 +84,7 @@ struct CommittedVersionReply {
   // Metadata at or after this commit version includes every committed delta. It is the
   // generation's start version until a delta commits.
   Version last_delta_version = 0;
+  bool is_contended = false;  // Whether a commit proxy has recently reported contention.
 };
 
 // The answer is current only if the generation is confirmed open after the request was sent.

@@ -28,6 +28,7 @@ class CommitProxy final : public Role {
         proxy_index_(find_proxy_index(layout, service)),
         health_(context, RoleKind::commit_proxy, service),
         queue_(context, options, changed_),
+        pacer_(options.pacing, layout.roles.commit_proxies.size()),
         maintenance_(options),
         committed_version_(layout.generation.start_version),
         holder_(context.transport, layout_.roles, proxy_index_, committed_version_,
@@ -58,7 +59,21 @@ class CommitProxy final : public Role {
   }
 
   void handle_commit(CommitRequest request, rpc::Responder<CommitReply> responder) {
+    pacer_.count_transactions(1);
+    if (options_.does_abort_early && recent_writes_.has_conflict(request) &&
+        validate_request(request, responder.get_principal()).is_ok()) {
+      return abort_early(request, std::move(responder));
+    }
     queue_.add_request(std::move(request), std::move(responder));
+  }
+
+  void abort_early(const CommitRequest& request, rpc::Responder<CommitReply> responder) {
+    ResolveRequestBuilder builder({}, resolver_boundaries_);
+    builder.add_transaction(0, request);
+    size_t index = 0;
+    while (builder.get_transaction_indexes(index).empty()) ++index;
+    holder_.hold_reply(
+        index, {std::move(responder), {builder.get_request(index).transactions.get_encoded()}});
   }
 
   Task<> run() {
@@ -95,16 +110,14 @@ class CommitProxy final : public Role {
 
   // A batch takes what has arrived by the time of its grant.
   Task<> request_grants() {
-    const Duration interval =
-        options_.min_batch_interval * static_cast<int64_t>(layout_.roles.commit_proxies.size());
-    Instant earliest_start;
     while (true) {
       while (!should_request_grant()) co_await changed_.wait(options_.snapshot_interval / 4);
-      if (get_time() < earliest_start) co_await sleep_for(earliest_start - get_time());
-      earliest_start = get_time() + interval;
+      const Duration delay = pacer_.get_delay(get_time(), holder_.is_contended());
+      if (delay > 0s) co_await sleep_for(delay);
+      pacer_.record_batch_start(get_time());
       is_grant_requested_ = true;
       context_.transport.send(layout_.roles.sequencer.get_endpoint(),
-                              RequestGrantMessage{proxy_index_});
+                              RequestGrantMessage{proxy_index_, holder_.is_contended()});
     }
   }
 
@@ -173,6 +186,7 @@ class CommitProxy final : public Role {
   Task<> run_batch(Batch batch) {
     const bool is_resolved = co_await resolve_batch(batch);
     if (!is_resolved) co_return batch.abort(make_ended_error());
+    if (options_.does_abort_early) batch.record_writes(recent_writes_);
     append_batch(batch);
     if (!batch.get_grant().is_requested) co_return;
 
@@ -226,6 +240,8 @@ class CommitProxy final : public Role {
   HealthReporter health_;
   Condition changed_;
   CommitQueue queue_;
+  BatchPacer pacer_;
+  RecentWrites recent_writes_;
   Maintenance maintenance_;
   // Both are those of the newest update from the sequencer.
   Metadata metadata_;

@@ -2,13 +2,13 @@
 
 #include <memory>
 
+#include "cluster/batch_pacer.h"
 #include "cluster/role.h"
 
 namespace cirrus {
 
 struct CommitProxyOptions {
-  // The proxies of a cluster together start at most one batch in this interval.
-  Duration min_batch_interval = 250us;
+  PacingOptions pacing = {250us, 2ms, 40'000};
   size_t max_batches_in_flight = 2;
   // A batch ends with the transaction that reaches either limit.
   size_t max_batch_transactions = 4096;
@@ -23,6 +23,8 @@ struct CommitProxyOptions {
   size_t max_held_replies = 100'000;
   // Whether retries precede first attempts within a batch.
   bool do_retries_go_first = true;
+  // Aborts a stale transaction on arrival, which saves it a batch. Off while it is being measured.
+  bool does_abort_early = false;
 
   // The first proxy writes a metadata snapshot this often, or less often if the snapshots would
   // otherwise exceed the byte rate.

@@ -29,6 +29,9 @@ class ReplyHolder {
 
   size_t get_held_count() const { return tasks_.size(); }
 
+  // Occasional conflicts do not count.
+  bool is_contended() const { return tasks_.size() >= 16; }
+
  private:
   // Sends not_committed when it is destroyed.
   struct HeldReply : rpc::Responder<CommitReply> {

@@ -36,7 +36,7 @@ class ReadVersionProxy final : public Role {
   void handle_read_version(const ReadVersionRequest& request,
                            rpc::Responder<ReadVersionReply> responder) {
     transaction_count_ += request.transaction_count;
-    batcher_.add_request(std::move(responder));
+    batcher_.add_request(request.transaction_count, std::move(responder));
   }
 
   Task<> handle_locate(LocateRequest request, rpc::Responder<LocateReply> responder) {

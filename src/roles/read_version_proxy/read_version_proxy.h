@@ -2,13 +2,13 @@
 
 #include <memory>
 
+#include "cluster/batch_pacer.h"
 #include "cluster/role.h"
 
 namespace cirrus {
 
 struct ReadVersionProxyOptions {
-  // The proxies of a cluster together start at most one batch in this interval.
-  Duration min_batch_interval = 100us;
+  PacingOptions pacing = {100us, 1ms, 160'000};
   size_t max_batches_in_flight = 2;
   size_t max_queued_requests = 100'000;
   size_t max_located_shards = 64;

@@ -11,12 +11,15 @@ VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOption
       options_(options),
       health_(health),
       view_(context.views.get()),
+      pacer_(options.pacing, view_->read_version_proxies.size()),
       batch_tasks_(context.runtime.get_scheduler()),
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(send_batches());
 }
 
-void VersionBatcher::add_request(rpc::Responder<ReadVersionReply> responder) {
+void VersionBatcher::add_request(uint32_t transaction_count,
+                                 rpc::Responder<ReadVersionReply> responder) {
+  pacer_.count_transactions(transaction_count);
   Batch& batch = get_next_batch();
   if (batch.responders.size() >= options_.max_queued_requests) {
     CIRRUS_PROBE("the read version queue is full");
@@ -38,16 +41,13 @@ VersionBatcher::Batch& VersionBatcher::get_next_batch() {
 }
 
 Task<> VersionBatcher::send_batches() {
-  Instant earliest_start;
   while (true) {
     while (!next_batch_.has_value()) co_await has_next_batch_.wait();
     co_await batch_tasks_.wait_until_at_most(options_.max_batches_in_flight - 1);
-    const Duration delay = earliest_start - context_.runtime.get_time();
+    const Duration delay = pacer_.get_delay(context_.runtime.get_time(), is_contended_);
     if (delay > 0s) co_await sleep_for(delay);
     co_await wait_for_phase(TurnPhase::end_of_turn);
-
-    const auto proxy_count = static_cast<int64_t>(view_->read_version_proxies.size());
-    earliest_start = context_.runtime.get_time() + options_.min_batch_interval * proxy_count;
+    pacer_.record_batch_start(context_.runtime.get_time());
     batch_tasks_.spawn(run_batch(*std::exchange(next_batch_, std::nullopt)));
   }
 }
@@ -58,6 +58,7 @@ Task<> VersionBatcher::run_batch(Batch batch) {
     result.is_ok() ? responder.reply({result->committed_version})
                    : responder.fail(result.get_error());
   }
+  is_contended_ = result.is_ok() && result->is_contended;
   batch.result.set_value(std::move(result));
 }
 

@@ -20,7 +20,7 @@ class VersionBatcher {
   VersionBatcher(RoleContext context, const ReadVersionProxyOptions& options,
                  HealthReporter& health);
 
-  void add_request(rpc::Responder<ReadVersionReply> responder);
+  void add_request(uint32_t transaction_count, rpc::Responder<ReadVersionReply> responder);
 
   // For the proxy's own handlers.
   VersionFuture join_next_batch();
@@ -43,6 +43,8 @@ class VersionBatcher {
   ReadVersionProxyOptions options_;
   HealthReporter& health_;
   std::shared_ptr<const ClusterView> view_;  // Of the generation that this proxy serves.
+  BatchPacer pacer_;
+  bool is_contended_ = false;
   std::optional<Batch> next_batch_;
   Condition has_next_batch_;
   uint64_t batch_count_ = 0;

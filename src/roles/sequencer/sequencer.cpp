@@ -14,6 +14,7 @@ namespace cirrus::sequencer {
 namespace {
 
 constexpr size_t kMaxQueuedProposals = 64;
+constexpr Duration kContentionDuration = 100ms;
 
 class Sequencer final : public Role {
  public:
@@ -162,6 +163,7 @@ class Sequencer final : public Role {
 
   void handle_request_grant(const RequestGrantMessage& message) {
     if (message.proxy_index >= sessions_.size() || health_.has_failed()) return;
+    if (message.is_contended) contention_end_ = get_time() + kContentionDuration;
     requesting_proxies_.push_back(message.proxy_index);
     issue_grants();
   }
@@ -272,7 +274,8 @@ class Sequencer final : public Role {
 
   Result<CommittedVersionReply> handle_committed_version(const CommittedVersionRequest&) {
     return CommittedVersionReply{chain_.get_committed_version(),
-                                 chain_.get_last_committed_delta_version()};
+                                 chain_.get_last_committed_delta_version(),
+                                 get_time() < contention_end_};
   }
 
   RoleContext context_;
@@ -290,6 +293,7 @@ class Sequencer final : public Role {
   uint64_t batch_count_ = 0;
   Instant empty_batch_time_;
   Instant progress_time_;
+  Instant contention_end_;
   Condition changed_;
   TaskGroup tasks_;
   rpc::Service service_;

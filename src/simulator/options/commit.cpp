@@ -3,6 +3,16 @@
 
 namespace cirrus::simulator {
 
+namespace {
+
+void randomize_pacing(Random& random, PacingOptions& options) {
+  options.min_interval = random.draw_duration(0ms, 2ms);
+  options.max_interval = random.draw_duration(0ms, 10ms);
+  options.full_transactions_per_second = 1000;
+}
+
+}  // namespace
+
 void randomize_options(Random& random, SequencerOptions& options) {
   if (random.draw_boolean(0.3)) options.idle_batch_interval = random.draw_duration(20ms, 200ms);
   if (random.draw_boolean(0.3)) options.follow_up_delay = random.draw_duration(100us, 20ms);
@@ -14,14 +24,14 @@ void randomize_options(Random& random, SequencerOptions& options) {
 }
 
 void randomize_options(Random& random, ReadVersionProxyOptions& options) {
-  if (random.draw_boolean(0.3)) options.min_batch_interval = random.draw_duration(0ms, 2ms);
+  if (random.draw_boolean(0.3)) randomize_pacing(random, options.pacing);
   if (random.draw_boolean(0.3)) options.max_batches_in_flight = random.draw_between(1, 8);
   if (random.draw_boolean(0.1)) options.max_queued_requests = random.draw_between(2, 10);
   if (random.draw_boolean(0.3)) options.max_located_shards = random.draw_between(1, 3);
 }
 
 void randomize_options(Random& random, CommitProxyOptions& options) {
-  if (random.draw_boolean(0.3)) options.min_batch_interval = random.draw_duration(0ms, 2ms);
+  if (random.draw_boolean(0.3)) randomize_pacing(random, options.pacing);
   if (random.draw_boolean(0.3)) options.max_batches_in_flight = random.draw_between(1, 8);
   if (random.draw_boolean(0.2)) options.max_batch_transactions = random.draw_between(1, 8);
   if (random.draw_boolean(0.2)) options.max_batch_bytes = random.draw_between(1, 4 * kKibibyte);
