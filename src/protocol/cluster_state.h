@@ -38,6 +38,8 @@ struct ClusterConfiguration {
   uint32_t spare_storage_count = 0;
   // Nodes that must give up all roles and data.
   std::vector<NodeId> drained_nodes;
+  // The ids of credentials that nodes refuse. An entry is never removed.
+  std::vector<uint64_t> revoked_credentials;
 
   bool is_drained(NodeId node) const {
     return std::ranges::find(drained_nodes, node) != drained_nodes.end();

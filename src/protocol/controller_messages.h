@@ -149,6 +149,7 @@ struct ConfigureRequest {
   std::optional<uint32_t> spare_storage_count;
   std::vector<NodeId> nodes_to_drain;
   std::vector<NodeId> nodes_to_undrain;
+  std::vector<uint64_t> credentials_to_revoke;
 };
 
 // Lets the recovery of `generation` proceed with one restarted log of a group instead of a

@@ -21,7 +21,7 @@ const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
       return member.zone == node.zone || member.id == node.id || member.address == node.address;
     });
     if (is_excluded || !registry.is_alive(record) || record.is_disk_slow) continue;
-    if (configuration.is_drained(id)) continue;
+    if (configuration.is_drained(id) || record.report.is_stopping) continue;
     if (best == nullptr || get_rank(record) < get_rank(*best)) best = &record;
   }
   return best;

@@ -69,17 +69,22 @@ Task<> GenerationSupervisor::wait_for_better_placement() {
     co_await sleep_for(context_.options.maintenance_interval);
     std::optional<Fault> fault = review_.find_recovery_reason(view_);
     if (!fault) continue;
-    Result<GenerationRoles> roles = review_.propose_roles(view_);
-    if (!roles.is_ok()) continue;
-    // A generation that works is not given up for one that cannot.
-    const std::set<NodeId> blamed_nodes = co_await check_links(
-        context_.transport, *std::move(roles), context_.options.link_check_timeout);
-    for (const NodeId node : blamed_nodes) context_.registry.record_fault(node);
-    if (blamed_nodes.empty()) {
-      fault_ = std::move(fault);
-      co_return;
-    }
+    const bool is_possible = co_await check_recovery_is_possible();
+    if (!is_possible) continue;
+    fault_ = std::move(fault);
+    co_return;
   }
+}
+
+// A generation that works is not given up for one that cannot be recruited or published.
+Task<bool> GenerationSupervisor::check_recovery_is_possible() {
+  Result<GenerationRoles> roles = review_.propose_roles(view_);
+  if (!roles.is_ok()) co_return false;
+  const std::set<NodeId> blamed_nodes = co_await check_links(context_.transport, *std::move(roles), context_.options.link_check_timeout);
+  for (const NodeId node : blamed_nodes) context_.registry.record_fault(node);
+  if (!blamed_nodes.empty()) co_return false;
+  const Result<ClusterConfiguration> empty_change = co_await context_.store.configure({});
+  co_return empty_change.is_ok();
 }
 
 Task<> GenerationSupervisor::maintain_view() {
@@ -100,7 +105,7 @@ Task<> GenerationSupervisor::maintain_view() {
 // The generation keeps serving while the coordinators are unavailable.
 Task<> GenerationSupervisor::maintain_register() {
   for (;;) {
-    co_await sleep_for(context_.options.maintenance_interval);
+    co_await context_.store.wait_for_request(context_.options.maintenance_interval);
     const Status status = co_await update_register();
     if (status.is_ok()) continue;
     if (status.has_error(ErrorCode::generation_ended)) {
@@ -109,6 +114,7 @@ Task<> GenerationSupervisor::maintain_register() {
     }
     context_.runtime.log(Severity::warning, "register_update_failed", "{}",
                          status.get_error().to_string());
+    co_await sleep_for(context_.options.maintenance_interval);
   }
 }
 

@@ -18,6 +18,12 @@ constexpr uint32_t kBusyRoleLoad = 4;
 constexpr uint32_t kControllerLoad = 2;
 constexpr uint32_t kLightRoleLoad = 1;
 
+// If only unfit nodes are left, the least unfit one gets the role.
+constexpr uint32_t kDrainedUnfitness = 1;
+constexpr uint32_t kLowSpaceUnfitness = 2;
+constexpr uint32_t kSlowDiskUnfitness = 4;
+constexpr uint32_t kStoppingUnfitness = 8;
+
 // Above that of any history of faults.
 constexpr uint32_t kHungDiskPenalty = 1'000'000;
 
@@ -163,13 +169,19 @@ bool Placement::is_fit(RoleKind kind, NodeId node) const {
 
 PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate) {
   const NodeRecord& record = *candidate.record;
-  const bool is_log = kind == RoleKind::log;
-  // A node that could hold a log is kept free for one.
-  const bool takes_log_node = !is_log && record.report.capabilities.log;
-  return {.unfitness = (candidate.is_drained ? 1U : 0U) + (is_log && record.is_space_low ? 2U : 0U) +
-                       (record.is_disk_slow ? 4U : 0U),
-          .penalty = candidate.penalty + (is_log && candidate.has_hung_disk ? kHungDiskPenalty : 0),
-          .contention = candidate.load + (takes_log_node ? kLightRoleLoad : 0)};
+  PlacementCost cost{.penalty = candidate.penalty, .contention = candidate.load};
+  if (candidate.is_drained) cost.unfitness += kDrainedUnfitness;
+  if (record.report.is_stopping) cost.unfitness += kStoppingUnfitness;
+  if (kind == RoleKind::log) {
+    if (record.is_space_low) cost.unfitness += kLowSpaceUnfitness;
+    if (record.is_disk_slow) cost.unfitness += kSlowDiskUnfitness;
+    if (candidate.has_hung_disk) cost.penalty += kHungDiskPenalty;
+  } else {
+    if (record.is_disk_slow) ++cost.penalty;
+    // A node that could hold a log is kept free for one.
+    if (record.report.capabilities.log) cost.contention += kLightRoleLoad;
+  }
+  return cost;
 }
 
 const Placement::Candidate* Placement::find_best_candidate(

@@ -34,7 +34,7 @@ std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
 
 // Sums over a set of roles. Lower is better.
 struct PlacementCost {
-  // Of nodes that are drained, have a slow disk, or lack the space for a log.
+  // Of nodes that are drained or stopping, or whose disk is too slow or too full for their log.
   uint32_t unfitness = 0;
   // Of nodes with recent faults, or whose disk hangs at the moment.
   uint32_t penalty = 0;

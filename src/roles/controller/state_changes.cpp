@@ -6,6 +6,7 @@ namespace cirrus::controller {
 namespace {
 
 constexpr size_t kMaxDrainedNodeCount = 10'000;
+constexpr size_t kMaxRevokedCredentialCount = 10'000;
 
 struct CountSetting {
   std::string_view name;
@@ -25,6 +26,12 @@ constexpr CountSetting kCountSettings[] = {
     {"spare_storage_count", &ConfigureRequest::spare_storage_count,
      &ClusterConfiguration::spare_storage_count, 1000},
 };
+
+void append_missing(const std::vector<uint64_t>& ids, std::vector<uint64_t>& list) {
+  for (const uint64_t id : ids) {
+    if (std::ranges::find(list, id) == list.end()) list.push_back(id);
+  }
+}
 
 }  // namespace
 
@@ -53,7 +60,7 @@ void update_log_addresses(ClusterState& state, const NodeRegistry& registry) {
   }
 }
 
-Status check_configure_request(const ConfigureRequest& request) {
+Status check_configure_request(const ConfigureRequest& request, const ClusterConfiguration& configuration) {
   for (const CountSetting& setting : kCountSettings) {
     const uint32_t count = (request.*setting.requested).value_or(0);
     if (count > setting.maximum) {
@@ -66,6 +73,11 @@ Status check_configure_request(const ConfigureRequest& request) {
     return make_error(ErrorCode::invalid_argument, "the request names {} nodes; the maximum is {}",
                       node_count, kMaxDrainedNodeCount);
   }
+  const size_t revoked_count = configuration.revoked_credentials.size() + request.credentials_to_revoke.size();
+  if (!request.credentials_to_revoke.empty() && revoked_count > kMaxRevokedCredentialCount) {
+    return make_error(ErrorCode::invalid_argument, "{} credentials would be revoked; the maximum is {}",
+                      revoked_count, kMaxRevokedCredentialCount);
+  }
   return {};
 }
 
@@ -75,9 +87,8 @@ void apply_configure_request(const ConfigureRequest& request, ClusterConfigurati
   }
   std::vector<NodeId>& drained = configuration.drained_nodes;
   for (const NodeId node : request.nodes_to_undrain) std::erase(drained, node);
-  for (const NodeId node : request.nodes_to_drain) {
-    if (!configuration.is_drained(node)) drained.push_back(node);
-  }
+  append_missing(request.nodes_to_drain, drained);
+  append_missing(request.credentials_to_revoke, configuration.revoked_credentials);
   // The oldest entries name nodes that were wiped long ago.
   if (drained.size() > kMaxDrainedNodeCount) {
     drained.erase(drained.begin(), drained.end() - kMaxDrainedNodeCount);

@@ -47,14 +47,19 @@ bool StateStore::is_write_needed(const ClusterState& state) const {
   return !is_written_ || applied_request_count_ > 0 || state != state_;
 }
 
+Task<> StateStore::wait_for_request(Duration timeout) {
+  if (waiting_requests_.empty()) co_await request_added_.wait(timeout);
+}
+
 Task<Result<ClusterConfiguration>> StateStore::configure(ConfigureRequest request) {
-  CIRRUS_CO_RETURN_IF_ERROR(check_configure_request(request));
+  CIRRUS_CO_RETURN_IF_ERROR(check_configure_request(request, state_.configuration));
   if (waiting_requests_.size() >= kMaxWaitingRequestCount) {
     co_return make_error(ErrorCode::server_overloaded,
                          "{} configuration changes are waiting for a write of the register",
                          waiting_requests_.size());
   }
   waiting_requests_.push_back(std::move(request));
+  request_added_.notify_all();
   const int64_t number = written_request_count_.get() + std::ssize(waiting_requests_);
   const bool is_written = co_await written_request_count_.wait_until_at_least(number, kConfigureTimeout);
   if (!is_written) {

@@ -29,6 +29,8 @@ class StateStore {
   // Returns once the change is in the register. After timed_out it may still be applied.
   Task<Result<ClusterConfiguration>> configure(ConfigureRequest request);
 
+  Task<> wait_for_request(Duration timeout);
+
   // False after a write that failed or was cancelled.
   bool is_claimed() const { return is_claimed_; }
   uint64_t get_ballot() const { return client_.get_ballot(); }
@@ -44,6 +46,7 @@ class StateStore {
 
   std::deque<ConfigureRequest> waiting_requests_;
   size_t applied_request_count_ = 0;  // By the last begin_change().
+  Condition request_added_;
   MonotonicValue written_request_count_;
 };
 

@@ -110,6 +110,13 @@ TEST_F(GrayFailure, RecruitsThatNeverAnswer) {
   EXPECT_TRUE(has_role(*spares.back(), RoleKind::log));
 }
 
+TEST_F(GrayFailure, NoOptionalRecoveryWhileTheRegisterIsUnwritable) {
+  for (Process* node : cluster->find_roles(RoleKind::coordinator)) node->stall_disk(1000s);
+  find_worker(RoleKind::log).get_device().slowdown = 1000;
+  EXPECT_LT(run_transactions(20s), 5s);
+  EXPECT_EQ(recovery_count, 0);
+}
+
 TEST_F(GrayFailure, PermanentFaultIsRetriedEverMoreRarely) {
   cut_off_from_peers(find_worker(RoleKind::commit_proxy));
   get_world().run_for(300s);

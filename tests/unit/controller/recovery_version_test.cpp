@@ -118,7 +118,7 @@ TEST(StateChanges, JumpsMergeAndExpire) {
 }
 
 TEST(StateChanges, ConfigureRequestIsCheckedAndIdempotent) {
-  EXPECT_TRUE(check_configure_request({.resolver_count = 1000}).has_error(ErrorCode::invalid_argument));
+  EXPECT_TRUE(check_configure_request({.resolver_count = 1000}, {}).has_error(ErrorCode::invalid_argument));
   ClusterConfiguration configuration{.commit_proxy_count = 2, .drained_nodes = {1}};
   const ConfigureRequest request{.resolver_count = 3, .nodes_to_drain = {2}, .nodes_to_undrain = {1}};
   apply_configure_request(request, configuration);

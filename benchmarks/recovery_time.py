@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""Measures how soon commits resume after one role's process is killed or paused under load.
+
+Each trial runs the checked, closed-loop tenant-mix on a cluster of `cirruskv local`, signals the
+process, and takes the longest gap between write commits that the clients saw.
+"""
+
+import argparse
+import json
+import os
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parents[1]
+TARGET_MILLISECONDS = {"SIGKILL": 250, "SIGSTOP": 1500}
+
+
+class Cluster:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.program = str(arguments.cirruskv)
+        self.location = ["--directory", str(arguments.directory)]
+        self.base_port = str(arguments.base_port)
+        self.connection = ["--cluster-file", str(arguments.directory / "cirruskv.cluster")]
+
+    def run(self, *arguments: str) -> str:
+        command = [self.program, *arguments]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def get_status(self) -> Any:
+        return json.loads(self.run("status", "--json", *self.connection))
+
+    def start(self) -> None:
+        """Starts the nodes that are down, and waits for full replication."""
+        self.run("local", "start", *self.location, "--base-port", self.base_port)
+        deadline = time.monotonic() + 120
+        while not (status := self.get_status())["fully_replicated"]:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"not fully replicated after 120 s: {status['problems']}")
+            time.sleep(0.2)
+
+    def stop(self) -> None:
+        self.run("local", "stop", *self.location)
+
+
+def run_trial(cluster: Cluster, role: str, signal_name: str, bench_arguments: list[str]) -> Any:
+    """Returns the benchmark's report."""
+    duration_seconds = 3 if signal_name == "SIGKILL" else 5
+    command = [cluster.program, "bench", "--json", *cluster.connection, *bench_arguments]
+    command += ["--warmup", "1", "--duration", str(duration_seconds)]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    ) as bench:
+        assert bench.stderr is not None
+        # The first progress line after the warm-up comes 1 s into the measurement.
+        next(line for line in bench.stderr if "commits/s" in line and "warm-up" not in line)
+        nodes = cluster.get_status()["nodes"]
+        process_id = next(node["pid"] for node in nodes if role in node["roles"])
+        os.kill(process_id, signal.Signals[signal_name])
+        try:
+            output, error_output = bench.communicate()
+        finally:
+            if signal_name == "SIGSTOP":
+                os.kill(process_id, signal.SIGCONT)
+    if bench.returncode != 0:
+        raise RuntimeError(f"the benchmark failed:\n{output}{error_output}")
+    return json.loads(output)
+
+
+def measure_signal(cluster: Cluster, signal_name: str, arguments: argparse.Namespace) -> bool:
+    """Prints each trial and a summary, and returns whether every trial met the target."""
+    gaps = []
+    for trial in range(1, arguments.trials + 1):
+        cluster.start()
+        report = run_trial(cluster, arguments.role, signal_name, arguments.bench_arguments)
+        gaps.append(report["longest_commit_gap_ms"])
+        print(
+            f"{signal_name} trial {trial}: gap {gaps[-1]:.0f} ms, "
+            f"slowest transaction {report['max_latency_ms']:.0f} ms, "
+            f"{report['commits_per_second']:.0f} commits/s, load average {report['load_average']}",
+            flush=True,
+        )
+    target = TARGET_MILLISECONDS[signal_name]
+    print(
+        f"{signal_name} of a {arguments.role}: min {min(gaps):.0f} ms, "
+        f"median {statistics.median(gaps):.0f} ms, max {max(gaps):.0f} ms; "
+        f"{sum(gap <= target for gap in gaps)} of {len(gaps)} within {target} ms",
+        flush=True,
+    )
+    return bool(max(gaps) <= target)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, required=True, help="for the cluster's data")
+    parser.add_argument("--base-port", type=int, default=4500)
+    parser.add_argument("--cirruskv", type=Path, default=REPOSITORY / "build/bin/cirruskv")
+    parser.add_argument("--role", default="log")
+    parser.add_argument("--signal", choices=TARGET_MILLISECONDS, action="append")
+    parser.add_argument("--trials", type=int, default=20)
+    parser.add_argument("bench_arguments", nargs="*", help="after --, for `cirruskv bench`")
+    arguments = parser.parse_args()
+
+    cluster = Cluster(arguments)
+    try:
+        signal_names = arguments.signal or TARGET_MILLISECONDS
+        results = [measure_signal(cluster, name, arguments) for name in signal_names]
+    finally:
+        cluster.stop()
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
