@@ -1,0 +1,115 @@
+"""Replaces every machine of a cluster while a checked workload runs."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+from harness import find_free_ports, make_command, run_cirruskv, wait_until
+
+MACHINE_COUNT = 4
+MACHINE_ROLES = (("stateless", "log"), ("storage",))
+WORKLOAD = ("--tenants", 100, "--keys", 50_000, "--rate", 1000, "--processes", 1)
+WORKLOAD_SECONDS = 60
+
+
+class Fleet:
+    """Machines of two server processes each, which share a zone and a cluster file."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.base_port = find_free_ports(2 * MACHINE_COUNT * len(MACHINE_ROLES))
+        self.servers = {}
+        coordinators = ",".join(self.get_address(machine, 0) for machine in range(3))
+        self.first_cluster_file = directory / "first.cluster"
+        self.first_cluster_file.write_text(f"replacement@{coordinators}\n")
+
+    def get_address(self, machine, index):
+        return f"127.0.0.1:{self.base_port + machine * len(MACHINE_ROLES) + index}"
+
+    def get_cluster_file(self):
+        """Returns the file that the oldest running machine keeps current."""
+        if not self.servers:
+            return self.first_cluster_file
+        return self.directory / f"machine-{min(self.servers)}" / "cirruskv.cluster"
+
+    def start_machine(self, machine):
+        root = self.directory / f"machine-{machine}"
+        root.mkdir()
+        shutil.copy(self.get_cluster_file(), root / "cirruskv.cluster")
+        self.servers[machine] = []
+        for index, roles in enumerate(MACHINE_ROLES):
+            command = make_command(
+                *("server", "--cluster-file", root / "cirruskv.cluster", "--roles", *roles),
+                *("--listen", self.get_address(machine, index), "--zone", root.name),
+                *("--data-directory", root / f"node-{index}"),
+            )
+            with open(self.directory / f"{root.name}-{index}.log", "w") as log:
+                self.servers[machine].append(subprocess.Popen(command, stderr=log))
+
+    def destroy_machine(self, machine):
+        servers = self.servers.pop(machine)
+        for server in servers:
+            server.kill()
+        for server in servers:
+            server.wait()
+        shutil.rmtree(self.directory / f"machine-{machine}")
+
+    def run(self, *arguments, **options):
+        environment = os.environ | {"FDB_CLUSTER_FILE": str(self.get_cluster_file())}
+        return run_cirruskv(*arguments, env=environment, **options)
+
+    def wait_until_healthy(self):
+        def is_healthy():
+            status = json.loads(self.run("status", "--json", check=False).stdout)
+            live_count = sum(node["alive"] for node in status["nodes"])
+            is_complete = live_count == len(self.servers) * len(MACHINE_ROLES)
+            return status["available"] and status["fully_replicated"] and is_complete
+
+        wait_until(is_healthy, "a fully replicated cluster with every node")
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    fleet = Fleet(tmp_path)
+    try:
+        for machine in range(MACHINE_COUNT):
+            fleet.start_machine(machine)
+        fleet.run("create")
+        fleet.wait_until_healthy()
+        yield fleet
+    finally:
+        for machine in list(fleet.servers):
+            fleet.destroy_machine(machine)
+
+
+def test_every_machine_is_replaced_under_load(fleet):
+    """The first machine is destroyed without notice; the others are drained first."""
+    # The client's cluster file names only machines that are gone in the end.
+    command = make_command(
+        *("bench", "--json", "--cluster-file", fleet.first_cluster_file, *WORKLOAD),
+        *("--warmup", 0, "--duration", WORKLOAD_SECONDS),
+    )
+    bench = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    try:
+        next(line for line in bench.stderr if "commits/s" in line)
+        for machine in range(MACHINE_COUNT):
+            fleet.start_machine(MACHINE_COUNT + machine)
+            fleet.wait_until_healthy()
+            if machine == 0:
+                fleet.destroy_machine(machine)
+            fleet.run("drain", "--zone", f"machine-{machine}", "--timeout", 120)
+            if machine != 0:
+                fleet.destroy_machine(machine)
+        fleet.wait_until_healthy()
+        assert bench.poll() is None, "the workload ended before the last replacement"
+        output, error_output = bench.communicate(timeout=WORKLOAD_SECONDS + 120)
+    finally:
+        bench.kill()
+
+    assert bench.returncode == 0, output + error_output
+    report = json.loads(output)
+    assert report["violations"] == 0 and report["audited"]
+    assert report["longest_commit_gap_ms"] < 5000
+    assert "All replicas agree" in fleet.run("verify").stdout

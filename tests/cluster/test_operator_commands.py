@@ -1,0 +1,57 @@
+"""Tests status, configure, drain, verify and recover on real processes."""
+
+from harness import get_error_output, wait_until
+
+ROLES = {"coordinator", "controller", "sequencer", "read_version_proxy", "commit_proxy"}
+ROLES |= {"resolver", "log", "storage", "distributor", "rate_limiter"}
+
+
+def get_cluster_error(cluster, *arguments):
+    return get_error_output(*arguments, env=cluster.get_environment())
+
+
+def test_status_lists_every_node_and_role(small_cluster):
+    status = small_cluster.wait_until_healthy()
+    assert status["problems"] == [] and status["generation"] > 0
+    assert {role for node in status["nodes"] for role in node["roles"]} == ROLES
+    for node in status["nodes"]:
+        assert node["pid"] == small_cluster.get_process_id(node["zone"])
+        assert node["data_directory"].endswith(node["zone"]) and node["metrics"]
+    assert "available, fully replicated" in small_cluster.run("status").stdout
+
+
+def test_status_answers_in_an_outage(small_cluster):
+    small_cluster.wait_until_healthy()
+    names = small_cluster.get_node_names()
+    small_cluster.kill_nodes(names[0])
+    wait_until(
+        lambda: "accept logs in 3 zones" in small_cluster.run("status").stdout, "a stuck recovery"
+    )
+    assert "--accept-data-loss" in get_cluster_error(small_cluster, "recover")
+
+    small_cluster.kill_nodes(names[1])
+    status = small_cluster.get_status()
+    assert not status["available"] and status["problems"]
+    assert [node["zone"] for node in status["nodes"] if node["alive"]] == [names[2]]
+
+    small_cluster.kill_nodes(names[2])
+    assert "no node answers" in get_cluster_error(small_cluster, "status")
+
+
+def test_configure_changes_role_counts(small_cluster):
+    output = small_cluster.run("configure", "--commit-proxies", 2, "--log-groups", 2).stdout
+    assert "commit proxies: 2" in output
+    expected = {"commit_proxy": 2, "read_version_proxy": 1, "resolver": 1, "log_group": 2}
+    wait_until(lambda: small_cluster.get_status()["role_counts"] == expected, "the new counts")
+    assert "All replicas agree" in small_cluster.run("verify").stdout
+    assert "exceeds the maximum" in get_cluster_error(small_cluster, "configure", "--resolvers", 99)
+    assert "not recovering" in get_cluster_error(small_cluster, "recover", "--accept-data-loss")
+
+
+def test_drain_refuses_to_finish_without_a_replacement(small_cluster):
+    zone = small_cluster.get_node_names()[0]
+    assert "no node has the zone" in get_cluster_error(small_cluster, "drain", "--zone", "unknown")
+    error = get_cluster_error(small_cluster, "drain", "--zone", zone, "--timeout", 2)
+    assert "must not be wiped" in error
+    small_cluster.run("drain", "--zone", zone, "--undo")
+    assert not any(node["drained"] for node in small_cluster.wait_until_healthy()["nodes"])
