@@ -14,7 +14,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gline-tables-only")
 # Fused multiply-add is off so that a seed replays identically in every build.
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-contract=off
                     -fno-omit-frame-pointer -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
-add_link_options(-fuse-ld=lld-19)
+add_link_options(-fuse-ld=lld-19 -Wl,--as-needed)
 
 if(CIRRUS_SANITIZERS)
   add_compile_options(-fsanitize=${CIRRUS_SANITIZERS} -fno-sanitize-recover=all)
