@@ -15,3 +15,6 @@ add_library(cirrus_allocator INTERFACE)
 if(NOT CIRRUS_SANITIZERS)
   target_link_libraries(cirrus_allocator INTERFACE mimalloc)
 endif()
+
+add_library(cirrus_line_editor INTERFACE)
+target_link_libraries(cirrus_line_editor INTERFACE -l:libedit.a -l:libtinfo.a -l:libbsd.a -l:libmd.a)

@@ -44,6 +44,12 @@ struct BenchArguments {
   double duration_seconds = 10;
   double warmup_seconds = 2;
   double stall_timeout_seconds = 120;
+  double start_unix_seconds = 0;
+  std::pair<uint32_t, uint32_t> partition{0, 1};
+  bool is_load_only = false;
+  bool is_loading_skipped = false;
+  bool is_cache_warmup_skipped = false;
+  bool is_server_cpu_skipped = false;
   bool is_timing_operations = false;
   bool is_audit_skipped = false;
   bool is_quiet = false;
@@ -102,10 +108,36 @@ Result<bench::JobOptions> make_job_options(const JobArguments& arguments, uint64
   return job;
 }
 
+Status apply_partition(const BenchArguments& arguments, bench::JobOptions& job) {
+  traffic::TrafficOptions& options = job.traffic;
+  const auto [index, count] = arguments.partition;
+  if (index >= count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--partition {}/{} needs an index below the count", index, count);
+  }
+  options.partition_index = index;
+  options.partition_count = count;
+  options.is_loading_skipped =
+      arguments.is_loading_skipped || (count > 1 && !arguments.is_load_only);
+  if (count > 1) job.process_count = arguments.job.process_count.value_or(1);
+  job.load.seed += uint64_t{index} << 32;
+  const bool needs_whole_state =
+      options.data_model != traffic::DataModel::table ||
+      options.mix.front().kind == traffic::TransactionKind::write_sessions_blindly;
+  if (needs_whole_state && (count > 1 || options.is_loading_skipped)) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "{} supports neither --partition nor --skip-load; give each run its own --dataset",
+        job.workload_name);
+  }
+  return {};
+}
+
 Status add_jobs(const BenchArguments& arguments, bench::BenchOptions& options) {
   const uint64_t seed = arguments.seed.value_or(std::random_device()());
   Result<bench::JobOptions> job = make_job_options(arguments.job, seed);
   CIRRUS_RETURN_IF_ERROR(job);
+  CIRRUS_RETURN_IF_ERROR(apply_partition(arguments, *job));
   job->traffic.history_path = arguments.history_path;
   job->is_timing_operations |= arguments.is_timing_operations;
   options.jobs.push_back(*job);
@@ -131,6 +163,12 @@ Result<bench::BenchOptions> make_bench_options(const BenchArguments& arguments) 
                               .key_mode = arguments.key_mode == "prefixes"
                                               ? bench::KeyMode::prefixes
                                               : bench::KeyMode::tenants,
+                              .is_server_cpu_measured = !arguments.is_server_cpu_skipped,
+                              .is_load_only = arguments.is_load_only,
+                              .is_warming_caches = !arguments.is_cache_warmup_skipped,
+                              .start_unix_time = from_seconds(arguments.start_unix_seconds),
+                              // Many partitions share a machine, so each polls less often.
+                              .poll_interval = arguments.partition.second > 1 ? 20ms : 2ms,
                               .warmup = from_seconds(arguments.warmup_seconds),
                               .duration = from_seconds(arguments.duration_seconds),
                               .stall_timeout = from_seconds(arguments.stall_timeout_seconds),
@@ -158,11 +196,13 @@ Status run_bench_command(const BenchArguments& arguments) {
   CIRRUS_RETURN_IF_ERROR(options);
   const Result<bench::BenchResult> result = bench::run_bench(*options);
   CIRRUS_RETURN_IF_ERROR(result);
-  fmt::print("{}", arguments.is_json ? format_report_json(*result) : format_report_text(*result));
+  if (!arguments.is_load_only) {
+    fmt::print("{}", arguments.is_json ? format_report_json(*result) : format_report_text(*result));
+  }
   if (result->get_violation_count() > 0) {
     return make_error(ErrorCode::check_failed, "{} checks failed", result->get_violation_count());
   }
-  if (result->jobs.front().statistics.commit_count.get() == 0) {
+  if (!arguments.is_load_only && result->jobs.front().statistics.get_commit_count() == 0) {
     return make_error(ErrorCode::unavailable, "no transaction committed in {} s",
                       arguments.duration_seconds);
   }
@@ -194,6 +234,29 @@ void add_job_options(CLI::App& group, const std::string& prefix, JobArguments& j
   group.add_flag(prefix + "retry-immediately", job.is_retry_immediate,
                  "Restart after a conflict without on_error");
   group.add_flag(prefix + "redraw-keys", job.is_redrawing_keys, "Rewrite other keys on each retry");
+}
+
+void add_fleet_options(CLI::App& group, BenchArguments& arguments) {
+  group
+      .add_option(
+          "--partition", arguments.partition,
+          "This is run I of N that share one dataset; implies --skip-load unless --load-only")
+      ->delimiter('/')
+      ->type_name("I/N");
+  CLI::Option* load_only =
+      group.add_flag("--load-only", arguments.is_load_only, "Load the data and exit");
+  group
+      .add_flag("--skip-load", arguments.is_loading_skipped,
+                "Assume that the data is loaded; audit only the written keys")
+      ->excludes(load_only);
+  group
+      .add_option("--start-at", arguments.start_unix_seconds,
+                  "The Unix time at which the warm-up begins")
+      ->check(CLI::Range(0.0, 9e9).description(""));
+  group.add_flag("--no-cache-warmup", arguments.is_cache_warmup_skipped,
+                 "Do not read from every tenant first");
+  group.add_flag("--no-server-cpu", arguments.is_server_cpu_skipped,
+                 "Do not ask the servers for their CPU time");
 }
 
 std::string describe_workloads() {
@@ -239,6 +302,7 @@ void add_bench_command(CommandSet& commands) {
   command.add_flag("--no-audit", arguments->is_audit_skipped, "Skip the final audit");
   command.add_flag("--quiet", arguments->is_quiet, "Print no progress");
   command.add_flag("--json", arguments->is_json, "Print the report as one line of JSON");
+  add_fleet_options(*command.add_option_group("Several machines"), *arguments);
   add_job_options(*command.add_option_group("Workload"), "--", arguments->job);
   add_job_options(*command.add_option_group("Neighbor"), "--neighbor-", arguments->neighbor);
 }

@@ -6,7 +6,6 @@
 namespace cirrus::bench {
 namespace {
 
-constexpr Duration kPollInterval = 2ms;
 constexpr Duration kProcessCheckInterval = 100ms;
 
 class BenchDriver {
@@ -25,10 +24,13 @@ class BenchDriver {
   Task<> run_phases() {
     co_await wait_for_workers("created the tenants");
     co_await run_phase(Phase::prepare_data, "prepared the data");
-    co_await run_phase(Phase::warm_caches, "warmed the client caches");
+    if (options_.is_load_only) co_return;
+    if (options_.is_warming_caches)
+      co_await run_phase(Phase::warm_caches, "warmed the client caches");
     if (!status_.is_ok()) co_return;
+    co_await sleep_for(options_.start_unix_time - get_unix_time());
     for (JobMonitor& job : jobs_) job.start_phase(Phase::run_load);
-    co_await race(measure_load(), observe_commits(), print_progress());
+    co_await race(measure_load(), print_progress());
     co_await run_phase(Phase::drain, "drained the load");
     if (options_.is_audited) co_await run_phase(Phase::audit, "audited the data");
     result_.is_audited = options_.is_audited;
@@ -54,7 +56,7 @@ class BenchDriver {
     for (const JobMonitor& job : jobs_) {
       Instant progress_time = runtime_.get_time();
       for (uint64_t count = 0; !job.is_phase_finished();) {
-        co_await sleep_for(kPollInterval);
+        co_await sleep_for(options_.poll_interval);
         const uint64_t previous_count = std::exchange(count, job.get_progress_count());
         if (count != previous_count) {
           progress_time = runtime_.get_time();
@@ -77,8 +79,9 @@ class BenchDriver {
     co_await sleep_for(options_.warmup);
     const CpuSample start_cpu = co_await sample_servers();
     const Instant start_time = runtime_.get_time();
-    for (JobMonitor& job : jobs_) job.start_measurement(start_time);
-    co_await sleep_for(options_.duration);
+    for (JobMonitor& job : jobs_) job.start_measurement();
+    result_.start_unix_time = get_unix_time();
+    co_await race(run_timer(options_.duration), observe_commits());
     for (JobMonitor& job : jobs_) job.end_measurement();
     result_.duration = runtime_.get_time() - start_time;
     getloadavg(&result_.load_average, 1);
@@ -87,6 +90,7 @@ class BenchDriver {
   }
 
   Task<CpuSample> sample_servers() {
+    if (!options_.is_server_cpu_measured) co_return CpuSample();
     if (!options_.server_process_ids.empty() || !options_.cluster_file) {
       co_return sample_local_processes(options_.server_process_ids, "server");
     }
@@ -95,8 +99,8 @@ class BenchDriver {
 
   Task<> observe_commits() {
     while (true) {
-      co_await sleep_for(kPollInterval);
-      for (JobMonitor& job : jobs_) job.observe_commits(runtime_.get_time());
+      co_await sleep_for(options_.poll_interval);
+      for (JobMonitor& job : jobs_) job.observe_commits();
     }
   }
 

@@ -10,6 +10,8 @@ namespace cirrus::bench {
 
 struct BenchResult {
   std::vector<JobResult> jobs;
+  // The measured interval.
+  Duration start_unix_time{};
   Duration duration{};
   // By the roles of each process. Empty if the servers could not be observed.
   std::map<std::string, double> server_cpu_seconds;

@@ -40,6 +40,15 @@ struct BenchOptions {
   // If not empty, server CPU time is that of these local processes.
   std::vector<int> server_process_ids;
 
+  bool is_server_cpu_measured = true;
+
+  // Stops after preparing the data.
+  bool is_load_only = false;
+  bool is_warming_caches = true;
+  // When the warm-up begins, as a duration since the Unix epoch. A past time means at once.
+  Duration start_unix_time{};
+  // How often workers and the parent look at shared memory; the resolution of commit gaps.
+  Duration poll_interval = 2ms;
   Duration warmup = 2s;
   Duration duration = 10s;
   // Fails the run if preparing, draining or auditing makes no progress for this long.

@@ -64,28 +64,26 @@ bool JobMonitor::is_phase_finished() const {
 }
 
 uint64_t JobMonitor::get_progress_count() const {
-  return job_.progress->step_count + sum_counts(&LoadStatistics::commit_count);
+  const CommitCounts counts = sum_commit_counts();
+  return job_.progress->step_count + counts.read_only + counts.writing;
 }
 
-void JobMonitor::start_measurement(Instant now) {
+void JobMonitor::start_measurement() {
   start_statistics_ = sum_statistics();
   start_cpu_ = sample_local_processes(process_ids_, "client");
   start_client_counts_.assign(job_.client_commit_counts.begin(), job_.client_commit_counts.end());
-  commit_gaps_ = {start_statistics_.commit_count.get(), now};
-  write_commit_gaps_ = {start_statistics_.write_commit_count.get(), now};
+  result_.timeline = {sum_commit_counts(), get_unix_time()};
 }
 
-void JobMonitor::observe_commits(Instant now) {
-  commit_gaps_.observe(sum_counts(&LoadStatistics::commit_count), now);
-  write_commit_gaps_.observe(sum_counts(&LoadStatistics::write_commit_count), now);
+void JobMonitor::observe_commits() {
+  result_.timeline.observe(sum_commit_counts(), get_unix_time());
 }
 
 void JobMonitor::end_measurement() {
+  observe_commits();
   result_.statistics = sum_statistics();
   result_.client_cpu_seconds =
       compute_cpu_seconds(start_cpu_, sample_local_processes(process_ids_, "client"))["client"];
-  const bool has_writes = result_.statistics.write_commit_count.get() > 0;
-  result_.longest_commit_gap = (has_writes ? write_commit_gaps_ : commit_gaps_).longest_gap;
   result_.statistics.add(start_statistics_, -1);
   std::vector<int64_t> counts(start_client_counts_.size());
   for (size_t client = 0; client < counts.size(); ++client) {
@@ -102,7 +100,7 @@ std::string JobMonitor::format_progress(Duration interval) {
   printed_statistics_.add(recent, 1);
   return fmt::format(
       "{} {:8.0f} commits/s {:7.0f} writing, p99 {:7.2f} ms read-only {:7.2f} ms writing",
-      job_.options.workload_name, recent.commit_count.get() / to_seconds(interval),
+      job_.options.workload_name, recent.get_commit_count() / to_seconds(interval),
       recent.write_commit_count.get() / to_seconds(interval),
       1e3 * to_seconds(recent.read_only_latency.compute_quantile(0.99)),
       1e3 * to_seconds(recent.writing_latency.compute_quantile(0.99)));
@@ -118,16 +116,13 @@ JobResult JobMonitor::get_result() const {
   return result;
 }
 
-void JobMonitor::GapTracker::observe(int64_t new_commit_count, Instant now) {
-  longest_gap = std::max(longest_gap, now - last_commit_time);
-  if (std::exchange(commit_count, new_commit_count) != new_commit_count) last_commit_time = now;
-}
-
-int64_t JobMonitor::sum_counts(traffic::Count LoadStatistics::* count) const {
-  int64_t total = 0;
-  for (const LoadStatistics& statistics : job_.worker_statistics)
-    total += (statistics.*count).get();
-  return total;
+CommitCounts JobMonitor::sum_commit_counts() const {
+  CommitCounts counts;
+  for (const LoadStatistics& statistics : job_.worker_statistics) {
+    counts.read_only += statistics.read_only_commit_count.get();
+    counts.writing += statistics.write_commit_count.get();
+  }
+  return counts;
 }
 
 LoadStatistics JobMonitor::sum_statistics() const {

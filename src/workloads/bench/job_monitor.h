@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "workloads/bench/commit_timeline.h"
 #include "workloads/bench/cpu_usage.h"
 #include "workloads/bench/job.h"
 
@@ -13,8 +14,7 @@ struct JobResult {
   traffic::LoadStatistics statistics;
   // Includes the transactions that were still running at the end.
   Duration max_latency{};
-  // Between write commits, or between any commits if the workload does not write.
-  Duration longest_commit_gap{};
+  CommitTimeline timeline{{}, {}};
   int64_t min_client_commit_count = 0;
   int64_t median_client_commit_count = 0;
   double client_cpu_seconds = 0;
@@ -42,9 +42,9 @@ class JobMonitor {
   // Changes whenever a worker makes progress in any phase.
   uint64_t get_progress_count() const;
 
-  void start_measurement(Instant now);
+  void start_measurement();
   // The interval between calls is the resolution of the longest commit gap.
-  void observe_commits(Instant now);
+  void observe_commits();
   void end_measurement();
 
   // Describes the transactions since the previous call.
@@ -54,15 +54,8 @@ class JobMonitor {
   JobResult get_result() const;
 
  private:
-  struct GapTracker {
-    int64_t commit_count = 0;
-    Instant last_commit_time;
-    Duration longest_gap{};
+  CommitCounts sum_commit_counts() const;
 
-    void observe(int64_t new_commit_count, Instant now);
-  };
-
-  int64_t sum_counts(traffic::Count traffic::LoadStatistics::* count) const;
   traffic::LoadStatistics sum_statistics() const;
 
   const BenchOptions& options_;
@@ -72,8 +65,7 @@ class JobMonitor {
   traffic::LoadStatistics start_statistics_;
   std::vector<traffic::Count> start_client_counts_;
   CpuSample start_cpu_;
-  GapTracker commit_gaps_;
-  GapTracker write_commit_gaps_;
+
   JobResult result_;
 };
 

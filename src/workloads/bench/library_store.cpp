@@ -16,27 +16,32 @@ constexpr size_t kTenantsPerTransaction = 100;
 
 // Where one tenant's keys are: under a tenant handle, or under a prefix.
 struct KeySpace {
-  Handle tenant = nullptr;
+  Bytes tenant_name;  // Empty for a prefix.
   Bytes prefix;
+  // Opened on first use, since FoundationDB's handle remembers that its tenant was missing.
+  Handle tenant = nullptr;
 };
 
 class LibrarySession final : public traffic::Session {
  public:
-  LibrarySession(const ClientLibrary& library, RealRuntime& runtime,
-                 std::span<const KeySpace> key_spaces)
+  LibrarySession(const ClientLibrary& library, RealRuntime& runtime, std::span<KeySpace> key_spaces)
       : library_(library),
         runtime_(runtime),
         key_spaces_(key_spaces),
         transaction_(nullptr, library.transaction_destroy) {}
 
   void begin(uint32_t tenant) override {
-    const KeySpace& key_space = key_spaces_[tenant];
+    KeySpace& key_space = key_spaces_[tenant];
+    const Bytes& name = key_space.tenant_name;
+    if (!name.empty() && key_space.tenant == nullptr) {
+      assert_success(library_.database_open_tenant(library_.database, name.data(), name.size(),
+                                                   &key_space.tenant));
+    }
     prefix_ = key_space.prefix;
     Handle transaction = nullptr;
-    const int number = key_space.tenant != nullptr
-                           ? library_.tenant_create_transaction(key_space.tenant, &transaction)
-                           : library_.database_create_transaction(library_.database, &transaction);
-    CIRRUS_ASSERT(number == 0, "cannot create a transaction: {}", library_.get_error(number));
+    assert_success(key_space.tenant != nullptr
+                       ? library_.tenant_create_transaction(key_space.tenant, &transaction)
+                       : library_.database_create_transaction(library_.database, &transaction));
     transaction_.reset(transaction);
   }
 
@@ -137,6 +142,10 @@ class LibrarySession final : public traffic::Session {
   }
 
  private:
+  void assert_success(int number) const {
+    CIRRUS_ASSERT(number == 0, "{}", library_.get_error(number));
+  }
+
   BytesView add_prefix(BytesView key, Bytes& buffer) const {
     return prefix_.empty() ? key : buffer.assign(prefix_).append(key);
   }
@@ -181,7 +190,7 @@ class LibrarySession final : public traffic::Session {
 
   const ClientLibrary& library_;
   RealRuntime& runtime_;
-  std::span<const KeySpace> key_spaces_;
+  std::span<KeySpace> key_spaces_;
   OwnedHandle transaction_;
   BytesView prefix_;
   Bytes key_;
@@ -215,7 +224,7 @@ class LibraryStore final : public traffic::Store {
 
  private:
   Task<Status> create_tenant_batch(std::span<const Bytes> names) {
-    const KeySpace tenant_map{.prefix = Bytes(kTenantMapPrefix)};
+    KeySpace tenant_map{.prefix = Bytes(kTenantMapPrefix)};
     LibrarySession session(library_, runtime_, {&tenant_map, 1});
     session.begin(0);
     while (true) {
@@ -236,20 +245,16 @@ class LibraryStore final : public traffic::Store {
 
 }  // namespace
 
-Result<std::unique_ptr<traffic::Store>> open_library_store(const ClientLibrary& library,
-                                                           RealRuntime& runtime,
-                                                           std::vector<Bytes> tenant_names,
-                                                           KeyMode key_mode) {
+std::unique_ptr<traffic::Store> make_library_store(const ClientLibrary& library,
+                                                   RealRuntime& runtime,
+                                                   std::vector<Bytes> tenant_names,
+                                                   KeyMode key_mode) {
   std::vector<KeySpace> key_spaces;
   for (const Bytes& name : tenant_names) {
-    KeySpace& key_space = key_spaces.emplace_back();
-    if (key_mode == KeyMode::prefixes) {
-      // The top bit is clear, so the prefix is outside the system keys.
-      key_space.prefix = encode_big_endian(compute_checksum(name) >> 1);
-      continue;
-    }
-    CIRRUS_RETURN_IF_ERROR(library.make_status(library.database_open_tenant(
-        library.database, name.data(), name.size(), &key_space.tenant)));
+    // The top bit of a prefix is clear, so that it is outside the system keys.
+    key_spaces.push_back(key_mode == KeyMode::tenants
+                             ? KeySpace{.tenant_name = name}
+                             : KeySpace{.prefix = encode_big_endian(compute_checksum(name) >> 1)});
   }
   if (key_mode == KeyMode::prefixes) tenant_names.clear();
   return std::make_unique<LibraryStore>(library, runtime, std::move(key_spaces),

@@ -15,9 +15,9 @@ enum class KeyMode : uint8_t {
 
 // A Store over the C API. Its tasks must not be cancelled, since the library's network thread
 // holds pointers into their frames.
-Result<std::unique_ptr<traffic::Store>> open_library_store(const ClientLibrary& library,
-                                                           RealRuntime& runtime,
-                                                           std::vector<Bytes> tenant_names,
-                                                           KeyMode key_mode);
+std::unique_ptr<traffic::Store> make_library_store(const ClientLibrary& library,
+                                                   RealRuntime& runtime,
+                                                   std::vector<Bytes> tenant_names,
+                                                   KeyMode key_mode);
 
 }  // namespace cirrus::bench

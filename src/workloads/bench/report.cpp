@@ -29,9 +29,22 @@ double compute_ratio(double numerator, double denominator) {
 
 double to_milliseconds(Duration duration) { return compute_ratio(duration / 1us, 1000); }
 
+void add_timeline(Json& json, const CommitTimeline& timeline) {
+  Json& seconds = json["timeline"] = Json::array();
+  for (const auto& [second, counts] : timeline.get_counts_by_second()) {
+    seconds.push_back(
+        {{"unix_time", second}, {"read_only", counts.read_only}, {"writing", counts.writing}});
+  }
+  Json& gaps = json["commit_gaps"] = Json::array();
+  for (const CommitGap& gap : timeline.get_gaps().get_long_gaps()) {
+    gaps.push_back({{"start", compute_ratio(to_seconds(gap.start_time), 1)},
+                    {"end", compute_ratio(to_seconds(gap.end_time), 1)}});
+  }
+}
+
 Json make_job_json(const JobResult& job, double seconds) {
   const LoadStatistics& statistics = job.statistics;
-  const auto commit_count = static_cast<double>(statistics.commit_count.get());
+  const auto commit_count = static_cast<double>(statistics.get_commit_count());
   Json json = {
       {"workload", job.options.workload_name},
       {"seed", job.options.load.seed},
@@ -39,20 +52,22 @@ Json make_job_json(const JobResult& job, double seconds) {
       {"processes", job.options.process_count},
       {"threads_per_process", job.options.threads_per_process},
       {"offered_rate", job.options.load.rate_per_second},
-      {"commits", statistics.commit_count.get()},
+      {"commits", statistics.get_commit_count()},
       {"commits_per_second", compute_ratio(commit_count, seconds)},
       {"write_commits_per_second", compute_ratio(statistics.write_commit_count.get(), seconds)},
+      {"attempts", statistics.attempt_count.get()},
       {"attempts_per_commit", compute_ratio(statistics.attempt_count.get(), commit_count)},
       {"unknown_outcomes", statistics.unknown_outcome_count.get()},
       {"latency_ms", Json::object()},
       {"max_latency_ms", to_milliseconds(job.max_latency)},
-      {"longest_commit_gap_ms", to_milliseconds(job.longest_commit_gap)},
+      {"longest_commit_gap_ms", to_milliseconds(job.timeline.get_gaps().get_longest_gap())},
       {"client_cpu_seconds", compute_ratio(job.client_cpu_seconds, 1)},
       {"commits_per_client_core", compute_ratio(commit_count, job.client_cpu_seconds)},
   };
   for (const auto& [name, member] : kHistograms) {
     const traffic::LatencyHistogram& histogram = statistics.*member;
     if (histogram.compute_sample_count() == 0) continue;
+    json["histograms_us"][name] = histogram.list_buckets();
     json["latency_ms"][name] = {{"p50", to_milliseconds(histogram.compute_quantile(0.5))},
                                 {"p99", to_milliseconds(histogram.compute_quantile(0.99))},
                                 {"p99.9", to_milliseconds(histogram.compute_quantile(0.999))}};
@@ -61,6 +76,7 @@ Json make_job_json(const JobResult& job, double seconds) {
     json["commits_per_client"] = {{"min", job.min_client_commit_count},
                                   {"median", job.median_client_commit_count}};
   }
+  add_timeline(json, job.timeline);
   return json;
 }
 
@@ -71,6 +87,7 @@ Json make_report_json(const BenchResult& result) {
   for (const JobResult& job : std::span(result.jobs).subspan(1)) {
     json["neighbors"].push_back(make_job_json(job, seconds));
   }
+  json["start_unix_time"] = compute_ratio(to_seconds(result.start_unix_time), 1);
   json["duration_seconds"] = compute_ratio(seconds, 1);
   double server_seconds = 0;
   for (const auto& [roles, cpu_seconds] : result.server_cpu_seconds) {

@@ -12,7 +12,6 @@ namespace {
 
 using namespace traffic;
 
-constexpr Duration kPollInterval = 5ms;
 constexpr Duration kViolationPrintInterval = 500ms;
 constexpr uint32_t kConcurrentChunksPerJob = 64;
 constexpr uint32_t kConcurrentTenantReads = 64;
@@ -26,8 +25,9 @@ void exit_on_error(const Outcome& outcome) {
 
 class Worker {
  public:
-  Worker(Job& job, Store& store, uint32_t index)
-      : job_(job),
+  Worker(const BenchOptions& options, Job& job, Store& store, uint32_t index)
+      : options_(options),
+        job_(job),
         progress_(*job.progress),
         store_(store),
         index_(index),
@@ -42,14 +42,16 @@ class Worker {
       publish_violations();
       ++progress_.finished_worker_count;
       const Phase finished_phase = phase == Phase::run_load ? Phase::drain : phase;
-      while (progress_.phase <= finished_phase) co_await sleep_for(kPollInterval);
+      while (progress_.phase <= finished_phase) co_await sleep_for(options_.poll_interval);
     }
   }
 
  private:
   Task<Status> run_phase(Phase phase) {
-    if (phase == Phase::create_tenants && index_ == 0) co_return co_await store_.create_tenants();
-    if (phase == Phase::prepare_data) co_return co_await run_chunks(ChunkAction::prepare);
+    if (!job_.options.traffic.is_loading_skipped) {
+      if (phase == Phase::create_tenants && index_ == 0) co_return co_await store_.create_tenants();
+      if (phase == Phase::prepare_data) co_return co_await run_chunks(ChunkAction::prepare);
+    }
     if (phase == Phase::warm_caches) co_return co_await warm_caches();
     if (phase == Phase::run_load) co_await run_load();
     if (phase == Phase::audit) co_return co_await run_chunks(ChunkAction::audit);
@@ -130,6 +132,7 @@ class Worker {
     published_violation_count_ = violations_.get_count();
   }
 
+  const BenchOptions& options_;
   Job& job_;
   JobProgress& progress_;
   Store& store_;
@@ -147,10 +150,9 @@ void run_worker(const BenchOptions& options, Job& job, const ClientLibrary* libr
   std::optional<Database> database;
   std::unique_ptr<Store> store;
   if (library != nullptr) {
-    Result<std::unique_ptr<Store>> opened =
-        open_library_store(*library, runtime, job.traffic->get_tenant_names(), options.key_mode);
-    exit_on_error(opened);
-    store = *std::move(opened);
+    store =
+        make_library_store(*library, runtime, job.traffic->get_tenant_names(), options.key_mode);
+
   } else {
     database.emplace(runtime, *options.cluster_file,
                      DatabaseOptions{.transport = options.transport});
@@ -161,7 +163,7 @@ void run_worker(const BenchOptions& options, Job& job, const ClientLibrary* libr
   if (job.options.is_timing_operations) {
     store = make_timed_store(std::move(store), job.worker_statistics[index]);
   }
-  Worker worker(job, *store, index);
+  Worker worker(options, job, *store, index);
   runtime.run(worker.run());
 }
 
@@ -175,14 +177,15 @@ void run_client_process(const BenchOptions& options, Job& job, uint32_t process_
     exit_on_error(loaded);
     library = *loaded;
   }
-  std::vector<std::thread> threads;
-  for (uint32_t thread = 0; thread < job.options.threads_per_process; ++thread) {
-    threads.emplace_back(run_worker, std::cref(options), std::ref(job),
-                         library ? &*library : nullptr,
-                         process_index * job.options.threads_per_process + thread);
+  const ClientLibrary* loaded_library = library ? &*library : nullptr;
+  const uint32_t first_worker = process_index * job.options.threads_per_process;
+  for (uint32_t thread = 1; thread < job.options.threads_per_process; ++thread) {
+    std::thread(run_worker, std::cref(options), std::ref(job), loaded_library,
+                first_worker + thread)
+        .detach();
   }
-  for (std::thread& thread : threads) thread.join();
-  _exit(0);
+  run_worker(options, job, loaded_library, first_worker);
+  _exit(1);
 }
 
 }  // namespace cirrus::bench

@@ -59,8 +59,7 @@ Task<> LoadGenerator::run_client(uint32_t index) {
     now = context_.read_clock();
     (plan.is_writing ? statistics.writing_latency : statistics.read_only_latency)
         .record(now - state.start_time);
-    statistics.commit_count.add(1);
-    if (plan.is_writing) statistics.write_commit_count.add(1);
+    (plan.is_writing ? statistics.write_commit_count : statistics.read_only_commit_count).add(1);
     if (!context_.client_commit_counts.empty()) context_.client_commit_counts[index].add(1);
   }
 }

@@ -18,7 +18,7 @@ Task<Status> QueueTransactions::enqueue(uint32_t queue, uint32_t item_count) {
   if (!tail) co_return Status();
   access_.check_sequence(key_, *tail, minimum, counter);
   write_items(queue, {*tail, item_count});
-  access_.stage_increment(counter, item_count);
+  access_.stage_increment(counter, *tail, item_count);
   co_return co_await access_.commit();
 }
 
@@ -33,14 +33,15 @@ Task<Status> QueueTransactions::dequeue(uint32_t queue, uint32_t item_count) {
   check_bounds(queue, *prefix, minimum);
   if (prefix->head == prefix->tail) {
     write_items(queue, {prefix->tail, item_count});
-    access_.stage_increment(get_counter(queue, QueueEnd::tail), item_count);
+    access_.stage_increment(get_counter(queue, QueueEnd::tail), prefix->tail, item_count);
   } else {
     for (uint32_t item = prefix->head; item < prefix->tail; ++item) {
       make_item_key(queue, item, key_);
       access_.get_session().clear(key_);
     }
     write_end(queue, QueueEnd::head, prefix->tail);
-    access_.stage_increment(get_counter(queue, QueueEnd::head), prefix->tail - prefix->head);
+    access_.stage_increment(get_counter(queue, QueueEnd::head), prefix->head,
+                            prefix->tail - prefix->head);
   }
   co_return co_await access_.commit();
 }
@@ -50,10 +51,10 @@ Task<Status> QueueTransactions::prepare(IndexRange queues) {
   CIRRUS_CO_RETURN_IF_ERROR(result);
   RowCursor rows = result->rows.begin();
   for (uint32_t queue = queues.first; queue < queues.get_end(); ++queue) {
-    QueueBounds bounds{0, kInitialItemCount};
+    QueueBounds bounds{kInitialSequence, kInitialSequence + kInitialItemCount};
     if (result->rows.empty()) {
-      write_end(queue, QueueEnd::head, 0);
-      write_items(queue, {0, kInitialItemCount});
+      write_end(queue, QueueEnd::head, bounds.head);
+      write_items(queue, {bounds.head, kInitialItemCount});
     } else {
       bounds = consume_queue(rows, queue, false).value_or(QueuePrefix{});
     }
@@ -78,6 +79,17 @@ Task<Status> QueueTransactions::audit(IndexRange queues) {
     check_bounds(queue, *prefix, minimums[queue - queues.first]);
   }
   access_.check_exhausted(rows);
+  co_return Status();
+}
+
+Task<Status> QueueTransactions::audit_tracked(IndexRange queues) {
+  for (uint32_t queue = queues.first; queue < queues.get_end(); ++queue) {
+    if (!get_counter(queue, QueueEnd::head).is_tracked() &&
+        !get_counter(queue, QueueEnd::tail).is_tracked())
+      continue;
+    const Status status = co_await audit({queue, 1});
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
   co_return Status();
 }
 

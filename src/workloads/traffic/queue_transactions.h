@@ -21,6 +21,9 @@ class QueueTransactions {
   Task<Status> prepare(IndexRange queues);
   Task<Status> audit(IndexRange queues);
 
+  // Audits only the queues with a tracked counter.
+  Task<Status> audit_tracked(IndexRange queues);
+
  private:
   struct QueueBounds {
     uint32_t head = 0;

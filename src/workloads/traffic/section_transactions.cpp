@@ -52,7 +52,7 @@ Task<Status> SectionTransactions::scan(const Section& section, IndexRange indexe
     section.make_key(indexes.first + offset, key_);
     const std::optional<uint32_t> sequence = access_.consume_row(rows, key_);
     if (!sequence) co_return Status();
-    const Counter& counter = get_counter(section, indexes.first + offset);
+    Counter& counter = get_counter(section, indexes.first + offset);
     if (&counter != previous_counter) {
       access_.check_sequence(key_, *sequence, sequences_[offset], counter);
     } else if (*sequence != previous_sequence) {
@@ -78,7 +78,7 @@ Task<Status> SectionTransactions::rewrite(const Section& section, std::span<cons
       section.make_key(index, key_);
       access_.write_value(key_, sequences_[position] + 1);
     }
-    access_.stage_increment(get_counter(section, group.first), 1);
+    access_.stage_increment(get_counter(section, group.first), sequences_[position], 1);
   }
   co_return co_await access_.commit();
 }
@@ -103,13 +103,23 @@ Task<Status> SectionTransactions::prepare(const Section& section, IndexRange ind
   for (uint32_t index = indexes.first; index < indexes.get_end(); ++index) {
     section.make_key(index, key_);
     if (result->rows.empty()) {
-      access_.write_value(key_, 0);
+      access_.write_value(key_, kInitialSequence);
+      get_counter(section, index).reset(kInitialSequence);
     } else {
       get_counter(section, index).reset(access_.consume_row(rows, key_).value_or(0));
     }
   }
   if (!result->rows.empty()) co_return Status();
   co_return co_await access_.commit();
+}
+
+Task<Status> SectionTransactions::audit_tracked(const Section& section, IndexRange indexes) {
+  std::vector<uint32_t> tracked_indexes;
+  for (uint32_t index = indexes.first; index < indexes.get_end(); ++index) {
+    if (get_counter(section, index).is_tracked()) tracked_indexes.push_back(index);
+  }
+  if (tracked_indexes.empty()) co_return Status();
+  co_return co_await read(section, tracked_indexes);
 }
 
 // Reads and writes use different prefixes, so the ranges cost resolver work but never conflict.

@@ -26,6 +26,9 @@ class SectionTransactions {
 
   Task<Status> prepare(const Section& section, IndexRange indexes);
 
+  // Reads only the keys whose counters are tracked.
+  Task<Status> audit_tracked(const Section& section, IndexRange indexes);
+
  private:
   Counter& get_counter(const Section& section, uint32_t index) const {
     return access_.get_counter(section.get_counter(index));

@@ -26,18 +26,28 @@ int64_t LatencyHistogram::compute_sample_count() const {
   return sample_count;
 }
 
+std::vector<std::pair<int64_t, int64_t>> LatencyHistogram::list_buckets() const {
+  std::vector<std::pair<int64_t, int64_t>> buckets;
+  for (int64_t index = 0; index < std::ssize(buckets_); ++index) {
+    const int64_t count = buckets_[index].get();
+    const int64_t shift = std::max<int64_t>(0, (index >> kPrecisionBits) - 1);
+    if (count != 0) buckets.emplace_back((index - (shift << kPrecisionBits) + 1) << shift, count);
+  }
+  return buckets;
+}
+
 Duration LatencyHistogram::compute_quantile(double fraction) const {
   auto remaining_count = static_cast<int64_t>(std::ceil(fraction * compute_sample_count()));
-  if (remaining_count == 0) return {};
-  int64_t index = 0;
-  for (; remaining_count > buckets_[index].get(); ++index) remaining_count -= buckets_[index].get();
-  const int64_t shift = std::max<int64_t>(0, (index >> kPrecisionBits) - 1);
-  return std::chrono::microseconds((index - (shift << kPrecisionBits) + 1) << shift);
+  for (const auto& [microseconds, count] : list_buckets()) {
+    remaining_count -= count;
+    if (remaining_count <= 0) return std::chrono::microseconds(microseconds);
+  }
+  return {};
 }
 
 void LoadStatistics::add(const LoadStatistics& other, int64_t factor) {
   for (const auto count :
-       {&LoadStatistics::commit_count, &LoadStatistics::write_commit_count,
+       {&LoadStatistics::read_only_commit_count, &LoadStatistics::write_commit_count,
         &LoadStatistics::attempt_count, &LoadStatistics::unknown_outcome_count}) {
     (this->*count).add(factor * (other.*count).get());
   }

@@ -3,6 +3,8 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 #include "base/time.h"
 
@@ -35,6 +37,9 @@ class LatencyHistogram {
 
   int64_t compute_sample_count() const;
 
+  // The upper bound in microseconds and the sample count of each bucket that has samples.
+  std::vector<std::pair<int64_t, int64_t>> list_buckets() const;
+
   // Returns the upper bound of the bucket at `fraction` of the samples, or 0 if there are none.
   Duration compute_quantile(double fraction) const;
 
@@ -47,7 +52,7 @@ class LatencyHistogram {
 
 // What the clients of one event loop have completed. Latencies of transactions include retries.
 struct alignas(64) LoadStatistics {
-  Count commit_count;  // Includes read-only transactions.
+  Count read_only_commit_count;
   Count write_commit_count;
   Count attempt_count;
   Count unknown_outcome_count;
@@ -58,6 +63,9 @@ struct alignas(64) LoadStatistics {
   LatencyHistogram read_latency;
   LatencyHistogram commit_latency;
 
+  int64_t get_commit_count() const {
+    return read_only_commit_count.get() + write_commit_count.get();
+  }
   void add(const LoadStatistics& other, int64_t factor);
 };
 

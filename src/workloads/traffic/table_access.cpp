@@ -22,12 +22,14 @@ std::optional<uint32_t> TableAccess::consume_row(RowCursor& rows, BytesView expe
 }
 
 void TableAccess::check_sequence(BytesView key, uint32_t sequence, uint32_t minimum,
-                                 const Counter& counter) {
+                                 Counter& counter) {
   const uint32_t maximum = counter.submitted;
   if (sequence < minimum) {
     report_violation(key, fmt::format("stale read or lost write: sequence {}, but {} was "
                                       "acknowledged before the transaction began",
                                       sequence, minimum));
+  } else if (maximum == 0) {
+    counter.raise_acknowledged(sequence);
   } else if (sequence > maximum) {
     report_violation(key, fmt::format("repeated or aborted write applied: sequence {}, but the "
                                       "commits that may have applied give at most {}",
@@ -49,15 +51,19 @@ void TableAccess::write_value(BytesView key, uint32_t sequence) {
   context_.session.set(key, value_);
 }
 
-void TableAccess::stage_increment(Counter& counter, uint32_t amount) {
+void TableAccess::stage_increment(Counter& counter, uint32_t sequence, uint32_t amount) {
+  increments_.push_back({&counter, sequence, amount});
+  if (table_.is_write_shared) return;
+  counter.start_tracking(sequence);
   counter.submitted += amount;
-  increments_.push_back({&counter, amount});
 }
 
 Task<Status> TableAccess::commit() {
   const Status status = co_await context_.session.commit();
-  for (const auto& [counter, amount] : increments_) {
-    if (status.is_ok()) {
+  for (const auto& [counter, sequence, amount] : increments_) {
+    if (table_.is_write_shared) {
+      if (status.is_ok()) counter->raise_acknowledged(sequence + amount);
+    } else if (status.is_ok()) {
       counter->acknowledged += amount;
     } else if (!is_outcome_unknown(status)) {
       counter->submitted -= amount;

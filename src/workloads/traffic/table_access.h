@@ -16,12 +16,17 @@ struct Table {
       : options(std::move(traffic_options)),
         layout(options),
         codec(options.seed, options.value_bytes),
-        counters(layout.counter_count) {}
+        counters(layout.counter_count),
+        is_write_shared(
+            options.partition_count > 1 &&
+            (options.max_write_key_count > 1 || layout.queue_count < options.partition_count)) {}
 
   const TrafficOptions options;
   const TableLayout layout;
   const ValueCodec codec;
   SharedArray<Counter> counters;
+  // Whether partitions write the same keys. The checks then have lower bounds only.
+  const bool is_write_shared;
 };
 
 // Walks over the result of a range read.
@@ -43,19 +48,20 @@ class TableAccess {
   std::optional<uint32_t> consume_row(RowCursor& rows, BytesView expected_key);
 
   // `minimum` is the counter's acknowledged value from before the transaction's first read.
-  void check_sequence(BytesView key, uint32_t sequence, uint32_t minimum, const Counter& counter);
+  void check_sequence(BytesView key, uint32_t sequence, uint32_t minimum, Counter& counter);
   void check_exhausted(const RowCursor& rows);
   void report_violation(BytesView key, std::string_view problem);
 
   void write_value(BytesView key, uint32_t sequence);
 
-  // Declares that the next commit adds `amount` to the counter's sequence number.
-  void stage_increment(Counter& counter, uint32_t amount);
+  // Declares that the next commit adds `amount` to `sequence`, which the attempt has read.
+  void stage_increment(Counter& counter, uint32_t sequence, uint32_t amount);
   Task<Status> commit();
 
  private:
   struct Increment {
     Counter* counter;
+    uint32_t sequence;
     uint32_t amount;
   };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/random.h"
 #include "workloads/traffic/value_codec.h"
@@ -24,11 +25,42 @@ constexpr uint32_t kMinSessionCount = 4;
 constexpr size_t kChunkBytes = 200 * kKibibyte;
 constexpr size_t kMeanValueBytes = 300;
 
-void add_chunks(std::vector<TableChunk>& chunks, uint32_t tenant, TableChunk::Kind kind,
-                uint32_t total_count, uint32_t count_per_chunk) {
-  for (uint32_t first = 0; first < total_count; first += count_per_chunk) {
-    chunks.push_back({tenant, kind, {first, std::min(count_per_chunk, total_count - first)}});
+TenantLayout make_tenant_layout(double key_count, double zipf_exponent) {
+  const auto session_count =
+      std::max(kMinSessionCount, static_cast<uint32_t>(std::ceil(key_count * kSessionFraction)));
+  const auto queue_count = static_cast<uint32_t>(std::ceil(key_count / kKeysPerQueue));
+  const uint32_t config_count = queue_count * kBlockKeyCount;
+  return {{"session/", session_count, false, 0, ZipfDistribution(session_count, zipf_exponent)},
+          {"config/", config_count, true, 0, ZipfDistribution(config_count, zipf_exponent)},
+          queue_count,
+          0};
+}
+
+std::vector<TableChunk> make_chunks(const std::vector<TenantLayout>& tenants,
+                                    const TrafficOptions& options) {
+  const uint32_t keys_per_chunk =
+      kChunkBytes / std::max<size_t>(options.value_bytes, kMeanValueBytes);
+  const uint32_t blocks_per_chunk = std::max(1U, keys_per_chunk / kBlockKeyCount);
+  std::vector<TableChunk> chunks;
+  uint64_t chunk_number = 0;
+  for (uint32_t tenant = 0; tenant < tenants.size(); ++tenant) {
+    const auto add_chunks = [&](TableChunk::Kind kind, uint32_t total_count, uint32_t chunk_size) {
+      for (uint32_t first = 0; first < total_count; first += chunk_size) {
+        // After skipped loading, a partition's writes can be in any chunk.
+        if (!options.is_loading_skipped &&
+            chunk_number++ % options.partition_count != options.partition_index)
+          continue;
+        chunks.push_back({tenant, kind, {first, std::min(chunk_size, total_count - first)}});
+      }
+    };
+    add_chunks(TableChunk::Kind::sessions, tenants[tenant].sessions.key_count, keys_per_chunk);
+    add_chunks(TableChunk::Kind::configs, tenants[tenant].configs.key_count,
+               blocks_per_chunk * kBlockKeyCount);
+    add_chunks(TableChunk::Kind::queues, tenants[tenant].queue_count, blocks_per_chunk * 2);
   }
+  // Concurrent chunks then belong to different tenants, and so to different storage nodes.
+  Random(options.seed).shuffle(chunks);
+  return chunks;
 }
 
 }  // namespace
@@ -70,34 +102,26 @@ TableLayout::TableLayout(const TrafficOptions& options) {
   for (uint32_t rank = 1; rank <= options.tenant_count; ++rank) {
     total_weight += std::pow(rank, -options.zipf_exponent);
   }
-  const uint32_t keys_per_chunk =
-      kChunkBytes / std::max<size_t>(options.value_bytes, kMeanValueBytes);
-  const uint32_t blocks_per_chunk = std::max(1U, keys_per_chunk / kBlockKeyCount);
   tenants.reserve(options.tenant_count);
-  for (uint32_t tenant = 0; tenant < options.tenant_count; ++tenant) {
-    const double key_count = static_cast<double>(options.key_count) *
-                             std::pow(tenant + 1, -options.zipf_exponent) / total_weight;
-    const auto session_count =
-        std::max(kMinSessionCount, static_cast<uint32_t>(std::ceil(key_count * kSessionFraction)));
-    const auto block_count = static_cast<uint32_t>(std::ceil(key_count / kKeysPerQueue));
-    const uint32_t config_count = block_count * kBlockKeyCount;
-    const uint32_t queue_count = block_count;
-    const uint64_t first_config_counter = counter_count + session_count;
-    const uint64_t first_queue_counter = first_config_counter + block_count * kBlockGroupCount;
-    tenants.push_back({{"session/", session_count, false, counter_count,
-                        ZipfDistribution(session_count, options.zipf_exponent)},
-                       {"config/", config_count, true, first_config_counter,
-                        ZipfDistribution(config_count, options.zipf_exponent)},
-                       queue_count,
-                       first_queue_counter});
-    counter_count = first_queue_counter + 2 * queue_count;
-    add_chunks(chunks, tenant, TableChunk::Kind::sessions, session_count, keys_per_chunk);
-    add_chunks(chunks, tenant, TableChunk::Kind::configs, config_count,
-               blocks_per_chunk * kBlockKeyCount);
-    add_chunks(chunks, tenant, TableChunk::Kind::queues, queue_count, blocks_per_chunk * 2);
+  for (uint32_t rank = 1; rank <= options.tenant_count; ++rank) {
+    const double share = std::pow(rank, -options.zipf_exponent) / total_weight;
+    tenants.push_back(
+        make_tenant_layout(share * static_cast<double>(options.key_count), options.zipf_exponent));
+    queue_count += tenants.back().queue_count;
   }
-  // Concurrent chunks then belong to different tenants, and so to different storage nodes.
-  Random(options.seed).shuffle(chunks);
+  for (TenantLayout& tenant : tenants) {
+    tenant.sessions.first_counter =
+        std::exchange(counter_count, counter_count + tenant.sessions.key_count);
+  }
+  for (TenantLayout& tenant : tenants) {
+    const uint32_t group_count = tenant.configs.key_count / kBlockKeyCount * kBlockGroupCount;
+    tenant.configs.first_counter = std::exchange(counter_count, counter_count + group_count);
+  }
+  for (TenantLayout& tenant : tenants) {
+    tenant.first_queue_counter =
+        std::exchange(counter_count, counter_count + 2 * tenant.queue_count);
+  }
+  chunks = make_chunks(tenants, options);
 }
 
 }  // namespace cirrus::traffic

@@ -67,7 +67,9 @@ struct TableLayout {
 
   std::vector<TenantLayout> tenants;
   std::vector<TableChunk> chunks;
+  // The counters of all sessions come first, then those of all config groups and of all queues.
   uint64_t counter_count = 0;
+  uint64_t queue_count = 0;
 };
 
 }  // namespace cirrus::traffic

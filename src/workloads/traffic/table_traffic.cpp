@@ -18,10 +18,13 @@ class TableClient final : public TrafficClient {
   }
 
   TransactionPlan draw_transaction() override {
-    const uint32_t tenant = tenant_popularity_.draw_rank(access_.get_random());
-    access_.select_tenant(tenant);
     kind_ = draw_kind();
-    draw_keys();
+    uint32_t tenant = 0;
+    do {
+      tenant = tenant_popularity_.draw_rank(access_.get_random());
+      access_.select_tenant(tenant);
+      draw_keys();
+    } while (is_write_of_other_partition());
     return {tenant, kind_ >= TransactionKind::rewrite_sessions};
   }
 
@@ -36,7 +39,7 @@ class TableClient final : public TrafficClient {
       case TransactionKind::scan_sessions:
         return sections_.scan(layout.sessions, range_, table_.options.is_scan_reverse);
       case TransactionKind::rewrite_sessions:
-        if (table_.options.is_redrawing_keys) draw_keys();
+        if (table_.options.is_redrawing_keys && !has_exclusive_keys()) draw_keys();
         return sections_.rewrite(layout.sessions, indexes_, table_.options.conflict_range_count);
       case TransactionKind::write_sessions_blindly:
         return sections_.write_blindly(layout.sessions, indexes_);
@@ -58,11 +61,35 @@ class TableClient final : public TrafficClient {
 
   Task<Status> audit_chunk(size_t index) override {
     const TableChunk& chunk = select_chunk(index);
-    if (chunk.kind == TableChunk::Kind::queues) return queues_.audit(chunk.indexes);
+    const bool is_partial = table_.options.is_loading_skipped && !table_.is_write_shared;
+    if (chunk.kind == TableChunk::Kind::queues) {
+      return is_partial ? queues_.audit_tracked(chunk.indexes) : queues_.audit(chunk.indexes);
+    }
+    if (is_partial) return sections_.audit_tracked(get_section(chunk), chunk.indexes);
     return sections_.scan(get_section(chunk), chunk.indexes, false);
   }
 
  private:
+  bool has_exclusive_keys() const {
+    return table_.options.partition_count > 1 && !table_.is_write_shared;
+  }
+
+  // Every partition rejects the keys of the others, so together they write the same distribution
+  // as a single process.
+  bool is_write_of_other_partition() const {
+    if (kind_ < TransactionKind::rewrite_sessions || !has_exclusive_keys()) return false;
+    const TenantLayout& layout = access_.get_layout();
+    uint64_t number = 0;
+    if (kind_ == TransactionKind::change_config) {
+      number = layout.configs.get_counter(indexes_.front());
+    } else if (kind_ == TransactionKind::rewrite_sessions) {
+      number = layout.sessions.get_counter(indexes_.front());
+    } else {
+      number = layout.get_queue_counter(queue_, QueueEnd::head) / 2;
+    }
+    return number % table_.options.partition_count != table_.options.partition_index;
+  }
+
   TransactionKind draw_kind() {
     uint64_t position = access_.get_random().draw_below(total_weight_);
     const WeightedKind* entry = table_.options.mix.data();

@@ -54,6 +54,14 @@ struct TrafficOptions {
   // Whether each retry of a rewrite draws other sessions.
   bool is_redrawing_keys = false;
 
+  // Processes without shared memory run one table together as partitions. Each loads its share of
+  // the chunks, and writes only its share of the keys if there are enough of them.
+  uint32_t partition_index = 0;
+  uint32_t partition_count = 1;
+  // Whether the table is taken as loaded. Sequence numbers are then learned from reads, and the
+  // audit covers the keys that this run has written.
+  bool is_loading_skipped = false;
+
   // Where list-append writes its history, if not empty.
   std::string history_path;
 };
