@@ -12,7 +12,10 @@ namespace {
 
 constexpr size_t kTraceTailLineCount = 40;
 
-const std::map<std::string, Scenario> kScenarios = {{"random", run_random_scenario}};
+const std::map<std::string, Scenario> kScenarios = {
+    {"random", run_random_scenario},
+    {"fleet", run_fleet_scenario},
+    {"fleet-unbatched", run_unbatched_fleet_scenario}};
 const std::map<std::string, std::optional<EngineKind>> kEngines = {
     {"any", std::nullopt}, {"model", EngineKind::model}, {"rocksdb", EngineKind::rocksdb}};
 const std::map<std::string, FaultLevel> kFaultLevels = {

@@ -38,6 +38,18 @@ Task<> create_cluster_with_retries(rpc::Transport& transport, std::vector<Addres
   }
 }
 
+EngineOpener make_engine_opener(const ClusterOptions& options, uint64_t seed) {
+  EngineOpener open = options.engine == EngineKind::model ? make_model_engine_opener(seed)
+                                                          : make_simulated_rocksdb_opener(seed);
+  if (!options.wrap_engine) return open;
+  return [open, wrap = options.wrap_engine](FileSystem& file_system,
+                                            const EngineOptions& engine_options) {
+    Result<std::shared_ptr<Engine>> engine = open(file_system, engine_options);
+    if (engine.is_ok()) *engine = wrap(*engine);
+    return engine;
+  };
+}
+
 Task<Status> write_key(Transaction& transaction, Bytes key, Bytes value) {
   transaction.set(key, value);
   co_return Status();
@@ -91,10 +103,7 @@ Task<> SimulatedCluster::run_node_process(Runtime& runtime, Process& process) {
   options.capabilities = settings.capabilities;
   options.transport = options_.transport;
   options.roles = options_.roles;
-  const uint64_t engine_seed = runtime.get_random().draw_bits();
-  options.open_engine = options_.engine == EngineKind::model
-                            ? make_model_engine_opener(engine_seed)
-                            : make_simulated_rocksdb_opener(engine_seed);
+  options.open_engine = make_engine_opener(options_, runtime.get_random().draw_bits());
   const Error error = co_await run_node(runtime, std::move(options));
   co_await runtime.terminate_process(error);
 }

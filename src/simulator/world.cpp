@@ -16,7 +16,7 @@ Task<bool> report_completion(Task<> task) {
 }  // namespace
 
 World::World(uint64_t seed, WorldOptions options)
-    : options_(options), random_(seed), wake_poll_([this] { wake_processes(); }) {
+    : options_(std::move(options)), random_(seed), wake_poll_([this] { wake_processes(); }) {
   if (std::getenv("CIRRUSKV_TRACE") != nullptr) trace_.enable_printing(Severity::debug);
 }
 

@@ -6,10 +6,16 @@ namespace cirrus::simulator {
 namespace {
 
 constexpr Duration kRequestTimeout = 3s;
-constexpr uint64_t kDigestBytes = 4 * kMebibyte;
+constexpr uint64_t kMaxDigestBytes = 4 * kMebibyte;
+
+struct Cursor {
+  Bytes key;
+  uint64_t digest_bytes = kMaxDigestBytes;
+};
 
 // Compares a prefix of `range`, and returns its end.
-Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, KeyRange range) {
+Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, KeyRange range,
+                                   uint64_t digest_bytes) {
   Transaction transaction(cluster.get_database());
   transaction.get_options().timeout = kRequestTimeout;
   const Result<Version> version = co_await transaction.get_read_version();
@@ -21,7 +27,7 @@ Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, 
     calls.emplace_back(
         member.node.address.host,
         cluster.get_transport().call(member.node.get_storage_endpoint(),
-                                     RangeDigestRequest{range, *version, kDigestBytes}));
+                                     RangeDigestRequest{range, *version, digest_bytes}));
   }
   std::optional<RangeDigestReply> first;
   for (auto& [host, call] : calls) {
@@ -42,15 +48,16 @@ Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, 
   co_return make_error(ErrorCode::unavailable, "team {} has no ready member", team.id);
 }
 
-// Advances `position` over the keys that it has compared.
-Task<Status> compare_shards(SimulatedCluster& cluster, const Metadata& metadata, Bytes& position) {
-  while (position < kAbsoluteKeyEnd) {
-    const auto shard = metadata.get_shards().find(position);
+// Advances `cursor` over the keys that it has compared.
+Task<Status> compare_shards(SimulatedCluster& cluster, const Metadata& metadata, Cursor& cursor) {
+  while (cursor.key < kAbsoluteKeyEnd) {
+    const auto shard = metadata.get_shards().find(cursor.key);
     const Team* team = metadata.find_team(shard.value.owner);
     if (team == nullptr) co_return make_error(ErrorCode::unavailable, "a shard has no team");
-    const Result<Bytes> end_key = co_await compare_prefix(cluster, *team, {position, shard.end});
+    const Result<Bytes> end_key =
+        co_await compare_prefix(cluster, *team, {cursor.key, shard.end}, cursor.digest_bytes);
     CIRRUS_CO_RETURN_IF_ERROR(end_key);
-    position = *end_key;
+    cursor.key = *end_key;
   }
   co_return Status();
 }
@@ -60,15 +67,18 @@ Task<Status> compare_shards(SimulatedCluster& cluster, const Metadata& metadata,
 Status compare_replicas(SimulatedCluster& cluster, Duration timeout) {
   World& world = cluster.get_world();
   const Duration deadline = world.get_time() + timeout;
-  Bytes position;
+  Cursor cursor;
   while (true) {
     const ClusterSnapshot snapshot = cluster.inspect_with_metadata();
     Status status = make_error(ErrorCode::unavailable, "the current metadata cannot be read");
     if (snapshot.metadata.has_value()) {
-      status = cluster.run(compare_shards(cluster, *snapshot.metadata, position), 1h);
+      status = cluster.run(compare_shards(cluster, *snapshot.metadata, cursor), 1h);
     }
     if (status.is_ok() || status.has_error(ErrorCode::check_failed)) return status;
     if (world.get_time() >= deadline) return status;
+    // A digest must complete within the read window.
+    if (status.has_error(ErrorCode::transaction_too_old))
+      cursor.digest_bytes = cursor.digest_bytes / 4 + 1;
     world.run_for(200ms);
   }
 }

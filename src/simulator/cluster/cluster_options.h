@@ -43,6 +43,9 @@ struct ClusterOptions {
   EngineKind engine = EngineKind::model;
   WorldOptions world;
 
+  // If set, decorates each engine that a node opens.
+  std::function<std::shared_ptr<Engine>(std::shared_ptr<Engine>)> wrap_engine;
+
   // Prints the events of at least this severity.
   std::optional<Severity> printed_severity;
 };

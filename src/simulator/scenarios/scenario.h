@@ -32,4 +32,11 @@ using Scenario = RunResult (*)(const RunRequest&);
 // Draws a cluster, its options, workloads and faults from the seed, and checks every promise.
 RunResult run_random_scenario(const RunRequest& request);
 
+// 300 storage nodes and 2,000 clients at 250,000 transactions/s for 30 s, under the CPU cost model,
+// through the loss of a log, lagging storage nodes and the replacement of a machine.
+RunResult run_fleet_scenario(const RunRequest& request);
+
+// The same load without read version batching, which must saturate the sequencer.
+RunResult run_unbatched_fleet_scenario(const RunRequest& request);
+
 }  // namespace cirrus::simulator

@@ -64,7 +64,11 @@ Result<size_t> Pipe::read(std::span<char> buffer) {
   }
   unread_byte_count_ -= size;
   World& world = receiver_.process.get_world();
-  charge_transfer(receiver_.process, world.get_options().cpu.receive_cost, size);
+  const CpuModel& cpu = world.get_options().cpu;
+  charge_transfer(receiver_.process, cpu.receive_cost, size);
+  if (cpu.frame_cost > 0s) {
+    receiver_.process.charge_cpu(frame_meter_.compute_cost({buffer.data(), size}, cpu));
+  }
   if (std::exchange(is_sender_waiting_, false)) sender_.notify(&Connection::writable);
   return size;
 }

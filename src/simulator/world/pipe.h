@@ -1,9 +1,10 @@
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "runtime/network.h"
 #include "simulator/world/event_queue.h"
+#include "simulator/world/frame_meter.h"
 
 namespace cirrus::simulator {
 
@@ -52,12 +53,13 @@ class Pipe {
 
   Socket& sender_;
   Socket& receiver_;
-  std::deque<Segment> in_flight_;
+  std::list<Segment> in_flight_;
   Bytes received_;
   size_t read_offset_ = 0;
   size_t unread_byte_count_ = 0;  // In flight or received.
   bool has_ended_ = false;
   bool is_sender_waiting_ = false;
+  FrameMeter frame_meter_;
   Event delivery_;
 };
 

@@ -1,6 +1,7 @@
 #include "simulator/world/simulated_network.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "simulator/world.h"
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/hash_map.h"
 #include "base/time.h"
 
 namespace cirrus::simulator {
@@ -34,6 +35,10 @@ struct CpuModel {
   Duration receive_cost{};
   Duration cost_per_kibibyte{};  // Sent or received.
   Duration disk_job_cost{};
+
+  // For each frame received; a request adds the cost of its message type.
+  Duration frame_cost{};
+  HashMap<uint32_t, Duration> request_costs;
 };
 
 struct WorldOptions {

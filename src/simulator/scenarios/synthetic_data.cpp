@@ -1,0 +1,70 @@
+#include "simulator/scenarios/synthetic_data.h"
+
+#include <algorithm>
+
+namespace cirrus::simulator {
+namespace {
+
+class SyntheticDataEngine final : public Engine {
+ public:
+  SyntheticDataEngine(std::shared_ptr<Engine> engine, const SyntheticData& data)
+      : engine_(std::move(engine)), data_(data) {}
+
+  Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
+    return engine_->get(key, mode);
+  }
+  Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
+              RowVisitor visit) override {
+    return engine_->scan(begin, end, is_reverse, mode, visit);
+  }
+  Status write(const MutationList& batch) override { return engine_->write(batch); }
+  Status create_checkpoint(const std::string& directory) override {
+    return engine_->create_checkpoint(directory);
+  }
+  Status verify() override { return engine_->verify(); }
+  std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
+    return engine_->find_split_keys(range, part_count);
+  }
+
+  // The estimate of all keys is the node's own size, which must not include other teams' shards.
+  uint64_t estimate_bytes(const KeyRange& range) override {
+    const bool is_all_keys = range.begin.empty() && range.end == kAbsoluteKeyEnd;
+    return engine_->estimate_bytes(range) + (is_all_keys ? 0 : data_.count_bytes(range));
+  }
+
+ private:
+  std::shared_ptr<Engine> engine_;
+  const SyntheticData& data_;
+};
+
+}  // namespace
+
+MetadataDelta SyntheticData::fill_tenants(const Metadata& metadata, uint32_t shard_count,
+                                          uint64_t shard_bytes) {
+  shard_bytes_ = shard_bytes;
+  shard_keys_.clear();
+  for (const auto& [name, tenant] : metadata.get_tenant_names()) {
+    for (uint32_t index = 0; index < shard_count; ++index) {
+      shard_keys_.push_back(make_absolute_key(tenant, fmt::format("~{:04}", index)));
+    }
+  }
+  std::ranges::sort(shard_keys_);
+
+  MetadataDelta delta{metadata.get_version(), {}};
+  for (const Bytes& key : shard_keys_) {
+    const auto shard = metadata.get_shards().find(key);
+    delta.changes.emplace_back(AssignShard{{key, shard.end}, shard.value});
+  }
+  return delta;
+}
+
+uint64_t SyntheticData::count_bytes(const KeyRange& range) const {
+  return shard_bytes_ * (std::ranges::lower_bound(shard_keys_, range.end) -
+                         std::ranges::lower_bound(shard_keys_, range.begin));
+}
+
+std::shared_ptr<Engine> SyntheticData::wrap_engine(std::shared_ptr<Engine> engine) const {
+  return std::make_shared<SyntheticDataEngine>(std::move(engine), *this);
+}
+
+}  // namespace cirrus::simulator
