@@ -70,17 +70,16 @@ Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest
 }
 
 void add_version_marker(EngineBatch& batch, const VersionMarker& marker) {
-  batch.rows.push_back({MutationType::set, get_marker_key(), serialize(marker)});
+  batch.add_copied_row(MutationType::set, get_marker_key(), serialize(marker));
 }
 
 void add_shard_map(EngineBatch& batch, const ShardMap& shards) {
-  batch.rows.push_back({MutationType::set, get_shard_map_key(), serialize(shards.list_records())});
+  batch.add_copied_row(MutationType::set, get_shard_map_key(), serialize(shards.list_records()));
 }
 
 void add_tenant_change(EngineBatch& batch, TenantId tenant, bool is_removal) {
-  batch.rows.push_back({is_removal ? MutationType::clear : MutationType::set,
-                        get_tenant_keys().begin + encode_big_endian(tenant),
-                        {}});
+  batch.add_copied_row(is_removal ? MutationType::clear : MutationType::set,
+                       get_tenant_keys().begin + encode_big_endian(tenant), {});
 }
 
 uint64_t estimate_stored_bytes(Engine& engine) {

@@ -7,14 +7,19 @@
 namespace cirrus::storage {
 namespace {
 
-std::vector<KeyRange> merge_ranges(std::vector<KeyRange> ranges) {
-  std::sort(ranges.begin(), ranges.end());
-  std::vector<KeyRange> merged;
-  for (KeyRange& range : ranges) {
-    if (merged.empty() || merged.back().end < range.begin) {
-      merged.push_back(std::move(range));
-    } else if (merged.back().end < range.end) {
-      merged.back().end = std::move(range.end);
+std::vector<MutationView> merge_ranges(const std::vector<KeyRange>& ranges) {
+  std::vector<MutationView> sorted;
+  sorted.reserve(ranges.size());
+  for (const KeyRange& range : ranges) {
+    sorted.push_back({MutationType::clear_range, range.begin, range.end});
+  }
+  std::ranges::sort(sorted, {}, &MutationView::key);
+  std::vector<MutationView> merged;
+  for (const MutationView& range : sorted) {
+    if (merged.empty() || merged.back().value < range.key) {
+      merged.push_back(range);
+    } else {
+      merged.back().value = std::max(merged.back().value, range.value);
     }
   }
   return merged;
@@ -32,23 +37,31 @@ struct SortableRow {
 
 }  // namespace
 
-MutationList EngineBatch::to_sorted_mutations() const {
-  std::vector<MutationView> mutations;
+void EngineBatch::add_copied_row(MutationType type, Bytes key, Bytes value) {
+  rows.push_back({type, copied_bytes->emplace_back(std::move(key)),
+                  copied_bytes->emplace_back(std::move(value))});
+}
+
+std::vector<MutationView> EngineBatch::to_sorted_mutations() const {
+  constexpr size_t kPrefetchDistance = 16;
   std::vector<SortableRow> order;
-  mutations.reserve(rows.size());
   order.reserve(rows.size());
-  for (const MutationView& row : rows) {
-    order.push_back({KeyPrefix(row.key), &mutations.emplace_back(row)});
+  for (size_t index = 0; index < rows.size(); ++index) {
+    __builtin_prefetch(rows[std::min(index + kPrefetchDistance, rows.size() - 1)].key.data());
+    order.push_back({KeyPrefix(rows[index].key), &rows[index]});
   }
   std::sort(order.begin(), order.end());
 
-  MutationList sorted;
-  for (const KeyRange& range : merge_ranges(cleared_ranges)) {
-    sorted.push_back({MutationType::clear_range, range.begin, range.end});
-  }
-  sorted.reserve_bytes(sorted.get_byte_size() + rows.get_byte_size());
+  std::vector<MutationView> sorted = merge_ranges(cleared_ranges);
+  sorted.reserve(sorted.size() + rows.size());
   for (const SortableRow& row : order) sorted.push_back(*row.mutation);
   return sorted;
+}
+
+Status write_batch(Engine& engine, const EngineBatch& batch) {
+  MutationList mutations;
+  for (const MutationView& mutation : batch.to_sorted_mutations()) mutations.push_back(mutation);
+  return engine.write(mutations);
 }
 
 }  // namespace cirrus::storage

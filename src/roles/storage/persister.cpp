@@ -22,7 +22,7 @@ Task<> Persister::persist_batches() {
     const auto job = state_.get_runtime().get_disk().run(
         DiskLane::storage_write,
         [engine = state_.engine, batch = std::move(batch)]() -> Result<uint64_t> {
-          CIRRUS_RETURN_IF_ERROR(engine->write(batch.to_sorted_mutations()));
+          CIRRUS_RETURN_IF_ERROR(write_batch(*engine, batch));
           return estimate_stored_bytes(*engine);
         });
     const Result<uint64_t>& stored_bytes = co_await job;
@@ -72,8 +72,6 @@ bool Persister::is_durability_awaited() const {
 
 Task<EngineBatch> Persister::collect_batch(Version version) {
   EngineBatch batch;
-  batch.rows.reserve_bytes(
-      std::min<size_t>(state_.rows.get_unpersisted_bytes(), state_.options.get_batch_bytes()));
   add_version_marker(batch, {state_.team, version});
   if (state_.shards.get_change_version(version) > state_.durable.get()) {
     add_shard_map(batch, state_.shards.get_at(version));

@@ -52,7 +52,7 @@ Task<StoredReplica> ReplicaStore::create_empty_copy(Membership membership, Versi
     EngineBatch batch;
     add_version_marker(batch, {team, version});
     add_shard_map(batch, {});
-    CIRRUS_RETURN_IF_ERROR((*engine)->write(batch.to_sorted_mutations()));
+    CIRRUS_RETURN_IF_ERROR(write_batch(**engine, batch));
     return StoredReplica{*engine, {team, version}};
   });
   Result<StoredReplica> stored = std::move(co_await job);

@@ -87,18 +87,22 @@ class RowPrefetcher {
     for (size_t index = 0; index < row_count_; ++index) __builtin_prefetch(rows_[index]->newest);
   }
 
-  // Also prefetches the previous revisions, if `is_history_needed`.
-  void prefetch_values(bool is_history_needed = false) const {
-    prefetch_revisions();
-    for (size_t index = 0; index < row_count_; ++index) {
-      const Revision* revision = rows_[index]->newest;
-      if (revision == nullptr) continue;
-      revision->prefetch_value();
-      if (is_history_needed) __builtin_prefetch(revision->older);
-    }
+  void prefetch_values() const {
+    visit_newest_revisions([](const Revision& revision) { revision.prefetch_value(); });
+  }
+
+  void prefetch_previous_revisions() const {
+    visit_newest_revisions([](const Revision& revision) { __builtin_prefetch(revision.older); });
   }
 
  private:
+  void visit_newest_revisions(auto visit) const {
+    prefetch_revisions();
+    for (size_t index = 0; index < row_count_; ++index) {
+      if (rows_[index]->newest != nullptr) visit(*rows_[index]->newest);
+    }
+  }
+
   std::array<const Row*, kCapacity> rows_;
   size_t row_count_ = 0;
 };

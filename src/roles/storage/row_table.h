@@ -81,7 +81,8 @@ class RowTable {
   void cache_range(const LoadedRows& loaded);
 
   // Persistence: begin_batch(), collect_batch() until it returns true, the engine's write, and
-  // finish_batch(). Reads and writes may run between the calls.
+  // finish_batch(). Reads and writes may run between the calls. The batch refers to keys and
+  // values in the table, which stay unchanged until finish_batch().
 
   // Makes `version`, which must be committed, the oldest readable one.
   void begin_batch(Version version);
@@ -147,7 +148,9 @@ class RowTable {
   bool is_evictable(Iterator position) const;
   Iterator remove_row(Iterator position);
 
-  RowIndex index_;
+  // Shared with the batch in flight, which a disk job may read after the table is destroyed.
+  std::shared_ptr<RowIndex> shared_index_ = std::make_shared<RowIndex>();
+  RowIndex& index_ = *shared_index_;
   EmptySpans empty_spans_;
 
   // The changes that no batch has collected, in version order.

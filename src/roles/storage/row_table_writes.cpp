@@ -116,9 +116,12 @@ void RowTable::begin_batch(Version version) {
 }
 
 bool RowTable::collect_batch(EngineBatch& batch, size_t max_change_count) {
-  const size_t max_batch_bytes = batch.rows.get_byte_size() + max_change_count * kKibibyte;
-  for (size_t count = 0; count < max_change_count && batch.rows.get_byte_size() < max_batch_bytes;
-       ++count, changes_.pop_front()) {
+  if (batch.row_owner == nullptr) {
+    batch.row_owner = shared_index_;
+    const auto end = std::ranges::upper_bound(changes_, oldest_version_, {}, &Change::version);
+    batch.rows.reserve(batch.rows.size() + (end - changes_.begin()));
+  }
+  for (size_t count = 0; count < max_change_count; ++count, changes_.pop_front()) {
     if (changes_.empty() || changes_.front().version > oldest_version_) return true;
     if (count % RowPrefetcher::kCapacity == 0) prefetch_changes();
     const Change& change = changes_.front();
@@ -137,7 +140,7 @@ void RowTable::prefetch_changes() const {
   RowPrefetcher prefetcher;
   const size_t count = std::min(changes_.size(), RowPrefetcher::kCapacity);
   for (size_t index = 0; index < count; ++index) prefetcher.add_row(changes_[index].row);
-  prefetcher.prefetch_values(true);
+  prefetcher.prefetch_previous_revisions();
 }
 
 // Adds the row's value at oldest_version_ to `batch`, and frees the revisions before that value.

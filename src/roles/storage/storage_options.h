@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/time.h"
 #include "protocol/identifiers.h"
@@ -7,7 +9,7 @@
 namespace cirrus {
 
 struct StorageOptions {
-  // The budget for the version window, the caches and the engine's write buffers together.
+  // The budget for the version window and the caches together. Only data fills it.
   size_t memory_bytes = 1 * kGibibyte;
 
   // Changes that have left the read window reach the engine after at most this delay. A longer one
@@ -49,14 +51,15 @@ struct StorageOptions {
   // The mean time between verifications of all checksums in the engine.
   Duration scrub_interval = 24h;
 
-  // The division of memory_bytes. The remainder covers batches in flight and connection buffers.
-  size_t get_row_table_bytes() const { return memory_bytes / 100 * 70; }
-  size_t get_block_cache_bytes() const { return memory_bytes / 100 * 10; }
-  size_t get_batch_bytes() const { return memory_bytes / 100 * 5; }
-  // Of the row table. Above the first limit the read window shrinks; at the second the node stops
-  // reading its stream.
+  // The division of memory_bytes. The remainder covers the allocator and connection buffers.
+  size_t get_row_table_bytes() const { return memory_bytes / 100 * 80; }
+  size_t get_block_cache_bytes() const { return memory_bytes / 100 * 8; }
+
+  // Parts of the row table. Unpersisted changes form batches of the first size. Above the second
+  // the read window shrinks, and at the third the node stops reading its stream.
+  size_t get_batch_bytes() const { return std::min(memory_bytes / 100 * 10, 256 * kMebibyte); }
   size_t get_max_window_bytes() const { return memory_bytes / 100 * 40; }
-  size_t get_max_unpersisted_bytes() const { return memory_bytes / 100 * 50; }
+  size_t get_max_unpersisted_bytes() const { return memory_bytes / 100 * 55; }
 };
 
 }  // namespace cirrus
