@@ -1,0 +1,47 @@
+"""The Go, Java and Node.js bindings, unchanged from their registries."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+TIMEOUT_SECONDS = 600
+
+
+@pytest.fixture
+def run_in_project(tmp_path, client_environment):
+    """Returns a function that runs a command in a copy of a language's directory."""
+
+    def run_command(language, *command):
+        directory = tmp_path / language
+        shutil.copytree(Path(__file__).parent / language, directory, dirs_exist_ok=True)
+        result = subprocess.run(
+            command,
+            cwd=directory,
+            env=client_environment,
+            capture_output=True,
+            text=True,
+            timeout=TIMEOUT_SECONDS,
+        )
+        assert result.returncode == 0, f"{command}:\n{result.stdout}{result.stderr}"
+        return result.stdout
+
+    return run_command
+
+
+def test_go_binding(run_in_project):
+    assert "--- PASS" in run_in_project("go", "go", "test", "-count=1", "-v", "./...")
+
+
+def test_java_binding(run_in_project):
+    goal = "org.apache.maven.plugins:maven-dependency-plugin:3.6.1:copy-dependencies"
+    run_in_project("java", "mvn", "--batch-mode", "--quiet", goal, "-DoutputDirectory=jars")
+    output = run_in_project("java", "java", "-ea", "-cp", "jars/*", "BindingTest.java")
+    assert "all checks passed" in output
+
+
+def test_node_binding(run_in_project):
+    run_in_project("node", "npm", "install", "--no-audit", "--no-fund")
+    output = run_in_project("node", "node", "--test", "--test-reporter=tap", "binding.test.js")
+    assert "# fail 0" in output
