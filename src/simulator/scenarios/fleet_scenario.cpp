@@ -104,7 +104,7 @@ class FleetRun {
     ClusterOptions options = make_fleet_options(request, synthetic_data_);
     if (!is_batching_read_versions) {
       // No request waits for a batch; those that arrive in one turn still share one.
-      options.roles.read_version_proxy.min_batch_interval = {};
+      options.roles.read_version_proxy.pacing = {};
       options.roles.read_version_proxy.max_batches_in_flight = 100'000;
     }
     return options;
@@ -150,9 +150,9 @@ class FleetRun {
 
   Task<> log_progress() {
     while (true) {
-      const int64_t earlier_count = workload_.get_statistics().commit_count.get();
+      const int64_t earlier_count = workload_.get_statistics().get_commit_count();
       co_await sleep_for(1s);
-      const int64_t count = workload_.get_statistics().commit_count.get() - earlier_count;
+      const int64_t count = workload_.get_statistics().get_commit_count() - earlier_count;
       world_.log("load_progress", fmt::format("{} commits/s", count));
     }
   }
@@ -179,7 +179,7 @@ class FleetRun {
     traffic::LoadStatistics statistics = workload_.get_statistics();
     statistics.add(earlier, -1);
     record("commits_per_second",
-           static_cast<double>(statistics.commit_count.get()) / to_seconds(duration));
+           static_cast<double>(statistics.get_commit_count()) / to_seconds(duration));
     record("read_p99_seconds", to_seconds(statistics.read_only_latency.compute_quantile(0.99)));
     record("write_p99_seconds", to_seconds(statistics.writing_latency.compute_quantile(0.99)));
     for (const RoleKind role :
@@ -250,7 +250,7 @@ class FleetRun {
     std::vector<std::string> violations = workload_.get_violations().get_messages();
     std::ranges::copy(violations_.get_messages(), std::back_inserter(violations));
     measurements_["commit_count"] =
-        static_cast<double>(workload_.get_statistics().commit_count.get());
+        static_cast<double>(workload_.get_statistics().get_commit_count());
     return {world_.get_trace().get_hash(), world_.get_time(), violations, measurements_};
   }
 
