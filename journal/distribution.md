@@ -27,3 +27,9 @@ traffic yet, so an estimate falls by at most 30% for each measurement; otherwise
 
 Sequential inserts always write to the last shard, and no split spreads them. That shard splits by size, and the cold
 parts move. The planner tests run these rules against a model and require that planning stops once the teams are even.
+
+## Moves in flight
+
+The first limit was three moves for each team. The simulator showed evacuations of small shards that took over 120 s: a
+move takes about 5 s whatever its size, because its snapshot version must leave the read window before it is durable. The
+limit is now 32 moves or 1 GiB.

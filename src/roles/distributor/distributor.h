@@ -27,8 +27,10 @@ struct DistributorOptions {
   // Traffic below this rate never causes a split or a move.
   double min_busy_operations_per_second = 2000;
 
-  // The moves that may leave or enter one team at a time.
-  size_t max_moves_per_team = 3;
+  // No further move leaves or enters a team that has this many moves, or bytes, in flight. A move
+  // takes seconds however small it is, so small shards move in parallel.
+  size_t max_moves_per_team = 32;
+  uint64_t max_moving_bytes_per_team = 1 * kGibibyte;
 
   // A team refuses growth while a member has less free space than this, or than 10% of its disk
   // if that is smaller. The reserve leaves room for compaction.

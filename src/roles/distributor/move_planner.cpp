@@ -21,6 +21,7 @@ struct TeamLoad {
   Load load;  // As it will be after the running moves.
   std::vector<const PlacedShard*> idle_shards;
   size_t move_count = 0;
+  double moving_bytes = 0;
   double usable_bytes = std::numeric_limits<double>::infinity();
   size_t live_count = 0;
   size_t surviving_count = 0;  // The members that are not lost.
@@ -97,8 +98,10 @@ class MovePlanner {
     source.load -= shard.load;
     destination.load += shard.load;
     destination.usable_bytes -= get_stored_bytes(shard);
-    ++source.move_count;
-    ++destination.move_count;
+    for (TeamLoad* team : {&source, &destination}) {
+      ++team->move_count;
+      team->moving_bytes += get_stored_bytes(shard);
+    }
   }
 
   void start_move(const PlacedShard& shard, TeamLoad& destination) {
@@ -107,16 +110,19 @@ class MovePlanner {
     changes_.emplace_back(AssignShard{shard.range, {shard.placement.owner, destination.id}});
   }
 
+  bool has_move_capacity(const TeamLoad& team) const {
+    return team.move_count < options_.max_moves_per_team &&
+           team.moving_bytes < static_cast<double>(options_.max_moving_bytes_per_team);
+  }
+
   bool can_send(const TeamLoad& team) const {
-    return team.move_count < options_.max_moves_per_team && team.live_count > 0 &&
-           !team.idle_shards.empty();
+    return has_move_capacity(team) && team.live_count > 0 && !team.idle_shards.empty();
   }
 
   // A move never lowers the number of copies.
   bool can_move(const TeamLoad& source, const TeamLoad& destination, double byte_count) const {
     return destination.id != source.id && destination.can_receive &&
-           destination.move_count < options_.max_moves_per_team &&
-           destination.usable_bytes >= byte_count &&
+           has_move_capacity(destination) && destination.usable_bytes >= byte_count &&
            destination.live_count >= std::min(replica_count_, source.surviving_count);
   }
 

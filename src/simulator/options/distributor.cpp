@@ -7,7 +7,7 @@ void randomize_options(Random& random, DistributorOptions& options) {
   options.measurement_interval = random.draw_duration(300ms, 2s);
   options.failure_timeout = random.draw_duration(1s, 8s);
   options.registration_quiet_period = random.draw_duration(0ms, 500ms);
-  options.max_moves_per_team = random.draw_between(1, 4);
+  options.max_moves_per_team = random.draw_between(8, 32);
   if (random.draw_boolean(0.7)) {
     options.min_split_bytes = random.draw_between(500, 20'000);
     options.max_split_bytes = options.min_split_bytes * random.draw_between(1, 8);
