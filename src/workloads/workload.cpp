@@ -18,9 +18,11 @@ std::unique_ptr<Workload> make_small_workload(traffic::CatalogEntry entry, uint6
   options.key_count = std::min<uint64_t>(options.key_count, random.draw_between(4, 500));
   options.max_write_key_count = std::min(options.max_write_key_count, 5U);
   options.clear_key_count = std::min(options.clear_key_count, 200U);
+  options.max_chunk_key_count = 20;
+  if (random.draw_boolean(0.7)) options.value_bytes = 20;
   traffic::LoadOptions load{.seed = random.draw_bits()};
   load.client_count = random.draw_between(2, 16);
-  load.rate_per_second = static_cast<double>(random.draw_between(10, 60));
+  load.rate_per_second = static_cast<double>(random.draw_between(5, 25));
   load.is_retry_immediate = random.draw_boolean(0.2);
   return std::make_unique<traffic::TrafficWorkload>(options, load);
 }

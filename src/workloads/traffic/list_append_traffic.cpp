@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kMaxAttemptCount = 30'000'000;
 // The window of active keys advances by one after this many attempts, which keeps lists short.
 constexpr uint32_t kAttemptsPerKey = 16;
-constexpr uint32_t kAuditRowLimit = 10'000;
 
 struct Recording {
   const TrafficOptions options;
@@ -69,10 +68,11 @@ class ListAppendClient final : public TrafficClient {
 
   // A retry resumes after the lists that have been read, since they no longer change.
   Task<Status> audit_chunk(size_t) override {
+    const uint32_t row_limit = recording_.options.max_chunk_key_count;
     for (bool has_more = true; has_more;) {
       const uint64_t next_key = lists_.empty() ? 0 : lists_.rbegin()->first + 1;
       const Result<RangeResult> result = co_await context_.session.get_range(
-          {encode_big_endian(next_key), Bytes(kUserKeyEnd)}, kAuditRowLimit, false);
+          {encode_big_endian(next_key), Bytes(kUserKeyEnd)}, row_limit, false);
       CIRRUS_CO_RETURN_IF_ERROR(result);
       for (const auto& [key, value] : result->rows) {
         std::vector<uint32_t>& list = lists_[decode_big_endian(key)];
@@ -80,7 +80,7 @@ class ListAppendClient final : public TrafficClient {
         std::copy_n(value.data(), list.size() * sizeof(uint32_t),
                     reinterpret_cast<char*>(list.data()));
       }
-      has_more = result->rows.size() == kAuditRowLimit;
+      has_more = result->rows.size() == row_limit;
     }
     const std::span<const ListAttempt> history(
         recording_.attempts.begin(), std::min<size_t>(*recording_.attempt_count, kMaxAttemptCount));

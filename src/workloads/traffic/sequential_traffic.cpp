@@ -10,7 +10,6 @@ namespace cirrus::traffic {
 namespace {
 
 constexpr size_t kMaxBatchCount = size_t{1} << 30;
-constexpr uint32_t kKeysPerChunk = 2000;
 
 struct Progress {
   std::atomic<uint32_t> batch_count;
@@ -22,7 +21,7 @@ struct Progress {
 struct Sequence {
   explicit Sequence(const TrafficOptions& options)
       : keys_per_batch(options.max_write_key_count),
-        batches_per_chunk(std::max(1U, kKeysPerChunk / keys_per_batch)),
+        batches_per_chunk(std::max(1U, options.max_chunk_key_count / keys_per_batch)),
         batches_per_clear((options.clear_key_count + keys_per_batch - 1) / keys_per_batch),
         codec(options.seed, options.value_bytes) {}
 

@@ -39,7 +39,8 @@ TenantLayout make_tenant_layout(double key_count, double zipf_exponent) {
 std::vector<TableChunk> make_chunks(const std::vector<TenantLayout>& tenants,
                                     const TrafficOptions& options) {
   const uint32_t keys_per_chunk =
-      kChunkBytes / std::max<size_t>(options.value_bytes, kMeanValueBytes);
+      std::min<size_t>(options.max_chunk_key_count,
+                       kChunkBytes / std::max<size_t>(options.value_bytes, kMeanValueBytes));
   const uint32_t blocks_per_chunk = std::max(1U, keys_per_chunk / kBlockKeyCount);
   std::vector<TableChunk> chunks;
   uint64_t chunk_number = 0;

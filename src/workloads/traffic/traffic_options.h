@@ -54,6 +54,9 @@ struct TrafficOptions {
   // Whether each retry of a rewrite draws other sessions.
   bool is_redrawing_keys = false;
 
+  // Bounds one read of the loading and the audit, which must fit in the read window.
+  uint32_t max_chunk_key_count = 2000;
+
   // Processes without shared memory run one table together as partitions. Each loads its share of
   // the chunks, and writes only its share of the keys if there are enough of them.
   uint32_t partition_index = 0;
