@@ -16,6 +16,7 @@ void RunSummary::add_report(const SeedReport& report) {
   ++seed_count_;
   trace_hash_ ^= report.trace_hash;
   simulated_seconds_ += report.simulated_seconds;
+  measurements_["cpu_seconds"] += report.cpu_seconds;
   if (report.cpu_seconds > 0) speeds_.push_back(report.simulated_seconds / report.cpu_seconds);
   if (!report.violations.empty()) failed_seeds_.insert(report.seed);
   violation_count_ += report.violations.size();

@@ -17,9 +17,9 @@ constexpr size_t kClientCount = 2000;
 constexpr double kTransactionsPerSecond = 250'000;
 constexpr uint64_t kStoredKeyCount = 400'000;
 
-// 4,000 tenants of 25 shards of 400 MB make 40 TB.
-constexpr uint32_t kShardsPerTenant = 25;
-constexpr uint64_t kShardBytes = 400'000'000;
+// 4,000 tenants of 21 shards of 480 MB make 40 TB.
+constexpr uint32_t kShardsPerTenant = 21;
+constexpr uint64_t kShardBytes = 480'000'000;
 
 constexpr size_t kLaggingNodeCount = 10;
 constexpr Duration kRecoveryLimit = 2s;

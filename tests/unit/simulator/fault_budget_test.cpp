@@ -1,0 +1,56 @@
+#include "simulator/faults/fault_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace cirrus::simulator {
+namespace {
+
+const FaultBudget::Zones kAllZones = {"a", "b", "c", "d", "e"};
+
+FaultBudget make_replicated_budget(size_t replica_count, size_t coordinator_count) {
+  FaultBudget budget(replica_count, coordinator_count);
+  budget.reset();
+  return budget;
+}
+
+TEST(FaultBudget, AllowsNoDataLossBeforeTheFirstFullReplication) {
+  FaultBudget budget(3, 5);
+  EXPECT_FALSE(budget.try_lose_data("a"));
+  EXPECT_TRUE(budget.try_restart(kAllZones));
+}
+
+TEST(FaultBudget, OneLostZoneAllowsAnyRestartsWithFiveCoordinators) {
+  FaultBudget budget = make_replicated_budget(3, 5);
+  EXPECT_TRUE(budget.try_lose_data("a"));
+  EXPECT_TRUE(budget.try_restart(kAllZones));
+  EXPECT_FALSE(budget.try_lose_data("b"));
+}
+
+TEST(FaultBudget, TwoLostZonesAllowNoOtherRestart) {
+  FaultBudget budget = make_replicated_budget(3, 5);
+  EXPECT_TRUE(budget.try_lose_data("a"));
+  EXPECT_TRUE(budget.try_lose_data("b"));
+  EXPECT_TRUE(budget.try_restart({"a"}));
+  EXPECT_FALSE(budget.try_restart({"c"}));
+  EXPECT_FALSE(budget.try_lose_data("c"));
+}
+
+TEST(FaultBudget, ReplicasAndCoordinatorsBothLimitTheTolerance) {
+  EXPECT_EQ(FaultBudget(1, 1).get_tolerance(), 0U);
+  EXPECT_EQ(FaultBudget(2, 5).get_tolerance(), 1U);
+  EXPECT_EQ(FaultBudget(3, 3).get_tolerance(), 1U);
+  EXPECT_EQ(FaultBudget(3, 5).get_tolerance(), 2U);
+}
+
+TEST(FaultBudget, UndetectedDamageOutlastsAReset) {
+  FaultBudget budget = make_replicated_budget(2, 3);
+  EXPECT_TRUE(budget.try_damage("a"));
+  budget.reset();
+  EXPECT_FALSE(budget.try_lose_data("b"));
+  budget.forget_damage("a");
+  budget.reset();
+  EXPECT_TRUE(budget.try_lose_data("b"));
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
