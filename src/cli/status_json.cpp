@@ -39,7 +39,7 @@ Json convert_node(const ClusterStatus& status, const ObservedNode& node) {
       {"data_directory", report.data_directory},
       {"roles", std::move(roles)},
       {"alive", node.is_alive},
-      {"slow_disk", node.is_suspect},
+      {"suspect", node.is_suspect},
       {"drained", status.view && status.view->state.configuration.is_drained(report.node.id)},
       {"cpu_seconds", to_seconds(report.cpu_time)},
       {"resident_bytes", report.resident_bytes},

@@ -16,6 +16,8 @@ struct ControllerOptions {
   Duration slow_disk_period = 2500ms;
   // A recovery avoids a disk with a stall of this length at once, as a recruit and as a source.
   Duration hung_disk_stall = 500ms;
+  // A storage replica that applies nothing for this long, while the cluster commits, is suspect.
+  Duration storage_stall_timeout = 10s;
   Duration commit_probe_interval = 200ms;
   // Doubles with each consecutive generation that commits nothing.
   Duration commit_stall_timeout = 2s;
@@ -48,7 +50,7 @@ struct ControllerOptions {
   Duration maintenance_interval = 250ms;
   // A placement that is better, but not needed, must stay available this long to cause a recovery.
   Duration placement_improvement_delay = 3s;
-  // A storage node that is dead or has a slow disk for this long stops holding the trim version.
+  // A storage node that is dead or suspect for this long stops holding the trim version.
   Duration trim_hold_timeout = 60s;
   Duration low_space_trim_hold_timeout = 5s;
   Duration coordinator_replacement_timeout = 10s;

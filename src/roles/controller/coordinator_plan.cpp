@@ -20,7 +20,7 @@ const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
     const bool is_excluded = std::ranges::any_of(members, [&](const NodeInfo& member) {
       return member.zone == node.zone || member.id == node.id || member.address == node.address;
     });
-    if (is_excluded || !registry.is_alive(record) || record.is_disk_slow) continue;
+    if (is_excluded || !registry.is_alive(record) || registry.is_suspect(record)) continue;
     if (configuration.is_drained(id) || record.report.is_stopping) continue;
     if (best == nullptr || get_rank(record) < get_rank(*best)) best = &record;
   }

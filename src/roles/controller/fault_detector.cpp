@@ -17,7 +17,6 @@ FaultDetector::FaultDetector(const NodeRegistry& registry, const ClusterView& fi
       last_progress_time_(registry.get_clock()) {}
 
 void FaultDetector::record_committed_version(Version version) {
-  if (version <= committed_version_) return;
   committed_version_ = version;
   last_progress_time_ = registry_.get_clock();
 }

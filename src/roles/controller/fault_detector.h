@@ -25,6 +25,7 @@ class FaultDetector {
   FaultDetector(const NodeRegistry& registry, const ClusterView& first_view,
                 std::map<NodeId, BootId> boot_ids, Duration commit_stall_timeout);
 
+  // Requires: version > get_committed_version().
   void record_committed_version(Version version);
   Version get_committed_version() const { return committed_version_; }
   bool has_committed() const { return committed_version_ > start_version_; }

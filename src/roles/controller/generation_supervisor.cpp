@@ -50,6 +50,9 @@ Task<> GenerationSupervisor::watch_roles() {
       context_.runtime.log(Severity::info, "role_replaced", "generation {} continues",
                            view_.get_generation().id);
       publish_view();
+      // Bounds the rate of views if the replacement fails at once.
+      co_await sleep_for(context_.options.tick_interval);
+      continue;
     }
     co_await context_.nodes_changed.wait();
   }
@@ -60,7 +63,9 @@ Task<> GenerationSupervisor::probe_commits() {
     co_await sleep_for(context_.options.commit_probe_interval);
     const Result<CommittedVersionReply> reply = co_await context_.transport.call(
         view_.transaction_roles.sequencer.get_endpoint(), CommittedVersionRequest{});
-    if (reply.is_ok()) detector_.record_committed_version(reply->committed_version);
+    if (!reply.is_ok() || reply->committed_version <= detector_.get_committed_version()) continue;
+    detector_.record_committed_version(reply->committed_version);
+    context_.registry.record_commit_progress();
   }
 }
 

@@ -43,16 +43,27 @@ void NodeRegistry::record_heartbeat(NodeReport report) {
 }
 
 void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
+  const Duration interval = std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
+  update_storage_stall(record, report, interval);
   record.report = std::move(report);
-  update_disk_speed(record);
+  update_disk_speed(record, interval);
   update_disk_space(record);
   record.last_report_time = clock_;
-  if (!record.is_disk_slow) record.last_healthy_time = clock_;
+  if (!is_suspect(record)) record.last_healthy_time = clock_;
 }
 
-void NodeRegistry::update_disk_speed(NodeRecord& record) const {
-  const Duration interval =
-      std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
+void NodeRegistry::update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const {
+  const std::optional<StorageProgress>& previous = record.report.storage;
+  const bool is_standing_still = previous && report.storage && report.storage->has_complete_copy &&
+                                 report.storage->applied_version == previous->applied_version;
+  if (!is_standing_still) {
+    record.storage_stall = {};
+  } else if (clock_ - last_commit_time_ < options_.node_silence_timeout) {
+    record.storage_stall += interval;
+  }
+}
+
+void NodeRegistry::update_disk_speed(NodeRecord& record, Duration interval) const {
   const bool is_stalled = record.report.disk_stall >= options_.slow_disk_stall;
   record.slow_disk_balance = std::clamp(record.slow_disk_balance + (is_stalled ? interval : -interval),
                                         Duration(), options_.slow_disk_period);
@@ -89,9 +100,14 @@ uint32_t NodeRegistry::get_penalty(const NodeRecord& record) const {
 }
 
 void NodeRegistry::remove_expired_nodes() {
+  HashSet<Address> live_addresses;
+  for (const auto& [id, record] : records_) {
+    if (is_alive(record)) live_addresses.insert(record.report.node.address);
+  }
   std::erase_if(records_, [&](const auto& entry) {
-    return entry.second.session == 0 &&
-           clock_ - entry.second.last_report_time > options_.dead_node_retention;
+    const NodeRecord& record = entry.second;
+    return record.session == 0 && (clock_ - record.last_report_time > options_.dead_node_retention ||
+                                   live_addresses.contains(record.report.node.address));
   });
 }
 
@@ -110,6 +126,10 @@ bool NodeRegistry::is_alive(NodeId node) const {
   return record != nullptr && is_alive(*record);
 }
 
+bool NodeRegistry::is_suspect(const NodeRecord& record) const {
+  return record.is_disk_slow || record.storage_stall >= options_.storage_stall_timeout;
+}
+
 bool NodeRegistry::has_hung_disk(NodeId node) const {
   return is_alive(node) && find_node(node)->report.disk_stall >= options_.hung_disk_stall;
 }
@@ -117,7 +137,7 @@ bool NodeRegistry::has_hung_disk(NodeId node) const {
 Duration NodeRegistry::get_unhealthy_duration(NodeId node) const {
   const NodeRecord* record = find_node(node);
   if (record == nullptr || is_foreign(*record)) return clock_;
-  if (is_alive(*record) && !record->is_disk_slow) return {};
+  if (is_alive(*record) && !is_suspect(*record)) return {};
   return clock_ - record->last_healthy_time;
 }
 
@@ -131,7 +151,7 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
   for (const auto& [id, record] : records_) {
     nodes.push_back({.report = record.report,
                      .is_alive = is_alive(record),
-                     .is_suspect = is_alive(record) && record.is_disk_slow,
+                     .is_suspect = is_alive(record) && is_suspect(record),
                      .silence = clock_ - record.last_report_time});
   }
   return nodes;

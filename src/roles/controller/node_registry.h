@@ -21,6 +21,9 @@ struct NodeRecord {
   bool is_disk_slow = false;
   bool is_space_low = false;
 
+  // For how long a storage replica has applied nothing although the cluster was committing.
+  Duration storage_stall{};
+
   uint32_t fault_count = 0;
   Duration penalty_expiry{};
 
@@ -52,15 +55,20 @@ class NodeRegistry {
   void record_fault(NodeId node);
   uint32_t get_penalty(const NodeRecord& record) const;
 
+  void record_commit_progress() { last_commit_time_ = clock_; }
+
+  // Forgets the nodes that have long been disconnected, or whose address has a new node.
   void remove_expired_nodes();
 
   const std::map<NodeId, NodeRecord>& get_records() const { return records_; }
   const NodeRecord* find_node(NodeId node) const;
   bool is_alive(const NodeRecord& record) const;
   bool is_alive(NodeId node) const;
+  // Whether the node has a slow disk, or a storage replica that does not follow the logs.
+  bool is_suspect(const NodeRecord& record) const;
   bool has_hung_disk(NodeId node) const;
 
-  // How long `node` has been dead or had a slow disk; the whole clock if it never registered.
+  // How long `node` has been dead or suspect; the whole clock if it never registered.
   Duration get_unhealthy_duration(NodeId node) const;
   Duration get_last_registration_time() const { return last_registration_time_; }
 
@@ -71,13 +79,15 @@ class NodeRegistry {
 
  private:
   void apply_report(NodeRecord& record, NodeReport report);
-  void update_disk_speed(NodeRecord& record) const;
+  void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const;
+  void update_disk_speed(NodeRecord& record, Duration interval) const;
   void update_disk_space(NodeRecord& record) const;
 
   const ControllerOptions& options_;
   std::map<NodeId, NodeRecord> records_;
   Duration clock_{};
   Duration last_registration_time_{};
+  Duration last_commit_time_{};
   SessionId last_session_ = 0;
   uint64_t instance_id_ = 0;
 };

@@ -63,6 +63,21 @@ TEST_F(GrayFailure, CommitProxyThatOnlyTheControllerCanReach) {
   expect_stable_service();
 }
 
+TEST_F(GrayFailure, StorageNodeThatOnlyTheControllerCanReach) {
+  cluster->add_machine({kStorageOnly});
+  Process& storage = cluster->find_role(RoleKind::storage);
+  cut_off_from_peers(storage);
+  EXPECT_LT(run_transactions(12s), 5s);
+  EXPECT_TRUE(has_problem("cannot follow the logs"));
+  get_world().run_for(45s);
+  const ClusterStatus status = fetch_status();
+  EXPECT_TRUE(status.is_fully_replicated);
+  for (const TeamStatus& team : status.controller->teams) {
+    for (const TeamMember& member : team.team.members) EXPECT_NE(member.node.address, storage.get_address());
+  }
+  EXPECT_EQ(recovery_count, 0);
+}
+
 TEST_F(GrayFailure, OneWayPartitionFromCommitProxyToLog) {
   get_network().partition_one_way({&cluster->find_role(RoleKind::commit_proxy)}, {&find_worker(RoleKind::log)});
   expect_stable_service();

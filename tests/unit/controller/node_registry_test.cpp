@@ -35,6 +35,17 @@ TEST_F(NodeRegistryTest, PreviousProcessCannotAffectTheNewSession) {
   EXPECT_EQ(get_record(1).report.boot_id, 2);
 }
 
+TEST_F(NodeRegistryTest, NewNodeAtTheSameAddressSupersedesADeadOne) {
+  add_nodes(3);
+  disconnect_node(1);
+  disconnect_node(2);
+  reports[3].node.address = reports[1].node.address;
+  run_for(100ms);
+  registry.remove_expired_nodes();
+  EXPECT_EQ(registry.find_node(1), nullptr);
+  EXPECT_NE(registry.find_node(2), nullptr);
+}
+
 TEST_F(NodeRegistryTest, NodeOfAnotherInstanceIsDead) {
   add_node();
   reports[1].instance_id = 7;

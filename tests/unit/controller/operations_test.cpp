@@ -126,6 +126,25 @@ TEST_F(Operations, EveryMachineCanBeDrainedAndWiped) {
   EXPECT_TRUE(verify_cluster().is_clean());
 }
 
+// Two runs of one seed have equal identities and versions, so a disk of one fits into the other.
+TEST_F(Operations, VerifyFindsAReplicaWithAnotherValue) {
+  const auto store_value = [&](Bytes value) {
+    start_cluster({.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}), .coordinator_count = 3});
+    EXPECT_TRUE(cluster->set_value("key", std::move(value)).is_ok());
+    get_world().run_for(30s);
+    Process& storage = cluster->find_role(RoleKind::storage);
+    storage.crash();
+    return &storage;
+  };
+  const DiskImage other_disk = store_value("1")->snapshot_disk();
+  Process& storage = *store_value("2");
+  storage.restore_disk(other_disk);
+  storage.restart();
+  const VerifyReport report = verify_cluster();
+  EXPECT_EQ(report.mismatches.size(), 1);
+  EXPECT_TRUE(report.unverified_ranges.empty());
+}
+
 TEST_F(Operations, VerifyCountsRowsAndNamesAnUnreachableReplica) {
   ClusterOptions options;
   options.roles.distributor.failure_timeout = 1000s;
