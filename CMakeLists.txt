@@ -6,7 +6,7 @@ include(cmake/dependencies.cmake)
 include(cmake/layers.cmake)
 
 # Each layer may use only the layers that it lists.
-cirrus_add_layer(base SOURCES src/base USES fmt::fmt-header-only Boost::headers absl::btree
+cirrus_add_layer(base SOURCES src/base USES fmt::fmt Boost::headers absl::btree
                                             absl::function_ref)
 cirrus_add_layer(runtime SOURCES src/runtime USES cirrus_base Threads::Threads)
 cirrus_add_layer(rpc SOURCES src/rpc USES cirrus_runtime OpenSSL::SSL)
