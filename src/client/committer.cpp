@@ -83,10 +83,15 @@ Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcom
   TenantShards& bucket = outcome_buckets_.try_emplace(bucket_id, bucket_id).first->second;
   for (uint32_t failure_count = 0;; ++failure_count) {
     const Future<Result<Version>> read_version = read_versions_.request_read_version();
-    Result<FindOutcomeReply> reply = Error{};
-    if (const Result<Version>& version = co_await read_version; version.is_ok()) {
+    const Result<Version>& version = co_await read_version;
+    Result<FindOutcomeReply> reply = version.is_ok() ? Error{} : version.get_error();
+    if (version.is_ok()) {
       request.context = {bucket_id, *version};
       reply = co_await storage_.read_shard(bucket, {}, request);
+    }
+    if (reply.has_error(ErrorCode::permission_denied)) {
+      co_return make_error(ErrorCode::commit_unknown_result, "cannot look up the outcome: {}",
+                           reply.get_error().to_string());
     }
     if (reply.is_ok() && reply->outcome == FindOutcomeReply::Outcome::committed) {
       CIRRUS_PROBE("client finds that a commit with a lost reply applied");

@@ -2,6 +2,7 @@
 
 #include "client/database_context.h"
 #include "protocol/tenant_messages.h"
+#include "rpc/tls/tls_context.h"
 #include "runtime/combinators.h"
 
 namespace cirrus {
@@ -34,6 +35,10 @@ const Bytes& Tenant::get_name() const { return entry_->name; }
 
 Database::Database(Runtime& runtime, ClusterFile cluster_file, DatabaseOptions options) {
   options.transport.cluster_id = cluster_file.cluster_id;
+  if (options.default_tenant_name.empty() && options.transport.tls != nullptr) {
+    options.default_tenant_name = options.transport.tls->get_credential().tenant_name;
+  }
+  if (options.default_tenant_name.empty()) options.default_tenant_name = kDefaultTenantName;
   context_ = std::make_unique<client::DatabaseContext>(runtime, std::move(cluster_file),
                                                        std::move(options));
 }

@@ -29,8 +29,8 @@ struct DatabaseOptions {
   rpc::TransportOptions transport;
   TransactionOptions transaction;
 
-  // The tenant of a transaction that names none.
-  Bytes default_tenant_name{kDefaultTenantName};
+  // The tenant of a transaction that names none. If empty: the credential's, or else "default".
+  Bytes default_tenant_name;
 
   // Called with each new coordinator set, so that the owner can rewrite its cluster file.
   std::function<void(const ClusterFile&)> on_cluster_file_change;

@@ -7,7 +7,7 @@ namespace {
 
 // The outcome of counting keys from a selector's base key.
 struct KeyCount {
-  // The last key counted; empty if the key space ended first.
+  // The last key counted; empty if there were too few.
   std::optional<Bytes> last_key;
   // The keys on which the count depends.
   KeyRange covered;
@@ -19,12 +19,14 @@ Bytes get_base_key(const KeySelector& selector) {
   return Bytes(std::min(truncate_bound(key), kUserKeyEnd));
 }
 
-// Counts `count` keys forward from `base_key`, or backward if negative. Adds no conflict range.
-Task<Result<KeyCount>> count_keys(Attempt& attempt, Bytes base_key, int64_t count,
-                                  const WriteSnapshot& writes) {
+// Counts `count` keys forward from `base_key`, or backward if negative, within `limits`. Adds no
+// conflict range.
+Task<Result<KeyCount>> count_keys(Attempt& attempt, BytesView base_key, int64_t count,
+                                  KeyRangeView limits, const WriteSnapshot& writes) {
   constexpr uint32_t kPageBytes = kMebibyte;
   const bool is_reverse = count < 0;
-  KeyRange range = is_reverse ? KeyRange{{}, base_key} : KeyRange{base_key, Bytes(kUserKeyEnd)};
+  KeyRange range{Bytes(is_reverse ? limits.begin : base_key),
+                 Bytes(is_reverse ? base_key : limits.end)};
   KeyCount result{std::nullopt, range};
   for (auto remaining_count = static_cast<uint32_t>(std::abs(count));;) {
     const Result<RangeResult> page = co_await read_range(
@@ -50,11 +52,11 @@ struct ResolvedBound {
 };
 
 Task<Result<ResolvedBound>> resolve_bound(Attempt& attempt, const KeySelector& selector,
-                                          const WriteSnapshot& writes) {
+                                          KeyRangeView limits, const WriteSnapshot& writes) {
   const int64_t count = int64_t{selector.offset} - 1;
   if (count == 0) co_return ResolvedBound{get_base_key(selector), {}};
   const Result<KeyCount> counted =
-      co_await count_keys(attempt, get_base_key(selector), count, writes);
+      co_await count_keys(attempt, get_base_key(selector), count, limits, writes);
   CIRRUS_CO_RETURN_IF_ERROR(counted);
   co_return ResolvedBound{count < 0 ? counted->covered.begin : counted->covered.end,
                           counted->covered};
@@ -113,9 +115,12 @@ Task<Result<RangeResult>> read_selected_range(Attempt& attempt, KeySelector begi
   if (begin.offset >= end.offset && get_base_key(begin) >= get_base_key(end)) {
     co_return RangeResult{};
   }
-  Result<ResolvedBound> lower = co_await resolve_bound(attempt, begin, writes);
+  // Once the bounds have crossed the result is empty, so neither count goes past the other bound.
+  const Bytes highest_end = end.offset <= 1 ? get_base_key(end) : Bytes(kUserKeyEnd);
+  Result<ResolvedBound> lower = co_await resolve_bound(attempt, begin, {{}, highest_end}, writes);
   CIRRUS_CO_RETURN_IF_ERROR(lower);
-  Result<ResolvedBound> upper = co_await resolve_bound(attempt, end, writes);
+  Result<ResolvedBound> upper =
+      co_await resolve_bound(attempt, end, {lower->key, kUserKeyEnd}, writes);
   CIRRUS_CO_RETURN_IF_ERROR(upper);
   Result<RangeResult> result =
       co_await read_range(attempt, {lower->key, upper->key}, options, writes);
@@ -140,7 +145,7 @@ Task<Result<Bytes>> read_selected_key(Attempt& attempt, KeySelector selector, Is
   const bool is_forward = selector.offset > 0;
   const int64_t count = is_forward ? selector.offset : int64_t{selector.offset} - 1;
   const Result<KeyCount> counted =
-      co_await count_keys(attempt, get_base_key(selector), count, writes);
+      co_await count_keys(attempt, get_base_key(selector), count, {{}, kUserKeyEnd}, writes);
   CIRRUS_CO_RETURN_IF_ERROR(counted);
   if (isolation == Isolation::serializable) {
     attempt.get_writes().add_read_conflict(counted->covered.begin, counted->covered.end,

@@ -68,6 +68,10 @@ Task<> ViewFollower::read_views(Address controller) {
     Result<ClientView> view = co_await stream.read_next();
     if (!view.is_ok()) {
       CIRRUS_PROBE("client loses the view stream");
+      if (view.has_error(ErrorCode::permission_denied)) {
+        connection_error_ = view.get_error();
+        view_changed_.notify_all();
+      }
       suspect_view();
       co_return;
     }

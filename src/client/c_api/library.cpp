@@ -2,8 +2,6 @@
 
 #include "client/c_api/library.h"
 
-#include <cstdlib>
-
 #include "client/c_api/option_values.h"
 
 namespace cirrus::c_api {
@@ -38,9 +36,7 @@ Result<DatabaseOptions> make_database_options() {
   Library& library = get_library();
   if (library.network_thread == nullptr) return Error{ErrorCode::network_not_setup, {}};
   DatabaseOptions options;
-  if (const char* name = std::getenv("CIRRUSKV_TENANT"); name != nullptr && *name != '\0') {
-    options.default_tenant_name = name;
-  }
+
   const std::lock_guard lock(library.mutex);
   CIRRUS_RETURN_IF_ERROR(library.settings.apply_to(options));
   return options;

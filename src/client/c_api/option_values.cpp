@@ -22,19 +22,46 @@ Status parse_integer(BytesView value, int64_t minimum, int64_t maximum, const au
   return {};
 }
 
+std::string read_variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
 }  // namespace
 
-std::optional<Bytes> NetworkSettings::find_value(FDBNetworkOption option, const char* name) const {
+std::optional<Bytes> NetworkSettings::find_value(FDBNetworkOption option,
+                                                 std::string_view name) const {
   if (const auto found = values_.find(option); found != values_.end()) return found->second;
   const char* value = std::getenv(fmt::format("FDB_NETWORK_OPTION_{}", name).c_str());
   return value == nullptr ? std::nullopt : std::optional<Bytes>(value);
 }
 
-Status NetworkSettings::apply_to(DatabaseOptions& /*options*/) const {
-  if (find_value(FDB_NET_OPTION_TLS_CA_PATH, "TLS_CA_PATH").has_value()) {
-    return make_error(ErrorCode::unsupported_operation, "TLS is not available");
-  }
-  return {};
+rpc::PemSource NetworkSettings::find_pem(FDBNetworkOption path_option,
+                                         FDBNetworkOption bytes_option, std::string_view name,
+                                         const char* path_variable) const {
+  if (auto content = find_value(bytes_option, fmt::format("TLS_{}_BYTES", name)))
+    return {{}, *std::move(content)};
+  return {find_value(path_option, fmt::format("TLS_{}_PATH", name))
+              .value_or(read_variable(path_variable)),
+          {}};
+}
+
+Status NetworkSettings::apply_to(DatabaseOptions& options) const {
+  options.default_tenant_name = read_variable("CIRRUSKV_TENANT");
+  rpc::CredentialSource source{
+      find_pem(FDB_NET_OPTION_TLS_CERT_PATH, FDB_NET_OPTION_TLS_CERT_BYTES, "CERT",
+               "FDB_TLS_CERTIFICATE_FILE"),
+      find_pem(FDB_NET_OPTION_TLS_KEY_PATH, FDB_NET_OPTION_TLS_KEY_BYTES, "KEY",
+               "FDB_TLS_KEY_FILE"),
+      find_pem(FDB_NET_OPTION_TLS_CA_PATH, FDB_NET_OPTION_TLS_CA_BYTES, "CA", "FDB_TLS_CA_FILE"),
+      find_value(FDB_NET_OPTION_TLS_PASSWORD, "TLS_PASSWORD")
+          .value_or(read_variable("FDB_TLS_PASSWORD"))};
+  if (source.certificate.is_empty()) source.certificate.path = read_variable("CIRRUSKV_CREDENTIAL");
+  if (source.certificate.is_empty() && source.key.is_empty() && source.authority.is_empty())
+    return {};
+  Result<std::shared_ptr<rpc::TlsContext>> tls = rpc::TlsContext::load(std::move(source));
+  if (tls.is_ok()) options.transport.tls = *tls;
+  return tls.to_status();
 }
 
 Status apply_database_option(FDBDatabaseOption option, BytesView value, DatabaseOptions& options) {

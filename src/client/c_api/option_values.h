@@ -7,6 +7,7 @@
 
 #include "client/c_api/conversions.h"
 #include "client/options.h"
+#include "rpc/tls/tls_context.h"
 
 namespace cirrus::c_api {
 
@@ -15,11 +16,14 @@ class NetworkSettings {
  public:
   void set_option(FDBNetworkOption option, BytesView value) { values_[option] = value; }
 
-  // The variable FDB_NETWORK_OPTION_<NAME> supplies an option that has not been set.
+  // The variable FDB_NETWORK_OPTION_<NAME> supplies an option that has not been set. Fails with
+  // invalid_credential.
   Status apply_to(DatabaseOptions& options) const;
 
  private:
-  std::optional<Bytes> find_value(FDBNetworkOption option, const char* name) const;
+  std::optional<Bytes> find_value(FDBNetworkOption option, std::string_view name) const;
+  rpc::PemSource find_pem(FDBNetworkOption path_option, FDBNetworkOption bytes_option,
+                          std::string_view name, const char* path_variable) const;
 
   std::map<FDBNetworkOption, Bytes> values_;
 };

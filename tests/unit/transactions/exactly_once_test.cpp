@@ -1,0 +1,108 @@
+#include "unit/transactions/transaction_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+ClusterOptions make_options() {
+  ClusterOptions options;
+  options.configuration.commit_proxy_count = 1;
+  options.database.transport.silence_timeout = 300ms;
+  options.database.commit_expiry = 2s;
+  return options;
+}
+
+// A blind write has no conflict range, so only the outcome lookup keeps it from applying twice.
+class ExactlyOnce : public TransactionFixture {
+ protected:
+  explicit ExactlyOnce(ClusterOptions options = make_options())
+      : TransactionFixture(std::move(options)) {
+    transaction_.apply_atomic(MutationType::append_if_fits, "log", "x");
+    transaction_.apply_atomic(MutationType::set_versionstamped_value, "stamp", Bytes(14, '\0'));
+  }
+
+  void expect_one_application(const Future<Status>& commit) {
+    ASSERT_EQ(wait_for_outcome(commit), "ok");
+    world_.run_for(10s);
+    EXPECT_EQ(*cluster_.get_value("log"), "x");
+    EXPECT_EQ(*cluster_.get_value("stamp"), transaction_.get_commit_position()->get_versionstamp());
+  }
+
+  // Starts the commit, and delivers it only after `delay`, long after its connection has closed.
+  Future<Status> start_delayed_commit(Duration delay) {
+    network_.delay_traffic(client_, proxy_, delay);
+    const Future<Status> commit = start_task(transaction_.commit());
+    world_.run_for(10ms);
+    network_.heal();
+    return commit;
+  }
+
+  Future<Status> start_commit_without_reply() {
+    network_.partition_one_way({&proxy_}, {&client_});
+    const Future<Status> commit = start_task(transaction_.commit());
+    world_.run_for(200ms);
+    EXPECT_FALSE(commit.is_ready());
+    return commit;
+  }
+
+  Process& client_ = cluster_.get_client();
+  Process& proxy_ = cluster_.find_role(RoleKind::commit_proxy);
+};
+
+TEST_F(ExactlyOnce, AbsenceBeforeTheExpiryIsNotFinal) {
+  expect_one_application(start_delayed_commit(1500ms));
+}
+
+TEST_F(ExactlyOnce, CommitThatArrivesAfterItsExpiryIsReplaced) {
+  expect_one_application(start_delayed_commit(6s));
+}
+
+TEST_F(ExactlyOnce, LostReplyIsRecoveredFromTheOutcomeRecord) {
+  const Future<Status> commit = start_commit_without_reply();
+  network_.reset_connections(client_, &proxy_);
+  network_.heal();
+  expect_one_application(commit);
+}
+
+TEST_F(ExactlyOnce, OutcomeIsFoundInTheNextGeneration) {
+  const Future<Status> commit = start_commit_without_reply();
+  proxy_.lose_power();
+  expect_one_application(commit);
+}
+
+TEST_F(ExactlyOnce, CommitToAFrozenProxyIsSentToTheNextGeneration) {
+  proxy_.pause();
+  const Future<Status> commit = start_task(transaction_.commit());
+  ASSERT_EQ(wait_for_outcome(commit, 5s), "ok");
+  proxy_.resume();
+  expect_one_application(commit);
+}
+
+class ShortRetention : public ExactlyOnce {
+ protected:
+  ShortRetention() : ExactlyOnce(make_retention_options()) {}
+
+  static ClusterOptions make_retention_options() {
+    ClusterOptions options = make_options();
+    options.limits.outcome_retention = 10 * kVersionsPerSecond;
+    return options;
+  }
+};
+
+TEST_F(ShortRetention, ForgottenOutcomeIsUnknownAndNotResent) {
+  const Future<Status> commit = start_commit_without_reply();
+  network_.isolate({&client_});
+  Process& other_client = world_.add_process("other-client");
+  Transaction other(cluster_.open_database(other_client));
+  for (int round = 0; round < 60; ++round) {
+    other.set("key", "value");
+    ASSERT_EQ(get_outcome_name(world_.run(other_client, other.commit())), "ok");
+    other.reset();
+    world_.run_for(1s);
+  }
+  network_.heal();
+  EXPECT_EQ(wait_for_outcome(commit), "commit_unknown_result");
+  EXPECT_EQ(*cluster_.get_value("log"), "x");
+}
+
+}  // namespace
+}  // namespace cirrus::simulator

@@ -1,0 +1,126 @@
+#include "unit/transactions/transaction_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+using Transactions = TransactionFixture;
+
+TEST_F(Transactions, TimeoutInterruptsAReadDuringAnOutage) {
+  network_.isolate({&cluster_.get_client()});
+  transaction_.reset();
+  transaction_.get_options().timeout = 3s;
+  EXPECT_EQ(run_to_outcome(transaction_.get("key"), 4s), "transaction_timed_out");
+  EXPECT_EQ(run_to_outcome(transaction_.on_error({ErrorCode::not_committed, {}})),
+            "transaction_timed_out");
+}
+
+TEST_F(Transactions, ResetCancelsRunningOperations) {
+  network_.isolate({&cluster_.get_client()});
+  const auto read = start_task(transaction_.get("key"));
+  const auto stamp = start_task(transaction_.get_versionstamp());
+  world_.run_for(1s);
+  transaction_.reset();
+  network_.heal();
+  EXPECT_EQ(*cluster_.run(transaction_.get("key")), "old");
+  EXPECT_EQ(wait_for_outcome(read), "transaction_cancelled");
+  EXPECT_EQ(wait_for_outcome(stamp), "transaction_cancelled");
+}
+
+TEST_F(Transactions, CommitWaitsForTheConflictRangeOfARunningRead) {
+  ASSERT_EQ(run_to_outcome(transaction_.get_read_version()), "ok");
+  ASSERT_EQ(get_outcome_name(cluster_.set_value("key", "new")), "ok");
+  const auto read = start_task(transaction_.get("key"));
+  transaction_.set("other", "value");
+  EXPECT_EQ(run_to_outcome(transaction_.commit()), "not_committed");
+  EXPECT_EQ(*read.get_value(), "old");
+}
+
+TEST_F(Transactions, ReadVersionRequestDoesNotJoinASentBatch) {
+  for (const Process* proxy : cluster_.find_roles(RoleKind::read_version_proxy)) {
+    network_.delay_traffic(*proxy, cluster_.get_client(), 1s);
+  }
+  Transaction earlier(database_);
+  const auto earlier_version = start_task(earlier.get_read_version());
+  world_.run_for(50ms);
+  Process& writer = world_.add_process("writer");
+  Transaction write(cluster_.open_database(writer));
+  write.set("key", "new");
+  ASSERT_EQ(get_outcome_name(world_.run(writer, write.commit())), "ok");
+  ASSERT_FALSE(earlier_version.is_ready());
+  EXPECT_EQ(*cluster_.run(transaction_.get("key")), "new");
+}
+
+TEST_F(Transactions, ReadIsHedgedPastFrozenReplicas) {
+  const std::vector<Address> replicas = *cluster_.run(transaction_.get_addresses("key"));
+  for (const Address& survivor : replicas) {
+    for (const Address& replica : replicas) {
+      if (replica != survivor) cluster_.get_process(replica).pause();
+    }
+    transaction_.reset();
+    EXPECT_EQ(*cluster_.run(transaction_.get("key"), 200ms), "old");
+    for (const Address& replica : replicas) {
+      if (replica != survivor) cluster_.get_process(replica).resume();
+    }
+    world_.run_for(5s);
+  }
+}
+
+TEST_F(Transactions, ClientLeavesAFrozenController) {
+  Process& controller = cluster_.find_role(RoleKind::controller);
+  Process& sequencer = cluster_.find_role(RoleKind::sequencer);
+  sequencer.pause();
+  if (&controller != &sequencer) controller.pause();
+  EXPECT_EQ(get_outcome_name(cluster_.set_value("key", "new", 5s)), "ok");
+}
+
+TEST_F(Transactions, AttemptNeverMixesTwoIncarnationsOfATenant) {
+  Process& administrator = world_.add_process("administrator");
+  Database& other_database = cluster_.open_database(administrator);
+  ASSERT_EQ(run_to_outcome(database_.create_tenant("name")), "ok");
+  Transaction transaction(database_, database_.open_tenant("name"));
+  ASSERT_EQ(run_to_outcome(transaction.get("key")), "ok");
+  const std::optional<TenantId> first_id = transaction.find_tenant_id();
+
+  ASSERT_TRUE(world_.run(administrator, other_database.delete_tenant("name")).is_ok());
+  ASSERT_TRUE(world_.run(administrator, other_database.create_tenant("name")).is_ok());
+  transaction.set("key", "value");
+  const Status status = cluster_.run(transaction.commit());
+  ASSERT_EQ(get_outcome_name(status), "transaction_too_old");
+  ASSERT_EQ(run_to_outcome(transaction.on_error(status.get_error())), "ok");
+  EXPECT_EQ(*cluster_.run(transaction.get("key")), std::nullopt);
+  EXPECT_NE(transaction.find_tenant_id(), first_id);
+
+  ASSERT_TRUE(world_.run(administrator, other_database.delete_tenant("name")).is_ok());
+  transaction.reset();
+  EXPECT_EQ(run_to_outcome(transaction.get("key")), "tenant_not_found");
+}
+
+TEST_F(Transactions, WatchFiresAfterARecoveryWithTwoReplicasUnreachable) {
+  const std::vector<Address> replicas = *cluster_.run(transaction_.get_addresses("key"));
+  std::vector<Future<Status>> changes;
+  for (int index = 0; index < 10; ++index)
+    changes.push_back(start_task(transaction_.watch("key").wait_for_change()));
+  ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
+  transaction_.reset();
+  cluster_.find_role(RoleKind::sequencer).crash();
+  EXPECT_EQ(wait_for_outcome(changes.front(), 30s), "pending");
+
+  network_.partition({&cluster_.get_client()},
+                     {&cluster_.get_process(replicas[0]), &cluster_.get_process(replicas[1])});
+  ASSERT_EQ(get_outcome_name(cluster_.set_value("key", "new")), "ok");
+  for (const Future<Status>& change : changes) EXPECT_EQ(wait_for_outcome(change, 30s), "ok");
+}
+
+TEST_F(Transactions, WatchLimitCountsOnlyOpenWatches) {
+  database_.get_options().max_watch_count = 1;
+  std::optional<Watch> first = transaction_.watch("key");
+  EXPECT_EQ(run_to_outcome(transaction_.watch("key").wait_for_change()), "too_many_watches");
+  first.reset();
+  const Watch second = transaction_.watch("key");
+  transaction_.set("key", "new");
+  ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
+  EXPECT_EQ(run_to_outcome(second.wait_for_change()), "ok");
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
