@@ -10,11 +10,11 @@ constexpr Duration kProcessCheckInterval = 100ms;
 
 class BenchDriver {
  public:
-  BenchDriver(Runtime& runtime, const BenchOptions& options, std::deque<JobMonitor>& jobs)
+  BenchDriver(RealRuntime& runtime, const BenchOptions& options, std::deque<JobMonitor>& jobs)
       : runtime_(runtime), options_(options), jobs_(jobs), transport_(runtime, options.transport) {}
 
   Task<Result<BenchResult>> run() {
-    co_await race(run_phases(), watch_processes());
+    co_await race(run_phases(), watch_processes(), watch_signals());
     CIRRUS_CO_RETURN_IF_ERROR(status_);
     for (const JobMonitor& job : jobs_) result_.jobs.push_back(job.get_result());
     co_return result_;
@@ -43,6 +43,15 @@ class BenchDriver {
         if (status_.is_ok()) status_ = job.check_processes();
       }
     }
+  }
+
+  Task<> watch_signals() {
+    while (true) {
+      co_await runtime_.wait_for_termination_signal();
+      if (!measurement_interrupted_.has_waiters()) break;
+      measurement_interrupted_.notify_all();
+    }
+    status_ = make_error(ErrorCode::operation_cancelled, "interrupted outside the measurement");
   }
 
   Task<> run_phase(Phase phase, const char* description) {
@@ -81,7 +90,8 @@ class BenchDriver {
     const Instant start_time = runtime_.get_time();
     for (JobMonitor& job : jobs_) job.start_measurement();
     result_.start_unix_time = get_unix_time();
-    co_await race(run_timer(options_.duration), observe_commits());
+    co_await race(run_timer(options_.duration), wait_for_notification(measurement_interrupted_),
+                  observe_commits());
     for (JobMonitor& job : jobs_) job.end_measurement();
     result_.duration = runtime_.get_time() - start_time;
     getloadavg(&result_.load_average, 1);
@@ -118,10 +128,11 @@ class BenchDriver {
     }
   }
 
-  Runtime& runtime_;
+  RealRuntime& runtime_;
   const BenchOptions& options_;
   std::deque<JobMonitor>& jobs_;
   rpc::Transport transport_;
+  Condition measurement_interrupted_;
   Status status_;
   BenchResult result_;
 };
@@ -135,6 +146,7 @@ uint64_t BenchResult::get_violation_count() const {
 }
 
 Result<BenchResult> run_bench(const BenchOptions& options) {
+  RealRuntime::block_termination_signals();
   std::deque<JobMonitor> jobs;
   for (const JobOptions& job_options : options.jobs) {
     CIRRUS_RETURN_IF_ERROR(jobs.emplace_back(options, job_options).start_processes());

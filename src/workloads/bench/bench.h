@@ -22,7 +22,8 @@ struct BenchResult {
 };
 
 // Forks the client processes, prepares the data, runs and measures the load, and audits the data.
-// Clients retry through outages. Progress goes to stderr. Requires: the process has one thread.
+// Clients retry through outages. SIGINT or SIGTERM ends the measurement early, and at any other
+// time fails the run. Progress goes to stderr. Requires: the process has one thread.
 Result<BenchResult> run_bench(const BenchOptions& options);
 
 }  // namespace cirrus::bench

@@ -147,18 +147,18 @@ void run_worker(const BenchOptions& options, Job& job, const ClientLibrary* libr
                 uint32_t index) {
   RealRuntime runtime;
   runtime.set_minimum_severity(Severity::error);
+  const std::vector<Bytes> tenant_names = job.traffic->get_tenant_names();
   std::optional<Database> database;
   std::unique_ptr<Store> store;
   if (library != nullptr) {
-    store =
-        make_library_store(*library, runtime, job.traffic->get_tenant_names(), options.key_mode);
+    store = make_library_store(*library, runtime, tenant_names, options.key_mode);
 
   } else {
     database.emplace(runtime, *options.cluster_file,
                      DatabaseOptions{.transport = options.transport});
     exit_on_error(runtime.run(
         database->wait_until_connected(std::min<Duration>(options.stall_timeout, 15s))));
-    store = std::make_unique<NativeStore>(*database, job.traffic->get_tenant_names());
+    store = std::make_unique<NativeStore>(*database, tenant_names);
   }
   if (job.options.is_timing_operations) {
     store = make_timed_store(std::move(store), job.worker_statistics[index]);

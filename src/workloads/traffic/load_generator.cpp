@@ -25,8 +25,8 @@ Task<> LoadGenerator::run() {
 
 Task<> LoadGenerator::run_client(uint32_t index) {
   const std::unique_ptr<Session> session = context_.store.open_session();
-  const std::unique_ptr<TrafficClient> client =
-      context_.traffic.make_client({*session, context_.violations, Random(random_.draw_bits())});
+  const std::unique_ptr<TrafficClient> client = context_.traffic.make_client(
+      {*session, context_.violations, Random(random_.draw_bits()), options_.tenant_slice});
   LoadStatistics& statistics = context_.statistics;
   IdleClient state;
   for (Instant now = context_.read_clock(); !context_.is_stopping();) {

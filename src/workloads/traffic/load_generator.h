@@ -19,6 +19,7 @@ struct LoadOptions {
   double rate_per_second = 0;
   // Restarts an attempt that conflicted without calling on_error().
   bool is_retry_immediate = false;
+  TenantSlice tenant_slice;
 };
 
 // What a LoadGenerator drives and reports to.

@@ -11,10 +11,12 @@ constexpr size_t kTenantsPerRequest = 1000;
 
 class NativeSession final : public Session {
  public:
-  NativeSession(Database& database, const std::vector<Tenant>& tenants)
-      : database_(database), tenants_(tenants), reads_(database.get_runtime().get_scheduler()) {}
+  explicit NativeSession(NativeStore& store)
+      : store_(store), reads_(store.get_database().get_runtime().get_scheduler()) {}
 
-  void begin(uint32_t tenant) override { transaction_.emplace(database_, tenants_[tenant]); }
+  void begin(uint32_t tenant) override {
+    transaction_.emplace(store_.get_database(), store_.get_tenant(tenant));
+  }
 
   Task<Status> get_read_version() override {
     const Result<Version> version = co_await transaction_->get_read_version();
@@ -68,8 +70,7 @@ class NativeSession final : public Session {
     }
   }
 
-  Database& database_;
-  const std::vector<Tenant>& tenants_;
+  NativeStore& store_;
   std::optional<Transaction> transaction_;
   Status read_status_;
   TaskGroup reads_;
@@ -77,17 +78,16 @@ class NativeSession final : public Session {
 
 }  // namespace
 
-NativeStore::NativeStore(Database& database, const std::vector<Bytes>& tenant_names)
-    : database_(database) {
-  tenants_.reserve(tenant_names.size());
-  for (const Bytes& name : tenant_names) tenants_.push_back(database.open_tenant(name));
+const Tenant& NativeStore::get_tenant(uint32_t index) {
+  if (const auto entry = tenants_.find(index); entry != tenants_.end()) return entry->second;
+  return tenants_.emplace(index, database_.open_tenant(tenant_names_[index])).first->second;
 }
 
 Task<Status> NativeStore::create_tenants() {
-  for (size_t index = 0; index < tenants_.size();) {
+  for (size_t index = 0; index < tenant_names_.size();) {
     TenantChanges changes{.is_strict = false};
-    while (index < tenants_.size() && changes.created_names.size() < kTenantsPerRequest) {
-      changes.created_names.push_back(tenants_[index++].get_name());
+    while (index < tenant_names_.size() && changes.created_names.size() < kTenantsPerRequest) {
+      changes.created_names.push_back(tenant_names_[index++]);
     }
     const Status status = co_await apply_tenant_changes(database_, std::move(changes));
     CIRRUS_CO_RETURN_IF_ERROR(status);
@@ -96,7 +96,7 @@ Task<Status> NativeStore::create_tenants() {
 }
 
 std::unique_ptr<Session> NativeStore::open_session() {
-  return std::make_unique<NativeSession>(database_, tenants_);
+  return std::make_unique<NativeSession>(*this);
 }
 
 }  // namespace cirrus::traffic

@@ -13,6 +13,7 @@ class TableClient final : public TrafficClient {
   TableClient(Table& table, ClientContext context)
       : table_(table),
         tenant_popularity_(table.options.tenant_count, table.options.zipf_exponent),
+        tenant_slice_(context.tenant_slice),
         access_(table, context) {
     for (const WeightedKind& entry : table.options.mix) total_weight_ += entry.weight;
   }
@@ -21,7 +22,7 @@ class TableClient final : public TrafficClient {
     kind_ = draw_kind();
     uint32_t tenant = 0;
     do {
-      tenant = tenant_popularity_.draw_rank(access_.get_random());
+      tenant = draw_tenant();
       access_.select_tenant(tenant);
       draw_keys();
     } while (is_write_of_other_partition());
@@ -88,6 +89,13 @@ class TableClient final : public TrafficClient {
       number = layout.get_queue_counter(queue_, QueueEnd::head) / 2;
     }
     return number % table_.options.partition_count != table_.options.partition_index;
+  }
+
+  uint32_t draw_tenant() {
+    Random& random = access_.get_random();
+    if (tenant_slice_.count == 1) return tenant_popularity_.draw_rank(random);
+    return tenant_popularity_.get_rank_at((tenant_slice_.index + random.draw_fraction()) /
+                                          tenant_slice_.count);
   }
 
   TransactionKind draw_kind() {
@@ -174,6 +182,7 @@ class TableClient final : public TrafficClient {
 
   const Table& table_;
   ZipfDistribution tenant_popularity_;
+  TenantSlice tenant_slice_;
   uint32_t total_weight_ = 0;
   TableAccess access_;
   SectionTransactions sections_{access_};

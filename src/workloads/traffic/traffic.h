@@ -31,10 +31,18 @@ class TrafficClient {
   virtual Task<Status> audit_chunk(size_t chunk) = 0;
 };
 
+// One of `count` equal shares of the traffic, in the order of the tenants' ranks. Clients that
+// cover all slices evenly give the whole distribution, while each one uses few tenants.
+struct TenantSlice {
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
+
 struct ClientContext {
   Session& session;
   Violations& violations;
   Random random;
+  TenantSlice tenant_slice;
 };
 
 // A measured workload: its data, its transactions and its checks. The expected state lives in

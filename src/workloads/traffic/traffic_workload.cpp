@@ -14,19 +14,21 @@ constexpr size_t kConcurrentChunkCount = 16;
 TrafficWorkload::TrafficWorkload(const TrafficOptions& traffic_options,
                                  const LoadOptions& load_options)
     : traffic_(make_traffic(traffic_options)),
+      tenant_names_(traffic_->get_tenant_names()),
       load_options_(load_options),
       random_(load_options.seed) {}
 
 Task<> TrafficWorkload::set_up(Runtime&, Database& database) {
-  NativeStore store(database, traffic_->get_tenant_names());
+  NativeStore store(database, tenant_names_);
   report_failure(co_await store.create_tenants());
   co_await process_all_chunks(store, ChunkAction::prepare);
 }
 
 Task<> TrafficWorkload::run_client(Runtime& runtime, Database& database) {
-  NativeStore store(database, traffic_->get_tenant_names());
+  NativeStore store(database, tenant_names_);
   LoadOptions options = load_options_;
   options.seed = random_.draw_bits();
+  options.tenant_slice.index = client_count_++ % options.tenant_slice.count;
   LoadGenerator generator({.traffic = *traffic_,
                            .store = store,
                            .statistics = statistics_,
@@ -38,7 +40,7 @@ Task<> TrafficWorkload::run_client(Runtime& runtime, Database& database) {
 }
 
 Task<> TrafficWorkload::check(Runtime&, Database& database) {
-  NativeStore store(database, traffic_->get_tenant_names());
+  NativeStore store(database, tenant_names_);
   co_await process_all_chunks(store, ChunkAction::audit);
 }
 

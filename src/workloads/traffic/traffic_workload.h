@@ -7,7 +7,7 @@
 namespace cirrus::traffic {
 
 // Runs a measured workload as a Workload, on the native client. `load_options` applies to each
-// call of run_client().
+// call of run_client(), and the calls take the tenant slices in turn.
 class TrafficWorkload final : public Workload {
  public:
   TrafficWorkload(const TrafficOptions& traffic_options, const LoadOptions& load_options);
@@ -24,7 +24,9 @@ class TrafficWorkload final : public Workload {
   void report_failure(const Status& status);
 
   std::unique_ptr<Traffic> traffic_;
+  std::vector<Bytes> tenant_names_;
   LoadOptions load_options_;
+  uint32_t client_count_ = 0;
   Random random_;
   LoadStatistics statistics_;
 };

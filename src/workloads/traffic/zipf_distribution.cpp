@@ -24,6 +24,11 @@ uint32_t ZipfDistribution::draw_rank(Random& random) const {
   }
 }
 
+uint32_t ZipfDistribution::get_rank_at(double fraction) const {
+  const double position = invert_integral(min_area_ + fraction * (max_area_ - min_area_));
+  return std::clamp(static_cast<uint32_t>(std::lround(position)), 1U, count_) - 1;
+}
+
 uint32_t ZipfDistribution::draw_index(Random& random) const {
   // A prime above every count, so the mapping is a bijection.
   constexpr uint64_t kMultiplier = 4'294'967'291;

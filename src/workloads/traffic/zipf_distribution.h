@@ -15,6 +15,10 @@ class ZipfDistribution {
 
   uint32_t draw_rank(Random& random) const;
 
+  // The inverse of the distribution function. It omits the rejection step, so the probability of
+  // a rank is off by at most 3%.
+  uint32_t get_rank_at(double fraction) const;
+
   // Draws a rank and permutes it, so that popular indexes are not adjacent.
   uint32_t draw_index(Random& random) const;
 
