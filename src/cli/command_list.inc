@@ -1,8 +1,10 @@
 // The subcommands of cirruskv, in the order of the help text: CIRRUS_COMMAND(name).
+CIRRUS_COMMAND(init)
 CIRRUS_COMMAND(server)
 CIRRUS_COMMAND(create)
 CIRRUS_COMMAND(local)
 CIRRUS_COMMAND(tenant)
+CIRRUS_COMMAND(credential)
 CIRRUS_COMMAND(status)
 CIRRUS_COMMAND(configure)
 CIRRUS_COMMAND(drain)

@@ -6,17 +6,38 @@
 
 namespace cirrus::cli {
 
+namespace {
+
+std::string read_environment_variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+}  // namespace
+
+// CLI11's own envname() also applies to subcommands that were not selected. If they share
+// `options`, the environment would then override the command line.
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
-  command.add_option("-C,--cluster-file", options.cluster_file_path, "The cluster file")
-      ->envname("FDB_CLUSTER_FILE")
-      ->required();
+  options.cluster_file_path = read_environment_variable("FDB_CLUSTER_FILE");
+  options.credential_path = read_environment_variable("CIRRUSKV_CREDENTIAL");
+  command.add_option("-C,--cluster-file", options.cluster_file_path,
+                     "The cluster file; by default $FDB_CLUSTER_FILE");
+  command.add_option("--credential", options.credential_path,
+                     "The PEM file that enables TLS; by default $CIRRUSKV_CREDENTIAL");
 }
 
 Result<ConnectionSettings> load_connection_settings(const ConnectionOptions& options) {
+  if (options.cluster_file_path.empty()) {
+    return make_error(ErrorCode::invalid_argument, "pass --cluster-file, or set FDB_CLUSTER_FILE");
+  }
   Result<ClusterFile> cluster_file = read_cluster_file(options.cluster_file_path);
   CIRRUS_RETURN_IF_ERROR(cluster_file);
   ConnectionSettings settings{.cluster_file = *std::move(cluster_file)};
   settings.transport.cluster_id = settings.cluster_file.cluster_id;
+  if (options.credential_path.empty()) return settings;
+  auto tls = rpc::TlsContext::load({.certificate = {.path = options.credential_path}});
+  CIRRUS_RETURN_IF_ERROR(tls);
+  settings.transport.tls = *std::move(tls);
   return settings;
 }
 

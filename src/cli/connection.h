@@ -17,9 +17,11 @@ namespace cirrus::cli {
 
 struct ConnectionOptions {
   std::string cluster_file_path;
+  std::string credential_path;  // Empty for a cluster without TLS.
 };
 
-// Adds --cluster-file, which defaults to the environment variable FDB_CLUSTER_FILE.
+// Adds --cluster-file and --credential, which default to the environment variables
+// FDB_CLUSTER_FILE and CIRRUSKV_CREDENTIAL.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
 
 struct ConnectionSettings {

@@ -1,6 +1,6 @@
 #include "cli/cluster_creation.h"
 #include "cli/command.h"
-#include "cluster/register_client.h"
+#include "protocol/coordinator_messages.h"
 
 namespace cirrus::cli {
 namespace {
@@ -43,9 +43,12 @@ void add_configuration_options(CLI::App& command, ClusterConfiguration& configur
 Task<Status> create_cluster_when_ready(ClusterSession& session, ClusterConfiguration configuration,
                                        Duration timeout) {
   const Instant deadline = session.runtime.get_time() + timeout;
+  const std::vector<Address>& coordinators = session.settings.cluster_file.coordinators;
+  const CreateClusterRequest request{coordinators, std::move(configuration)};
   while (true) {
-    const Status status = co_await create_cluster(
-        session.transport, session.settings.cluster_file.coordinators, configuration, {});
+    const Result<rpc::Empty> reply =
+        co_await session.transport.call({coordinators.front(), kCoordinatorService}, request);
+    const Status status = reply.to_status();
     if (status.is_ok() || status.get_error().get_class() == ErrorClass::permanent) co_return status;
     if (session.runtime.get_time() >= deadline) {
       co_return make_error(ErrorCode::unavailable,

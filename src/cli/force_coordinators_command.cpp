@@ -1,6 +1,6 @@
 #include "cli/command.h"
 #include "cli/connection.h"
-#include "cluster/register_client.h"
+#include "protocol/coordinator_messages.h"
 
 namespace cirrus::cli {
 namespace {
@@ -24,9 +24,11 @@ Task<Status> replace_coordinators(ClusterSession& session, const ForceOptions& o
                          "acknowledged commits; make sure that the lost coordinators never return, "
                          "then pass --accept-data-loss");
   }
-  const Status status = co_await force_coordinators(
-      session.transport, session.settings.cluster_file.coordinators, cluster_file.coordinators);
-  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const ForceCoordinatorsRequest request{session.settings.cluster_file.coordinators,
+                                         cluster_file.coordinators};
+  const Result<rpc::Empty> reply = co_await session.transport.call(
+      {cluster_file.coordinators.front(), kCoordinatorService}, request);
+  CIRRUS_CO_RETURN_IF_ERROR(reply);
   fmt::print("The cluster file is now: {}\n", cluster_file.to_string());
   co_return write_cluster_file(options.connection.cluster_file_path, cluster_file);
 }

@@ -17,6 +17,12 @@ void add_start_command(CommandSet& commands) {
   LayoutRequest& layout = options->layout;
   command.add_option("--base-port", layout.base_port, "The first node's port; by default 4500")
       ->check(CLI::Range(1, UINT16_MAX));
+  command
+      .add_option("--metrics-base-port", layout.metrics_base_port,
+                  "The first node's port for /metrics and /health; by default none")
+      ->check(CLI::Range(1, UINT16_MAX));
+  command.add_flag("--tls", layout.uses_tls,
+                   "Create credentials in the directory, and require them");
   const CLI::Range count_range(0U, kMaxNodeCount);
   command.add_option("--stateless-nodes", layout.stateless_count, "By default 5")
       ->check(count_range);

@@ -17,10 +17,14 @@ namespace {
 
 constexpr size_t kMinMemoryBytes = 64 * kMebibyte;
 
+// Applies if the node has not finished its start, for example on a hung disk.
+constexpr Duration kMaxShutdownDuration = 5s;
+
 struct ServerOptions {
   ConnectionOptions connection;
   std::string listen_address;
   std::string public_address;
+  std::string metrics_address;
   std::string data_directory;
   std::string zone;
   std::vector<std::string> roles{"stateless", "log", "storage"};
@@ -49,10 +53,11 @@ Status set_addresses(const ServerOptions& options, NodeOptions& node) {
   const Result<Address> public_address =
       options.public_address.empty() ? listen_address : parse_address(options.public_address);
   CIRRUS_RETURN_IF_ERROR(public_address);
-  if (!options.is_insecure && !is_loopback_address(*listen_address)) {
+  if (node.transport.tls == nullptr && !options.is_insecure &&
+      !is_loopback_address(*listen_address)) {
     return make_error(ErrorCode::invalid_argument,
                       "--listen {} is not a loopback address, so anyone who reaches it could read "
-                      "and write all data; pass --insecure to accept that",
+                      "and write all data; pass the --credential of `cirruskv init`, or --insecure",
                       options.listen_address);
   }
   if (public_address->host == "0.0.0.0" || public_address->host == "::") {
@@ -62,12 +67,21 @@ Status set_addresses(const ServerOptions& options, NodeOptions& node) {
   }
   node.listen_address = *listen_address;
   node.public_address = *public_address;
+  if (options.metrics_address.empty()) return {};
+  const Result<Address> metrics_address = parse_address(options.metrics_address);
+  CIRRUS_RETURN_IF_ERROR(metrics_address);
+  node.metrics_address = *metrics_address;
   return {};
 }
 
 Result<NodeOptions> make_node_options(const ServerOptions& options) {
   const Result<ConnectionSettings> settings = load_connection_settings(options.connection);
   CIRRUS_RETURN_IF_ERROR(settings);
+  if (const std::shared_ptr<rpc::TlsContext>& tls = settings->transport.tls;
+      tls != nullptr && tls->get_credential().principal.access != rpc::Access::node) {
+    return make_error(ErrorCode::invalid_credential, "{} is not a node credential ({})",
+                      options.connection.credential_path, tls->get_credential().to_string());
+  }
   const auto has_role = [&](const char* role) {
     return std::ranges::count(options.roles, role) > 0;
   };
@@ -96,9 +110,14 @@ Task<> rewrite_cluster_file(Runtime& runtime, std::string path, ClusterFile clus
 }
 
 // A node recovers from a crash at any point, so it exits without waiting for its disk threads.
-Task<> exit_on_signal(RealRuntime& runtime) {
+// A second signal cuts the hand-over short.
+Task<> exit_on_signal(RealRuntime& runtime, NodeShutdown shutdown) {
   co_await runtime.wait_for_termination_signal();
-  runtime.log(Severity::info, "node_stopped", "received a termination signal");
+  runtime.log(Severity::info, "node_stopping", "received a termination signal");
+  shutdown.is_requested.set_value(true);
+  co_await race(discard_result(make_task<bool>(shutdown.is_complete)),
+                runtime.wait_for_termination_signal(), run_timer(kMaxShutdownDuration));
+  runtime.log(Severity::info, "node_stopped", "exiting");
   std::_Exit(EXIT_SUCCESS);
 }
 
@@ -113,7 +132,7 @@ Status run_server(const ServerOptions& options) {
   runtime.set_minimum_severity(options.log_level);
   CIRRUS_RETURN_IF_ERROR(runtime.open_data_directory(options.data_directory));
   TaskGroup tasks(runtime.get_scheduler());
-  tasks.spawn(exit_on_signal(runtime));
+  tasks.spawn(exit_on_signal(runtime, node->shutdown));
   node->on_cluster_file_change = [&](const ClusterFile& cluster_file) {
     tasks.spawn(rewrite_cluster_file(runtime, options.connection.cluster_file_path, cluster_file));
   };
@@ -130,6 +149,8 @@ void add_server_command(CommandSet& commands) {
   command.add_option("--listen", options->listen_address, "HOST:PORT to bind")->required();
   command.add_option("--public-address", options->public_address,
                      "HOST:PORT that peers and clients use; by default that of --listen");
+  command.add_option("--metrics-listen", options->metrics_address,
+                     "HOST:PORT for /metrics and /health over HTTP");
   command.add_option("--data-directory", options->data_directory, "Created if it is absent")
       ->required();
   command.add_option("--zone", options->zone,

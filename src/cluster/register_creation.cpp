@@ -16,6 +16,9 @@ constexpr uint64_t kForcedNumberJump = 1'000'000;
 // Requires every surveyed node to have answered.
 Result<VoterSet> identify_nodes(const RegisterSurvey& survey) {
   if (!survey.errors.empty()) return survey.errors.front();
+  if (survey.replies.empty()) {
+    return make_error(ErrorCode::invalid_argument, "the list of coordinators is empty");
+  }
   VoterSet nodes;
   for (const ReadRegisterReply& reply : survey.replies) {
     if (contains_node(nodes, reply.node.id)) {

@@ -20,7 +20,8 @@ ClusterMembership::ClusterMembership(RoleContext context, const NodeOptions& opt
       cluster_file_(options.cluster_file),
       last_report_time_(context.runtime.get_time()),
       tasks_(context.runtime.get_scheduler()) {
-  tasks_.spawn(record_generations());
+  tasks_.spawn(enforce_revocations());
+  tasks_.spawn(record_views());
 }
 
 Task<> ClusterMembership::wait_until_joined() {
@@ -82,11 +83,31 @@ void ClusterMembership::report_missing_controller() {
                        tally.describe_missing_controller().message);
 }
 
-Task<> ClusterMembership::record_generations() {
+// Separate from record_views(), so that a slow disk does not delay a revocation.
+Task<> ClusterMembership::enforce_revocations() {
   while (true) {
-    co_await context_.views.wait_for_generation(identity_.newest_generation + 1);
-    identity_.newest_generation = context_.views.get()->get_generation().id;
-    co_await store(identity_);
+    co_await context_.views.wait_for_change();
+    const auto& revoked = context_.views.get()->state.configuration.revoked_credentials;
+    if (revoked == identity_.revoked_credentials) continue;
+    identity_.revoked_credentials = revoked;
+    context_.transport.set_revoked_credentials(revoked);
+  }
+}
+
+Task<> ClusterMembership::record_views() {
+  co_await wait_until_joined();
+  for (NodeIdentity stored = identity_;;) {
+    if (const std::shared_ptr<const ClusterView>& view = context_.views.get()) {
+      identity_.newest_generation =
+          std::max(identity_.newest_generation, view->get_generation().id);
+    }
+    if (identity_ == stored) {
+      co_await context_.views.wait_for_change();
+      co_await wait_for_phase(TurnPhase::end_of_turn);
+    } else {
+      stored = identity_;
+      co_await store(stored);
+    }
   }
 }
 

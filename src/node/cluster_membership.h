@@ -6,8 +6,8 @@
 
 namespace cirrus::node {
 
-// Keeps the node's records of its cluster current: the instance and the newest generation in its
-// identity, and the coordinators in its cluster file.
+// Keeps the node's records of its cluster current: the instance, the newest generation and the
+// revoked credentials in its identity, and the coordinators in its cluster file.
 class ClusterMembership {
  public:
   ClusterMembership(RoleContext context, const NodeOptions& options, NodeIdentity identity,
@@ -25,7 +25,8 @@ class ClusterMembership {
   Status check_cluster() const;
   void update_cluster_file(const Membership& membership);
   void report_missing_controller();
-  Task<> record_generations();
+  Task<> enforce_revocations();
+  Task<> record_views();
   Task<> store(NodeIdentity identity);
 
   RoleContext context_;

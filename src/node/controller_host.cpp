@@ -27,6 +27,12 @@ ControllerHost::ControllerHost(RoleContext context, const NodeOptions& options, 
   tasks_.spawn(follow_drain_requests());
 }
 
+void ControllerHost::withdraw() {
+  tasks_.cancel_all();
+  controller_.reset();
+  elector_.set_penalty(std::nullopt);
+}
+
 Task<> ControllerHost::serve_terms() {
   const Campaign& campaign = elector_.get_campaign();
   while (true) {

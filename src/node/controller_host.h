@@ -15,6 +15,9 @@ class ControllerHost {
   // Null outside a term.
   const Role* get_controller() const { return controller_.get(); }
 
+  // Ends a running term, and the candidacy for good.
+  void withdraw();
+
  private:
   Task<> serve_terms();
   Task<> wait_until_term_ends(uint64_t term_id);

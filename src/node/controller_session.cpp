@@ -38,6 +38,7 @@ Task<> ControllerSession::follow_controllers() {
     }
     context_.runtime.log(Severity::info, "controller_found", "{}", controller->address.to_string());
     co_await race(stay_registered(controller->address), wait_for_other_controller(controller->id));
+    is_registered_ = false;
   }
 }
 
@@ -49,6 +50,7 @@ Task<> ControllerSession::wait_for_other_controller(uint64_t term_id) {
 Task<> ControllerSession::stay_registered(Address controller) {
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     co_await race(receive_views(controller, delay), send_heartbeats(controller));
+    is_registered_ = false;
     co_await sleep_for(delay);
   }
 }
@@ -69,6 +71,7 @@ Task<> ControllerSession::receive_views(Address controller, Duration& retry_dela
       co_return;
     }
     retry_delay = kMinRetryDelay;
+    is_registered_ = true;
     context_.views.update(*std::move(view));
   }
 }

@@ -12,6 +12,9 @@ class ControllerSession {
  public:
   ControllerSession(RoleContext context, Elector& elector, std::function<NodeReport()> make_report);
 
+  // Whether the current session has delivered a view.
+  bool is_registered() const { return is_registered_; }
+
  private:
   Task<> follow_controllers();
   Task<> wait_for_other_controller(uint64_t term_id);
@@ -22,6 +25,7 @@ class ControllerSession {
   RoleContext context_;
   Elector& elector_;
   std::function<NodeReport()> make_report_;
+  bool is_registered_ = false;
   TaskGroup tasks_;
 };
 

@@ -1,9 +1,11 @@
 #include "node/node.h"
 
+#include "cluster/cluster_health.h"
 #include "cluster/link_service.h"
 #include "node/cluster_membership.h"
 #include "node/controller_host.h"
 #include "node/controller_session.h"
+#include "node/monitoring.h"
 #include "node/resource_monitor.h"
 #include "node/role_host.h"
 #include "rpc/service.h"
@@ -12,6 +14,15 @@
 namespace cirrus {
 namespace node {
 namespace {
+
+constexpr Duration kHandOverTimeout = 3s;
+
+// Coordinators and the logs of earlier generations are replicas that the cluster can do without.
+bool has_transaction_role(const ClusterView& view, NodeId node) {
+  return std::ranges::any_of(list_duties(view), [node](const NodeDuty& duty) {
+    return duty.node.id == node && duty.is_current && duty.kind != RoleKind::coordinator;
+  });
+}
 
 // Assembles the parts of a node. Members are in the order of their dependencies.
 class Node {
@@ -41,14 +52,41 @@ class Node {
     coordinator_ = *std::move(coordinator);
     membership_.emplace(context_, options_, std::move(identity), elector_, *coordinator_);
     service_.add_handler(this, &Node::handle_describe);
+    CIRRUS_CO_RETURN_IF_ERROR(start_monitoring());
 
     std::optional<Error> error;
     co_await race(store_result(membership_->follow_coordinators(), error),
-                  store_result(serve_roles(), error));
+                  store_result(serve_roles(), error), serve_shutdown());
     co_return *error;
   }
 
  private:
+  Status start_monitoring() {
+    if (!options_.metrics_address.has_value()) return {};
+    auto listener = context_.runtime.get_network().listen(*options_.metrics_address);
+    CIRRUS_RETURN_IF_ERROR(listener);
+    monitoring_.emplace(context_.transport, options_, *std::move(listener), [this] {
+      return NodeObservation{describe(), session_.has_value() && session_->is_registered()};
+    });
+    return {};
+  }
+
+  Task<> serve_shutdown() {
+    co_await options_.shutdown.is_requested;
+    is_stopping_ = true;
+    if (controller_host_.has_value()) controller_host_->withdraw();
+    health_changed_.notify_all();
+    co_await race(wait_for_hand_over(), run_timer(kHandOverTimeout));
+    options_.shutdown.is_complete.set_value(true);
+    co_await sleep_forever();
+  }
+
+  Task<> wait_for_hand_over() {
+    while (views_.get() != nullptr && has_transaction_role(*views_.get(), info_.id)) {
+      co_await views_.wait_for_change();
+    }
+  }
+
   // The node registers only when its disk roles are open, so that no report lacks one of them.
   Task<Error> serve_roles() {
     if (options_.capabilities.log) {
@@ -86,6 +124,10 @@ class Node {
   }
 
   Result<DescribeNodeReply> handle_describe(const DescribeNodeRequest& /*request*/) {
+    return describe();
+  }
+
+  DescribeNodeReply describe() {
     resources_.sample_usage();
     DescribeNodeReply reply{.report = make_report()};
     for (const Role* role : get_roles()) {
@@ -110,6 +152,7 @@ class Node {
     NodeReport report{.node = info_,
                       .boot_id = context_.boot_id,
                       .capabilities = options_.capabilities,
+                      .is_stopping = is_stopping_,
                       .instance_id = membership_->get_identity().instance_id,
                       .newest_generation = membership_->get_identity().newest_generation};
     if (const std::shared_ptr<const ClusterView>& view = views_.get()) {
@@ -117,6 +160,7 @@ class Node {
       report.newest_generation = std::max(report.newest_generation, view->get_generation().id);
     }
     for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
+    if (const auto& tls = options_.transport.tls) report.credential_id = tls->get_credential().id;
     if (storage_ != nullptr) report.storage = storage_->get_progress();
     resources_.fill_report(report);
     return report;
@@ -137,6 +181,8 @@ class Node {
   RoleHost role_host_;
   std::optional<ControllerHost> controller_host_;
   std::optional<ControllerSession> session_;
+  bool is_stopping_ = false;
+  std::optional<Monitoring> monitoring_;
   LinkService link_service_;
   rpc::Service service_;
 };
@@ -181,6 +227,7 @@ Task<Error> run_node(Runtime& runtime, NodeOptions options) {
   }
   runtime.log(Severity::info, "node_started", "node {:x} at {} in zone {}", identity.node_id,
               options.public_address.to_string(), options.zone);
+  transport.set_revoked_credentials(identity.revoked_credentials);
   node::Node node(transport, options, identity, disk->space);
   co_return co_await node.run(identity);
 }

@@ -29,6 +29,12 @@ struct RoleOptions {
   RateLimiterOptions rate_limiter;
 };
 
+// Once `is_requested` is set, the node hands its roles over and then sets `is_complete`.
+struct NodeShutdown {
+  Future<bool> is_requested;
+  Future<bool> is_complete;
+};
+
 struct NodeOptions {
   ClusterFile cluster_file;
   ControllerDiscovery::ChangeCallback on_cluster_file_change;
@@ -40,6 +46,8 @@ struct NodeOptions {
   rpc::TransportOptions transport;  // The node fills in the cluster id.
   RoleOptions roles;
   EngineOpener open_engine;
+  std::optional<Address> metrics_address;  // Serves /metrics and /health over HTTP.
+  NodeShutdown shutdown;
 };
 
 // Runs one node on the runtime's disk and network until it is cancelled. It returns only when the

@@ -23,7 +23,11 @@ Result<std::optional<NodeIdentity>> read_identity_copy(FileSystem& file_system, 
   }
   CIRRUS_RETURN_IF_ERROR(content);
   Result<NodeIdentity> identity = deserialize<NodeIdentity>(*content);
-  if (!identity.is_ok()) return std::nullopt;
+  if (!identity.is_ok()) {
+    return make_error(ErrorCode::unsupported_format,
+                      "file {}/{} is intact, but another version of cirruskv wrote it",
+                      file_system.get_root_path(), name);
+  }
   return *std::move(identity);
 }
 

@@ -3,6 +3,7 @@
 // The identity of a data directory. All functions block.
 
 #include <string>
+#include <vector>
 
 #include "protocol/identifiers.h"
 #include "runtime/file_system.h"
@@ -14,6 +15,8 @@ struct NodeIdentity {
   NodeId node_id = 0;
   uint64_t instance_id = 0;  // 0 until the node joins a cluster.
   GenerationId newest_generation = 0;
+  // From the newest view, so that they are refused before the first view after a restart.
+  std::vector<uint64_t> revoked_credentials;
 
   friend bool operator==(const NodeIdentity&, const NodeIdentity&) = default;
 };

@@ -104,6 +104,25 @@ struct ConfirmBootRequest {
   BootId boot_id = 0;
 };
 
+// Each has the receiving node run the operation of cluster/register_client.h, because only a node
+// may send votes.
+struct CreateClusterRequest {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.create_cluster", rpc::Access::administrator};
+  using Reply = rpc::Empty;
+
+  std::vector<Address> coordinators;
+  ClusterConfiguration configuration;
+};
+
+struct ForceCoordinatorsRequest {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.force_coordinators",
+                                          rpc::Access::administrator};
+  using Reply = rpc::Empty;
+
+  std::vector<Address> old_coordinators;
+  std::vector<Address> new_coordinators;
+};
+
 // One node's bid for one term as the controller.
 struct Candidacy {
   uint64_t id = 0;

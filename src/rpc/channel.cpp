@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "rpc/socket_writes.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
@@ -21,16 +22,6 @@ Bytes encode_hello_frame(const std::string& cluster_id) {
   Writer(frame).write(Hello{.cluster_id = cluster_id});
   end_frame(frame, frame_offset, FrameKind::hello, 0);
   return frame;
-}
-
-Task<Status> write_all(Connection& connection, Bytes bytes) {
-  for (BytesView remaining = bytes; !remaining.empty();) {
-    const Result<size_t> written = connection.write_some(remaining);
-    CIRRUS_CO_RETURN_IF_ERROR(written);
-    if (*written == 0) co_await connection.writable.wait();
-    remaining.remove_prefix(*written);
-  }
-  co_return Status();
 }
 
 }  // namespace

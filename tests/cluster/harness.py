@@ -16,6 +16,10 @@ CIRRUSKV = BUILD_DIRECTORY / "bin" / "cirruskv"
 # FIRST-LAST. The default lies below the kernel's ephemeral ports.
 PORT_RANGE = os.environ.get("CIRRUSKV_TEST_PORTS", "20000-29999")
 
+# A developer's own cluster must stay out of the tests.
+for variable_name in ("FDB_CLUSTER_FILE", "CIRRUSKV_CREDENTIAL", "CIRRUSKV_TENANT"):
+    os.environ.pop(variable_name, None)
+
 
 def is_port_free(port):
     with socket.socket() as probe:
@@ -95,7 +99,11 @@ class LocalCluster:
             run_cirruskv("local", "stop", "--directory", self.directory)
 
     def get_environment(self):
-        return os.environ | {"FDB_CLUSTER_FILE": str(self.cluster_file)}
+        credential = self.directory / "administrator.pem"
+        return os.environ | {
+            "FDB_CLUSTER_FILE": str(self.cluster_file),
+            "CIRRUSKV_CREDENTIAL": str(credential) if credential.exists() else "",
+        }
 
     def run(self, *arguments, **options):
         """Runs a cirruskv command against this cluster; see run_cirruskv."""

@@ -119,6 +119,12 @@ def test_wrong_cluster_id(small_cluster, tmp_path, address):
     assert read_files(data_directory) == files
 
 
+def test_cluster_file_option_overrides_the_environment(small_cluster, tmp_path):
+    missing_file = tmp_path / "missing.cluster"
+    result = small_cluster.run("tenant", "list", "--cluster-file", missing_file, check=False)
+    assert str(missing_file) in result.stderr
+
+
 def test_newer_disk_format(small_cluster):
     small_cluster.stop()
     # An empty payload under format version 2. The checksum is XXH3 with the version as its seed.

@@ -3,11 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <csignal>
-#include <random>
 #include <thread>
 
 #include "cli/cluster_creation.h"
 #include "cli/local/node_process.h"
+#include "cli/secret_files.h"
 #include "client/transaction.h"
 #include "cluster/cluster_status.h"
 #include "runtime/combinators.h"
@@ -42,8 +42,9 @@ bool wait_until_stopped(const std::vector<const NodeProcess*>& processes) {
 Result<size_t> stop_processes(const std::vector<NodeProcess>& processes) {
   std::vector<const NodeProcess*> signalled;
   for (const NodeProcess& process : processes) {
-    // SIGINT skips the hand-over of roles, which is pointless when all nodes stop.
-    if (process.send_signal(SIGINT)) signalled.push_back(&process);
+    if (process.send_signal(SIGTERM)) signalled.push_back(&process);
+    // The second signal skips the hand-over of roles, which is pointless when all nodes stop.
+    process.send_signal(SIGINT);
     process.send_signal(SIGCONT);
   }
   if (wait_until_stopped(signalled)) return signalled.size();
@@ -69,9 +70,12 @@ class LocalStart {
         processes_(make_processes(directory_, layout_)) {}
 
   Status run() {
-    const path cluster_file_path = directory_ / kLocalClusterFileName;
-    const Status status = run_with_cluster(
-        {cluster_file_path}, [this](ClusterSession& session) { return supervise(session); });
+    const path cluster_file_path = directory_ / kClusterFileName;
+    const path credential_path =
+        layout_.uses_tls ? directory_ / kAdministratorCredentialFileName : path();
+    const Status status =
+        run_with_cluster({cluster_file_path, credential_path},
+                         [this](ClusterSession& session) { return supervise(session); });
     if (!status.is_ok()) {
       if (!layout_.is_created) static_cast<void>(stop_processes(processes_));
       return status;
@@ -80,6 +84,7 @@ class LocalStart {
         processes_, [](const auto& node) { return node.get_child_id() != 0; });
     fmt::print("Started {} of {} nodes; the cluster accepts commits.\nCluster file: {}\n",
                started_count, processes_.size(), cluster_file_path.string());
+    if (layout_.uses_tls) fmt::print("Credential:   {}\n", credential_path.string());
     return {};
   }
 
@@ -100,7 +105,7 @@ class LocalStart {
       for (NodeProcess& process : processes_) {
         CIRRUS_CO_RETURN_IF_ERROR(process.check_child());
         if (process.get_child_id() != 0 || process.is_running()) continue;
-        CIRRUS_CO_RETURN_IF_ERROR(process.start(layout_.server_arguments));
+        CIRRUS_CO_RETURN_IF_ERROR(process.start(layout_));
       }
       co_await sleep_for(kPollInterval);
     }
@@ -171,13 +176,17 @@ bool has_failed_first_start(const path& directory, const LocalLayout& layout) {
          std::ranges::none_of(make_processes(directory, layout), &NodeProcess::is_running);
 }
 
-// Keeps the id of an existing file, which a node may have recorded.
-Status write_initial_cluster_file(const path& directory, const LocalLayout& layout,
-                                  uint32_t replica_count) {
-  const path file_path = directory / kLocalClusterFileName;
+// Keeps the id and the secrets of a failed first start.
+Status write_initial_files(const path& directory, const LocalLayout& layout,
+                           uint32_t replica_count) {
+  const path file_path = directory / kClusterFileName;
   const Result<ClusterFile> existing = read_cluster_file(file_path);
-  const std::string cluster_id =
-      existing.is_ok() ? existing->cluster_id : fmt::format("local-{:08x}", std::random_device()());
+  const std::string cluster_id = existing.is_ok() ? existing->cluster_id : make_cluster_id("local");
+  std::error_code error;
+  if (layout.uses_tls && !std::filesystem::exists(directory / kAuthorityFileName, error)) {
+    CIRRUS_RETURN_IF_ERROR(
+        create_cluster_secrets(directory, cluster_id, kDefaultCredentialLifetime));
+  }
   return write_cluster_file(file_path, layout.make_cluster_file(cluster_id, replica_count));
 }
 
@@ -207,7 +216,7 @@ Status start_local_cluster(const LocalStartOptions& options) {
   CIRRUS_RETURN_IF_ERROR(layout->apply_request(request));
   if (!options.server_arguments.empty()) layout->server_arguments = options.server_arguments;
   if (is_new) {
-    CIRRUS_RETURN_IF_ERROR(write_initial_cluster_file(*directory, *layout, request.replica_count));
+    CIRRUS_RETURN_IF_ERROR(write_initial_files(*directory, *layout, request.replica_count));
   }
   CIRRUS_RETURN_IF_ERROR(write_local_layout(*directory, *layout));
   return LocalStart(options, *directory, *std::move(layout)).run();

@@ -10,7 +10,8 @@
 namespace cirrus::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, roles, port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalLayout, nodes, server_arguments, is_created)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalLayout, nodes, server_arguments,
+                                                metrics_base_port, uses_tls, is_created)
 
 namespace {
 
@@ -32,6 +33,11 @@ Status LocalLayout::apply_request(const LayoutRequest& request) {
                       "--base-port {} differs from this cluster's base port {}; omit it",
                       *request.base_port, base_port);
   }
+  if (request.uses_tls && !uses_tls && !nodes.empty()) {
+    return make_error(ErrorCode::invalid_argument, "--tls applies to a new cluster only");
+  }
+  uses_tls |= request.uses_tls;
+  metrics_base_port = request.metrics_base_port.value_or(metrics_base_port);
   const bool uses_defaults = nodes.empty() && request.combined_count.value_or(0) == 0;
   const auto get_default = [&](uint32_t count) {
     return uses_defaults ? std::optional(count) : std::nullopt;

@@ -26,12 +26,16 @@ struct LayoutRequest {
   std::optional<uint32_t> log_count;
   std::optional<uint32_t> storage_count;
   std::optional<uint32_t> combined_count;
+  std::optional<uint16_t> metrics_base_port;
   uint32_t replica_count = 3;
+  bool uses_tls = false;
 };
 
 struct LocalLayout {
   std::vector<LocalNode> nodes;  // With consecutive ports.
   std::vector<std::string> server_arguments;
+  uint16_t metrics_base_port = 0;  // 0 disables the metrics endpoints.
+  bool uses_tls = false;
   bool is_created = false;
 
   // Adds the missing nodes. Fails if `request` would remove or renumber any, or has too few.

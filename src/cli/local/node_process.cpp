@@ -9,6 +9,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "cli/secret_files.h"
 #include "runtime/real/file_descriptor.h"
 
 namespace cirrus::cli {
@@ -60,12 +61,12 @@ bool NodeProcess::is_running() const {
   return directory.is_valid() && flock(directory.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
-Status NodeProcess::start(const std::vector<std::string>& extra_arguments) {
+Status NodeProcess::start(const LocalLayout& layout) {
   std::error_code error;
   std::vector<std::string> arguments{std::filesystem::read_symlink("/proc/self/exe", error),
                                      "server",
                                      "--cluster-file",
-                                     data_directory_.parent_path() / kLocalClusterFileName,
+                                     data_directory_.parent_path() / kClusterFileName,
                                      "--listen",
                                      node_.get_address().to_string(),
                                      "--data-directory",
@@ -74,7 +75,14 @@ Status NodeProcess::start(const std::vector<std::string>& extra_arguments) {
                                      node_.name,
                                      "--roles",
                                      node_.roles};
-  arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
+  // The explicit empty value overrides a CIRRUSKV_CREDENTIAL that is meant for another cluster.
+  const std::string credential_path = data_directory_.parent_path() / kNodeCredentialFileName;
+  arguments.insert(arguments.end(), {"--credential", layout.uses_tls ? credential_path : ""});
+  if (layout.metrics_base_port != 0) {
+    const int port = layout.metrics_base_port + node_.port - layout.nodes.front().port;
+    arguments.insert(arguments.end(), {"--metrics-listen", fmt::format("127.0.0.1:{}", port)});
+  }
+  std::ranges::copy(layout.server_arguments, std::back_inserter(arguments));
   const Result<pid_t> process_id = spawn_detached(std::move(arguments), get_path(".log"));
   CIRRUS_RETURN_IF_ERROR(process_id);
   child_id_ = *process_id;

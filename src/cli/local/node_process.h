@@ -9,8 +9,6 @@
 
 namespace cirrus::cli {
 
-inline constexpr const char* kLocalClusterFileName = "cirruskv.cluster";
-
 // The operating-system process of one local node. In the cluster's directory it has the data
 // directory NAME, the log NAME.log and the file NAME.pid.
 class NodeProcess {
@@ -24,7 +22,7 @@ class NodeProcess {
   bool is_running() const;
 
   // Starts a server in a session of its own, so that it outlives this process.
-  Status start(const std::vector<std::string>& extra_arguments);
+  Status start(const LocalLayout& layout);
 
   // The process that start() created, or 0.
   pid_t get_child_id() const { return child_id_; }

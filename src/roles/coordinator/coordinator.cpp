@@ -1,6 +1,7 @@
 #include "roles/coordinator/coordinator.h"
 
 #include "base/probe.h"
+#include "cluster/register_client.h"
 #include "roles/coordinator/election_server.h"
 #include "roles/coordinator/register_server.h"
 
@@ -22,6 +23,8 @@ class CoordinatorRole final : public Coordinator {
         tasks_(context.runtime.get_scheduler()) {
     register_.add_handlers(service_);
     election_.add_handlers(service_);
+    service_.add_handler(this, &CoordinatorRole::handle_create_cluster);
+    service_.add_handler(this, &CoordinatorRole::handle_force_coordinators);
     update_membership();
     tasks_.spawn(follow_register());
     tasks_.spawn(adopt_current_voter_sets());
@@ -49,6 +52,25 @@ class CoordinatorRole final : public Coordinator {
   }
 
  private:
+  Task<Result<rpc::Empty>> handle_create_cluster(CreateClusterRequest request) {
+    if (request.configuration.replica_count == 0) {
+      co_return make_error(ErrorCode::invalid_argument, "replica_count must be at least 1");
+    }
+    const Status status = co_await create_cluster(context_.transport, request.coordinators,
+                                                  request.configuration, {});
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    co_return rpc::Empty{};
+  }
+
+  Task<Result<rpc::Empty>> handle_force_coordinators(ForceCoordinatorsRequest request) {
+    context_.runtime.log(Severity::warning, "coordinators_forced", "an operator names {} nodes",
+                         request.new_coordinators.size());
+    const Status status = co_await force_coordinators(context_.transport, request.old_coordinators,
+                                                      request.new_coordinators);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    co_return rpc::Empty{};
+  }
+
   void update_membership() {
     const std::optional<RegisterValue>& value = register_.get_replica().get_state().value;
     std::vector<VoterSet> voter_sets;

@@ -101,6 +101,7 @@ Result<size_t> TlsConnection::read_some(std::span<char> buffer) {
 }
 
 Result<size_t> TlsConnection::write_some(BytesView bytes) {
+  flush_ciphertext();
   if (error_.has_value()) return *error_;
   if (!ciphertext_.empty() || bytes.empty()) return size_t{0};
   if (byte_count_since_key_update_ >= kBytesPerKey) {

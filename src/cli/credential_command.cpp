@@ -1,0 +1,154 @@
+#include <charconv>
+
+#include "cli/command.h"
+#include "cli/controller_call.h"
+#include "cli/lifetime_option.h"
+#include "client/database.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::cli {
+namespace {
+
+constexpr Duration kTenantLookupTimeout = 15s;
+
+struct IssueOptions {
+  ConnectionOptions connection;
+  std::string authority_path;
+  std::string output_path;
+  std::string tenant_name;
+  bool is_read_only = false;
+  bool is_administrator = false;
+  bool is_node = false;
+  int64_t lifetime_seconds = 0;
+};
+
+struct RevokeOptions {
+  ConnectionOptions connection;
+  std::vector<std::string> targets;
+};
+
+Task<Status> find_tenant(ClusterSession& session, rpc::Credential& credential) {
+  Database database(session.runtime, session.settings.cluster_file,
+                    {.transport = session.settings.transport});
+  const Status connected = co_await database.wait_until_connected(kTenantLookupTimeout);
+  CIRRUS_CO_RETURN_IF_ERROR(connected);
+  const std::optional<Result<TenantId>> tenant = co_await run_with_timeout(
+      database.find_tenant_id(credential.tenant_name), kTenantLookupTimeout);
+  if (!tenant.has_value()) co_return make_error(ErrorCode::timed_out, "the cluster is unavailable");
+  CIRRUS_CO_RETURN_IF_ERROR(*tenant);
+  credential.principal.tenant = **tenant;
+  co_return Status();
+}
+
+Status issue_credential(const IssueOptions& options) {
+  rpc::Credential credential{
+      .principal = {options.is_node ? rpc::Access::node : rpc::Access::administrator}};
+  if (!options.is_node && !options.is_administrator) {
+    credential.principal = {.access = rpc::Access::tenant, .is_read_only = options.is_read_only};
+    credential.tenant_name = options.tenant_name;
+    CIRRUS_RETURN_IF_ERROR(run_with_cluster(options.connection, [&](ClusterSession& session) {
+      return find_tenant(session, credential);
+    }));
+  }
+  credential.expiry_time = rpc::get_wall_time() + std::chrono::seconds(options.lifetime_seconds);
+  const Result<rpc::Credential> issued =
+      issue_credential_file(options.authority_path, credential, options.output_path);
+  CIRRUS_RETURN_IF_ERROR(issued);
+  fmt::print("{}: {}\n", options.output_path, issued->to_string());
+  return {};
+}
+
+Status show_credential(const std::string& path) {
+  const Result<rpc::Credential> credential = rpc::read_credential({.path = path});
+  CIRRUS_RETURN_IF_ERROR(credential);
+  fmt::print("{}\n", credential->to_string());
+  return {};
+}
+
+Result<rpc::CredentialId> resolve_id(const std::string& target) {
+  rpc::CredentialId id = 0;
+  const char* end = target.data() + target.size();
+  if (target.size() == 2 * sizeof(id) && std::from_chars(target.data(), end, id, 16).ptr == end) {
+    return id;
+  }
+  const Result<rpc::Credential> credential = rpc::read_credential({.path = target});
+  CIRRUS_RETURN_IF_ERROR(credential);
+  return credential->id;
+}
+
+// A revocation is permanent, so it must not disconnect the cluster's own nodes.
+Status check_unused(rpc::CredentialId id, const std::vector<NodeStatus>& nodes) {
+  for (const NodeStatus& node : nodes) {
+    if (!node.is_alive || node.report.credential_id != id) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      "node {} uses credential {:016x}; replace its file or stop it first",
+                      node.report.node.address.to_string(), id);
+  }
+  return {};
+}
+
+Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& options) {
+  const Result<ListNodesReply> listing = co_await call_controller(session, ListNodesRequest{});
+  CIRRUS_CO_RETURN_IF_ERROR(listing);
+  const std::shared_ptr<rpc::TlsContext>& tls = session.settings.transport.tls;
+  ConfigureRequest request;
+  for (const std::string& target : options.targets) {
+    const Result<rpc::CredentialId> id = resolve_id(target);
+    CIRRUS_CO_RETURN_IF_ERROR(id);
+    CIRRUS_CO_RETURN_IF_ERROR(check_unused(*id, listing->nodes));
+    if (tls != nullptr && tls->get_credential().id == *id) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "this command uses credential {:016x}; issue another one and use that",
+                           *id);
+    }
+    request.credentials_to_revoke.push_back(*id);
+  }
+  const Result<ClusterConfiguration> configuration = co_await call_controller(session, request);
+  CIRRUS_CO_RETURN_IF_ERROR(configuration);
+  for (const rpc::CredentialId id : request.credentials_to_revoke) {
+    fmt::print("Revoked credential {:016x}.\n", id);
+  }
+  co_return Status();
+}
+
+void add_issue_command(CommandSet& commands) {
+  auto options = std::make_shared<IssueOptions>();
+  CLI::App& command = commands.add("issue", "Write a new credential file",
+                                   [options] { return issue_credential(*options); });
+  command
+      .add_option("--authority", options->authority_path, "The authority.pem of `cirruskv init`")
+      ->required();
+  command.add_option("--output", options->output_path, "The file to create")->required();
+  CLI::App& scope = *command.add_option_group("Scope")->require_option(1);
+  CLI::Option* tenant =
+      scope.add_option("--tenant", options->tenant_name, "One tenant; needs the running cluster");
+  scope.add_flag("--administrator", options->is_administrator, "All tenants, and every command");
+  scope.add_flag("--node", options->is_node, "For `cirruskv server`");
+  command.add_flag("--read-only", options->is_read_only, "Refuse commits")->needs(tenant);
+  add_lifetime_option(command, options->lifetime_seconds);
+  add_connection_options(command, options->connection);
+}
+
+}  // namespace
+
+void add_credential_command(CommandSet& commands) {
+  CommandSet credential = commands.add_group("credential", "Issue, show and revoke credentials");
+  add_issue_command(credential);
+
+  auto path = std::make_shared<std::string>();
+  credential
+      .add("show", "Print the id, scope and expiry", [path] { return show_credential(*path); })
+      .add_option("file", *path, "A credential file")
+      ->required();
+
+  auto options = std::make_shared<RevokeOptions>();
+  CLI::App& revoke = credential.add("revoke", "Refuse credentials for good", [options] {
+    return run_with_cluster(options->connection, [&](ClusterSession& session) {
+      return revoke_credentials(session, *options);
+    });
+  });
+  revoke.add_option("credentials", options->targets, "Each is an id or a file")->required();
+  add_connection_options(revoke, options->connection);
+}
+
+}  // namespace cirrus::cli

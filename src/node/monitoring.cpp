@@ -1,0 +1,61 @@
+#include "node/monitoring.h"
+
+#include <algorithm>
+
+#include "node/prometheus_text.h"
+#include "protocol/coordinator_messages.h"
+
+namespace cirrus::node {
+namespace {
+
+constexpr Duration kUnhealthyDiskStall = 2s;
+
+std::optional<std::string> find_health_problem(const NodeObservation& observation) {
+  const NodeReport& report = observation.description.report;
+  if (report.is_stopping) return "the node is stopping";
+  if (!observation.is_registered) return "the node has no view from a current controller";
+  if (report.disk_stall >= kUnhealthyDiskStall) {
+    return fmt::format("a disk operation has taken {:.1f} s", to_seconds(report.disk_stall));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Monitoring::Monitoring(rpc::Transport& transport, const NodeOptions& options,
+                       std::unique_ptr<Listener> listener,
+                       std::function<NodeObservation()> observe_node)
+    : transport_(transport),
+      options_(options),
+      observe_node_(std::move(observe_node)),
+      server_(transport.get_runtime(), std::move(listener),
+              [this](std::string path) { return handle_request(std::move(path)); }) {}
+
+Task<HttpResponse> Monitoring::handle_request(std::string path) {
+  if (path == "/metrics") co_return HttpResponse{.body = co_await collect_metrics(observe_node_())};
+  if (path != "/health") co_return HttpResponse{"404 Not Found", "use /metrics or /health\n"};
+  const std::optional<std::string> problem = find_health_problem(observe_node_());
+  if (problem.has_value()) co_return HttpResponse{"503 Service Unavailable", *problem + "\n"};
+  co_return HttpResponse{.body = "ok\n"};
+}
+
+Task<std::string> Monitoring::collect_metrics(NodeObservation observation) {
+  const DescribeNodeReply& node = observation.description;
+  PrometheusText text;
+  text.add_node(node);
+  text.add("node_healthy", find_health_problem(observation).has_value() ? 0 : 1);
+  if (const std::shared_ptr<rpc::TlsContext>& tls = options_.transport.tls) {
+    text.add("node_credential_expiry_timestamp_seconds",
+             to_seconds(tls->get_credential().expiry_time.time_since_epoch()));
+  }
+  // One node reports for the whole cluster, so that a scrape of all nodes costs one status.
+  if (std::ranges::count(node.report.roles, RoleKind::controller, &RoleHealth::kind) > 0) {
+    ClusterFile cluster_file = options_.cluster_file;
+    if (node.view.has_value())
+      cluster_file.coordinators = get_addresses(node.view->state.coordinators);
+    text.add_cluster(co_await fetch_cluster_status(transport_, std::move(cluster_file)));
+  }
+  co_return text.to_string();
+}
+
+}  // namespace cirrus::node

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+
+#include "node/http_server.h"
+#include "node/node.h"
+
+namespace cirrus::node {
+
+// What the monitoring endpoint reports of its node.
+struct NodeObservation {
+  DescribeNodeReply description;
+  bool is_registered = false;  // The current controller has sent a view.
+};
+
+// Serves /metrics and /health.
+class Monitoring {
+ public:
+  Monitoring(rpc::Transport& transport, const NodeOptions& options,
+             std::unique_ptr<Listener> listener, std::function<NodeObservation()> observe_node);
+
+ private:
+  Task<HttpResponse> handle_request(std::string path);
+  Task<std::string> collect_metrics(NodeObservation observation);
+
+  rpc::Transport& transport_;
+  const NodeOptions& options_;
+  std::function<NodeObservation()> observe_node_;
+  HttpServer server_;
+};
+
+}  // namespace cirrus::node

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/cluster_status.h"
+#include "protocol/node_messages.h"
+
+namespace cirrus::node {
+
+// Builds a page in the Prometheus text format. Every name gets the prefix `cirruskv_`.
+class PrometheusText {
+ public:
+  // A name that ends in `_total` is a counter, and any other a gauge.
+  void add(std::string_view name, double value, std::string_view labels = {});
+
+  void add_node(const DescribeNodeReply& node);
+  void add_cluster(const ClusterStatus& status);
+
+  std::string to_string() const;
+
+ private:
+  void add_roles(const std::vector<RoleMetrics>& roles);
+
+  std::map<std::string, std::string, std::less<>> lines_by_name_;
+};
+
+}  // namespace cirrus::node
