@@ -37,7 +37,8 @@ struct Table {
 
   void persist() {
     EngineBatch batch;
-    rows.begin_batch(++version);
+    rows.begin_expiry(++version);
+    rows.expire_changes(SIZE_MAX);
     rows.collect_batch(batch, kRowCount * 10);
     rows.finish_batch();
     rows.remove_deleted_rows(SIZE_MAX);

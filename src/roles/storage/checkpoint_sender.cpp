@@ -5,9 +5,9 @@ namespace {
 
 constexpr size_t kMaxTransferCount = 2;
 
-// After a transfer the sender keeps retaining the stream until the receiver has had time to report
-// the checkpoint's version itself.
-constexpr Duration kRetentionHandover = 15s;
+// After a transfer the sender keeps retaining the stream until the controller has had time to
+// learn of the receiver, whose own reports then hold the logs.
+constexpr Duration kRetentionHandover = 2s;
 
 // How far the rate limit lets a transfer catch up after a delay.
 constexpr Duration kMaxBurst = 5ms;

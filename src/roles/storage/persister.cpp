@@ -5,69 +5,115 @@
 namespace cirrus::storage {
 namespace {
 
-// The least delay between batches that are smaller than the batch size.
-constexpr Duration kMinBatchInterval = 200ms;
+// Expiry costs the same for each row however often it changed, so it runs at intervals.
+constexpr Duration kExpiryInterval = 200ms;
 
 }  // namespace
 
+Persister::Persister(ReplicaState& state) : state_(state) { schedule_batch(); }
+
+// The jitter keeps the members of a team from writing at the same time.
+void Persister::schedule_batch() {
+  Runtime& runtime = state_.get_runtime();
+  const Duration interval = state_.options.persist_interval;
+  next_batch_time_ =
+      runtime.get_time() + runtime.get_random().draw_duration(interval * 3 / 4, interval);
+}
+
 Task<> Persister::persist_batches() {
   while (true) {
-    const std::optional<Version> version = choose_batch_version();
-    if (!version.has_value()) {
+    const Version version = choose_expiry_version();
+    const bool can_expire = version > state_.rows.get_oldest_version();
+    if (can_expire) co_await expire_through(version);
+    if (is_batch_due()) {
+      const Status status = co_await persist_batch();
+      if (!status.is_ok()) co_return state_.fail(status.get_error());
+    } else if (!can_expire) {
       co_await state_.persistence_needed.wait();
       continue;
     }
-    EngineBatch batch = co_await collect_batch(*version);
-    const size_t row_count = batch.rows.size();
-    const auto job = state_.get_runtime().get_disk().run(
-        DiskLane::storage_write,
-        [engine = state_.engine, batch = std::move(batch)]() -> Result<uint64_t> {
-          CIRRUS_RETURN_IF_ERROR(write_batch(*engine, batch));
-          return estimate_stored_bytes(*engine);
-        });
-    const Result<uint64_t>& stored_bytes = co_await job;
-    if (!stored_bytes.is_ok()) co_return state_.fail(stored_bytes.get_error());
-
-    state_.get_runtime().log(Severity::debug, "storage_persisted", "{} rows through version {}",
-                             row_count, *version);
-    state_.rows.finish_batch();
-    state_.has_complete_durable_copy = state_.shards.get_at(*version).is_owned_data_complete();
-    state_.stored_bytes = *stored_bytes;
-    state_.counters.persisted_row_count += row_count;
-    state_.durable.advance_to(*version);
-    auto& requested = state_.requested_durable_versions;
-    requested.erase(requested.begin(), requested.upper_bound(*version));
-    last_batch_time_ = state_.get_runtime().get_time();
-    state_.eviction_needed.notify_all();
+    state_.memory_freed.notify_all();
+    state_.notify_if_over_budget();
+    co_await remove_deleted_rows();
   }
 }
 
-std::optional<Version> Persister::choose_batch_version() const {
-  const StorageOptions& options = state_.options;
-  const uint64_t unpersisted_bytes = state_.rows.get_unpersisted_bytes();
-  const bool is_window_full = unpersisted_bytes > options.get_max_window_bytes();
-  const Version limit = is_window_full ? state_.committed.get() : state_.window_start;
-  if (limit <= state_.durable.get()) return std::nullopt;
-  if (unpersisted_bytes >= options.get_batch_bytes()) {
-    const Version version = state_.rows.find_version_at_bytes(options.get_batch_bytes());
-    if (is_window_full) CIRRUS_PROBE("storage shrinks its read window for lack of memory");
-    if (is_window_full || version <= limit) return std::min(version, limit);
+// One step expires a fraction of a batch at most, so that a batch does not grow far past its size.
+Version Persister::choose_expiry_version() const {
+  const RowTable& rows = state_.rows;
+  const size_t step_bytes = state_.options.get_batch_bytes() / 8;
+  const Version step_version =
+      rows.get_window_bytes() < step_bytes ? kNever : rows.find_version_at_bytes(step_bytes);
+  if (rows.get_window_bytes() > state_.options.get_max_window_bytes()) {
+    CIRRUS_PROBE("storage shrinks its read window for lack of memory");
+    return std::min(step_version, state_.committed.get());
   }
-  const Duration age = state_.get_runtime().get_time() - last_batch_time_;
   const bool is_due =
-      age >= options.persist_interval || (age >= kMinBatchInterval && is_durability_awaited());
-  return is_due ? std::optional(limit) : std::nullopt;
+      step_version <= state_.window_start || state_.get_runtime().get_time() >= next_expiry_time_;
+  return is_due ? std::min(step_version, state_.window_start) : rows.get_oldest_version();
+}
+
+Task<> Persister::expire_through(Version version) {
+  next_expiry_time_ = state_.get_runtime().get_time() + kExpiryInterval;
+
+  state_.rows.begin_expiry(version);
+  while (!state_.rows.expire_changes(state_.options.slice_row_count)) {
+    co_await wait_for_phase(TurnPhase::next_turn);
+  }
+}
+
+bool Persister::is_batch_due() const {
+  const RowTable& rows = state_.rows;
+  const StorageOptions& options = state_.options;
+  if (rows.get_oldest_version() == state_.durable.get()) return false;
+  const bool have_writes_paused = rows.get_dirty_bytes() > 0 && rows.get_window_bytes() == 0;
+  return have_writes_paused || state_.get_runtime().get_time() >= next_batch_time_ ||
+         rows.get_dirty_bytes() >= options.get_batch_bytes() ||
+         rows.get_unpersisted_bytes() > options.get_max_unpersisted_bytes() ||
+         rows.get_replay_bytes() >= options.max_replay_bytes || is_durability_awaited();
 }
 
 // Whether a batch now would complete a shard move or let the logs of an old generation retire.
 bool Persister::is_durability_awaited() const {
+  const Version version = state_.rows.get_oldest_version();
   const auto& requested = state_.requested_durable_versions;
-  if (!requested.empty() && *requested.begin() <= state_.window_start) return true;
+  if (!requested.empty() && *requested.begin() <= version) return true;
   const std::vector<Generation>& generations = state_.context.views.get()->state.generations;
   return std::ranges::any_of(generations, [&](const Generation& generation) {
-    return state_.durable.get() < generation.begin_version &&
-           generation.begin_version <= state_.window_start;
+    return state_.durable.get() < generation.begin_version && generation.begin_version <= version;
   });
+}
+
+Task<Status> Persister::persist_batch() {
+  const Version version = state_.rows.get_oldest_version();
+  EngineBatch batch = co_await collect_batch(version);
+  const size_t row_count = batch.rows.size();
+  const auto job = state_.get_runtime().get_disk().run(
+      DiskLane::storage_write,
+      [engine = state_.engine, batch = std::move(batch)]() -> Result<uint64_t> {
+        CIRRUS_RETURN_IF_ERROR(write_batch(*engine, batch));
+        return estimate_stored_bytes(*engine);
+      });
+  const Result<uint64_t>& stored_bytes = co_await job;
+  CIRRUS_CO_RETURN_IF_ERROR(stored_bytes);
+
+  state_.get_runtime().log(Severity::debug, "storage_persisted", "{} rows through version {}",
+                           row_count, version);
+  state_.rows.finish_batch();
+  state_.has_complete_durable_copy = state_.shards.get_at(version).is_owned_data_complete();
+  state_.stored_bytes = *stored_bytes;
+  state_.counters.persisted_row_count += row_count;
+  state_.durable.advance_to(version);
+  auto& requested = state_.requested_durable_versions;
+  requested.erase(requested.begin(), requested.upper_bound(version));
+  schedule_batch();
+  co_return Status();
+}
+
+Task<> Persister::remove_deleted_rows() {
+  while (!state_.rows.remove_deleted_rows(state_.options.slice_row_count)) {
+    co_await wait_for_phase(TurnPhase::next_turn);
+  }
 }
 
 Task<EngineBatch> Persister::collect_batch(Version version) {
@@ -80,8 +126,8 @@ Task<EngineBatch> Persister::collect_batch(Version version) {
   for (const auto& [tenant, change] : state_.tenants.take_changes_through(version)) {
     add_tenant_change(batch, tenant, change.is_removal);
   }
-  state_.rows.begin_batch(version);
-  while (!state_.rows.collect_batch(batch, state_.options.slice_row_count)) {
+
+  while (!state_.rows.collect_batch(batch, 4 * state_.options.slice_row_count)) {
     co_await wait_for_phase(TurnPhase::next_turn);
   }
   co_return batch;
@@ -94,10 +140,6 @@ Task<> Persister::evict_rows() {
   const size_t target_bytes = max_bytes - max_bytes / 1024;
   while (true) {
     co_await state_.eviction_needed.wait();
-    while (rows.has_removable_deleted_rows()) {
-      rows.remove_deleted_rows(slice_row_count);
-      co_await wait_for_phase(TurnPhase::next_turn);
-    }
     // After a whole sweep without progress, only persistence or time can free a row.
     size_t fruitless_row_count = 0;
     while (rows.get_memory_bytes() > target_bytes && fruitless_row_count < rows.get_row_count()) {

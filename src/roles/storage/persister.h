@@ -1,29 +1,32 @@
 #pragma once
 
-#include <optional>
-
 #include "roles/storage/replica_state.h"
 
 namespace cirrus::storage {
 
-// Moves committed versions from the row table to the engine, in large batches, and keeps the row
-// table within its budget.
+// Expires the versions that leave the read window, writes their net effect to the engine in large
+// batches, and keeps the row table within its budget.
 class Persister {
  public:
-  explicit Persister(ReplicaState& state)
-      : state_(state), last_batch_time_(state.get_runtime().get_time()) {}
+  explicit Persister(ReplicaState& state);
 
   // Returns after it has reported a failure to the state.
   Task<> persist_batches();
   Task<> evict_rows();
 
  private:
-  std::optional<Version> choose_batch_version() const;
+  Version choose_expiry_version() const;
+  Task<> expire_through(Version version);
+  bool is_batch_due() const;
   bool is_durability_awaited() const;
+  Task<Status> persist_batch();
   Task<EngineBatch> collect_batch(Version version);
+  Task<> remove_deleted_rows();
+  void schedule_batch();
 
   ReplicaState& state_;
-  Instant last_batch_time_;
+  Instant next_expiry_time_;
+  Instant next_batch_time_;
 };
 
 }  // namespace cirrus::storage

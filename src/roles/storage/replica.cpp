@@ -21,8 +21,8 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
 StorageProgress Replica::get_progress() const {
   const Version durable_version = state_.durable.get();
   // A full read window is no backlog, because the node can shrink it at any time.
-  const uint64_t unpersisted_bytes = state_.rows.get_unpersisted_bytes();
-  const uint64_t window_bytes = state_.options.get_max_window_bytes();
+  const uint64_t window_bytes = state_.rows.get_window_bytes();
+  const uint64_t max_window_bytes = state_.options.get_max_window_bytes();
   return {.team = state_.team,
           .has_complete_copy = state_.has_complete_durable_copy &&
                                state_.shards.get_latest().is_owned_data_complete(),
@@ -30,7 +30,7 @@ StorageProgress Replica::get_progress() const {
           .durable_version = durable_version,
           .retained_version = std::min(durable_version, checkpoint_sender_.get_retained_version()),
           .stored_bytes = state_.stored_bytes,
-          .queued_bytes = unpersisted_bytes - std::min(unpersisted_bytes, window_bytes)};
+          .queued_bytes = window_bytes - std::min(window_bytes, max_window_bytes)};
 }
 
 std::vector<Metric> Replica::get_metrics() const {

@@ -79,6 +79,7 @@ struct ReplicaState {
 
   std::set<Version> requested_durable_versions;
   Condition persistence_needed;
+  Condition memory_freed;
   Condition eviction_needed;
   Condition shards_changed;
 

@@ -40,15 +40,21 @@ struct Revision {
 
 // One key in memory. The key's bytes follow it in one allocation.
 struct Row {
+  static constexpr uint32_t kClean = std::numeric_limits<uint32_t>::max();
+
   // In descending version order. Before the last one, only the engine knows the value.
   Revision* newest = nullptr;
   // From this version on, no key exists between this row and the next row in memory.
   Version gap_empty_since = kNever;
-  // The number of the last engine batch that included the row.
-  uint32_t batch_number = 0;
+  // The number of the last expiry pass that handled the row.
+  uint32_t expiry_pass = 0;
+  // The row's index among the rows that the next engine batch includes.
+  uint32_t dirty_index = kClean;
   uint16_t key_size = 0;
   // Reads raise it and the eviction sweep lowers it.
   uint8_t use_count = 0;
+  // While the row is dirty: false if deleting it needs no engine write of its own.
+  bool may_be_stored = false;
 
   BytesView get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
 

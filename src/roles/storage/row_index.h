@@ -99,6 +99,9 @@ class RowIndex {
 
   // Both include the allocator's rounding, and the first includes the index entries.
   static size_t get_row_memory_bytes(size_t key_size) { return sizeof(Row) + key_size + 72; }
+  static size_t get_memory_bytes(const Row& row, const Revision& revision) {
+    return get_row_memory_bytes(row.key_size) + get_revision_memory_bytes(revision.value_size);
+  }
   static size_t get_revision_memory_bytes(size_t value_size) {
     return sizeof(Revision) + value_size + value_size / 8 + 8;
   }

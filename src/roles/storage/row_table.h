@@ -80,33 +80,42 @@ class RowTable {
   void cache_value(BytesView key, OptionalValue value);
   void cache_range(const LoadedRows& loaded);
 
-  // Persistence: begin_batch(), collect_batch() until it returns true, the engine's write, and
-  // finish_batch(). Reads and writes may run between the calls. The batch refers to keys and
-  // values in the table, which stay unchanged until finish_batch().
+  // Expiry: begin_expiry(), then expire_changes() until it returns true. It frees the revisions
+  // that no reader needs any more, and leaves the changed rows dirty.
 
   // Makes `version`, which must be committed, the oldest readable one.
-  void begin_batch(Version version);
-  bool collect_batch(EngineBatch& batch, size_t max_change_count);
-  void finish_batch();
+  void begin_expiry(Version version);
+  bool expire_changes(size_t max_change_count);
 
-  // Returns the version at which the unpersisted changes reach `byte_count`, or kNever.
+  // Returns the version at which the unexpired changes reach `byte_count`, or kNever.
   Version find_version_at_bytes(uint64_t byte_count) const;
 
-  // Eviction. Each examines at most `max_row_count` rows, and returns the number that it removed.
+  // Persistence of get_oldest_version(): collect_batch() until it returns true, the engine's write,
+  // and finish_batch(). Anything but expiry may run between the calls. The batch refers to keys and
+  // values in the table, which stay unchanged meanwhile.
 
-  // Removes rows whose deletion the engine has, so that scans need not step over them.
-  size_t remove_deleted_rows(size_t max_row_count);
+  bool collect_batch(EngineBatch& batch, size_t max_row_count);
+  void finish_batch();
+
+  // Removes deleted rows, so that scans need not step over them, and returns whether none is left
+  // to examine. Requires: neither expiry nor a batch is in progress.
+  bool remove_deleted_rows(size_t max_row_count);
+
+  // Examines at most `max_row_count` rows, and returns the number that it evicted.
   size_t evict(size_t target_memory_bytes, size_t max_row_count);
-  bool has_removable_deleted_rows() const {
-    return !deleted_keys_.empty() && deleted_keys_.front().version <= get_evictable_version();
-  }
 
   Version get_oldest_version() const { return oldest_version_; }
   size_t get_row_count() const { return index_.get_row_count(); }
   size_t get_memory_bytes() const {
     return index_.get_memory_bytes() + changes_.size() * sizeof(Change);
   }
-  uint64_t get_unpersisted_bytes() const { return written_bytes_ - persisted_bytes_; }
+  // The memory that cannot be evicted: first for the unexpired changes, then for the dirty rows.
+  uint64_t get_window_bytes() const { return written_bytes_ - expired_bytes_; }
+  uint64_t get_dirty_bytes() const { return dirty_bytes_; }
+  uint64_t get_unpersisted_bytes() const { return get_window_bytes() + dirty_bytes_; }
+
+  // The expired changes that a restart would have to apply again.
+  uint64_t get_replay_bytes() const { return expired_bytes_ - persisted_bytes_; }
 
  private:
   using Iterator = RowIndex::Iterator;
@@ -124,11 +133,6 @@ class RowTable {
     Kind kind = Kind::row;
   };
 
-  struct DeletedKey {
-    Version version = 0;
-    Bytes key;
-  };
-
   Row& find_or_insert(BytesView key);
   Iterator insert_after(Iterator previous, BytesView key);
   void add_revision(Row& row, OptionalValue value, Version version, Change::Kind kind);
@@ -136,7 +140,9 @@ class RowTable {
   void discard_above(Row& row, Version version);
   void set_base_value(Row& row, OptionalValue value);
   void prefetch_changes() const;
-  void collect_row(const Change& change, EngineBatch& batch);
+  void expire_row(const Change& change);
+  void mark_dirty(Row& row, const Revision& revision);
+  void collect_row(Row& row, EngineBatch& batch);
 
   ScanResult scan_forward(BytesView begin, BytesView end, Version version, RowVisitor visit);
   ScanResult scan_reverse(BytesView begin, BytesView end, Version version, RowVisitor visit);
@@ -146,6 +152,8 @@ class RowTable {
 
   Version get_evictable_version() const;
   bool is_evictable(Iterator position) const;
+  bool has_pending_clear(const Row& row) const;
+  bool is_removable_deletion(Iterator position) const;
   Iterator remove_row(Iterator position);
 
   // Shared with the batch in flight, which a disk job may read after the table is destroyed.
@@ -153,20 +161,26 @@ class RowTable {
   RowIndex& index_ = *shared_index_;
   EmptySpans empty_spans_;
 
-  // The changes that no batch has collected, in version order.
-  std::deque<Change> changes_;
-  std::deque<KeyRange> cleared_ranges_;
-  std::deque<DeletedKey> deleted_keys_;
-
   Version engine_version_;
-  // Above engine_version_ while a batch is in progress.
   Version oldest_version_;
   std::multiset<Version> pinned_versions_;
-  uint32_t batch_number_ = 0;
 
+  // The changes above oldest_version_, in version order.
+  std::deque<Change> changes_;
+  std::deque<KeyRange> cleared_ranges_;
   uint64_t written_bytes_ = 0;
-  uint64_t collected_bytes_ = 0;
+  uint64_t expired_bytes_ = 0;
   uint64_t persisted_bytes_ = 0;
+  uint32_t expiry_pass_ = 0;
+
+  // What changed between engine_version_ and oldest_version_. A removed row leaves a null.
+  std::vector<Row*> dirty_rows_;
+  std::vector<KeyRange> dirty_ranges_;
+  uint64_t dirty_bytes_ = 0;
+  size_t collected_row_count_ = 0;
+
+  // Candidates for remove_deleted_rows().
+  std::deque<Bytes> deleted_keys_;
 
   // Where the eviction sweep continues.
   Bytes sweep_key_;

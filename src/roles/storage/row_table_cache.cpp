@@ -45,39 +45,50 @@ Version RowTable::get_evictable_version() const {
   return pinned_versions_.empty() ? engine_version_ : *pinned_versions_.begin();
 }
 
+bool RowTable::has_pending_clear(const Row& row) const {
+  return row.gap_empty_since > get_evictable_version() && row.gap_empty_since != kNever;
+}
+
 // A row is evictable once the engine has its last change and the clears of both adjacent gaps.
 bool RowTable::is_evictable(Iterator position) const {
-  const Version evictable_version = get_evictable_version();
-  const auto has_pending_clear = [&](const Row& row) {
-    return row.gap_empty_since > evictable_version && row.gap_empty_since != kNever;
-  };
   const Row& row = *position->row;
   return position != index_.begin() &&
-         (row.newest == nullptr || row.newest->version <= evictable_version) &&
+         (row.newest == nullptr || row.newest->version <= get_evictable_version()) &&
          !has_pending_clear(row) && !has_pending_clear(*std::prev(position)->row);
 }
 
+// A row at the edge of a cached range stays, because it bounds the range.
+bool RowTable::is_removable_deletion(Iterator position) const {
+  const Row& row = *position->row;
+  if (position == index_.begin() || !row.is_known_absent()) return false;
+  const Version previous_gap = std::prev(position)->row->gap_empty_since;
+  if (previous_gap == kNever && row.gap_empty_since == kNever) return is_evictable(position);
+  const bool needs_engine_write = row.dirty_index != Row::kClean && row.may_be_stored;
+  return !needs_engine_write &&
+         std::max({previous_gap, row.newest->version, row.gap_empty_since}) <= oldest_version_;
+}
+
+// The merged gap takes the version of a deletion, and so stays in memory as long as the row would.
 RowTable::Iterator RowTable::remove_row(Iterator position) {
   const Row& row = *position->row;
   Version& merged_gap = std::prev(position)->row->gap_empty_since;
-  merged_gap = row.is_known_absent() ? std::max(merged_gap, row.gap_empty_since) : kNever;
+  merged_gap = row.is_known_absent()
+                   ? std::max({merged_gap, row.newest->version, row.gap_empty_since})
+                   : kNever;
+  if (row.dirty_index != Row::kClean) {
+    dirty_rows_[row.dirty_index] = nullptr;
+    dirty_bytes_ -= RowIndex::get_memory_bytes(row, *row.newest) - sizeof(void*);
+  }
   return index_.erase(position);
 }
 
-size_t RowTable::remove_deleted_rows(size_t max_row_count) {
-  size_t removed_count = 0;
-  for (size_t count = 0; count < max_row_count && has_removable_deleted_rows(); ++count) {
-    const Iterator position = index_.find_at_or_before(deleted_keys_.front().key);
-    // A row at the edge of a cached range stays, because it bounds the range.
-    if (position->row->is_known_absent() && is_evictable(position) &&
-        (position->row->gap_empty_since == kNever) ==
-            (std::prev(position)->row->gap_empty_since == kNever)) {
-      remove_row(position);
-      ++removed_count;
-    }
+bool RowTable::remove_deleted_rows(size_t max_row_count) {
+  for (size_t count = 0; count < max_row_count && !deleted_keys_.empty(); ++count) {
+    const Iterator position = index_.find_at_or_before(deleted_keys_.front());
+    if (is_removable_deletion(position)) remove_row(position);
     deleted_keys_.pop_front();
   }
-  return removed_count;
+  return deleted_keys_.empty();
 }
 
 // The CLOCK algorithm in key order, which evicts adjacent rows together and needs no list.

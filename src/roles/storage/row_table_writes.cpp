@@ -1,4 +1,4 @@
-// Writes, rollback and persistence of a RowTable.
+// Writes and rollback of a RowTable.
 
 #include <algorithm>
 
@@ -38,11 +38,11 @@ void RowTable::write(BytesView key, OptionalValue value, Version version) {
 }
 
 void RowTable::add_revision(Row& row, OptionalValue value, Version version, Change::Kind kind) {
+  // The change also keeps the revision that it supersedes in memory.
+  const bool is_first_change = row.newest != nullptr && row.newest->version <= engine_version_;
+  const size_t superseded_bytes = is_first_change ? row.newest->value_size : 0;
   index_.push_revision(row.newest, version, value);
-  add_change(version, &row,
-             RowIndex::get_row_memory_bytes(row.key_size) +
-                 RowIndex::get_revision_memory_bytes(row.newest->value_size),
-             kind);
+  add_change(version, &row, RowIndex::get_memory_bytes(row, *row.newest) + superseded_bytes, kind);
 }
 
 void RowTable::add_change(Version version, Row* row, size_t byte_count, Change::Kind kind) {
@@ -101,77 +101,12 @@ void RowTable::roll_back(Version version) {
     }
     cleared_ranges_.pop_back();
   }
-  written_bytes_ = changes_.empty() ? collected_bytes_ : changes_.back().written_bytes;
+  written_bytes_ = changes_.empty() ? expired_bytes_ : changes_.back().written_bytes;
 }
 
 void RowTable::discard_above(Row& row, Version version) {
   while (row.newest != nullptr && row.newest->version > version) index_.pop_revision(row.newest);
   if (row.gap_empty_since > version) row.gap_empty_since = kNever;
-}
-
-void RowTable::begin_batch(Version version) {
-  CIRRUS_ASSERT(engine_version_ == oldest_version_ && version > oldest_version_);
-  oldest_version_ = version;
-  ++batch_number_;
-}
-
-bool RowTable::collect_batch(EngineBatch& batch, size_t max_change_count) {
-  if (batch.row_owner == nullptr) {
-    batch.row_owner = shared_index_;
-    const auto end = std::ranges::upper_bound(changes_, oldest_version_, {}, &Change::version);
-    batch.rows.reserve(batch.rows.size() + (end - changes_.begin()));
-  }
-  for (size_t count = 0; count < max_change_count; ++count, changes_.pop_front()) {
-    if (changes_.empty() || changes_.front().version > oldest_version_) return true;
-    if (count % RowPrefetcher::kCapacity == 0) prefetch_changes();
-    const Change& change = changes_.front();
-    collected_bytes_ = change.written_bytes;
-    if (change.kind == Change::Kind::range) {
-      batch.cleared_ranges.push_back(std::move(cleared_ranges_.front()));
-      cleared_ranges_.pop_front();
-    } else if (change.row->batch_number != batch_number_) {
-      collect_row(change, batch);
-    }
-  }
-  return false;
-}
-
-void RowTable::prefetch_changes() const {
-  RowPrefetcher prefetcher;
-  const size_t count = std::min(changes_.size(), RowPrefetcher::kCapacity);
-  for (size_t index = 0; index < count; ++index) prefetcher.add_row(changes_[index].row);
-  prefetcher.prefetch_previous_revisions();
-}
-
-// Adds the row's value at oldest_version_ to `batch`, and frees the revisions before that value.
-void RowTable::collect_row(const Change& change, EngineBatch& batch) {
-  Row& row = *change.row;
-  row.batch_number = batch_number_;
-  Revision& revision = *row.find_revision(oldest_version_);
-  if (revision.is_present) {
-    batch.rows.push_back({MutationType::set, row.get_key(), revision.get_bytes()});
-  } else {
-    const Revision* stored = revision.older;
-    while (stored != nullptr && stored->version > engine_version_) stored = stored->older;
-    const bool may_be_stored = stored == nullptr || stored->is_present;
-    if (may_be_stored && change.kind == Change::Kind::row) {
-      batch.rows.push_back({MutationType::clear, row.get_key(), {}});
-    }
-    deleted_keys_.push_back({oldest_version_, Bytes(row.get_key())});
-  }
-  index_.clear_revisions(revision.older);
-}
-
-void RowTable::finish_batch() {
-  engine_version_ = oldest_version_;
-  persisted_bytes_ = collected_bytes_;
-}
-
-Version RowTable::find_version_at_bytes(uint64_t byte_count) const {
-  const auto position = std::partition_point(
-      changes_.begin(), changes_.end(),
-      [&](const Change& change) { return change.written_bytes < persisted_bytes_ + byte_count; });
-  return position == changes_.end() ? kNever : position->version;
 }
 
 }  // namespace cirrus::storage

@@ -46,17 +46,17 @@ std::optional<KeyRange> ShardFetcher::choose_range() const {
   return ranges[failure_count_ / kAttemptsPerRange % ranges.size()];
 }
 
-// Fetched pages stay in memory until they leave the read window.
+// Fetched pages must not crowd other changes out of the read window.
 Task<> ShardFetcher::wait_for_page_budget() {
-  while (!unpersisted_pages_.empty()) {
-    const InstalledPage page = unpersisted_pages_.front();
-    if (page.version > state_.durable.get()) {
-      if (unpersisted_bytes_ < state_.options.max_fetched_bytes) co_return;
-      state_.request_durability(page.version);
-      co_await state_.durable.wait_until_at_least(page.version);
+  while (!unexpired_pages_.empty()) {
+    if (unexpired_pages_.front().version <= state_.rows.get_oldest_version()) {
+      unexpired_bytes_ -= unexpired_pages_.front().byte_count;
+      unexpired_pages_.pop_front();
+    } else if (unexpired_bytes_ < state_.options.max_fetched_bytes) {
+      break;
+    } else {
+      co_await state_.memory_freed.wait();
     }
-    unpersisted_bytes_ -= page.byte_count;
-    unpersisted_pages_.pop_front();
   }
 }
 
@@ -94,8 +94,8 @@ Task<Status> ShardFetcher::fetch_page(KeyRange range) {
                          fetch_version);
   }
   state_.counters.fetched_bytes += page.rows.get_byte_size();
-  unpersisted_pages_.push_back({*version, page.rows.get_byte_size()});
-  unpersisted_bytes_ += page.rows.get_byte_size();
+  unexpired_pages_.push_back({*version, page.rows.get_byte_size()});
+  unexpired_bytes_ += page.rows.get_byte_size();
   const bool is_last_page = page.range.end == range.end;
   if (is_last_page) state_.request_durability(*version);
   state_.get_runtime().log(is_last_page ? Severity::info : Severity::debug,

@@ -29,8 +29,8 @@ class ShardFetcher {
   StreamApplier& applier_;
   // Rotates over the sources and the ranges after each failure.
   size_t failure_count_ = 0;
-  std::deque<InstalledPage> unpersisted_pages_;
-  size_t unpersisted_bytes_ = 0;
+  std::deque<InstalledPage> unexpired_pages_;
+  size_t unexpired_bytes_ = 0;
 };
 
 }  // namespace cirrus::storage

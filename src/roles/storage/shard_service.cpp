@@ -4,6 +4,7 @@ namespace cirrus::storage {
 namespace {
 
 constexpr Duration kDurabilityTimeout = 1s;
+constexpr size_t kMaxCachedSizeCount = 10'000;
 constexpr size_t kMaxPageBytes = 8 * kMebibyte;
 constexpr size_t kDigestPageBytes = 256 * kKibibyte;
 
@@ -17,16 +18,12 @@ Status check_absolute_range(const KeyRange& range) {
                     range.to_string());
 }
 
-std::vector<ShardLoad> estimate_sizes(Engine& engine, const std::vector<KeyRange>& ranges) {
-  std::vector<ShardLoad> loads;
-  for (const KeyRange& range : ranges) {
-    ShardLoad& load = loads.emplace_back(ShardLoad{range});
-    load.stored_bytes = range.is_empty() ? 0 : engine.estimate_bytes(range);
-    if (load.stored_bytes == 0) continue;
-    const std::vector<Bytes> keys = engine.find_split_keys(range, 2);
-    if (!keys.empty()) load.size_split_key = keys[keys.size() / 2];
-  }
-  return loads;
+ShardLoad estimate_size(Engine& engine, const KeyRange& range) {
+  ShardLoad load{range, range.is_empty() ? 0 : engine.estimate_bytes(range)};
+  if (load.stored_bytes == 0) return load;
+  const std::vector<Bytes> keys = engine.find_split_keys(range, 2);
+  if (!keys.empty()) load.size_split_key = keys[keys.size() / 2];
+  return load;
 }
 
 }  // namespace
@@ -41,10 +38,20 @@ void ShardService::add_handlers(rpc::Service& service) {
 Task<Result<ShardLoadsReply>> ShardService::handle_shard_loads(ShardLoadsRequest request) {
   for (const KeyRange& range : request.ranges)
     CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(range));
-  const auto estimate = [engine = state_.engine, ranges = std::move(request.ranges)] {
-    return estimate_sizes(*engine, ranges);
-  };
-  ShardLoadsReply reply{co_await reader_.run_engine_job(0, estimate)};
+  const Version version = state_.durable.get();
+  if (version != sizes_version_ || sizes_.size() > kMaxCachedSizeCount) sizes_.clear();
+  sizes_version_ = version;
+  ShardLoadsReply reply;
+  for (const KeyRange& range : request.ranges) {
+    if (!sizes_.contains(range)) {
+      const auto estimate = [engine = state_.engine, range] {
+        return estimate_size(*engine, range);
+      };
+      ShardLoad size = co_await reader_.run_engine_job(0, estimate);
+      sizes_[range] = std::move(size);
+    }
+    reply.shards.push_back(sizes_[range]);
+  }
   state_.traffic.estimate_traffic(reply.shards, state_.get_runtime().get_time());
   co_return reply;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/shard_messages.h"
 #include "roles/storage/row_reader.h"
 #include "roles/storage/transfer_messages.h"
@@ -24,6 +26,9 @@ class ShardService {
 
   ReplicaState& state_;
   RowReader& reader_;
+  // The engine's estimates, which change only with the durable version.
+  std::map<KeyRange, ShardLoad> sizes_;
+  Version sizes_version_ = 0;
 };
 
 }  // namespace cirrus::storage

@@ -10,11 +10,12 @@ namespace cirrus {
 
 struct StorageOptions {
   // The budget for the version window and the caches together. Only data fills it.
-  size_t memory_bytes = 1 * kGibibyte;
+  size_t memory_bytes = 2 * kGibibyte;
 
-  // Changes that have left the read window reach the engine after at most this delay. A longer one
-  // absorbs more overwrites, and lengthens the replay after a restart.
-  Duration persist_interval = 10s;
+  // Changes that have left the read window reach the engine after at most this delay, or this many
+  // bytes. Larger values absorb more overwrites, and lengthen the replay after a restart.
+  Duration persist_interval = 30s;
+  size_t max_replay_bytes = 2 * kGibibyte;
 
   // Background work yields to the event loop after this many rows; a row counts once more for each
   // KiB.
@@ -39,7 +40,8 @@ struct StorageOptions {
   // One operation in this many is sampled to estimate the traffic of shards.
   uint32_t traffic_sample_interval = 64;
 
-  // A shard move copies pages of this size, and pauses while max_fetched_bytes await persistence.
+  // A shard move copies pages of this size, and pauses while max_fetched_bytes are in the read
+  // window.
   size_t fetch_page_bytes = 256 * kKibibyte;
   size_t max_fetched_bytes = 128 * kMebibyte;
 
@@ -55,11 +57,11 @@ struct StorageOptions {
   size_t get_row_table_bytes() const { return memory_bytes / 100 * 80; }
   size_t get_block_cache_bytes() const { return memory_bytes / 100 * 8; }
 
-  // Parts of the row table. Unpersisted changes form batches of the first size. Above the second
-  // the read window shrinks, and at the third the node stops reading its stream.
-  size_t get_batch_bytes() const { return std::min(memory_bytes / 100 * 10, 256 * kMebibyte); }
+  // Parts of the row table. Dirty rows form batches of the first size. Above the second the read
+  // window shrinks. When both together reach the third, the node stops reading its stream.
+  size_t get_batch_bytes() const { return std::min(memory_bytes / 100 * 20, 512 * kMebibyte); }
   size_t get_max_window_bytes() const { return memory_bytes / 100 * 40; }
-  size_t get_max_unpersisted_bytes() const { return memory_bytes / 100 * 55; }
+  size_t get_max_unpersisted_bytes() const { return memory_bytes / 100 * 72; }
 };
 
 }  // namespace cirrus

@@ -36,7 +36,7 @@ Task<> StreamApplier::wait_for_memory() {
   while (state_.rows.get_unpersisted_bytes() > state_.options.get_max_unpersisted_bytes() &&
          state_.durable.get() < state_.committed.get()) {
     CIRRUS_PROBE("storage pauses its stream for lack of memory");
-    co_await state_.durable.wait_until_at_least(state_.durable.get() + 1);
+    co_await state_.memory_freed.wait();
   }
 }
 
@@ -194,6 +194,8 @@ Task<> StreamApplier::apply_control(BytesView encoded, Version version) {
       co_return;
     case TeamControl::Kind::create_range:
       state_.shards.modify(version).assign(range, {CopyState::complete, true});
+      // The range has never had data, so no read of it needs the engine until rows are evicted.
+      state_.rows.cache_range({range});
       break;
     case TeamControl::Kind::fetch_range:
       state_.shards.modify(version).assign(range, {CopyState::incomplete, false});

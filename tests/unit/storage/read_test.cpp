@@ -219,6 +219,7 @@ TEST_F(StorageLimits, StalledDiskBoundsMemoryAndLosesNoWrite) {
 TEST_F(StorageLimits, TenantWithFullQueueLeavesRoomForAnother) {
   options_.max_pending_read_count = 8;
   start_cluster();
+  empty_cache(0);
   const TenantId quiet_tenant = make_tenant_id(kOutcomeBucketCount + 1);
   const Version version = log_.append_delta({PutTenant{{.id = quiet_tenant, .name = "quiet"}}});
   nodes_[0].process->stall_disk(500ms);

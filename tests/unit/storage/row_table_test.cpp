@@ -125,27 +125,37 @@ class RowTableModel {
     history_.erase(history_.upper_bound(committed_version_), history_.end());
   }
 
-  // Advances a batch by one of its stages.
+  // Advances an expiry pass or a batch by one step.
   void persist() {
-    if (!batch_.has_value()) {
-      if (committed_version_ <= table_.get_oldest_version()) return;
-      table_.begin_batch(random_.draw_between(table_.get_oldest_version() + 1, committed_version_));
+    if (is_expiring_) {
+      is_expiring_ = !table_.expire_changes(random_.draw_between(1, 40));
+    } else if (batch_.has_value()) {
+      continue_batch();
+    } else if (random_.draw_boolean(0.3)) {
+      table_.remove_deleted_rows(random_.draw_below(40));
+    } else if (random_.draw_boolean(0.3)) {
       batch_.emplace();
       is_batch_written_ = false;
-    } else if (is_batch_written_) {
+    } else if (committed_version_ > table_.get_oldest_version()) {
+      table_.begin_expiry(
+          random_.draw_between(table_.get_oldest_version() + 1, committed_version_));
+      is_expiring_ = true;
+    }
+  }
+
+  void continue_batch() {
+    if (is_batch_written_) {
       table_.finish_batch();
       batch_.reset();
     } else if (table_.collect_batch(*batch_, random_.draw_between(1, 40))) {
       apply_batch(*batch_, engine_);
       is_batch_written_ = true;
       ASSERT_EQ(engine_, get_expected(table_.get_oldest_version()));
+      ASSERT_LT(table_.get_dirty_bytes(), kMebibyte);
     }
   }
 
-  void evict() {
-    table_.remove_deleted_rows(random_.draw_below(4));
-    table_.evict(0, random_.draw_below(weights_[3] * 4));
-  }
+  void evict() { table_.evict(0, random_.draw_below(weights_[3] * weights_[3] / 2 + 2)); }
 
   void start_load() {
     if (loads_.size() == 3) return;
@@ -219,6 +229,7 @@ class RowTableModel {
   RowTable table_{1};
   std::optional<EngineBatch> batch_;
   bool is_batch_written_ = false;
+  bool is_expiring_ = false;
   std::list<PendingLoad> loads_;
 };
 
@@ -232,7 +243,8 @@ TEST(RowTable, MatchesModel) {
 
 EngineBatch persist_through(RowTable& table, Version version) {
   EngineBatch batch;
-  table.begin_batch(version);
+  table.begin_expiry(version);
+  EXPECT_TRUE(table.expire_changes(SIZE_MAX));
   EXPECT_TRUE(table.collect_batch(batch, SIZE_MAX));
   table.finish_batch();
   return batch;
