@@ -142,7 +142,8 @@ class HealthAssessment {
     }
     for (const ObservedNode& node : status_.nodes) {
       if (node.is_suspect)
-        add_problem("Node {} has a slow disk or cannot follow the logs", node.report.node.address.to_string());
+        add_problem("Node {} has a slow disk or cannot follow the logs",
+                    node.report.node.address.to_string());
     }
   }
 

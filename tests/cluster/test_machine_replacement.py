@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -11,7 +12,6 @@ from harness import find_free_ports, make_command, run_cirruskv, wait_until
 MACHINE_COUNT = 4
 MACHINE_ROLES = (("stateless", "log"), ("storage",))
 WORKLOAD = ("--tenants", 100, "--keys", 50_000, "--rate", 1000, "--processes", 1)
-WORKLOAD_SECONDS = 60
 
 
 class Fleet:
@@ -89,7 +89,7 @@ def test_every_machine_is_replaced_under_load(fleet):
     # The client's cluster file names only machines that are gone in the end.
     command = make_command(
         *("bench", "--json", "--cluster-file", fleet.first_cluster_file, *WORKLOAD),
-        *("--warmup", 0, "--duration", WORKLOAD_SECONDS),
+        *("--warmup", 0, "--duration", 3600),
     )
     bench = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     try:
@@ -104,7 +104,8 @@ def test_every_machine_is_replaced_under_load(fleet):
                 fleet.destroy_machine(machine)
         fleet.wait_until_healthy()
         assert bench.poll() is None, "the workload ended before the last replacement"
-        output, error_output = bench.communicate(timeout=WORKLOAD_SECONDS + 120)
+        bench.send_signal(signal.SIGINT)
+        output, error_output = bench.communicate(timeout=120)
     finally:
         bench.kill()
 

@@ -85,7 +85,8 @@ Task<> GenerationSupervisor::wait_for_better_placement() {
 Task<bool> GenerationSupervisor::check_recovery_is_possible() {
   Result<GenerationRoles> roles = review_.propose_roles(view_);
   if (!roles.is_ok()) co_return false;
-  const std::set<NodeId> blamed_nodes = co_await check_links(context_.transport, *std::move(roles), context_.options.link_check_timeout);
+  const std::set<NodeId> blamed_nodes = co_await check_links(context_.transport, *std::move(roles),
+                                                             context_.options.link_check_timeout);
   for (const NodeId node : blamed_nodes) context_.registry.record_fault(node);
   if (!blamed_nodes.empty()) co_return false;
   const Result<ClusterConfiguration> empty_change = co_await context_.store.configure({});

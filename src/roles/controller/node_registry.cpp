@@ -43,7 +43,8 @@ void NodeRegistry::record_heartbeat(NodeReport report) {
 }
 
 void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
-  const Duration interval = std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
+  const Duration interval =
+      std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
   update_storage_stall(record, report, interval);
   record.report = std::move(report);
   update_disk_speed(record, interval);
@@ -52,7 +53,8 @@ void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   if (!is_suspect(record)) record.last_healthy_time = clock_;
 }
 
-void NodeRegistry::update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const {
+void NodeRegistry::update_storage_stall(NodeRecord& record, const NodeReport& report,
+                                        Duration interval) const {
   const std::optional<StorageProgress>& previous = record.report.storage;
   const bool is_standing_still = previous && report.storage && report.storage->has_complete_copy &&
                                  report.storage->applied_version == previous->applied_version;
@@ -65,8 +67,9 @@ void NodeRegistry::update_storage_stall(NodeRecord& record, const NodeReport& re
 
 void NodeRegistry::update_disk_speed(NodeRecord& record, Duration interval) const {
   const bool is_stalled = record.report.disk_stall >= options_.slow_disk_stall;
-  record.slow_disk_balance = std::clamp(record.slow_disk_balance + (is_stalled ? interval : -interval),
-                                        Duration(), options_.slow_disk_period);
+  record.slow_disk_balance =
+      std::clamp(record.slow_disk_balance + (is_stalled ? interval : -interval), Duration(),
+                 options_.slow_disk_period);
   if (record.slow_disk_balance == options_.slow_disk_period) {
     if (!record.is_disk_slow) CIRRUS_PROBE("the controller detects a slow disk");
     record.is_disk_slow = true;
@@ -106,8 +109,9 @@ void NodeRegistry::remove_expired_nodes() {
   }
   std::erase_if(records_, [&](const auto& entry) {
     const NodeRecord& record = entry.second;
-    return record.session == 0 && (clock_ - record.last_report_time > options_.dead_node_retention ||
-                                   live_addresses.contains(record.report.node.address));
+    return record.session == 0 &&
+           (clock_ - record.last_report_time > options_.dead_node_retention ||
+            live_addresses.contains(record.report.node.address));
   });
 }
 
@@ -143,6 +147,11 @@ Duration NodeRegistry::get_unhealthy_duration(NodeId node) const {
 
 const Address& NodeRegistry::resolve_address(const NodeInfo& node) const {
   return is_alive(node.id) ? find_node(node.id)->report.node.address : node.address;
+}
+
+std::string NodeRegistry::describe_node(NodeId node) const {
+  const NodeRecord* record = find_node(node);
+  return record == nullptr ? fmt::format("{:016x}", node) : record->report.node.address.to_string();
 }
 
 std::vector<NodeStatus> NodeRegistry::list_nodes() const {

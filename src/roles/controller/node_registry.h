@@ -75,6 +75,9 @@ class NodeRegistry {
   // Returns the address of `node` now, or the recorded one if it is not alive.
   const Address& resolve_address(const NodeInfo& node) const;
 
+  // Returns the address of `node`, or its id if it is unknown.
+  std::string describe_node(NodeId node) const;
+
   std::vector<NodeStatus> list_nodes() const;
 
  private:

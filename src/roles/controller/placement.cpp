@@ -43,7 +43,8 @@ uint32_t choose_count(uint32_t configured_count, uint32_t storage_node_count,
 }  // namespace
 
 std::string describe_role(const PlacedRole& role) {
-  return fmt::format("the {} on {}", get_role_name(role.kind), role.instance.node.address.to_string());
+  return fmt::format("the {} on {}", get_role_name(role.kind),
+                     role.instance.node.address.to_string());
 }
 
 std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
@@ -66,7 +67,7 @@ Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& c
     if (!registry.is_alive(record)) continue;
     candidates_[id] = {.record = &record,
                        .has_hung_disk = registry.has_hung_disk(id),
-.penalty = registry.get_penalty(record),
+                       .penalty = registry.get_penalty(record),
                        .load = (record.report.capabilities.storage ? kStorageLoad : 0) +
                                (id == controller ? kControllerLoad : 0),
                        .zone_load = &zone_loads_[record.report.node.zone]};
@@ -89,15 +90,16 @@ RoleCounts Placement::get_role_counts() const {
     log_count += capabilities.log ? 1 : 0;
     stateless_count += capabilities.stateless ? 1 : 0;
   }
-  return {.commit_proxies = choose_count(configuration_.commit_proxy_count, storage_count,
-                                         kStorageNodesPerCommitProxy, stateless_count / 2),
-          .read_version_proxies = choose_count(configuration_.read_version_proxy_count, storage_count,
-                                               kStorageNodesPerReadVersionProxy, stateless_count / 3),
-          .resolvers = choose_count(configuration_.resolver_count, storage_count,
-                                    kStorageNodesPerResolver, stateless_count / 6),
-          .log_groups = choose_count(configuration_.log_group_count, storage_count,
-                                     kStorageNodesPerLogGroup,
-                                     log_count / configuration_.replica_count)};
+  return {
+      .commit_proxies = choose_count(configuration_.commit_proxy_count, storage_count,
+                                     kStorageNodesPerCommitProxy, stateless_count / 2),
+      .read_version_proxies = choose_count(configuration_.read_version_proxy_count, storage_count,
+                                           kStorageNodesPerReadVersionProxy, stateless_count / 3),
+      .resolvers = choose_count(configuration_.resolver_count, storage_count,
+                                kStorageNodesPerResolver, stateless_count / 6),
+      .log_groups =
+          choose_count(configuration_.log_group_count, storage_count, kStorageNodesPerLogGroup,
+                       log_count / configuration_.replica_count)};
 }
 
 Result<GenerationRoles> Placement::place_generation(Random& random) {
@@ -109,8 +111,8 @@ Result<GenerationRoles> Placement::place_generation(Random& random) {
     roles.log_groups.push_back(*std::move(group));
   }
   TransactionRoles& stateless = roles.transaction_roles;
-  CIRRUS_RETURN_IF_ERROR(place_stateless_roles(RoleKind::commit_proxy, counts.commit_proxies, random,
-                                               stateless.commit_proxies));
+  CIRRUS_RETURN_IF_ERROR(place_stateless_roles(RoleKind::commit_proxy, counts.commit_proxies,
+                                               random, stateless.commit_proxies));
   CIRRUS_RETURN_IF_ERROR(
       place_stateless_roles(RoleKind::resolver, counts.resolvers, random, stateless.resolvers));
   stateless.sequencer = *place_stateless_role(RoleKind::sequencer, random);

@@ -125,8 +125,8 @@ Result<GenerationRoles> PlacementReview::propose_roles(const ClusterView& view) 
 std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& view) {
   for (const auto& [suspect, accusers] : accusers_) {
     if (accusers.size() < 2) continue;
-    return Fault{fmt::format("read version proxies on {} nodes cannot reach node {:016x}",
-                             accusers.size(), suspect),
+    return Fault{fmt::format("read version proxies on {} nodes cannot reach node {}",
+                             accusers.size(), registry_.describe_node(suspect)),
                  {suspect}};
   }
 

@@ -37,7 +37,8 @@ Version get_group_version(const FencedGroup& group, const RecoveryConditions& co
 std::string describe_group(const FencedGroup& group) {
   std::string text;
   for (const FencedReplica& replica : group) {
-    text += fmt::format("{}{} ", text.empty() ? "" : ", ", replica.instance.node.address.to_string());
+    text +=
+        fmt::format("{}{} ", text.empty() ? "" : ", ", replica.instance.node.address.to_string());
     if (replica.reply) {
       text += fmt::format("{} version {}", is_continuous(replica) ? "has" : "restarted with",
                           replica.reply->durable_version);
@@ -83,8 +84,8 @@ Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& grou
     const FencedGroup& group = groups[index];
     if (!has_enough_replies(group, conditions)) {
       return make_error(ErrorCode::unavailable,
-                        "one log of group {} that has not restarted, or else a majority ({})", index,
-                        describe_group(group));
+                        "one log of group {} that has not restarted, or else a majority ({})",
+                        index, describe_group(group));
     }
     const Version group_version = get_group_version(group, conditions);
     if (group_version < point.begin_version) {

@@ -20,7 +20,8 @@ constexpr CountSetting kCountSettings[] = {
      &ClusterConfiguration::commit_proxy_count, 64},
     {"read_version_proxy_count", &ConfigureRequest::read_version_proxy_count,
      &ClusterConfiguration::read_version_proxy_count, 64},
-    {"resolver_count", &ConfigureRequest::resolver_count, &ClusterConfiguration::resolver_count, 32},
+    {"resolver_count", &ConfigureRequest::resolver_count, &ClusterConfiguration::resolver_count,
+     32},
     {"log_group_count", &ConfigureRequest::log_group_count, &ClusterConfiguration::log_group_count,
      32},
     {"spare_storage_count", &ConfigureRequest::spare_storage_count,
@@ -55,17 +56,19 @@ void append_generation(ClusterState& state, Generation generation) {
 void update_log_addresses(ClusterState& state, const NodeRegistry& registry) {
   for (Generation& generation : state.generations) {
     for (LogGroup& group : generation.log_groups) {
-      for (RoleInstance& log : group.replicas) log.node.address = registry.resolve_address(log.node);
+      for (RoleInstance& log : group.replicas)
+        log.node.address = registry.resolve_address(log.node);
     }
   }
 }
 
-Status check_configure_request(const ConfigureRequest& request, const ClusterConfiguration& configuration) {
+Status check_configure_request(const ConfigureRequest& request,
+                               const ClusterConfiguration& configuration) {
   for (const CountSetting& setting : kCountSettings) {
     const uint32_t count = (request.*setting.requested).value_or(0);
     if (count > setting.maximum) {
-      return make_error(ErrorCode::invalid_argument, "{} {} exceeds the maximum of {}", setting.name,
-                        count, setting.maximum);
+      return make_error(ErrorCode::invalid_argument, "{} {} exceeds the maximum of {}",
+                        setting.name, count, setting.maximum);
     }
   }
   const size_t node_count = request.nodes_to_drain.size() + request.nodes_to_undrain.size();
@@ -73,10 +76,12 @@ Status check_configure_request(const ConfigureRequest& request, const ClusterCon
     return make_error(ErrorCode::invalid_argument, "the request names {} nodes; the maximum is {}",
                       node_count, kMaxDrainedNodeCount);
   }
-  const size_t revoked_count = configuration.revoked_credentials.size() + request.credentials_to_revoke.size();
+  const size_t revoked_count =
+      configuration.revoked_credentials.size() + request.credentials_to_revoke.size();
   if (!request.credentials_to_revoke.empty() && revoked_count > kMaxRevokedCredentialCount) {
-    return make_error(ErrorCode::invalid_argument, "{} credentials would be revoked; the maximum is {}",
-                      revoked_count, kMaxRevokedCredentialCount);
+    return make_error(ErrorCode::invalid_argument,
+                      "{} credentials would be revoked; the maximum is {}", revoked_count,
+                      kMaxRevokedCredentialCount);
   }
   return {};
 }

@@ -17,7 +17,8 @@ void append_generation(ClusterState& state, Generation generation);
 void update_log_addresses(ClusterState& state, const NodeRegistry& registry);
 
 // Fails with invalid_argument.
-Status check_configure_request(const ConfigureRequest& request, const ClusterConfiguration& configuration);
+Status check_configure_request(const ConfigureRequest& request,
+                               const ClusterConfiguration& configuration);
 void apply_configure_request(const ConfigureRequest& request, ClusterConfiguration& configuration);
 
 }  // namespace cirrus::controller

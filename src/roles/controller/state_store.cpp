@@ -61,7 +61,8 @@ Task<Result<ClusterConfiguration>> StateStore::configure(ConfigureRequest reques
   waiting_requests_.push_back(std::move(request));
   request_added_.notify_all();
   const int64_t number = written_request_count_.get() + std::ssize(waiting_requests_);
-  const bool is_written = co_await written_request_count_.wait_until_at_least(number, kConfigureTimeout);
+  const bool is_written =
+      co_await written_request_count_.wait_until_at_least(number, kConfigureTimeout);
   if (!is_written) {
     co_return make_error(ErrorCode::timed_out,
                          "the change is waiting for a recovery or for the coordinators");

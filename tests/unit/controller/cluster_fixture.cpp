@@ -27,7 +27,8 @@ void ClusterFixture::start_cluster(ClusterOptions options, uint64_t seed) {
 
 Duration ClusterFixture::run_transactions(Duration duration) {
   Duration longest{};
-  for (const Duration end_time = get_world().get_time() + duration; get_world().get_time() < end_time;) {
+  for (const Duration end_time = get_world().get_time() + duration;
+       get_world().get_time() < end_time;) {
     const Duration start_time = get_world().get_time();
     const Bytes key = make_key(commit_count);
     const Status status = cluster->set_value(key, key);
@@ -77,7 +78,8 @@ Result<ClusterConfiguration> ClusterFixture::configure(const ConfigureRequest& r
 void ClusterFixture::call_on_event(std::string name, std::string prefix,
                                    std::function<void(Process&)> action) {
   get_world().get_trace().add_observer(
-      [name = std::move(name), prefix = std::move(prefix), action = std::move(action)](const TraceEvent& event) mutable {
+      [name = std::move(name), prefix = std::move(prefix),
+       action = std::move(action)](const TraceEvent& event) mutable {
         if (!action || event.name != name || !event.message.starts_with(prefix)) return;
         std::exchange(action, nullptr)(*event.process);
       });

@@ -10,7 +10,8 @@ constexpr Duration kReplacementTimeout = 10s;
 class CoordinatorPlanTest : public RegistryFixture {
  protected:
   void add_coordinators(size_t count) {
-    while (state.coordinators.size() < count) state.coordinators.push_back(reports[add_node()].node);
+    while (state.coordinators.size() < count)
+      state.coordinators.push_back(reports[add_node()].node);
   }
 
   std::set<NodeId> plan_members() const {

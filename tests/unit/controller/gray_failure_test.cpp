@@ -9,7 +9,10 @@ class GrayFailure : public ClusterFixture {
 
   // The fault stays, and the cluster must avoid it within 5 s and then leave things alone.
   void expect_stable_service() {
-    EXPECT_LT(run_transactions(5s), 5s);
+    const Duration outage = run_transactions(5s);
+    RecordProperty("outage_milliseconds", static_cast<int>(outage / 1ms));
+    RecordProperty("recovery_count", static_cast<int>(recovery_count));
+    EXPECT_LT(outage, 5s);
     EXPECT_GE(recovery_count, 1);
     const size_t settled_recovery_count = recovery_count;
     EXPECT_LT(run_transactions(20s), 250ms);
@@ -73,28 +76,33 @@ TEST_F(GrayFailure, StorageNodeThatOnlyTheControllerCanReach) {
   const ClusterStatus status = fetch_status();
   EXPECT_TRUE(status.is_fully_replicated);
   for (const TeamStatus& team : status.controller->teams) {
-    for (const TeamMember& member : team.team.members) EXPECT_NE(member.node.address, storage.get_address());
+    for (const TeamMember& member : team.team.members)
+      EXPECT_NE(member.node.address, storage.get_address());
   }
   EXPECT_EQ(recovery_count, 0);
 }
 
 TEST_F(GrayFailure, OneWayPartitionFromCommitProxyToLog) {
-  get_network().partition_one_way({&cluster->find_role(RoleKind::commit_proxy)}, {&find_worker(RoleKind::log)});
+  get_network().partition_one_way({&cluster->find_role(RoleKind::commit_proxy)},
+                                  {&find_worker(RoleKind::log)});
   expect_stable_service();
 }
 
 TEST_F(GrayFailure, OneWayPartitionFromLogToSequencer) {
-  get_network().partition_one_way({&find_worker(RoleKind::log)}, {&cluster->find_role(RoleKind::sequencer)});
+  get_network().partition_one_way({&find_worker(RoleKind::log)},
+                                  {&cluster->find_role(RoleKind::sequencer)});
   expect_stable_service();
 }
 
 TEST_F(GrayFailure, OneWayPartitionFromCommitProxyToResolver) {
-  get_network().partition_one_way({&cluster->find_role(RoleKind::commit_proxy)}, {&cluster->find_role(RoleKind::resolver)});
+  get_network().partition_one_way({&cluster->find_role(RoleKind::commit_proxy)},
+                                  {&cluster->find_role(RoleKind::resolver)});
   expect_stable_service();
 }
 
 TEST_F(GrayFailure, ReadVersionProxyThatCannotReachALog) {
-  get_network().partition_one_way({&cluster->find_role(RoleKind::read_version_proxy)}, {&find_worker(RoleKind::log)});
+  get_network().partition_one_way({&cluster->find_role(RoleKind::read_version_proxy)},
+                                  {&find_worker(RoleKind::log)});
   EXPECT_LT(run_transactions(5s), 5s);
   EXPECT_LT(run_transactions(20s), 250ms);
 }

@@ -16,12 +16,14 @@ class Operations : public ClusterFixture {
   bool is_drained(const std::vector<NodeId>& nodes) {
     cluster->inspect();
     const ClusterStatus status = fetch_status();
-    return std::ranges::all_of(nodes, [&](NodeId node) { return find_drain_blockers(status, node).empty(); });
+    return std::ranges::all_of(
+        nodes, [&](NodeId node) { return find_drain_blockers(status, node).empty(); });
   }
 
   VerifyReport verify_cluster() {
     const VerifyOptions options{.chunk_bytes = 500, .range_timeout = 5s};
-    return *cluster->run(verify_replicas(cluster->get_transport(), cluster->get_cluster_file(), options), 600s);
+    return *cluster->run(
+        verify_replicas(cluster->get_transport(), cluster->get_cluster_file(), options), 600s);
   }
 };
 
@@ -55,14 +57,22 @@ TEST_F(Operations, StatusAnswersWithoutAController) {
 
 TEST_F(Operations, RoleCountsChangeOnALiveCluster) {
   start_cluster();
-  ASSERT_TRUE(configure({.commit_proxy_count = 3, .read_version_proxy_count = 2, .resolver_count = 2, .log_group_count = 2}).is_ok());
+  ASSERT_TRUE(configure({.commit_proxy_count = 3,
+                         .read_version_proxy_count = 2,
+                         .resolver_count = 2,
+                         .log_group_count = 2})
+                  .is_ok());
   EXPECT_LT(run_transactions(5s), 250ms);
   EXPECT_EQ(cluster->find_roles(RoleKind::commit_proxy).size(), 3);
   EXPECT_EQ(cluster->find_roles(RoleKind::read_version_proxy).size(), 2);
   EXPECT_EQ(cluster->find_roles(RoleKind::log).size(), 6);
   EXPECT_EQ(recovery_count, 1);
 
-  ASSERT_TRUE(configure({.commit_proxy_count = 0, .read_version_proxy_count = 0, .resolver_count = 0, .log_group_count = 0}).is_ok());
+  ASSERT_TRUE(configure({.commit_proxy_count = 0,
+                         .read_version_proxy_count = 0,
+                         .resolver_count = 0,
+                         .log_group_count = 0})
+                  .is_ok());
   EXPECT_LT(run_transactions(5s), 250ms);
   EXPECT_EQ(cluster->find_roles(RoleKind::commit_proxy).size(), 1);
   EXPECT_EQ(cluster->find_roles(RoleKind::log).size(), 3);
@@ -70,7 +80,8 @@ TEST_F(Operations, RoleCountsChangeOnALiveCluster) {
 }
 
 TEST_F(Operations, DeadCoordinatorIsReplacedWithoutARecovery) {
-  ClusterOptions options{.machines = std::vector<MachineLayout>(6, {kStorageOnly, kStatelessOnly, kLogOnly})};
+  ClusterOptions options{
+      .machines = std::vector<MachineLayout>(6, {kStorageOnly, kStatelessOnly, kLogOnly})};
   start_cluster(options);
   Process& coordinator = cluster->find_role(RoleKind::coordinator);
   coordinator.crash();
@@ -81,7 +92,9 @@ TEST_F(Operations, DeadCoordinatorIsReplacedWithoutARecovery) {
 }
 
 TEST_F(Operations, LogsMoveToNodesWithSpace) {
-  start_cluster({.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}), .coordinator_count = 3});
+  start_cluster(
+      {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+       .coordinator_count = 3});
   Process& log = cluster->find_role(RoleKind::log);
   const DiskSpace space = fetch_status().find_node(get_node_id(log))->report.disk_space;
   log.get_device().capacity_bytes = (space.total_bytes - space.available_bytes) * 21 / 20;
@@ -129,7 +142,9 @@ TEST_F(Operations, EveryMachineCanBeDrainedAndWiped) {
 // Two runs of one seed have equal identities and versions, so a disk of one fits into the other.
 TEST_F(Operations, VerifyFindsAReplicaWithAnotherValue) {
   const auto store_value = [&](Bytes value) {
-    start_cluster({.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}), .coordinator_count = 3});
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+         .coordinator_count = 3});
     EXPECT_TRUE(cluster->set_value("key", std::move(value)).is_ok());
     get_world().run_for(30s);
     Process& storage = cluster->find_role(RoleKind::storage);

@@ -35,7 +35,8 @@ class PlacementTest : public RegistryFixture {
   }
 
   RoleHealth& get_health(const RoleInstance& instance) {
-    return *std::ranges::find(reports[instance.node.id].roles, instance.service, &RoleHealth::service);
+    return *std::ranges::find(reports[instance.node.id].roles, instance.service,
+                              &RoleHealth::service);
   }
 
   bool is_recovery_proposed_within(Duration duration) {
@@ -78,7 +79,9 @@ TEST_F(PlacementTest, AvoidsUnfitNodesUnlessNoOtherExists) {
 TEST_F(PlacementTest, SmallClusterHasOneOfEachRole) {
   add_nodes(15);
   const RoleCounts counts = Placement(registry, view.state.configuration, 0).get_role_counts();
-  EXPECT_EQ(counts.commit_proxies + counts.read_version_proxies + counts.resolvers + counts.log_groups, 4);
+  EXPECT_EQ(
+      counts.commit_proxies + counts.read_version_proxies + counts.resolvers + counts.log_groups,
+      4);
 }
 
 TEST_F(PlacementTest, FleetSpreadsEachRoleOverItsOwnNode) {
@@ -86,7 +89,8 @@ TEST_F(PlacementTest, FleetSpreadsEachRoleOverItsOwnNode) {
   add_nodes(50, kLog);
   add_nodes(60, kStateless);
   start_generation();
-  const std::vector<PlacedRole> roles = list_roles(view.get_generation().log_groups, view.transaction_roles);
+  const std::vector<PlacedRole> roles =
+      list_roles(view.get_generation().log_groups, view.transaction_roles);
   std::set<NodeId> nodes;
   for (const PlacedRole& role : roles) nodes.insert(role.instance.node.id);
   EXPECT_GT(view.get_generation().log_groups.size(), 10);

@@ -42,7 +42,9 @@ TEST(RecoveryVersion, MinorityOfRestartedReplicasNeedsTheOperator) {
   const std::vector<FencedGroup> groups{{make_restarted(50), make_damaged(), make_damaged()}};
   EXPECT_EQ(choose_version(groups, {.has_restart_wait_ended = true}), -1);
   EXPECT_EQ(choose_version(groups, {.may_use_minority = true}), 50);
-  EXPECT_EQ(choose_version({{make_damaged(), make_damaged(), make_damaged()}}, {.may_use_minority = true}), -1);
+  EXPECT_EQ(choose_version({{make_damaged(), make_damaged(), make_damaged()}},
+                           {.may_use_minority = true}),
+            -1);
 }
 
 TEST(RecoveryVersion, EveryGroupMustAnswer) {
@@ -72,8 +74,12 @@ TEST(RecoveryVersion, NeverEndsBelowAKnownCommittedVersion) {
 
 TEST(RecoveryVersion, MaximizingSourcesTrustsOnlyContinuousReplicas) {
   const RecoveryConditions conditions{.should_maximize_sources = true};
-  EXPECT_EQ(choose_version({{make_continuous(60), make_continuous(50), make_restarted(10)}}, conditions), 50);
-  EXPECT_EQ(choose_version({{make_restarted(60), make_restarted(50), make_restarted(10)}}, conditions), 60);
+  EXPECT_EQ(
+      choose_version({{make_continuous(60), make_continuous(50), make_restarted(10)}}, conditions),
+      50);
+  EXPECT_EQ(
+      choose_version({{make_restarted(60), make_restarted(50), make_restarted(10)}}, conditions),
+      60);
 }
 
 // The model: every replica had the committed version, and at most one per group has an old disk.
@@ -88,12 +94,14 @@ TEST(RecoveryVersion, KeepsEveryCommittedVersionInRandomCases) {
       group.push_back(make_restarted(random.draw_between(0, kCommittedVersion)));
       while (group.size() < replica_count) {
         const Version version = kCommittedVersion + random.draw_between(0, 9);
-        const FencedGroup choices{make_continuous(version), make_restarted(version), make_damaged(), make_silent()};
+        const FencedGroup choices{make_continuous(version), make_restarted(version), make_damaged(),
+                                  make_silent()};
         group.push_back(random.draw_element(choices));
       }
     }
     const Result<RecoveryPoint> point = choose_recovery_point(
-        groups, {.has_restart_wait_ended = trial % 2 == 0, .should_maximize_sources = trial % 3 == 0});
+        groups,
+        {.has_restart_wait_ended = trial % 2 == 0, .should_maximize_sources = trial % 3 == 0});
     if (!point.is_ok()) continue;
     ++decision_count;
     ASSERT_GE(point->recovery_version, kCommittedVersion);
@@ -118,12 +126,16 @@ TEST(StateChanges, JumpsMergeAndExpire) {
 }
 
 TEST(StateChanges, ConfigureRequestIsCheckedAndIdempotent) {
-  EXPECT_TRUE(check_configure_request({.resolver_count = 1000}, {}).has_error(ErrorCode::invalid_argument));
+  EXPECT_TRUE(
+      check_configure_request({.resolver_count = 1000}, {}).has_error(ErrorCode::invalid_argument));
   ClusterConfiguration configuration{.commit_proxy_count = 2, .drained_nodes = {1}};
-  const ConfigureRequest request{.resolver_count = 3, .nodes_to_drain = {2}, .nodes_to_undrain = {1}};
+  const ConfigureRequest request{
+      .resolver_count = 3, .nodes_to_drain = {2}, .nodes_to_undrain = {1}};
   apply_configure_request(request, configuration);
   apply_configure_request(request, configuration);
-  EXPECT_EQ(configuration, (ClusterConfiguration{.commit_proxy_count = 2, .resolver_count = 3, .drained_nodes = {2}}));
+  EXPECT_EQ(
+      configuration,
+      (ClusterConfiguration{.commit_proxy_count = 2, .resolver_count = 3, .drained_nodes = {2}}));
 }
 
 }  // namespace

@@ -18,7 +18,8 @@ class RegistryFixture : public testing::Test {
   // Node ids count from 1. By default each node has its own zone.
   NodeId add_node(NodeCapabilities capabilities = {}, std::string zone = {}) {
     const NodeId id = reports.size() + 1;
-    reports[id] = {.node = {id, {"10.0.0.1", static_cast<uint16_t>(id)},
+    reports[id] = {.node = {id,
+                            {"10.0.0.1", static_cast<uint16_t>(id)},
                             zone.empty() ? fmt::format("zone-{}", id) : zone},
                    .boot_id = 1,
                    .capabilities = capabilities,

@@ -17,7 +17,9 @@ class TrimPlanTest : public RegistryFixture {
   }
 
   void report_progress(NodeId node, Version retained_version, bool has_complete_copy = true) {
-    reports[node].storage = {.team = kFirstTeamId, .has_complete_copy = has_complete_copy, .retained_version = retained_version};
+    reports[node].storage = {.team = kFirstTeamId,
+                             .has_complete_copy = has_complete_copy,
+                             .retained_version = retained_version};
     run_for(options.tick_interval);
   }
 
@@ -25,7 +27,9 @@ class TrimPlanTest : public RegistryFixture {
     for (const NodeId node : {1, 2, 3}) report_progress(node, retained_version);
   }
 
-  TrimPlan make_plan() const { return {{metadata, position, snapshot_version}, registry, kHoldTimeout}; }
+  TrimPlan make_plan() const {
+    return {{metadata, position, snapshot_version}, registry, kHoldTimeout};
+  }
 
   std::vector<Version> get_trim_versions(size_t group_count = 1) const {
     return make_plan().get_trim_versions({.log_groups = std::vector<LogGroup>(group_count)});

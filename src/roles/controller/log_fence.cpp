@@ -1,0 +1,56 @@
+#include "roles/controller/log_fence.h"
+
+#include <algorithm>
+
+namespace cirrus::controller {
+
+LogFence::LogFence(const ControllerContext& context, const Generation& generation)
+    : context_(context), requests_(context.runtime.get_scheduler()) {
+  for (const LogGroup& group : generation.log_groups) {
+    groups_.emplace_back();
+    for (const RoleInstance& log : group.replicas) groups_.back().push_back({.instance = log});
+  }
+  for (FencedGroup& group : groups_) {
+    for (FencedReplica& replica : group) requests_.spawn(fence_replica(replica));
+  }
+}
+
+// An idle log on a hung disk can answer the fence, but cannot supply the tail. Its reply is
+// therefore a last resort.
+Result<RecoveryPoint> LogFence::choose_point(const RecoveryConditions& conditions) const {
+  std::vector<FencedGroup> responsive_groups = groups_;
+  for (FencedGroup& group : responsive_groups) {
+    for (FencedReplica& replica : group) {
+      if (context_.registry.has_hung_disk(replica.instance.node.id)) replica.reply.reset();
+    }
+  }
+  Result<RecoveryPoint> point = choose_recovery_point(responsive_groups, conditions);
+  if (point.is_ok() || !conditions.has_restart_wait_ended) return point;
+  return choose_recovery_point(groups_, conditions);
+}
+
+bool LogFence::is_live_log_pending() const {
+  return std::ranges::any_of(groups_, [&](const FencedGroup& group) {
+    return std::ranges::any_of(group, [&](const FencedReplica& replica) {
+      return !replica.reply && !replica.error &&
+             context_.registry.is_alive(replica.instance.node.id);
+    });
+  });
+}
+
+Task<> LogFence::fence_replica(FencedReplica& replica) {
+  for (;;) {
+    replica.instance.node.address = context_.registry.resolve_address(replica.instance.node);
+    const Result<FenceReply> reply =
+        co_await context_.transport.call(replica.instance.get_endpoint(), FenceRequest{});
+    context_.nodes_changed.notify_all();
+    if (reply.is_ok()) {
+      replica.reply = *reply;
+      co_return;
+    }
+    replica.error = reply.get_error();
+    co_await sleep_for(context_.options.fence_retry_interval);
+  }
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "roles/controller/controller_context.h"
+#include "roles/controller/recovery_version.h"
+
+namespace cirrus::controller {
+
+// Fences the logs of one generation, retrying each until it answers or this object is destroyed.
+class LogFence {
+ public:
+  LogFence(const ControllerContext& context, const Generation& generation);
+
+  // Decides from the replies so far; see choose_recovery_point().
+  Result<RecoveryPoint> choose_point(const RecoveryConditions& conditions) const;
+
+  // Whether a log on a live node has yet to answer its first request.
+  bool is_live_log_pending() const;
+
+ private:
+  Task<> fence_replica(FencedReplica& replica);
+
+  ControllerContext context_;
+  std::vector<FencedGroup> groups_;
+  TaskGroup requests_;
+};
+
+}  // namespace cirrus::controller

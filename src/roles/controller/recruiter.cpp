@@ -1,0 +1,128 @@
+#include "roles/controller/recruiter.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "roles/controller/backoff.h"
+#include "roles/controller/link_check.h"
+
+namespace cirrus::controller {
+
+Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration configuration) {
+  Result<GenerationRoles> roles = co_await place_roles(configuration);
+  CIRRUS_CO_RETURN_IF_ERROR(roles);
+  report_progress_("the recruits to reach each other");
+  const Duration timeout =
+      apply_backoff(context_.options.link_check_timeout, link_failure_count_ / 3);
+  const std::set<NodeId> blamed_nodes = co_await check_links(context_.transport, *roles, timeout);
+  if (blamed_nodes.empty()) co_return roles;
+
+  CIRRUS_PROBE("recruits cannot reach each other");
+  ++link_failure_count_;
+  for (const NodeId node : blamed_nodes) context_.registry.record_fault(node);
+  co_return make_error(ErrorCode::unavailable, "node {} is cut off from other recruits",
+                       context_.registry.describe_node(*blamed_nodes.begin()));
+}
+
+// A new controller would otherwise crowd every role onto the first nodes to register.
+Task<> Recruiter::wait_for_registrations() {
+  const NodeRegistry& registry = context_.registry;
+  while (registry.get_clock() < context_.options.max_registration_wait &&
+         registry.get_clock() - registry.get_last_registration_time() <
+             context_.options.registration_quiet_period) {
+    report_progress_("nodes to register");
+    co_await context_.nodes_changed.wait();
+  }
+}
+
+Task<Result<GenerationRoles>> Recruiter::place_roles(const ClusterConfiguration& configuration) {
+  const Instant deadline = context_.runtime.get_time() + context_.options.phase_timeout;
+  for (;;) {
+    co_await wait_for_registrations();
+    Result<GenerationRoles> roles = Placement(context_.registry, configuration, context_.node.id)
+                                        .place_generation(context_.runtime.get_random());
+    if (roles.is_ok()) co_return roles;
+    report_progress_(roles.get_error().message);
+    if (context_.runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::timed_out, "waiting for {}", roles.get_error().message);
+    }
+    co_await context_.nodes_changed.wait();
+  }
+}
+
+Task<Status> Recruiter::start_roles(const GenerationLayout& layout,
+                                    const std::vector<TailSource>& tail_sources) {
+  NodeRegistry& registry = context_.registry;
+  const auto has_hung_disk = [&](const Recruit& recruit) {
+    return recruit.role.kind == RoleKind::log &&
+           registry.has_hung_disk(recruit.role.instance.node.id);
+  };
+  const Duration timeout = apply_backoff(context_.options.recruit_timeout, timeout_count_ / 2);
+  const Duration start_time = registry.get_clock();
+  std::vector<Recruit> recruits = send_requests(layout, tail_sources);
+  for (;;) {
+    CIRRUS_CO_RETURN_IF_ERROR(remove_finished_recruits(recruits));
+    if (recruits.empty()) co_return Status();
+    const Duration elapsed = registry.get_clock() - start_time;
+    if (elapsed >= timeout / 2 && std::ranges::any_of(recruits, has_hung_disk)) {
+      std::erase_if(recruits, std::not_fn(has_hung_disk));
+      break;
+    }
+    if (elapsed >= timeout) break;
+    report_progress_(fmt::format("{} recruits, such as {}", recruits.size(),
+                                 describe_role(recruits.front().role)));
+    co_await context_.nodes_changed.wait();
+  }
+  CIRRUS_PROBE("a recruit does not answer before recruit_timeout");
+  ++timeout_count_;
+  for (const Recruit& recruit : recruits) registry.record_fault(recruit.role.instance.node.id);
+  co_return make_error(ErrorCode::timed_out, "{} recruits do not answer, such as {}",
+                       recruits.size(), describe_role(recruits.front().role));
+}
+
+std::vector<Recruiter::Recruit> Recruiter::send_requests(
+    const GenerationLayout& layout, const std::vector<TailSource>& tail_sources) {
+  std::vector<Recruit> recruits;
+  const auto send_request = [&](const PlacedRole& role, const auto& request) {
+    recruits.push_back(
+        {role, context_.transport.call({role.instance.node.address, kNodeService}, request)});
+    recruits.back().call.set_listener(context_.nodes_changed);
+  };
+  for (const PlacedRole& role : list_roles({}, layout.roles)) {
+    send_request(role, RecruitRoleRequest{role.kind, role.instance, layout});
+  }
+  for (uint32_t index = 0; index < layout.generation.log_groups.size(); ++index) {
+    for (const RoleInstance& log : layout.generation.log_groups[index].replicas) {
+      send_request({RoleKind::log, log},
+                   RecruitLogRequest{.instance = log,
+                                     .generation = layout.generation,
+                                     .group_index = index,
+                                     .sequencer = layout.roles.sequencer.get_endpoint(),
+                                     .tail_sources = tail_sources});
+    }
+  }
+  return recruits;
+}
+
+Status Recruiter::remove_finished_recruits(std::vector<Recruit>& recruits) {
+  for (auto recruit = recruits.begin(); recruit != recruits.end();) {
+    const NodeId node = recruit->role.instance.node.id;
+    if (!recruit->call.is_ready() && context_.registry.is_alive(node)) {
+      ++recruit;
+      continue;
+    }
+    const Status status = recruit->call.is_ready()
+                              ? recruit->call.take_result().to_status()
+                              : make_error(ErrorCode::unavailable, "the node is not alive");
+    if (!status.is_ok()) {
+      CIRRUS_PROBE("a recruit fails");
+      context_.registry.record_fault(node);
+      return make_error(status.get_error().code, "cannot recruit {}: {}",
+                        describe_role(recruit->role), status.get_error().message);
+    }
+    recruit = recruits.erase(recruit);
+  }
+  return {};
+}
+
+}  // namespace cirrus::controller
