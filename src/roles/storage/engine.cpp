@@ -2,26 +2,20 @@
 
 namespace cirrus {
 
-Status check_batch_order(const MutationList& batch) {
-  BytesView cleared_end;
-  std::optional<BytesView> previous_key;
-  for (const MutationView& mutation : batch) {
-    bool is_valid = false;
-    if (mutation.type == MutationType::clear_range) {
-      is_valid = !previous_key.has_value() && cleared_end <= mutation.key &&
-                 mutation.key <= mutation.value;
-      cleared_end = mutation.value;
-    } else if (mutation.type == MutationType::set || mutation.type == MutationType::clear) {
-      is_valid = previous_key < mutation.key;
-      previous_key = mutation.key;
-    }
-    if (!is_valid) {
-      return make_error(ErrorCode::invalid_argument,
-                        "the mutation of type {} at key {} is out of order in an engine batch",
-                        static_cast<int>(mutation.type), escape_bytes(mutation.key));
-    }
+Status BatchOrderChecker::check_next(const MutationView& mutation) {
+  bool is_valid = false;
+  if (mutation.type == MutationType::clear_range) {
+    is_valid = !previous_key_.has_value() && cleared_end_ <= mutation.key &&
+               mutation.key <= mutation.value;
+    cleared_end_ = mutation.value;
+  } else if (mutation.type == MutationType::set || mutation.type == MutationType::clear) {
+    is_valid = previous_key_ < mutation.key;
+    previous_key_ = mutation.key;
   }
-  return {};
+  if (is_valid) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "the mutation of type {} at key {} is out of order in an engine batch",
+                    static_cast<int>(mutation.type), escape_bytes(mutation.key));
 }
 
 uint64_t count_bytes_by_scan(Engine& engine, const KeyRange& range) {

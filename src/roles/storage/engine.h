@@ -55,8 +55,15 @@ class Engine {
   virtual std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) = 0;
 };
 
-// Checks the precondition of Engine::write().
-Status check_batch_order(const MutationList& batch);
+// Checks the precondition of Engine::write(), one mutation at a time.
+class BatchOrderChecker {
+ public:
+  Status check_next(const MutationView& mutation);
+
+ private:
+  BytesView cleared_end_;
+  std::optional<BytesView> previous_key_;
+};
 
 // Exact forms of Engine's estimates, at the cost of reading `range`. A read error ends them early.
 uint64_t count_bytes_by_scan(Engine& engine, const KeyRange& range);

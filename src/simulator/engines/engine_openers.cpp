@@ -14,7 +14,7 @@ namespace {
 class SeededEngine final : public Engine {
  public:
   // `environment` is null for the model engine.
-  SeededEngine(std::shared_ptr<Engine> engine, std::unique_ptr<RocksDbEnvironment> environment,
+  SeededEngine(std::shared_ptr<Engine> engine, std::shared_ptr<RocksDbEnvironment> environment,
                uint64_t seed)
       : environment_(std::move(environment)), engine_(std::move(engine)), random_(seed) {
     static constexpr std::array kMissProbabilities = {0.0, 0.05, 0.05, 0.3, 1.0};
@@ -70,7 +70,7 @@ class SeededEngine final : public Engine {
     return mode == ReadMode::memory_only && random_.draw_boolean(miss_probability_);
   }
 
-  std::unique_ptr<RocksDbEnvironment> environment_;
+  std::shared_ptr<RocksDbEnvironment> environment_;
   std::shared_ptr<Engine> engine_;
   Random random_;
   double miss_probability_ = 0;
@@ -94,9 +94,9 @@ EngineOpener make_simulated_rocksdb_opener(uint64_t seed) {
              FileSystem& file_system, EngineOptions options) -> Result<std::shared_ptr<Engine>> {
     // A large cache has shards, whose contents depend on RocksDB's unseeded session ids.
     options.block_cache_bytes = std::min(options.block_cache_bytes, 8 * kMebibyte);
-    auto environment = std::make_unique<RocksDbEnvironment>(file_system);
+    auto environment = std::make_shared<RocksDbEnvironment>(file_system);
     Result<std::shared_ptr<Engine>> engine =
-        open_rocksdb_engine_in(*environment, file_system, options);
+        open_rocksdb_engine_in(environment, file_system, options);
     CIRRUS_RETURN_IF_ERROR(engine);
     return std::make_shared<SeededEngine>(*std::move(engine), std::move(environment),
                                           seeds->draw_bits());

@@ -109,7 +109,8 @@ class ModelEngine final : public Engine {
   }
 
   Status write(const MutationList& batch) override {
-    CIRRUS_RETURN_IF_ERROR(check_batch_order(batch));
+    BatchOrderChecker order;
+    for (const MutationView& mutation : batch) CIRRUS_RETURN_IF_ERROR(order.check_next(mutation));
     const Result<JournalHead> head = append_batch(file_system_, directory_, head_, batch);
     CIRRUS_RETURN_IF_ERROR(head);
     head_ = *head;

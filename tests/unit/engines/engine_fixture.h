@@ -23,7 +23,7 @@ inline MutationList draw_batch(Random& random, uint64_t key_count, Rows& rows) {
     rows.erase(rows.lower_bound(make_key(begin)), rows.lower_bound(make_key(end)));
     begin = end + random.draw_below(key_count);
   }
-  const uint64_t max_stride = 1 + random.draw_below(20);
+  const uint64_t max_stride = random.draw_boolean(0.3) ? 1 : 1 + random.draw_below(20);
   const double clear_probability = random.draw_boolean(0.2) ? 0.99 : 0.2;
   for (uint64_t number = random.draw_below(key_count);
        number < key_count && !random.draw_boolean(0.005);

@@ -2,38 +2,105 @@
 
 #include <rocksdb/sst_file_writer.h>
 
+#include <span>
+
+#include "base/probe.h"
+#include "roles/storage/rocksdb/checked_scan.h"
 #include "roles/storage/rocksdb/conversions.h"
 
 namespace cirrus::rocksdb_engine {
+namespace {
+
+// A scan steps over each point tombstone, but seeks past a range tombstone. So a run of this many
+// cleared keys, such as the dequeued items of a queue, becomes a range.
+constexpr size_t kMinRangeKeyCount = 64;
+
+// Returns how many leading `keys` have no other row of `database` between them.
+Result<size_t> count_adjacent_keys(rocksdb::DB& database, std::span<const BytesView> keys) {
+  size_t passed_count = 0;
+  bool has_other_row = false;
+  CIRRUS_RETURN_IF_ERROR(scan_rows(database, {}, {keys.front(), keys.back()}, false,
+                                   ReadMode::blocking, [&](BytesView key, BytesView /*value*/) {
+                                     while (keys[passed_count] < key) ++passed_count;
+                                     has_other_row = keys[passed_count] != key;
+                                     return !has_other_row;
+                                   }));
+  return has_other_row ? passed_count : keys.size();
+}
 
 // All entries of an ingested file share one sequence number, and a range tombstone hides only
 // lower ones. So the file's own rows take precedence over its range tombstones.
-Result<bool> write_batch_file(const rocksdb::Options& options, const MutationList& batch,
-                              const std::string& path) {
+class BatchFileWriter {
+ public:
+  BatchFileWriter(rocksdb::DB& database, const rocksdb::Options& options)
+      : database_(database), table_(rocksdb::EnvOptions(options), options, nullptr, false) {}
+
+  Result<BatchFile> write(const MutationList& batch, const std::string& path) && {
+    CIRRUS_RETURN_IF_ERROR(to_status(table_.Open(path)));
+    BatchOrderChecker order;
+    for (const MutationView& mutation : batch) {
+      CIRRUS_RETURN_IF_ERROR(order.check_next(mutation));
+      CIRRUS_RETURN_IF_ERROR(add_mutation(mutation));
+    }
+    CIRRUS_RETURN_IF_ERROR(write_cleared_keys());
+    if (file_.has_entries) CIRRUS_RETURN_IF_ERROR(to_status(table_.Finish()));
+    return std::move(file_);
+  }
+
+ private:
+  Status add_mutation(const MutationView& mutation) {
+    if (mutation.type == MutationType::clear_range) {
+      return write_cleared_range({Bytes(mutation.key), Bytes(mutation.value)});
+    }
+    file_.has_entries = true;
+    if (mutation.type == MutationType::clear) {
+      cleared_keys_.push_back(mutation.key);
+      return {};
+    }
+    if (!cleared_keys_.empty()) CIRRUS_RETURN_IF_ERROR(write_cleared_keys());
+    return to_status(table_.Put(to_slice(mutation.key), to_slice(mutation.value)));
+  }
+
+  Status write_cleared_range(KeyRange range) {
+    if (range.is_empty()) return {};
+    file_.has_entries = true;
+    const KeyRange& cleared = file_.cleared_ranges.emplace_back(std::move(range));
+    return to_status(table_.DeleteRange(to_slice(cleared.begin), to_slice(cleared.end)));
+  }
+
+  Status write_cleared_keys() {
+    for (std::span<const BytesView> keys = cleared_keys_; !keys.empty();) {
+      const Result<size_t> adjacent_count =
+          keys.size() < kMinRangeKeyCount ? size_t{0} : count_adjacent_keys(database_, keys);
+      CIRRUS_RETURN_IF_ERROR(adjacent_count);
+      const auto run = keys.first(std::min(keys.size(), std::max(*adjacent_count, kMinRangeKeyCount)));
+      keys = keys.subspan(run.size());
+      if (*adjacent_count == run.size()) {
+        CIRRUS_PROBE("engine turns adjacent clears into a range tombstone");
+        CIRRUS_RETURN_IF_ERROR(write_cleared_range({Bytes(run.front()), get_key_after(run.back())}));
+        continue;
+      }
+      for (const BytesView key : run) CIRRUS_RETURN_IF_ERROR(to_status(table_.Delete(to_slice(key))));
+    }
+    cleared_keys_.clear();
+    return {};
+  }
+
+  rocksdb::DB& database_;
+  rocksdb::SstFileWriter table_;
+  std::vector<BytesView> cleared_keys_;  // Since the last `set`.
+  BatchFile file_;
+};
+
+}  // namespace
+
+Result<BatchFile> write_batch_file(rocksdb::DB& database, const rocksdb::Options& options,
+                                   const MutationList& batch, const std::string& path) {
   // After a crash, `path` may be a second link to a live table, which opening it would truncate.
-  if (options.env->FileExists(path).ok()) {
+  if (!options.env->FileExists(path).IsNotFound()) {
     CIRRUS_RETURN_IF_ERROR(to_status(options.env->DeleteFile(path)));
   }
-  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr, false);
-  CIRRUS_RETURN_IF_ERROR(to_status(writer.Open(path)));
-  bool has_entries = false;
-  for (const MutationView& mutation : batch) {
-    const rocksdb::Slice key = to_slice(mutation.key);
-    rocksdb::Status status;
-    if (mutation.type == MutationType::set) {
-      status = writer.Put(key, to_slice(mutation.value));
-    } else if (mutation.type == MutationType::clear) {
-      status = writer.Delete(key);
-    } else if (mutation.key < mutation.value) {
-      status = writer.DeleteRange(key, to_slice(mutation.value));
-    } else {
-      continue;
-    }
-    if (!status.ok()) return to_status(status).get_error();
-    has_entries = true;
-  }
-  if (has_entries) CIRRUS_RETURN_IF_ERROR(to_status(writer.Finish()));
-  return has_entries;
+  return BatchFileWriter(database, options).write(batch, path);
 }
 
 }  // namespace cirrus::rocksdb_engine

@@ -3,14 +3,21 @@
 #include <rocksdb/db.h>
 
 #include <string>
+#include <vector>
 
+#include "base/key_range.h"
 #include "protocol/mutation.h"
 
 namespace cirrus::rocksdb_engine {
 
-// Writes `batch` as a synced table file for ingestion, and returns whether it has any entry.
-// Requires: the batch is in the order of Engine::write().
-Result<bool> write_batch_file(const rocksdb::Options& options, const MutationList& batch,
-                              const std::string& path);
+struct BatchFile {
+  bool has_entries = false;
+  std::vector<KeyRange> cleared_ranges;  // One for each range tombstone.
+};
+
+// Writes `batch` as a synced table file for ingestion into `database`, which must not change
+// meanwhile. Fails with invalid_argument unless the batch is in the order of Engine::write().
+Result<BatchFile> write_batch_file(rocksdb::DB& database, const rocksdb::Options& options,
+                                   const MutationList& batch, const std::string& path);
 
 }  // namespace cirrus::rocksdb_engine

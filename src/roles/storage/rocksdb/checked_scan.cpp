@@ -6,9 +6,6 @@
 namespace cirrus::rocksdb_engine {
 namespace {
 
-// A memory_only scan gives up after this many consecutive tombstones, to spare the event loop.
-constexpr uint64_t kMaxSkippedEntryCount = 1000;
-
 // Cache misses minus insertions. Only its change during one call into RocksDB has a meaning.
 constinit thread_local uint64_t unloaded_block_count = 0;
 
@@ -36,15 +33,14 @@ std::shared_ptr<rocksdb::Statistics> make_block_load_statistics() {
   return std::make_shared<BlockLoadStatistics>();
 }
 
-Status scan_rows(rocksdb::DB& database, BytesView begin, BytesView end, bool is_reverse,
-                 ReadMode mode, RowVisitor visit) {
+Status scan_rows(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRangeView range,
+                 bool is_reverse, ReadMode mode, RowVisitor visit) {
+  const auto [begin, end] = range;
   if (begin >= end) return {};
   const rocksdb::Slice lower_bound = to_slice(begin);
   const rocksdb::Slice upper_bound = to_slice(end);
-  rocksdb::ReadOptions options = make_read_options(mode);
   options.iterate_lower_bound = &lower_bound;
   options.iterate_upper_bound = &upper_bound;
-  if (mode == ReadMode::memory_only) options.max_skippable_internal_keys = kMaxSkippedEntryCount;
 
   uint64_t expected_count = unloaded_block_count;
   const std::unique_ptr<rocksdb::Iterator> rows(database.NewIterator(options));

@@ -17,8 +17,8 @@ namespace cirrus::rocksdb_engine {
 // The database's options must have these statistics.
 std::shared_ptr<rocksdb::Statistics> make_block_load_statistics();
 
-// Implements Engine::scan().
-Status scan_rows(rocksdb::DB& database, BytesView begin, BytesView end, bool is_reverse,
-                 ReadMode mode, RowVisitor visit);
+// Implements Engine::scan(). `options` are those for `mode`.
+Status scan_rows(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRangeView range,
+                 bool is_reverse, ReadMode mode, RowVisitor visit);
 
 }  // namespace cirrus::rocksdb_engine

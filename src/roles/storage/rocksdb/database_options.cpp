@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "roles/storage/rocksdb/checked_scan.h"
+#include "roles/storage/rocksdb/compaction_policy.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
@@ -24,35 +25,66 @@ class DiscardingLogger final : public rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-rocksdb::BlockBasedTableOptions make_table_options(const EngineOptions& options) {
+rocksdb::BlockBasedTableOptions make_table_format() {
   rocksdb::BlockBasedTableOptions table;
+  table.block_size = 8 * kKibibyte;
+  table.block_restart_interval = 4;
+  table.checksum = rocksdb::kXXH3;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  return table;
+}
+
+// Below level 0, indexes and filters are partitioned and cached, so that memory does not grow with
+// the data. Those of level 0 are whole and pinned, because every read consults them all.
+rocksdb::BlockBasedTableOptions make_table_options(const EngineOptions& options) {
+  rocksdb::BlockBasedTableOptions table = make_table_format();
   const int shard_bits = options.block_cache_bytes >= 8 * kMinCacheShardBytes ? 3 : 0;
   table.block_cache = rocksdb::NewLRUCache(options.block_cache_bytes, shard_bits, false, 0.5,
                                            nullptr, false, rocksdb::kDontChargeCacheMetadata);
-  table.checksum = rocksdb::kXXH3;
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-
-  // Indexes and filters are partitioned and cached, so memory does not grow with the data.
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.cache_index_and_filter_blocks = true;
   table.pin_top_level_index_and_filter = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
   return table;
+}
+
+rocksdb::Options make_file_options(rocksdb::Env& environment) {
+  rocksdb::Options files;
+  files.env = &environment;
+  files.db_host_id.clear();
+  files.allow_fallocate = false;
+  files.compression = rocksdb::kNoCompression;
+  // Buffers of this size stay in the CPU's cache.
+  files.writable_file_max_buffer_size = 256 * kKibibyte;
+  files.compaction_readahead_size = 256 * kKibibyte;
+  // Writeback in small steps keeps a log's syncs on the same disk short.
+  files.bytes_per_sync = 1 * kMebibyte;
+  return files;
 }
 
 }  // namespace
 
+size_t get_batch_bytes(const EngineOptions& options) {
+  return std::max(options.write_buffer_bytes, kMinBatchBytes);
+}
+
+rocksdb::Options make_batch_file_options(rocksdb::Env& environment) {
+  rocksdb::Options files = make_file_options(environment);
+  rocksdb::BlockBasedTableOptions table = make_table_format();
+  table.no_block_cache = true;
+  files.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return files;
+}
+
 rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOptions& options) {
-  rocksdb::Options database;
-  database.env = &environment;
+  rocksdb::Options database = make_file_options(environment);
   database.create_if_missing = options.create_if_missing;
   database.info_log = std::make_shared<DiscardingLogger>();
   database.statistics = make_block_load_statistics();
-  database.db_host_id.clear();
   database.stats_dump_period_sec = 0;
   database.stats_persist_period_sec = 0;
   database.max_manifest_file_size = 16 * kMebibyte;
-  database.allow_fallocate = false;
 
   // With every table open, a read that is limited to the block cache never opens a file. Closing
   // an iterator on the event loop must not delete one either.
@@ -63,22 +95,21 @@ rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOp
   // A failed write ends the process, so RocksDB must not retry it.
   database.max_bgerror_resume_count = 0;
 
-  // Writeback in small steps keeps a log's syncs on the same disk short.
-  database.bytes_per_sync = 1 * kMebibyte;
-  database.compaction_readahead_size = 1 * kMebibyte;
-  database.max_background_jobs = 3;
+  // Batches are ingested as files, so the memtable stays empty. Its size still decides up to which
+  // size a level-0 file has its index pinned.
+  const size_t batch_bytes = get_batch_bytes(options);
+  database.write_buffer_size = 4 * batch_bytes;
 
-  // Batches are ingested as files, so the memtable stays empty.
-  database.write_buffer_size = 64 * kKibibyte;
-
-  const size_t batch_bytes = std::max(options.write_buffer_bytes, kMinBatchBytes);
+  // CompactionControl adapts the trigger and the compression, and throttles writes.
+  database.level0_file_num_compaction_trigger = kMaxLevel0Trigger;
+  database.level0_slowdown_writes_trigger = 4 * kMaxLevel0Trigger;
+  database.level0_stop_writes_trigger = 4 * kMaxLevel0Trigger;
   database.level_compaction_dynamic_level_bytes = true;
-  database.level0_file_num_compaction_trigger = 4;
-  database.max_bytes_for_level_base = 16 * batch_bytes;
+  database.max_bytes_for_level_base = 3 * kMaxLevel0Trigger * batch_bytes;
   database.target_file_size_base = 2 * batch_bytes;
+  database.max_compaction_bytes = 2 * database.max_bytes_for_level_base;
+  database.max_background_jobs = 3;
   database.ttl = 0;
-  database.compression = rocksdb::kNoCompression;
-  database.bottommost_compression = rocksdb::kLZ4Compression;
   database.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
   return database;
 }

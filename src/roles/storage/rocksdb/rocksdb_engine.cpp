@@ -7,10 +7,11 @@
 #include <filesystem>
 #include <mutex>
 
-#include "base/probe.h"
 #include "roles/storage/rocksdb/batch_file.h"
 #include "roles/storage/rocksdb/checked_scan.h"
+#include "roles/storage/rocksdb/compaction_control.h"
 #include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/page_cache_reads.h"
 #include "roles/storage/rocksdb/database_options.h"
 #include "roles/storage/rocksdb/range_sizes.h"
 
@@ -21,22 +22,31 @@ namespace {
 // Below this many file bytes, block boundaries distort an estimate, so the range is read instead.
 constexpr uint64_t kMaxScannedFileBytes = 64 * kKibibyte;
 
-// RocksDB does not throttle ingestion. Each level-0 file slows every scan.
-constexpr int kMaxLevel0FileCount = 24;
-constexpr int kCompactionPollMicroseconds = 10'000;
+// A memory_only scan gives up after this many consecutive tombstones, to spare the event loop.
+constexpr uint64_t kMaxSkippedEntryCount = 1000;
+
+// A scan seeks in each level-0 file, which costs as much as this many checks of a filter.
+constexpr uint64_t kReadCountPerScan = 4;
 
 class RocksDbEngine final : public Engine {
  public:
-  RocksDbEngine(std::unique_ptr<rocksdb::DB> database, rocksdb::Options options,
-                std::string root_path)
-      : options_(std::move(options)),
+  RocksDbEngine(std::shared_ptr<rocksdb::Env> environment, std::unique_ptr<rocksdb::DB> database,
+                rocksdb::ReadOptions memory_read_options, std::string root_path,
+                const EngineOptions& options)
+      : environment_(std::move(environment)),
         database_(std::move(database)),
+        memory_read_options_(std::move(memory_read_options)),
+        batch_file_options_(make_batch_file_options(*environment_)),
         root_path_(std::move(root_path)),
-        compression_ratio_(compute_compression_ratio(*database_)) {}
+        compactions_(*database_, get_batch_bytes(options)),
+        compression_ratio_(compute_compression_ratio(*database_)) {
+    memory_read_options_.max_skippable_internal_keys = kMaxSkippedEntryCount;
+  }
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
+    read_count_.fetch_add(1, std::memory_order_relaxed);
     Bytes value;
-    const rocksdb::Status status = database_->Get(make_read_options(mode), to_slice(key), &value);
+    const rocksdb::Status status = database_->Get(get_read_options(mode), to_slice(key), &value);
     if (status.ok()) return std::move(value);
     if (status.IsNotFound()) return std::nullopt;
     return to_status(status).get_error();
@@ -44,24 +54,24 @@ class RocksDbEngine final : public Engine {
 
   Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
               RowVisitor visit) override {
-    return scan_rows(*database_, begin, end, is_reverse, mode, visit);
+    read_count_.fetch_add(kReadCountPerScan, std::memory_order_relaxed);
+    return scan_rows(*database_, get_read_options(mode), {begin, end}, is_reverse, mode, visit);
   }
 
   Status write(const MutationList& batch) override {
-    CIRRUS_RETURN_IF_ERROR(check_batch_order(batch));
     const std::scoped_lock lock(write_mutex_);
-    wait_for_compaction();
     const std::string path = database_->GetName() + "/batch.ingest";
-    const Result<bool> has_entries = write_batch_file(options_, batch, path);
-    CIRRUS_RETURN_IF_ERROR(has_entries);
-    if (!*has_entries) return {};
+    const Result<BatchFile> file = write_batch_file(*database_, batch_file_options_, batch, path);
+    CIRRUS_RETURN_IF_ERROR(file);
+    if (!file->has_entries) return {};
 
+    CIRRUS_RETURN_IF_ERROR(compactions_.prepare_batch(read_count_.exchange(0)));
     rocksdb::IngestExternalFileOptions ingestion;
     ingestion.move_files = true;
     ingestion.write_global_seqno = false;
     CIRRUS_RETURN_IF_ERROR(to_status(database_->IngestExternalFile({path}, ingestion)));
     compression_ratio_ = compute_compression_ratio(*database_);
-    return {};
+    return compactions_.reclaim_cleared_ranges(file->cleared_ranges);
   }
 
   Status create_checkpoint(const std::string& directory) override {
@@ -69,10 +79,11 @@ class RocksDbEngine final : public Engine {
     CIRRUS_RETURN_IF_ERROR(to_status(rocksdb::Checkpoint::Create(database_.get(), &created)));
     const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
     const std::string path = root_path_ + "/" + directory;
-    if (options_.env->FileExists(path).ok()) {
+    if (environment_->FileExists(path).ok()) {
       return make_error(ErrorCode::invalid_argument, "checkpoint directory {} exists", path);
     }
-    return to_status(checkpoint->CreateCheckpoint(path));
+    constexpr uint64_t kNeverFlush = std::numeric_limits<uint64_t>::max();
+    return to_status(checkpoint->CreateCheckpoint(path, kNeverFlush));
   }
 
   Status verify() override {
@@ -96,51 +107,60 @@ class RocksDbEngine final : public Engine {
   }
 
  private:
-  // After a failed compaction it returns, and the ingestion reports that error.
-  void wait_for_compaction() {
-    while (true) {
-      std::string file_count;
-      uint64_t error_count = 0;
-      database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count);
-      database_->GetIntProperty(rocksdb::DB::Properties::kBackgroundErrors, &error_count);
-      if (std::stoi(file_count) < kMaxLevel0FileCount || error_count > 0) return;
-      CIRRUS_PROBE("engine write waits for compaction");
-      options_.env->SleepForMicroseconds(kCompactionPollMicroseconds);
-    }
+  const rocksdb::ReadOptions& get_read_options(ReadMode mode) const {
+    return mode == ReadMode::memory_only ? memory_read_options_ : blocking_read_options_;
   }
 
-  rocksdb::Options options_;
+  std::shared_ptr<rocksdb::Env> environment_;
   std::unique_ptr<rocksdb::DB> database_;
+  rocksdb::ReadOptions memory_read_options_;
+  rocksdb::ReadOptions blocking_read_options_;
+  rocksdb::Options batch_file_options_;
   std::string root_path_;
+
   std::mutex write_mutex_;
+  CompactionControl compactions_;
+  std::atomic<uint64_t> read_count_ = 0;
   std::atomic<double> compression_ratio_;
 };
+
+Result<std::shared_ptr<Engine>> open_engine(std::shared_ptr<rocksdb::Env> environment,
+                                            const rocksdb::ReadOptions& memory_read_options,
+                                            FileSystem& file_system, const EngineOptions& options) {
+  const std::string path = file_system.get_root_path() + "/" + options.directory;
+  if (options.create_if_missing) {
+    CIRRUS_RETURN_IF_ERROR(file_system.create_directory(options.directory));
+    CIRRUS_RETURN_IF_ERROR(
+        file_system.sync_directory(std::filesystem::path(options.directory).parent_path()));
+  } else if (environment->FileExists(path + "/CURRENT").IsNotFound()) {
+    return make_error(ErrorCode::data_corrupt, "directory {} holds no RocksDB database", path);
+  }
+  rocksdb::DB* database = nullptr;
+  CIRRUS_RETURN_IF_ERROR(
+      to_status(rocksdb::DB::Open(make_database_options(*environment, options), path, &database)));
+  return std::make_shared<RocksDbEngine>(std::move(environment),
+                                         std::unique_ptr<rocksdb::DB>(database),
+                                         memory_read_options, file_system.get_root_path(), options);
+}
 
 }  // namespace
 }  // namespace rocksdb_engine
 
 Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
                                                     const EngineOptions& options) {
-  return open_rocksdb_engine_in(*rocksdb::Env::Default(), file_system, options);
+  rocksdb::ReadOptions page_cache_reads;
+  page_cache_reads.io_timeout = std::chrono::microseconds(1);
+  return rocksdb_engine::open_engine(rocksdb_engine::make_page_cache_environment(),
+                                     page_cache_reads, file_system, options);
 }
 
-Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(rocksdb::Env& environment,
+Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::Env> environment,
                                                        FileSystem& file_system,
                                                        const EngineOptions& options) {
-  using namespace rocksdb_engine;
-  const std::string path = file_system.get_root_path() + "/" + options.directory;
-  if (options.create_if_missing) {
-    CIRRUS_RETURN_IF_ERROR(file_system.create_directory(options.directory));
-    CIRRUS_RETURN_IF_ERROR(
-        file_system.sync_directory(std::filesystem::path(options.directory).parent_path()));
-  } else if (environment.FileExists(path + "/CURRENT").IsNotFound()) {
-    return make_error(ErrorCode::data_corrupt, "directory {} holds no RocksDB database", path);
-  }
-  rocksdb::Options database_options = make_database_options(environment, options);
-  rocksdb::DB* database = nullptr;
-  CIRRUS_RETURN_IF_ERROR(to_status(rocksdb::DB::Open(database_options, path, &database)));
-  return std::make_shared<RocksDbEngine>(std::unique_ptr<rocksdb::DB>(database),
-                                         std::move(database_options), file_system.get_root_path());
+  rocksdb::ReadOptions block_cache_reads;
+  block_cache_reads.read_tier = rocksdb::kBlockCacheTier;
+  return rocksdb_engine::open_engine(std::move(environment), block_cache_reads, file_system,
+                                     options);
 }
 
 }  // namespace cirrus

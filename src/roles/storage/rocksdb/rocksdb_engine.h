@@ -12,8 +12,9 @@ namespace cirrus {
 Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
                                                     const EngineOptions& options);
 
-// Takes files, time and background threads from `environment`, which must outlive the engine.
-Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(rocksdb::Env& environment,
+// Takes files, time and background threads from `environment`. Its memory_only reads use the block
+// cache alone, not the page cache.
+Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::Env> environment,
                                                        FileSystem& file_system,
                                                        const EngineOptions& options);
 

@@ -1,0 +1,187 @@
+// The CPU cost of the RocksDB engine on rows like those of tenant-mix. The CPU column covers all
+// threads, so it includes compaction. The files go to TMPDIR.
+
+#include <benchmark/benchmark.h>
+
+#include <algorithm>
+#include <cmath>
+#include <thread>
+
+#include "../tests/support/temporary_directory.h"
+#include "base/random.h"
+#include "protocol/key_space.h"
+#include "roles/storage/rocksdb/rocksdb_engine.h"
+#include "runtime/real/posix_file_system.h"
+
+namespace cirrus {
+namespace {
+
+constexpr uint64_t kRowCount = 2'000'000;
+constexpr uint64_t kRowsPerTenant = 500;
+constexpr uint64_t kBatchRowCount = 125'000;
+
+Bytes make_row_key(uint64_t number) {
+  return make_absolute_key((number / kRowsPerTenant) << 52, "session/" + encode_big_endian(number));
+}
+
+Duration read_process_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// Returns once the background threads are idle.
+void wait_for_compaction() {
+  for (int idle_count = 0; idle_count < 5;) {
+    const Duration cpu_time = read_process_cpu_time();
+    std::this_thread::sleep_for(20ms);
+    idle_count = read_process_cpu_time() - cpu_time < 500us ? idle_count + 1 : 0;
+  }
+}
+
+uint64_t get_directory_bytes(const std::string& path) {
+  uint64_t byte_count = 0;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(path)) {
+    if (entry.is_regular_file()) byte_count += entry.file_size();
+  }
+  return byte_count;
+}
+
+// An engine with the sizes of a storage node that has 1 GiB of memory.
+class Database {
+ public:
+  explicit Database(uint64_t row_count) {
+    for (uint64_t first = 0; first < row_count; first += kBatchRowCount) {
+      MutationList batch;
+      for (uint64_t number = first; number < std::min(row_count, first + kBatchRowCount); ++number) {
+        batch.push_back({MutationType::set, make_row_key(number), draw_value()});
+      }
+      loaded_bytes += batch.get_byte_size();
+      write_batch(batch);
+    }
+    wait_for_compaction();
+  }
+
+  // Incompressible, 50 to 2,000 bytes, with a median of 230.
+  BytesView draw_value() {
+    const double deviate = random.draw_fraction() + random.draw_fraction() - 1;
+    const auto size = static_cast<size_t>(std::clamp(230 * std::exp(2.2 * deviate), 50.0, 2000.0));
+    return BytesView(noise_).substr(random.draw_below(noise_.size() - size), size);
+  }
+
+  MutationList draw_batch() {
+    MutationList batch;
+    constexpr uint64_t kStride = kRowCount / kBatchRowCount;
+    for (uint64_t first = 0; first < kRowCount; first += kStride) {
+      const Bytes key = make_row_key(first + random.draw_below(kStride));
+      batch.push_back({MutationType::set, key, draw_value()});
+    }
+    return batch;
+  }
+
+  // Like a storage node, it adds a version marker above all rows.
+  void write_batch(MutationList& batch) {
+    batch.push_back({MutationType::set, kAbsoluteKeyEnd, "marker"});
+    const Status status = engine->write(batch);
+    CIRRUS_ASSERT(status.is_ok(), "{}", status.get_error().to_string());
+  }
+
+  Random random{1};
+  TemporaryDirectory directory;
+  PosixFileSystem file_system{directory.get_path()};
+  std::shared_ptr<Engine> engine =
+      *open_rocksdb_engine(file_system, {"engine", true, 100 * kMebibyte, 50 * kMebibyte});
+  uint64_t loaded_bytes = 0;
+
+ private:
+  Bytes noise_ = Random(2).draw_bytes(16 * kMebibyte);
+};
+
+// The reads run on the state that the writes leave.
+Database& get_shared_database() {
+  static Database database(kRowCount);
+  return database;
+}
+
+void write_uniform_rows(benchmark::State& state) {
+  Database& database = get_shared_database();
+  uint64_t max_file_bytes = 0;
+  for (auto iteration : state) {
+    state.PauseTiming();
+    MutationList batch = database.draw_batch();
+    state.ResumeTiming();
+    database.write_batch(batch);
+    wait_for_compaction();
+    max_file_bytes = std::max(max_file_bytes, get_directory_bytes(database.directory.get_path()));
+  }
+  state.counters["cpu_per_row"] = {kBatchRowCount, benchmark::Counter::kIsIterationInvariantRate |
+                                                       benchmark::Counter::kInvert};
+  state.counters["max_file_bytes_per_byte"] = 1.0 * max_file_bytes / database.loaded_bytes;
+}
+
+// Reads as a storage node does: from memory if possible. The argument is the count of rows read.
+template <typename Read>
+void run_reads(benchmark::State& state, Read read) {
+  Database& database = get_shared_database();
+  uint64_t blocked_count = 0;
+  for (auto iteration : state) {
+    const uint64_t number = database.random.draw_below(state.range(0));
+    if (read(*database.engine, number, ReadMode::memory_only)) continue;
+    ++blocked_count;
+    CIRRUS_ASSERT(read(*database.engine, number, ReadMode::blocking));
+  }
+  state.counters["would_block_share"] = {1.0 * blocked_count, benchmark::Counter::kAvgIterations};
+}
+
+void get_row(benchmark::State& state) {
+  run_reads(state, [](Engine& engine, uint64_t number, ReadMode mode) {
+    const Result<std::optional<Bytes>> value = engine.get(make_row_key(number), mode);
+    return value.is_ok() && value->has_value();
+  });
+}
+
+bool scan_rows(Engine& engine, uint64_t number, int row_count, ReadMode mode) {
+  const Status status = engine.scan(make_row_key(number), kAbsoluteKeyEnd, false, mode,
+                                    [&](BytesView, BytesView) { return --row_count > 0; });
+  return status.is_ok();
+}
+
+void scan_twelve_rows(benchmark::State& state) {
+  run_reads(state, [](Engine& engine, uint64_t number, ReadMode mode) {
+    return scan_rows(engine, number, 12, mode);
+  });
+}
+
+// The argument is the count of dequeued items. Each batch dequeues the previous one's items, with
+// one `clear` each.
+void read_queue_head(benchmark::State& state) {
+  Database database(0);
+  const uint64_t dequeue_count = state.range(0);
+  const uint64_t step = std::min<uint64_t>(dequeue_count, 100'000);
+  for (uint64_t head = 0; head <= dequeue_count; head += step) {
+    MutationList batch;
+    for (uint64_t number = head - std::min(head, step); number < head + step; ++number) {
+      const bool is_dequeued = number < head;
+      batch.push_back({is_dequeued ? MutationType::clear : MutationType::set,
+                       encode_big_endian(number), is_dequeued ? "" : "item"});
+    }
+    database.write_batch(batch);
+  }
+  wait_for_compaction();
+  for (auto iteration : state) {
+    const Status status = database.engine->scan(
+        "", kAbsoluteKeyEnd, false, ReadMode::blocking, [&](BytesView key, BytesView) {
+          CIRRUS_ASSERT(decode_big_endian(key) == dequeue_count);
+          return false;
+        });
+    CIRRUS_ASSERT(status.is_ok());
+  }
+}
+
+BENCHMARK(write_uniform_rows)->MeasureProcessCPUTime()->Iterations(64);
+BENCHMARK(get_row)->Arg(50'000)->Arg(kRowCount)->MinTime(1);
+BENCHMARK(scan_twelve_rows)->Arg(50'000)->Arg(kRowCount)->MinTime(1);
+BENCHMARK(read_queue_head)->Arg(1000)->Arg(10'000'000)->Iterations(1000);
+
+}  // namespace
+}  // namespace cirrus

@@ -1,0 +1,113 @@
+#include "roles/storage/rocksdb/compaction_control.h"
+
+#include <rocksdb/experimental.h>
+
+#include "base/probe.h"
+#include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/range_sizes.h"
+
+namespace cirrus::rocksdb_engine {
+namespace {
+
+// RocksDB does not throttle ingestion, and each level-0 file slows every read.
+constexpr size_t kMaxLevel0FileCount = 2 * kMaxLevel0Trigger;
+constexpr int kCompactionPollMicroseconds = 10'000;
+
+// A smaller database is not worth the CPU time of compression.
+constexpr uint64_t kMinCompressedBatchCount = 40;
+
+// Bounds the work for a batch with very many cleared ranges; it samples them evenly.
+constexpr size_t kMaxMeasuredRangeCount = 256;
+constexpr uint64_t kReclaimedFractionDivisor = 8;
+
+}  // namespace
+
+TreeShape CompactionControl::read_shape() const {
+  rocksdb::ColumnFamilyMetaData metadata;
+  database_.GetColumnFamilyMetaData(&metadata);
+  TreeShape shape;
+  for (const rocksdb::SstFileMetaData& file : metadata.levels.front().files) {
+    shape.level0_files.push_back({file.name, file.size, file.num_deletions, file.being_compacted});
+  }
+  for (const rocksdb::LevelMetaData& level : metadata.levels) {
+    if (level.level == 0) continue;
+    if (shape.lower_level_bytes == 0) {
+      for (const auto& file : level.files) shape.base_level_entry_count += file.num_entries;
+    }
+    shape.lower_level_bytes += level.size;
+  }
+  return shape;
+}
+
+bool CompactionControl::has_background_error() const {
+  uint64_t error_count = 0;
+  database_.GetIntProperty(rocksdb::DB::Properties::kBackgroundErrors, &error_count);
+  return error_count > 0;
+}
+
+// After a failed compaction, the ingestion that follows reports the error.
+Status CompactionControl::prepare_batch(uint64_t read_count) {
+  TreeShape shape = read_shape();
+  for (; shape.level0_files.size() >= kMaxLevel0FileCount; shape = read_shape()) {
+    if (has_background_error()) return {};
+    CIRRUS_PROBE("engine write waits for compaction");
+    database_.GetEnv()->SleepForMicroseconds(kCompactionPollMicroseconds);
+  }
+  if (const auto names = select_small_files(shape, batch_bytes_); !names.empty()) {
+    rocksdb::CompactionOptions options;
+    options.compression = rocksdb::kNoCompression;
+    const rocksdb::Status status = database_.CompactFiles(options, names, 0);
+    // A background compaction may have taken the files meanwhile.
+    if (!status.IsAborted() && !status.IsInvalidArgument()) {
+      CIRRUS_RETURN_IF_ERROR(to_status(status));
+    }
+  }
+  return adapt_options(shape, read_count);
+}
+
+Status CompactionControl::adapt_options(const TreeShape& shape, uint64_t read_count) {
+  const int trigger = choose_level0_trigger(shape, batch_bytes_, read_count);
+  const bool should_compress = shape.lower_level_bytes >= kMinCompressedBatchCount * batch_bytes_;
+  if (trigger == level0_trigger_ && should_compress == is_compressing_) return {};
+  level0_trigger_ = trigger;
+  is_compressing_ = should_compress;
+  return to_status(database_.SetOptions(
+      {{"level0_file_num_compaction_trigger", std::to_string(trigger)},
+       {"bottommost_compression", should_compress ? "kLZ4Compression" : "kNoCompression"}}));
+}
+
+// RocksDB 7.8 ignores the bytes that a range tombstone covers when it schedules compactions. Each
+// suggestion moves the tombstone down by one level at least.
+Status CompactionControl::reclaim_cleared_ranges(const std::vector<KeyRange>& cleared_ranges) {
+  std::vector<Reclamation> candidates;
+  uint64_t cleared_bytes = 0;
+  const size_t stride = cleared_ranges.size() / kMaxMeasuredRangeCount + 1;
+  for (size_t index = 0; index < cleared_ranges.size(); index += stride) {
+    const KeyRange& range = cleared_ranges[index];
+    const uint64_t file_bytes = get_file_bytes(database_, range.begin, range.end);
+    candidates.push_back({range, file_bytes, database_.NumberLevels()});
+    cleared_bytes += file_bytes * stride;
+  }
+  uint64_t total_bytes = 0;
+  database_.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &total_bytes);
+  if (cleared_bytes >= std::min(batch_bytes_, total_bytes / kReclaimedFractionDivisor)) {
+    reclamations_.insert(reclamations_.end(), candidates.begin(), candidates.end());
+  }
+
+  std::erase_if(reclamations_, [this](const Reclamation& reclamation) {
+    const auto& [begin, end] = reclamation.range;
+    return reclamation.remaining_attempt_count == 0 ||
+           get_file_bytes(database_, begin, end) <=
+               reclamation.initial_file_bytes / kReclaimedFractionDivisor;
+  });
+  for (Reclamation& reclamation : reclamations_) {
+    --reclamation.remaining_attempt_count;
+    const rocksdb::Slice begin = to_slice(reclamation.range.begin);
+    const rocksdb::Slice end = to_slice(reclamation.range.end);
+    CIRRUS_RETURN_IF_ERROR(
+        to_status(rocksdb::experimental::SuggestCompactRange(&database_, &begin, &end)));
+  }
+  return {};
+}
+
+}  // namespace cirrus::rocksdb_engine

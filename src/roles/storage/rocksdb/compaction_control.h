@@ -1,0 +1,43 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <vector>
+
+#include "roles/storage/engine.h"
+#include "roles/storage/rocksdb/compaction_policy.h"
+
+namespace cirrus::rocksdb_engine {
+
+// Steers a database's compactions from the thread that writes its batches.
+class CompactionControl {
+ public:
+  CompactionControl(rocksdb::DB& database, uint64_t batch_bytes)
+      : database_(database), batch_bytes_(batch_bytes) {}
+
+  // Waits while level 0 is too large, merges its small files, and adapts the options.
+  // `read_count` counts the reads since the previous call.
+  Status prepare_batch(uint64_t read_count);
+
+  // Starts to reclaim the space of large cleared ranges. Call it after a batch is ingested.
+  Status reclaim_cleared_ranges(const std::vector<KeyRange>& cleared_ranges);
+
+ private:
+  struct Reclamation {
+    KeyRange range;
+    uint64_t initial_file_bytes = 0;
+    int remaining_attempt_count = 0;
+  };
+
+  TreeShape read_shape() const;
+  bool has_background_error() const;
+  Status adapt_options(const TreeShape& shape, uint64_t read_count);
+
+  rocksdb::DB& database_;
+  uint64_t batch_bytes_;
+  int level0_trigger_ = kMaxLevel0Trigger;
+  bool is_compressing_ = false;
+  std::vector<Reclamation> reclamations_;
+};
+
+}  // namespace cirrus::rocksdb_engine

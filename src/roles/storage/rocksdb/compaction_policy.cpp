@@ -1,0 +1,51 @@
+#include "roles/storage/rocksdb/compaction_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace cirrus::rocksdb_engine {
+namespace {
+
+// At most two small files exist, and they alone must not start a compaction.
+constexpr int kMinLevel0Trigger = 3;
+constexpr uint64_t kSmallFilesPerBatch = 4;
+
+// Level 0 may hold this many bytes for each byte below it. Size estimates count its overwritten
+// rows too, so this also bounds their error.
+constexpr uint64_t kMaxLevel0SizeRatio = 2;
+
+// Compacting one entry takes about as long as checking this many more files in a read.
+constexpr double kFileChecksPerCompactedEntry = 2;
+
+}  // namespace
+
+std::vector<std::string> select_small_files(const TreeShape& shape, uint64_t batch_bytes) {
+  std::vector<std::string> names;
+  for (const TableFile& file : shape.level0_files) {
+    if (file.is_being_compacted || file.byte_count >= batch_bytes / kSmallFilesPerBatch) break;
+    names.push_back(file.name);
+  }
+  if (names.size() < 2) names.clear();
+  return names;
+}
+
+int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t read_count) {
+  uint64_t level0_bytes = batch_bytes;
+  uint64_t deletion_count = 0;
+  for (const TableFile& file : shape.level0_files) {
+    level0_bytes += file.byte_count;
+    deletion_count += file.deletion_count;
+  }
+  // Tombstones are small, but slow down scans and keep dead rows on disk.
+  const bool is_mostly_deleted = 2 * deletion_count > shape.base_level_entry_count;
+  if (is_mostly_deleted || level0_bytes > kMaxLevel0SizeRatio * shape.lower_level_bytes) {
+    return kMinLevel0Trigger;
+  }
+  // For each interval, a trigger of T costs compaction_cost / T and read_count * T / 2.
+  const double compaction_cost =
+      kFileChecksPerCompactedEntry * static_cast<double>(shape.base_level_entry_count);
+  const double best_trigger = std::sqrt(2 * compaction_cost / static_cast<double>(read_count + 1));
+  return static_cast<int>(std::clamp<double>(best_trigger, kMinLevel0Trigger, kMaxLevel0Trigger));
+}
+
+}  // namespace cirrus::rocksdb_engine

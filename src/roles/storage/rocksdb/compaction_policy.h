@@ -1,0 +1,38 @@
+#pragma once
+
+// Decisions that RocksDB's leveled compaction gets wrong for ingested batches, whose sizes range
+// from one row to many megabytes. journal/rocksdb-write-path.md has the measurements.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace cirrus::rocksdb_engine {
+
+inline constexpr int kMaxLevel0Trigger = 16;
+
+struct TableFile {
+  std::string name;
+  uint64_t byte_count = 0;
+  uint64_t deletion_count = 0;
+  bool is_being_compacted = false;
+};
+
+struct TreeShape {
+  std::vector<TableFile> level0_files;  // Newest first.
+  // Of the level into which level 0 compacts.
+  uint64_t base_level_entry_count = 0;
+  // Of all levels below level 0.
+  uint64_t lower_level_bytes = 0;
+};
+
+// Returns the newest files if they are small enough to be merged within level 0. Otherwise light
+// traffic would rewrite the base level after every few batches.
+std::vector<std::string> select_small_files(const TreeShape& shape, uint64_t batch_bytes);
+
+// Returns the count of level-0 files at which they should be compacted. A high count saves
+// rewrites of the base level, and costs space and read time. `read_count` is that of one batch
+// interval.
+int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t read_count);
+
+}  // namespace cirrus::rocksdb_engine

@@ -1,0 +1,74 @@
+#include "roles/storage/rocksdb/page_cache_reads.h"
+
+#include <fcntl.h>
+#include <rocksdb/file_system.h>
+#include <sys/uio.h>
+
+#include "runtime/real/file_descriptor.h"
+
+namespace cirrus::rocksdb_engine {
+namespace {
+
+rocksdb::IOStatus make_io_error(const std::string& path) {
+  return errno == ENOENT ? rocksdb::IOStatus::PathNotFound(path)
+                         : rocksdb::IOStatus::IOError(path, describe_errno(errno));
+}
+
+class TableInput final : public rocksdb::FSRandomAccessFile {
+ public:
+  TableInput(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
+                         rocksdb::Slice* result, char* buffer,
+                         rocksdb::IODebugContext* /*debug_context*/) const override {
+    const int flags = options.timeout.count() == 0 ? 0 : RWF_NOWAIT;
+    size_t filled = 0;
+    *result = {};
+    while (filled < size) {
+      const iovec span{buffer + filled, size - filled};
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(preadv2(descriptor_.get(), &span, 1, offset + filled, flags));
+      // Some kernels return 0 for an uncached page, and some file systems refuse the flag.
+      if (count <= 0 && flags != 0) return rocksdb::IOStatus::TimedOut();
+      if (count < 0) return make_io_error(path_);
+      if (count == 0) break;
+      filled += count;
+    }
+    *result = {buffer, filled};
+    return {};
+  }
+
+  void Hint(AccessPattern pattern) override {
+    if (pattern == kRandom) posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+class PageCacheFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  PageCacheFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  const char* Name() const override { return "PageCacheFileSystem"; }
+
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
+                                        const rocksdb::FileOptions& /*options*/,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
+                                        rocksdb::IODebugContext* /*debug_context*/) override {
+    FileDescriptor descriptor(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+    if (!descriptor.is_valid()) return make_io_error(path);
+    *result = std::make_unique<TableInput>(std::move(descriptor), path);
+    return {};
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<rocksdb::Env> make_page_cache_environment() {
+  return rocksdb::NewCompositeEnv(std::make_shared<PageCacheFileSystem>());
+}
+
+}  // namespace cirrus::rocksdb_engine

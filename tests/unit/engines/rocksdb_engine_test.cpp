@@ -1,0 +1,150 @@
+#include "roles/storage/rocksdb/rocksdb_engine.h"
+
+#include <fcntl.h>
+
+#include "roles/storage/rocksdb/compaction_policy.h"
+#include "runtime/real/posix_file_system.h"
+#include "simulator/engines/rocksdb_environment.h"
+#include "support/temporary_directory.h"
+#include "unit/engines/engine_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// Runs all compactions after each batch.
+class RocksDbCompaction : public testing::Test {
+ protected:
+  void write_rows(uint64_t first, uint64_t count, uint64_t stride, MutationType type) {
+    MutationList batch;
+    for (uint64_t index = 0; index < count; ++index) {
+      const Bytes value = random_.draw_bytes(type == MutationType::set ? 100 : 0);
+      batch.push_back({type, make_key(first + index * stride), value});
+    }
+    write_batch(std::move(batch));
+  }
+
+  void write_batch(MutationList batch) {
+    batch.push_back({MutationType::set, "marker", "value"});
+    ASSERT_TRUE(engine_->write(batch).is_ok());
+    environment_->run_background_jobs();
+  }
+
+  void load_rows() {
+    for (uint64_t first = 0; first < 50'000; first += 2000) {
+      write_rows(first, 2000, 1, MutationType::set);
+    }
+  }
+
+  Random random_{1};
+  DiskDevice device_;
+  SimulatedFileSystem file_system_{device_};
+  std::shared_ptr<RocksDbEnvironment> environment_ =
+      std::make_shared<RocksDbEnvironment>(file_system_);
+  std::shared_ptr<Engine> engine_ = *open_rocksdb_engine_in(
+      environment_, file_system_, {"engine", true, 16 * kMebibyte, 256 * kKibibyte});
+};
+
+TEST_F(RocksDbCompaction, LargeClearFreesItsSpace) {
+  load_rows();
+  const uint64_t loaded_bytes = device_.image.get_used_bytes();
+  MutationList batch;
+  batch.push_back({MutationType::clear_range, make_key(1000), make_key(49'000)});
+  write_batch(std::move(batch));
+  write_batch({});
+  EXPECT_LT(device_.image.get_used_bytes(), loaded_bytes / 5);
+  EXPECT_EQ(read_all_rows(*engine_)->size(), 2001);
+}
+
+TEST_F(RocksDbCompaction, LightTrafficDoesNotRewriteTheBaseLevel) {
+  load_rows();
+  const auto loaded_bytes = static_cast<int64_t>(device_.image.get_used_bytes());
+  for (int index = 0; index < 20; ++index) write_rows(index, 2, 40'000, MutationType::set);
+  file_system_.take_work();
+  for (int index = 0; index < 100; ++index) write_rows(index, 2, 40'000, MutationType::set);
+  EXPECT_LT(file_system_.take_work().byte_count, 2 * loaded_bytes);
+}
+
+// A memory_only scan fails once it has stepped over 1,000 tombstones.
+TEST_F(RocksDbCompaction, QueueHeadIsFoundWithoutSteppingOverDequeuedItems) {
+  load_rows();
+  for (uint64_t head = 2000; head < 50'000; head += 2000) {
+    write_rows(head - 2000, 2000, 1, MutationType::clear);
+    for (const ReadMode mode : {ReadMode::blocking, ReadMode::memory_only}) {
+      Bytes head_key;
+      const Status status = engine_->scan("", "z", false, mode, [&](BytesView key, BytesView) {
+        head_key = key;
+        return false;
+      });
+      ASSERT_TRUE(status.is_ok());
+      ASSERT_EQ(head_key, make_key(head));
+    }
+  }
+}
+
+TEST(CompactionPolicy, TriggerFallsWithReadsTombstonesAndSpace) {
+  using namespace rocksdb_engine;
+  constexpr uint64_t kBatchBytes = 1000;
+  TreeShape shape{{{"1", kBatchBytes}}, 1'000'000, 100 * kBatchBytes};
+  EXPECT_EQ(choose_level0_trigger(shape, kBatchBytes, 0), kMaxLevel0Trigger);
+  EXPECT_EQ(choose_level0_trigger(shape, kBatchBytes, 100'000), 6);
+  shape.level0_files[0].deletion_count = 600'000;
+  EXPECT_EQ(choose_level0_trigger(shape, kBatchBytes, 0), 3);
+  shape.level0_files[0] = {"1", 200 * kBatchBytes};
+  EXPECT_EQ(choose_level0_trigger(shape, kBatchBytes, 0), 3);
+}
+
+void evict_from_page_cache(const std::string& directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const FileDescriptor file(open(entry.path().c_str(), O_RDONLY));
+    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+}
+
+TEST(RocksDbOnDisk, UncachedReadsFailOrMatchAndCheckpointsOpen) {
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system(directory.get_path());
+  const auto engine = *open_rocksdb_engine(file_system, make_engine_options("engine", true));
+  Random random(1);
+  Rows rows;
+  for (int batch_count = 0; batch_count < 60; ++batch_count) {
+    ASSERT_TRUE(engine->write(draw_batch(random, 5000, rows)).is_ok());
+    evict_from_page_cache(directory.get_path() + "/engine");
+    for (int scan_count = 0; scan_count < 10; ++scan_count) {
+      const Bytes begin = make_key(random.draw_below(5000));
+      auto expected = rows.lower_bound(begin);
+      const Status status =
+          engine->scan(begin, "z", false, ReadMode::memory_only, [&](BytesView key, BytesView value) {
+            const bool is_match =
+                expected != rows.end() && expected->first == key && expected->second == value;
+            EXPECT_TRUE(is_match) << key;
+            if (is_match) ++expected;
+            return is_match;
+          });
+      ASSERT_TRUE(status.is_ok() ? expected == rows.end() : status.has_error(ErrorCode::would_block));
+    }
+  }
+  ASSERT_TRUE(engine->create_checkpoint("copy").is_ok());
+  EXPECT_EQ(*read_all_rows(**open_rocksdb_engine(file_system, make_engine_options("copy", false))),
+            rows);
+}
+
+// A crash between an ingestion and the removal of its input leaves two links to one table.
+TEST(RocksDbOnDisk, LeftoverBatchFileIsNotOverwritten) {
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system(directory.get_path());
+  const auto engine = *open_rocksdb_engine(file_system, make_engine_options("engine", true));
+  MutationList batch;
+  batch.push_back({MutationType::set, "first", "value"});
+  ASSERT_TRUE(engine->write(batch).is_ok());
+  const std::filesystem::path path = directory.get_path() + "/engine";
+  for (const auto& entry : std::filesystem::directory_iterator(path)) {
+    if (entry.path().extension() == ".sst") create_hard_link(entry.path(), path / "batch.ingest");
+  }
+  batch.clear();
+  batch.push_back({MutationType::set, "second", "value"});
+  ASSERT_TRUE(engine->write(batch).is_ok());
+  EXPECT_EQ(*read_all_rows(*engine), (Rows{{"first", "value"}, {"second", "value"}}));
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
