@@ -53,7 +53,8 @@ class Database {
   explicit Database(uint64_t row_count) {
     for (uint64_t first = 0; first < row_count; first += kBatchRowCount) {
       MutationList batch;
-      for (uint64_t number = first; number < std::min(row_count, first + kBatchRowCount); ++number) {
+      for (uint64_t number = first; number < std::min(row_count, first + kBatchRowCount);
+           ++number) {
         batch.push_back({MutationType::set, make_row_key(number), draw_value()});
       }
       loaded_bytes += batch.get_byte_size();
@@ -82,7 +83,10 @@ class Database {
   // Like a storage node, it adds a version marker above all rows.
   void write_batch(MutationList& batch) {
     batch.push_back({MutationType::set, kAbsoluteKeyEnd, "marker"});
-    const Status status = engine->write(batch);
+    std::vector<MutationView> views;
+    views.reserve(batch.size());
+    for (const MutationView& mutation : batch) views.push_back(mutation);
+    const Status status = engine->write(views);
     CIRRUS_ASSERT(status.is_ok(), "{}", status.get_error().to_string());
   }
 
@@ -114,8 +118,8 @@ void write_uniform_rows(benchmark::State& state) {
     wait_for_compaction();
     max_file_bytes = std::max(max_file_bytes, get_directory_bytes(database.directory.get_path()));
   }
-  state.counters["cpu_per_row"] = {kBatchRowCount, benchmark::Counter::kIsIterationInvariantRate |
-                                                       benchmark::Counter::kInvert};
+  state.counters["cpu_per_row"] = {
+      kBatchRowCount, benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
   state.counters["max_file_bytes_per_byte"] = 1.0 * max_file_bytes / database.loaded_bytes;
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ enum class ReadMode : uint8_t {
 // Receives one row, and returns whether the scan continues. The views last for the call only.
 using RowVisitor = absl::FunctionRef<bool(BytesView key, BytesView value)>;
 
+using MutationSpan = std::span<const MutationView>;
+
 // A thread-safe, single-version, ordered store for large, sorted batches. Damaged data yields
 // data_corrupt, never a wrong row. All members except the memory_only reads may block, so they
 // belong in Disk jobs, and so does destruction.
@@ -38,7 +41,18 @@ class Engine {
   // Applies `batch` atomically; it is durable on return. Waits while compaction is far behind.
   // Requires: `clear_range` mutations come first, sorted and disjoint; `set` and `clear` mutations
   // follow, with strictly increasing keys, and take precedence. Else fails with invalid_argument.
-  virtual Status write(const MutationList& batch) = 0;
+  virtual Status write(MutationSpan batch) {
+    MutationList list;
+    for (const MutationView& mutation : batch) list.push_back(mutation);
+    return write(list);
+  }
+
+  // Deprecated: override and call the overload above.
+  virtual Status write(const MutationList& batch) {
+    std::vector<MutationView> views;
+    for (const MutationView& mutation : batch) views.push_back(mutation);
+    return write(views);
+  }
 
   // Creates the flat `directory`, whose parent exists. Its files, copied anywhere, open as an
   // engine.

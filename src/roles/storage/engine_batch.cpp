@@ -59,9 +59,7 @@ std::vector<MutationView> EngineBatch::to_sorted_mutations() const {
 }
 
 Status write_batch(Engine& engine, const EngineBatch& batch) {
-  MutationList mutations;
-  for (const MutationView& mutation : batch.to_sorted_mutations()) mutations.push_back(mutation);
-  return engine.write(mutations);
+  return engine.write(batch.to_sorted_mutations());
 }
 
 }  // namespace cirrus::storage

@@ -48,7 +48,7 @@ class SeededEngine final : public Engine {
     return is_stopped_by_visitor ? Status() : Error{ErrorCode::would_block, {}};
   }
 
-  Status write(const MutationList& batch) override {
+  Status write(MutationSpan batch) override {
     Status status = engine_->write(batch);
     if (environment_ != nullptr && random_.draw_boolean(compaction_probability_)) {
       environment_->run_background_jobs();
@@ -56,7 +56,9 @@ class SeededEngine final : public Engine {
     return status;
   }
 
+  // RocksDB waits for its queued file deletions before it lists the files of a checkpoint.
   Status create_checkpoint(const std::string& directory) override {
+    if (environment_ != nullptr) environment_->run_background_jobs();
     return engine_->create_checkpoint(directory);
   }
   Status verify() override { return engine_->verify(); }
@@ -92,8 +94,9 @@ EngineOpener make_model_engine_opener(uint64_t seed) {
 EngineOpener make_simulated_rocksdb_opener(uint64_t seed) {
   return [seeds = std::make_shared<Random>(seed)](
              FileSystem& file_system, EngineOptions options) -> Result<std::shared_ptr<Engine>> {
-    // A large cache has shards, whose contents depend on RocksDB's unseeded session ids.
-    options.block_cache_bytes = std::min(options.block_cache_bytes, 8 * kMebibyte);
+    // The cache holds everything or nothing. Eviction would depend on the allocator's block sizes
+    // and on RocksDB's unseeded session ids.
+    options.block_cache_bytes = seeds->draw_boolean(0.8) ? 1024 * kGibibyte : 0;
     auto environment = std::make_shared<RocksDbEnvironment>(file_system);
     Result<std::shared_ptr<Engine>> engine =
         open_rocksdb_engine_in(environment, file_system, options);

@@ -108,9 +108,13 @@ class ModelEngine final : public Engine {
     return {};
   }
 
-  Status write(const MutationList& batch) override {
+  Status write(MutationSpan mutations) override {
     BatchOrderChecker order;
-    for (const MutationView& mutation : batch) CIRRUS_RETURN_IF_ERROR(order.check_next(mutation));
+    MutationList batch;
+    for (const MutationView& mutation : mutations) {
+      CIRRUS_RETURN_IF_ERROR(order.check_next(mutation));
+      batch.push_back(mutation);
+    }
     const Result<JournalHead> head = append_batch(file_system_, directory_, head_, batch);
     CIRRUS_RETURN_IF_ERROR(head);
     head_ = *head;

@@ -165,9 +165,13 @@ rocksdb::Status RocksDbEnvironment::DeleteFile(const std::string& path) {
   return to_rocksdb_status(files_.remove_recursively(make_relative_path(path)));
 }
 
+// Like the production environment, it syncs the directory first.
 rocksdb::Status RocksDbEnvironment::RenameFile(const std::string& source,
                                                const std::string& target) {
-  return to_rocksdb_status(files_.rename(make_relative_path(source), make_relative_path(target)));
+  const std::filesystem::path new_path = make_relative_path(target);
+  const Status synced = files_.sync_directory(new_path.parent_path());
+  if (!synced.is_ok()) return to_rocksdb_status(synced);
+  return to_rocksdb_status(files_.rename(make_relative_path(source), new_path));
 }
 
 void RocksDbEnvironment::Schedule(void (*function)(void*), void* argument, Priority priority,

@@ -5,6 +5,7 @@ namespace {
 
 constexpr uint64_t kKeyCount = 1000;
 
+// Pass --gtest_random_seed to explore other seeds.
 class EngineContract : public testing::TestWithParam<std::string> {
  protected:
   Result<std::shared_ptr<Engine>> open_engine(FileSystem& file_system, const std::string& directory,
@@ -20,7 +21,7 @@ class EngineContract : public testing::TestWithParam<std::string> {
   Rows write_batches(Engine& engine, int batch_count) {
     Rows rows;
     for (int index = 0; index < batch_count; ++index) {
-      EXPECT_TRUE(engine.write(draw_batch(random_, kKeyCount, rows)).is_ok());
+      EXPECT_TRUE(write_list(engine, draw_batch(random_, kKeyCount, rows)).is_ok());
     }
     return rows;
   }
@@ -54,7 +55,7 @@ class EngineContract : public testing::TestWithParam<std::string> {
     ASSERT_EQ(actual, expected);
   }
 
-  Random random_{1};
+  Random random_{1 + static_cast<uint64_t>(GTEST_FLAG_GET(random_seed))};
   DiskDevice device_;
   SimulatedFileSystem file_system_{device_};
 };
@@ -64,7 +65,7 @@ TEST_P(EngineContract, ReadsMatchAMapAcrossBatchesAndRestarts) {
   for (int start_count = 0; start_count < 20; ++start_count) {
     const std::shared_ptr<Engine> engine = create_engine();
     for (int batch_count = 0; batch_count < 60; ++batch_count) {
-      ASSERT_TRUE(engine->write(draw_batch(random_, kKeyCount, rows)).is_ok());
+      ASSERT_TRUE(write_list(*engine, draw_batch(random_, kKeyCount, rows)).is_ok());
       for (int read_count = 0; read_count < 20; ++read_count) {
         const ReadMode mode = random_.draw_boolean() ? ReadMode::blocking : ReadMode::memory_only;
         ASSERT_NO_FATAL_FAILURE(check_random_get(*engine, rows, mode));
@@ -86,9 +87,9 @@ TEST_P(EngineContract, RefusesABatchOutOfOrder) {
   for (const std::vector<MutationView>& mutations : invalid_batches) {
     MutationList batch;
     for (const MutationView& mutation : mutations) batch.push_back(mutation);
-    EXPECT_TRUE(engine->write(batch).has_error(ErrorCode::invalid_argument));
+    EXPECT_TRUE(write_list(*engine, batch).has_error(ErrorCode::invalid_argument));
   }
-  EXPECT_TRUE(engine->write({}).is_ok());
+  EXPECT_TRUE(write_list(*engine, {}).is_ok());
   EXPECT_TRUE(read_all_rows(*engine)->empty());
 }
 
@@ -99,7 +100,7 @@ TEST_P(EngineContract, PowerLossKeepsEveryCompletedBatchAndNoPartialOne) {
     Rows attempted_rows = rows;
     file_system.disconnect_after(random_.draw_below(150));
     if (const auto engine = open_engine(file_system, "engine", true); engine.is_ok()) {
-      while ((*engine)->write(draw_batch(random_, kKeyCount, attempted_rows)).is_ok()) {
+      while (write_list(**engine, draw_batch(random_, kKeyCount, attempted_rows)).is_ok()) {
         rows = attempted_rows;
       }
     }
@@ -132,7 +133,7 @@ TEST_P(EngineContract, FlippedBitYieldsAnErrorOrAWrittenState) {
     const std::shared_ptr<Engine> engine = create_engine();
     Rows rows;
     for (int batch_count = 0; batch_count < 20; ++batch_count) {
-      ASSERT_TRUE(engine->write(draw_batch(random_, kKeyCount, rows)).is_ok());
+      ASSERT_TRUE(write_list(*engine, draw_batch(random_, kKeyCount, rows)).is_ok());
       states.insert(rows);
     }
   }
@@ -169,7 +170,7 @@ TEST_P(EngineContract, EstimatesAndSplitKeysFollowTheRowBytes) {
   for (uint64_t number = 0; number < kRowCount; ++number) {
     batch.push_back({MutationType::set, make_key(number), random_.draw_bytes(100)});
   }
-  ASSERT_TRUE(engine->write(batch).is_ok());
+  ASSERT_TRUE(write_list(*engine, batch).is_ok());
 
   EXPECT_EQ(engine->estimate_bytes({make_key(100), make_key(110)}), 10 * kRowBytes);
   EXPECT_NEAR(engine->estimate_bytes({"", "\xff"}), kRowCount * kRowBytes, kRowCount * 10);
@@ -184,8 +185,9 @@ TEST_P(EngineContract, EstimatesAndSplitKeysFollowTheRowBytes) {
 
 TEST_P(EngineContract, SameSeedDoesTheSameDiskWork) {
   std::vector<std::tuple<int64_t, int64_t, int64_t, uint64_t>> outcomes;
+  const Random initial_random = random_;
   for (int run_count = 0; run_count < 2; ++run_count) {
-    random_ = Random(7);
+    random_ = initial_random;
     DiskDevice device;
     SimulatedFileSystem file_system(device);
     write_batches(**open_engine(file_system, "engine", true), 300);

@@ -40,6 +40,12 @@ inline MutationList draw_batch(Random& random, uint64_t key_count, Rows& rows) {
   return batch;
 }
 
+inline Status write_list(Engine& engine, const MutationList& batch) {
+  std::vector<MutationView> views;
+  for (const MutationView& mutation : batch) views.push_back(mutation);
+  return engine.write(views);
+}
+
 inline Result<Rows> read_all_rows(Engine& engine) {
   Rows rows;
   const Status status =

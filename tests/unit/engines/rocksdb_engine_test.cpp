@@ -25,7 +25,7 @@ class RocksDbCompaction : public testing::Test {
 
   void write_batch(MutationList batch) {
     batch.push_back({MutationType::set, "marker", "value"});
-    ASSERT_TRUE(engine_->write(batch).is_ok());
+    ASSERT_TRUE(write_list(*engine_, batch).is_ok());
     environment_->run_background_jobs();
   }
 
@@ -107,20 +107,21 @@ TEST(RocksDbOnDisk, UncachedReadsFailOrMatchAndCheckpointsOpen) {
   Random random(1);
   Rows rows;
   for (int batch_count = 0; batch_count < 60; ++batch_count) {
-    ASSERT_TRUE(engine->write(draw_batch(random, 5000, rows)).is_ok());
+    ASSERT_TRUE(write_list(*engine, draw_batch(random, 5000, rows)).is_ok());
     evict_from_page_cache(directory.get_path() + "/engine");
     for (int scan_count = 0; scan_count < 10; ++scan_count) {
       const Bytes begin = make_key(random.draw_below(5000));
       auto expected = rows.lower_bound(begin);
-      const Status status =
-          engine->scan(begin, "z", false, ReadMode::memory_only, [&](BytesView key, BytesView value) {
+      const Status status = engine->scan(
+          begin, "z", false, ReadMode::memory_only, [&](BytesView key, BytesView value) {
             const bool is_match =
                 expected != rows.end() && expected->first == key && expected->second == value;
             EXPECT_TRUE(is_match) << key;
             if (is_match) ++expected;
             return is_match;
           });
-      ASSERT_TRUE(status.is_ok() ? expected == rows.end() : status.has_error(ErrorCode::would_block));
+      ASSERT_TRUE(status.is_ok() ? expected == rows.end()
+                                 : status.has_error(ErrorCode::would_block));
     }
   }
   ASSERT_TRUE(engine->create_checkpoint("copy").is_ok());
@@ -135,14 +136,14 @@ TEST(RocksDbOnDisk, LeftoverBatchFileIsNotOverwritten) {
   const auto engine = *open_rocksdb_engine(file_system, make_engine_options("engine", true));
   MutationList batch;
   batch.push_back({MutationType::set, "first", "value"});
-  ASSERT_TRUE(engine->write(batch).is_ok());
+  ASSERT_TRUE(write_list(*engine, batch).is_ok());
   const std::filesystem::path path = directory.get_path() + "/engine";
   for (const auto& entry : std::filesystem::directory_iterator(path)) {
     if (entry.path().extension() == ".sst") create_hard_link(entry.path(), path / "batch.ingest");
   }
   batch.clear();
   batch.push_back({MutationType::set, "second", "value"});
-  ASSERT_TRUE(engine->write(batch).is_ok());
+  ASSERT_TRUE(write_list(*engine, batch).is_ok());
   EXPECT_EQ(*read_all_rows(*engine), (Rows{{"first", "value"}, {"second", "value"}}));
 }
 

@@ -15,6 +15,19 @@ namespace {
 // cleared keys, such as the dequeued items of a queue, becomes a range.
 constexpr size_t kMinRangeKeyCount = 64;
 
+// The rows of a batch are scattered in memory.
+constexpr size_t kPrefetchDistance = 6;
+
+void prefetch_row(const MutationView& row) {
+  constexpr size_t kCacheLineBytes = 64;
+  constexpr size_t kMaxPrefetchedBytes = 512;
+  __builtin_prefetch(row.key.data());
+  for (size_t offset = 0; offset < std::min(row.value.size(), kMaxPrefetchedBytes);
+       offset += kCacheLineBytes) {
+    __builtin_prefetch(row.value.data() + offset);
+  }
+}
+
 // Returns how many leading `keys` have no other row of `database` between them.
 Result<size_t> count_adjacent_keys(rocksdb::DB& database, std::span<const BytesView> keys) {
   size_t passed_count = 0;
@@ -35,10 +48,12 @@ class BatchFileWriter {
   BatchFileWriter(rocksdb::DB& database, const rocksdb::Options& options)
       : database_(database), table_(rocksdb::EnvOptions(options), options, nullptr, false) {}
 
-  Result<BatchFile> write(const MutationList& batch, const std::string& path) && {
+  Result<BatchFile> write(MutationSpan batch, const std::string& path) && {
     CIRRUS_RETURN_IF_ERROR(to_status(table_.Open(path)));
     BatchOrderChecker order;
-    for (const MutationView& mutation : batch) {
+    for (size_t index = 0; index < batch.size(); ++index) {
+      prefetch_row(batch[std::min(index + kPrefetchDistance, batch.size() - 1)]);
+      const MutationView& mutation = batch[index];
       CIRRUS_RETURN_IF_ERROR(order.check_next(mutation));
       CIRRUS_RETURN_IF_ERROR(add_mutation(mutation));
     }
@@ -73,14 +88,17 @@ class BatchFileWriter {
       const Result<size_t> adjacent_count =
           keys.size() < kMinRangeKeyCount ? size_t{0} : count_adjacent_keys(database_, keys);
       CIRRUS_RETURN_IF_ERROR(adjacent_count);
-      const auto run = keys.first(std::min(keys.size(), std::max(*adjacent_count, kMinRangeKeyCount)));
+      const auto run =
+          keys.first(std::min(keys.size(), std::max(*adjacent_count, kMinRangeKeyCount)));
       keys = keys.subspan(run.size());
       if (*adjacent_count == run.size()) {
         CIRRUS_PROBE("engine turns adjacent clears into a range tombstone");
-        CIRRUS_RETURN_IF_ERROR(write_cleared_range({Bytes(run.front()), get_key_after(run.back())}));
+        CIRRUS_RETURN_IF_ERROR(
+            write_cleared_range({Bytes(run.front()), get_key_after(run.back())}));
         continue;
       }
-      for (const BytesView key : run) CIRRUS_RETURN_IF_ERROR(to_status(table_.Delete(to_slice(key))));
+      for (const BytesView key : run)
+        CIRRUS_RETURN_IF_ERROR(to_status(table_.Delete(to_slice(key))));
     }
     cleared_keys_.clear();
     return {};
@@ -95,7 +113,7 @@ class BatchFileWriter {
 }  // namespace
 
 Result<BatchFile> write_batch_file(rocksdb::DB& database, const rocksdb::Options& options,
-                                   const MutationList& batch, const std::string& path) {
+                                   MutationSpan batch, const std::string& path) {
   // After a crash, `path` may be a second link to a live table, which opening it would truncate.
   if (!options.env->FileExists(path).IsNotFound()) {
     CIRRUS_RETURN_IF_ERROR(to_status(options.env->DeleteFile(path)));

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/key_range.h"
-#include "protocol/mutation.h"
+#include "roles/storage/engine.h"
 
 namespace cirrus::rocksdb_engine {
 
@@ -18,6 +18,6 @@ struct BatchFile {
 // Writes `batch` as a synced table file for ingestion into `database`, which must not change
 // meanwhile. Fails with invalid_argument unless the batch is in the order of Engine::write().
 Result<BatchFile> write_batch_file(rocksdb::DB& database, const rocksdb::Options& options,
-                                   const MutationList& batch, const std::string& path);
+                                   MutationSpan batch, const std::string& path);
 
 }  // namespace cirrus::rocksdb_engine

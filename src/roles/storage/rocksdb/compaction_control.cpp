@@ -1,6 +1,6 @@
 #include "roles/storage/rocksdb/compaction_control.h"
 
-#include <rocksdb/experimental.h>
+#include <algorithm>
 
 #include "base/probe.h"
 #include "roles/storage/rocksdb/conversions.h"
@@ -19,6 +19,9 @@ constexpr uint64_t kMinCompressedBatchCount = 40;
 // Bounds the work for a batch with very many cleared ranges; it samples them evenly.
 constexpr size_t kMaxMeasuredRangeCount = 256;
 constexpr uint64_t kReclaimedFractionDivisor = 8;
+
+// One attempt follows each batch. It may come too early, while level 0 is being compacted.
+constexpr int kReclamationAttemptCount = 4;
 
 }  // namespace
 
@@ -53,47 +56,51 @@ Status CompactionControl::prepare_batch(uint64_t read_count) {
     CIRRUS_PROBE("engine write waits for compaction");
     database_.GetEnv()->SleepForMicroseconds(kCompactionPollMicroseconds);
   }
-  if (const auto names = select_small_files(shape, batch_bytes_); !names.empty()) {
-    rocksdb::CompactionOptions options;
-    options.compression = rocksdb::kNoCompression;
-    const rocksdb::Status status = database_.CompactFiles(options, names, 0);
-    // A background compaction may have taken the files meanwhile.
-    if (!status.IsAborted() && !status.IsInvalidArgument()) {
-      CIRRUS_RETURN_IF_ERROR(to_status(status));
-    }
-  }
-  return adapt_options(shape, read_count);
+  CIRRUS_RETURN_IF_ERROR(compact_files(select_small_files(shape, batch_bytes_), 0));
+  return set_options(choose_level0_trigger(shape, batch_bytes_, read_count),
+                     shape.lower_level_bytes >= kMinCompressedBatchCount * batch_bytes_);
 }
 
-Status CompactionControl::adapt_options(const TreeShape& shape, uint64_t read_count) {
-  const int trigger = choose_level0_trigger(shape, batch_bytes_, read_count);
-  const bool should_compress = shape.lower_level_bytes >= kMinCompressedBatchCount * batch_bytes_;
-  if (trigger == level0_trigger_ && should_compress == is_compressing_) return {};
-  level0_trigger_ = trigger;
-  is_compressing_ = should_compress;
+Status CompactionControl::set_options(int level0_trigger, bool is_compressing) {
+  if (level0_trigger == level0_trigger_ && is_compressing == is_compressing_) return {};
+  level0_trigger_ = level0_trigger;
+  is_compressing_ = is_compressing;
   return to_status(database_.SetOptions(
-      {{"level0_file_num_compaction_trigger", std::to_string(trigger)},
-       {"bottommost_compression", should_compress ? "kLZ4Compression" : "kNoCompression"}}));
+      {{"level0_file_num_compaction_trigger", std::to_string(level0_trigger)},
+       {"bottommost_compression", is_compressing ? "kLZ4Compression" : "kNoCompression"}}));
 }
 
-// RocksDB 7.8 ignores the bytes that a range tombstone covers when it schedules compactions. Each
-// suggestion moves the tombstone down by one level at least.
+Status CompactionControl::compact_files(const std::vector<std::string>& names, int output_level) {
+  if (names.empty()) return {};
+  rocksdb::CompactionOptions options;
+  options.compression = rocksdb::kDisableCompressionOption;  // As configured for the level.
+  if (output_level > 0) options.output_file_size_limit = 2 * batch_bytes_;
+  const rocksdb::Status status = database_.CompactFiles(options, names, output_level);
+  // A background compaction may have taken the files meanwhile.
+  return status.IsAborted() || status.IsInvalidArgument() ? Status() : to_status(status);
+}
+
+// RocksDB 7.8 ignores the bytes that a range tombstone covers when it schedules compactions. Its
+// SuggestCompactRange() picks files by a memory address, so a simulation would not replay.
 Status CompactionControl::reclaim_cleared_ranges(const std::vector<KeyRange>& cleared_ranges) {
+  CIRRUS_RETURN_IF_ERROR(continue_reclamations());
   std::vector<Reclamation> candidates;
   uint64_t cleared_bytes = 0;
   const size_t stride = cleared_ranges.size() / kMaxMeasuredRangeCount + 1;
   for (size_t index = 0; index < cleared_ranges.size(); index += stride) {
     const KeyRange& range = cleared_ranges[index];
     const uint64_t file_bytes = get_file_bytes(database_, range.begin, range.end);
-    candidates.push_back({range, file_bytes, database_.NumberLevels()});
+    candidates.push_back({range, file_bytes, kReclamationAttemptCount});
     cleared_bytes += file_bytes * stride;
   }
   uint64_t total_bytes = 0;
   database_.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &total_bytes);
-  if (cleared_bytes >= std::min(batch_bytes_, total_bytes / kReclaimedFractionDivisor)) {
-    reclamations_.insert(reclamations_.end(), candidates.begin(), candidates.end());
-  }
+  if (cleared_bytes <= std::min(batch_bytes_, total_bytes / kReclaimedFractionDivisor)) return {};
+  reclamations_.insert(reclamations_.end(), candidates.begin(), candidates.end());
+  return set_options(1, is_compressing_);
+}
 
+Status CompactionControl::continue_reclamations() {
   std::erase_if(reclamations_, [this](const Reclamation& reclamation) {
     const auto& [begin, end] = reclamation.range;
     return reclamation.remaining_attempt_count == 0 ||
@@ -102,10 +109,22 @@ Status CompactionControl::reclaim_cleared_ranges(const std::vector<KeyRange>& cl
   });
   for (Reclamation& reclamation : reclamations_) {
     --reclamation.remaining_attempt_count;
-    const rocksdb::Slice begin = to_slice(reclamation.range.begin);
-    const rocksdb::Slice end = to_slice(reclamation.range.end);
-    CIRRUS_RETURN_IF_ERROR(
-        to_status(rocksdb::experimental::SuggestCompactRange(&database_, &begin, &end)));
+    CIRRUS_RETURN_IF_ERROR(compact_lower_levels(reclamation.range));
+  }
+  return {};
+}
+
+// Moves the files that intersect `range` from level 1 down to the last level.
+Status CompactionControl::compact_lower_levels(const KeyRange& range) {
+  for (int level = 1; level + 1 < database_.NumberLevels(); ++level) {
+    rocksdb::ColumnFamilyMetaData metadata;
+    database_.GetColumnFamilyMetaData(&metadata);
+    std::vector<std::string> names;
+    for (const rocksdb::SstFileMetaData& file : metadata.levels[level].files) {
+      if (file.smallestkey < range.end && file.largestkey >= range.begin)
+        names.push_back(file.name);
+    }
+    CIRRUS_RETURN_IF_ERROR(compact_files(names, level + 1));
   }
   return {};
 }

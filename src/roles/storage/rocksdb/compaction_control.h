@@ -31,7 +31,10 @@ class CompactionControl {
 
   TreeShape read_shape() const;
   bool has_background_error() const;
-  Status adapt_options(const TreeShape& shape, uint64_t read_count);
+  Status set_options(int level0_trigger, bool is_compressing);
+  Status compact_files(const std::vector<std::string>& names, int output_level);
+  Status continue_reclamations();
+  Status compact_lower_levels(const KeyRange& range);
 
   rocksdb::DB& database_;
   uint64_t batch_bytes_;

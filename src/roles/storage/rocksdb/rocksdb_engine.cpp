@@ -11,8 +11,9 @@
 #include "roles/storage/rocksdb/checked_scan.h"
 #include "roles/storage/rocksdb/compaction_control.h"
 #include "roles/storage/rocksdb/conversions.h"
-#include "roles/storage/rocksdb/page_cache_reads.h"
 #include "roles/storage/rocksdb/database_options.h"
+#include "roles/storage/rocksdb/manifest_repair.h"
+#include "roles/storage/rocksdb/posix_environment.h"
 #include "roles/storage/rocksdb/range_sizes.h"
 
 namespace cirrus {
@@ -58,7 +59,7 @@ class RocksDbEngine final : public Engine {
     return scan_rows(*database_, get_read_options(mode), {begin, end}, is_reverse, mode, visit);
   }
 
-  Status write(const MutationList& batch) override {
+  Status write(MutationSpan batch) override {
     const std::scoped_lock lock(write_mutex_);
     const std::string path = database_->GetName() + "/batch.ingest";
     const Result<BatchFile> file = write_batch_file(*database_, batch_file_options_, batch, path);
@@ -135,6 +136,7 @@ Result<std::shared_ptr<Engine>> open_engine(std::shared_ptr<rocksdb::Env> enviro
   } else if (environment->FileExists(path + "/CURRENT").IsNotFound()) {
     return make_error(ErrorCode::data_corrupt, "directory {} holds no RocksDB database", path);
   }
+  CIRRUS_RETURN_IF_ERROR(truncate_torn_manifest(file_system, options.directory));
   rocksdb::DB* database = nullptr;
   CIRRUS_RETURN_IF_ERROR(
       to_status(rocksdb::DB::Open(make_database_options(*environment, options), path, &database)));
@@ -150,8 +152,8 @@ Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
                                                     const EngineOptions& options) {
   rocksdb::ReadOptions page_cache_reads;
   page_cache_reads.io_timeout = std::chrono::microseconds(1);
-  return rocksdb_engine::open_engine(rocksdb_engine::make_page_cache_environment(),
-                                     page_cache_reads, file_system, options);
+  return rocksdb_engine::open_engine(rocksdb_engine::make_posix_environment(), page_cache_reads,
+                                     file_system, options);
 }
 
 Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::Env> environment,

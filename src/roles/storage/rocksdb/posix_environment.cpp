@@ -1,8 +1,10 @@
-#include "roles/storage/rocksdb/page_cache_reads.h"
+#include "roles/storage/rocksdb/posix_environment.h"
 
 #include <fcntl.h>
 #include <rocksdb/file_system.h>
 #include <sys/uio.h>
+
+#include <filesystem>
 
 #include "runtime/real/file_descriptor.h"
 
@@ -48,11 +50,11 @@ class TableInput final : public rocksdb::FSRandomAccessFile {
   std::string path_;
 };
 
-class PageCacheFileSystem final : public rocksdb::FileSystemWrapper {
+class AdaptedFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  PageCacheFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  AdaptedFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
 
-  const char* Name() const override { return "PageCacheFileSystem"; }
+  const char* Name() const override { return "AdaptedFileSystem"; }
 
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
                                         const rocksdb::FileOptions& /*options*/,
@@ -63,12 +65,21 @@ class PageCacheFileSystem final : public rocksdb::FileSystemWrapper {
     *result = std::make_unique<TableInput>(std::move(descriptor), path);
     return {};
   }
+
+  rocksdb::IOStatus RenameFile(const std::string& source, const std::string& destination,
+                               const rocksdb::IOOptions& options,
+                               rocksdb::IODebugContext* debug_context) override {
+    const std::string path = std::filesystem::path(destination).parent_path();
+    const FileDescriptor directory(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+    if (!directory.is_valid() || fsync(directory.get()) != 0) return make_io_error(path);
+    return target()->RenameFile(source, destination, options, debug_context);
+  }
 };
 
 }  // namespace
 
-std::unique_ptr<rocksdb::Env> make_page_cache_environment() {
-  return rocksdb::NewCompositeEnv(std::make_shared<PageCacheFileSystem>());
+std::unique_ptr<rocksdb::Env> make_posix_environment() {
+  return rocksdb::NewCompositeEnv(std::make_shared<AdaptedFileSystem>());
 }
 
 }  // namespace cirrus::rocksdb_engine

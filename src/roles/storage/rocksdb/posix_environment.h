@@ -1,0 +1,16 @@
+#pragma once
+
+#include <rocksdb/env.h>
+
+#include <memory>
+
+namespace cirrus::rocksdb_engine {
+
+// The operating system's environment, with two changes:
+// - A table read with an I/O timeout is served from the page cache, or else fails at once with
+//   TimedOut. That lets the event loop make such reads.
+// - A rename first syncs its directory. RocksDB renames CURRENT to name a new MANIFEST without
+//   making that file's directory entry durable.
+std::unique_ptr<rocksdb::Env> make_posix_environment();
+
+}  // namespace cirrus::rocksdb_engine
