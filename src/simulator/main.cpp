@@ -31,7 +31,8 @@ struct Arguments {
   std::string fault_level = "all";
   std::vector<std::string> workload_names;
   size_t max_failure_count = 20;
-  uint32_t cpu_limit_seconds = 1200;
+  uint32_t cpu_limit_seconds = 1800;
+  std::optional<double> time_limit_seconds;
   bool should_trace = false;
   bool should_trace_debug = false;
   bool should_rerun = false;
@@ -76,6 +77,8 @@ void add_options(CLI::App& application, Arguments& arguments) {
       ->check(CLI::PositiveNumber);
   application.add_option("--cpu-limit", arguments.cpu_limit_seconds, "CPU seconds for each seed")
       ->check(CLI::PositiveNumber);
+  application.add_option("--time-limit", arguments.time_limit_seconds,
+                         "Start no seed after this many seconds");
   application.add_flag("--trace", arguments.should_trace, "Print every event; do not fork")
       ->excludes(seeds);
   application.add_flag("--trace-debug", arguments.should_trace_debug, "--trace with debug events")
@@ -123,8 +126,12 @@ void run_in_workers(const Arguments& arguments, RunSummary& summary) {
     print_failure(arguments, report);
     summary.add_report(report);
   };
-  for (uint64_t seed = arguments.first_seed;
-       summary.get_failure_count() < arguments.max_failure_count; ++seed) {
+  const auto should_stop = [&] {
+    return summary.get_failure_count() >= arguments.max_failure_count ||
+           (arguments.time_limit_seconds &&
+            summary.get_wall_seconds() > *arguments.time_limit_seconds);
+  };
+  for (uint64_t seed = arguments.first_seed; !should_stop(); ++seed) {
     RunRequest request = arguments.make_request(seed);
     if (arguments.first_seed == arguments.last_seed) request.printed_severity = Severity::info;
     pool.start_worker(seed, [&] {
@@ -147,13 +154,11 @@ void run_with_trace(const Arguments& arguments, RunSummary& summary) {
 }
 
 int run_simulator(const Arguments& arguments) {
-  const auto start_time = std::chrono::steady_clock::now();
   RunSummary summary;
   const bool should_trace = arguments.should_trace || arguments.should_trace_debug;
   should_trace ? run_with_trace(arguments, summary) : run_in_workers(arguments, summary);
   if (arguments.should_report_probes) fmt::print("{}", summary.format_probe_report());
-  fmt::print("{}\n",
-             summary.format_json(to_seconds(std::chrono::steady_clock::now() - start_time)));
+  fmt::print("{}\n", summary.format_json());
   return summary.get_failure_count() == 0 ? 0 : 1;
 }
 

@@ -46,7 +46,7 @@ std::string RunSummary::format_probe_report() const {
          fmt::format("{} of {} probes reached\n", reached_count, is_reached_by_site.size());
 }
 
-std::string RunSummary::format_json(double wall_seconds) const {
+std::string RunSummary::format_json() const {
   std::vector<double> speeds = speeds_;
   std::ranges::sort(speeds);
   std::vector<uint64_t> failed_seeds(failed_seeds_.begin(), failed_seeds_.end());
@@ -54,7 +54,7 @@ std::string RunSummary::format_json(double wall_seconds) const {
   nlohmann::ordered_json json = {
       {"trace_hash", fmt::format("{:016x}", trace_hash_)},
       {"simulated_seconds", simulated_seconds_},
-      {"wall_seconds", wall_seconds},
+      {"wall_seconds", get_wall_seconds()},
       {"violations", violation_count_},
       {"seed_count", seed_count_},
       {"failed_seed_count", failed_seeds_.size()},

@@ -14,6 +14,9 @@ class RunSummary {
  public:
   void add_report(const SeedReport& report);
 
+  double get_wall_seconds() const {
+    return to_seconds(std::chrono::steady_clock::now() - start_time_);
+  }
   size_t get_failure_count() const { return failed_seeds_.size(); }
 
   // One line for each probe in the production code that no seed has reached, and their count.
@@ -21,9 +24,10 @@ class RunSummary {
 
   // One line of JSON. The trace hash of several seeds is the XOR of theirs. A measurement named
   // max_* is the maximum over the seeds, and any other the sum.
-  std::string format_json(double wall_seconds) const;
+  std::string format_json() const;
 
  private:
+  Instant start_time_ = std::chrono::steady_clock::now();
   uint64_t trace_hash_ = 0;
   double simulated_seconds_ = 0;
   std::vector<double> speeds_;

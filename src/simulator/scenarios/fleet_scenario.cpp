@@ -14,6 +14,7 @@ constexpr size_t kLogMachineCount = 15;
 constexpr size_t kStatelessMachineCount = 12;
 constexpr size_t kNodesPerMachine = 3;
 constexpr size_t kClientCount = 2000;
+constexpr uint32_t kTransactionsPerClient = 16;
 constexpr double kTransactionsPerSecond = 250'000;
 constexpr uint64_t kStoredKeyCount = 400'000;
 
@@ -56,12 +57,18 @@ traffic::TrafficOptions make_traffic_options(uint64_t seed) {
   return options;
 }
 
+// Each client process serves a slice of the tenants; together they follow the Zipf distribution.
+traffic::LoadOptions make_load_options(uint64_t seed) {
+  traffic::LoadOptions options{seed, kTransactionsPerClient, kTransactionsPerSecond / kClientCount};
+  options.tenant_slice.count = kClientCount;
+  return options;
+}
+
 // The production code at the size of the full fleet, under open-loop `tenant-mix`.
 class FleetRun {
  public:
   FleetRun(const RunRequest& request, bool is_batching_read_versions)
-      : workload_(make_traffic_options(request.seed),
-                  {request.seed, /*client_count=*/16, kTransactionsPerSecond / kClientCount}),
+      : workload_(make_traffic_options(request.seed), make_load_options(request.seed)),
         cluster_(request.seed, make_options(request, is_batching_read_versions)),
         world_(cluster_.get_world()),
         prober_(cluster_, violations_) {}
