@@ -57,11 +57,14 @@ class Search:
         if result.returncode != 0:
             sys.exit(f"exit status {result.returncode} from: {' '.join(command)}")
         report = json.loads(result.stdout)
-        measurement = Measurement(**{name: report.get(name) for name in Measurement.__annotations__})
+        measurement = Measurement(
+            **{name: report.get(name) for name in Measurement.__annotations__}
+        )
         self.measurements.append(measurement)
         print(
-            f"offered {measurement.offered_rate:9.0f}/s  completed"
-            f" {measurement.commits_per_second:9.0f}/s  p99 {measurement.get_worst_p99_ms():8.2f} ms"
+            f"offered {measurement.offered_rate:9.0f}/s"
+            f"  completed {measurement.commits_per_second:9.0f}/s"
+            f"  p99 {measurement.get_worst_p99_ms():8.2f} ms"
             f"  {measurement.commits_per_server_core or 0:7.0f}/s per server core"
             f"  over {seconds:g} s at load average {measurement.load_average:.0f}",
             file=sys.stderr,

@@ -1,0 +1,65 @@
+# How the workloads check their answers
+
+## Problem
+
+Two kinds of traffic need checks. The simulator runs tens of transactions a second and can afford an
+exact model. The benchmark aims at a million a second from several processes, with about 2 µs for
+generating and checking each one, and must run unchanged on FoundationDB.
+
+## The simulator: replay on a serial model
+
+The store reports each commit's versionstamp, so no search for a serial order is needed. The checker
+sorts the commits, sweeps one `std::map` per tenant through them, and evaluates each read when the
+sweep reaches its read version. A transaction's own writes go through an undo log. The same
+evaluation at the commit position checks serializability by value, without copying the client's
+rules for conflict ranges. Explicit conflict ranges have no values, so they get a range check too.
+
+Resolving the outcome of an attempt whose client crashed:
+
+| Option | Verdict |
+|---|---|
+| Try both outcomes | Exponential in the number of unknown attempts, and the position is unknown too. |
+| A marker key named by the attempt, with a versionstamped value | A repeated commit overwrites its own evidence. |
+| A marker key named by the versionstamp (chosen) | A repeated commit leaves two. |
+
+Markers of acknowledged commits are cleared by the next writer, or range reads would grow through
+the run. That could hide a lost commit whose writes are all overwritten, so each writer also adds a
+random number to one key. The markers sit in the middle of the key space: at the end they would have
+shielded the end of the tenant from every selector.
+
+A tenant must be empty to be deleted, so the transaction that empties it has no marker. If its
+client crashes during that commit, the tenant is not checked from there on.
+
+## The benchmark: two bounds for each key
+
+| Option | Verdict |
+|---|---|
+| Record the history and check afterwards | About 60 bytes for each attempt; kept for `list-append` only. |
+| The highest acknowledged sequence number for each key | Misses a lost update, where two commits write the same number, and a repeated commit. |
+| Count acknowledged and submitted increments (chosen) | 8 bytes for each key. Both cases break a bound, and a crashed client only widens the interval. |
+
+The bounds are in an anonymous shared mapping made before the fork, so FoundationDB's many client
+processes get the same cross-client staleness check as threads would.
+
+Across machines there is no shared memory. Writes are uniform, so giving each partition the keys
+whose number is its index modulo the count changes no key's write rate, and keeps the bounds exact
+for the writer. A partition learns a key's number from its first read, so it starts without a scan.
+
+## Evidence that the checks can fail
+
+`tests/unit/workloads` runs the workloads on an in-memory store that loses commits, applies part of
+one, applies an aborted one, misses a conflict, serves an old snapshot, flips a bit or skips a row.
+`tenant-mix` reports all seven. The serial-model checker is given 13 bad histories.
+
+## Mistakes and findings
+
+- The first run of `random-operations` failed 25 of 28 seeds on `has_more` at a byte limit. The first
+  guess was that the model and the client counted a row's bytes differently. They did (the client
+  counts length prefixes), but with that corrected the same 25 failed: the client tested its limit
+  after moving the rows out of the scan. The model treats the limit as exact, not as a hint.
+- Simulated audits of `list-append` and `wide-clear` never finished in some seeds with a 1 s read
+  window and tiny replies. The likely cause was one read of thousands of rows that outlived the
+  window on every retry; simulated audits now read 20 rows at a time.
+- `disk_full` is a permanent error that simulated faults cause for a while, so workloads wait it out.
+- FoundationDB's tenant handle remembers that its tenant did not exist when it was opened. Opening
+  all handles before creating the tenants failed with `tenant_not_found`; they now open on first use.

@@ -1,0 +1,101 @@
+#include "cli/shell/line_editor.h"
+
+#include <histedit.h>
+
+#include <algorithm>
+
+namespace cirrus::cli {
+namespace {
+
+constexpr int kHistorySize = 1000;
+
+// Unlike quote_bytes(), the result can be appended to an unfinished word.
+std::string escape_suffix(BytesView bytes) {
+  std::string text;
+  for (const char character : escape_bytes(bytes, bytes.size())) {
+    if (std::string_view("\";# ").find(character) != std::string_view::npos) text.push_back('\\');
+    text.push_back(character);
+  }
+  return text;
+}
+
+BytesView find_common_prefix(const std::vector<Bytes>& words) {
+  BytesView prefix = words.front();
+  for (const Bytes& word : words) {
+    prefix = prefix.substr(0, std::ranges::mismatch(prefix, word).in1 - prefix.begin());
+  }
+  return prefix;
+}
+
+}  // namespace
+
+LineEditor::LineEditor(std::string history_path, Completer completer)
+    : history_path_(std::move(history_path)),
+      completer_(std::move(completer)),
+      editor_(el_init("cirruskv", stdin, stdout, stderr)),
+      history_(history_init()) {
+  HistEvent event{};
+  history(history_, &event, H_SETSIZE, kHistorySize);
+  history(history_, &event, H_SETUNIQUE, 1);
+  if (!history_path_.empty()) history(history_, &event, H_LOAD, history_path_.c_str());
+  el_set(editor_, EL_CLIENTDATA, this);
+  el_set(editor_, EL_EDITOR, "emacs");
+  el_set(editor_, EL_SIGNAL, 1);
+  el_set(editor_, EL_HIST, history, history_);
+  el_set(editor_, EL_PROMPT, &get_prompt);
+  el_set(editor_, EL_ADDFN, "complete", "Complete the word", &handle_tab);
+  el_set(editor_, EL_BIND, "^I", "complete", nullptr);
+  el_set(editor_, EL_BIND, "^R", "em-inc-search-prev", nullptr);
+}
+
+LineEditor::~LineEditor() {
+  el_end(editor_);
+  history_end(history_);
+}
+
+std::optional<std::string> LineEditor::read_line(std::string prompt) {
+  prompt_ = std::move(prompt);
+  int size = 0;
+  const char* text = el_gets(editor_, &size);
+  if (text == nullptr) return std::nullopt;
+  std::string line(text);
+  if (line.ends_with('\n')) line.pop_back();
+  if (line.empty()) return line;
+  HistEvent event{};
+  history(history_, &event, H_ENTER, line.c_str());
+  if (!history_path_.empty()) history(history_, &event, H_SAVE, history_path_.c_str());
+  return line;
+}
+
+LineEditor& LineEditor::get_owner(editline* editor) {
+  void* owner = nullptr;
+  el_get(editor, EL_CLIENTDATA, &owner);
+  return *static_cast<LineEditor*>(owner);
+}
+
+char* LineEditor::get_prompt(editline* editor) { return get_owner(editor).prompt_.data(); }
+
+unsigned char LineEditor::handle_tab(editline* editor, int) {
+  return get_owner(editor).complete_word();
+}
+
+unsigned char LineEditor::complete_word() {
+  const LineInfo* line = el_line(editor_);
+  // The empty quotes extend the word at the cursor, or begin an empty one.
+  auto statements = parse_statements(std::string(line->buffer, line->cursor) + "\"\"");
+  if (!statements.is_ok() || statements->empty()) return CC_ERROR;
+  Statement& words = statements->back();
+  const Bytes prefix = words.back();
+  words.pop_back();
+  const std::vector<Bytes> candidates = completer_(words, prefix);
+  if (candidates.empty()) return CC_ERROR;
+  std::string suffix = escape_suffix(find_common_prefix(candidates).substr(prefix.size()));
+  if (candidates.size() == 1) suffix.push_back(' ');
+  if (!suffix.empty()) return el_insertstr(editor_, suffix.c_str()) == 0 ? CC_REFRESH : CC_ERROR;
+  fmt::print("\n");
+  for (const Bytes& candidate : candidates) fmt::print("{}  ", quote_bytes(candidate));
+  fmt::print("\n");
+  return CC_REDISPLAY;
+}
+
+}  // namespace cirrus::cli

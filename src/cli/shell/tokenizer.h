@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace cirrus::cli {
+
+// A command's name and its arguments.
+using Statement = std::vector<Bytes>;
+
+// Splits a line into statements at semicolons, and those into words at white space. Double quotes
+// protect both. \xNN is any byte, and a backslash before a backslash, quote, semicolon, # or space
+// is that character. A word that begins with # begins a comment.
+Result<std::vector<Statement>> parse_statements(std::string_view line);
+
+// Returns one word that parse_statements() reads as `bytes`.
+std::string quote_bytes(BytesView bytes);
+
+}  // namespace cirrus::cli

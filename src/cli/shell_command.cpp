@@ -1,0 +1,135 @@
+#include <unistd.h>
+
+#include <future>
+#include <iostream>
+#include <thread>
+
+#include "cli/command.h"
+#include "cli/connection.h"
+#include "cli/shell/interpreter.h"
+#include "cli/shell/line_editor.h"
+#include "runtime/real/real_runtime.h"
+
+namespace cirrus::cli {
+namespace {
+
+struct ShellOptions {
+  ConnectionOptions connection;
+  std::string tenant_name{kDefaultTenantName};
+  std::optional<std::string> script;
+  double timeout_seconds = 15;
+};
+
+// Runs the input on a thread of its own, since reading blocks and the connections must stay
+// served. That thread uses the interpreter only while none of its tasks runs.
+class Shell {
+ public:
+  Shell(RealRuntime& runtime, Interpreter& interpreter)
+      : runtime_(runtime), interpreter_(interpreter), tasks_(runtime.get_scheduler()) {}
+
+  Status run(const ShellOptions& options) {
+    const Future<Status> result;
+    const std::jthread input_thread([&] {
+      runtime_.post([&result, status = process_input(options)] { result.set_value(status); });
+    });
+    return runtime_.run(make_task<Status>(result));
+  }
+
+ private:
+  template <typename Value>
+  static Task<> fulfill_promise(Task<Value> task, std::promise<Value> promise) {
+    promise.set_value(co_await task);
+  }
+
+  template <typename Value>
+  Value run_on_event_loop(const std::function<Task<Value>()>& make_task) {
+    std::promise<Value> promise;
+    std::future<Value> future = promise.get_future();
+    runtime_.post([&] { tasks_.spawn(fulfill_promise(make_task(), std::move(promise))); });
+    return future.get();
+  }
+
+  Status process_input(const ShellOptions& options) {
+    if (options.script) {
+      std::istringstream script(*options.script);
+      return run_script(script);
+    }
+    if (isatty(STDIN_FILENO) == 0) return run_script(std::cin);
+    run_interactively();
+    return {};
+  }
+
+  // Stops at the first error.
+  Status run_script(std::istream& input) {
+    for (std::string line; !interpreter_.has_exited() && std::getline(input, line);) {
+      CIRRUS_RETURN_IF_ERROR(run_line(line));
+    }
+    if (!interpreter_.is_in_transaction()) return {};
+    return make_error(ErrorCode::invalid_argument,
+                      "the input ended before commit, so the transaction is discarded");
+  }
+
+  void run_interactively() {
+    const char* home_directory = std::getenv("HOME");
+    LineEditor editor(home_directory ? fmt::format("{}/.cirruskv_history", home_directory) : "",
+                      [this](Statement preceding_words, Bytes prefix) {
+                        return run_on_event_loop<std::vector<Bytes>>(
+                            [&] { return interpreter_.find_completions(preceding_words, prefix); });
+                      });
+    fmt::print("Type help for the commands. Tab completes commands, tenants and keys.\n");
+    while (!interpreter_.has_exited()) {
+      const std::optional<std::string> line = editor.read_line(interpreter_.get_prompt());
+      if (!line) return fmt::print("\n");
+      const Status status = run_line(*line);
+      if (!status.is_ok()) fmt::print(stderr, "{}\n", status.get_error().to_string());
+    }
+  }
+
+  Status run_line(std::string_view line) {
+    const Result<std::vector<Statement>> statements = parse_statements(line);
+    CIRRUS_RETURN_IF_ERROR(statements);
+    for (const Statement& statement : *statements) {
+      if (interpreter_.has_exited()) break;
+      const Result<std::string> output =
+          run_on_event_loop<Result<std::string>>([&] { return interpreter_.execute(statement); });
+      CIRRUS_RETURN_IF_ERROR(output);
+      fmt::print("{}", *output);
+      std::fflush(stdout);
+    }
+    return {};
+  }
+
+  RealRuntime& runtime_;
+  Interpreter& interpreter_;
+  TaskGroup tasks_;
+};
+
+Status run_shell(const ShellOptions& options) {
+  const Result<ConnectionSettings> settings = load_connection_settings(options.connection);
+  CIRRUS_RETURN_IF_ERROR(settings);
+  RealRuntime runtime;
+  runtime.set_minimum_severity(Severity::error);
+  Database database(runtime, settings->cluster_file, {.transport = settings->transport});
+  const Duration timeout = from_seconds(options.timeout_seconds);
+  CIRRUS_RETURN_IF_ERROR(runtime.run(database.wait_until_connected(timeout)));
+  Interpreter interpreter(database, options.tenant_name, timeout);
+  return Shell(runtime, interpreter).run(options);
+}
+
+}  // namespace
+
+void add_shell_command(CommandSet& commands) {
+  auto options = std::make_shared<ShellOptions>();
+  CLI::App& command =
+      commands.add("shell", "Read and write keys", [options] { return run_shell(*options); });
+  add_connection_options(command, options->connection);
+  command.add_option("--tenant", options->tenant_name, "The tenant to start in")
+      ->envname("CIRRUSKV_TENANT")
+      ->capture_default_str();
+  command.add_option("-e,--execute", options->script, "Run these statements and exit");
+  command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for each statement")
+      ->check(CLI::Range(0.001, 1e6).description(""))
+      ->capture_default_str();
+}
+
+}  // namespace cirrus::cli

@@ -1,0 +1,119 @@
+"""`cirruskv bench` and its scripts, against real processes."""
+
+import json
+import signal
+import subprocess
+import sys
+
+from harness import BUILD_DIRECTORY, REPOSITORY, get_error_output
+
+SHORT_RUN = ("--warmup", 0, "--duration", 0.5, "--json")
+SMALL_TABLE = ("--tenants", 20, "--keys", 2000, "--clients", 16)
+
+
+def run_bench(cluster, *arguments):
+    report = json.loads(cluster.run("bench", *SHORT_RUN, *arguments).stdout)
+    assert report["commits"] > 0
+    assert report["violations"] == 0
+    assert report["audited"]
+    return report
+
+
+def start_long_run(cluster):
+    """Returns the process once its measurement has begun."""
+    bench = cluster.spawn("bench", *SMALL_TABLE, "--warmup", 0, "--duration", 600, "--json")
+    wait_for_commits(bench)
+    return bench
+
+
+def wait_for_commits(bench):
+    for line in bench.stderr:
+        if "commits/s" in line and int(line.split()[3]) > 0:
+            return
+    raise AssertionError("the benchmark ended")
+
+
+def run_script(name, *arguments):
+    command = [sys.executable, REPOSITORY / "benchmarks" / name, *map(str, arguments)]
+    return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+
+
+def test_workloads_pass_their_checks(small_cluster, tmp_path):
+    for name in ("tenant-mix", "point-read", "range-read", "blind-write", "read-modify-write"):
+        report = run_bench(small_cluster, "--workload", name, *SMALL_TABLE)
+        assert report["commits_per_server_core"] > 0
+    for name in ("hot-range", "queue", "conflict-ranges", "sequential-keys"):
+        run_bench(small_cluster, "--workload", name, "--clients", 8)
+    run_bench(small_cluster, "--workload", "wide-clear", "--clear-keys", 500, "--clients", 4)
+    run_bench(small_cluster, "--workload", "large-values", "--keys", 50, "--clients", 2)
+    run_bench(small_cluster, "--workload", "reverse-scan", "--keys", 20000, "--clients", 2)
+    assert "read_version" in run_bench(small_cluster, "--workload", "latency")["latency_ms"]
+    history_path = tmp_path / "history.jsonl"
+    run_bench(small_cluster, "--workload", "list-append", "--history", history_path)
+    assert "final_list" in json.loads(history_path.read_text().splitlines()[-1])
+
+
+def test_library_runs_in_both_key_modes(small_cluster):
+    library = (
+        "--library",
+        BUILD_DIRECTORY / "lib" / "libfdb_c.so",
+        "--processes",
+        2,
+        "--threads",
+        2,
+    )
+    for key_mode in ("tenants", "prefixes"):
+        run_bench(small_cluster, *library, "--key-mode", key_mode, *SMALL_TABLE)
+
+
+def test_neighbor_is_reported_apart(small_cluster):
+    neighbor = ("--neighbor", "hot-range", "--neighbor-clients", 20)
+    report = run_bench(small_cluster, *SMALL_TABLE, "--rate", 200, *neighbor)
+    assert report["offered_rate"] == 200
+    assert [entry["workload"] for entry in report["neighbors"]] == ["hot-range"]
+
+
+def test_audit_passes_after_every_node_restarts(small_cluster):
+    bench = start_long_run(small_cluster)
+    small_cluster.kill_nodes(*small_cluster.get_node_names())
+    bench.send_signal(signal.SIGINT)
+    small_cluster.start()
+    output, errors = bench.communicate(timeout=120)
+    assert bench.returncode == 0, errors
+    assert json.loads(output)["audited"]
+
+
+def test_removed_key_fails_the_run(small_cluster):
+    bench = start_long_run(small_cluster)
+    tenant = small_cluster.run("shell", "-e", "tenants table").stdout.split()[0]
+    small_cluster.run("shell", "--tenant", tenant, "-e", "clear session/00000003")
+    bench.send_signal(signal.SIGINT)
+    output, errors = bench.communicate(timeout=120)
+    assert bench.returncode == 1, errors
+    assert json.loads(output)["violations"] > 0
+
+
+def test_partition_reports_merge(small_cluster, tmp_path):
+    for index in range(2):
+        small_cluster.run("bench", *SMALL_TABLE, "--load-only", "--partition", f"{index}/2")
+    runs = [
+        small_cluster.spawn("bench", *SMALL_TABLE, *SHORT_RUN, "--partition", f"{index}/3")
+        for index in range(3)
+    ]
+    lines = [run.communicate(timeout=120)[0] for run in runs]
+    (tmp_path / "reports").write_text("".join(lines))
+    merged = run_script("merge_reports.py", "--runs", 3, tmp_path / "reports")
+    assert merged["commits"] == sum(json.loads(line)["commits"] for line in lines)
+    medians = [json.loads(line)["latency_ms"]["writing"]["p50"] for line in lines]
+    assert min(medians) <= merged["latency_ms"]["writing"]["p50"] <= max(medians)
+
+
+def test_bad_arguments_are_named(small_cluster):
+    def get_error(*arguments):
+        return get_error_output("bench", "--cluster-file", small_cluster.cluster_file, *arguments)
+
+    assert "choose one of tenant-mix" in get_error("--workload", "absent")
+    assert "absent.so" in get_error("--library", "/absent.so")
+    assert "3/3" in get_error("--partition", "3/3")
+    assert "too few" in get_error("--clients", 1, "--processes", 2)
+    assert "tenant_not_found" in get_error("--skip-load", "--dataset", "absent")
