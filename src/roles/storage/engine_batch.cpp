@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "roles/storage/row_index.h"
+#include "roles/storage/key_prefix.h"
 
 namespace cirrus::storage {
 namespace {

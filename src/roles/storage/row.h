@@ -15,6 +15,8 @@ namespace cirrus::storage {
 inline constexpr Version kBaseVersion = 0;
 inline constexpr Version kNever = std::numeric_limits<Version>::max();
 
+inline constexpr size_t kCacheLineBytes = 64;
+
 using OptionalValue = std::optional<BytesView>;
 
 // A key's value from `version` until the next revision. The bytes follow it in one allocation.
@@ -27,7 +29,6 @@ struct Revision {
   BytesView get_bytes() const { return {reinterpret_cast<const char*>(this + 1), value_size}; }
   // The hardware prefetcher takes over for the rest of a long value.
   void prefetch_value() const {
-    constexpr size_t kCacheLineBytes = 64;
     constexpr size_t kMaxPrefetchBytes = 512;
     const BytesView bytes = get_bytes().substr(0, kMaxPrefetchBytes);
     for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) {
@@ -91,6 +92,10 @@ class RowPrefetcher {
 
   void prefetch_revisions() const {
     for (size_t index = 0; index < row_count_; ++index) __builtin_prefetch(rows_[index]->newest);
+  }
+
+  void discard_last_while(auto is_unneeded_key) {
+    while (row_count_ > 0 && is_unneeded_key(rows_[row_count_ - 1]->get_key())) --row_count_;
   }
 
   void prefetch_values() const {

@@ -18,17 +18,12 @@ Header* allocate_with_bytes(const Header& header, BytesView bytes) {
 
 }  // namespace
 
-KeyPrefix::KeyPrefix(BytesView key) {
-  key.copy(reinterpret_cast<char*>(words_.data()), sizeof(words_));
-  for (uint64_t& word : words_) word = __builtin_bswap64(word);
-}
-
 RowIndex::RowIndex() {
-  push_revision(insert(ordered_.end(), {})->row->newest, kBaseVersion, std::nullopt);
+  push_revision(insert(ordered_.end(), {})->newest, kBaseVersion, std::nullopt);
 }
 
 RowIndex::~RowIndex() {
-  for (const Entry& entry : ordered_) destroy_row(entry.row);
+  for (Row& row : ordered_) destroy_row(&row);
 }
 
 RowIndex::Iterator RowIndex::insert(Iterator next, BytesView key) {
@@ -36,11 +31,13 @@ RowIndex::Iterator RowIndex::insert(Iterator next, BytesView key) {
   Row* row = allocate_with_bytes(Row{.key_size = static_cast<uint16_t>(key.size())}, key);
   memory_bytes_ += get_row_memory_bytes(key.size());
   get_partition(row).insert(row);
-  return ordered_.insert(next, Entry{KeyPrefix(key), row});
+  ++row_count_;
+  return ordered_.insert(next, row);
 }
 
 RowIndex::Iterator RowIndex::erase(Iterator position) {
-  Row* row = position->row;
+  Row* row = &*position;
+  --row_count_;
   get_partition(row).erase(row);
   const Iterator next = ordered_.erase(position);
   destroy_row(row);

@@ -1,58 +1,19 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <array>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/checksum.h"
-#include "roles/storage/row.h"
+#include "roles/storage/ordered_rows.h"
 
 namespace cirrus::storage {
-
-// A key with its first 24 bytes inline, so that most comparisons touch no other cache line.
-class KeyPrefix {
- public:
-  explicit KeyPrefix(BytesView key);
-
-  // Keys with equal prefixes must be compared in full.
-  friend auto operator<=>(const KeyPrefix&, const KeyPrefix&) = default;
-
- private:
-  std::array<uint64_t, 3> words_{};
-};
 
 // Owns rows and their revisions, counts their memory, and indexes them by hash and by key order.
 // The row of the empty key always exists, so every key has a row at or before it.
 class RowIndex {
-  struct Entry {
-    KeyPrefix prefix;
-    Row* row;
-
-    BytesView get_key() const { return row->get_key(); }
-  };
-
-  struct SearchKey {
-    KeyPrefix prefix;
-    BytesView key;
-
-    BytesView get_key() const { return key; }
-  };
-
-  struct KeyOrder {
-    using is_transparent = void;
-
-    bool operator()(const auto& left, const auto& right) const {
-      const auto order = left.prefix <=> right.prefix;
-      return order != 0 ? order < 0 : left.get_key() < right.get_key();
-    }
-  };
-
-  using OrderedRows = absl::btree_set<Entry, KeyOrder>;
-
  public:
   // Insertion and erasure invalidate iterators, but not rows.
-  using Iterator = OrderedRows::const_iterator;
+  using Iterator = OrderedRows::Iterator;
 
   RowIndex();
   RowIndex(const RowIndex&) = delete;
@@ -76,12 +37,8 @@ class RowIndex {
 
   Iterator begin() const { return ordered_.begin(); }
   Iterator end() const { return ordered_.end(); }
-  Iterator find_at_or_before(BytesView key) const {
-    return std::prev(ordered_.upper_bound(SearchKey{KeyPrefix(key), key}));
-  }
-  Iterator find_at_or_after(BytesView key) const {
-    return ordered_.lower_bound(SearchKey{KeyPrefix(key), key});
-  }
+  Iterator find_at_or_before(BytesView key) const { return ordered_.find_at_or_before(key); }
+  Iterator find_at_or_after(BytesView key) const { return ordered_.find_at_or_after(key); }
 
   // Adds a row without revisions. Requires: `key` is new, and `next` is the first row after it.
   Iterator insert(Iterator next, BytesView key);
@@ -94,11 +51,11 @@ class RowIndex {
   void pop_revision(Revision*& chain);
   void clear_revisions(Revision*& chain);
 
-  size_t get_row_count() const { return ordered_.size(); }
+  size_t get_row_count() const { return row_count_; }
   size_t get_memory_bytes() const { return memory_bytes_; }
 
   // Both include the allocator's rounding, and the first includes the index entries.
-  static size_t get_row_memory_bytes(size_t key_size) { return sizeof(Row) + key_size + 72; }
+  static size_t get_row_memory_bytes(size_t key_size) { return sizeof(Row) + key_size + 56; }
   static size_t get_memory_bytes(const Row& row, const Revision& revision) {
     return get_row_memory_bytes(row.key_size) + get_revision_memory_bytes(revision.value_size);
   }
@@ -146,6 +103,7 @@ class RowIndex {
 
   std::array<HashedRows, kPartitionCount> partitions_;
   OrderedRows ordered_;
+  size_t row_count_ = 0;
   size_t memory_bytes_ = 0;
 };
 

@@ -33,7 +33,7 @@ void RowTable::cache_range(const LoadedRows& loaded) {
   const Row& first = find_bounding_row(begin);
   const Row& last = find_bounding_row(end);
   for (Iterator position = index_.find_at_or_after(first.get_key());; ++position) {
-    Row& row = *position->row;
+    Row& row = *position;
     if (loaded.range.contains(row.get_key())) set_base_value(row, std::nullopt);
     if (&row == &last) break;
     // A gap that is already known keeps its version, which protects it for earlier pins.
@@ -51,17 +51,17 @@ bool RowTable::has_pending_clear(const Row& row) const {
 
 // A row is evictable once the engine has its last change and the clears of both adjacent gaps.
 bool RowTable::is_evictable(Iterator position) const {
-  const Row& row = *position->row;
+  const Row& row = *position;
   return position != index_.begin() &&
          (row.newest == nullptr || row.newest->version <= get_evictable_version()) &&
-         !has_pending_clear(row) && !has_pending_clear(*std::prev(position)->row);
+         !has_pending_clear(row) && !has_pending_clear(*std::prev(position));
 }
 
 // A row at the edge of a cached range stays, because it bounds the range.
 bool RowTable::is_removable_deletion(Iterator position) const {
-  const Row& row = *position->row;
+  const Row& row = *position;
   if (position == index_.begin() || !row.is_known_absent()) return false;
-  const Version previous_gap = std::prev(position)->row->gap_empty_since;
+  const Version previous_gap = std::prev(position)->gap_empty_since;
   if (previous_gap == kNever && row.gap_empty_since == kNever) return is_evictable(position);
   const bool needs_engine_write = row.dirty_index != Row::kClean && row.may_be_stored;
   return !needs_engine_write &&
@@ -70,8 +70,8 @@ bool RowTable::is_removable_deletion(Iterator position) const {
 
 // The merged gap takes the version of a deletion, and so stays in memory as long as the row would.
 RowTable::Iterator RowTable::remove_row(Iterator position) {
-  const Row& row = *position->row;
-  Version& merged_gap = std::prev(position)->row->gap_empty_since;
+  const Row& row = *position;
+  Version& merged_gap = std::prev(position)->gap_empty_since;
   merged_gap = row.is_known_absent()
                    ? std::max({merged_gap, row.newest->version, row.gap_empty_since})
                    : kNever;
@@ -98,7 +98,7 @@ size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
   for (size_t count = 0; count < max_row_count && get_memory_bytes() > target_memory_bytes;
        ++count) {
     if (position == index_.end()) position = index_.begin();
-    Row& row = *position->row;
+    Row& row = *position;
     if (row.use_count == 0 && is_evictable(position)) {
       position = remove_row(position);
       ++removed_count;

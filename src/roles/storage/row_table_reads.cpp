@@ -70,7 +70,7 @@ const Revision* RowTable::find(BytesView key, Version version) {
     row->record_use();
     return row->find_revision(version);
   }
-  const Row& previous = *index_.find_at_or_before(key)->row;
+  const Row& previous = *index_.find_at_or_before(key);
   return previous.gap_empty_since <= version ? &kAbsentRevision : nullptr;
 }
 
@@ -87,8 +87,8 @@ ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version versio
   Iterator position = index_.find_at_or_before(begin);
   prefetch_forward(position, end);
   if (position->get_key() < begin) {
-    position->row->record_use();
-    if (position->row->gap_empty_since > version) return make_incomplete_result(begin, end);
+    position->record_use();
+    if (position->gap_empty_since > version) return make_incomplete_result(begin, end);
     ++position;
   }
   size_t deleted_row_count = 0;
@@ -98,7 +98,7 @@ ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version versio
       position = skip_deleted_rows(position, end, version);
       if (position->get_key() >= end) return {};
     }
-    Row& row = *position->row;
+    Row& row = *position;
     row.record_use();
     const Revision* revision = row.find_revision(version);
     if (revision == nullptr) return make_incomplete_result(row.get_key(), end);
@@ -110,26 +110,23 @@ ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version versio
     if (is_last_possible_key(row.get_key(), end)) return {};
     return make_incomplete_result(get_key_after(row.get_key()), end);
   }
-  position->row->record_use();
+  position->record_use();
   return {};
 }
 
 void RowTable::prefetch_forward(Iterator position, BytesView end) const {
-  const KeyPrefix last(end);
   RowPrefetcher prefetcher;
-  for (; !prefetcher.is_full() && position != index_.end() && position->prefix <= last;
-       ++position) {
-    prefetcher.add_row(position->row);
+  for (; !prefetcher.is_full() && position != index_.end(); ++position) {
+    prefetcher.add_row(&*position);
   }
+  prefetcher.discard_last_while([&](BytesView key) { return key >= end; });
   prefetcher.prefetch_values();
 }
 
 void RowTable::prefetch_reverse(Iterator position, BytesView begin) const {
-  const KeyPrefix first(begin);
   RowPrefetcher prefetcher;
-  while (!prefetcher.is_full() && position != index_.begin() && (--position)->prefix >= first) {
-    prefetcher.add_row(position->row);
-  }
+  while (!prefetcher.is_full() && position != index_.begin()) prefetcher.add_row(&*--position);
+  prefetcher.discard_last_while([&](BytesView key) { return key < begin; });
   prefetcher.prefetch_values();
 }
 
@@ -149,7 +146,7 @@ RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end,
         continue;
       }
     }
-    const Row& row = *position->row;
+    const Row& row = *position;
     if (!row.is_known_absent()) break;
     const Version empty_since = std::max(row.newest->version, row.gap_empty_since);
     if (empty_since > version - kSpanAge) break;
@@ -166,12 +163,12 @@ RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end,
 ScanResult RowTable::scan_reverse(BytesView begin, BytesView end, Version version,
                                   RowVisitor visit) {
   Iterator position = index_.find_at_or_after(end);
-  if (position != index_.end()) position->row->record_use();
+  if (position != index_.end()) position->record_use();
   size_t deleted_row_count = 0;
   size_t count = 0;
   for (BytesView upper = end; upper > begin; upper = position->get_key()) {
     if (count++ % RowPrefetcher::kCapacity == 0) prefetch_reverse(position, begin);
-    Row& row = *(--position)->row;
+    Row& row = *(--position);
     row.record_use();
     if (row.gap_empty_since > version && !is_last_possible_key(row.get_key(), upper)) {
       return make_incomplete_result(begin, upper);
@@ -198,7 +195,7 @@ bool RowTable::scan_loaded(const LoadedRows& loaded, Version version, RowVisitor
   if (loaded.is_reverse) {
     Iterator position = index_.find_at_or_after(end);
     do {
-      const Row& row = *(--position)->row;
+      const Row& row = *(--position);
       if (!merger.visit_gap(row, row.get_key())) return true;
       if (row.get_key() >= begin && !merger.visit_row(row)) return true;
     } while (position->get_key() > begin);
@@ -206,7 +203,8 @@ bool RowTable::scan_loaded(const LoadedRows& loaded, Version version, RowVisitor
   }
   Iterator position = index_.find_at_or_before(begin);
   while (position != index_.end() && position->get_key() < end) {
-    const Row& row = *(position++)->row;
+    const Row& row = *position;
+    ++position;
     if (row.get_key() >= begin && !merger.visit_row(row)) return true;
     if (!merger.visit_gap(row, position == index_.end() ? end : position->get_key())) return true;
   }

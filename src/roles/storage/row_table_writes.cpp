@@ -16,15 +16,15 @@ constexpr size_t kMaxSingleClearCount = 64;
 
 Row& RowTable::find_or_insert(BytesView key) {
   Row* row = index_.find(key);
-  return row != nullptr ? *row : *insert_after(index_.find_at_or_before(key), key)->row;
+  return row != nullptr ? *row : *insert_after(index_.find_at_or_before(key), key);
 }
 
 // The new row splits a gap, and inherits what is known about it.
 RowTable::Iterator RowTable::insert_after(Iterator previous, BytesView key) {
-  const Version empty_since = previous->row->gap_empty_since;
+  const Version empty_since = previous->gap_empty_since;
   const Iterator position = index_.insert(std::next(previous), key);
-  position->row->gap_empty_since = empty_since;
-  if (empty_since != kNever) index_.push_revision(position->row->newest, empty_since, std::nullopt);
+  position->gap_empty_since = empty_since;
+  if (empty_since != kNever) index_.push_revision(position->newest, empty_since, std::nullopt);
   return position;
 }
 
@@ -64,8 +64,8 @@ std::optional<Bytes> RowTable::clear_range(BytesView begin, BytesView end, Versi
   std::vector<Row*> live_rows;
   bool has_unknown_keys = false;
   Iterator position = index_.find_at_or_after(begin);
-  for (size_t count = 0; position->row != end_row && count < max_row_count; ++count, ++position) {
-    Row& row = *position->row;
+  for (size_t count = 0; &*position != end_row && count < max_row_count; ++count, ++position) {
+    Row& row = *position;
     if (!row.is_known_absent()) live_rows.push_back(&row);
     has_unknown_keys |= row.gap_empty_since == kNever;
     row.gap_empty_since = std::min(row.gap_empty_since, version);
@@ -82,7 +82,7 @@ std::optional<Bytes> RowTable::clear_range(BytesView begin, BytesView end, Versi
     add_revision(*row, std::nullopt, version,
                  needs_range ? Change::Kind::covered_row : Change::Kind::row);
   }
-  return position->row == end_row ? std::nullopt : std::optional(Bytes(cleared_end));
+  return &*position == end_row ? std::nullopt : std::optional(Bytes(cleared_end));
 }
 
 void RowTable::roll_back(Version version) {
@@ -97,7 +97,7 @@ void RowTable::roll_back(Version version) {
     const KeyRange& range = cleared_ranges_.back();
     for (Iterator position = index_.find_at_or_after(range.begin);
          position != index_.end() && position->get_key() < range.end; ++position) {
-      discard_above(*position->row, version);
+      discard_above(*position, version);
     }
     cleared_ranges_.pop_back();
   }

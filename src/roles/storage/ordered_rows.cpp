@@ -1,0 +1,128 @@
+#include "roles/storage/ordered_rows.h"
+
+#include <algorithm>
+#include <span>
+
+namespace cirrus::storage {
+
+OrderedRows::OrderedRows() : first_leaf_(&add_leaf({})), last_leaf_(first_leaf_) {}
+
+OrderedRows::Leaf& OrderedRows::add_leaf(BytesView lower_bound) {
+  auto leaf = std::make_unique<Leaf>();
+  leaf->lower_bound = lower_bound;
+  const DirectoryKey key(leaf->lower_bound);
+  return *directory_.emplace(key, std::move(leaf)).first->second;
+}
+
+OrderedRows::Leaf& OrderedRows::find_leaf(BytesView key) const {
+  Leaf& leaf = *std::prev(directory_.upper_bound(DirectoryKey(key)))->second;
+  for (size_t offset = 0; offset < sizeof(Leaf); offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&leaf) + offset);
+  }
+  return leaf;
+}
+
+// Counts the leaf's rows at or before `key`. Requires: `key` belongs to the leaf.
+uint32_t OrderedRows::count_rows_through(const Leaf& leaf, BytesView key) {
+  const auto fragments = std::span(leaf.fragments).first(leaf.row_count);
+  const auto [first, last] =
+      std::equal_range(fragments.begin(), fragments.end(), leaf.get_fragment(key));
+  const auto ties = std::span(leaf.rows).subspan(first - fragments.begin(), last - first);
+  for (const Row* row : ties) __builtin_prefetch(row + 1);
+  const auto position = std::ranges::upper_bound(ties, key, {}, &Row::get_key);
+  return static_cast<uint32_t>((first - fragments.begin()) + (position - ties.begin()));
+}
+
+OrderedRows::Iterator OrderedRows::find_at_or_before(BytesView key) const {
+  Leaf& leaf = find_leaf(key);
+  return std::prev(Iterator(&leaf, count_rows_through(leaf, key)));
+}
+
+OrderedRows::Iterator OrderedRows::find_at_or_after(BytesView key) const {
+  const Iterator position = find_at_or_before(key);
+  return position->get_key() == key ? position : std::next(position);
+}
+
+OrderedRows::Iterator OrderedRows::insert(Iterator next, Row* row) {
+  const BytesView key = row->get_key();
+  Leaf* leaf = next.leaf_;
+  uint32_t index = next.index_;
+  if (index == 0 && key < leaf->lower_bound) {
+    leaf = leaf->previous;
+    index = leaf->row_count;
+  }
+  if (leaf->row_count == kLeafCapacity) {
+    // An insertion near the end suggests increasing keys, which would leave the left leaf as is.
+    const uint32_t kept_count = std::clamp(index, kLeafCapacity / 2, kLeafCapacity * 7 / 8);
+    split_leaf(*leaf, kept_count);
+    if (index > kept_count) {
+      leaf = leaf->next;
+      index -= kept_count;
+    }
+  }
+  const auto insert_element = [&](auto& elements, const auto& element) {
+    std::copy_backward(elements.begin() + index, elements.begin() + leaf->row_count,
+                       elements.begin() + leaf->row_count + 1);
+    elements[index] = element;
+  };
+  insert_element(leaf->fragments, leaf->get_fragment(key));
+  insert_element(leaf->rows, row);
+  ++leaf->row_count;
+  return {leaf, index};
+}
+
+void OrderedRows::split_leaf(Leaf& leaf, uint32_t kept_count) {
+  Leaf& right = add_leaf(leaf.rows[kept_count]->get_key());
+  right.previous = &leaf;
+  right.next = std::exchange(leaf.next, &right);
+  (right.next != nullptr ? right.next->previous : last_leaf_) = &right;
+  right.row_count = std::exchange(leaf.row_count, kept_count) - kept_count;
+  std::copy_n(leaf.rows.begin() + kept_count, right.row_count, right.rows.begin());
+  update_fragments(leaf);
+  update_fragments(right);
+}
+
+OrderedRows::Iterator OrderedRows::erase(Iterator position) {
+  Leaf& leaf = *position.leaf_;
+  const uint32_t index = position.index_;
+  std::shift_left(leaf.fragments.begin() + index, leaf.fragments.begin() + leaf.row_count, 1);
+  std::shift_left(leaf.rows.begin() + index, leaf.rows.begin() + leaf.row_count, 1);
+  --leaf.row_count;
+  if (leaf.row_count >= kLeafCapacity / 4) return {&leaf, index};
+
+  const auto can_absorb = [&](const Leaf* other) {
+    return other != nullptr &&
+           (leaf.row_count == 0 || leaf.row_count + other->row_count <= kLeafCapacity * 3 / 4);
+  };
+  if (can_absorb(leaf.previous)) {
+    Leaf& left = *leaf.previous;
+    const uint32_t merged_index = left.row_count + index;
+    merge_next_leaf(left);
+    return {&left, merged_index};
+  }
+  if (can_absorb(leaf.next)) merge_next_leaf(leaf);
+  return {&leaf, index};
+}
+
+void OrderedRows::merge_next_leaf(Leaf& leaf) {
+  const Leaf& right = *leaf.next;
+  std::copy_n(right.rows.begin(), right.row_count, leaf.rows.begin() + leaf.row_count);
+  leaf.row_count += right.row_count;
+  leaf.next = right.next;
+  (leaf.next != nullptr ? leaf.next->previous : last_leaf_) = &leaf;
+  directory_.erase(directory_.find(DirectoryKey(right.lower_bound)));
+  update_fragments(leaf);
+}
+
+void OrderedRows::update_fragments(Leaf& leaf) {
+  const BytesView lower = leaf.lower_bound;
+  const BytesView upper = leaf.next != nullptr ? leaf.next->lower_bound : BytesView();
+  leaf.shared_size = static_cast<uint32_t>(std::ranges::mismatch(lower, upper).in1 - lower.begin());
+  for (uint32_t index = 0; index < leaf.row_count; ++index)
+    __builtin_prefetch(leaf.rows[index] + 1);
+  for (uint32_t index = 0; index < leaf.row_count; ++index) {
+    leaf.fragments[index] = leaf.get_fragment(leaf.rows[index]->get_key());
+  }
+}
+
+}  // namespace cirrus::storage
