@@ -30,12 +30,17 @@ void Attempt::record_read_failure(const Error& error) {
 }
 
 Task<Status> Attempt::prepare_reads() {
+  Status tenant_status;
+  if (tenant_ == nullptr && !requested_version_.has_value()) tenant_ = tenant_entry_->current;
+  if (tenant_ == nullptr) tenant_status = co_await bind_tenant();
   if (!read_version_.has_value()) {
-    const Result<Version> version = co_await obtain_read_version();
+    if (!requested_version_.has_value())
+      requested_version_ = context_.read_versions.request_read_version();
+    const Result<Version>& version = co_await *requested_version_;
     CIRRUS_CO_RETURN_IF_ERROR(version);
+    read_version_ = *version;
   }
-  if (tenant_ != nullptr) co_return Status();
-  co_return co_await bind_tenant();
+  co_return tenant_status;
 }
 
 Task<Status> Attempt::bind_tenant() {
@@ -53,19 +58,12 @@ Task<Status> Attempt::bind_tenant() {
 }
 
 Task<Result<Version>> Attempt::obtain_read_version() {
-  if (tenant_ == nullptr && !requested_version_.has_value()) tenant_ = tenant_entry_->current;
-  if (tenant_ == nullptr && !requested_version_.has_value()) {
+  if (!read_version_.has_value()) {
     // A read version exists without the tenant, so only later reads report a missing one.
-    const Status status = co_await bind_tenant();
-    if (!status.has_error(ErrorCode::tenant_not_found)) CIRRUS_CO_RETURN_IF_ERROR(status);
+    const Status status = co_await prepare_reads();
+    if (!read_version_.has_value()) co_return status.get_error();
   }
-  if (read_version_.has_value()) co_return *read_version_;
-  if (!requested_version_.has_value()) {
-    requested_version_ = context_.read_versions.request_read_version();
-  }
-  const Result<Version>& version = co_await *requested_version_;
-  if (version.is_ok()) read_version_ = *version;
-  co_return version;
+  co_return *read_version_;
 }
 
 void Attempt::set_read_version(Version version) {
@@ -89,6 +87,17 @@ Task<Error> Attempt::translate_error(Error error) {
   co_return make_error(ErrorCode::transaction_too_old,
                        "tenant {} was created or replaced during the transaction; retry it",
                        escape_bytes(tenant_entry_->name));
+}
+
+bool Attempt::is_commit_local() const {
+  return writes_.is_read_only() && running_read_count_ == 0 && !is_commit_started_ &&
+         read_status_.is_ok() && write_status_.is_ok() && !interruption_.has_value();
+}
+
+void Attempt::commit_locally() {
+  is_commit_started_ = true;
+  commit_status_.emplace();
+  progressed_.notify_all();
 }
 
 Task<Status> Attempt::commit(size_t size_limit_bytes) {

@@ -95,6 +95,10 @@ class Attempt {
   // the name belongs to a tenant now.
   Task<Error> translate_error(Error error);
 
+  // Whether the commit would succeed without a request or a wait, which commit_locally() requires.
+  bool is_commit_local() const;
+  void commit_locally();
+
   // Requires: check_usable() has succeeded.
   Task<Status> commit(size_t size_limit_bytes);
   Task<Status> wait_for_commit();

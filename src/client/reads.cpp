@@ -14,9 +14,10 @@ struct KeyCount {
 };
 
 // Returns the bound at which first_greater_or_equal has the selector's offset 1.
-Bytes get_base_key(const KeySelector& selector) {
-  const Bytes key = selector.or_equal ? get_key_after(selector.key) : selector.key;
-  return Bytes(std::min(truncate_bound(key), kUserKeyEnd));
+Bytes get_base_key(KeySelector selector) {
+  if (selector.or_equal && selector.key != kUserKeyEnd) selector.key.push_back('\0');
+  selector.key.resize(truncate_bound(selector.key).size());
+  return std::move(selector.key);
 }
 
 // Counts `count` keys forward from `base_key`, or backward if negative, within `limits`. Adds no
@@ -60,6 +61,37 @@ Task<Result<ResolvedBound>> resolve_bound(Attempt& attempt, const KeySelector& s
   CIRRUS_CO_RETURN_IF_ERROR(counted);
   co_return ResolvedBound{count < 0 ? counted->covered.begin : counted->covered.end,
                           counted->covered};
+}
+
+Task<Result<RangeResult>> resolve_and_read_range(Attempt& attempt, KeySelector begin,
+                                                 KeySelector end, RangeOptions options,
+                                                 WriteSnapshot writes) {
+  if (begin.offset >= end.offset && get_base_key(begin) >= get_base_key(end)) {
+    co_return RangeResult{};
+  }
+  // Once the bounds have crossed the result is empty, so neither count goes past the other bound.
+  const Bytes highest_end = end.offset <= 1 ? get_base_key(end) : Bytes(kUserKeyEnd);
+  Result<ResolvedBound> lower = co_await resolve_bound(attempt, begin, {{}, highest_end}, writes);
+  CIRRUS_CO_RETURN_IF_ERROR(lower);
+  Result<ResolvedBound> upper =
+      co_await resolve_bound(attempt, end, {lower->key, kUserKeyEnd}, writes);
+  CIRRUS_CO_RETURN_IF_ERROR(upper);
+  Result<RangeResult> result =
+      co_await read_range(attempt, {lower->key, upper->key}, options, writes);
+  if (!result.is_ok() || options.isolation == Isolation::snapshot) co_return result;
+
+  // A scan that stopped before the far selector's base key does not depend on the keys beyond it.
+  if (result->has_more) {
+    const BytesView last_key = get_last_key(result->rows);
+    if (options.is_reverse && begin.offset < 1 && last_key >= lower->covered.end)
+      lower->covered = {};
+    if (!options.is_reverse && end.offset > 1 && last_key < upper->covered.begin)
+      upper->covered = {};
+  }
+  for (const KeyRange* covered : {&lower->covered, &upper->covered}) {
+    attempt.get_writes().add_read_conflict(covered->begin, covered->end, writes.get());
+  }
+  co_return result;
 }
 
 }  // namespace
@@ -109,35 +141,11 @@ Task<Result<RangeResult>> read_range(Attempt& attempt, KeyRange range, RangeOpti
 Task<Result<RangeResult>> read_selected_range(Attempt& attempt, KeySelector begin, KeySelector end,
                                               RangeOptions options, WriteSnapshot writes) {
   if (begin.offset == 1 && end.offset == 1) {
-    co_return co_await read_range(attempt, {get_base_key(begin), get_base_key(end)}, options,
-                                  std::move(writes));
+    return read_range(attempt, {get_base_key(std::move(begin)), get_base_key(std::move(end))},
+                      options, std::move(writes));
   }
-  if (begin.offset >= end.offset && get_base_key(begin) >= get_base_key(end)) {
-    co_return RangeResult{};
-  }
-  // Once the bounds have crossed the result is empty, so neither count goes past the other bound.
-  const Bytes highest_end = end.offset <= 1 ? get_base_key(end) : Bytes(kUserKeyEnd);
-  Result<ResolvedBound> lower = co_await resolve_bound(attempt, begin, {{}, highest_end}, writes);
-  CIRRUS_CO_RETURN_IF_ERROR(lower);
-  Result<ResolvedBound> upper =
-      co_await resolve_bound(attempt, end, {lower->key, kUserKeyEnd}, writes);
-  CIRRUS_CO_RETURN_IF_ERROR(upper);
-  Result<RangeResult> result =
-      co_await read_range(attempt, {lower->key, upper->key}, options, writes);
-  if (!result.is_ok() || options.isolation == Isolation::snapshot) co_return result;
-
-  // A scan that stopped before the far selector's base key does not depend on the keys beyond it.
-  if (result->has_more) {
-    const BytesView last_key = get_last_key(result->rows);
-    if (options.is_reverse && begin.offset < 1 && last_key >= lower->covered.end)
-      lower->covered = {};
-    if (!options.is_reverse && end.offset > 1 && last_key < upper->covered.begin)
-      upper->covered = {};
-  }
-  for (const KeyRange* covered : {&lower->covered, &upper->covered}) {
-    attempt.get_writes().add_read_conflict(covered->begin, covered->end, writes.get());
-  }
-  co_return result;
+  return resolve_and_read_range(attempt, std::move(begin), std::move(end), options,
+                                std::move(writes));
 }
 
 Task<Result<Bytes>> read_selected_key(Attempt& attempt, KeySelector selector, Isolation isolation,

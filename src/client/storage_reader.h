@@ -39,6 +39,8 @@ class StorageReader {
 
  private:
   static constexpr Duration kMaxReadDuration = 5s;
+  // When no replica answers for this long, the shard may have new ones.
+  static constexpr Duration kMaxSilence = 1500ms;
 
   // A request in flight, counted against its replica.
   template <typename Reply>
@@ -166,8 +168,15 @@ Task<Result<Reply>> StorageReader::hedge_read(const ReplicaSet& replicas, Replic
     }
     if (unused.empty()) {
       if (pending.empty()) co_return *failure;
-      if (!co_await answered.wait(kMaxReadDuration)) co_return Error{ErrorCode::timed_out, {}};
-      continue;
+      // A replica that answered but could not serve may be able to by now, so a retry is better
+      // than a long wait for the silent ones.
+      const bool has_live_replica =
+          failure.has_value() && classify_error(*failure) == Reaction::failover;
+      if (co_await answered.wait(has_live_replica ? get_hedge_delay(pending.back()->replica)
+                                                  : kMaxSilence))
+        continue;
+      for (ReplicaCall<Reply>* late : pending) late->replica.record_failure(runtime_.get_time());
+      co_return failure.value_or(Error{ErrorCode::timed_out, {}});
     }
     CIRRUS_PROBE("client sends a read to another replica");
     Replica& replica = *unused.front();

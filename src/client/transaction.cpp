@@ -241,7 +241,19 @@ Result<client::KeyWrite> Transaction::prepare_watch(BytesView key) {
 
 size_t Transaction::get_approximate_size() const { return attempt_->get_writes().get_byte_size(); }
 
+std::optional<Instant> Transaction::find_local_commit_deadline() const {
+  if (!attempt_->is_commit_local()) return std::nullopt;
+  return options_.timeout == kNoTimeout ? Instant::max() : start_time_ + options_.timeout;
+}
+
+bool Transaction::try_commit_locally() {
+  if (!attempt_->is_commit_local() || get_remaining_time() <= Duration::zero()) return false;
+  attempt_->commit_locally();
+  return true;
+}
+
 Task<Status> Transaction::commit() {
+  if (try_commit_locally()) co_return Status();
   const std::shared_ptr<Attempt> attempt = attempt_;
   if (const Status status = attempt->check_usable(); !status.is_ok()) {
     attempt->interrupt(status.get_error());

@@ -103,6 +103,13 @@ class Transaction {
   // same holds if the Task is destroyed.
   Task<Status> commit();
 
+  // If the transaction is read-only and nothing has failed or is running, returns the time until
+  // which its commit is certain to succeed.
+  std::optional<Instant> find_local_commit_deadline() const;
+
+  // Commits such a transaction without a Task, and returns whether it was one.
+  bool try_commit_locally();
+
   // Empty before the commit, and after the commit of a read-only transaction.
   std::optional<CommitPosition> get_commit_position() const;
 

@@ -17,9 +17,8 @@ class Handle : public boost::intrusive_ref_counter<Handle, boost::thread_unsafe_
   virtual ~Handle() = default;
 
   // Whether a command can affect a future, so that it must not be deferred.
-  Urgency get_urgency() const {
-    return operation_count_.load() > 0 ? Urgency::immediate : Urgency::deferred;
-  }
+  Urgency get_urgency() const { return has_operations() ? Urgency::immediate : Urgency::deferred; }
+  bool has_operations() const { return operation_count_.load() > 0; }
 
   void release_application_reference() { intrusive_ptr_release(this); }
 
@@ -38,6 +37,10 @@ class Handle : public boost::intrusive_ref_counter<Handle, boost::thread_unsafe_
     return future;
   }
 
+ protected:
+  // Runs after each operation, before its future is ready.
+  virtual void finish_operation() {}
+
  private:
   // A coroutine that starts at once, destroys itself on completion, and registers with its future.
   struct Operation {
@@ -54,7 +57,10 @@ class Handle : public boost::intrusive_ref_counter<Handle, boost::thread_unsafe_
   };
 
   struct OperationScope {
-    ~OperationScope() { --handle->operation_count_; }
+    ~OperationScope() {
+      handle->finish_operation();
+      --handle->operation_count_;
+    }
 
     boost::intrusive_ptr<Handle> handle;
   };

@@ -14,6 +14,7 @@ Isolation to_isolation(fdb_bool_t is_snapshot) {
 }
 
 void post_mutation(FDBTransaction* transaction, MutationType type, BytesView key, BytesView value) {
+  transaction->record_modification();
   get_network_thread().post(
       Urgency::deferred,
       [transaction, type](BytesView key_copy, BytesView value_copy) {
@@ -90,12 +91,13 @@ void fdb_transaction_destroy(FDBTransaction* transaction) {
 }
 
 void fdb_transaction_cancel(FDBTransaction* transaction) {
+  transaction->record_modification();
   get_network_thread().post(transaction->get_urgency(),
                             [=](BytesView, BytesView) { transaction->get_transaction().cancel(); });
 }
 
 void fdb_transaction_reset(FDBTransaction* transaction) {
-  transaction->clear_committed_version();
+  transaction->record_reset();
   get_network_thread().post(
       transaction->get_urgency(),
       [=, now = read_clock()](BytesView, BytesView) { transaction->reset(now); });
@@ -103,6 +105,7 @@ void fdb_transaction_reset(FDBTransaction* transaction) {
 
 fdb_error_t fdb_transaction_set_option(FDBTransaction* transaction, FDBTransactionOption option,
                                        const uint8_t* value, int value_length) {
+  transaction->record_option();
   // Whether an earlier timeout has expired depends on when its replacement runs.
   get_network_thread().post(
       option == FDB_TR_OPTION_TIMEOUT ? Urgency::immediate : Urgency::deferred,
@@ -112,6 +115,7 @@ fdb_error_t fdb_transaction_set_option(FDBTransaction* transaction, FDBTransacti
 }
 
 void fdb_transaction_set_read_version(FDBTransaction* transaction, int64_t version) {
+  transaction->record_modification();
   get_network_thread().post(Urgency::deferred, [=](BytesView, BytesView) {
     transaction->get_transaction().set_read_version(version);
   });
@@ -208,6 +212,7 @@ void fdb_transaction_clear_range(FDBTransaction* transaction, const uint8_t* beg
 
 void fdb_transaction_atomic_op(FDBTransaction* transaction, const uint8_t* key, int key_length,
                                const uint8_t* operand, int operand_length, FDBMutationType type) {
+  transaction->record_modification();
   get_network_thread().post(
       Urgency::deferred,
       [=](BytesView key_copy, BytesView operand_copy) {
@@ -220,6 +225,7 @@ fdb_error_t fdb_transaction_add_conflict_range(FDBTransaction* transaction,
                                                const uint8_t* begin_key, int begin_length,
                                                const uint8_t* end_key, int end_length,
                                                FDBConflictRangeType type) {
+  transaction->record_modification();
   if (to_view(begin_key, begin_length) > to_view(end_key, end_length)) {
     return to_number(ErrorCode::inverted_range);
   }
@@ -253,6 +259,12 @@ FDBFuture* fdb_transaction_get_approximate_size(FDBTransaction* transaction) {
 }
 
 FDBFuture* fdb_transaction_commit(FDBTransaction* transaction) {
+  if (transaction->claim_local_commit()) {
+    get_network_thread().post(Urgency::deferred, [=](BytesView, BytesView) {
+      transaction->get_transaction().try_commit_locally();
+    });
+    return FDBFuture::make_ready(Status());
+  }
   return transaction->start_operation([=](BytesView, BytesView) { return transaction->commit(); });
 }
 

@@ -21,6 +21,23 @@ Task<Result<std::optional<Bytes>>> read_absent_key() { co_return std::nullopt; }
 
 }  // namespace
 
+void FDB_transaction::record_reset() {
+  committed_version_ = kNoVersion;
+  local_commit_deadline_ = Instant::min();
+  is_modified_ = false;
+}
+
+bool FDB_transaction::claim_local_commit() {
+  if (is_modified_.exchange(true) || has_operations()) return false;
+  const Instant deadline = local_commit_deadline_;
+  return deadline == Instant::max() || std::chrono::steady_clock::now() < deadline;
+}
+
+void FDB_transaction::finish_operation() {
+  local_commit_deadline_.store(transaction_->find_local_commit_deadline().value_or(Instant::min()),
+                               std::memory_order_relaxed);
+}
+
 void FDB_transaction::open(FDBDatabase& database, Tenant tenant, Instant start_time) {
   database_ = &database;
   start_time_ = start_time;
@@ -38,7 +55,7 @@ void FDB_transaction::reset(Instant start_time) {
 
 void FDB_transaction::begin_attempt() {
   attempt_ = {};
-  clear_committed_version();
+  committed_version_.store(kNoVersion, std::memory_order_relaxed);
   add_snapshot_disable_count(database_->snapshot_read_your_writes_disable_count);
 }
 

@@ -3,9 +3,25 @@
 #include "client/c_api/special_keys.h"
 
 // Adds to a native Transaction what only the C ABI has: numbered options, special keys and old
-// API versions. Apart from the two committed version functions, it is for the network thread only.
+// API versions.
 struct FDB_transaction : cirrus::c_api::Handle {  // NOLINT(readability-identifier-naming)
  public:
+  // For any thread.
+  int64_t get_committed_version() const { return committed_version_; }
+  void record_reset();
+
+  // Records a call that can change the outcome of the commit, before its command is posted.
+  void record_modification() { is_modified_.store(true, std::memory_order_relaxed); }
+
+  // An option takes effect before the next read, which makes the commit local again.
+  void record_option() { local_commit_deadline_ = cirrus::Instant::min(); }
+
+  // Returns true once if the transaction has only read, successfully. Its commit then needs no
+  // round trip to the network thread.
+  bool claim_local_commit();
+
+  // The rest is for the network thread only.
+
   // `start_time` is that of the application's call, from which the timeout counts.
   void open(FDBDatabase& database, cirrus::Tenant tenant, cirrus::Instant start_time);
   void reset(cirrus::Instant start_time);
@@ -23,9 +39,6 @@ struct FDB_transaction : cirrus::c_api::Handle {  // NOLINT(readability-identifi
   cirrus::Task<cirrus::Status> commit();
   cirrus::Task<cirrus::Status> on_error(cirrus::ErrorCode code);
 
-  int64_t get_committed_version() const { return committed_version_; }
-  void clear_committed_version() { committed_version_ = kNoVersion; }
-
  private:
   static constexpr int64_t kNoVersion = -1;
 
@@ -38,6 +51,7 @@ struct FDB_transaction : cirrus::c_api::Handle {  // NOLINT(readability-identifi
     bool has_writes = false;
   };
 
+  void finish_operation() override;
   void begin_attempt();
   void add_snapshot_disable_count(int increment);
 
@@ -49,4 +63,6 @@ struct FDB_transaction : cirrus::c_api::Handle {  // NOLINT(readability-identifi
   cirrus::Instant start_time_;
   AttemptState attempt_;
   std::atomic<int64_t> committed_version_ = kNoVersion;
+  std::atomic<bool> is_modified_ = false;
+  std::atomic<cirrus::Instant> local_commit_deadline_{cirrus::Instant::min()};
 };
