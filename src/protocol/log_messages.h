@@ -68,6 +68,9 @@ struct RecruitLogRequest {
   uint32_t group_index = 0;
   rpc::Endpoint sequencer;
   std::vector<TailSource> tail_sources;  // Empty for the first generation.
+  // Generations that the controller never tried to write to the register. The node deletes their
+  // logs, so that failing recoveries do not fill its disk.
+  std::vector<GenerationId> abandoned_generations;
 };
 
 // One-way, from the controller: no reader of this log's streams needs versions up to `version`.

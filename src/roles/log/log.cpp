@@ -71,6 +71,7 @@ class DiskLogHost final : public LogHost {
       co_return make_error(ErrorCode::generation_ended, "generation {} precedes generation {}",
                            id.generation, view->get_generation().id);
     }
+    remove_abandoned_logs(request.abandoned_generations);
     // A repeated request shares the outcome of the first.
     const auto [position, is_new] = recruitments_.try_emplace(id);
     const Future<Status> outcome = position->second;
@@ -86,6 +87,8 @@ class DiskLogHost final : public LogHost {
   }
 
  private:
+  using LogMap = std::map<LogId, std::unique_ptr<LogServer>>;
+
   LogDirectory get_directory(const LogId& id) const {
     return {runtime_.get_disk().get_file_system(), id};
   }
@@ -176,10 +179,21 @@ class DiskLogHost final : public LogHost {
         (position++)->second->fence();
         continue;
       }
-      position = logs_.erase(position);
-      recruitments_.erase(id);
-      tasks_.spawn(remove_files(id));
+      position = remove_log(position);
     }
+  }
+
+  void remove_abandoned_logs(const std::vector<GenerationId>& generations) {
+    for (auto position = logs_.begin(); position != logs_.end();) {
+      const bool is_abandoned = std::ranges::count(generations, position->first.generation) > 0;
+      position = is_abandoned ? remove_log(position) : std::next(position);
+    }
+  }
+
+  LogMap::iterator remove_log(LogMap::iterator position) {
+    recruitments_.erase(position->first);
+    tasks_.spawn(remove_files(position->first));
+    return logs_.erase(position);
   }
 
   Task<> remove_files(LogId id) {
@@ -193,7 +207,7 @@ class DiskLogHost final : public LogHost {
   RoleContext context_;
   Runtime& runtime_;
   LogOptions options_;
-  std::map<LogId, std::unique_ptr<LogServer>> logs_;
+  LogMap logs_;
   std::map<LogId, Future<Status>> recruitments_;  // Those running, and those that succeeded.
   TaskGroup tasks_;
 };

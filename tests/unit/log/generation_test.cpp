@@ -71,6 +71,19 @@ TEST_F(LogGeneration, LogIsDeletedOnlyOnceALaterGenerationOmitsIt) {
   EXPECT_TRUE(nodes_[0].list_files("logs/").empty());
 }
 
+TEST_F(LogGeneration, RecruitmentDeletesTheLogsOfAbandonedGenerations) {
+  start_first_generation();
+  Generation generation = recruit_generation({{0}}, last_version_, last_version_);
+  const RoleInstance abandoned_log = generation.log_groups[0].replicas[0];
+  const GenerationId abandoned_id = generation.id++;
+  RecruitLogRequest request = make_recruit_request(generation, 0, {nodes_[0].info, 500});
+  request.abandoned_generations = {abandoned_id};
+  ASSERT_TRUE(world_.run(nodes_[0].process, nodes_[0].recruit_log(request)).is_ok());
+  world_.run_for(1s);
+  EXPECT_TRUE(call_log(abandoned_log, ConfirmOpenRequest{}).has_error(ErrorCode::unknown_service));
+  EXPECT_EQ(nodes_[0].list_files("manifest").size(), 2);
+}
+
 TEST_F(LogGeneration, InvalidRecruitmentIsRefused) {
   start_first_generation();
   Generation generation = get_generation();
