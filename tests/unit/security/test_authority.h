@@ -1,0 +1,23 @@
+#pragma once
+
+#include "rpc/tls/certificate.h"
+#include "rpc/tls/tls_context.h"
+
+namespace cirrus::rpc {
+
+class TestAuthority {
+ public:
+  std::string issue_pem(Principal principal, std::chrono::seconds lifetime = 1h) const {
+    const Credential credential{.principal = principal, .expiry_time = get_wall_time() + lifetime};
+    return issue_credential(pem_, credential)->pem;
+  }
+
+  std::shared_ptr<TlsContext> issue(Principal principal, std::chrono::seconds lifetime = 1h) const {
+    return *TlsContext::load({.certificate = {.content = issue_pem(principal, lifetime)}});
+  }
+
+ private:
+  std::string pem_ = create_authority("test", get_wall_time() + 24h);
+};
+
+}  // namespace cirrus::rpc

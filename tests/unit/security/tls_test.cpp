@@ -1,0 +1,180 @@
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "rpc/service.h"
+#include "simulator/world.h"
+#include "unit/security/test_authority.h"
+
+namespace cirrus::rpc {
+namespace {
+
+using simulator::Process;
+using simulator::World;
+
+constexpr ServiceId kEchoService = 7;
+
+struct EchoRequest {
+  static constexpr MessageSpec kSpec{"test.echo", Access::tenant};
+  using Reply = Bytes;
+
+  Bytes text;
+};
+
+struct HoldRequest {
+  static constexpr MessageSpec kSpec{"test.hold", Access::tenant, false};
+  using Item = Empty;
+};
+
+class EchoServer {
+ public:
+  explicit EchoServer(Transport& transport) : service_(transport, kEchoService) {
+    service_.add_handler(this, &EchoServer::handle_echo);
+    service_.add_handler(this, &EchoServer::handle_hold);
+  }
+
+  std::optional<Principal> last_principal;
+
+ private:
+  void handle_echo(const EchoRequest& request, Responder<Bytes> responder) {
+    last_principal = responder.get_principal();
+    responder.reply(request.text);
+  }
+
+  Task<> handle_hold(HoldRequest /*request*/, StreamWriter<Empty> writer) {
+    co_await writer.wait_until_closed();
+  }
+
+  Service service_;
+};
+
+// Small buffers and frequent short writes split the records at arbitrary bytes.
+simulator::WorldOptions make_fragmenting_options() {
+  return {.network = {.short_write_probability = 0.3, .socket_buffer_bytes = 20'000}};
+}
+
+class Tls : public testing::Test {
+ protected:
+  void start_server(std::shared_ptr<TlsContext> tls) {
+    server_transport_ = &server_process_.emplace<Transport>(
+        server_process_.get_runtime(), TransportOptions{.cluster_id = "test", .tls = tls});
+    ASSERT_TRUE(server_transport_->listen(endpoint_.address).is_ok());
+    server_ = &server_process_.emplace<EchoServer>(*server_transport_);
+  }
+
+  Transport& add_client(std::shared_ptr<TlsContext> tls) {
+    return client_process_.emplace<Transport>(client_process_.get_runtime(),
+                                              TransportOptions{.cluster_id = "test", .tls = tls});
+  }
+
+  Result<Bytes> echo(Transport& client, Bytes text = "text") {
+    return world_.run(client_process_,
+                      make_task<Result<Bytes>>(client.call(endpoint_, EchoRequest{text})));
+  }
+
+  void expect_refusal(Transport& client, ErrorCode code, std::string_view cause) {
+    server_->last_principal.reset();
+    const Result<Bytes> reply = echo(client);
+    ASSERT_FALSE(reply.is_ok());
+    EXPECT_EQ(reply.get_error().code, code) << reply.get_error().to_string();
+    EXPECT_NE(reply.get_error().message.find(cause), std::string::npos)
+        << reply.get_error().to_string();
+    EXPECT_FALSE(server_->last_principal.has_value());
+  }
+
+  TestAuthority authority_;
+  World world_{1, make_fragmenting_options()};
+  Process& server_process_ = world_.add_process("server");
+  Process& client_process_ = world_.add_process("client");
+  Endpoint endpoint_{server_process_.get_address(), kEchoService};
+  Transport* server_transport_ = nullptr;
+  EchoServer* server_ = nullptr;
+};
+
+TEST_F(Tls, CarriesMessagesOfEverySizeAndThePrincipal) {
+  start_server(authority_.issue({Access::node}));
+  Transport& client = add_client(authority_.issue({Access::tenant, 0x8000000000000001, true}));
+  for (const size_t size : {0UL, 1UL, 16'384UL, 16'385UL, 300'000UL, 5 * kMebibyte, 10UL}) {
+    const Bytes text = world_.get_random().draw_bytes(size);
+    EXPECT_TRUE(*echo(client, text) == text) << size;
+  }
+  EXPECT_EQ(server_->last_principal->access, Access::tenant);
+  EXPECT_EQ(server_->last_principal->tenant, 0x8000000000000001);
+  EXPECT_TRUE(server_->last_principal->is_read_only);
+}
+
+TEST_F(Tls, ServerRefusesAPlaintextClient) {
+  start_server(authority_.issue({Access::node}));
+  expect_refusal(add_client(nullptr), ErrorCode::permission_denied, "requires TLS");
+}
+
+TEST_F(Tls, ClientRefusesAPlaintextServer) {
+  start_server(nullptr);
+  expect_refusal(add_client(authority_.issue({Access::node})), ErrorCode::permission_denied,
+                 "does not use TLS");
+}
+
+TEST_F(Tls, ClientRefusesAServerOfAnotherAuthority) {
+  start_server(TestAuthority().issue({Access::node}));
+  expect_refusal(add_client(authority_.issue({Access::node})), ErrorCode::permission_denied,
+                 "does not trust");
+}
+
+TEST_F(Tls, ServerRefusesAClientOfAnotherAuthority) {
+  start_server(authority_.issue({Access::node}));
+  const auto tls =
+      TlsContext::load({.certificate = {.content = TestAuthority().issue_pem({Access::node})},
+                        .authority = {.content = authority_.issue_pem({Access::tenant})}});
+  expect_refusal(add_client(*tls), ErrorCode::permission_denied, "rejected");
+}
+
+TEST_F(Tls, OnlyANodeCredentialCanServe) {
+  start_server(authority_.issue({Access::administrator}));
+  expect_refusal(add_client(authority_.issue({Access::tenant})), ErrorCode::request_not_sent,
+                 "is invalid");
+}
+
+TEST_F(Tls, CredentialCannotIssueCredentials) {
+  EXPECT_FALSE(issue_credential(authority_.issue_pem({Access::administrator}), {}).is_ok());
+}
+
+TEST_F(Tls, RevocationEndsOpenStreamsAndSparesOtherCredentials) {
+  start_server(authority_.issue({Access::node}));
+  const std::shared_ptr<TlsContext> tls = authority_.issue({Access::tenant});
+  Transport& revoked = add_client(tls);
+  Transport& other = add_client(authority_.issue({Access::tenant}));
+  Stream<Empty> revoked_stream = revoked.open_stream(endpoint_, HoldRequest{});
+  Stream<Empty> other_stream = other.open_stream(endpoint_, HoldRequest{});
+  ASSERT_TRUE(echo(revoked).is_ok());
+
+  server_transport_->set_revoked_credentials({tls->get_credential().id});
+  world_.run_for(10ms);
+  EXPECT_TRUE(revoked_stream.is_ready());
+  EXPECT_FALSE(other_stream.is_ready());
+  expect_refusal(revoked, ErrorCode::permission_denied, "revoked");
+}
+
+TEST_F(Tls, NodeDoesNotConnectToARevokedNode) {
+  const std::shared_ptr<TlsContext> server_tls = authority_.issue({Access::node});
+  start_server(server_tls);
+  Transport& client = add_client(authority_.issue({Access::node}));
+  client.set_revoked_credentials({server_tls->get_credential().id});
+  expect_refusal(client, ErrorCode::request_not_sent, "no valid node credential");
+}
+
+// Certificates expire by the wall clock, which the simulator does not control.
+TEST_F(Tls, ExpiryEndsOpenStreams) {
+  start_server(authority_.issue({Access::node}));
+  const std::shared_ptr<TlsContext> tls = authority_.issue({Access::tenant}, 3s);
+  Transport& client = add_client(tls);
+  Stream<Empty> stream = client.open_stream(endpoint_, HoldRequest{});
+  ASSERT_TRUE(echo(client).is_ok());
+
+  std::this_thread::sleep_until(tls->get_credential().expiry_time + 1s);
+  world_.run_for(4s);
+  EXPECT_TRUE(stream.is_ready());
+  expect_refusal(client, ErrorCode::permission_denied, "expired");
+}
+
+}  // namespace
+}  // namespace cirrus::rpc
