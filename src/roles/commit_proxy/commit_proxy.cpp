@@ -118,12 +118,27 @@ class CommitProxy final : public Role {
       is_grant_requested_ = true;
       context_.transport.send(layout_.roles.sequencer.get_endpoint(),
                               RequestGrantMessage{proxy_index_, holder_.is_contended()});
+      const Status status = co_await wait_for_grant();
+      if (!status.is_ok())
+        co_return report_peer_failure(layout_.roles.sequencer, RoleKind::sequencer,
+                                      status.get_error());
     }
   }
 
+  // A one-way partition loses the request while the session still delivers empty batches.
+  Task<Status> wait_for_grant() {
+    while (resolver_boundaries_.empty()) co_await changed_.wait();
+    const Instant deadline = get_time() + options_.grant_timeout;
+    while (is_grant_requested_) {
+      if (get_time() >= deadline) co_return Error{ErrorCode::timed_out, "no grant has arrived"};
+      co_await changed_.wait(deadline - get_time());
+    }
+    co_return Status();
+  }
+
   bool should_request_grant() const {
-    return !is_grant_requested_ && open_batch_count_ < options_.max_batches_in_flight &&
-           (!queue_.is_empty() || is_maintenance_due());
+    return open_batch_count_ < options_.max_batches_in_flight &&
+           (queue_.has_ready_transactions() || is_maintenance_due());
   }
 
   bool is_maintenance_due() const { return proxy_index_ == 0 && maintenance_.is_due(get_time()); }
@@ -132,6 +147,7 @@ class CommitProxy final : public Role {
     committed_version_.advance_to(update.committed_version);
     if (!update.resolver_boundaries.empty()) {
       resolver_boundaries_ = std::move(update.resolver_boundaries);
+      changed_.notify_all();
     }
     if (update.grant.has_value()) {
       start_batch(*update.grant, std::move(update.delta));
@@ -145,13 +161,14 @@ class CommitProxy final : public Role {
     RecordBuilder record = write_system_entries(grant, std::move(delta));
     Batch batch(grant, metadata_, resolver_boundaries_, get_outcome_bucket(proxy_index_),
                 std::move(record));
+    BatchCharges charges;
     if (grant.is_requested) {
       is_grant_requested_ = false;
       ++open_batch_count_;
-      fill_batch(batch);
+      fill_batch(batch, charges);
       changed_.notify_all();
     }
-    batch_tasks_.spawn(run_batch(std::move(batch)));
+    batch_tasks_.spawn(run_batch(std::move(batch), std::move(charges)));
   }
 
   RecordBuilder write_system_entries(const VersionGrant& grant, std::optional<BoundDelta> delta) {
@@ -171,9 +188,9 @@ class CommitProxy final : public Role {
     return record;
   }
 
-  void fill_batch(Batch& batch) {
+  void fill_batch(Batch& batch, BatchCharges& charges) {
     const Admission admission(metadata_, *context_.views.get(), batch.get_grant().version);
-    for (TransactionPointer& transaction : queue_.take_batch()) {
+    for (TransactionPointer& transaction : queue_.take_batch(charges)) {
       const Status status = admission.check_transaction(transaction->request, transaction->summary);
       if (status.is_ok()) {
         batch.add_transaction(std::move(transaction), metadata_);
@@ -183,7 +200,7 @@ class CommitProxy final : public Role {
     }
   }
 
-  Task<> run_batch(Batch batch) {
+  Task<> run_batch(Batch batch, BatchCharges charges) {
     const bool is_resolved = co_await resolve_batch(batch);
     if (!is_resolved) co_return batch.abort(make_ended_error());
     if (options_.does_abort_early) batch.record_writes(recent_writes_);
@@ -192,6 +209,7 @@ class CommitProxy final : public Role {
 
     co_await committed_version_.wait_until_at_least(batch.get_grant().version);
     batch.acknowledge();
+    queue_.release_batch(charges, batch.get_grant().version);
     commit_count_ += batch.get_accepted_count();
     conflict_count_ += batch.get_rejected_count();
     ++batch_count_;

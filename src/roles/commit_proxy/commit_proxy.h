@@ -9,13 +9,22 @@ namespace cirrus {
 
 struct CommitProxyOptions {
   PacingOptions pacing = {250us, 2ms, 40'000};
-  size_t max_batches_in_flight = 2;
+  size_t max_batches_in_flight = 4;
+  // The proxy fails if its session delivers no requested grant for this long.
+  Duration grant_timeout = 2500ms;
   // A batch ends with the transaction that reaches either limit.
   size_t max_batch_transactions = 4096;
   size_t max_batch_bytes = 1 * kMebibyte;
 
   // Above this size the queue admits only tenants that hold less than an equal share of it.
   size_t max_queued_bytes = 32 * kMebibyte;
+  // A tenant's next commit waits while this many of its bytes have not been applied by storage.
+  // The second size applies while no other tenant commits.
+  size_t tenant_window_bytes = 256 * kKibibyte;
+  size_t sole_tenant_window_bytes = 4 * kMebibyte;
+  // Beside other tenants, a transaction that fills half the window holds it for this many times
+  // its own duration afterwards.
+  int64_t bulk_pause_factor = 1;
   // A commit that backpressure would delay for longer fails with tenant_throttled.
   Duration max_pacing_delay = 500ms;
 

@@ -10,28 +10,49 @@
 
 namespace cirrus::commit_proxy {
 
+// What a transaction holds of its tenant's window.
+struct WindowCharge {
+  TenantId tenant = 0;
+  size_t byte_count = 0;
+  // The team that must apply the transaction first; kNoTeam while the window is mostly free.
+  TeamId team = kNoTeam;
+};
+
+struct BatchCharges {
+  Instant start_time;
+  std::vector<WindowCharge> charges;
+};
+
 // The commits that wait for a batch. Each has passed validation, its tenant's rate quota and the
 // backpressure of its teams.
 class CommitQueue {
  public:
-  // Notifies `is_filled` when the queue ceases to be empty.
+  // Notifies `is_filled` when has_ready_transactions() becomes true.
   CommitQueue(RoleContext context, const CommitProxyOptions& options, Condition& is_filled);
 
   void add_request(CommitRequest request, rpc::Responder<CommitReply> responder);
 
   // Removes the transactions of one batch, fairly by tenant.
-  std::vector<TransactionPointer> take_batch();
+  std::vector<TransactionPointer> take_batch(BatchCharges& charges);
+
+  // Requires: `version` is the batch's, and is committed.
+  void release_batch(const BatchCharges& charges, Version version);
 
   // Answers all queued and all later requests with `error`.
   void close(const Error& error);
 
-  bool is_empty() const { return queue_.is_empty(); }
+  bool has_ready_transactions() const { return queue_.can_pop(); }
   size_t get_queued_bytes() const { return queue_.get_queued_bytes() + delayed_bytes_; }
 
  private:
   void pace_transaction(TransactionPointer transaction);
   Task<> push_after_delay(TransactionPointer transaction, Duration delay);
   void push_transaction(TransactionPointer transaction);
+  void adjust_window(TenantId tenant);
+  WindowCharge make_charge(const Transaction& transaction) const;
+  Task<> release_when_applied(BatchCharges charges, Version version);
+  Task<> wait_until_applied(TeamId team, Version version);
+  void release_charge(const WindowCharge& charge);
 
   RoleContext context_;
   CommitProxyOptions options_;
@@ -39,6 +60,8 @@ class CommitQueue {
   TenantMeter meter_;
   WritePacer pacer_;
   FairQueue<TransactionPointer> queue_;
+  TenantId last_tenant_ = 0;
+  Instant sharing_end_;  // Until then, several tenants count as active.
   size_t delayed_bytes_ = 0;
   std::optional<Error> close_error_;
   TaskGroup tasks_;

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <tuple>
+#include <list>
+#include <queue>
 #include <vector>
 
 #include "base/hash_map.h"
@@ -10,15 +11,17 @@
 namespace cirrus::commit_proxy {
 
 // A bounded queue that serves the waiting tenants at equal byte rates, and each tenant's items in
-// order (self-clocked fair queueing).
+// order. The bytes of a popped item stay in flight until they are released, and a tenant with a
+// full window in flight is not served.
 template <typename Item>
 class FairQueue {
  public:
-  explicit FairQueue(size_t max_bytes) : max_bytes_(max_bytes) {}
+  FairQueue(size_t max_bytes, size_t window_bytes)
+      : max_bytes_(max_bytes), window_bytes_(window_bytes) {}
 
   // Past `max_bytes`, only a tenant within an equal share may add, up to twice that size.
   bool has_capacity(TenantId tenant, size_t byte_count) const {
-    if (entries_.empty() || queued_bytes_ + byte_count <= max_bytes_) return true;
+    if (queued_bytes_ == 0 || queued_bytes_ + byte_count <= max_bytes_) return true;
     const auto flow = flows_.find(tenant);
     const size_t tenant_bytes = flow == flows_.end() ? 0 : flow->second.queued_bytes;
     return queued_bytes_ < 2 * max_bytes_ && tenant_bytes < max_bytes_ / (flows_.size() + 1);
@@ -26,51 +29,78 @@ class FairQueue {
 
   void push(TenantId tenant, size_t byte_count, Item item) {
     Flow& flow = flows_[tenant];
-    flow.finish_tag = std::max(flow.finish_tag, current_tag_) + byte_count;
+    flow.entries.push_back({byte_count, std::move(item)});
     flow.queued_bytes += byte_count;
     queued_bytes_ += byte_count;
-    entries_.push_back({flow.finish_tag, tenant, byte_count, std::move(item)});
-    std::ranges::push_heap(entries_, is_later);
+    schedule_flow(tenant, flow);
   }
 
-  // Requires: !is_empty().
+  bool can_pop() const { return !schedule_.empty(); }
+
+  // Requires: can_pop().
   Item pop() {
-    std::ranges::pop_heap(entries_, is_later);
-    Entry entry = std::move(entries_.back());
-    entries_.pop_back();
-    current_tag_ = entry.finish_tag;
+    const auto [finish_tag, tenant] = schedule_.top();
+    schedule_.pop();
+    current_tag_ = finish_tag;
+    Flow& flow = flows_.at(tenant);
+    Entry entry = std::move(flow.entries.front());
+    flow.entries.pop_front();
     queued_bytes_ -= entry.byte_count;
-    const auto flow = flows_.find(entry.tenant);
-    flow->second.queued_bytes -= entry.byte_count;
-    if (flow->second.queued_bytes == 0) flows_.erase(flow);
+    flow.queued_bytes -= entry.byte_count;
+    flow.in_flight_bytes += entry.byte_count;
+    flow.is_scheduled = false;
+    schedule_flow(tenant, flow);
     return std::move(entry.item);
   }
 
-  bool is_empty() const { return entries_.empty(); }
+  void release(TenantId tenant, size_t byte_count) {
+    const auto position = flows_.find(tenant);
+    Flow& flow = position->second;
+    flow.in_flight_bytes -= byte_count;
+    schedule_flow(tenant, flow);
+    if (flow.in_flight_bytes == 0 && flow.entries.empty()) flows_.erase(position);
+  }
+
+  void set_window_bytes(size_t window_bytes) {
+    if (std::exchange(window_bytes_, window_bytes) >= window_bytes) return;
+    for (auto& [tenant, flow] : flows_) schedule_flow(tenant, flow);
+  }
+
+  // Requires: the tenant has bytes in flight.
+  bool is_window_half_full(TenantId tenant) const {
+    return flows_.at(tenant).in_flight_bytes >= window_bytes_ / 2;
+  }
+
   size_t get_queued_bytes() const { return queued_bytes_; }
 
  private:
-  struct Flow {
-    uint64_t finish_tag = 0;
-    size_t queued_bytes = 0;
-  };
-
   struct Entry {
-    uint64_t finish_tag = 0;
-    TenantId tenant = 0;
     size_t byte_count = 0;
     Item item;
   };
 
-  static constexpr auto is_later = [](const Entry& left, const Entry& right) {
-    return std::tie(left.finish_tag, left.tenant) > std::tie(right.finish_tag, right.tenant);
+  struct Flow {
+    std::list<Entry> entries;
+    size_t queued_bytes = 0;
+    size_t in_flight_bytes = 0;
+    bool is_scheduled = false;
   };
 
+  using Turn = std::pair<uint64_t, TenantId>;
+
+  // Self-clocked fair queueing: a turn comes after the other tenants have sent as many bytes.
+  void schedule_flow(TenantId tenant, Flow& flow) {
+    if (flow.is_scheduled || flow.entries.empty() || flow.in_flight_bytes >= window_bytes_) return;
+    flow.is_scheduled = true;
+    schedule_.emplace(current_tag_ + flow.entries.front().byte_count, tenant);
+  }
+
   size_t max_bytes_;
+  size_t window_bytes_;
   size_t queued_bytes_ = 0;
   uint64_t current_tag_ = 0;
   HashMap<TenantId, Flow> flows_;
-  std::vector<Entry> entries_;  // A heap.
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> schedule_;
 };
 
 }  // namespace cirrus::commit_proxy

@@ -50,6 +50,7 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
                       "the transaction's {} mutations take {} encoded bytes; the limit is {}",
                       request.mutations.size(), summary.byte_count, 4 * kMaxTransactionBytes);
   }
+  summary.byte_count += request.mutations.size() * kMutationOverheadBytes;
   return summary;
 }
 

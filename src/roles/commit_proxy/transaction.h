@@ -7,9 +7,12 @@
 
 namespace cirrus::commit_proxy {
 
+// The storage work for a mutation, apart from its bytes.
+inline constexpr size_t kMutationOverheadBytes = 128;
+
 // What validation learns about a request.
 struct RequestSummary {
-  size_t byte_count = 0;
+  size_t byte_count = 0;  // In memory, plus kMutationOverheadBytes for each mutation.
   bool has_versionstamps = false;
   bool can_grow = false;  // False if every mutation only removes data.
 };

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "roles/commit_proxy/transaction.h"
+
 namespace cirrus::commit_proxy {
 
 Duration compute_write_duration(const CommitRequest& request, const Metadata& metadata,
                                 const std::vector<TeamLimit>& limits) {
-  // The storage work for a mutation apart from its bytes.
-  constexpr size_t kMutationOverheadBytes = 128;
   double seconds = 0;
   for (const MutationView& mutation : request.mutations) {
     const Bytes key = make_absolute_key(request.tenant, mutation.key);

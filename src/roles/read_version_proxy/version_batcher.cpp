@@ -69,6 +69,7 @@ Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version() {
   const std::vector<RoleInstance>& logs = groups[batch_count_++ % groups.size()].replicas;
   const RoleInstance& sequencer = view_->transaction_roles.sequencer;
 
+  const Instant deadline = context_.runtime.get_time() + options_.confirmation_timeout;
   auto version_call = context_.transport.call(sequencer.get_endpoint(), CommittedVersionRequest{});
   std::vector<rpc::Call<rpc::Empty>> confirmations;
   confirmations.reserve(logs.size());
@@ -76,10 +77,12 @@ Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version() {
     confirmations.push_back(context_.transport.call(log.get_endpoint(), ConfirmOpenRequest{}));
   }
   for (size_t index = 0; index < logs.size(); ++index) {
-    const Result<rpc::Empty> confirmation = co_await confirmations[index];
+    const Result<rpc::Empty> confirmation =
+        co_await confirmations[index].get_result(deadline - context_.runtime.get_time());
     if (!confirmation.is_ok()) co_return convert_error(logs[index], confirmation.get_error());
   }
-  Result<CommittedVersionReply> reply = co_await version_call;
+  Result<CommittedVersionReply> reply =
+      co_await version_call.get_result(deadline - context_.runtime.get_time());
   if (!reply.is_ok()) co_return convert_error(sequencer, reply.get_error());
   co_return reply;
 }

@@ -204,6 +204,16 @@ TEST_F(CommitPath, LostResolverFailsTheProxyWithADefiniteError) {
   EXPECT_EQ(health.suspected_nodes, std::vector<NodeId>{resolver});
 }
 
+TEST_F(CommitPath, ProxyThatOnlyHearsTheSequencerFails) {
+  const CommitRequest request = make_commit({}, {"key"});
+  world.get_network().partition_one_way({&commit_proxies[1]->process}, {&sequencer->process});
+  const auto reply = start_call(*commit_proxies[1], request);
+  ASSERT_TRUE(world.run_until([&] { return reply.is_ready(); }, 3s));
+  EXPECT_TRUE(reply.get_value().has_error(ErrorCode::generation_ended));
+  EXPECT_EQ(commit_proxies[1]->role->get_health().suspected_nodes,
+            std::vector<NodeId>{sequencer->node.id});
+}
+
 TEST_F(CommitPath, FencedGenerationGivesNoReadVersion) {
   ASSERT_TRUE(call(*logs[1], FenceRequest{}).is_ok());
   ASSERT_TRUE(call(*logs[3], FenceRequest{}).is_ok());

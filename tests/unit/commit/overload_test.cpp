@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "protocol/backpressure_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/rate_limiter_messages.h"
 #include "roles/commit_proxy/fair_queue.h"
@@ -10,7 +11,7 @@ namespace cirrus {
 namespace {
 
 TEST(FairQueue, ServesALightTenantBeforeTheBacklogOfAHeavyOne) {
-  commit_proxy::FairQueue<int> queue(10'000);
+  commit_proxy::FairQueue<int> queue(10'000, 10'000);
   for (int item = 0; item < 50; ++item) queue.push(1, 100, item);
   EXPECT_EQ(queue.pop(), 0);
   queue.push(2, 50, -1);
@@ -20,13 +21,25 @@ TEST(FairQueue, ServesALightTenantBeforeTheBacklogOfAHeavyOne) {
 }
 
 TEST(FairQueue, FullQueueRefusesOnlyTenantsAboveTheirShare) {
-  commit_proxy::FairQueue<int> queue(1000);
+  commit_proxy::FairQueue<int> queue(1000, 1000);
   while (queue.has_capacity(1, 100)) queue.push(1, 100, 0);
   EXPECT_EQ(queue.get_queued_bytes(), 1000);
   TenantId tenant = 2;
   for (; queue.has_capacity(tenant, 100); ++tenant) queue.push(tenant, 100, 0);
   EXPECT_GT(tenant, 2);
   EXPECT_LE(queue.get_queued_bytes(), 2000);
+}
+
+TEST(FairQueue, FullWindowStopsOnlyItsTenant) {
+  commit_proxy::FairQueue<int> queue(10'000, 150);
+  for (int item = 0; item < 3; ++item) queue.push(1, 100, item);
+  EXPECT_EQ(queue.pop(), 0);
+  EXPECT_EQ(queue.pop(), 1);
+  EXPECT_FALSE(queue.can_pop());
+  queue.push(2, 5000, -1);
+  EXPECT_EQ(queue.pop(), -1);
+  queue.release(1, 100);
+  EXPECT_EQ(queue.pop(), 2);
 }
 
 // Two tenants commit in closed loops. The test acts as the controller and reports the first team.
@@ -42,6 +55,18 @@ class RateLimits : public testing::Test, public Pipeline {
     const StorageProgress progress{.applied_version = latest_version_ - lag_versions_};
     return ListNodesReply{
         {{.report = {.node = {kFirstTeam}, .storage = progress}, .is_alive = true}}};
+  }
+
+  void start_slow_storage() {
+    simulator::Process& process = world.add_process("storage");
+    auto& storage = process.emplace<PipelineHost>(process, kFirstTeam);
+    process.emplace<rpc::Service>(storage.transport, kFirstTeam)
+        .add_handler(this, &RateLimits::await_applied);
+  }
+
+  Task<Result<rpc::Empty>> await_applied(AwaitAppliedRequest /*request*/) {
+    co_await sleep_for(100ms);
+    co_return rpc::Empty{};
   }
 
   Task<> commit_repeatedly(TenantId id, size_t value_size, size_t proxy_index, Duration pause) {
@@ -113,6 +138,18 @@ TEST_F(RateLimits, LaggingTeamDoesNotSlowWritesToAnotherTeam) {
   lag_versions_ = 2 * kVersionsPerSecond;
   measure_commits();
   EXPECT_GT(commit_counts_[tenant.id], 500);
+}
+
+TEST_F(RateLimits, BulkWriterAdvancesAtTheSpeedOfItsStorageTeam) {
+  start_slow_storage();
+  for (int count = 0; count < 20; ++count)
+    client->process.spawn(commit_repeatedly(tenant.id, 100'000, 0, 0ms));
+  client->process.spawn(commit_repeatedly(other_tenant.id, 10, 0, 18ms));
+  measure_commits();
+  // Each 100 ms admits a window of three transactions, and the first of them may run twice.
+  EXPECT_GE(commit_counts_[tenant.id], 20);
+  EXPECT_LE(commit_counts_[tenant.id], 60);
+  EXPECT_GE(commit_counts_[other_tenant.id], 45);
 }
 
 TEST_F(RateLimits, DescribesTheHottestRange) {
