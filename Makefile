@@ -8,7 +8,10 @@ SEEDS ?= 1..2000
 REPLAY_SEEDS ?= 1..40
 SANITIZER_SEEDS ?= 1..100
 
-.PHONY: build run test test-unit test-simulator test-sanitizers test-cluster lint format \
+# How long each fuzzer runs.
+FUZZ_SECONDS ?= 30
+
+.PHONY: build run package fuzz test test-unit test-simulator test-sanitizers test-cluster lint format \
         packages test-packages clean
 .NOTPARALLEL:
 
@@ -18,6 +21,9 @@ build: packages
 
 run: build
 	scripts/run-demo.sh
+
+package: build
+	cpack --config build/CPackConfig.cmake -B build
 
 test: test-unit test-simulator test-cluster
 
@@ -34,8 +40,17 @@ test-sanitizers: packages
 	ctest --test-dir build/sanitize --parallel $(JOBS) --output-on-failure
 	build/sanitize/bin/cirruskv-sim --seeds $(SANITIZER_SEEDS) --jobs $(JOBS)
 
-test-cluster: build test-packages $(VENV)
+test-cluster: build test-packages $(VENV) build/tools/promtool
 	$(VENV)/bin/pytest tests
+
+fuzz: packages
+	test -f build/fuzz/build.ninja || cmake --preset fuzz
+	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
+	set -e; for fuzzer in build/fuzz/bin/*_fuzzer; do \
+	  mkdir -p $$fuzzer.corpus; \
+	  $$fuzzer $$fuzzer.corpus -max_total_time=$(FUZZ_SECONDS) -rss_limit_mb=2048 \
+	    -malloc_limit_mb=256 -timeout=60 -artifact_prefix=build/fuzz/; \
+	done
 
 lint: build $(VENV)
 	clang-format-19 --dry-run --Werror $(CXX_FILES)
@@ -58,6 +73,9 @@ $(VENV): scripts/python-requirements.txt | packages
 	python3 -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet --disable-pip-version-check --requirement $<
 	touch $(VENV)
+
+build/tools/promtool:
+	scripts/extract-promtool.sh $@
 
 clean:
 	rm -rf build

@@ -85,6 +85,7 @@ class Node {
     while (views_.get() != nullptr && has_transaction_role(*views_.get(), info_.id)) {
       co_await views_.wait_for_change();
     }
+    context_.runtime.log(Severity::info, "roles_handed_over", "the view gives this node no role");
   }
 
   // The node registers only when its disk roles are open, so that no report lacks one of them.

@@ -1,0 +1,51 @@
+# Input for `promtool test rules`.
+rule_files: [../../packaging/alerts.yml]
+
+tests:
+  - name: a healthy cluster raises no alert, through a change of the controller
+    interval: 1m
+    input_series:
+      - { series: 'up{job="cirruskv",instance="a"}', values: 1x30 }
+      - { series: 'cirruskv_cluster_available{instance="a"}', values: 1x9 stale }
+      - { series: 'cirruskv_cluster_available{instance="b"}', values: _x10 1x20 }
+      - { series: 'cirruskv_cluster_fully_replicated{instance="b"}', values: _x10 0x5 1x14 }
+      - { series: 'cirruskv_node_healthy{instance="a"}', values: 1x9 0 1x19 }
+      - { series: 'cirruskv_node_generation{instance="a"}', values: 2x9 3x20 }
+      - { series: 'cirruskv_coordinator_can_vote{instance="a"}', values: 1x30 }
+      - { series: 'cirruskv_node_disk_available_bytes{instance="a"}', values: 50x30 }
+      - { series: 'cirruskv_node_disk_capacity_bytes{instance="a"}', values: 100x30 }
+      - { series: 'cirruskv_rate_limiter_limited_team_count{instance="a"}', values: 0x30 }
+      - series: 'cirruskv_node_credential_expiry_timestamp_seconds{instance="a"}'
+        values: 9000000x30
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[30m])
+        eval_time: 30m
+        exp_samples: []
+
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="cirruskv",instance="a"}', values: 0x30 }
+      - { series: 'cirruskv_cluster_available{instance="b"}', values: 0x30 }
+      - { series: 'cirruskv_cluster_fully_replicated{instance="b"}', values: 0x30 }
+      - { series: 'cirruskv_node_healthy{instance="b"}', values: 0x30 }
+      - { series: 'cirruskv_node_generation{instance="b"}', values: 2+1x30 }
+      - { series: 'cirruskv_coordinator_can_vote{instance="b"}', values: 0x30 }
+      - { series: 'cirruskv_node_disk_available_bytes{instance="b"}', values: 10x30 }
+      - { series: 'cirruskv_node_disk_capacity_bytes{instance="b"}', values: 100x30 }
+      - { series: 'cirruskv_rate_limiter_limited_team_count{instance="b"}', values: 1x30 }
+      - series: 'cirruskv_node_credential_expiry_timestamp_seconds{instance="b"}'
+        values: 86400x30
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 30m
+        exp_samples: [{ labels: "{}", value: 9 }]
+
+  - name: a cluster without a controller is unavailable
+    interval: 1m
+    input_series:
+      - { series: 'cirruskv_cluster_available{instance="a"}', values: 1x5 stale }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="CirrusKVUnavailable",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{ labels: "{}", value: 1 }]

@@ -1,0 +1,119 @@
+"""The installed files and the Debian package work outside the source tree."""
+
+import json
+import os
+import re
+import shlex
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BUILD_DIRECTORY, find_free_ports, wait_until
+
+CONSUMER = Path(__file__).with_name("consumer")
+
+
+def run(*arguments, **options):
+    result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True, **options)
+    assert result.returncode == 0, f"{result.args}:\n{result.stdout}{result.stderr}"
+    return result.stdout
+
+
+@pytest.fixture(scope="module")
+def prefix(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("prefix")
+    run("cmake", "--install", BUILD_DIRECTORY, "--prefix", directory)
+    yield directory
+    shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="module")
+def package_root(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("package")
+    run("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
+    (package,) = directory.glob("cirruskv_*.deb")
+    assert "libssl3" in run("dpkg-deb", "--field", package, "Depends")
+    run("dpkg-deb", "--extract", package, directory / "root")
+    yield directory / "root"
+    shutil.rmtree(directory)
+
+
+def check_consumers(directory, cluster):
+    assert "cirruskv" in run(directory / "c_api_consumer").lower()
+    run(directory / "native_consumer", cluster.cluster_file, timeout=60)
+
+
+def test_cmake_package(prefix, small_cluster, tmp_path):
+    compilers = ("-DCMAKE_C_COMPILER=clang-19", "-DCMAKE_CXX_COMPILER=clang++-19")
+    run(
+        "cmake",
+        "-GNinja",
+        "-S",
+        CONSUMER,
+        "-B",
+        tmp_path,
+        f"-DCMAKE_PREFIX_PATH={prefix}",
+        *compilers,
+    )
+    run("cmake", "--build", tmp_path)
+    check_consumers(tmp_path, small_cluster)
+
+
+def test_pkg_config_files(prefix, small_cluster, tmp_path):
+    environment = os.environ | {"PKG_CONFIG_PATH": str(prefix / "lib" / "pkgconfig")}
+    for compiler, source, package in (
+        ("clang-19", CONSUMER / "c_api_consumer.c", "cirruskv-fdb-c"),
+        ("clang++-19", CONSUMER / "native_consumer.cpp", "cirruskv"),
+    ):
+        flags = shlex.split(run("pkgconf", "--cflags", "--libs", package, env=environment))
+        run(compiler, source, "-o", tmp_path / source.stem, *flags)
+    check_consumers(tmp_path, small_cluster)
+
+
+def test_package_runs_the_main_job(package_root, tmp_path):
+    cirruskv = package_root / "usr/bin/cirruskv"
+    location = ("--directory", tmp_path / "cluster")
+    run(cirruskv, "local", "start", *location, "--base-port", find_free_ports(32), cwd=tmp_path)
+    try:
+        output = run(
+            *(cirruskv, "bench", "--cluster-file", tmp_path / "cluster" / "cirruskv.cluster"),
+            *("--library", package_root / "usr/lib/cirruskv/libfdb_c.so"),
+            *("--keys", 100_000, "--duration", 2, "--json"),
+        )
+    finally:
+        run(cirruskv, "local", "stop", *location)
+        shutil.rmtree(tmp_path / "cluster")
+    report = json.loads(output)
+    assert report["commits"] > 0 and report["audited"] and report["violations"] == 0
+
+
+def test_service_command_starts_a_secure_node(package_root, tmp_path):
+    """Expands the unit's command as systemd would, below `package_root` and on free ports."""
+    port = find_free_ports(2)
+    cirruskv = package_root / "usr/bin/cirruskv"
+    secrets = package_root / "etc/cirruskv"
+    run(cirruskv, "init", "--directory", secrets, "--coordinators", f"127.0.0.1:{port}")
+
+    def relocate(path):
+        return re.sub(r"(?<=[ =])/(usr|etc|var)/", rf"{package_root}/\1/", path.read_text())
+
+    settings = dict(
+        re.findall(r"^(\w+)=(.*)$", relocate(package_root / "etc/default/cirruskv"), re.M)
+    )
+    unit = relocate(package_root / "lib/systemd/system/cirruskv@.service").replace("\\\n", " ")
+    command = re.search(r"^ExecStart=(.*)$", unit, re.M)[1]
+    command = command.replace("1%i", str(port + 1)).replace("%i", str(port))
+    command = re.sub(r"\$\{?(\w+)\}?", lambda variable: settings[variable[1]], command)
+
+    client = ("-C", secrets / "cirruskv.cluster", "--credential", secrets / "administrator.pem")
+    with subprocess.Popen(command.split(), env=settings) as server:
+        try:
+            run(cirruskv, "create", "--replicas", 1, *client)
+            wait_until(
+                lambda: subprocess.run([cirruskv, "status", *client]).returncode == 0,
+                "an available cluster",
+            )
+        finally:
+            server.terminate()
+    assert server.returncode == 0

@@ -1,0 +1,83 @@
+"""The metrics and health endpoints, and the alert rules."""
+
+import http.client
+import re
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BUILD_DIRECTORY, REPOSITORY, LocalCluster, wait_until
+
+ALERT_RULES = REPOSITORY / "packaging" / "alerts.yml"
+PROMTOOL = BUILD_DIRECTORY / "tools" / "promtool"
+NODE_COUNT = 3
+
+
+class MonitoredCluster(LocalCluster):
+    def get_metrics_port(self, index):
+        return self.base_port + NODE_COUNT + index
+
+    def request_page(self, index, path, method="GET"):
+        connection = http.client.HTTPConnection("127.0.0.1", self.get_metrics_port(index), 30)
+        try:
+            connection.request(method, path)
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+        finally:
+            connection.close()
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    cluster = MonitoredCluster(tmp_path)
+    port = cluster.get_metrics_port(0)
+    cluster.start("--combined-nodes", NODE_COUNT, "--tls", "--metrics-base-port", port)
+    yield cluster
+    cluster.stop()
+
+
+def run_promtool(*arguments, text=None):
+    return subprocess.run([PROMTOOL, *arguments], input=text, capture_output=True, text=True)
+
+
+def test_alert_rules_pass_promtool():
+    for arguments in (
+        ("check", "rules", ALERT_RULES),
+        ("test", "rules", Path(__file__).with_name("alerts_test.yml")),
+    ):
+        result = run_promtool(*arguments)
+        assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_metrics_parse_and_include_those_of_the_alert_rules(cluster):
+    pages = [cluster.request_page(index, "/metrics")[1] for index in range(NODE_COUNT)]
+    names = set()
+    for page in pages:
+        # Status 3 reports style findings only, such as a missing help text.
+        result = run_promtool("check", "metrics", text=page)
+        assert result.returncode in (0, 3), result.stderr
+        series = [line.rpartition(" ")[0] for line in page.splitlines() if line[0] != "#"]
+        assert len(series) == len(set(series))
+        names.update(name.partition("{")[0] for name in series)
+    assert set(re.findall(r"cirruskv_\w+", ALERT_RULES.read_text())) <= names
+    assert sum("cirruskv_cluster_available 1" in page for page in pages) == 1
+
+
+def test_health_follows_the_node(cluster):
+    assert cluster.request_page(0, "/health") == (200, "ok\n")
+    cluster.kill_nodes("combined-1", "combined-2")
+    wait_until(lambda: cluster.request_page(0, "/health")[0] == 503, "an unhealthy node")
+    assert "cirruskv_node_healthy 0" in cluster.request_page(0, "/metrics")[1]
+    cluster.start()
+    wait_until(lambda: cluster.request_page(0, "/health")[0] == 200, "a healthy node")
+
+
+def test_bad_requests_do_not_disturb_the_endpoint(cluster):
+    assert cluster.request_page(0, "/other")[0] == 404
+    assert cluster.request_page(0, "/metrics", "DELETE")[0] == 405
+    assert cluster.request_page(0, "/health", "HEAD") == (200, "")
+    for payload in (b"", b"GET \r\n\r\n", b"\r\n\r\n", b"x" * 9000):
+        with socket.create_connection(("127.0.0.1", cluster.get_metrics_port(0))) as peer:
+            peer.sendall(payload)
+            assert cluster.request_page(0, "/health?verbose")[0] == 200
