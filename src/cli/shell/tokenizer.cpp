@@ -65,7 +65,7 @@ Result<std::vector<Statement>> parse_statements(std::string_view line) {
 }
 
 std::string quote_bytes(BytesView bytes) {
-  const std::string escaped = escape_bytes(bytes, bytes.size());
+  std::string escaped = escape_bytes(bytes, bytes.size());
   if (!escaped.empty() && escaped.find_first_of("\";# ") == std::string::npos) return escaped;
   std::string quoted = "\"";
   for (const char character : escaped) {

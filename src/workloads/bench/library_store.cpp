@@ -250,6 +250,7 @@ std::unique_ptr<traffic::Store> make_library_store(const ClientLibrary& library,
                                                    std::vector<Bytes> tenant_names,
                                                    KeyMode key_mode) {
   std::vector<KeySpace> key_spaces;
+  key_spaces.reserve(tenant_names.size());
   for (const Bytes& name : tenant_names) {
     // The top bit of a prefix is clear, so that it is outside the system keys.
     key_spaces.push_back(key_mode == KeyMode::tenants

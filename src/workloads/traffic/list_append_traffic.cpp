@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cstring>
 
 #include "base/checksum.h"
 #include "workloads/traffic/list_history.h"
@@ -77,8 +76,7 @@ class ListAppendClient final : public TrafficClient {
       for (const auto& [key, value] : result->rows) {
         std::vector<uint32_t>& list = lists_[decode_big_endian(key)];
         list.resize(value.size() / sizeof(uint32_t));
-        std::copy_n(value.data(), list.size() * sizeof(uint32_t),
-                    reinterpret_cast<char*>(list.data()));
+        value.copy(reinterpret_cast<char*>(list.data()), list.size() * sizeof(uint32_t));
       }
       has_more = result->rows.size() == row_limit;
     }
