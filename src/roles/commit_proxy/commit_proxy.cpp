@@ -138,6 +138,7 @@ class CommitProxy final : public Role {
 
   bool should_request_grant() const {
     return open_batch_count_ < options_.max_batches_in_flight &&
+           open_bytes_ < options_.max_bytes_in_flight &&
            (queue_.has_ready_transactions() || is_maintenance_due());
   }
 
@@ -166,6 +167,7 @@ class CommitProxy final : public Role {
       is_grant_requested_ = false;
       ++open_batch_count_;
       fill_batch(batch, charges);
+      open_bytes_ += charges.byte_count;
       changed_.notify_all();
     }
     batch_tasks_.spawn(run_batch(std::move(batch), std::move(charges)));
@@ -214,6 +216,7 @@ class CommitProxy final : public Role {
     conflict_count_ += batch.get_rejected_count();
     ++batch_count_;
     --open_batch_count_;
+    open_bytes_ -= charges.byte_count;
     changed_.notify_all();
   }
 
@@ -267,6 +270,7 @@ class CommitProxy final : public Role {
   MonotonicValue committed_version_;
   bool is_grant_requested_ = false;
   size_t open_batch_count_ = 0;
+  size_t open_bytes_ = 0;
   uint64_t commit_count_ = 0;
   uint64_t conflict_count_ = 0;
   uint64_t batch_count_ = 0;

@@ -9,7 +9,9 @@ namespace cirrus {
 
 struct CommitProxyOptions {
   PacingOptions pacing = {250us, 2ms, 40'000};
-  size_t max_batches_in_flight = 4;
+  // No batch starts while either limit is reached. A recovery copies the bytes in flight.
+  size_t max_batches_in_flight = 8;
+  size_t max_bytes_in_flight = 4 * kMebibyte;
   // The proxy fails if its session delivers no requested grant for this long.
   Duration grant_timeout = 2500ms;
   // A batch ends with the transaction that reaches either limit.

@@ -88,12 +88,11 @@ void CommitQueue::adjust_window(TenantId tenant) {
 std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
   charges.start_time = context_.runtime.get_time();
   std::vector<TransactionPointer> batch;
-  size_t byte_count = 0;
-  while (queue_.can_pop() && byte_count < options_.max_batch_bytes &&
+  while (queue_.can_pop() && charges.byte_count < options_.max_batch_bytes &&
          batch.size() < options_.max_batch_transactions) {
     batch.push_back(queue_.pop());
     charges.charges.push_back(make_charge(*batch.back()));
-    byte_count += batch.back()->summary.byte_count;
+    charges.byte_count += batch.back()->summary.byte_count;
   }
   if (options_.do_retries_go_first) {
     std::ranges::partition(batch, [](const TransactionPointer& transaction) {
@@ -121,7 +120,8 @@ void CommitQueue::release_batch(const BatchCharges& charges, Version version) {
   }
   for (auto& [team, waiting_charges] : team_charges) {
     CIRRUS_PROBE("a tenant's window waits for storage");
-    tasks_.spawn(release_when_applied({charges.start_time, std::move(waiting_charges)}, version));
+    tasks_.spawn(release_when_applied(
+        {.start_time = charges.start_time, .charges = std::move(waiting_charges)}, version));
   }
 }
 

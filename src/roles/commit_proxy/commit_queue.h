@@ -20,6 +20,7 @@ struct WindowCharge {
 
 struct BatchCharges {
   Instant start_time;
+  size_t byte_count = 0;
   std::vector<WindowCharge> charges;
 };
 
