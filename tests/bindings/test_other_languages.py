@@ -1,4 +1,4 @@
-"""The Go, Java and Node.js bindings, unchanged from their registries."""
+"""A C program, and the Go, Java and Node.js bindings, unchanged from their registries."""
 
 import shutil
 import subprocess
@@ -28,6 +28,12 @@ def run_in_project(tmp_path, client_environment):
         return result.stdout
 
     return run_command
+
+
+def test_c_program_races_cancellation_with_completion(run_in_project, client_environment):
+    flags = [client_environment[name] for name in ("CGO_CFLAGS", "CGO_LDFLAGS")]
+    run_in_project("c", "clang-19", "-Wall", "-Werror", "stress.c", *flags, "-lfdb_c", "-pthread")
+    assert "all checks passed" in run_in_project("c", "./a.out")
 
 
 def test_go_binding(run_in_project):

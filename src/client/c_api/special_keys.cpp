@@ -48,19 +48,18 @@ RangeResult select_rows(const Rows& rows, const SelectedRange& range) {
   return result;
 }
 
-std::string encode_base64(BytesView bytes) {
+nlohmann::json describe_bytes(BytesView bytes) {
   namespace base64 = boost::beast::detail::base64;
-  std::string text(base64::encoded_size(bytes.size()), '\0');
-  base64::encode(text.data(), bytes.data(), bytes.size());
-  return text;
+  std::string encoded(base64::encoded_size(bytes.size()), '\0');
+  base64::encode(encoded.data(), bytes.data(), bytes.size());
+  return {{"printable", escape_bytes(bytes, bytes.size())}, {"base64", encoded}};
 }
 
 Bytes describe_tenant(const TenantInfo& tenant) {
   // The id is the tenant's number: reversing the bits is its own inverse.
   const nlohmann::json description{{"id", make_tenant_id(tenant.id)},
-                                   {"name",
-                                    {{"printable", escape_bytes(tenant.name, kMaxTenantNameBytes)},
-                                     {"base64", encode_base64(tenant.name)}}},
+                                   {"name", describe_bytes(tenant.name)},
+                                   {"prefix", describe_bytes(encode_big_endian(tenant.id))},
                                    {"lock_state", "unlocked"}};
   return description.dump();
 }

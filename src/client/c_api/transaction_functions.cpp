@@ -279,6 +279,7 @@ FDBFuture* fdb_transaction_get_versionstamp(FDBTransaction* transaction) {
 }
 
 FDBFuture* fdb_transaction_on_error(FDBTransaction* transaction, fdb_error_t error) {
+  const ErrorCode code = error == 0 ? ErrorCode::client_invalid_operation : to_error_code(error);
   return transaction->start_operation(
-      [=](BytesView, BytesView) { return transaction->on_error(to_error_code(error)); });
+      [=](BytesView, BytesView) { return transaction->on_error(code); });
 }

@@ -1,0 +1,148 @@
+/* Races the C ABI's calls from several threads against their completion on the network thread.
+ * Checks that each callback runs once and that each acknowledged increment applied once. */
+
+#define FDB_API_VERSION 730
+#include <foundationdb/fdb_c.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define CHECK(condition)                                    \
+  if (!(condition)) {                                       \
+    fprintf(stderr, "line %d: %s\n", __LINE__, #condition); \
+    abort();                                                \
+  }
+
+enum { kThreadCount = 8, kRoundCount = 1000 };
+
+static const uint8_t kCounterKey[] = "counter";
+static atomic_long pending_callback_count;
+static atomic_long increment_count;
+
+static fdb_error_t wait_and_destroy(FDBFuture* future) {
+  CHECK(fdb_future_block_until_ready(future) == 0);
+  const fdb_error_t error = fdb_future_get_error(future);
+  fdb_future_destroy(future);
+  return error;
+}
+
+static FDBFuture* read_counter(FDBTransaction* transaction) {
+  return fdb_transaction_get(transaction, kCounterKey, sizeof(kCounterKey), 1);
+}
+
+static void count_callback(FDBFuture* future, void* should_destroy) {
+  CHECK(fdb_future_is_ready(future));
+  if (should_destroy) fdb_future_destroy(future);
+  --pending_callback_count;
+}
+
+static FDBFuture* start_operation(FDBTransaction* transaction, unsigned* seed) {
+  const uint8_t* key = kCounterKey;
+  switch (rand_r(seed) % 6) {
+    case 0:
+      return fdb_transaction_watch(transaction, key, sizeof(kCounterKey));
+    case 1:
+      return fdb_transaction_get_versionstamp(transaction);
+    case 2:
+      return fdb_transaction_on_error(transaction, 1007);
+    case 3:
+      return fdb_transaction_get_range(transaction, key, 0, 0, 0, key, 1, 1, 3, 0, 0,
+                                       FDB_STREAMING_MODE_WANT_ALL, 0, 0, 0);
+    case 4:
+      fdb_transaction_set(transaction, key, 1, key, 1);
+      return fdb_transaction_commit(transaction);
+    default:
+      return read_counter(transaction);
+  }
+}
+
+/* Starts operations, and ends them in every way that the ABI permits. */
+static void abandon_operations(FDBTransaction* transaction, unsigned* seed) {
+  FDBFuture* futures[3];
+  for (int index = 0; index < 3; ++index) {
+    futures[index] = start_operation(transaction, seed);
+    ++pending_callback_count;
+    CHECK(fdb_future_set_callback(futures[index], count_callback, NULL) == 0);
+  }
+  if (rand_r(seed) % 2) {
+    ++pending_callback_count;
+    CHECK(fdb_future_set_callback(read_counter(transaction), count_callback, seed) == 0);
+  }
+  if (rand_r(seed) % 2) wait_and_destroy(fdb_transaction_get_read_version(transaction));
+  if (rand_r(seed) % 2) fdb_transaction_cancel(transaction);
+  fdb_future_destroy(futures[0]);
+  fdb_future_cancel(futures[1]);
+  wait_and_destroy(futures[1]);
+  fdb_transaction_reset(transaction);
+  fdb_future_destroy(futures[2]);
+}
+
+static void increment_counter(FDBTransaction* transaction) {
+  const int64_t one = 1;
+  while (1) {
+    fdb_transaction_atomic_op(transaction, kCounterKey, sizeof(kCounterKey), (const uint8_t*)&one,
+                              sizeof(one), FDB_MUTATION_TYPE_ADD);
+    const fdb_error_t error = wait_and_destroy(fdb_transaction_commit(transaction));
+    if (error == 0) break;
+    CHECK(wait_and_destroy(fdb_transaction_on_error(transaction, error)) == 0);
+  }
+  ++increment_count;
+}
+
+static void* run_rounds(void* database) {
+  static atomic_uint next_seed;
+  unsigned seed = ++next_seed;
+  for (int round = 0; round < kRoundCount; ++round) {
+    FDBTransaction* transaction = NULL;
+    CHECK(fdb_database_create_transaction(database, &transaction) == 0);
+    abandon_operations(transaction, &seed);
+    if (rand_r(&seed) % 4 == 0) increment_counter(transaction);
+    fdb_transaction_destroy(transaction);
+  }
+  return NULL;
+}
+
+static void check_counter(FDBTransaction* transaction) {
+  FDBFuture* future = read_counter(transaction);
+  fdb_bool_t is_present = 0;
+  const uint8_t* value = NULL;
+  int length = 0;
+  const int64_t expected = increment_count;
+  CHECK(fdb_future_block_until_ready(future) == 0);
+  CHECK(fdb_future_get_value(future, &is_present, &value, &length) == 0);
+  CHECK(is_present && length == sizeof(expected) && memcmp(value, &expected, length) == 0);
+  fdb_future_destroy(future);
+}
+
+static void* run_network(void* unused) {
+  CHECK(fdb_run_network() == 0);
+  return unused;
+}
+
+int main(void) {
+  pthread_t network_thread;
+  pthread_t threads[kThreadCount];
+  FDBDatabase* database = NULL;
+  FDBTransaction* transaction = NULL;
+  CHECK(fdb_select_api_version(FDB_API_VERSION) == 0 && fdb_setup_network() == 0);
+  CHECK(pthread_create(&network_thread, NULL, run_network, NULL) == 0);
+  CHECK(fdb_create_database(NULL, &database) == 0);
+  for (int index = 0; index < kThreadCount; ++index) {
+    CHECK(pthread_create(&threads[index], NULL, run_rounds, database) == 0);
+  }
+  for (int index = 0; index < kThreadCount; ++index) pthread_join(threads[index], NULL);
+
+  /* The transaction keeps the database open. */
+  CHECK(fdb_database_create_transaction(database, &transaction) == 0);
+  fdb_database_destroy(database);
+  check_counter(transaction);
+  fdb_transaction_destroy(transaction);
+
+  CHECK(fdb_stop_network() == 0);
+  pthread_join(network_thread, NULL);
+  CHECK(pending_callback_count == 0);
+  puts("all checks passed");
+  return 0;
+}
