@@ -19,6 +19,13 @@ class File {
   virtual Result<Bytes> read(uint64_t offset, size_t size) = 0;
   virtual Status write(uint64_t offset, BytesView bytes) = 0;
 
+  // Makes `bytes` durable, though not necessarily earlier writes. It is fastest for whole blocks of
+  // 4 KiB that were written before. No other thread may use this File meanwhile.
+  virtual Status write_durably(uint64_t offset, BytesView bytes) {
+    CIRRUS_RETURN_IF_ERROR(write(offset, bytes));
+    return sync();
+  }
+
   // Truncates the file, or extends it with zeros.
   virtual Status resize(uint64_t size) = 0;
   virtual Status sync() = 0;

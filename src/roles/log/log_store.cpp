@@ -116,8 +116,7 @@ Future<Result<FrameInfo>> LogStore::write_next_group() {
                       offset = write_offset_,
                       block_bytes = options_.block_bytes]() -> Result<FrameInfo> {
     EncodedFrame frame = group.encode(segment_key, offset, block_bytes);
-    CIRRUS_RETURN_IF_ERROR(file->write(offset, frame.bytes));
-    CIRRUS_RETURN_IF_ERROR(file->sync());
+    CIRRUS_RETURN_IF_ERROR(file->write_durably(offset, frame.bytes));
     return std::move(frame.info);
   };
   unwritten_groups_.pop_front();

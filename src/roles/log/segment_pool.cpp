@@ -14,11 +14,6 @@ constexpr uint64_t kCapacityGrowthFactor = 4;
 // Spare segments take space only while the disk has room for this many segments.
 constexpr uint64_t kMinFreeSegmentCount = 8;
 
-Status write_zeros(File& file, uint64_t offset, size_t size) {
-  CIRRUS_RETURN_IF_ERROR(file.write(offset, Bytes(size, '\0')));
-  return file.sync();
-}
-
 // Renames the segment and returns its file, or deletes it and returns null if it is too small or
 // the disk is short of space.
 Result<std::shared_ptr<File>> recycle_segment(const LogDirectory& directory, uint64_t old_number,
@@ -105,7 +100,7 @@ Task<Status> SegmentPool::allocate_segment() {
        offset += kPreallocationStepBytes) {
     const size_t size = std::min(kPreallocationStepBytes, capacity_bytes - offset);
     const Status status = co_await disk.run(DiskLane::log_background, [file = *file, offset, size] {
-      return write_zeros(*file, offset, size);
+      return file->write_durably(offset, Bytes(size, '\0'));
     });
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }

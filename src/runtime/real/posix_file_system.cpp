@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 #include <filesystem>
 
 namespace cirrus {
@@ -30,6 +33,7 @@ class PosixFile final : public File {
       : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
 
   Result<Bytes> read(uint64_t offset, size_t size) override {
+    CIRRUS_RETURN_IF_ERROR(set_direct(false));
     Bytes bytes(size, '\0');
     size_t filled = 0;
     while (filled < size) {
@@ -44,6 +48,7 @@ class PosixFile final : public File {
   }
 
   Status write(uint64_t offset, BytesView bytes) override {
+    CIRRUS_RETURN_IF_ERROR(set_direct(false));
     while (!bytes.empty()) {
       const ssize_t count =
           TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), bytes.data(), bytes.size(), offset));
@@ -52,6 +57,24 @@ class PosixFile final : public File {
       offset += count;
     }
     return {};
+  }
+
+  // Bypasses the page cache where the alignment and the file system allow it.
+  Status write_durably(uint64_t offset, BytesView bytes) override {
+    const bool is_aligned = offset % sizeof(Block) == 0 && bytes.size() % sizeof(Block) == 0;
+    if (!is_aligned || bytes.empty() || !set_direct(true).is_ok()) {
+      return File::write_durably(offset, bytes);
+    }
+    const auto blocks = std::make_unique_for_overwrite<Block[]>(bytes.size() / sizeof(Block));
+    std::memcpy(blocks.get(), bytes.data(), bytes.size());
+    const iovec span{blocks.get(), bytes.size()};
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(pwritev2(descriptor_.get(), &span, 1, offset, RWF_DSYNC));
+    // These two errors reject the request before any I/O.
+    if (count < 0 && errno != EINVAL && errno != EOPNOTSUPP) return make_file_error("write", path_);
+    const size_t written_bytes = std::max<ssize_t>(count, 0);
+    if (written_bytes == bytes.size()) return {};
+    return File::write_durably(offset + written_bytes, bytes.substr(written_bytes));
   }
 
   Status resize(uint64_t size) override {
@@ -71,8 +94,22 @@ class PosixFile final : public File {
   }
 
  private:
+  struct alignas(4 * kKibibyte) Block {
+    std::array<char, 4 * kKibibyte> bytes;
+  };
+
+  Status set_direct(bool is_direct) {
+    if (is_direct == is_direct_) return {};
+    if (fcntl(descriptor_.get(), F_SETFL, is_direct ? O_DIRECT : 0) != 0) {
+      return make_file_error("set the flags of", path_);
+    }
+    is_direct_ = is_direct;
+    return {};
+  }
+
   FileDescriptor descriptor_;
   std::string path_;
+  bool is_direct_ = false;
 };
 
 Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
