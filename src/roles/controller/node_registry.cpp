@@ -66,7 +66,10 @@ void NodeRegistry::update_storage_stall(NodeRecord& record, const NodeReport& re
 }
 
 void NodeRegistry::update_disk_speed(NodeRecord& record, Duration interval) const {
-  const bool is_stalled = record.report.disk_stall >= options_.slow_disk_stall;
+  // A heartbeat also samples the start of a slow job and the gap between two, so a stall counts
+  // for the next heartbeat too.
+  const bool has_stall = record.report.disk_stall >= options_.slow_disk_stall;
+  const bool is_stalled = std::exchange(record.had_disk_stall, has_stall) || has_stall;
   record.slow_disk_balance =
       std::clamp(record.slow_disk_balance + (is_stalled ? interval : -interval), Duration(),
                  options_.slow_disk_period);

@@ -18,6 +18,7 @@ struct NodeRecord {
   Duration last_healthy_time{};
 
   Duration slow_disk_balance{};
+  bool had_disk_stall = false;  // In the last report.
   bool is_disk_slow = false;
   bool is_space_low = false;
 

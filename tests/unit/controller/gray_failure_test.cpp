@@ -100,11 +100,14 @@ TEST_F(GrayFailure, OneWayPartitionFromCommitProxyToResolver) {
   expect_stable_service();
 }
 
+// One of the logs streams metadata to the proxy's node, so that connection is never silent.
 TEST_F(GrayFailure, ReadVersionProxyThatCannotReachALog) {
-  get_network().partition_one_way({&cluster->find_role(RoleKind::read_version_proxy)},
-                                  {&find_worker(RoleKind::log)});
-  EXPECT_LT(run_transactions(5s), 5s);
-  EXPECT_LT(run_transactions(20s), 250ms);
+  for (size_t index = 0; index < 3; ++index) {
+    start_cluster();
+    get_network().partition_one_way({&cluster->find_role(RoleKind::read_version_proxy)}, {cluster->find_roles(RoleKind::log)[index]});
+    EXPECT_LT(run_transactions(5s), 5s);
+    EXPECT_LT(run_transactions(20s), 250ms);
+  }
 }
 
 TEST_F(GrayFailure, ControllerThatCannotReachTheLogs) {

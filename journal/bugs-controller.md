@@ -1,0 +1,14 @@
+# Bugs found in the controller
+
+The regression tests are in `test_controller`.
+
+| Symptom | Root cause | Fix | Regression test |
+|---|---|---|---|
+| With one dead machine and one hung disk, random seeds exceeded the 5 s limit. | The hung node was recruited twice: its new penalty was no higher than another node's older ones, and a disk counted as slow only after 2.5 s. | A stall of 0.5 s outranks every penalty, and ends the wait for that recruit. | `GrayFailure.RecruitsThatNeverAnswer`, and random seeds |
+| All new logs of a group waited 3 s for their tail. | Probably an idle log on a hung disk: it needs no sync to answer the fence, so it can answer first and be the only source. | Its reply is used last. | Random seeds |
+| A cut-off commit proxy caused an outage of 5.7 s, and more when its penalty expired. | Accusations blamed the wrong end of the link. | The link check; see `failure-detection.md`. | `GrayFailure.CommitProxyThatOnlyTheControllerCanReach`, `PermanentFaultIsRetriedEverMoreRarely` |
+| A seeded bug was not caught by its scenario, which stalls the coordinators' disks. | The controller ended a working generation to move roles off those nodes, and then could not claim the register. | A slow disk makes a node unfit only for logs, and an optional recovery first proves that the register is writable. | `GrayFailure.NoOptionalRecoveryWhileTheRegisterIsUnwritable` |
+| A slow log disk was avoided after 6 s on 1 of 24 seeds. | Heartbeats often sampled the start of a slow sync or the gap between two, and those cancelled the stalled samples. | A stall counts for the next heartbeat too. | `GrayFailure.SlowLogDisk` |
+| Read versions hung for ever behind a one-way partition, on 8 of 24 seeds. | The proxy relied on the connection's silence timeout, but the log kept streaming metadata over the same connection. | The proxy times out its own requests. | `GrayFailure.ReadVersionProxyThatCannotReachALog` |
+| After a power loss, a long-running status client reported no controller. | Its first request to each peer used a connection from before the restart. | One retry. | `RecoveryScenario.StopsIfTheRegisterHasLostAGeneration` |
+| A storage node cut off from the logs would hold the trim version for ever (found by reading the code). | It sent heartbeats, so it counted as healthy. | No progress for 10 s of commits makes it suspect. | `GrayFailure.StorageNodeThatOnlyTheControllerCanReach` |

@@ -1,0 +1,57 @@
+# Failure detection
+
+Targets: commits resume within 250 ms of `kill -9` of a log and within 1.5 s of `SIGSTOP`; gray failures are routed
+around within 5 s; no recovery happens without a fault.
+
+## Crashes and pauses
+
+A node's session is a stream, so the kernel reports a killed process at once, and no timer is involved. Silence needs a
+timeout. One second leaves 500 ms for the recovery, and is ten heartbeats. The controller counts silence on a clock that
+advances by at most two ticks at a time. With the plain clock, its own pause would expire every node together, because
+timers fire before the queued heartbeats are read.
+
+Measured with `benchmarks/recovery_time.py`: the longest gap between write commits, closed-loop `tenant-mix`, 18 server
+processes and the clients confined to 6 cores of a 32-core machine whose load average was 34 to 64 from other work.
+
+| Signal to a log | Min | Median | Max | Within the target |
+|---|---|---|---|---|
+| `SIGKILL` | 40 ms | 72 ms | 1,176 ms | 19 of 20 |
+| `SIGSTOP` | 916 ms | 996 ms | 1,044 ms | 20 of 20 |
+
+In the one miss, commits had already stood still for 0.5 s before the kill, and then every step that syncs was slow:
+claim 233 ms, recruit 630 ms, publish 146 ms. All nodes shared one disk with other jobs, which is the likely cause. A
+recovery has three such steps in series, so it cannot be faster than three syncs. No recovery was seen without a signal.
+
+## Broken links: guessing failed, measuring works
+
+The first design blamed by accusation. Each role lists the peers that it cannot reach, and the controller avoided the
+node in most accusations. If the next generation stalled too, it also avoided a random half of the participants.
+
+That failed in the simulated scenario "a commit proxy that only the controller can reach":
+
+- The first role to report is the proxy itself, and it accuses a healthy node. One accusation cannot tell the two ends
+  of a link apart.
+- Each wrong guess costs a whole generation, which takes 2 s to be recognized as stalled. The outage was 5.7 s in one
+  run.
+- When the penalty expired, the node looked idle, so the controller moved roles back onto it: 11 recoveries in 300 s.
+
+Now the nodes of a proposed generation ping the peers that they will need, before anything is recruited. That costs two
+round trips, which also open the connections, and finds a broken link in 0.4 s. The same check runs before a recovery
+that is only an improvement, so a returning fault costs no outage. The random blame is gone.
+
+| Simulated fault (`test_controller`, `GrayFailure.*`) | Longest transaction | Recoveries |
+|---|---|---|
+| Commit proxy cut off, with accusations only | 5.7 s; 9.0 s without the random blame | Several |
+| Commit proxy cut off | 2.1 s | 1 |
+| Log cut off, or a one-way partition to or from a log | 2.0 s | 1 |
+| Sequencer or resolver cut off | 1.7 s | 1 |
+| Hung log disk | 2.1 s | 1 |
+| Log disk 1,000 times slower | 0.6 s | 1 |
+| Controller cut off from the logs (it resigns) | 0.9 s | 1 |
+
+## Slow disks
+
+A heartbeat carries the age of the oldest running disk job. A moving average of it was rejected on paper: one stall of
+1 s would outweigh a disk that takes 200 ms for every sync. The controller instead keeps a balance of time with and
+without a stall, and acts at 2.5 s. A recovery follows only if a fitter node exists, so a cluster whose disks are all
+slow does not flap.
