@@ -140,7 +140,10 @@ Task<Status> Recovery::start_roles(const GenerationLayout& layout, const Recover
   const Status status = co_await recruiter_.start_roles(layout, point.tail_sources);
   is_starting_roles_ = false;
   last_progress_time_ = context_.registry.get_clock();
-  has_recruitment_failed_ |= !status.is_ok();
+  if (!status.is_ok()) {
+    has_recruitment_failed_ = true;
+    recruiter_.abandon_generation(layout.generation.id);
+  }
   co_return status;
 }
 

@@ -7,6 +7,11 @@
 #include "roles/controller/link_check.h"
 
 namespace cirrus::controller {
+namespace {
+
+constexpr size_t kMaxAbandonedGenerationCount = 32;
+
+}  // namespace
 
 Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration configuration) {
   Result<GenerationRoles> roles = co_await place_roles(configuration);
@@ -22,6 +27,13 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
   for (const NodeId node : blamed_nodes) context_.registry.record_fault(node);
   co_return make_error(ErrorCode::unavailable, "node {} is cut off from other recruits",
                        context_.registry.describe_node(*blamed_nodes.begin()));
+}
+
+void Recruiter::abandon_generation(GenerationId generation) {
+  if (abandoned_generations_.size() == kMaxAbandonedGenerationCount) {
+    abandoned_generations_.erase(abandoned_generations_.begin());
+  }
+  abandoned_generations_.push_back(generation);
 }
 
 // A new controller would otherwise crowd every role onto the first nodes to register.
@@ -98,7 +110,7 @@ std::vector<Recruiter::Recruit> Recruiter::send_requests(
                                      .generation = layout.generation,
                                      .group_index = index,
                                      .sequencer = layout.roles.sequencer.get_endpoint(),
-                                     .tail_sources = tail_sources});
+                                     .tail_sources = tail_sources, .abandoned_generations = abandoned_generations_});
     }
   }
   return recruits;

@@ -20,6 +20,10 @@ class Recruiter {
   Task<Status> start_roles(const GenerationLayout& layout,
                            const std::vector<TailSource>& tail_sources);
 
+  // Lets later recruits delete the logs of `generation`. Requires: no write of it was attempted,
+  // because even one that timed out may still win.
+  void abandon_generation(GenerationId generation);
+
  private:
   struct Recruit {
     PlacedRole role;
@@ -34,6 +38,7 @@ class Recruiter {
 
   ControllerContext context_;
   ProgressCallback report_progress_;
+  std::vector<GenerationId> abandoned_generations_;
   uint32_t link_failure_count_ = 0;
   uint32_t timeout_count_ = 0;
 };

@@ -135,6 +135,19 @@ TEST_F(RecoveryScenario, PublicationThatTimedOutMayStillWin) {
   check_acknowledged_commits();
 }
 
+TEST_F(RecoveryScenario, FailedAttemptsLeaveFewLogsBehind) {
+  start_cluster({.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}), .coordinator_count = 3});
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  const NodeId healthy_log = get_node_id(*logs[1]);
+  logs[0]->stall_disk(40s);
+  get_world().run_for(19s);
+  const ClusterStatus status = fetch_status();
+  EXPECT_GE(status.controller->recovery.attempt_count, 5);
+  EXPECT_LE(std::ranges::count(status.find_node(healthy_log)->report.roles, RoleKind::log, &RoleHealth::kind), 3);
+  run_transactions(1s);
+  check_acknowledged_commits();
+}
+
 TEST_F(RecoveryScenario, GenerationIsRetiredInTheRegisterFirst) {
   start_cluster();
   const ProcessList coordinators = cluster->find_roles(RoleKind::coordinator);
