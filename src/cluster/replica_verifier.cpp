@@ -104,6 +104,7 @@ class ReplicaVerifier {
 
     const RangeDigestRequest request{range, read_version->version, options_.chunk_bytes};
     std::vector<rpc::Call<RangeDigestReply>> calls;
+    calls.reserve(location.replicas.size());
     for (const NodeInfo& node : location.replicas) {
       calls.push_back(transport_.call(node.get_storage_endpoint(), request));
     }

@@ -66,9 +66,9 @@ class Controller final : public Role {
       co_await sleep_for(options_.tick_interval);
       registry_.advance_clock(context_.runtime.get_time() - start_time);
       nodes_changed_.notify_all();
-      if (!resignation_ && (resignation_ = find_resignation_reason())) {
-        context_.health_changed.notify_all();
-      }
+      if (resignation_) continue;
+      resignation_ = find_resignation_reason();
+      if (resignation_) context_.health_changed.notify_all();
     }
   }
 
