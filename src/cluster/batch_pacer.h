@@ -8,49 +8,56 @@
 
 namespace cirrus {
 
-// The rates are those of all proxies of one kind together.
 struct PacingOptions {
-  // The cluster starts at most one batch in this interval.
+  // All proxies of one kind together start at most one batch in this interval.
   Duration min_interval{};
-  // Each proxy's interval grows with the transaction rate, to the maximum at the full rate.
+  // The interval of each of up to two proxies once the cluster reaches the full rate.
   Duration max_interval{};
   double full_transactions_per_second = 1;
 };
 
-// Spaces out one proxy's batches. A batch costs a dozen messages whatever its size, so a busy
-// cluster trades a little latency for fewer batches, and an idle one adds no delay.
+// Spaces out one proxy's batches. A batch costs a dozen messages whatever its size, so a busy or
+// large cluster trades a little latency for fewer batches, and an idle one adds no delay.
 class BatchPacer {
  public:
-  BatchPacer(const PacingOptions& options, size_t proxy_count)
-      : options_(options), proxy_count_(static_cast<int64_t>(proxy_count)) {}
+  BatchPacer(const PacingOptions& options, size_t proxy_count, size_t log_group_count)
+      : full_rate_(options.full_transactions_per_second / static_cast<double>(proxy_count)),
+        contended_interval_(options.min_interval * static_cast<int64_t>(proxy_count)),
+        min_interval_(contended_interval_ * limit_scale(log_group_count)),
+        max_interval_(options.max_interval * limit_scale(proxy_count / 2)),
+        interval_(min_interval_) {}
 
   void count_transactions(size_t count) { transaction_count_ += count; }
 
-  // Under contention latency limits the throughput, so only the minimum interval applies.
+  // Under contention latency limits the throughput, so only the smallest interval applies.
   Duration get_delay(Instant now, bool is_contended) const {
-    const Duration interval =
-        std::max(options_.min_interval * proxy_count_, is_contended ? Duration() : load_interval_);
-    return std::max(batch_time_ + interval - now, Duration());
+    return std::max(batch_time_ + (is_contended ? contended_interval_ : interval_) - now,
+                    Duration());
   }
 
   void record_batch_start(Instant now) {
     batch_time_ = now;
     if (now - period_start_ < kMeasurementPeriod) return;
-    const double rate = static_cast<double>(std::exchange(transaction_count_, 0) * proxy_count_) /
+    const double rate = static_cast<double>(std::exchange(transaction_count_, 0)) /
                         to_seconds(now - std::exchange(period_start_, now));
-    const double load = std::min(1.0, rate / options_.full_transactions_per_second);
-    load_interval_ = from_seconds(to_seconds(options_.max_interval) * load);
+    const double load = std::min(1.0, rate / full_rate_);
+    interval_ = std::max(min_interval_, from_seconds(to_seconds(max_interval_) * load));
   }
 
  private:
   static constexpr Duration kMeasurementPeriod = 50ms;
 
-  PacingOptions options_;
-  int64_t proxy_count_;
+  // Bounds the latency that the size of the cluster adds.
+  static int64_t limit_scale(size_t scale) { return std::clamp<int64_t>(scale, 1, 4); }
+
+  double full_rate_;
+  Duration contended_interval_;
+  Duration min_interval_;
+  Duration max_interval_;
+  Duration interval_;
   Instant batch_time_;
   Instant period_start_;
   size_t transaction_count_ = 0;
-  Duration load_interval_{};
 };
 
 }  // namespace cirrus

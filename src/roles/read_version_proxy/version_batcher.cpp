@@ -11,7 +11,8 @@ VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOption
       options_(options),
       health_(health),
       view_(context.views.get()),
-      pacer_(options.pacing, view_->read_version_proxies.size()),
+      pacer_(options.pacing, view_->read_version_proxies.size(),
+             view_->get_generation().log_groups.size()),
       batch_tasks_(context.runtime.get_scheduler()),
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(send_batches());

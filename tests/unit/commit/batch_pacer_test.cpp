@@ -1,0 +1,37 @@
+#include "cluster/batch_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace cirrus {
+namespace {
+
+constexpr PacingOptions kOptions = {100us, 2ms, 1000};
+
+Duration measure_interval(BatchPacer pacer, size_t transactions_per_second, bool is_contended) {
+  pacer.count_transactions(transactions_per_second);
+  pacer.record_batch_start(Instant(1s));
+  return pacer.get_delay(Instant(1s), is_contended);
+}
+
+TEST(BatchPacer, AddsNoDelayAfterAnIdlePeriod) {
+  BatchPacer pacer(kOptions, 1, 1);
+  pacer.count_transactions(1'000'000);
+  pacer.record_batch_start(Instant(1s));
+  EXPECT_EQ(pacer.get_delay(Instant(1s + 2ms), false), 0s);
+}
+
+TEST(BatchPacer, IntervalFollowsTheLoadExceptUnderContention) {
+  EXPECT_EQ(measure_interval({kOptions, 1, 1}, 1, false), 100us);
+  EXPECT_EQ(measure_interval({kOptions, 1, 1}, 500, false), 1ms);
+  EXPECT_EQ(measure_interval({kOptions, 1, 1}, 5000, false), 2ms);
+  EXPECT_EQ(measure_interval({kOptions, 1, 1}, 5000, true), 100us);
+}
+
+TEST(BatchPacer, IntervalGrowsWithTheCluster) {
+  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 1, false), 1800us);
+  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, false), 6ms);
+  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, true), 600us);
+}
+
+}  // namespace
+}  // namespace cirrus
