@@ -144,3 +144,37 @@ def test_node_credential_is_replaced_without_a_restart(secure_cluster):
     key_line = node_file.read_text().partition("PRIVATE KEY-----\n")[2].splitlines()[0]
     for path in secure_cluster.directory.glob("*.log"):
         assert key_line not in path.read_text()
+
+
+def test_authority_is_replaced_as_the_documentation_describes(secure_cluster, tmp_path):
+    def read_first_certificate(path):
+        return "".join(path.read_text().partition("-----END CERTIFICATE-----\n")[:2])
+
+    def replace_node_credential(text):
+        def count_reloads(name):
+            events = secure_cluster.read_events(name)
+            return sum(event["event"] == "credential_reloaded" for event in events)
+
+        counts = {name: count_reloads(name) for name in secure_cluster.get_node_names()}
+        (tmp_path / "next.pem").write_text(text)
+        (tmp_path / "next.pem").replace(node_file)
+        wait_until(lambda: all(count_reloads(name) > counts[name] for name in counts), "a reload")
+
+    node_file = secure_cluster.directory / "node.pem"
+    old_administrator = secure_cluster.directory / "administrator.pem"
+    old_certificate = read_first_certificate(secure_cluster.directory / "authority.pem")
+    run_cirruskv("init", "--directory", tmp_path / "new", "--coordinators", "127.0.0.1:1")
+    authority = tmp_path / "new" / "authority.pem"
+    replace_node_credential(node_file.read_text() + read_first_certificate(authority))
+
+    authority.write_text(authority.read_text() + old_certificate)
+    for scope in ("node", "administrator"):
+        output = ("--output", tmp_path / f"{scope}.pem")
+        run_cirruskv("credential", "issue", "--authority", authority, f"--{scope}", *output)
+    new_administrator = ("--credential", tmp_path / "administrator.pem")
+    secure_cluster.run("tenant", "create", "during", *new_administrator)
+    replace_node_credential((tmp_path / "node.pem").read_text())
+
+    replace_node_credential(node_file.read_text().removesuffix(old_certificate))
+    secure_cluster.run("tenant", "create", "after", *new_administrator)
+    assert "permission_denied" in get_refusal(secure_cluster, old_administrator, "tenant", "list")

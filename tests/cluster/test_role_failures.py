@@ -1,0 +1,107 @@
+"""Fails each role in turn under a saturating, checked tenant-mix."""
+
+import json
+import os
+import shutil
+import signal
+import time
+from contextlib import contextmanager
+
+import pytest
+from harness import LocalCluster
+
+ROLES = (
+    *("coordinator", "controller", "sequencer", "read_version_proxy", "commit_proxy"),
+    *("resolver", "log", "storage", "distributor", "rate_limiter"),
+)
+MAX_OUTAGE_SECONDS = 5
+
+# The default is a tenth of the main job's data, so that the tests also run on two cores.
+WORKLOAD = os.environ.get("CIRRUSKV_TEST_WORKLOAD", "--keys 200000").split()
+
+
+@pytest.fixture(scope="module")
+def loaded_cluster(tmp_path_factory):
+    cluster = LocalCluster(tmp_path_factory.mktemp("role-failures"))
+    try:
+        cluster.start()
+        cluster.run("bench", "--load-only", *WORKLOAD, timeout_seconds=600)
+        yield cluster
+    finally:
+        cluster.stop()
+        for name in cluster.get_node_names():
+            shutil.rmtree(cluster.directory / name, ignore_errors=True)
+
+
+@pytest.fixture
+def cluster(loaded_cluster):
+    loaded_cluster.start()
+    loaded_cluster.wait_until_healthy(timeout_seconds=180)
+    return loaded_cluster
+
+
+@contextmanager
+def run_workload(cluster, seconds):
+    """Enters under full load. On exit, fills the yielded dictionary with the audited report."""
+    report = {}
+    bench = cluster.spawn("bench", "--json", "--warmup", 0, "--duration", seconds, *WORKLOAD)
+    try:
+        assert any("commits/s" in line for line in bench.stderr), "the workload has not started"
+        yield report
+        exit_time = time.time()
+        output, error_output = bench.communicate(timeout=seconds + 300)
+    finally:
+        bench.kill()
+    assert bench.returncode == 0, output + error_output
+    report.update(json.loads(output))
+    assert report["violations"] == 0 and report["audited"]
+    assert exit_time < report["start_unix_time"] + seconds, "the load ended before the faults"
+    print(
+        f"longest commit gap {report['longest_commit_gap_ms']:.0f} ms, "
+        f"slowest transaction {report['max_latency_ms']:.0f} ms, "
+        f"{report['commits_per_second']:.0f} commits/s, load average {report['load_average']:.0f}"
+    )
+
+
+@pytest.mark.parametrize("role", ROLES)
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "stop"])
+def test_commits_resume_without_the_role(cluster, role, signal_number):
+    """The node stays down until the end, so the cluster cannot just wait for it."""
+    victim = cluster.find_nodes(role)[0]
+    try:
+        with run_workload(cluster, MAX_OUTAGE_SECONDS + 3) as report:
+            cluster.signal_node(victim, signal_number)
+            signal_time = time.time()
+        assert report["start_unix_time"] + report["duration_seconds"] > (
+            signal_time + MAX_OUTAGE_SECONDS
+        ), "the load ended too early to reveal a long outage"
+        assert report["longest_commit_gap_ms"] < 1000 * MAX_OUTAGE_SECONDS
+        assert report["max_latency_ms"] < 1000 * MAX_OUTAGE_SECONDS
+    finally:
+        if signal_number == signal.SIGSTOP:
+            cluster.signal_node(victim, signal.SIGCONT)
+
+
+def test_acknowledged_data_survives_a_kill_of_every_process(cluster):
+    with run_workload(cluster, 20):
+        cluster.kill_nodes(*cluster.get_node_names())
+        cluster.start()
+    cluster.wait_until_healthy(timeout_seconds=180)
+    assert "All replicas agree" in cluster.run("verify").stdout
+
+
+def test_rolling_restart_shows_no_error_to_the_retry_loop(cluster):
+    with run_workload(cluster, 60) as report:
+        for name in cluster.get_node_names():
+            cluster.kill_nodes(name, signal_number=signal.SIGTERM)
+            assert cluster.read_events(name)[-1]["event"] == "node_stopped"
+            cluster.start()
+    assert report["unknown_outcomes"] == 0
+    assert report["longest_commit_gap_ms"] < 1000 * MAX_OUTAGE_SECONDS
+
+
+@pytest.mark.parametrize("role", ["sequencer", "log", "read_version_proxy"])
+def test_sigterm_moves_the_role_before_the_exit(cluster, role):
+    victim = cluster.find_nodes(role)[0]
+    cluster.kill_nodes(victim, signal_number=signal.SIGTERM)
+    assert "roles_handed_over" in [event["event"] for event in cluster.read_events(victim)[-3:]]
