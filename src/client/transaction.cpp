@@ -144,12 +144,14 @@ Task<Result<RangeResult>> Transaction::get_range(KeySelector begin, KeySelector 
       });
 }
 
+// Unlike a read, an estimate neither delays the commit nor makes it fail.
 Task<Result<EstimateSizeReply>> Transaction::estimate_size(KeyRange range, uint64_t chunk_bytes) {
-  Status range_status = check_ordered_range(range.begin, range.end);
-  return run_read<EstimateSizeReply>(
-      std::move(range_status), [range = std::move(range), chunk_bytes](Attempt& attempt) mutable {
-        return client::estimate_size(attempt, truncate_range(std::move(range)), chunk_bytes);
-      });
+  const std::shared_ptr<Attempt> attempt = attempt_;
+  CIRRUS_CO_RETURN_IF_ERROR(attempt->check_usable());
+  CIRRUS_CO_RETURN_IF_ERROR(check_ordered_range(range.begin, range.end));
+  co_return co_await attempt->run_interruptibly(
+      client::estimate_size(*attempt, truncate_range(std::move(range)), chunk_bytes),
+      get_remaining_time());
 }
 
 Task<Result<uint64_t>> Transaction::estimate_range_size(KeyRange range) {
