@@ -1,0 +1,54 @@
+# The log's disk format and write path
+
+## Problem
+
+A commit waits for one durable write on every log. After a restart the log must tell a torn write, which it may drop,
+from damage, which must keep it out of recovery. A lagging reader needs one stream out of many, with bounded memory.
+
+## Format (reasoned, not measured)
+
+| Option | Assessment |
+|---|---|
+| One checksummed record for each commit batch | A power loss can keep a later record of a group and lose an earlier one. "Valid after invalid" would then report damage on all replicas at once. |
+| One frame for each group, one checksum | Tells torn from damaged, but a reader must read and hash all streams. |
+| One frame for each group, with a directory and one checksummed chunk for each stream | Chosen. |
+| An in-memory index of every entry | Grows with the lag. Replaced by one index entry for each 256 KiB, with a stream mask. |
+
+Frames are padded to 4 KiB so that a torn write cannot damage acknowledged bytes in a shared block. That costs about
+2 KiB for each sync. The tag in each header depends on the log, the segment number and the offset, so a trimmed segment
+is reused by renaming it, without writing zeros again.
+
+Preallocating a full segment at recruitment would add to every recovery. Instead the first segment is not preallocated
+at all, the log extends the active segment whenever no spare is ready, and spares grow from 1 MiB to 32 MiB.
+
+## Durable write
+
+`build/bin/log_benchmark`, ext4 on a virtio disk, 32-core virtual machine at a load average of 46. CPU time of the
+writing thread for one frame, in three runs:
+
+| Method | 4 KiB | 64 KiB |
+|---|---|---|
+| Append, `fdatasync` | 173, 147, 136 µs | 160, 171, 169 µs |
+| Overwrite preallocated blocks, `fdatasync` | 75, 71, 94 µs | 89, 83, 111 µs |
+| Overwrite with `O_DIRECT` and `RWF_DSYNC` (chosen) | 57, 46, 52 µs | 67, 61, 81 µs |
+
+Preallocation alone halves the cost, and direct I/O alone saves another third. Its price is that lagging readers and
+the recovery tail are read from the device instead of the page cache.
+
+Everything else that the log does for a record (decode, frame, checksum, cache, encode for four subscribers) takes
+2.4-2.9 µs for 1 KiB and 5.4-7.7 µs for 16 KiB, or 2.9-3.9 GB/s for large records. I had expected the four copies of
+each payload to matter and planned shared buffers; at these figures they are not worth the complexity.
+
+A profile of three real logs under `tenant-mix` at 40,000 commits/s (before direct I/O) showed 46% of their CPU in the
+writing thread and 54% in the event loop, and 86% of the total in system calls. So a log's CPU follows the rate of
+commit batches, not of bytes, and the remaining lever is that rate.
+
+Not tried: submitting the write from the event loop with `io_submit`, which would save two thread switches. It can block
+in the file system's journal, and a log with a hung disk must keep answering.
+
+## Lagging readers
+
+`LogReader.LaggingReaderCatchesUpAtFiveTimesTheIncomingRateWithBoundedLogMemory` puts a reader 100,000 batches and four
+generations behind, with a 256 KiB cache. It reads the 25 s backlog in 95 ms of simulated time. The simulated world of
+that test charges for disk and network but hardly for CPU, so this shows the absence of per-batch round trips, not a
+real rate.
