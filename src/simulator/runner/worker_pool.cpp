@@ -16,6 +16,7 @@
 namespace cirrus::simulator {
 namespace {
 
+constexpr unsigned kWallTimeFactor = 3;
 constexpr off_t kMaxOutputBytes = 256 * kKibibyte;
 
 std::string read_tail(int descriptor) {
@@ -53,6 +54,8 @@ void WorkerPool::start_worker(uint64_t seed, const std::function<void()>& work) 
   const rlimit core_limit{0, 0};
   setrlimit(RLIMIT_CPU, &cpu_limit);
   setrlimit(RLIMIT_CORE, &core_limit);
+  // A deadlock uses no CPU time.
+  alarm(kWallTimeFactor * limit_seconds);
   dup2(output_descriptor, STDOUT_FILENO);
   dup2(output_descriptor, STDERR_FILENO);
   work();

@@ -17,7 +17,7 @@ class SyntheticDataEngine final : public Engine {
               RowVisitor visit) override {
     return engine_->scan(begin, end, is_reverse, mode, visit);
   }
-  Status write(const MutationList& batch) override { return engine_->write(batch); }
+  Status write(MutationSpan batch) override { return engine_->write(batch); }
   Status create_checkpoint(const std::string& directory) override {
     return engine_->create_checkpoint(directory);
   }
