@@ -39,23 +39,22 @@ Task<> Persister::persist_batches() {
 }
 
 // One step expires a fraction of a batch at most, so that a batch does not grow far past its size.
-Version Persister::choose_expiry_version() const {
+Version Persister::choose_expiry_version() {
   const RowTable& rows = state_.rows;
-  const size_t step_bytes = state_.options.get_batch_bytes() / 8;
-  const Version step_version =
-      rows.get_window_bytes() < step_bytes ? kNever : rows.find_version_at_bytes(step_bytes);
-  if (rows.get_window_bytes() > state_.options.get_max_window_bytes()) {
+  const Instant now = state_.get_runtime().get_time();
+  const bool is_window_full = rows.get_window_bytes() > state_.options.get_max_window_bytes();
+  if (!is_window_full && now < next_expiry_time_) return rows.get_oldest_version();
+  const Version step_version = rows.find_version_at_bytes(state_.options.get_batch_bytes() / 8);
+  if (is_window_full) {
     CIRRUS_PROBE("storage shrinks its read window for lack of memory");
     return std::min(step_version, state_.committed.get());
   }
-  const bool is_due =
-      step_version <= state_.window_start || state_.get_runtime().get_time() >= next_expiry_time_;
-  return is_due ? std::min(step_version, state_.window_start) : rows.get_oldest_version();
+  if (step_version < state_.window_start) return step_version;
+  next_expiry_time_ = now + kExpiryInterval;
+  return state_.window_start;
 }
 
 Task<> Persister::expire_through(Version version) {
-  next_expiry_time_ = state_.get_runtime().get_time() + kExpiryInterval;
-
   state_.rows.begin_expiry(version);
   while (!state_.rows.expire_changes(state_.options.slice_row_count)) {
     co_await wait_for_phase(TurnPhase::next_turn);

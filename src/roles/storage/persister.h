@@ -15,7 +15,7 @@ class Persister {
   Task<> evict_rows();
 
  private:
-  Version choose_expiry_version() const;
+  Version choose_expiry_version();
   Task<> expire_through(Version version);
   bool is_batch_due() const;
   bool is_durability_awaited() const;

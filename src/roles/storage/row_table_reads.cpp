@@ -11,7 +11,7 @@ namespace {
 constexpr Revision kAbsentRevision;
 
 // A scan looks for an empty span after stepping over this many consecutive deleted rows.
-constexpr size_t kDeletedRowsBeforeSkip = 8;
+constexpr size_t kDeletedRowsBeforeSkip = 16;
 
 // A span covers only deletions that are this much older than the scan that records it, so that
 // concurrent scans at slightly older versions can use it.

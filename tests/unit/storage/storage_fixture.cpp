@@ -19,7 +19,7 @@ class UncachedEngine final : public Engine {
     if (mode == ReadMode::memory_only) return Error{ErrorCode::would_block};
     return engine_->scan(begin, end, is_reverse, mode, visit);
   }
-  Status write(const MutationList& batch) override { return engine_->write(batch); }
+  Status write(MutationSpan batch) override { return engine_->write(batch); }
   Status create_checkpoint(const std::string& directory) override {
     return engine_->create_checkpoint(directory);
   }
