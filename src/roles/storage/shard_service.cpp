@@ -3,7 +3,7 @@
 namespace cirrus::storage {
 namespace {
 
-constexpr Duration kDurabilityTimeout = 1s;
+constexpr Duration kAwaitTimeout = 1s;
 constexpr size_t kMaxCachedSizeCount = 10'000;
 constexpr size_t kMaxPageBytes = 8 * kMebibyte;
 constexpr size_t kDigestPageBytes = 256 * kKibibyte;
@@ -31,6 +31,7 @@ ShardLoad estimate_size(Engine& engine, const KeyRange& range) {
 void ShardService::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ShardService::handle_shard_loads);
   service.add_handler(this, &ShardService::handle_await_range_durable);
+  service.add_handler(this, &ShardService::handle_await_applied);
   service.add_handler(this, &ShardService::handle_range_digest);
   service.add_handler(this, &ShardService::handle_fetch_page);
 }
@@ -71,7 +72,7 @@ Task<Result<rpc::Empty>> ShardService::handle_await_range_durable(
     co_return make_error(ErrorCode::unavailable, "the node is in team {}, not in team {}",
                          state_.team, request.team);
   }
-  const Instant deadline = state_.get_runtime().get_time() + kDurabilityTimeout;
+  const Instant deadline = state_.get_runtime().get_time() + kAwaitTimeout;
   while (!is_range_durable(request)) {
     if (request.move_version <= state_.applied.get())
       state_.request_durability(request.move_version);
@@ -83,6 +84,14 @@ Task<Result<rpc::Empty>> ShardService::handle_await_range_durable(
     co_await state_.durable.wait_until_at_least(state_.durable.get() + 1, timeout);
   }
   co_return rpc::Empty{};
+}
+
+Task<Result<rpc::Empty>> ShardService::handle_await_applied(AwaitAppliedRequest request) {
+  const bool is_applied =
+      co_await state_.applied.wait_until_at_least(request.version, kAwaitTimeout);
+  if (is_applied) co_return rpc::Empty{};
+  co_return make_error(ErrorCode::unavailable, "version {} is above the applied version {}",
+                       request.version, state_.applied.get());
 }
 
 Task<Result<RangeDigestReply>> ShardService::handle_range_digest(RangeDigestRequest request) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/backpressure_messages.h"
 #include "protocol/shard_messages.h"
 #include "roles/storage/row_reader.h"
 #include "roles/storage/transfer_messages.h"
@@ -9,7 +10,8 @@
 
 namespace cirrus::storage {
 
-// Answers the distributor, the destinations of shard moves and the replica verifier.
+// Answers the distributor, the commit proxies, the destinations of shard moves and the replica
+// verifier.
 class ShardService {
  public:
   ShardService(ReplicaState& state, RowReader& reader) : state_(state), reader_(reader) {}
@@ -19,6 +21,7 @@ class ShardService {
  private:
   Task<Result<ShardLoadsReply>> handle_shard_loads(ShardLoadsRequest request);
   Task<Result<rpc::Empty>> handle_await_range_durable(AwaitRangeDurableRequest request);
+  Task<Result<rpc::Empty>> handle_await_applied(AwaitAppliedRequest request);
   Task<Result<RangeDigestReply>> handle_range_digest(RangeDigestRequest request);
   Task<Result<FetchPageReply>> handle_fetch_page(FetchPageRequest request);
 
