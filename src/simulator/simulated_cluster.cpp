@@ -182,7 +182,9 @@ Process& SimulatedCluster::find_role(RoleKind role) {
 Status SimulatedCluster::wait_until_fully_replicated(Duration timeout) {
   const Duration deadline = world_.get_time() + timeout;
   while (true) {
-    Status status = inspect_with_metadata().check_full_replication();
+    const ClusterSnapshot snapshot = inspect_with_metadata();
+    Status status = snapshot.check_full_replication();
+    if (status.is_ok()) status = snapshot.check_coordinator_count(options_.coordinator_count);
     if (status.is_ok() || world_.get_time() >= deadline) return status;
     world_.run_for(kPollInterval);
   }

@@ -76,7 +76,8 @@ class SimulatedCluster {
   Process& find_role(RoleKind role);
   Process& get_process(const Address& address) { return *world_.find_process(address.host); }
 
-  // Fails with the last error of ClusterSnapshot::check_full_replication().
+  // Fails with the last error of ClusterSnapshot::check_full_replication(), or if the cluster has
+  // fewer coordinators than at its creation although its zones permit them.
   Status wait_until_fully_replicated(Duration timeout = kDefaultTimeout);
 
  private:

@@ -158,6 +158,15 @@ Status ClusterSnapshot::check_full_replication() const {
                     view->state.generations.size() - 1);
 }
 
+Status ClusterSnapshot::check_coordinator_count(size_t expected_count) const {
+  std::set<std::string> zones;
+  for (const auto& [id, report] : reports) zones.insert(report.node.zone);
+  const size_t count = view->state.coordinators.size();
+  if (count >= expected_count || zones.size() < expected_count) return {};
+  return make_error(ErrorCode::unavailable, "{} zones have only {} of {} coordinators",
+                    zones.size(), count, expected_count);
+}
+
 Task<ClusterSnapshot> take_snapshot(rpc::Transport& transport, std::vector<Address> nodes,
                                     bool should_read_metadata) {
   std::vector<Task<Result<DescribeNodeReply>>> requests;

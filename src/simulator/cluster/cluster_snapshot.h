@@ -23,6 +23,10 @@ struct ClusterSnapshot {
   // Succeeds if the coordinators, the logs and all shards have every replica, and no repair or
   // old generation is pending. Otherwise names the first shortfall.
   Status check_full_replication() const;
+
+  // Succeeds if there are `expected_count` coordinators, or if the reporting nodes span fewer
+  // zones than that. Requires: a view.
+  Status check_coordinator_count(size_t expected_count) const;
 };
 
 Task<ClusterSnapshot> take_snapshot(rpc::Transport& transport, std::vector<Address> nodes,
