@@ -102,3 +102,10 @@ def test_config_update_wakes_a_reader_and_refuses_a_stale_revision(tenant):
 def test_example_runs_as_a_program(client_environment, program, expected_output):
     command = [sys.executable, REPOSITORY / "examples" / program]
     assert expected_output in subprocess.check_output(command, env=client_environment, text=True)
+
+
+def test_python_program_in_the_docs_runs(client_environment):
+    page = (REPOSITORY / "docs" / "client.md").read_text()
+    program = page.split("```python\n")[1].split("```")[0]
+    command = [sys.executable, "-c", program]
+    assert subprocess.check_output(command, env=client_environment, text=True) == "True\n"

@@ -5,8 +5,18 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from harness import REPOSITORY
 
 TIMEOUT_SECONDS = 600
+
+# A toolchain from elsewhere is as good, so a package is installed only if its program is missing.
+DEBIAN_PACKAGES = {"go": "golang-go", "mvn": "maven default-jdk-headless", "npm": "npm"}
+
+
+def install_if_missing(program):
+    if program in DEBIAN_PACKAGES and shutil.which(program) is None:
+        installer = REPOSITORY / "scripts" / "install-packages.sh"
+        subprocess.run([installer, "-"], input=DEBIAN_PACKAGES[program], text=True, check=True)
 
 
 @pytest.fixture
@@ -14,6 +24,7 @@ def run_in_project(tmp_path, client_environment):
     """Returns a function that runs a command in a copy of a language's directory."""
 
     def run_command(language, *command):
+        install_if_missing(command[0])
         directory = tmp_path / language
         shutil.copytree(Path(__file__).parent / language, directory, dirs_exist_ok=True)
         result = subprocess.run(
