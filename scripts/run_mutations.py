@@ -24,6 +24,9 @@ TEST_TIMEOUT_SECONDS = 300
 SEED_CPU_LIMIT_SECONDS = 60
 MAX_DETAIL_LENGTH = 120
 
+# A mutation may leave a variable unused, which must not fail the build.
+IGNORE_WARNINGS = '#pragma clang diagnostic ignored "-Weverything"\n'
+
 
 @dataclass(frozen=True)
 class Mutation:
@@ -69,8 +72,7 @@ class Workspace:
         self.directory = directory
         self.job_count = job_count
         self.copy_sources()
-        # A mutation may leave a variable unused, so warnings are off.
-        self.run_tool("cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-w")
+        self.run_tool("cmake", "--preset", "release")
         self.unmutated_simulator = directory / "build/unmutated-simulator"
         shutil.copy(self.build_program(SIMULATOR), self.unmutated_simulator)
 
@@ -97,7 +99,7 @@ class Workspace:
     def apply_mutation(self, mutation: Mutation) -> Iterator[None]:
         path = self.directory / mutation.file
         text = path.read_text()
-        path.write_text(text.replace(mutation.original, mutation.replacement))
+        path.write_text(IGNORE_WARNINGS + text.replace(mutation.original, mutation.replacement))
         try:
             yield
         finally:
