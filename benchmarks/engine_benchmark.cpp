@@ -182,6 +182,23 @@ void read_queue_head(benchmark::State& state) {
   }
 }
 
+// The argument is the count of range tombstones, each of which covers one row.
+void scan_among_cleared_ranges(benchmark::State& state) {
+  constexpr uint64_t kLoadedRowCount = 500'000;
+  Database database(kLoadedRowCount);
+  MutationList batch;
+  for (uint64_t number = 0; number < kLoadedRowCount; number += kLoadedRowCount / state.range(0)) {
+    batch.push_back({MutationType::clear_range, make_row_key(number), make_row_key(number + 1)});
+  }
+  database.write_batch(batch);
+  wait_for_compaction();
+  for (auto iteration : state) {
+    const uint64_t number = database.random.draw_below(kLoadedRowCount);
+    CIRRUS_ASSERT(scan_rows(*database.engine, number, 12, ReadMode::blocking));
+  }
+}
+
+BENCHMARK(scan_among_cleared_ranges)->Arg(10)->Arg(10'000)->Arg(100'000)->Iterations(50'000);
 BENCHMARK(write_uniform_rows)->MeasureProcessCPUTime()->Iterations(64);
 BENCHMARK(get_row)->Arg(50'000)->Arg(kRowCount)->MinTime(1);
 BENCHMARK(scan_twelve_rows)->Arg(50'000)->Arg(kRowCount)->MinTime(1);

@@ -52,3 +52,7 @@ in the file system's journal, and a log with a hung disk must keep answering.
 generations behind, with a 256 KiB cache. It reads the 25 s backlog in 95 ms of simulated time. The simulated world of
 that test charges for disk and network but hardly for CPU, so this shows the absence of per-batch round trips, not a
 real rate.
+
+On real processes, with `tenant-mix` at 30,000 commits/s, I stopped a storage node for 20 s with `SIGSTOP` and polled
+`cirruskv status` after `SIGCONT`. The node had caught up after 0.57 s, about 35 times the incoming rate, with 102 batches
+from the log's disk. The log's resident memory went from 71 to at most 76 MB, and `cirruskv verify` was clean (one run).

@@ -59,3 +59,10 @@ Compaction had removed most of the 10 million tombstones; the last batch's 100,0
 
 RocksDB 7.8 gives a range tombstone no weight in its compaction scores, so a cleared shard would stay on disk. My first
 remedy, `SuggestCompactRange`, worked but broke replay (see `bugs-log.md`); the engine now calls `CompactFiles`.
+
+## Compaction bursts
+
+In two runs of `benchmarks/recovery_time.py`, every sync on the machine took 130-600 ms for about a second, while six
+storage nodes on the same disk each wrote 380 MB. Compaction output is now limited to 100 MiB/s, and the limit doubles for
+each batch of backlog. Other work shared the disk, so I could not measure the effect, nor prove the cause. The figures
+above predate the limit.

@@ -47,8 +47,8 @@ class RocksDbEnvironment final : public rocksdb::EnvWrapper {
   rocksdb::Status DeleteDir(const std::string& path) override { return DeleteFile(path); }
   rocksdb::Status GetChildrenFileAttributes(const std::string& path,
                                             std::vector<FileAttributes>* attributes) override {
-    return Env::GetChildrenFileAttributes(path,
-                                          attributes);  // NOLINT(bugprone-parent-virtual-call)
+    // NOLINTNEXTLINE(bugprone-parent-virtual-call): the wrapper would list real files.
+    return Env::GetChildrenFileAttributes(path, attributes);
   }
   rocksdb::Status GetAbsolutePath(const std::string& path, std::string* result) override {
     *result = path;

@@ -93,6 +93,17 @@ TEST(CompactionPolicy, TriggerFallsWithReadsTombstonesAndSpace) {
   EXPECT_EQ(choose_level0_trigger(shape, kBatchBytes, 0), 3);
 }
 
+TEST(CompactionPolicy, RateDoublesWithEachBatchOfBacklog) {
+  using namespace rocksdb_engine;
+  TreeShape shape{std::vector<TableFile>(4)};
+  const int64_t base_rate = choose_compaction_rate(shape, 1000, 4);
+  EXPECT_EQ(choose_compaction_rate(shape, 1000, 16), base_rate);
+  shape.level0_files.resize(6);
+  EXPECT_EQ(choose_compaction_rate(shape, 1000, 4), 4 * base_rate);
+  shape.excess_base_level_bytes = kMaxLevel0Trigger * 1000;
+  EXPECT_EQ(choose_compaction_rate(shape, 1000, 4), 8 * base_rate);
+}
+
 void evict_from_page_cache(const std::string& directory) {
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     const FileDescriptor file(open(entry.path().c_str(), O_RDONLY));

@@ -1,5 +1,7 @@
 #include "roles/storage/rocksdb/compaction_control.h"
 
+#include <rocksdb/rate_limiter.h>
+
 #include <algorithm>
 
 #include "base/probe.h"
@@ -36,6 +38,8 @@ TreeShape CompactionControl::read_shape() const {
     if (level.level == 0) continue;
     if (shape.lower_level_bytes == 0) {
       for (const auto& file : level.files) shape.base_level_entry_count += file.num_entries;
+      shape.excess_base_level_bytes =
+          level.size - std::min(level.size, options_.max_bytes_for_level_base);
     }
     shape.lower_level_bytes += level.size;
   }
@@ -57,8 +61,9 @@ Status CompactionControl::prepare_batch(uint64_t read_count) {
     database_.GetEnv()->SleepForMicroseconds(kCompactionPollMicroseconds);
   }
   CIRRUS_RETURN_IF_ERROR(compact_files(select_small_files(shape, batch_bytes_), 0));
-  return set_options(choose_level0_trigger(shape, batch_bytes_, read_count),
-                     shape.lower_level_bytes >= kMinCompressedBatchCount * batch_bytes_);
+  const int trigger = choose_level0_trigger(shape, batch_bytes_, read_count);
+  options_.rate_limiter->SetBytesPerSecond(choose_compaction_rate(shape, batch_bytes_, trigger));
+  return set_options(trigger, shape.lower_level_bytes >= kMinCompressedBatchCount * batch_bytes_);
 }
 
 Status CompactionControl::set_options(int level0_trigger, bool is_compressing) {

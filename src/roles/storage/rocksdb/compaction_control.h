@@ -13,7 +13,7 @@ namespace cirrus::rocksdb_engine {
 class CompactionControl {
  public:
   CompactionControl(rocksdb::DB& database, uint64_t batch_bytes)
-      : database_(database), batch_bytes_(batch_bytes) {}
+      : database_(database), batch_bytes_(batch_bytes), options_(database.GetOptions()) {}
 
   // Waits while level 0 is too large, merges its small files, and adapts the options.
   // `read_count` counts the reads since the previous call.
@@ -38,6 +38,7 @@ class CompactionControl {
 
   rocksdb::DB& database_;
   uint64_t batch_bytes_;
+  rocksdb::Options options_;  // As the database was opened.
   int level0_trigger_ = kMaxLevel0Trigger;
   bool is_compressing_ = false;
   std::vector<Reclamation> reclamations_;

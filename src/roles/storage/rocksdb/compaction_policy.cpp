@@ -48,4 +48,15 @@ int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t
   return static_cast<int>(std::clamp<double>(best_trigger, kMinLevel0Trigger, kMaxLevel0Trigger));
 }
 
+// The rate doubles for each batch by which compaction is behind.
+int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes, int level0_trigger) {
+  constexpr uint64_t kMinBytesPerSecond = 100 << 20;
+  constexpr int64_t kMaxDoublingCount = 6;
+  const int64_t backlog_batch_count =
+      std::max<int64_t>(std::ssize(shape.level0_files) - level0_trigger, 0) +
+      static_cast<int64_t>(shape.excess_base_level_bytes / (kMaxLevel0Trigger * batch_bytes));
+  const auto base_rate = static_cast<int64_t>(std::max(kMinBytesPerSecond, 2 * batch_bytes));
+  return base_rate << std::min(backlog_batch_count, kMaxDoublingCount);
+}
+
 }  // namespace cirrus::rocksdb_engine

@@ -24,6 +24,8 @@ struct TreeShape {
   uint64_t base_level_entry_count = 0;
   // Of all levels below level 0.
   uint64_t lower_level_bytes = 0;
+  // How far the base level exceeds its target size.
+  uint64_t excess_base_level_bytes = 0;
 };
 
 // Returns the newest files if they are small enough to be merged within level 0. Otherwise light
@@ -34,5 +36,9 @@ std::vector<std::string> select_small_files(const TreeShape& shape, uint64_t bat
 // rewrites of the base level, and costs space and read time. `read_count` is that of one batch
 // interval.
 int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t read_count);
+
+// Returns the limit on compaction output, in bytes a second. Bursts delay the syncs of a log on the
+// same disk, so the limit is low until compaction falls behind.
+int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes, int level0_trigger);
 
 }  // namespace cirrus::rocksdb_engine

@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/rate_limiter.h>
 #include <rocksdb/table.h>
 
 #include <algorithm>
@@ -100,7 +101,7 @@ rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOp
   const size_t batch_bytes = get_batch_bytes(options);
   database.write_buffer_size = 4 * batch_bytes;
 
-  // CompactionControl adapts the trigger and the compression, and throttles writes.
+  // CompactionControl adapts the trigger, the compression and the rate limit, and throttles writes.
   database.level0_file_num_compaction_trigger = kMaxLevel0Trigger;
   database.level0_slowdown_writes_trigger = 4 * kMaxLevel0Trigger;
   database.level0_stop_writes_trigger = 4 * kMaxLevel0Trigger;
@@ -109,6 +110,9 @@ rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOp
   database.target_file_size_base = 2 * batch_bytes;
   database.max_compaction_bytes = 2 * database.max_bytes_for_level_base;
   database.max_background_jobs = 3;
+  constexpr int64_t kRefillPeriodMicroseconds = 20'000;
+  database.rate_limiter.reset(rocksdb::NewGenericRateLimiter(
+      choose_compaction_rate({}, batch_bytes, kMaxLevel0Trigger), kRefillPeriodMicroseconds));
   database.ttl = 0;
   database.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
   return database;
