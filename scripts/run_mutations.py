@@ -77,14 +77,12 @@ class Workspace:
         shutil.copy(self.build_program(SIMULATOR), self.unmutated_simulator)
 
     def copy_sources(self) -> None:
-        for name in ["CMakeLists.txt", "CMakePresets.json", "cmake", "include", "src", "tests"]:
-            source, destination = REPOSITORY / name, self.directory / name
-            destination.parent.mkdir(parents=True, exist_ok=True)
-            if source.is_dir():
-                shutil.rmtree(destination, ignore_errors=True)
-                shutil.copytree(source, destination, copy_function=shutil.copy)
-            else:
-                shutil.copy(source, destination)
+        ignore = shutil.ignore_patterns(".*", "build", "__pycache__", "node_modules", "target")
+        for name in ["src", "tests"]:
+            shutil.rmtree(self.directory / name, ignore_errors=True)
+        shutil.copytree(
+            REPOSITORY, self.directory, ignore=ignore, copy_function=shutil.copy, dirs_exist_ok=True
+        )
 
     def run_tool(self, *command: str) -> None:
         result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)

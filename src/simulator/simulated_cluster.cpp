@@ -65,9 +65,6 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterOptions options)
       transport_(client_.emplace<rpc::Transport>(client_.get_runtime(),
                                                  add_cluster_id(options_.transport))),
       database_(open_database(client_)) {
-  if (options_.printed_severity.has_value()) {
-    world_.get_trace().enable_printing(*options_.printed_severity);
-  }
   world_.get_trace().add_observer([this](const TraceEvent& event) {
     if (event.name == Process::kExitEvent && nodes_.contains(event.process->get_name())) {
       restart_after_exit(*event.process);

@@ -17,6 +17,7 @@ Task<bool> report_completion(Task<> task) {
 
 World::World(uint64_t seed, WorldOptions options)
     : options_(std::move(options)), random_(seed), wake_poll_([this] { wake_processes(); }) {
+  if (options_.printed_severity.has_value()) trace_.enable_printing(*options_.printed_severity);
   if (std::getenv("CIRRUSKV_TRACE") != nullptr) trace_.enable_printing(Severity::debug);
 }
 

@@ -45,9 +45,6 @@ struct ClusterOptions {
 
   // If set, decorates each engine that a node opens.
   std::function<std::shared_ptr<Engine>(std::shared_ptr<Engine>)> wrap_engine;
-
-  // Prints the events of at least this severity.
-  std::optional<Severity> printed_severity;
 };
 
 }  // namespace cirrus::simulator

@@ -46,7 +46,7 @@ ClusterOptions make_fleet_options(const RunRequest& request, const SyntheticData
   options.wrap_engine = [&data](std::shared_ptr<Engine> engine) {
     return data.wrap_engine(std::move(engine));
   };
-  options.printed_severity = request.printed_severity;
+  options.world.printed_severity = request.printed_severity;
   return options;
 }
 

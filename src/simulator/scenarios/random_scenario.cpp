@@ -31,7 +31,7 @@ RunPlan draw_plan(const RunRequest& request) {
   Random random(request.seed);
   RunPlan plan{draw_cluster_options(random)};
   plan.cluster.engine = request.engine.value_or(plan.cluster.engine);
-  plan.cluster.printed_severity = request.printed_severity;
+  plan.cluster.world.printed_severity = request.printed_severity;
   plan.client_count = random.draw_between(1, 3);
   plan.fault_phase_duration = random.draw_duration(5s, 40s);
   plan.has_permanent_failures = random.draw_boolean(0.7) && request.fault_level == FaultLevel::all;

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "base/hash_map.h"
 #include "base/time.h"
+#include "runtime/runtime.h"
 
 namespace cirrus::simulator {
 
@@ -45,6 +46,9 @@ struct WorldOptions {
   NetworkModel network;
   DiskModel disk;
   CpuModel cpu;
+
+  // Prints the events of at least this severity to stdout. It has no influence on the run.
+  std::optional<Severity> printed_severity;
 };
 
 }  // namespace cirrus::simulator
