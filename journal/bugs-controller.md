@@ -12,3 +12,4 @@ The regression tests are in `test_controller`.
 | Read versions hung for ever behind a one-way partition, on 8 of 24 seeds. | The proxy relied on the connection's silence timeout, but the log kept streaming metadata over the same connection. | The proxy times out its own requests. | `GrayFailure.ReadVersionProxyThatCannotReachALog` |
 | After a power loss, a long-running status client reported no controller. | Its first request to each peer used a connection from before the restart. | One retry. | `RecoveryScenario.StopsIfTheRegisterHasLostAGeneration` |
 | A storage node cut off from the logs would hold the trim version for ever (found by reading the code). | It sent heartbeats, so it counted as healthy. | No progress for 10 s of commits makes it suspect. | `GrayFailure.StorageNodeThatOnlyTheControllerCanReach` |
+| A random seed lost the register's majority for good, with two failed machines. | Just before, the controller had shrunk five coordinators to four, for a disk whose hang had already ended. | Without a replacement, a member is removed only if it still fails after 30 s. | `CoordinatorPlanTest.WithoutAReplacementRemovesOnlyAMemberThatStillFails` |

@@ -11,16 +11,22 @@ advances by at most two ticks at a time. With the plain clock, its own pause wou
 timers fire before the queued heartbeats are read.
 
 Measured with `benchmarks/recovery_time.py`: the longest gap between write commits, closed-loop `tenant-mix`, 18 server
-processes and the clients confined to 6 cores of a 32-core machine whose load average was 34 to 64 from other work.
+processes and the clients confined to 6 cores of a 32-core machine whose load average was 30 to 64 from other work.
 
-| Signal to a log | Min | Median | Max | Within the target |
-|---|---|---|---|---|
-| `SIGKILL` | 40 ms | 72 ms | 1,176 ms | 19 of 20 |
-| `SIGSTOP` | 916 ms | 996 ms | 1,044 ms | 20 of 20 |
+| Run | Signal to a log | Min | Median | Max | Within the target |
+|---|---|---|---|---|---|
+| First | `SIGKILL` | 40 ms | 72 ms | 1,176 ms | 19 of 20 |
+| First | `SIGSTOP` | 916 ms | 996 ms | 1,044 ms | 20 of 20 |
+| Second | `SIGKILL` | 38 ms | 71 ms | 1,077 ms | 19 of 20 |
+| Second | `SIGSTOP` | 943 ms | 1,013 ms | 1,126 ms | 20 of 20 |
 
-In the one miss, commits had already stood still for 0.5 s before the kill, and then every step that syncs was slow:
-claim 233 ms, recruit 630 ms, publish 146 ms. All nodes shared one disk with other jobs, which is the likely cause. A
-recovery has three such steps in series, so it cannot be faster than three syncs. No recovery was seen without a signal.
+In both misses every step that syncs was slow: claim 233 and 348 ms, recruit 630 and 482 ms. A recovery has three such
+steps in series. The first guess was other jobs on the shared disk, but both misses were trial 6. The times of the table
+files showed that all six storage nodes compact in the same second, 2.2 GB at once, on the disk of the logs and
+coordinators. No recovery was seen without a signal or a returning node.
+
+With `--role`, two trials each, `SIGKILL` and `SIGSTOP`: controller 163 to 166 ms and 1,004 to 1,149 ms; sequencer 67 to
+103 ms and 907 to 1,175 ms; commit proxy 53 to 88 ms and 1,012 to 1,028 ms.
 
 ## Broken links: guessing failed, measuring works
 

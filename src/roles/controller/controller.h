@@ -54,6 +54,7 @@ struct ControllerOptions {
   Duration trim_hold_timeout = 60s;
   Duration low_space_trim_hold_timeout = 5s;
   Duration coordinator_replacement_timeout = 10s;
+  Duration coordinator_removal_timeout = 30s;  // If no replacement exists.
   // Space is low below the smaller of these two.
   double low_space_fraction = 0.1;
   uint64_t low_space_bytes = 2 * kGibibyte;

@@ -30,14 +30,15 @@ const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
 }  // namespace
 
 std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeRegistry& registry,
-                                        Duration replacement_timeout) {
+                                        const ControllerOptions& options) {
   const ClusterConfiguration& configuration = state.configuration;
   std::vector<NodeInfo> members;
   std::vector<NodeInfo> unsound_members;
   for (NodeInfo member : state.coordinators) {
     member.address = registry.resolve_address(member);
-    const bool is_sound = !configuration.is_drained(member.id) &&
-                          registry.get_unhealthy_duration(member.id) < replacement_timeout;
+    const bool is_sound =
+        !configuration.is_drained(member.id) &&
+        registry.get_unhealthy_duration(member.id) < options.coordinator_replacement_timeout;
     (is_sound ? members : unsound_members).push_back(std::move(member));
   }
 
@@ -48,15 +49,25 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
     members.push_back(record->report.node);
   }
 
-  // Drained members that are alive can still vote, so they come first.
+  // A member that may yet return is better than none. Next come drained members, which can vote.
+  const auto may_return = [&](const NodeInfo& member) {
+    const bool is_failing_now = !registry.is_alive(member.id) || registry.has_hung_disk(member.id);
+    return !configuration.is_drained(member.id) &&
+           (!is_failing_now ||
+            registry.get_unhealthy_duration(member.id) < options.coordinator_removal_timeout);
+  };
   std::ranges::sort(unsound_members, {}, [&](const NodeInfo& member) {
-    return std::pair(!registry.is_alive(member.id), member.id);
+    return std::tuple(!may_return(member), !registry.is_alive(member.id), member.id);
   });
+  const size_t min_count = std::min<size_t>(configuration.replica_count, current_count);
   for (const NodeInfo& member : unsound_members) {
-    if (members.size() >= std::min<size_t>(configuration.replica_count, current_count)) break;
-    if (std::ranges::find(members, member.address, &NodeInfo::address) == members.end()) {
+    const bool is_superseded = std::ranges::any_of(members, [&](const NodeInfo& other) {
+      return other.address == member.address ||
+             (other.zone == member.zone &&
+              std::ranges::count(state.coordinators, other.id, &NodeInfo::id) == 0);
+    });
+    if (!is_superseded && members.size() < (may_return(member) ? current_count : min_count))
       members.push_back(member);
-    }
   }
   return std::ranges::is_permutation(members, state.coordinators) ? state.coordinators : members;
 }

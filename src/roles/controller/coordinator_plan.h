@@ -7,9 +7,10 @@
 namespace cirrus::controller {
 
 // Returns the coordinators that the cluster should have: its sound ones, and healthy nodes of
-// further zones up to 2 * replica_count - 1. A coordinator that is drained, or has been unhealthy
-// for `replacement_timeout`, stays only if fewer than replica_count would be left.
+// further zones up to 2 * replica_count - 1. A member that is drained or has been unhealthy for
+// coordinator_replacement_timeout gives way to such a node. Without one it is removed only if it is
+// drained, or still failing after coordinator_removal_timeout, and replica_count members are left.
 std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeRegistry& registry,
-                                        Duration replacement_timeout);
+                                        const ControllerOptions& options);
 
 }  // namespace cirrus::controller

@@ -137,8 +137,7 @@ Task<Status> GenerationSupervisor::update_register() {
   }
   make_trim_plan().retire_generations(state);
   update_log_addresses(state, context_.registry);
-  state.coordinators =
-      plan_coordinators(state, context_.registry, context_.options.coordinator_replacement_timeout);
+  state.coordinators = plan_coordinators(state, context_.registry, context_.options);
   if (!store.is_write_needed(state)) co_return Status();
 
   const Status status = co_await store.write(state);

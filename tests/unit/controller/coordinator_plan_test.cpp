@@ -5,8 +5,6 @@
 namespace cirrus::controller {
 namespace {
 
-constexpr Duration kReplacementTimeout = 10s;
-
 class CoordinatorPlanTest : public RegistryFixture {
  protected:
   void add_coordinators(size_t count) {
@@ -16,7 +14,7 @@ class CoordinatorPlanTest : public RegistryFixture {
 
   std::set<NodeId> plan_members() const {
     std::set<NodeId> members;
-    for (const NodeInfo& node : plan_coordinators(state, registry, kReplacementTimeout)) {
+    for (const NodeInfo& node : plan_coordinators(state, registry, options)) {
       members.insert(node.id);
     }
     return members;
@@ -39,7 +37,7 @@ TEST_F(CoordinatorPlanTest, ReplacesADeadMemberAfterTheTimeoutAndADrainedOneAtOn
   disconnect_node(1);
   state.configuration.drained_nodes = {2};
   EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 3, 4, 5, 6}));
-  run_for(kReplacementTimeout);
+  run_for(options.coordinator_replacement_timeout);
   EXPECT_EQ(plan_members(), (std::set<NodeId>{3, 4, 5, 6, 7}));
 }
 
@@ -47,15 +45,28 @@ TEST_F(CoordinatorPlanTest, NeverShrinksBelowTheReplicaCount) {
   add_coordinators(4);
   disconnect_node(1);
   state.configuration.drained_nodes = {2};
-  run_for(kReplacementTimeout);
+  run_for(options.coordinator_removal_timeout);
   EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, 4}));
+}
+
+TEST_F(CoordinatorPlanTest, WithoutAReplacementRemovesOnlyAMemberThatStillFails) {
+  add_coordinators(5);
+  disconnect_node(1);
+  reports[2].disk_stall = 1s;
+  run_for(2 * options.coordinator_replacement_timeout);
+  EXPECT_EQ(plan_members().size(), 5);
+  run_for(options.coordinator_removal_timeout);
+  reports[2].disk_stall = {};
+  run_for(200ms);
+  ASSERT_TRUE(registry.is_suspect(get_record(2)));
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, 4, 5}));
 }
 
 TEST_F(CoordinatorPlanTest, FollowsAMemberToItsNewAddress) {
   add_coordinators(3);
   reports[2].node.address.port = 999;
   run_for(100ms);
-  EXPECT_EQ(plan_coordinators(state, registry, kReplacementTimeout).at(1).address.port, 999);
+  EXPECT_EQ(plan_coordinators(state, registry, options).at(1).address.port, 999);
 }
 
 }  // namespace
