@@ -14,6 +14,7 @@ constexpr size_t kTraceTailLineCount = 40;
 
 const std::map<std::string, Scenario> kScenarios = {
     {"random", run_random_scenario},
+    {"calibration", run_calibration_scenario},
     {"fleet", run_fleet_scenario},
     {"fleet-unbatched", run_unbatched_fleet_scenario}};
 const std::map<std::string, std::optional<EngineKind>> kEngines = {

@@ -39,4 +39,7 @@ RunResult run_fleet_scenario(const RunRequest& request);
 // The same load without read version batching, which must saturate the sequencer.
 RunResult run_unbatched_fleet_scenario(const RunRequest& request);
 
+// A cluster small enough to run on real processes too, for comparison with the cost model.
+RunResult run_calibration_scenario(const RunRequest& request);
+
 }  // namespace cirrus::simulator

@@ -74,34 +74,29 @@ bool FileContent::has_unsynced(BytesView bytes) const {
 
 void FileContent::write(uint64_t offset, BytesView bytes) {
   if (bytes.empty()) return;
-  cached_.write(offset, bytes);
-  unsynced_changes_.push_back({offset, Bytes(bytes)});
+  unsynced_changes_.push_back(
+      {offset, Bytes(bytes), bytes_.size(), bytes_.read(offset, bytes.size())});
+  bytes_.write(offset, bytes);
 }
 
 void FileContent::resize(uint64_t size) {
-  cached_.resize(size);
-  unsynced_changes_.push_back({size, {}});
-}
-
-void FileContent::sync() {
-  for (const Change& change : unsynced_changes_) {
-    change.bytes.empty() ? durable_.resize(change.offset)
-                         : durable_.write(change.offset, change.bytes);
-  }
-  unsynced_changes_.clear();
+  unsynced_changes_.push_back({size, {}, bytes_.size(), bytes_.read(size, bytes_.size())});
+  bytes_.resize(size);
 }
 
 void FileContent::lose_power(const PowerLossModel& model, Random& random) {
-  if (unsynced_changes_.empty()) return;
-  for (const Change& change : unsynced_changes_) {
+  const std::vector<Change> changes = std::exchange(unsynced_changes_, {});
+  for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
+    bytes_.write(change->offset, change->old_bytes);
+    bytes_.resize(change->old_size);
+  }
+  for (const Change& change : changes) {
     if (!change.bytes.empty()) {
       persist_sectors(change, model, random);
     } else if (random.draw_boolean(model.survival_probability)) {
-      durable_.resize(change.offset);
+      bytes_.resize(change.offset);
     }
   }
-  unsynced_changes_.clear();
-  cached_ = durable_;
 }
 
 void FileContent::persist_sectors(const Change& change, const PowerLossModel& model,
@@ -111,7 +106,7 @@ void FileContent::persist_sectors(const Change& change, const PowerLossModel& mo
     const BytesView sector = remaining.substr(0, kSectorSize - offset % kSectorSize);
     if (random.draw_boolean(model.survival_probability)) {
       const bool is_garbage = random.draw_boolean(model.garbage_probability);
-      durable_.write(offset, is_garbage ? random.draw_bytes(sector.size()) : Bytes(sector));
+      bytes_.write(offset, is_garbage ? random.draw_bytes(sector.size()) : Bytes(sector));
     }
     offset += sector.size();
     remaining.remove_prefix(sector.size());
@@ -119,12 +114,9 @@ void FileContent::persist_sectors(const Change& change, const PowerLossModel& mo
 }
 
 void FileContent::flip_bit(uint64_t offset, int bit_index) {
-  for (SparseBytes* bytes : {&cached_, &durable_}) {
-    Bytes byte = bytes->read(offset, 1);
-    if (byte.empty()) continue;
-    byte[0] = static_cast<char>(byte[0] ^ (1 << bit_index));
-    bytes->write(offset, byte);
-  }
+  Bytes byte = bytes_.read(offset, 1);
+  byte[0] = static_cast<char>(byte[0] ^ (1 << bit_index));
+  bytes_.write(offset, byte);
 }
 
 }  // namespace cirrus::simulator

@@ -35,17 +35,17 @@ struct PowerLossModel {
   static PowerLossModel draw(Random& random);
 };
 
-// One file, both as the page cache and as the medium hold it.
+// One file as the page cache holds it, and the changes that have not reached the medium.
 class FileContent {
  public:
-  const SparseBytes& get_bytes() const { return cached_; }
+  const SparseBytes& get_bytes() const { return bytes_; }
 
   // Whether one of the writes that the next sync() makes durable contains `bytes`.
   bool has_unsynced(BytesView bytes) const;
 
   void write(uint64_t offset, BytesView bytes);
   void resize(uint64_t size);
-  void sync();
+  void sync() { unsynced_changes_.clear(); }
   void lose_power(const PowerLossModel& model, Random& random);
 
   // Inverts one bit. Requires: offset < get_bytes().size().
@@ -56,12 +56,15 @@ class FileContent {
   struct Change {
     uint64_t offset = 0;
     Bytes bytes;
+
+    // What undoes it.
+    uint64_t old_size = 0;
+    Bytes old_bytes;
   };
 
   void persist_sectors(const Change& change, const PowerLossModel& model, Random& random);
 
-  SparseBytes cached_;
-  SparseBytes durable_;
+  SparseBytes bytes_;
   std::vector<Change> unsynced_changes_;
 };
 

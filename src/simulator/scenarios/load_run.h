@@ -1,0 +1,59 @@
+#pragma once
+
+#include "simulator/checks/commit_prober.h"
+#include "simulator/scenarios/scenario.h"
+#include "workloads/traffic/traffic_workload.h"
+
+namespace cirrus::simulator {
+
+struct LoadShape {
+  uint64_t key_count = 0;
+  uint32_t client_count = 0;  // Processes. Each serves a slice of the tenants.
+  double transactions_per_second = 0;
+};
+
+// A cluster under open-loop `tenant-mix` and the CPU cost model.
+class LoadRun {
+ public:
+  // Returns once the cluster is fully replicated and holds the data.
+  LoadRun(const RunRequest& request, ClusterOptions options, const LoadShape& shape);
+  ~LoadRun() { world_.shut_down(); }
+
+  SimulatedCluster& get_cluster() { return cluster_; }
+  CommitProber& get_prober() { return prober_; }
+
+  void start_clients();
+
+  // Runs the world until the clients have run for `time`.
+  void run_until(Duration time) { world_.run_for(start_time_ + time - world_.get_time()); }
+
+  // Runs for `duration`, and records the throughput, the latency and the utilization of the
+  // busiest process of each role, as measurements whose names begin with `phase`.
+  void measure_load(std::string_view phase, Duration duration);
+
+  // Stops the clients, and checks all data once the cluster is fully replicated.
+  void audit_data();
+
+  // Adds a violation unless the measurement `name` is within [minimum, maximum].
+  void check_measurement(const std::string& name, double minimum, double maximum);
+  void record_measurement(const std::string& name, double value) { measurements_[name] = value; }
+
+  RunResult make_result();
+
+ private:
+  Task<> log_progress();
+  Task<> run_client(Database& database);
+  void wait_for_replication();
+
+  LoadShape shape_;
+  Violations violations_;
+  std::map<std::string, double> measurements_;
+  Duration start_time_{};
+  size_t active_client_count_ = 0;
+  traffic::TrafficWorkload workload_;
+  SimulatedCluster cluster_;
+  World& world_;
+  CommitProber prober_;
+};
+
+}  // namespace cirrus::simulator
