@@ -21,7 +21,7 @@ cirrus_add_layer(cli SOURCES src/cli USES cirrus_node cirrus_workloads cirrus_li
 
 cirrus_add_program(cirruskv src/cli/main.cpp cirrus_cli)
 cirrus_add_program(cirruskv-sim src/simulator/main.cpp cirrus_simulator)
-include(cmake/c_api.cmake OPTIONAL)
+include(cmake/c_api.cmake)
 
 include(cmake/tests.cmake)
 include(cmake/fuzzers.cmake)

@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 VENV := build/venv
 CXX_FILES = $(shell git ls-files '*.cpp' '*.h')
 
-# The fixed seeds of `make test`, and the subsets that also run with RocksDB and with sanitizers.
+# The fixed seeds of `make test`, and the subsets that are replayed and run with sanitizers.
 SEEDS ?= 1..2000
 REPLAY_SEEDS ?= 1..40
 SANITIZER_SEEDS ?= 1..100
@@ -33,6 +33,9 @@ test-unit: build
 
 test-simulator: build
 	build/bin/cirruskv-sim --seeds $(SEEDS) --jobs $(JOBS)
+	build/bin/cirruskv-sim --seeds $(REPLAY_SEEDS) --jobs $(JOBS) --rerun --engine model
+	build/bin/cirruskv-sim --seeds $(REPLAY_SEEDS) --jobs $(JOBS) --rerun --engine rocksdb
+	python3 scripts/run_mutations.py --check
 
 test-sanitizers: packages
 	test -f build/sanitize/build.ninja || cmake --preset sanitize

@@ -49,6 +49,10 @@ class Writer {
 
   void write_bytes(BytesView bytes) {
     write_varint(bytes.size());
+    // An append that outgrows the buffer would fill it exactly, and the next field would copy it.
+    constexpr size_t kSlackBytes = 4 * kKibibyte;
+    if (bytes.size() > 16 * kSlackBytes)
+      output_.reserve(output_.size() + bytes.size() + kSlackBytes);
     output_.append(bytes);
   }
 
