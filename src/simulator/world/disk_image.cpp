@@ -15,6 +15,12 @@ void visit_tree(const std::string& path, Inode& inode, InodeVisitor visit) {
   }
 }
 
+uint64_t count_bytes(const Inode& inode) {
+  uint64_t byte_count = inode.content.get_bytes().size();
+  for (const auto& [name, child] : inode.entries) byte_count += count_bytes(*child);
+  return byte_count;
+}
+
 std::shared_ptr<Inode> clone_tree(const Inode& inode) {
   auto copy = std::make_shared<Inode>(inode);
   copy->content.sync();
@@ -134,12 +140,6 @@ std::vector<std::string> DiskImage::list_files() const {
   return paths;
 }
 
-uint64_t DiskImage::get_used_bytes() const {
-  uint64_t byte_count = 0;
-  visit_tree("", *root_, [&](const std::string& /*path*/, const Inode& inode) {
-    byte_count += inode.content.get_bytes().size();
-  });
-  return byte_count;
-}
+uint64_t DiskImage::get_used_bytes() const { return count_bytes(*root_); }
 
 }  // namespace cirrus::simulator

@@ -2,6 +2,12 @@
 
 namespace cirrus::simulator {
 
+uint64_t DiskDevice::get_available_bytes() const {
+  // Measuring takes time in proportion to the file count, and cannot matter at this capacity.
+  if (capacity_bytes >= kDefaultCapacityBytes) return capacity_bytes;
+  return capacity_bytes - std::min(image.get_used_bytes(), capacity_bytes);
+}
+
 class SimulatedFileSystem::SimulatedFile final : public File {
  public:
   SimulatedFile(SimulatedFileSystem& owner, std::shared_ptr<Inode> inode)
@@ -63,9 +69,7 @@ Status SimulatedFileSystem::begin_write(uint64_t added_bytes) {
   if (std::exchange(device_.should_fail_next_write, false)) {
     return make_error(ErrorCode::io_error, "injected write failure");
   }
-  const bool is_limited = device_.capacity_bytes < DiskDevice::kDefaultCapacityBytes;
-  if (added_bytes > 0 && is_limited &&
-      device_.image.get_used_bytes() + added_bytes > device_.capacity_bytes) {
+  if (added_bytes > 0 && added_bytes > device_.get_available_bytes()) {
     return make_error(ErrorCode::disk_full, "no space for {} more bytes", added_bytes);
   }
   return {};
@@ -132,8 +136,7 @@ Status SimulatedFileSystem::remove_recursively(const std::string& path) {
 
 Result<DiskSpace> SimulatedFileSystem::get_space() {
   CIRRUS_RETURN_IF_ERROR(check_connected());
-  const uint64_t used_bytes = std::min(device_.image.get_used_bytes(), device_.capacity_bytes);
-  return DiskSpace{device_.capacity_bytes, device_.capacity_bytes - used_bytes};
+  return DiskSpace{device_.capacity_bytes, device_.get_available_bytes()};
 }
 
 }  // namespace cirrus::simulator

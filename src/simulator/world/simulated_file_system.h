@@ -13,6 +13,8 @@ namespace cirrus::simulator {
 struct DiskDevice {
   static constexpr uint64_t kDefaultCapacityBytes = 1024 * kGibibyte;
 
+  uint64_t get_available_bytes() const;
+
   DiskImage image;
   uint64_t capacity_bytes = kDefaultCapacityBytes;
 

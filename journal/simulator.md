@@ -1,0 +1,71 @@
+# Simulator design
+
+All speeds here were measured on a shared 32-core machine at a load average of 20 to 55, so they are
+pessimistic and noisy.
+
+## Crashes inside a disk job
+
+A disk job is a blocking function, and the simulator runs it whole. If a crash could only fall
+between jobs, no write would ever be unsynced, and "acknowledge before sync" would be the only
+durability bug in reach.
+
+| Option | Verdict |
+|---|---|
+| A thread or fiber for each job, suspended at each operation | Exact, but RocksDB would need it too, and every job would pay for switches. Not built. |
+| Timestamp each operation, and undo those after the crash | Another lane may have read their effects already. Not built. |
+| At a crash, run each started job with a random budget of 0 to 12 modifications | Chosen. No cost without a crash, and production code sees only an `io_error`, which it handles anyway. |
+
+The limit of the choice: jobs of different lanes never interleave within a job.
+
+## What the fault budget admits
+
+"Fewer than `replica_count` machines" is not enough. A restarted log or coordinator cannot vouch for
+its disk, so two lost zones plus one restart legitimately stop the cluster. The budget therefore
+counts restarts once any data is lost, and resets only when a snapshot of the nodes shows full
+replication. Bit flips stay in the budget for the whole run, because a cluster with undetected damage
+looks fully replicated. The first version assumed that the coordinator count stays as created; a
+seed showed the controller shrinking it to 4, so full replication now includes the count.
+
+## Aiming faults
+
+A list of interesting phases would go stale. Instead any logged event triggers a fault with
+probability p / (times seen in this run), within the logging turn or up to 3 ms later. Probe
+coverage at the time was 80 of 93 after 474 seeds. The gain over timer-only faults was not measured.
+
+## Durability at the acknowledgment
+
+Checking the logs' own reports would trust the code under test. The prober instead puts 12 random
+bytes in each commit, and the simulated disk searches for them in the bytes that each `sync` makes
+durable. This knows nothing of the log format.
+
+## Speed
+
+| Seeds | Median speed, times real time |
+|---|---|
+| Prober only, no faults | 442 |
+| Prober only, temporary faults | 329 |
+| With the serial-model workload | 91 to 97 |
+| With all workloads and faults | 74 to 78 |
+| RocksDB, model workload, temporary faults | 53 |
+
+The profile is flat: the largest entry is the allocator at 7%, and the event queue was about 7% in
+all. A 4-ary heap replaced the intrusive tree for the fleet, where scheduling and unlinking were 16%
+of the samples (process timers included); the heap is 3%, and the timers still 5%.
+
+Two wrong guesses. A CPU limit does not end a deadlocked worker, and one RocksDB deadlock blocked a
+run for ten minutes; workers now also have an alarm. And `get_space()` walked the tree, which made a
+seed with thousands of 8 KB log segments quadratic (49% of its samples).
+
+## Fleet
+
+| Version | Wall time for one simulated second | Memory |
+|---|---|---|
+| Each of 2,000 clients draws from all 4,000 tenants | 40 to 45 s | 16 GB after 3 s |
+| Each client serves a slice of the Zipf distribution | 20 to 30 s | 22 GB after 30 s |
+
+The first version measured cold caches: every client kept looking up new tenants and opening up to
+300 connections. Slices keep the total distribution, and match applications that serve some tenants
+each. Huge pages were on in both rows (`MIMALLOC_LARGE_OS_PAGES=1`); their gain was not isolated.
+
+Deriving 40 TB of rows from the seed was not built. The shard map is what stresses the production
+code, so the engine only adds synthetic bytes to its size estimates, and a repair copies real rows.
