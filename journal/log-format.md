@@ -56,3 +56,9 @@ real rate.
 On real processes, with `tenant-mix` at 30,000 commits/s, I stopped a storage node for 20 s with `SIGSTOP` and polled
 `cirruskv status` after `SIGCONT`. The node had caught up after 0.57 s, about 35 times the incoming rate, with 102 batches
 from the log's disk. The log's resident memory went from 71 to at most 76 MB, and `cirruskv verify` was clean (one run).
+
+## Rate of batches to subscribers
+
+The first limit was 50,000 batches a second for each log. On a fleet of small machines, with 20-25 subscribers for each
+log, that exceeded the 25,000 packets a second that a machine sustains. The limit is now 10,000, with at most 2.5 ms between
+a subscriber's batches, because a read at a new version waits that long. The effect on a small cluster is not measured.

@@ -31,8 +31,10 @@ struct LogOptions {
 
   // A batch for a reader takes no further entry once it has this size.
   size_t max_batch_bytes = 512 * kKibibyte;
-  // The total rate of batches to subscribers that are up to date.
-  size_t max_batches_per_second = 50'000;
+  // The total rate of batches to subscribers that are up to date. With many subscribers the
+  // interval takes precedence, because reads wait for it.
+  size_t max_batches_per_second = 10'000;
+  Duration max_batch_interval = 2500us;
 
   Duration health_check_interval = 250ms;
   // The log reports a failure after waiting this long for a missing record, or for the sequencer.

@@ -119,7 +119,8 @@ Task<> Subscriptions::wait_for_committed_entry(const SubscribeRequest& request) 
 Instant Subscriptions::compute_next_send_time(Instant previous_send_time) const {
   const Duration interval = Duration(1s) * static_cast<int64_t>(subscriber_count_) /
                             static_cast<int64_t>(options_.max_batches_per_second);
-  return std::max(previous_send_time, runtime_.get_time() - kBurstDuration) + interval;
+  return std::max(previous_send_time, runtime_.get_time() - kBurstDuration) +
+         std::min(interval, options_.max_batch_interval);
 }
 
 }  // namespace cirrus::log_role

@@ -41,18 +41,7 @@ class Engine {
   // Applies `batch` atomically; it is durable on return. Waits while compaction is far behind.
   // Requires: `clear_range` mutations come first, sorted and disjoint; `set` and `clear` mutations
   // follow, with strictly increasing keys, and take precedence. Else fails with invalid_argument.
-  virtual Status write(MutationSpan batch) {
-    MutationList list;
-    for (const MutationView& mutation : batch) list.push_back(mutation);
-    return write(list);
-  }
-
-  // Deprecated: override and call the overload above.
-  virtual Status write(const MutationList& batch) {
-    std::vector<MutationView> views;
-    for (const MutationView& mutation : batch) views.push_back(mutation);
-    return write(views);
-  }
+  virtual Status write(MutationSpan batch) = 0;
 
   // Creates the flat `directory`, whose parent exists. Its files, copied anywhere, open as an
   // engine.

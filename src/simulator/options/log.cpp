@@ -16,7 +16,7 @@ void randomize_options(Random& random, LogOptions& options) {
   options.cache_bytes = random.draw_boolean(0.3) ? draw_power_of_two(8, 16) : 8 * kMebibyte;
   options.fenced_cache_lifetime = random.draw_duration(1ms, 5s);
   options.max_batch_bytes = draw_power_of_two(13, 19);
-  options.max_batches_per_second = random.draw_boolean(0.8) ? 50'000 : 2'000;
+  options.max_batches_per_second = random.draw_boolean(0.8) ? 10'000 : 2'000;
 }
 
 }  // namespace cirrus::simulator

@@ -79,7 +79,8 @@ TEST_F(LogReader, ManySubscribersSpreadOverReplicasAndShareACappedRate) {
     EXPECT_NEAR(nodes_[index].get_metric("subscriber_count"), 100, 30);
   }
   stream_records(1000, 250us, 10);
-  EXPECT_LE(sum_metric("batches_sent_total"), 3 * 0.27 * options_.max_batches_per_second);
+  EXPECT_LE(sum_metric("batches_sent_total"),
+            readers.size() * (270ms / options_.max_batch_interval));
   for (const StreamReader* reader : readers) expect_complete_stream(*reader, kStream);
 }
 
