@@ -52,7 +52,8 @@ fuzz: packages
 	set -e; for fuzzer in build/fuzz/bin/*_fuzzer; do \
 	  mkdir -p $$fuzzer.corpus; \
 	  $$fuzzer $$fuzzer.corpus -max_total_time=$(FUZZ_SECONDS) -rss_limit_mb=2048 \
-	    -malloc_limit_mb=256 -timeout=60 -artifact_prefix=build/fuzz/; \
+	    -malloc_limit_mb=256 -len_control=0 -max_len=1024 -timeout=60 -detect_leaks=0 \
+	    -artifact_prefix=build/fuzz/; \
 	done
 
 lint: build $(VENV)

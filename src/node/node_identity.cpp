@@ -14,6 +14,7 @@ namespace {
 // The first copy is written first, so it is never the older one.
 constexpr std::array kIdentityFileNames{"identity", "identity.copy"};
 constexpr std::array kRoleDirectoryNames{"logs", "storage"};
+constexpr std::string_view kQuarantinePrefix = "quarantine-";
 
 // Yields nothing for a damaged or missing copy.
 Result<std::optional<NodeIdentity>> read_identity_copy(FileSystem& file_system, const char* name) {
@@ -31,6 +32,11 @@ Result<std::optional<NodeIdentity>> read_identity_copy(FileSystem& file_system, 
   return *std::move(identity);
 }
 
+bool is_node_file_name(const std::string& name) {
+  return name == kCoordinatorFileName || name.starts_with(kQuarantinePrefix) ||
+         std::ranges::count(kIdentityFileNames, name) > 0;
+}
+
 // Data without an identity may belong to any node of any cluster, so no role may open it. It is
 // kept, because it could be the last copy.
 Result<std::string> quarantine_role_data(FileSystem& file_system, NodeId node_id) {
@@ -38,9 +44,15 @@ Result<std::string> quarantine_role_data(FileSystem& file_system, NodeId node_id
   CIRRUS_RETURN_IF_ERROR(names);
   const auto is_present = [&](const char* name) { return std::ranges::count(*names, name) > 0; };
   if (std::ranges::none_of(kRoleDirectoryNames, is_present)) return std::string();
+  if (std::ranges::none_of(*names, is_node_file_name)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} has an entry 'logs' or 'storage', but is no cirruskv data directory; "
+                      "choose an empty directory",
+                      file_system.get_root_path());
+  }
 
   CIRRUS_PROBE("a node has lost both copies of its identity");
-  std::string directory = fmt::format("quarantine-{:x}", node_id);
+  std::string directory = fmt::format("{}{:x}", kQuarantinePrefix, node_id);
   CIRRUS_RETURN_IF_ERROR(file_system.create_directory(directory));
   CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(""));
   std::vector<const char*> moved_names(kRoleDirectoryNames.begin(), kRoleDirectoryNames.end());

@@ -82,12 +82,12 @@ def is_process_running(process_id):
 class LocalCluster:
     """A cluster of `cirruskv local`. Nodes are identified by their zone, such as `log-0`."""
 
-    MAX_NODE_COUNT = 32
+    PORT_COUNT = 32
 
     def __init__(self, directory):
         self.directory = Path(directory)
         self.cluster_file = self.directory / "cirruskv.cluster"
-        self.base_port = find_free_ports(self.MAX_NODE_COUNT)
+        self.base_port = find_free_ports(self.PORT_COUNT)
 
     def start(self, *arguments):
         """Starts the nodes that are down. `arguments` go to `cirruskv local start`."""

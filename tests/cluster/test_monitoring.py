@@ -11,12 +11,12 @@ from harness import BUILD_DIRECTORY, REPOSITORY, LocalCluster, wait_until
 
 ALERT_RULES = REPOSITORY / "packaging" / "alerts.yml"
 PROMTOOL = BUILD_DIRECTORY / "tools" / "promtool"
-NODE_COUNT = 3
+SERVER_COUNT = 3
 
 
 class MonitoredCluster(LocalCluster):
     def get_metrics_port(self, index):
-        return self.base_port + NODE_COUNT + index
+        return self.base_port + SERVER_COUNT + index
 
     def request_page(self, index, path, method="GET"):
         connection = http.client.HTTPConnection("127.0.0.1", self.get_metrics_port(index), 30)
@@ -32,7 +32,7 @@ class MonitoredCluster(LocalCluster):
 def cluster(tmp_path):
     cluster = MonitoredCluster(tmp_path)
     port = cluster.get_metrics_port(0)
-    cluster.start("--combined-nodes", NODE_COUNT, "--tls", "--metrics-base-port", port)
+    cluster.start("--combined-nodes", SERVER_COUNT, "--tls", "--metrics-base-port", port)
     yield cluster
     cluster.stop()
 
@@ -51,7 +51,7 @@ def test_alert_rules_pass_promtool():
 
 
 def test_metrics_parse_and_include_those_of_the_alert_rules(cluster):
-    pages = [cluster.request_page(index, "/metrics")[1] for index in range(NODE_COUNT)]
+    pages = [cluster.request_page(index, "/metrics")[1] for index in range(SERVER_COUNT)]
     names = set()
     for page in pages:
         # Status 3 reports style findings only, such as a missing help text.

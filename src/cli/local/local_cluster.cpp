@@ -19,6 +19,7 @@ namespace {
 using std::filesystem::path;
 
 constexpr Duration kPollInterval = 25ms;
+constexpr Duration kProgressInterval = 5s;
 constexpr Duration kCommitTimeout = 2s;
 constexpr Duration kStopTimeout = 15s;
 
@@ -92,11 +93,18 @@ class LocalStart {
   Task<Status> supervise(ClusterSession& session) {
     std::optional<Status> status;
     co_await race(store_result(start_stopped_nodes(), status),
-                  store_result(wait_until_ready(session), status),
+                  store_result(wait_until_ready(session), status), print_progress(),
                   run_timer(from_seconds(options_.timeout_seconds)));
     if (status.has_value()) co_return *status;
     co_return make_error(ErrorCode::timed_out, "the cluster is not ready after {} s: {}",
                          options_.timeout_seconds, waiting_for_);
+  }
+
+  Task<> print_progress() {
+    while (true) {
+      co_await sleep_for(kProgressInterval);
+      fmt::print(stderr, "Not ready yet: {}\n", waiting_for_);
+    }
   }
 
   // Keeps looking, because a node that was killed a moment ago may still hold its directory.

@@ -15,7 +15,7 @@ Task<> run_coordinator_node(Runtime& runtime, NodeOptions options) {
 CoordinatorWorld::CoordinatorWorld(uint64_t seed, size_t node_count, size_t member_count)
     : world(seed) {
   for (size_t index = 0; index < node_count; ++index) {
-    nodes.push_back(&world.add_process(fmt::format("node{}", index)));
+    nodes.push_back(&world.add_process(fmt::format("host{}", index)));
     if (index < member_count) cluster_file.coordinators.push_back(nodes.back()->get_address());
   }
   for (Process* node : nodes) {

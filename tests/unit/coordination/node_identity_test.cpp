@@ -49,6 +49,14 @@ TEST_F(Identity, DataWithoutAnIdentityIsQuarantined) {
   EXPECT_NE(device_.image.find("notes.txt"), nullptr);
 }
 
+TEST(ForeignDirectory, IsRefusedAndKept) {
+  DiskDevice device;
+  SimulatedFileSystem files(device);
+  ASSERT_TRUE(files.create_directory("logs").is_ok());
+  EXPECT_TRUE(load_identity(files, "first", 100).has_error(ErrorCode::invalid_argument));
+  EXPECT_EQ(*files.list_directory(""), std::vector<std::string>{"logs"});
+}
+
 TEST_F(Identity, PowerLossDuringQuarantineNeverGivesOldDataANewIdentity) {
   overwrite("identity", "");
   overwrite("identity.copy", "");

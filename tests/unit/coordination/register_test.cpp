@@ -12,7 +12,7 @@ TEST(RegisterCreation, NeedsEveryCoordinator) {
   test.get_node(2).crash();
   const Status status = test.create_cluster();
   ASSERT_FALSE(status.is_ok());
-  EXPECT_NE(status.get_error().message.find("node2"), std::string::npos);
+  EXPECT_NE(status.get_error().message.find("host2"), std::string::npos);
   EXPECT_TRUE(test.claim(test.add_client()).has_error(ErrorCode::unavailable));
 
   test.get_node(2).restart();
@@ -73,7 +73,7 @@ class Register : public testing::Test {
     EXPECT_EQ(*entries, Entries{1});
   }
 
-  void expect_node_0_has_caught_up() {
+  void expect_first_node_has_caught_up() {
     test_.get_node(1).crash();
     const Result<Entries> entries = test_.read_entries(test_.add_client());
     ASSERT_TRUE(entries.is_ok());
@@ -108,20 +108,20 @@ TEST_F(Register, ErrorNamesTheMissingCoordinators) {
   test_.get_node(0).crash();
   test_.get_node(2).pause();
   const std::string message = test_.claim(reader_).get_error().message;
-  EXPECT_NE(message.find("node0"), std::string::npos) << message;
-  EXPECT_NE(message.find("node2"), std::string::npos) << message;
+  EXPECT_NE(message.find("host0"), std::string::npos) << message;
+  EXPECT_NE(message.find("host2"), std::string::npos) << message;
 }
 
 TEST_F(Register, OldDiskCatchesUpBeforeItVotes) {
   expect_no_stale_read([](Process& node, const DiskImage& old) { node.restore_disk(old); });
-  expect_node_0_has_caught_up();
+  expect_first_node_has_caught_up();
 }
 
 TEST_F(Register, BitFlippedFileCatchesUpBeforeItVotes) {
   expect_no_stale_read([](Process& node, const DiskImage&) {
     ASSERT_TRUE(node.corrupt_disk(kCoordinatorFileName).has_value());
   });
-  expect_node_0_has_caught_up();
+  expect_first_node_has_caught_up();
 }
 
 TEST_F(Register, TruncatedFileCatchesUpBeforeItVotes) {
@@ -130,7 +130,7 @@ TEST_F(Register, TruncatedFileCatchesUpBeforeItVotes) {
     const auto file = file_system.open_file(kCoordinatorFileName, OpenMode::existing);
     ASSERT_TRUE((*file)->resize(20).is_ok());
   });
-  expect_node_0_has_caught_up();
+  expect_first_node_has_caught_up();
 }
 
 TEST_F(Register, EmptyDiskNeverVotesForItsPredecessor) {
