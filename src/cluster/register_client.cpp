@@ -69,10 +69,26 @@ Task<Status> RegisterClient::write(ClusterState state) {
     const Status finished = co_await finish_membership_change();
     CIRRUS_CO_RETURN_IF_ERROR(finished);
   }
+  if (state.coordinators != current_value_->membership.coordinators) {
+    const Status prepared = co_await prepare_coordinators(state.coordinators);
+    CIRRUS_CO_RETURN_IF_ERROR(prepared);
+  }
   const Status written =
       co_await write_value({.membership = current_value_->membership, .state = std::move(state)});
   if (!written.is_ok() || !current_value_->is_joint()) co_return written;
   co_return co_await finish_membership_change();
+}
+
+// Once any node holds the joint value, every claim needs the new set. So that set must first show
+// that it can vote, which requires the adoption of its members, by accepting the current value.
+Task<Status> RegisterClient::prepare_coordinators(VoterSet coordinators) {
+  const VoteRequest request{
+      .voter_sets = {coordinators}, .ballot = ballot_, .value = current_value_};
+  const Status status = co_await run_vote(transport_, request, known_state_);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  transport_.get_runtime().log(Severity::info, "coordinator_change_prepared", "{} coordinators",
+                               coordinators.size());
+  co_return Status();
 }
 
 // Leaves `current_value_` empty unless the write succeeds, cancellation included.

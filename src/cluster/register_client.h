@@ -31,6 +31,7 @@ class RegisterClient {
  private:
   Task<Status> find_newest_value();
   Task<Status> claim_newest_value();
+  Task<Status> prepare_coordinators(VoterSet coordinators);
   Task<Status> write_value(RegisterValue value);
   Task<Status> finish_membership_change();
 

@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kSampleInterval = 500ms;
 
+// A healthy disk can take seconds for one batch of the storage engine.
+constexpr Duration kStorageWriteAllowance = 30s;
+
 }  // namespace
 
 ResourceMonitor::ResourceMonitor(Runtime& runtime, DiskSpace initial_space)
@@ -24,7 +27,8 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
   report.disk_space = space_;
   report.disk_stall = std::max({disk.get_stall_duration(DiskLane::control),
                                 disk.get_stall_duration(DiskLane::log_write),
-                                disk.get_stall_duration(DiskLane::storage_read)});
+                                disk.get_stall_duration(DiskLane::storage_read),
+ disk.get_stall_duration(DiskLane::storage_write) - kStorageWriteAllowance});
   report.cpu_time = usage_.cpu_time;
   report.resident_bytes = usage_.resident_bytes;
 }

@@ -110,7 +110,7 @@ Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& vot
   }
   if (answer_count >= required_count) co_return peer_state;
   co_return make_error(ErrorCode::unavailable,
-                       "has restarted, and needs the state of {} other coordinators to vote, but "
+                       "is new to this set or has restarted, and needs the state of {} other coordinators to vote, but "
                        "{} answered",
                        required_count, answer_count);
 }

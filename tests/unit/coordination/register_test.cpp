@@ -191,13 +191,25 @@ TEST_F(Register, ChangeNeedsAMajorityOfTheOldCoordinators) {
 TEST_F(Register, ChangeNeedsAMajorityOfTheNewCoordinators) {
   ClusterState state = *test_.claim(writer_);
   state.coordinators = test_.identify_nodes({3, 4, 5});
-  network_.partition({&writer_.process}, {&test_.get_node(3), &test_.get_node(4)});
+  test_.world.get_trace().add_observer([this](const TraceEvent& event) {
+    if (event.name != "coordinator_change_prepared") return;
+    network_.partition({&writer_.process}, {&test_.get_node(3), &test_.get_node(4)});
+  });
   EXPECT_FALSE(test_.write(writer_, state).is_ok());
 
   // The next claimant finishes the change, after which the old coordinators are not needed.
   ASSERT_TRUE(test_.append(reader_, 1).is_ok());
   for (const size_t index : {0, 1, 2}) test_.get_node(index).crash();
   EXPECT_EQ(*test_.read_entries(reader_), Entries{1});
+}
+
+// Nodes 3 and 4 are a majority of the new set, but cannot vote: node 5 is their second peer.
+TEST_F(Register, ChangeToASetThatCannotVoteLeavesTheRegisterUsable) {
+  ClusterState state = *test_.claim(writer_);
+  state.coordinators = test_.identify_nodes({3, 4, 5});
+  test_.get_node(5).crash();
+  EXPECT_FALSE(test_.write(writer_, state).is_ok());
+  EXPECT_TRUE(test_.append(reader_, 1).is_ok());
 }
 
 // The membership changes after the reader has looked it up and before its claim arrives.
