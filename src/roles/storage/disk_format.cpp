@@ -1,5 +1,6 @@
 #include "roles/storage/disk_format.h"
 
+#include "roles/storage/memory_budget.h"
 #include "runtime/checked_file.h"
 
 namespace cirrus::storage {
@@ -87,9 +88,10 @@ uint64_t estimate_stored_bytes(Engine& engine) {
 }
 
 EngineOptions make_engine_options(const StorageOptions& options, uint64_t engine_id) {
+  const MemoryBudget budget(options.memory_bytes);
   return {.directory = get_engine_directory(engine_id),
-          .block_cache_bytes = options.get_block_cache_bytes(),
-          .write_buffer_bytes = options.get_batch_bytes()};
+          .block_cache_bytes = budget.get_block_cache_bytes(),
+          .write_buffer_bytes = budget.get_batch_bytes()};
 }
 
 Result<StoredReplica> load_replica(std::shared_ptr<Engine> engine, TeamId team) {

@@ -8,6 +8,8 @@ namespace {
 // Expiry costs the same for each row however often it changed, so it runs at intervals.
 constexpr Duration kExpiryInterval = 200ms;
 
+constexpr Duration kBudgetInterval = 100ms;
+
 }  // namespace
 
 Persister::Persister(ReplicaState& state) : state_(state) { schedule_batch(); }
@@ -42,9 +44,9 @@ Task<> Persister::persist_batches() {
 Version Persister::choose_expiry_version() {
   const RowTable& rows = state_.rows;
   const Instant now = state_.get_runtime().get_time();
-  const bool is_window_full = rows.get_window_bytes() > state_.options.get_max_window_bytes();
+  const bool is_window_full = rows.get_window_bytes() > state_.budget.get_max_window_bytes();
   if (!is_window_full && now < next_expiry_time_) return rows.get_oldest_version();
-  const Version step_version = rows.find_version_at_bytes(state_.options.get_batch_bytes() / 8);
+  const Version step_version = rows.find_version_at_bytes(state_.budget.get_batch_bytes() / 8);
   if (is_window_full) {
     CIRRUS_PROBE("storage shrinks its read window for lack of memory");
     return std::min(step_version, state_.committed.get());
@@ -63,13 +65,13 @@ Task<> Persister::expire_through(Version version) {
 
 bool Persister::is_batch_due() const {
   const RowTable& rows = state_.rows;
-  const StorageOptions& options = state_.options;
+
   if (rows.get_oldest_version() == state_.durable.get()) return false;
   const bool have_writes_paused = rows.get_dirty_bytes() > 0 && rows.get_window_bytes() == 0;
   return have_writes_paused || state_.get_runtime().get_time() >= next_batch_time_ ||
-         rows.get_dirty_bytes() >= options.get_batch_bytes() ||
-         rows.get_unpersisted_bytes() > options.get_max_unpersisted_bytes() ||
-         rows.get_replay_bytes() >= options.max_replay_bytes || is_durability_awaited();
+         rows.get_dirty_bytes() >= state_.budget.get_batch_bytes() ||
+         rows.get_unpersisted_bytes() > state_.budget.get_max_unpersisted_bytes() ||
+         rows.get_replay_bytes() >= state_.options.max_replay_bytes || is_durability_awaited();
 }
 
 // Whether a batch now would complete a shard move or let the logs of an old generation retire.
@@ -132,13 +134,21 @@ Task<EngineBatch> Persister::collect_batch(Version version) {
   co_return batch;
 }
 
+Task<> Persister::adapt_budget() {
+  while (true) {
+    co_await sleep_for(kBudgetInterval);
+    state_.budget.adapt_to_resident_bytes(state_.get_runtime().get_usage().resident_bytes);
+    state_.notify_if_over_budget();
+  }
+}
+
 Task<> Persister::evict_rows() {
   RowTable& rows = state_.rows;
   const size_t slice_row_count = state_.options.slice_row_count;
-  const size_t max_bytes = state_.options.get_row_table_bytes();
-  const size_t target_bytes = max_bytes - max_bytes / 1024;
   while (true) {
     co_await state_.eviction_needed.wait();
+    const size_t max_bytes = state_.budget.get_row_table_bytes();
+    const size_t target_bytes = max_bytes - max_bytes / 1024;
     // After a whole sweep without progress, only persistence or time can free a row.
     size_t fruitless_row_count = 0;
     while (rows.get_memory_bytes() > target_bytes && fruitless_row_count < rows.get_row_count()) {

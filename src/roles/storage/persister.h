@@ -13,6 +13,7 @@ class Persister {
   // Returns after it has reported a failure to the state.
   Task<> persist_batches();
   Task<> evict_rows();
+  Task<> adapt_budget();
 
  private:
   Version choose_expiry_version();

@@ -14,6 +14,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   tasks_.spawn(applier_.follow_stream());
   tasks_.spawn(persister_.persist_batches());
   tasks_.spawn(persister_.evict_rows());
+  tasks_.spawn(persister_.adapt_budget());
   tasks_.spawn(fetcher_.fetch_incomplete_ranges());
   tasks_.spawn(scrub_engine());
 }
@@ -22,7 +23,7 @@ StorageProgress Replica::get_progress() const {
   const Version durable_version = state_.durable.get();
   // A full read window is no backlog, because the node can shrink it at any time.
   const uint64_t window_bytes = state_.rows.get_window_bytes();
-  const uint64_t max_window_bytes = state_.options.get_max_window_bytes();
+  const uint64_t max_window_bytes = state_.budget.get_max_window_bytes();
   return {.team = state_.team,
           .has_complete_copy = state_.has_complete_durable_copy &&
                                state_.shards.get_latest().is_owned_data_complete(),

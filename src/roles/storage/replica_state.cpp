@@ -8,6 +8,7 @@ ReplicaState::ReplicaState(const RoleContext& role_context, const StorageOptions
                            const StoredReplica& stored)
     : context(role_context),
       options(storage_options),
+      budget(options.memory_bytes),
       team(stored.marker.team),
       engine(stored.engine),
       rows(stored.marker.version),

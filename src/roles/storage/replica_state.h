@@ -5,6 +5,7 @@
 
 #include "cluster/role.h"
 #include "roles/storage/disk_format.h"
+#include "roles/storage/memory_budget.h"
 #include "roles/storage/row_table.h"
 #include "roles/storage/tenant_set.h"
 #include "roles/storage/traffic_sampler.h"
@@ -51,11 +52,12 @@ struct ReplicaState {
   }
 
   void notify_if_over_budget() {
-    if (rows.get_memory_bytes() > options.get_row_table_bytes()) eviction_needed.notify_all();
+    if (rows.get_memory_bytes() > budget.get_row_table_bytes()) eviction_needed.notify_all();
   }
 
   RoleContext context;
   const StorageOptions& options;
+  MemoryBudget budget;
   TeamId team;
   std::shared_ptr<Engine> engine;
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "base/bytes.h"
 #include "base/time.h"
 #include "protocol/identifiers.h"
@@ -9,7 +7,7 @@
 namespace cirrus {
 
 struct StorageOptions {
-  // The budget for the version window and the caches together. Only data fills it.
+  // The target for the process's resident size. Only data fills it; see MemoryBudget.
   size_t memory_bytes = 2 * kGibibyte;
 
   // Changes that have left the read window reach the engine after at most this delay, or this many
@@ -52,16 +50,6 @@ struct StorageOptions {
 
   // The mean time between verifications of all checksums in the engine.
   Duration scrub_interval = 24h;
-
-  // The division of memory_bytes. The remainder covers the allocator and connection buffers.
-  size_t get_row_table_bytes() const { return memory_bytes / 100 * 80; }
-  size_t get_block_cache_bytes() const { return memory_bytes / 100 * 8; }
-
-  // Parts of the row table. Dirty rows form batches of the first size. Above the second the read
-  // window shrinks. When both together reach the third, the node stops reading its stream.
-  size_t get_batch_bytes() const { return std::min(memory_bytes / 100 * 20, 512 * kMebibyte); }
-  size_t get_max_window_bytes() const { return memory_bytes / 100 * 40; }
-  size_t get_max_unpersisted_bytes() const { return memory_bytes / 100 * 72; }
 };
 
 }  // namespace cirrus

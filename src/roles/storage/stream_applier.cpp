@@ -33,7 +33,7 @@ Task<> StreamApplier::follow_stream() {
 // Waits only while persistence can free memory. Uncommitted data is bounded by the commit path,
 // and only the stream can tell that it has committed.
 Task<> StreamApplier::wait_for_memory() {
-  while (state_.rows.get_unpersisted_bytes() > state_.options.get_max_unpersisted_bytes() &&
+  while (state_.rows.get_unpersisted_bytes() > state_.budget.get_max_unpersisted_bytes() &&
          state_.durable.get() < state_.committed.get()) {
     CIRRUS_PROBE("storage pauses its stream for lack of memory");
     co_await state_.memory_freed.wait();

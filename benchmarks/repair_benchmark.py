@@ -1,0 +1,149 @@
+#!/usr/bin/env python3
+"""Measures the rebuild of a storage node, and its effect on a half-loaded tenant-mix.
+
+Starts one storage team and a spare on loopback, fills the team, and runs tenant-mix twice at the
+same rate. At the start of the second run it kills one member and wipes its disk. A directory from
+an earlier run is reused, which skips the loading.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+BALLAST_VALUE_BYTES = 100_000
+WARMUP_SECONDS = 3
+REBUILD_TIMEOUT_SECONDS = 600
+MAX_LAG_VERSIONS = 1_000_000
+
+
+class Cluster:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.cluster_file = str(options.directory / "cirruskv.cluster")
+
+    def run(self, *arguments: object) -> str:
+        command = [self.options.cirruskv, *map(str, arguments)]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def start(self) -> None:
+        layout = ["--stateless-nodes", 4, "--log-nodes", 3, "--storage-nodes", 4]
+        location = ["--directory", self.options.directory, "--base-port", self.options.base_port]
+        self.run("local", "start", *location, *layout)
+
+    def stop(self) -> None:
+        self.run("local", "stop", "--directory", self.options.directory)
+
+    def list_members(self) -> list[Any]:
+        status = json.loads(self.run("status", "-C", self.cluster_file, "--json"))
+        return [node for node in status["nodes"] if node["alive"] and "storage" in node["roles"]]
+
+    def load_ballast(self) -> None:
+        stored_bytes = min(node["storage"]["stored_bytes"] for node in self.list_members())
+        if stored_bytes >= self.options.gigabytes * 1e9:
+            return
+        key_count = int(self.options.gigabytes * 1e9 / BALLAST_VALUE_BYTES / 0.8)
+        workload = ["--workload", "large-values", "--keys", key_count, "--duration", 1]
+        self.run("bench", "-C", self.cluster_file, *workload, "--no-audit", "--quiet")
+
+    def start_mix(self, *arguments: object) -> subprocess.Popen[str]:
+        """Returns once the measurement has begun."""
+        command = [self.options.cirruskv, "bench", "-C", self.cluster_file, "--json", "--no-audit"]
+        command += ["--keys", self.options.keys, "--processes", 4, "--clients", 4000]
+        command += ["--warmup", WARMUP_SECONDS, *arguments]
+        process = subprocess.Popen(
+            list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+        assert process.stdout is not None
+        for line in process.stdout:
+            if line.split()[:2] == [str(WARMUP_SECONDS), "s"]:
+                break
+        return process
+
+
+def read_report(process: subprocess.Popen[str]) -> Any:
+    output = process.communicate()[0]
+    if process.returncode != 0:
+        raise SystemExit(f"cirruskv bench failed:\n{output}")
+    return json.loads(output.splitlines()[-1])
+
+
+def wait_until_refused(address: str) -> None:
+    host, port = address.split(":")
+    with contextlib.suppress(ConnectionRefusedError):
+        while True:
+            with contextlib.suppress(ConnectionResetError):
+                socket.create_connection((host, int(port))).close()
+            time.sleep(0.05)
+
+
+def rebuild_member(cluster: Cluster) -> tuple[int, float]:
+    """Returns the bytes on the new member's disk, and the seconds until it had caught up."""
+    members = cluster.list_members()
+    start_time = time.monotonic()
+    os.kill(members[0]["pid"], signal.SIGKILL)
+    wait_until_refused(members[0]["address"])
+    directory = Path(members[0]["data_directory"])
+    directory.rename(directory.with_name("wiped"))
+    cluster.start()
+    while time.monotonic() - start_time < REBUILD_TIMEOUT_SECONDS:
+        current = cluster.list_members()
+        newest_version = max(node["storage"]["applied_version"] for node in current)
+        for node in current:
+            is_new = all(node["id"] != member["id"] for member in members)
+            lag = newest_version - node["storage"]["applied_version"]
+            if is_new and node["storage"]["complete"] and lag < MAX_LAG_VERSIONS:
+                files = Path(node["data_directory"]).glob("storage/engine-*/*")
+                return sum(file.stat().st_size for file in files), time.monotonic() - start_time
+        time.sleep(0.25)
+    raise SystemExit(f"no new member within {REBUILD_TIMEOUT_SECONDS} s")
+
+
+def print_latency(label: str, report: Any) -> None:
+    print(
+        f"{label}: {report['commits_per_second']:.0f} commits/s, "
+        f"p99 {report['latency_ms']['read_only']['p99']:.1f} ms read-only, "
+        f"{report['latency_ms']['writing']['p99']:.1f} ms writing"
+    )
+
+
+def run_benchmark(cluster: Cluster) -> None:
+    cluster.load_ballast()
+    peak = read_report(cluster.start_mix("--duration", 5))
+    print_latency("closed loop", peak)
+    half_load = ["--rate", peak["commits_per_second"] / 2, "--duration", cluster.options.duration]
+    print_latency("half load", read_report(cluster.start_mix(*half_load)))
+    mix = cluster.start_mix(*half_load)
+    byte_count, seconds = rebuild_member(cluster)
+    print_latency("half load with rebuild", read_report(mix))
+    print(
+        f"rebuilt {byte_count / 1e9:.2f} GB in {seconds:.1f} s: {byte_count / 1e6 / seconds:.0f} MB/s"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, required=True, help="needs 7 times --gigabytes")
+    parser.add_argument("--cirruskv", default=Path(__file__).parents[1] / "build/bin/cirruskv")
+    parser.add_argument("--base-port", type=int, default=4500)
+    parser.add_argument("--gigabytes", type=float, default=10, help="stored on each member")
+    parser.add_argument("--keys", type=int, default=1_000_000, help="of tenant-mix")
+    parser.add_argument("--duration", type=float, default=30, help="seconds of each half-load run")
+    cluster = Cluster(parser.parse_args())
+    cluster.start()
+    try:
+        run_benchmark(cluster)
+    finally:
+        cluster.stop()
+        shutil.rmtree(cluster.options.directory / "wiped", ignore_errors=True)
+
+
+if __name__ == "__main__":
+    main()
