@@ -25,6 +25,10 @@ steps in series. The first guess was other jobs on the shared disk, but both mis
 files showed that all six storage nodes compact in the same second, 2.2 GB at once, on the disk of the logs and
 coordinators. No recovery was seen without a signal or a returning node.
 
+After compaction got a write rate limit, a third `SIGKILL` run gave 58 ms, 84 ms and 530 ms, with 18 of 20 within the
+target. The stall of 1 s did not recur. The two misses (448 and 530 ms) came at load averages of 71 and 86, and their
+recoveries took 204 and 379 ms, mostly to recruit the logs. The target has yet to be measured on an otherwise idle machine.
+
 With `--role`, two trials each, `SIGKILL` and `SIGSTOP`: controller 163 to 166 ms and 1,004 to 1,149 ms; sequencer 67 to
 103 ms and 907 to 1,175 ms; commit proxy 53 to 88 ms and 1,012 to 1,028 ms.
 
