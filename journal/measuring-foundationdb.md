@@ -64,7 +64,7 @@ no headline figure from these runs.
 
 ## The untuned cases
 
-Five seconds each with the default clients, FoundationDB on Redwood. CirrusKV is commit 03b8484 with
+Five seconds each with the default clients, FoundationDB on Redwood. CirrusKV is commit 4b15128 with
 the same layout. The two were not run alternately.
 
 | Workload | FoundationDB commits/s (per server core) | Load | CirrusKV commits/s (per server core) | Load |
