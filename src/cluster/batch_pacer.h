@@ -9,7 +9,8 @@
 namespace cirrus {
 
 struct PacingOptions {
-  // All proxies of one kind together start at most one batch in this interval.
+  // All proxies of one kind together start at most one batch in this interval, or four under
+  // contention.
   Duration min_interval{};
   // The interval of each of up to two proxies once the cluster reaches the full rate.
   Duration max_interval{};
@@ -22,8 +23,9 @@ class BatchPacer {
  public:
   BatchPacer(const PacingOptions& options, size_t proxy_count, size_t log_group_count)
       : full_rate_(options.full_transactions_per_second / static_cast<double>(proxy_count)),
-        contended_interval_(options.min_interval * static_cast<int64_t>(proxy_count)),
-        min_interval_(contended_interval_ * limit_scale(log_group_count)),
+        contended_interval_(options.min_interval * static_cast<int64_t>(proxy_count) / 4),
+        min_interval_(options.min_interval * static_cast<int64_t>(proxy_count) *
+                      limit_scale(log_group_count)),
         max_interval_(options.max_interval * limit_scale(proxy_count / 2)),
         interval_(min_interval_) {}
 

@@ -71,12 +71,6 @@ std::vector<std::vector<StreamPayload>> Batch::take_payloads(const Generation& g
   return record_.take_payloads(generation);
 }
 
-void Batch::record_writes(RecentWrites& writes) const {
-  for (const TransactionPointer& transaction : transactions_) {
-    if (transaction != nullptr) writes.record_writes(transaction->request, grant_.version);
-  }
-}
-
 void Batch::acknowledge() {
   for (size_t index = 0; index < transactions_.size(); ++index) {
     if (transactions_[index] == nullptr) continue;

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "roles/commit_proxy/recent_writes.h"
 #include "roles/commit_proxy/record_builder.h"
 #include "roles/commit_proxy/reply_holder.h"
 #include "roles/commit_proxy/resolve_request_builder.h"
@@ -40,8 +39,6 @@ class Batch {
 
   // Requires: the batch has not been sent to any log.
   void abort(const Error& error);
-
-  void record_writes(RecentWrites& writes) const;
 
   size_t get_accepted_count() const { return transactions_.size() - rejected_count_; }
   size_t get_rejected_count() const { return rejected_count_; }

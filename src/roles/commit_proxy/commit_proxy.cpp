@@ -61,20 +61,7 @@ class CommitProxy final : public Role {
 
   void handle_commit(CommitRequest request, rpc::Responder<CommitReply> responder) {
     pacer_.count_transactions(1);
-    if (options_.does_abort_early && recent_writes_.has_conflict(request) &&
-        validate_request(request, responder.get_principal()).is_ok()) {
-      return abort_early(request, std::move(responder));
-    }
     queue_.add_request(std::move(request), std::move(responder));
-  }
-
-  void abort_early(const CommitRequest& request, rpc::Responder<CommitReply> responder) {
-    ResolveRequestBuilder builder({}, resolver_boundaries_);
-    builder.add_transaction(0, request);
-    size_t index = 0;
-    while (builder.get_transaction_indexes(index).empty()) ++index;
-    holder_.hold_reply(
-        index, {std::move(responder), {builder.get_request(index).transactions.get_encoded()}});
   }
 
   Task<> run() {
@@ -206,7 +193,6 @@ class CommitProxy final : public Role {
   Task<> run_batch(Batch batch, BatchCharges charges) {
     const bool is_resolved = co_await resolve_batch(batch);
     if (!is_resolved) co_return batch.abort(make_ended_error());
-    if (options_.does_abort_early) batch.record_writes(recent_writes_);
     append_batch(batch);
     if (!batch.get_grant().is_requested) co_return;
 
@@ -263,7 +249,6 @@ class CommitProxy final : public Role {
   Condition changed_;
   CommitQueue queue_;
   BatchPacer pacer_;
-  RecentWrites recent_writes_;
   Maintenance maintenance_;
   // Both are those of the newest update from the sequencer.
   Metadata metadata_;

@@ -8,7 +8,7 @@
 namespace cirrus {
 
 struct CommitProxyOptions {
-  PacingOptions pacing = {250us, 2ms, 40'000};
+  PacingOptions pacing = {250us, 3ms, 40'000};
   // No batch starts while either limit is reached. A recovery copies the bytes in flight.
   size_t max_batches_in_flight = 8;
   size_t max_bytes_in_flight = 4 * kMebibyte;
@@ -34,8 +34,6 @@ struct CommitProxyOptions {
   size_t max_held_replies = 100'000;
   // Whether retries precede first attempts within a batch.
   bool do_retries_go_first = true;
-  // Aborts a stale transaction on arrival, which saves it a batch. Off while it is being measured.
-  bool does_abort_early = false;
 
   // The first proxy writes a metadata snapshot this often, or less often if the snapshots would
   // otherwise exceed the byte rate.

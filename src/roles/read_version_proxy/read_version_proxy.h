@@ -8,7 +8,7 @@
 namespace cirrus {
 
 struct ReadVersionProxyOptions {
-  PacingOptions pacing = {100us, 1ms, 160'000};
+  PacingOptions pacing = {100us, 1500us, 160'000};
   size_t max_batches_in_flight = 8;
   // A peer that takes longer is suspected, even if its connection carries other traffic.
   Duration confirmation_timeout = 1500ms;

@@ -24,13 +24,13 @@ TEST(BatchPacer, IntervalFollowsTheLoadExceptUnderContention) {
   EXPECT_EQ(measure_interval({kOptions, 1, 1}, 1, false), 100us);
   EXPECT_EQ(measure_interval({kOptions, 1, 1}, 500, false), 1ms);
   EXPECT_EQ(measure_interval({kOptions, 1, 1}, 5000, false), 2ms);
-  EXPECT_EQ(measure_interval({kOptions, 1, 1}, 5000, true), 100us);
+  EXPECT_EQ(measure_interval({kOptions, 1, 1}, 5000, true), 25us);
 }
 
 TEST(BatchPacer, IntervalGrowsWithTheCluster) {
   EXPECT_EQ(measure_interval({kOptions, 6, 3}, 1, false), 1800us);
   EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, false), 6ms);
-  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, true), 600us);
+  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, true), 150us);
 }
 
 }  // namespace
