@@ -1,6 +1,6 @@
 # Bugs in the log and the storage engines
 
-The contract test of the engines (`tests/unit/engines/engine_contract_test.cpp`) found all of these.
+The contract test of the engines (`tests/unit/engines/engine_contract_test.cpp`) found all but the last of these.
 
 | Symptom | Root cause | Fix | Regression test |
 |---|---|---|---|
@@ -10,6 +10,7 @@ The contract test of the engines (`tests/unit/engines/engine_contract_test.cpp`)
 | One seed did different disk work in two runs: 6,476 or 6,477 reads. | Block cache eviction differed. The likely cause is that entries are charged by `malloc_usable_size`; only the effect of the fix was checked. | The simulated cache holds everything or nothing. | `SameSeedDoesTheSameDiskWork` |
 | Some seeds still differed, now in the files as well. | `PickFilesMarkedForCompaction` seeds its generator with an object's address. | Reclaim cleared ranges with `CompactFiles` instead of `SuggestCompactRange`. | The same, with `--gtest_random_seed=8` |
 | A checkpoint in the simulator never returned. | It waits for queued file deletions, and the simulator has no background thread. | Run the queued jobs first. | `CheckpointOpensWithTheRowsOfItsCreation`, with `--gtest_random_seed=1` |
+| A cluster seed with a bit flip had a different trace hash in each run. | The logged error quoted the checksums of a properties block, which holds a random session id. | Omit the values from the message. | `FlippedBitYieldsAnErrorOrAWrittenState` |
 
 One more came from reading the ingestion code. RocksDB links the batch file into the database and then removes the
 original name. After a crash between the two, opening that name for the next batch would truncate a live table. The

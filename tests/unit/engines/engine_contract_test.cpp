@@ -156,6 +156,7 @@ TEST_P(EngineContract, FlippedBitYieldsAnErrorOrAWrittenState) {
       continue;
     }
     ASSERT_EQ(rows.get_error().code, ErrorCode::data_corrupt) << rows.get_error().to_string();
+    ASSERT_EQ(rows.get_error().message.find("computed ="), std::string::npos);
     if (engine.is_ok()) ASSERT_TRUE((*engine)->verify().has_error(ErrorCode::data_corrupt));
     ++detection_count;
   }
