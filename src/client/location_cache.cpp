@@ -7,7 +7,7 @@ namespace cirrus::client {
 LocationCache::LocationCache(Runtime& runtime, ProxyCaller& proxies, const DatabaseOptions& options)
     : proxies_(proxies),
       options_(options),
-      replicas_(runtime.get_random()),
+
       tasks_(runtime.get_scheduler()) {}
 
 std::shared_ptr<TenantEntry> LocationCache::get_entry(BytesView name) {

@@ -35,9 +35,12 @@ struct DatabaseOptions {
   // Called with each new coordinator set, so that the owner can rewrite its cluster file.
   std::function<void(const ClusterFile&)> on_cluster_file_change;
 
-  // A proxy request that is pending for this long makes the client look for a newer controller,
-  // and repeats the search at this interval.
+  // A proxy request that is pending for this long makes the client check its controller. One that
+  // is silent for as long makes it ask the coordinators for a newer one.
   Duration stall_timeout = 200ms;
+
+  // The longest time between those checks, so that an idle client follows coordinator changes.
+  Duration idle_view_check_interval = 8s;
 
   // Bounds of the jittered, exponential delay after a failed request.
   Duration min_backoff = 2ms;

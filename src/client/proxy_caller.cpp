@@ -17,9 +17,12 @@ std::optional<size_t> ProxyCaller::choose_instance() {
   if (instances.empty()) return std::nullopt;
   const Instant now = transport_.get_runtime().get_time();
 
-  // The commits of one turn share one write, and successive turns spread over the proxies. The
-  // other roles see few requests, so one connection is enough.
-  if (role_ == RoleKind::commit_proxy && std::exchange(rotation_time_, now) != now) ++rotation_;
+  // A few busy clients must spread their commits over the proxies, but many quiet ones must each
+  // keep to one connection. The other roles see few requests.
+  constexpr uint32_t kTurnsPerRotation = 256;
+  const bool is_new_turn = std::exchange(choice_time_, now) != now;
+  if (role_ == RoleKind::commit_proxy && is_new_turn && ++turn_count_ % kTurnsPerRotation == 0)
+    ++rotation_;
 
   if (!avoided_until_.empty()) {
     erase_if(avoided_until_, [now](const auto& entry) { return entry.second <= now; });

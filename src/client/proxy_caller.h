@@ -61,7 +61,8 @@ class ProxyCaller {
   const DatabaseOptions& options_;
   RoleKind role_;
   size_t rotation_;
-  Instant rotation_time_;
+  Instant choice_time_;
+  uint32_t turn_count_ = 0;
   // The instances that failed recently, with the time until which others are preferred.
   HashMap<rpc::ServiceId, Instant> avoided_until_;
 };

@@ -13,7 +13,9 @@ constexpr int kLatencySmoothing = 8;
 constexpr Duration kMinAvoidanceTime = 100ms;
 constexpr uint32_t kMaxAvoidanceDoublings = 5;
 constexpr Duration kAvoidedCost = 1000h;
-constexpr uint32_t kMaxRequestsPerChoice = 256;
+// Added to the outstanding count, so that ordinary bursts do not move a key to another replica.
+constexpr uint32_t kBurstRequestCount = 32;
+constexpr int kAffinityCostRatio = 2;
 
 }  // namespace
 
@@ -34,17 +36,20 @@ void Replica::record_failure(Instant now) {
 Duration Replica::estimate_cost(Instant now) const {
   if (now < avoided_until_) return kAvoidedCost + (avoided_until_ - now);
   const bool is_expired = now - reply_time_ > kLatencyLifetime;
-  return (is_expired ? kMinLatency : std::max(latency_, kMinLatency)) * (outstanding_count_ + 1);
+  return (is_expired ? kMinLatency : std::max(latency_, kMinLatency)) *
+         (outstanding_count_ + kBurstRequestCount);
 }
 
-Replica& ReplicaSet::choose_replica(Instant now) {
-  if (choice_ == nullptr || now != choice_time_ || ++choice_use_count_ >= kMaxRequestsPerChoice) {
-    choice_ = *std::ranges::min_element(
-        replicas_, {}, [now](const Replica* replica) { return replica->estimate_cost(now); });
-    choice_time_ = now;
-    choice_use_count_ = 0;
+Replica& ReplicaSet::choose_replica(uint64_t key_hash, Instant now) const {
+  Replica* choice = replicas_[key_hash % replicas_.size()];
+  Duration lowest_cost = choice->estimate_cost(now) / kAffinityCostRatio;
+  for (Replica* replica : replicas_) {
+    const Duration cost = replica->estimate_cost(now);
+    if (cost >= lowest_cost) continue;
+    choice = replica;
+    lowest_cost = cost;
   }
-  return *choice_;
+  return *choice;
 }
 
 std::vector<Replica*> ReplicaSet::rank_replicas(Instant now) const {
@@ -63,8 +68,7 @@ ReplicaSet& ReplicaRegistry::get_replica_set(const std::vector<rpc::Endpoint>& e
   for (const rpc::Endpoint& endpoint : endpoints) {
     members.push_back(&replicas_.try_emplace(endpoint, endpoint).first->second);
   }
-  // Ties go to the first member, so each client needs its own order.
-  random_.shuffle(members);
+
   return replica_sets_.try_emplace(endpoints, std::move(members)).first->second;
 }
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "base/random.h"
+#include "base/time.h"
 #include "rpc/message.h"
 
 namespace cirrus::client {
@@ -40,9 +40,9 @@ class ReplicaSet {
  public:
   explicit ReplicaSet(std::vector<Replica*> replicas) : replicas_(std::move(replicas)) {}
 
-  // Returns the cheapest replica. The choice holds for a whole turn, up to a bounded number of
-  // requests, so that they share one write.
-  Replica& choose_replica(Instant now);
+  // Returns the replica that `key_hash` selects, unless another one is much cheaper. All clients
+  // then read a key from one replica, so the team's caches hold different keys.
+  Replica& choose_replica(uint64_t key_hash, Instant now) const;
 
   // Cheapest first.
   std::vector<Replica*> rank_replicas(Instant now) const;
@@ -51,22 +51,16 @@ class ReplicaSet {
 
  private:
   std::vector<Replica*> replicas_;
-  Replica* choice_ = nullptr;
-  Instant choice_time_;
-  uint32_t choice_use_count_ = 0;
 };
 
 // Shares one Replica per storage node and one ReplicaSet per team among all cached shards.
 // References stay valid for the life of the registry.
 class ReplicaRegistry {
  public:
-  explicit ReplicaRegistry(Random& random) : random_(random) {}
-
   // Requires: `endpoints` is not empty.
   ReplicaSet& get_replica_set(const std::vector<rpc::Endpoint>& endpoints);
 
  private:
-  Random& random_;
   std::map<rpc::Endpoint, Replica> replicas_;
   std::map<std::vector<rpc::Endpoint>, ReplicaSet> replica_sets_;
 };

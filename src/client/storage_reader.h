@@ -106,7 +106,8 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
       request.range.end = std::min<BytesView>(target.end, shard.end);
     }
     {
-      Replica& replica = replicas.choose_replica(runtime_.get_time());
+      Replica& replica =
+          replicas.choose_replica(compute_checksum(target.begin, tenant.id), runtime_.get_time());
       ReplicaCall<Reply> first(replica, transport_.call(replica.get_endpoint(), request),
                                runtime_.get_time());
       if (co_await first.call.wait(get_hedge_delay(replica))) {

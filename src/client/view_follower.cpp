@@ -39,24 +39,48 @@ Suspension ViewFollower::back_off(uint32_t failure_count) {
 }
 
 Task<> ViewFollower::follow_controllers() {
-  // Searches slow down while they find nothing new, as under overload, to spare the coordinators.
-  constexpr uint32_t kSearchesPerDoubling = 16;
+  // Checks slow down while they find nothing new, to spare the coordinators in a long outage.
+  constexpr uint32_t kChecksPerDoubling = 16;
   constexpr int kMaxSlowdown = 4;
+  // A deposed controller may still answer, so some checks ask the coordinators regardless.
+  constexpr uint32_t kChecksPerSearch = 8;
+  Random& random = runtime_.get_random();
+  const Duration max_delay = kMaxSlowdown * options_.stall_timeout;
   while (true) {
-    Result<Address> controller = co_await discovery_.find_controller();
-    if (controller.is_ok()) {
-      // Opening the stream again also exposes a connection that the peer has silently lost.
-      stream_task_.cancel_all();
-      stream_task_.spawn(read_views(*std::move(controller)));
-    } else {
-      connection_error_ = controller.get_error();
-      if (!view_.has_value()) view_changed_.notify_all();
-    }
     is_view_suspected_ = false;
-    co_await sleep_for(draw_backoff(runtime_.get_random(), search_count_++ / kSearchesPerDoubling,
-                                    options_.stall_timeout, kMaxSlowdown * options_.stall_timeout));
-    while (view_.has_value() && !is_view_suspected_) co_await view_suspected_.wait();
+    const bool is_search = ++check_count_ % kChecksPerSearch == 0 || !is_stream_live_;
+    if (is_search) {
+      co_await search_controller();
+    } else {
+      open_stream();
+    }
+    co_await sleep_for(
+        draw_backoff(random, check_count_ / kChecksPerDoubling, options_.stall_timeout, max_delay));
+    if (!is_search && !is_stream_live_) continue;
+
+    // A controller that answers announces each change, so slow proxies are no reason to hurry.
+    if (is_stream_live_) co_await stream_ended_.wait(max_delay);
+    if (view_.has_value() && !is_view_suspected_) {
+      const Duration interval = options_.idle_view_check_interval;
+      co_await view_suspected_.wait(random.draw_duration(interval / 2, interval));
+    }
   }
+}
+
+Task<> ViewFollower::search_controller() {
+  Result<Address> controller = co_await discovery_.find_controller();
+  if (controller.is_ok()) {
+    controller_ = *std::move(controller);
+    co_return open_stream();
+  }
+  connection_error_ = controller.get_error();
+  if (!view_.has_value()) view_changed_.notify_all();
+}
+
+void ViewFollower::open_stream() {
+  is_stream_live_ = false;
+  stream_task_.cancel_all();
+  stream_task_.spawn(read_views(controller_));
 }
 
 Task<> ViewFollower::read_views(Address controller) {
@@ -66,8 +90,10 @@ Task<> ViewFollower::read_views(Address controller) {
       transport_.open_stream({controller, kControllerService}, WatchClientViewRequest{});
   while (true) {
     Result<ClientView> view = co_await stream.read_next();
+    is_stream_live_ = view.is_ok();
     if (!view.is_ok()) {
       CIRRUS_PROBE("client loses the view stream");
+      stream_ended_.notify_all();
       if (view.has_error(ErrorCode::permission_denied)) {
         connection_error_ = view.get_error();
         view_changed_.notify_all();
@@ -84,7 +110,7 @@ void ViewFollower::adopt_view(ClientView view) {
                view.id.ballot, view.id.sequence);
   discovery_.update_coordinators(view.coordinators);
   view_ = std::move(view);
-  search_count_ = 0;
+  check_count_ = 0;
   view_changed_.notify_all();
 }
 

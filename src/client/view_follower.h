@@ -9,8 +9,9 @@
 
 namespace cirrus::client {
 
-// Keeps the newest ClientView. The controller's stream is not monitored, so an idle client sends
-// nothing; the follower looks for a newer controller only while requests fail or stall.
+// Keeps the newest ClientView. The controller's stream is not monitored. When requests fail or
+// stall, and at long intervals otherwise, the follower checks the controller by opening the stream
+// again. If no view arrives, it asks the coordinators for the controller.
 class ViewFollower {
  public:
   ViewFollower(rpc::Transport& transport, ClusterFile cluster_file, const DatabaseOptions& options);
@@ -29,6 +30,8 @@ class ViewFollower {
 
  private:
   Task<> follow_controllers();
+  Task<> search_controller();
+  void open_stream();
   Task<> read_views(Address controller);
   void adopt_view(ClientView view);
 
@@ -39,8 +42,12 @@ class ViewFollower {
   std::optional<ClientView> view_;
   Error connection_error_{ErrorCode::unavailable, "no coordinator has answered yet"};
   bool is_view_suspected_ = false;
-  // The searches for a controller since the view last changed.
-  uint32_t search_count_ = 0;
+  Address controller_;
+  // Whether the current stream has delivered a view and has not ended.
+  bool is_stream_live_ = false;
+  // The checks since the view last changed.
+  uint32_t check_count_ = 0;
+  Condition stream_ended_;
   Condition view_changed_;
   Condition view_suspected_;
   TaskGroup stream_task_;

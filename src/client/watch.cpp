@@ -89,11 +89,13 @@ Task<Status> WatchState::wait_for_change() {
     if (fired.is_ok() || fired.get_error().get_class() == ErrorClass::permanent) {
       co_return fired.to_status();
     }
+    // Even a timeout can mean that every cached replica is gone.
+    StorageReader::forget_shard(*tenant_, target);
     if (fired.has_error(ErrorCode::timed_out)) {
       failure_count = 0;
     } else {
       CIRRUS_PROBE("client moves a watch after a failure");
-      StorageReader::forget_shard(*tenant_, target);
+
       co_await sleep_for(
           draw_backoff(random, failure_count++, options.min_backoff, options.max_backoff));
     }

@@ -82,6 +82,14 @@ Status WriteBuffer::add_mutation(MutationView mutation, Version read_version) {
   } else if (!request_.do_mutations_conflict) {
     add_mutation_conflict(mutation, read_version);
   }
+  // Doubling would copy a large transaction several times, into pages that are new each time.
+  // Reserved pages cost nothing until they are written.
+  constexpr size_t kLargeTransactionBytes = 512 * kKibibyte;
+  const size_t capacity = request_.mutations.get_encoded().capacity();
+  if (request_.mutations.get_byte_size() > kLargeTransactionBytes &&
+      capacity < kMaxTransactionBytes) {
+    request_.mutations.reserve_bytes(kMaxTransactionBytes);
+  }
   request_.mutations.push_back(mutation);
   return {};
 }

@@ -111,6 +111,35 @@ TEST_F(Transactions, WatchFiresAfterARecoveryWithTwoReplicasUnreachable) {
   for (const Future<Status>& change : changes) EXPECT_EQ(wait_for_outcome(change, 30s), "ok");
 }
 
+// A power loss closes no connection, so a client gets no sign of it.
+void replace_all_machines(SimulatedCluster& cluster) {
+  const std::deque<Machine> old_machines = cluster.get_machines();
+  for (const Machine& machine : old_machines) {
+    cluster.add_machine(machine.layout);
+    cluster.get_world().run_for(5s);
+    for (Process* node : machine.nodes) node->lose_power();
+    cluster.get_world().run_for(30s);
+    ASSERT_EQ(get_outcome_name(cluster.wait_until_fully_replicated(300s)), "ok");
+  }
+}
+
+TEST_F(Transactions, IdleClientFollowsTheReplacementOfAllMachines) {
+  Process& idle_client = world_.add_process("idle-client");
+  Transaction transaction(cluster_.open_database(idle_client));
+  ASSERT_EQ(*world_.run(idle_client, transaction.get("key")), "old");
+  ASSERT_NO_FATAL_FAILURE(replace_all_machines(cluster_));
+  transaction.reset();
+  EXPECT_EQ(wait_for_outcome(world_.start(idle_client, transaction.get("key"))), "ok");
+}
+
+TEST_F(Transactions, WatchFollowsTheReplacementOfAllMachines) {
+  const Future<Status> change = start_task(transaction_.watch("key").wait_for_change());
+  ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
+  ASSERT_NO_FATAL_FAILURE(replace_all_machines(cluster_));
+  ASSERT_EQ(get_outcome_name(cluster_.set_value("key", "new")), "ok");
+  EXPECT_EQ(wait_for_outcome(change), "ok");
+}
+
 TEST_F(Transactions, WatchLimitCountsOnlyOpenWatches) {
   database_.get_options().max_watch_count = 1;
   std::optional<Watch> first = transaction_.watch("key");

@@ -1,0 +1,52 @@
+#include "client/replica_set.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace cirrus::client {
+namespace {
+
+class ReplicaChoice : public testing::Test {
+ protected:
+  const Instant now_ = Instant() + 1h;
+  ReplicaRegistry registry_;
+  ReplicaSet& replicas_ = registry_.get_replica_set({{{"a", 1}}, {{"b", 1}}, {{"c", 1}}});
+  Replica& preferred_ = replicas_.choose_replica(0, now_);
+};
+
+TEST_F(ReplicaChoice, KeysSpreadOverIdleReplicas) {
+  std::set<Address> addresses;
+  for (uint64_t key_hash = 0; key_hash < 3; ++key_hash) {
+    addresses.insert(replicas_.choose_replica(key_hash, now_).get_endpoint().address);
+  }
+  EXPECT_EQ(addresses.size(), 3);
+}
+
+TEST_F(ReplicaChoice, HotKeyStaysForABurstAndThenUsesAllReplicas) {
+  std::map<Address, int> request_counts;
+  for (int index = 0; index < 1000; ++index) {
+    Replica& replica = replicas_.choose_replica(0, now_);
+    if (index < 20) EXPECT_EQ(&replica, &preferred_);
+    replica.begin_request();
+    ++request_counts[replica.get_endpoint().address];
+  }
+  ASSERT_EQ(request_counts.size(), 3);
+  for (const auto& [address, count] : request_counts) EXPECT_GT(count, 200);
+}
+
+TEST_F(ReplicaChoice, FailedReplicaIsAvoidedForAWhile) {
+  preferred_.record_failure(now_);
+  EXPECT_NE(&replicas_.choose_replica(0, now_), &preferred_);
+  EXPECT_EQ(replicas_.rank_replicas(now_).back(), &preferred_);
+  EXPECT_EQ(&replicas_.choose_replica(0, now_ + 10s), &preferred_);
+}
+
+TEST_F(ReplicaChoice, SlowReplicaIsTriedAgainOnceItsLatencyIsOld) {
+  preferred_.record_reply(now_ - 50ms, now_);
+  EXPECT_NE(&replicas_.choose_replica(0, now_), &preferred_);
+  EXPECT_EQ(&replicas_.choose_replica(0, now_ + 2s), &preferred_);
+}
+
+}  // namespace
+}  // namespace cirrus::client
