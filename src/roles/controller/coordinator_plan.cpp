@@ -27,6 +27,14 @@ const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
   return best;
 }
 
+// Each member of a new set adopts the register from its peers, so it takes more than a majority.
+bool can_take_over(const std::vector<NodeInfo>& members, const NodeRegistry& registry) {
+  const size_t working_count = std::ranges::count_if(members, [&](const NodeInfo& member) {
+    return registry.is_alive(member.id) && !registry.has_hung_disk(member.id);
+  });
+  return working_count >= std::min(members.size(), members.size() / 2 + 2);
+}
+
 }  // namespace
 
 std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeRegistry& registry,
@@ -69,6 +77,9 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
     if (!is_superseded && members.size() < (may_return(member) ? current_count : min_count))
       members.push_back(member);
   }
+  const bool has_same_nodes =
+      std::ranges::is_permutation(members, state.coordinators, {}, &NodeInfo::id, &NodeInfo::id);
+  if (!has_same_nodes && !can_take_over(members, registry)) return state.coordinators;
   return std::ranges::is_permutation(members, state.coordinators) ? state.coordinators : members;
 }
 

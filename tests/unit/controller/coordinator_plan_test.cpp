@@ -62,6 +62,17 @@ TEST_F(CoordinatorPlanTest, WithoutAReplacementRemovesOnlyAMemberThatStillFails)
   EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, 4, 5}));
 }
 
+TEST_F(CoordinatorPlanTest, WaitsWhileTheNewSetCouldNotTakeOver) {
+  add_coordinators(5);
+  add_nodes(3);
+  disconnect_node(1);
+  disconnect_node(2);
+  state.configuration.drained_nodes = {3};
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3, 4, 5}));
+  run_for(options.coordinator_replacement_timeout);
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{4, 5, 6, 7, 8}));
+}
+
 TEST_F(CoordinatorPlanTest, FollowsAMemberToItsNewAddress) {
   add_coordinators(3);
   reports[2].node.address.port = 999;

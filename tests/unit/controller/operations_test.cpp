@@ -96,8 +96,11 @@ TEST_F(Operations, LogsMoveToNodesWithSpace) {
       {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
        .coordinator_count = 3});
   Process& log = cluster->find_role(RoleKind::log);
-  const DiskSpace space = fetch_status().find_node(get_node_id(log))->report.disk_space;
-  log.get_device().capacity_bytes = (space.total_bytes - space.available_bytes) * 21 / 20;
+  // A foreign file takes 95% of the disk, so trimming cannot end the condition.
+  log.get_device().capacity_bytes = 40 * kMebibyte;
+  SimulatedFileSystem file_system(log.get_device());
+  ASSERT_TRUE(
+      (*file_system.open_file("filler", OpenMode::truncate))->resize(38 * kMebibyte).is_ok());
   get_world().run_for(3s);
   EXPECT_TRUE(has_problem("A log is low on space"));
   EXPECT_TRUE(cluster->set_value("growth", "value").has_error(ErrorCode::disk_full));
