@@ -6,3 +6,5 @@
 | Read versions hung under a one-way partition from the proxy to a log, and nobody was suspected. | The calls relied on the connection's silence timeout, but the log's metadata stream kept that connection busy. | A confirmation times out after 1.5 s. | `GrayFailure.ReadVersionProxyThatCannotReachALog` |
 | Found by looking for the same assumption: commits would hang under a one-way partition from a commit proxy to the sequencer. | Empty batches still arrived and committed, so nothing stalled. | A grant request times out after 2.5 s. | `CommitPath.ProxyThatOnlyHearsTheSequencerFails` |
 | A tenant limited to 3 commits/s made 69. | A proxy whose only commits were delayed counted no traffic, dropped its limits and let a burst through. The first guess, noise that made the lag look shrinking, changed nothing. | Limits are refreshed for as long as they exist. | `RateLimits.LaggingTeamSlowsOnlyItsHeavyTenantUntilItCatchesUp` |
+| A fleet of 300 storage nodes fell from 250,000 to 40,000 transactions/s after a latency spike, and stayed there. | Every commit counted against a fixed tenant window. At 250 ms of latency the busiest tenant exceeded it, its queue grew to 5 s, and each commit then aborted and returned to the queue. The absolute threshold for contention also switched pacing off. | Only bulk commits count, the window grows with latency, an old queue sheds load, and contention needs an abort rate of 20%. | `OpenLoop.RecoversFromALatencySpike` |
+| With shedding on arrival only, commits still expired in the queue at three times the capacity. | Whenever the head of the queue was young, the whole backlog of retries entered at once. | Old commits are also shed when they leave the queue. | `SlowOpenLoop.ShedsAtThreeTimesTheCapacityInsteadOfAging` |

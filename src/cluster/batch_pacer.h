@@ -9,8 +9,8 @@
 namespace cirrus {
 
 struct PacingOptions {
-  // All proxies of one kind together start at most one batch in this interval, or four under
-  // contention.
+  // All proxies of one kind together start at most one batch in this interval. A small cluster
+  // starts four under contention.
   Duration min_interval{};
   // The interval of each of up to two proxies once the cluster reaches the full rate.
   Duration max_interval{};
@@ -23,9 +23,10 @@ class BatchPacer {
  public:
   BatchPacer(const PacingOptions& options, size_t proxy_count, size_t log_group_count)
       : full_rate_(options.full_transactions_per_second / static_cast<double>(proxy_count)),
-        contended_interval_(options.min_interval * static_cast<int64_t>(proxy_count) / 4),
         min_interval_(options.min_interval * static_cast<int64_t>(proxy_count) *
                       limit_scale(log_group_count)),
+        contended_interval_(log_group_count == 1 && proxy_count <= 2 ? min_interval_ / 4
+                                                                     : min_interval_),
         max_interval_(options.max_interval * limit_scale(proxy_count / 2)),
         interval_(min_interval_) {}
 
@@ -53,8 +54,8 @@ class BatchPacer {
   static int64_t limit_scale(size_t scale) { return std::clamp<int64_t>(scale, 1, 4); }
 
   double full_rate_;
-  Duration contended_interval_;
   Duration min_interval_;
+  Duration contended_interval_;
   Duration max_interval_;
   Duration interval_;
   Instant batch_time_;

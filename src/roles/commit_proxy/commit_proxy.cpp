@@ -199,6 +199,7 @@ class CommitProxy final : public Role {
     co_await committed_version_.wait_until_at_least(batch.get_grant().version);
     batch.acknowledge();
     queue_.release_batch(charges, batch.get_grant().version);
+    holder_.record_batch(batch.get_accepted_count(), batch.get_rejected_count());
     commit_count_ += batch.get_accepted_count();
     conflict_count_ += batch.get_rejected_count();
     ++batch_count_;

@@ -20,13 +20,15 @@ struct CommitProxyOptions {
 
   // Above this size the queue admits only tenants that hold less than an equal share of it.
   size_t max_queued_bytes = 32 * kMebibyte;
-  // A tenant's next commit waits while this many of its bytes have not been applied by storage.
-  // The second size applies while no other tenant commits.
-  size_t tenant_window_bytes = 256 * kKibibyte;
-  size_t sole_tenant_window_bytes = 4 * kMebibyte;
-  // Beside other tenants, a transaction that fills half the window holds it for this many times
-  // its own duration afterwards.
-  int64_t bulk_pause_factor = 1;
+  // A tenant whose oldest queued commit has waited this long gets server_overloaded for new ones,
+  // because waiting lengthens the conflict window. Commits without reads get three times as long.
+  Duration max_queue_delay = 150ms;
+
+  // A transaction of this size is bulk. It waits while its tenant has a window of bulk bytes that
+  // storage has not applied. The window is largest for a sole tenant, or at a high latency.
+  size_t min_bulk_bytes = 16 * kKibibyte;
+  size_t min_bulk_window_bytes = 256 * kKibibyte;
+  size_t max_bulk_window_bytes = 4 * kMebibyte;
   // A commit that backpressure would delay for longer fails with tenant_throttled.
   Duration max_pacing_delay = 500ms;
 

@@ -10,10 +10,16 @@ namespace cirrus::commit_proxy {
 
 namespace {
 
-constexpr Duration kSharingDuration = 1s;
 constexpr Duration kApplyTimeout = 1s;
+constexpr Duration kMaxBulkPause = 100ms;
 // After one member of a team has applied a version, the others get this long.
 constexpr Duration kSlowMemberTimeout = 20ms;
+
+Error make_delay_error(Duration delay) {
+  CIRRUS_PROBE("a standing commit queue sheds load");
+  return make_error(ErrorCode::server_overloaded,
+                    "the tenant's commits have been queued for {:.3f} s", to_seconds(delay));
+}
 
 }  // namespace
 
@@ -23,7 +29,8 @@ CommitQueue::CommitQueue(RoleContext context, const CommitProxyOptions& options,
       options_(options),
       is_filled_(is_filled),
       meter_(context, OperationKind::commit),
-      queue_(options.max_queued_bytes, options.tenant_window_bytes),
+      queue_(options.max_queued_bytes, options.min_bulk_bytes, options.min_bulk_window_bytes),
+      window_(options),
       tasks_(context.runtime.get_scheduler()) {}
 
 void CommitQueue::add_request(CommitRequest request, rpc::Responder<CommitReply> responder) {
@@ -65,24 +72,40 @@ Task<> CommitQueue::push_after_delay(TransactionPointer transaction, Duration de
 }
 
 void CommitQueue::push_transaction(TransactionPointer transaction) {
-  if (close_error_.has_value()) return transaction->responder.fail(*close_error_);
+  transaction->queue_time = context_.runtime.get_time();
+  const Status status = check_capacity(*transaction);
+  if (!status.is_ok()) return transaction->responder.fail(status.get_error());
   const TenantId tenant = transaction->request.tenant;
   const size_t byte_count = transaction->summary.byte_count;
-  if (!queue_.has_capacity(tenant, byte_count)) {
-    CIRRUS_PROBE("the commit queue is full");
-    return transaction->responder.fail(make_error(
-        ErrorCode::server_overloaded, "{} bytes of commits are queued", queue_.get_queued_bytes()));
-  }
   if (!queue_.can_pop()) is_filled_.notify_all();
-  adjust_window(tenant);
+  window_.record_arrival(tenant, transaction->queue_time);
+  if (queue_.is_bulk(byte_count))
+    queue_.set_window_bytes(window_.get_byte_size(transaction->queue_time));
   queue_.push(tenant, byte_count, std::move(transaction));
 }
 
-void CommitQueue::adjust_window(TenantId tenant) {
-  const Instant now = context_.runtime.get_time();
-  if (std::exchange(last_tenant_, tenant) != tenant) sharing_end_ = now + kSharingDuration;
-  queue_.set_window_bytes(now < sharing_end_ ? options_.tenant_window_bytes
-                                             : options_.sole_tenant_window_bytes);
+Status CommitQueue::check_capacity(const Transaction& transaction) const {
+  if (close_error_.has_value()) return *close_error_;
+  const CommitRequest& request = transaction.request;
+  if (!queue_.has_capacity(request.tenant, transaction.summary.byte_count)) {
+    CIRRUS_PROBE("the commit queue is full");
+    return make_error(ErrorCode::server_overloaded, "{} bytes of commits are queued",
+                      queue_.get_queued_bytes());
+  }
+  const TransactionPointer* oldest = queue_.find_oldest(request.tenant);
+  if (oldest == nullptr) return {};
+  const Duration delay = transaction.queue_time - (*oldest)->queue_time;
+  return delay <= get_max_delay(request) ? Status() : make_delay_error(delay);
+}
+
+Duration CommitQueue::get_max_delay(const CommitRequest& request) const {
+  return options_.max_queue_delay * (request.read_ranges.empty() ? 3 : 1);
+}
+
+void CommitQueue::shed_transaction(Transaction& transaction, Duration delay) {
+  const size_t byte_count = transaction.summary.byte_count;
+  if (queue_.is_bulk(byte_count)) queue_.release(transaction.request.tenant, byte_count);
+  transaction.responder.fail(make_delay_error(delay));
 }
 
 std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
@@ -90,9 +113,17 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
   std::vector<TransactionPointer> batch;
   while (queue_.can_pop() && charges.byte_count < options_.max_batch_bytes &&
          batch.size() < options_.max_batch_transactions) {
-    batch.push_back(queue_.pop());
-    charges.charges.push_back(make_charge(*batch.back()));
-    charges.byte_count += batch.back()->summary.byte_count;
+    TransactionPointer transaction = queue_.pop();
+    // A burst can enter before the queue has aged enough to refuse it.
+    const Duration delay = charges.start_time - transaction->queue_time;
+    if (delay > 2 * get_max_delay(transaction->request)) {
+      shed_transaction(*transaction, delay);
+      continue;
+    }
+    batch.push_back(std::move(transaction));
+    const size_t byte_count = batch.back()->summary.byte_count;
+    if (queue_.is_bulk(byte_count)) charges.charges.push_back(make_charge(*batch.back()));
+    charges.byte_count += byte_count;
   }
   if (options_.do_retries_go_first) {
     std::ranges::partition(batch, [](const TransactionPointer& transaction) {
@@ -106,7 +137,6 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
 WindowCharge CommitQueue::make_charge(const Transaction& transaction) const {
   const CommitRequest& request = transaction.request;
   WindowCharge charge{request.tenant, transaction.summary.byte_count};
-  if (!queue_.is_window_half_full(request.tenant)) return charge;
   const Bytes key = make_absolute_key(request.tenant, request.mutations.begin()->key);
   if (key < kAbsoluteKeyEnd)
     charge.team = context_.metadata.get_metadata().get_shards().find(key).value.owner;
@@ -114,10 +144,9 @@ WindowCharge CommitQueue::make_charge(const Transaction& transaction) const {
 }
 
 void CommitQueue::release_batch(const BatchCharges& charges, Version version) {
+  window_.record_batch_latency(context_.runtime.get_time() - charges.start_time);
   std::map<TeamId, std::vector<WindowCharge>> team_charges;
-  for (const WindowCharge& charge : charges.charges) {
-    charge.team == kNoTeam ? release_charge(charge) : team_charges[charge.team].push_back(charge);
-  }
+  for (const WindowCharge& charge : charges.charges) team_charges[charge.team].push_back(charge);
   for (auto& [team, waiting_charges] : team_charges) {
     CIRRUS_PROBE("a tenant's window waits for storage");
     tasks_.spawn(release_when_applied(
@@ -125,20 +154,12 @@ void CommitQueue::release_batch(const BatchCharges& charges, Version version) {
   }
 }
 
+// Beside other tenants, a full window keeps the logs and the team busy only half of the time.
 Task<> CommitQueue::release_when_applied(BatchCharges charges, Version version) {
   co_await wait_until_applied(charges.charges.front().team, version);
-  const auto is_bulk = [this](const WindowCharge& charge) {
-    return charge.byte_count >= options_.tenant_window_bytes / 2;
-  };
   const Instant now = context_.runtime.get_time();
-  std::vector<WindowCharge> bulk_charges;
-  for (const WindowCharge& charge : charges.charges) {
-    now < sharing_end_&& is_bulk(charge) ? bulk_charges.push_back(charge) : release_charge(charge);
-  }
-  if (bulk_charges.empty()) co_return;
-  co_await sleep_for(
-      std::min((now - charges.start_time) * options_.bulk_pause_factor, kApplyTimeout));
-  for (const WindowCharge& charge : bulk_charges) release_charge(charge);
+  if (window_.is_shared(now)) co_await sleep_for(std::min(now - charges.start_time, kMaxBulkPause));
+  release_charges(charges.charges);
 }
 
 // Advisory: it returns at a timeout, and a failed member counts as neither fast nor slow.
@@ -165,10 +186,9 @@ Task<> CommitQueue::wait_until_applied(TeamId team_id, Version version) {
   }
 }
 
-void CommitQueue::release_charge(const WindowCharge& charge) {
-  const bool could_pop = queue_.can_pop();
-  queue_.release(charge.tenant, charge.byte_count);
-  if (queue_.can_pop() && !could_pop) is_filled_.notify_all();
+void CommitQueue::release_charges(const std::vector<WindowCharge>& charges) {
+  for (const WindowCharge& charge : charges) queue_.release(charge.tenant, charge.byte_count);
+  if (queue_.can_pop()) is_filled_.notify_all();
 }
 
 void CommitQueue::close(const Error& error) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cluster/tenant_meter.h"
+#include "roles/commit_proxy/bulk_window.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/commit_proxy/fair_queue.h"
 #include "roles/commit_proxy/transaction.h"
@@ -10,12 +11,11 @@
 
 namespace cirrus::commit_proxy {
 
-// What a transaction holds of its tenant's window.
+// What a bulk transaction holds of its tenant's window.
 struct WindowCharge {
   TenantId tenant = 0;
   size_t byte_count = 0;
-  // The team that must apply the transaction first; kNoTeam while the window is mostly free.
-  TeamId team = kNoTeam;
+  TeamId team = kNoTeam;  // The team that must apply the transaction before the release.
 };
 
 struct BatchCharges {
@@ -28,7 +28,7 @@ struct BatchCharges {
 // backpressure of its teams.
 class CommitQueue {
  public:
-  // Notifies `is_filled` when has_ready_transactions() becomes true.
+  // Notifies `is_filled` when has_ready_transactions() may have become true.
   CommitQueue(RoleContext context, const CommitProxyOptions& options, Condition& is_filled);
 
   void add_request(CommitRequest request, rpc::Responder<CommitReply> responder);
@@ -49,11 +49,13 @@ class CommitQueue {
   void pace_transaction(TransactionPointer transaction);
   Task<> push_after_delay(TransactionPointer transaction, Duration delay);
   void push_transaction(TransactionPointer transaction);
-  void adjust_window(TenantId tenant);
+  Status check_capacity(const Transaction& transaction) const;
+  Duration get_max_delay(const CommitRequest& request) const;
+  void shed_transaction(Transaction& transaction, Duration delay);
   WindowCharge make_charge(const Transaction& transaction) const;
   Task<> release_when_applied(BatchCharges charges, Version version);
   Task<> wait_until_applied(TeamId team, Version version);
-  void release_charge(const WindowCharge& charge);
+  void release_charges(const std::vector<WindowCharge>& charges);
 
   RoleContext context_;
   CommitProxyOptions options_;
@@ -61,8 +63,7 @@ class CommitQueue {
   TenantMeter meter_;
   WritePacer pacer_;
   FairQueue<TransactionPointer> queue_;
-  TenantId last_tenant_ = 0;
-  Instant sharing_end_;  // Until then, several tenants count as active.
+  BulkWindow window_;
   size_t delayed_bytes_ = 0;
   std::optional<Error> close_error_;
   TaskGroup tasks_;

@@ -11,13 +11,13 @@
 namespace cirrus::commit_proxy {
 
 // A bounded queue that serves the waiting tenants at equal byte rates, and each tenant's items in
-// order. The bytes of a popped item stay in flight until they are released, and a tenant with a
-// full window in flight is not served.
+// order. The bytes of a popped bulk item stay in flight until they are released, and a tenant's
+// next bulk item waits while a full window is in flight.
 template <typename Item>
 class FairQueue {
  public:
-  FairQueue(size_t max_bytes, size_t window_bytes)
-      : max_bytes_(max_bytes), window_bytes_(window_bytes) {}
+  FairQueue(size_t max_bytes, size_t min_bulk_bytes, size_t window_bytes)
+      : max_bytes_(max_bytes), min_bulk_bytes_(min_bulk_bytes), window_bytes_(window_bytes) {}
 
   // Past `max_bytes`, only a tenant within an equal share may add, up to twice that size.
   bool has_capacity(TenantId tenant, size_t byte_count) const {
@@ -42,23 +42,22 @@ class FairQueue {
     const auto [finish_tag, tenant] = schedule_.top();
     schedule_.pop();
     current_tag_ = finish_tag;
-    Flow& flow = flows_.at(tenant);
+    const auto position = flows_.find(tenant);
+    Flow& flow = position->second;
     Entry entry = std::move(flow.entries.front());
     flow.entries.pop_front();
     queued_bytes_ -= entry.byte_count;
     flow.queued_bytes -= entry.byte_count;
-    flow.in_flight_bytes += entry.byte_count;
+    if (is_bulk(entry.byte_count)) flow.in_flight_bytes += entry.byte_count;
     flow.is_scheduled = false;
-    schedule_flow(tenant, flow);
+    update_flow(position);
     return std::move(entry.item);
   }
 
   void release(TenantId tenant, size_t byte_count) {
     const auto position = flows_.find(tenant);
-    Flow& flow = position->second;
-    flow.in_flight_bytes -= byte_count;
-    schedule_flow(tenant, flow);
-    if (flow.in_flight_bytes == 0 && flow.entries.empty()) flows_.erase(position);
+    position->second.in_flight_bytes -= byte_count;
+    update_flow(position);
   }
 
   void set_window_bytes(size_t window_bytes) {
@@ -66,11 +65,14 @@ class FairQueue {
     for (auto& [tenant, flow] : flows_) schedule_flow(tenant, flow);
   }
 
-  // Requires: the tenant has bytes in flight.
-  bool is_window_half_full(TenantId tenant) const {
-    return flows_.at(tenant).in_flight_bytes >= window_bytes_ / 2;
+  // Returns the tenant's oldest queued item, or null.
+  const Item* find_oldest(TenantId tenant) const {
+    const auto flow = flows_.find(tenant);
+    if (flow == flows_.end() || flow->second.entries.empty()) return nullptr;
+    return &flow->second.entries.front().item;
   }
 
+  bool is_bulk(size_t byte_count) const { return byte_count >= min_bulk_bytes_; }
   size_t get_queued_bytes() const { return queued_bytes_; }
 
  private:
@@ -90,12 +92,20 @@ class FairQueue {
 
   // Self-clocked fair queueing: a turn comes after the other tenants have sent as many bytes.
   void schedule_flow(TenantId tenant, Flow& flow) {
-    if (flow.is_scheduled || flow.entries.empty() || flow.in_flight_bytes >= window_bytes_) return;
+    if (flow.is_scheduled || flow.entries.empty()) return;
+    if (flow.in_flight_bytes >= window_bytes_ && is_bulk(flow.entries.front().byte_count)) return;
     flow.is_scheduled = true;
     schedule_.emplace(current_tag_ + flow.entries.front().byte_count, tenant);
   }
 
+  void update_flow(typename HashMap<TenantId, Flow>::iterator position) {
+    Flow& flow = position->second;
+    schedule_flow(position->first, flow);
+    if (flow.in_flight_bytes == 0 && flow.entries.empty()) flows_.erase(position);
+  }
+
   size_t max_bytes_;
+  size_t min_bulk_bytes_;
   size_t window_bytes_;
   size_t queued_bytes_ = 0;
   uint64_t current_tag_ = 0;

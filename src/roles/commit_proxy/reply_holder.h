@@ -29,10 +29,17 @@ class ReplyHolder {
 
   size_t get_held_count() const { return tasks_.size(); }
 
-  // Occasional conflicts do not count.
-  bool is_contended() const { return tasks_.size() >= 16; }
+  void record_batch(size_t accepted_count, size_t rejected_count) {
+    accepted_count_ = accepted_count_ * kDecayFactor + static_cast<double>(accepted_count);
+    rejected_count_ = rejected_count_ * kDecayFactor + static_cast<double>(rejected_count);
+  }
+
+  // Whether many transactions wait for keys, and they are a large part of the traffic.
+  bool is_contended() const { return tasks_.size() >= 16 && rejected_count_ * 4 > accepted_count_; }
 
  private:
+  static constexpr double kDecayFactor = 0.98;
+
   // Sends not_committed when it is destroyed.
   struct HeldReply : rpc::Responder<CommitReply> {
     explicit HeldReply(Responder responder) : Responder(std::move(responder)) {}
@@ -48,6 +55,9 @@ class ReplyHolder {
   MonotonicValue& committed_version_;
   size_t max_held_count_;
   Version watched_version_ = 0;
+  // Both decay with each batch.
+  double accepted_count_ = 0;
+  double rejected_count_ = 0;
   TaskGroup tasks_;
 };
 

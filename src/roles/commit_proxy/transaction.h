@@ -34,6 +34,7 @@ struct Transaction {
   CommitRequest request;
   RequestSummary summary;
   rpc::Responder<CommitReply> responder;
+  Instant queue_time;
 };
 
 using TransactionPointer = std::unique_ptr<Transaction>;

@@ -30,7 +30,7 @@ TEST(BatchPacer, IntervalFollowsTheLoadExceptUnderContention) {
 TEST(BatchPacer, IntervalGrowsWithTheCluster) {
   EXPECT_EQ(measure_interval({kOptions, 6, 3}, 1, false), 1800us);
   EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, false), 6ms);
-  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, true), 150us);
+  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, true), 1800us);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace cirrus {
 namespace {
 
 TEST(FairQueue, ServesALightTenantBeforeTheBacklogOfAHeavyOne) {
-  commit_proxy::FairQueue<int> queue(10'000, 10'000);
+  commit_proxy::FairQueue<int> queue(10'000, 1000, 1000);
   for (int item = 0; item < 50; ++item) queue.push(1, 100, item);
   EXPECT_EQ(queue.pop(), 0);
   queue.push(2, 50, -1);
@@ -21,7 +21,7 @@ TEST(FairQueue, ServesALightTenantBeforeTheBacklogOfAHeavyOne) {
 }
 
 TEST(FairQueue, FullQueueRefusesOnlyTenantsAboveTheirShare) {
-  commit_proxy::FairQueue<int> queue(1000, 1000);
+  commit_proxy::FairQueue<int> queue(1000, 1000, 1000);
   while (queue.has_capacity(1, 100)) queue.push(1, 100, 0);
   EXPECT_EQ(queue.get_queued_bytes(), 1000);
   TenantId tenant = 2;
@@ -31,7 +31,7 @@ TEST(FairQueue, FullQueueRefusesOnlyTenantsAboveTheirShare) {
 }
 
 TEST(FairQueue, FullWindowStopsOnlyItsTenant) {
-  commit_proxy::FairQueue<int> queue(10'000, 150);
+  commit_proxy::FairQueue<int> queue(10'000, 100, 150);
   for (int item = 0; item < 3; ++item) queue.push(1, 100, item);
   EXPECT_EQ(queue.pop(), 0);
   EXPECT_EQ(queue.pop(), 1);
@@ -40,6 +40,8 @@ TEST(FairQueue, FullWindowStopsOnlyItsTenant) {
   EXPECT_EQ(queue.pop(), -1);
   queue.release(1, 100);
   EXPECT_EQ(queue.pop(), 2);
+  queue.push(1, 99, 3);
+  EXPECT_EQ(queue.pop(), 3);
 }
 
 // Two tenants commit in closed loops. The test acts as the controller and reports the first team.
@@ -146,9 +148,8 @@ TEST_F(RateLimits, BulkWriterAdvancesAtTheSpeedOfItsStorageTeam) {
     client->process.spawn(commit_repeatedly(tenant.id, 100'000, 0, 0ms));
   client->process.spawn(commit_repeatedly(other_tenant.id, 10, 0, 18ms));
   measure_commits();
-  // Each 100 ms admits a window of three transactions, and the first of them may run twice.
-  EXPECT_GE(commit_counts_[tenant.id], 20);
-  EXPECT_LE(commit_counts_[tenant.id], 60);
+  // A window of three transactions takes 100 ms to apply, and pauses for as long again.
+  EXPECT_NEAR(commit_counts_[tenant.id], 15, 3);
   EXPECT_GE(commit_counts_[other_tenant.id], 45);
 }
 
@@ -161,6 +162,82 @@ TEST_F(RateLimits, DescribesTheHottestRange) {
   ASSERT_EQ(load.hottest_ranges.size(), 1);
   EXPECT_EQ(load.hottest_ranges[0].range, make_single_key_range("hot"));
   EXPECT_EQ(load.hottest_ranges[0].tenant_name, tenant.name);
+}
+
+// One tenant commits at a fixed rate beside another, and retries every failure after 20 ms.
+class OpenLoop : public testing::Test, public Pipeline {
+ protected:
+  explicit OpenLoop(const RoleOptions& options = {}) : Pipeline(options) {}
+  ~OpenLoop() override { world.shut_down(); }
+
+  Task<> run_transaction(TenantId id) {
+    const Duration start_time = world.get_time();
+    const Bytes key = encode_big_endian(++started_count_);
+    CommitRequest request{id};
+    request.read_ranges.push_back({key, get_key_after(key)});
+    request.mutations.push_back({MutationType::set, key, Bytes(500, 'v')});
+    while (true) {
+      const Result<ReadVersionReply> version =
+          co_await client->transport.call(read_version_proxy->get_endpoint(), ReadVersionRequest{});
+      request.read_version = version->version;
+      request.expiry_version = version->version + 2 * kVersionsPerSecond;
+      const Result<CommitReply> reply =
+          co_await client->transport.call(commit_proxies[0]->get_endpoint(), request);
+      if (reply.is_ok()) break;
+      ++error_counts_[reply.get_error().code];
+      co_await sleep_for(20ms);
+    }
+    ++commit_count_;
+    max_latency_ = std::max(max_latency_, world.get_time() - start_time);
+  }
+
+  Task<> start_transactions() {
+    TaskGroup transactions(co_await GetScheduler{});
+    while (true) {
+      for (int count = 0; count < 20; ++count) transactions.spawn(run_transaction(tenant.id));
+      transactions.spawn(run_transaction(other_tenant.id));
+      co_await sleep_for(5ms);
+    }
+  }
+
+  void set_log_delay(Duration delay) {
+    world.get_network().heal();
+    world.get_network().delay_traffic(logs[0]->process, sequencer->process, delay);
+  }
+
+  uint64_t started_count_ = 0;
+  uint64_t commit_count_ = 0;
+  Duration max_latency_{};
+  std::map<ErrorCode, int> error_counts_;
+};
+
+TEST_F(OpenLoop, RecoversFromALatencySpike) {
+  client->process.spawn(start_transactions());
+  set_log_delay(250ms);
+  world.run_for(5s);
+  set_log_delay(60ms);
+  world.run_for(2s);
+  max_latency_ = {};
+  world.run_for(1s);
+  EXPECT_LT(max_latency_, 200ms);
+  EXPECT_LT(started_count_ - commit_count_, 1000);
+}
+
+class SlowOpenLoop : public OpenLoop {
+ protected:
+  SlowOpenLoop()
+      : OpenLoop({.commit_proxy = {.max_batches_in_flight = 1, .max_batch_transactions = 20}}) {}
+};
+
+TEST_F(SlowOpenLoop, ShedsAtThreeTimesTheCapacityInsteadOfAging) {
+  client->process.spawn(start_transactions());
+  set_log_delay(13ms);
+  world.run_for(3s);
+  commit_count_ = 0;
+  world.run_for(1s);
+  EXPECT_GT(commit_count_, 1200);
+  EXPECT_GT(error_counts_[ErrorCode::server_overloaded], 0);
+  EXPECT_EQ(error_counts_.size(), 1);
 }
 
 }  // namespace
