@@ -120,7 +120,7 @@ class Reader {
       fail();
       return {};
     }
-    const BytesView bytes(input_.data(), size);
+    const BytesView bytes = input_.substr(0, size);
     input_.remove_prefix(size);
     return bytes;
   }
@@ -129,8 +129,7 @@ class Reader {
     requires std::is_trivially_copyable_v<Value>
   Value read_fixed() {
     Value value{};
-    const BytesView bytes = read_raw(sizeof(value));
-    if (!bytes.empty()) std::memcpy(&value, bytes.data(), sizeof(value));
+    read_raw(sizeof(value)).copy(reinterpret_cast<char*>(&value), sizeof(value));
     return value;
   }
 

@@ -148,8 +148,8 @@ void Metadata::deserialize(Reader& reader) {
   reader.read(next_tenant_number_);
   reader.read(next_team_id_);
   for (const TenantInfo& tenant : reader.read<std::vector<TenantInfo>>()) {
-    tenant_names_.emplace(tenant.name, tenant.id);
-    tenants_.emplace(tenant.id, tenant);
+    const bool is_name_new = tenant_names_.emplace(tenant.name, tenant.id).second;
+    if (!is_name_new || !tenants_.emplace(tenant.id, tenant).second) return reader.fail();
   }
   for (const Team& team : reader.read<std::vector<Team>>()) teams_.emplace(team.id, team);
   for (uint64_t count = reader.read_varint(); count > 0 && !reader.has_failed(); --count) {
