@@ -82,7 +82,8 @@ std::vector<TenantUsage> TenantMeter::take_usage(double seconds) {
     (meter.allowance == 0 ? unlimited : limited)
         .push_back({tenant, std::exchange(meter.operation_count, 0) / seconds,
                     static_cast<double>(std::exchange(meter.byte_count, 0)) / seconds,
-                    std::exchange(meter.throttled_count, 0) / seconds});
+                    std::exchange(meter.throttled_count, 0) / seconds,
+                    std::exchange(meter.shed_count, 0) / seconds});
   }
   const auto heaviest_end = unlimited.begin() + std::min(unlimited.size(), kReportedTenantCount);
   std::ranges::partial_sort(unlimited, heaviest_end, std::greater(), compute_weight);

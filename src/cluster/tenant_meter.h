@@ -25,6 +25,11 @@ class TenantMeter {
     return meter.allowance == 0 ? Status() : charge_quota(tenant, meter);
   }
 
+  // Counts an admitted operation that the role then refuses for overload.
+  void count_shed_operation(TenantId tenant) {
+    if (const auto meter = meters_.find(tenant); meter != meters_.end()) ++meter->second.shed_count;
+  }
+
   // The rate limiter's latest limits; empty while it does not answer.
   const std::vector<TeamLimit>& get_team_limits() const { return team_limits_; }
 
@@ -32,6 +37,7 @@ class TenantMeter {
   struct Meter {
     uint32_t operation_count = 0;
     uint32_t throttled_count = 0;
+    uint32_t shed_count = 0;
     uint64_t byte_count = 0;
     double allowance = 0;  // Operations per second; 0 means unlimited.
     Instant paid_time;     // The time by which the allowance covers the admitted operations.

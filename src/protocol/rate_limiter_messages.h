@@ -17,7 +17,8 @@ struct TenantUsage {
   TenantId tenant = 0;
   double operations_per_second = 0;
   double bytes_per_second = 0;
-  double throttled_per_second = 0;
+  double throttled_per_second = 0;  // Refused by the quota.
+  double shed_per_second = 0;       // Refused by a full or standing queue.
 };
 
 // The reporting role's share of a tenant's rate quota.

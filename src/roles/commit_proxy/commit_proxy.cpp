@@ -107,9 +107,10 @@ class CommitProxy final : public Role {
       context_.transport.send(layout_.roles.sequencer.get_endpoint(),
                               RequestGrantMessage{proxy_index_, holder_.is_contended()});
       const Status status = co_await wait_for_grant();
-      if (!status.is_ok())
+      if (!status.is_ok()) {
         co_return report_peer_failure(layout_.roles.sequencer, RoleKind::sequencer,
                                       status.get_error());
+      }
     }
   }
 

@@ -4,16 +4,13 @@
 #include <map>
 
 #include "base/probe.h"
-#include "protocol/backpressure_messages.h"
+#include "roles/commit_proxy/team_progress.h"
 
 namespace cirrus::commit_proxy {
 
 namespace {
 
-constexpr Duration kApplyTimeout = 1s;
 constexpr Duration kMaxBulkPause = 100ms;
-// After one member of a team has applied a version, the others get this long.
-constexpr Duration kSlowMemberTimeout = 20ms;
 
 Error make_delay_error(Duration delay) {
   CIRRUS_PROBE("a standing commit queue sheds load");
@@ -74,13 +71,14 @@ Task<> CommitQueue::push_after_delay(TransactionPointer transaction, Duration de
 void CommitQueue::push_transaction(TransactionPointer transaction) {
   transaction->queue_time = context_.runtime.get_time();
   const Status status = check_capacity(*transaction);
-  if (!status.is_ok()) return transaction->responder.fail(status.get_error());
+  if (!status.is_ok()) return refuse_transaction(*transaction, status.get_error());
   const TenantId tenant = transaction->request.tenant;
   const size_t byte_count = transaction->summary.byte_count;
   if (!queue_.can_pop()) is_filled_.notify_all();
   window_.record_arrival(tenant, transaction->queue_time);
-  if (queue_.is_bulk(byte_count))
+  if (queue_.is_bulk(byte_count)) {
     queue_.set_window_bytes(window_.get_byte_size(transaction->queue_time));
+  }
   queue_.push(tenant, byte_count, std::move(transaction));
 }
 
@@ -105,7 +103,12 @@ Duration CommitQueue::get_max_delay(const CommitRequest& request) const {
 void CommitQueue::shed_transaction(Transaction& transaction, Duration delay) {
   const size_t byte_count = transaction.summary.byte_count;
   if (queue_.is_bulk(byte_count)) queue_.release(transaction.request.tenant, byte_count);
-  transaction.responder.fail(make_delay_error(delay));
+  refuse_transaction(transaction, make_delay_error(delay));
+}
+
+void CommitQueue::refuse_transaction(Transaction& transaction, const Error& error) {
+  meter_.count_shed_operation(transaction.request.tenant);
+  transaction.responder.fail(error);
 }
 
 std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
@@ -138,8 +141,9 @@ WindowCharge CommitQueue::make_charge(const Transaction& transaction) const {
   const CommitRequest& request = transaction.request;
   WindowCharge charge{request.tenant, transaction.summary.byte_count};
   const Bytes key = make_absolute_key(request.tenant, request.mutations.begin()->key);
-  if (key < kAbsoluteKeyEnd)
+  if (key < kAbsoluteKeyEnd) {
     charge.team = context_.metadata.get_metadata().get_shards().find(key).value.owner;
+  }
   return charge;
 }
 
@@ -156,34 +160,10 @@ void CommitQueue::release_batch(const BatchCharges& charges, Version version) {
 
 // Beside other tenants, a full window keeps the logs and the team busy only half of the time.
 Task<> CommitQueue::release_when_applied(BatchCharges charges, Version version) {
-  co_await wait_until_applied(charges.charges.front().team, version);
+  co_await wait_until_applied(context_, charges.charges.front().team, version);
   const Instant now = context_.runtime.get_time();
   if (window_.is_shared(now)) co_await sleep_for(std::min(now - charges.start_time, kMaxBulkPause));
   release_charges(charges.charges);
-}
-
-// Advisory: it returns at a timeout, and a failed member counts as neither fast nor slow.
-Task<> CommitQueue::wait_until_applied(TeamId team_id, Version version) {
-  const Team* team = context_.metadata.get_metadata().find_team(team_id);
-  if (team == nullptr) co_return;
-  Condition answered;
-  std::vector<rpc::Call<rpc::Empty>> calls;
-  for (const TeamMember& member : team->members) {
-    if (!member.is_ready) continue;
-    calls.push_back(
-        context_.transport.call(member.node.get_storage_endpoint(), AwaitAppliedRequest{version}));
-    calls.back().set_listener(answered);
-  }
-  Instant deadline = context_.runtime.get_time() + kApplyTimeout;
-  while (!calls.empty() && context_.runtime.get_time() < deadline) {
-    co_await answered.wait(deadline - context_.runtime.get_time());
-    std::erase_if(calls, [&](rpc::Call<rpc::Empty>& call) {
-      if (!call.is_ready()) return false;
-      if (call.take_result().is_ok())
-        deadline = std::min(deadline, context_.runtime.get_time() + kSlowMemberTimeout);
-      return true;
-    });
-  }
 }
 
 void CommitQueue::release_charges(const std::vector<WindowCharge>& charges) {

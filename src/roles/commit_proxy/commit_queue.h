@@ -52,9 +52,9 @@ class CommitQueue {
   Status check_capacity(const Transaction& transaction) const;
   Duration get_max_delay(const CommitRequest& request) const;
   void shed_transaction(Transaction& transaction, Duration delay);
+  void refuse_transaction(Transaction& transaction, const Error& error);
   WindowCharge make_charge(const Transaction& transaction) const;
   Task<> release_when_applied(BatchCharges charges, Version version);
-  Task<> wait_until_applied(TeamId team, Version version);
   void release_charges(const std::vector<WindowCharge>& charges);
 
   RoleContext context_;

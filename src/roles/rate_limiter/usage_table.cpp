@@ -18,6 +18,21 @@ double compute_weight(const HeavyTenant& tenant) {
          tenant.commit_bytes_per_second / kKibibyte;
 }
 
+void describe_refusals(const TenantInfo& tenant, OperationKind kind, const TenantUsage& usage,
+                       std::vector<std::string>& reasons) {
+  const char* operations = kind == OperationKind::read ? "reads" : "commits";
+  if (usage.throttled_per_second >= 1) {
+    reasons.push_back(
+        fmt::format("tenant \"{}\" exceeds its quota of {} {}/s; {:.0f}/s are refused",
+                    escape_bytes(tenant.name), get_quota(tenant, kind), operations,
+                    usage.throttled_per_second));
+  }
+  if (usage.shed_per_second >= 1) {
+    reasons.push_back(fmt::format("tenant \"{}\" exceeds its fair share; {:.0f} {}/s are refused",
+                                  escape_bytes(tenant.name), usage.shed_per_second, operations));
+  }
+}
+
 }  // namespace
 
 // A quota is divided in proportion to demand. A tenth is divided equally, so that a role whose
@@ -51,6 +66,7 @@ void UsageTable::add_to_totals(OperationKind kind, const Report& report, int sig
     total.usage.operations_per_second += sign * usage.operations_per_second;
     total.usage.bytes_per_second += sign * usage.bytes_per_second;
     total.usage.throttled_per_second += sign * usage.throttled_per_second;
+    total.usage.shed_per_second += sign * usage.shed_per_second;
     total.report_count += sign;
     if (total.report_count == 0) totals_.erase({kind, usage.tenant});
   }
@@ -84,12 +100,7 @@ void UsageTable::describe_tenants(const Metadata& metadata, DescribeLoadReply& r
     (is_read ? tenant.reads_per_second : tenant.commits_per_second) =
         total.usage.operations_per_second;
     if (!is_read) tenant.commit_bytes_per_second = total.usage.bytes_per_second;
-    if (total.usage.throttled_per_second >= 1) {
-      reply.throttling_reasons.push_back(
-          fmt::format("tenant \"{}\" exceeds its quota of {} {}/s; {:.0f}/s are refused",
-                      escape_bytes(info->name), get_quota(*info, kind),
-                      is_read ? "reads" : "commits", total.usage.throttled_per_second));
-    }
+    describe_refusals(*info, kind, total.usage, reply.throttling_reasons);
   }
   for (auto& [id, tenant] : tenants) reply.heaviest_tenants.push_back(std::move(tenant));
   std::ranges::sort(reply.heaviest_tenants, std::greater(), compute_weight);

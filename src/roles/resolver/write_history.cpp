@@ -48,8 +48,9 @@ bool WriteHistory::search_from(uint64_t sequence, KeyRangeView range) {
   while (sequence < end) {
     const uint64_t block_size = choose_block_size(sequence, end);
     if (block_size == 1) {
-      if (do_ranges_intersect(writes_[sequence - first_sequence_].range.get_view(), range))
+      if (do_ranges_intersect(writes_[sequence - first_sequence_].range.get_view(), range)) {
         return true;
+      }
     } else {
       const Summary& summary = get_summary({sequence, block_size});
       const auto written = std::ranges::upper_bound(summary, range.begin, {}, &KeyRangeView::end);
@@ -96,8 +97,9 @@ void WriteHistory::discard_through(Version version) {
   const uint64_t first_kept = find_first_after(version);
   writes_.erase(writes_.begin(), writes_.begin() + (first_kept - first_sequence_));
   first_sequence_ = first_kept;
-  if (summaries_ != nullptr)
+  if (summaries_ != nullptr) {
     summaries_->erase(summaries_->begin(), summaries_->lower_bound({first_kept, 0}));
+  }
 }
 
 }  // namespace cirrus::resolver

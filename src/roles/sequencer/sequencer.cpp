@@ -171,8 +171,9 @@ class Sequencer final : public Role {
   void handle_watch_commit(const WatchCommitMessage& message) {
     if (!is_granting_ || message.proxy_index >= sessions_.size()) return;
     watched_versions_[message.proxy_index] = message.version;
-    if (message.version <= chain_.get_committed_version())
+    if (message.version <= chain_.get_committed_version()) {
       send_committed_version(message.proxy_index);
+    }
   }
 
   void send_committed_version(size_t proxy_index) {

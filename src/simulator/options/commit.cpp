@@ -38,8 +38,9 @@ void randomize_options(Random& random, CommitProxyOptions& options) {
   if (random.draw_boolean(0.1)) options.max_queued_bytes = random.draw_between(2, 64) * kKibibyte;
   if (random.draw_boolean(0.7)) options.snapshot_interval = random.draw_duration(200ms, 5s);
   if (random.draw_boolean(0.2)) options.max_held_replies = random.draw_between(0, 3);
-  if (random.draw_boolean(0.2))
+  if (random.draw_boolean(0.2)) {
     options.min_bulk_window_bytes = random.draw_between(4, 64) * kKibibyte;
+  }
   if (random.draw_boolean(0.2)) options.min_bulk_bytes = random.draw_between(1, 4) * kKibibyte;
   options.do_retries_go_first = random.draw_boolean(0.8);
 }

@@ -144,8 +144,9 @@ TEST_F(RateLimits, LaggingTeamDoesNotSlowWritesToAnotherTeam) {
 
 TEST_F(RateLimits, BulkWriterAdvancesAtTheSpeedOfItsStorageTeam) {
   start_slow_storage();
-  for (int count = 0; count < 20; ++count)
+  for (int count = 0; count < 20; ++count) {
     client->process.spawn(commit_repeatedly(tenant.id, 100'000, 0, 0ms));
+  }
   client->process.spawn(commit_repeatedly(other_tenant.id, 10, 0, 18ms));
   measure_commits();
   // A window of three transactions takes 100 ms to apply, and pauses for as long again.
@@ -238,6 +239,9 @@ TEST_F(SlowOpenLoop, ShedsAtThreeTimesTheCapacityInsteadOfAging) {
   EXPECT_GT(commit_count_, 1200);
   EXPECT_GT(error_counts_[ErrorCode::server_overloaded], 0);
   EXPECT_EQ(error_counts_.size(), 1);
+  EXPECT_TRUE(call(*rate_limiter, DescribeLoadRequest{})
+                  ->throttling_reasons.at(0)
+                  .starts_with("tenant \"first\" exceeds its fair share"));
 }
 
 }  // namespace
