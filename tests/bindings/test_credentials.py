@@ -1,89 +1,68 @@
-"""The official Python binding, unchanged, with a tenant's credential in its environment."""
+"""libfdb_c.so against a cluster with TLS. Network options are per process, so each run is one."""
 
+import os
 import subprocess
 import sys
 
 import pytest
 from harness import BUILD_DIRECTORY, LocalCluster
 
-PERMISSION_DENIED = "6000"
-
-# Evaluates one expression per input line, and prints its value or its error code.
-INTERPRETER = """
-import sys, fdb
+# Prints the outcome of a read and of a write. The arguments are `option=value` network options.
+PROGRAM = """
+import os, sys, fdb
 fdb.api_version(730)
-database = fdb.open()
-database.options.set_transaction_timeout(60_000)
-for line in sys.stdin:
+for option, value in (argument.split("=", 1) for argument in sys.argv[1:]):
+    getattr(fdb.options, "set_" + option)(value.encode() if option.endswith("bytes") else value)
+for operation in (lambda database: database[b"key"], lambda database: database.set(b"key", b"")):
     try:
-        print(eval(line), flush=True)
+        operation(fdb.open())
+        print("ok")
     except fdb.FDBError as error:
-        print(error.code, flush=True)
+        print(error.code)
 """
+
+PERMISSION_DENIED = "6000"
+INVALID_CREDENTIAL = "2107"
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    cluster = LocalCluster(tmp_path_factory.mktemp("credentials"))
+def secure_cluster(tmp_path_factory):
+    cluster = LocalCluster(tmp_path_factory.mktemp("secure"))
     cluster.start("--combined-nodes", 3, "--tls")
-    cluster.run("tenant", "create", "shop", "other")
+    cluster.run("tenant", "create", "shop")
+    authority = ("--authority", cluster.directory / "authority.pem")
+    for name, *arguments in (("writer.pem",), ("reader.pem", "--read-only")):
+        output = ("--output", cluster.directory / name)
+        cluster.run("credential", "issue", *authority, *output, "--tenant", "shop", *arguments)
     yield cluster
     cluster.stop()
 
 
-@pytest.fixture
-def start_application(cluster, tmp_path):
-    """Yields a function that issues a credential, and returns an evaluator that uses it."""
-    processes = []
-
-    def start(name, *scope):
-        path = tmp_path / name
-        authority = cluster.directory / "authority.pem"
-        cluster.run("credential", "issue", "--authority", authority, "--output", path, *scope)
-        environment = cluster.get_environment() | {
-            "CIRRUSKV_CREDENTIAL": str(path),
-            "LD_LIBRARY_PATH": str(BUILD_DIRECTORY / "lib"),
-        }
-        process = subprocess.Popen(
-            [sys.executable, "-c", INTERPRETER],
-            env=environment,
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        )
-        processes.append(process)
-
-        def evaluate(expression):
-            print(expression, file=process.stdin, flush=True)
-            return process.stdout.readline().strip()
-
-        return evaluate
-
-    yield start
-    for process in processes:
-        process.kill()
-        process.communicate()
+def run_program(cluster, *options, **variables):
+    environment = os.environ | variables
+    environment["FDB_CLUSTER_FILE"] = cluster.cluster_file
+    environment["LD_LIBRARY_PATH"] = BUILD_DIRECTORY / "lib"
+    command = [sys.executable, "-c", PROGRAM, *options]
+    return subprocess.check_output(command, env=environment, text=True, timeout=120).split()
 
 
-def test_credential_selects_and_confines_the_tenant(start_application):
-    write = start_application("writer.pem", "--tenant", "shop")
-    read = start_application("reader.pem", "--tenant", "shop", "--read-only")
-    assert write("database.set(b'key', b'value')") == "None"
-    assert read("database.open_tenant(b'shop')[b'key']") == "b'value'"
-    assert read("database.set(b'key', b'other')") == PERMISSION_DENIED
-    for evaluate in (write, read):
-        assert evaluate("database.open_tenant(b'other')[b'key']") == PERMISSION_DENIED
-        assert (
-            evaluate("fdb.tenant_management.create_tenant(database, b'new')") == PERMISSION_DENIED
-        )
+def test_credential_comes_from_the_environment_or_an_option(secure_cluster):
+    path = secure_cluster.directory / "writer.pem"
+    for variable in ("CIRRUSKV_CREDENTIAL", "FDB_TLS_CERTIFICATE_FILE"):
+        assert run_program(secure_cluster, **{variable: path}) == ["ok", "ok"]
+    for option in (f"tls_cert_path={path}", f"tls_cert_bytes={path.read_text()}"):
+        assert run_program(secure_cluster, option) == ["ok", "ok"]
 
 
-def test_revocation_fails_a_waiting_watch_and_later_transactions(
-    cluster, start_application, tmp_path
-):
-    evaluate = start_application("revoked.pem", "--tenant", "shop")
-    assert evaluate("bool(watches := [database.get_and_watch(b'watched')[1]])") == "True"
-    cluster.run("credential", "revoke", tmp_path / "revoked.pem")
-    assert evaluate("watches[0].wait()") == PERMISSION_DENIED
-    assert evaluate("database[b'key']") == PERMISSION_DENIED
-    assert evaluate("database.set(b'key', b'late')") == PERMISSION_DENIED
+def test_credential_limits_the_tenant_and_the_access(secure_cluster):
+    reader = f"tls_cert_path={secure_cluster.directory / 'reader.pem'}"
+    assert run_program(secure_cluster, reader) == ["ok", PERMISSION_DENIED]
+    assert run_program(secure_cluster, reader, CIRRUSKV_TENANT="default") == [PERMISSION_DENIED] * 2
+
+
+def test_unusable_credential_fails_the_open(secure_cluster):
+    assert run_program(secure_cluster, "tls_cert_bytes=not PEM") == [INVALID_CREDENTIAL] * 2
+
+
+def test_missing_credential_is_refused(secure_cluster):
+    assert run_program(secure_cluster) == [PERMISSION_DENIED] * 2

@@ -56,7 +56,9 @@ Task<> NetworkThread::run_commands() {
       running.swap(queued_);
       is_wake_pending_ = false;
     }
-    for (Reader reader(running); !reader.is_at_end();) reader.read_fixed<Decoder>()(reader);
+    for (Reader reader(running); !reader.is_at_end();) {
+      reader.read_fixed<CommandHeader>().decode_and_run(reader);
+    }
     running.clear();
     if (running.capacity() > kMaxRetainedBytes) running.shrink_to_fit();
   }

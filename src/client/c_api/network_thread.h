@@ -27,7 +27,7 @@ class NetworkThread {
   void post(Urgency urgency, const Command& command, BytesView first = {}, BytesView second = {}) {
     std::unique_lock lock(mutex_);
     Writer writer(queued_);
-    writer.write_fixed<Decoder>(&decode_and_run<Command>);
+    writer.write_fixed(CommandHeader{&decode_and_run<Command>});
     writer.write_fixed(command);
     writer.write_bytes(first);
     writer.write_bytes(second);
@@ -50,7 +50,9 @@ class NetworkThread {
   Runtime& get_runtime() { return runtime_; }
 
  private:
-  using Decoder = void (*)(Reader&);
+  struct CommandHeader {
+    void (*decode_and_run)(Reader&);
+  };
 
   static constexpr size_t kMaxDeferredBytes = 64 * kKibibyte;
 

@@ -97,9 +97,10 @@ TEST_F(Transactions, AttemptNeverMixesTwoIncarnationsOfATenant) {
 
 TEST_F(Transactions, WatchFiresAfterARecoveryWithTwoReplicasUnreachable) {
   const std::vector<Address> replicas = *cluster_.run(transaction_.get_addresses("key"));
-  std::vector<Future<Status>> changes;
-  for (int index = 0; index < 10; ++index)
-    changes.push_back(start_task(transaction_.watch("key").wait_for_change()));
+  std::vector<Future<Status>> changes(10);
+  for (Future<Status>& change : changes) {
+    change = start_task(transaction_.watch("key").wait_for_change());
+  }
   ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
   transaction_.reset();
   cluster_.find_role(RoleKind::sequencer).crash();
@@ -111,13 +112,14 @@ TEST_F(Transactions, WatchFiresAfterARecoveryWithTwoReplicasUnreachable) {
   for (const Future<Status>& change : changes) EXPECT_EQ(wait_for_outcome(change, 30s), "ok");
 }
 
-// A power loss closes no connection, so a client gets no sign of it.
+// A power loss closes no connection. The controller goes first, so no view announces the changes.
 void replace_all_machines(SimulatedCluster& cluster) {
-  const std::deque<Machine> old_machines = cluster.get_machines();
+  std::deque<Machine> old_machines = cluster.get_machines();
+  const std::string first_zone = cluster.get_machine(cluster.find_role(RoleKind::controller)).zone;
+  std::iter_swap(old_machines.begin(), std::ranges::find(old_machines, first_zone, &Machine::zone));
   for (const Machine& machine : old_machines) {
-    cluster.add_machine(machine.layout);
-    cluster.get_world().run_for(5s);
     for (Process* node : machine.nodes) node->lose_power();
+    cluster.add_machine(machine.layout);
     cluster.get_world().run_for(30s);
     ASSERT_EQ(get_outcome_name(cluster.wait_until_fully_replicated(300s)), "ok");
   }

@@ -1,0 +1,11 @@
+# Bugs in the client
+
+| Symptom | Root cause | Fix | Regression test |
+|---|---|---|---|
+| Python's range iterator ended after 1,697 of 3,000 rows. | The result moved its rows out before it computed `has_more` from their byte size. Row limits worked, because the moved-from list kept its count. | Compute it first. | `test_long_range_read_is_complete_in_each_streaming_mode`, `ReadYourWrites` |
+| Simulator: one read blocked for over 5 s while a storage disk hung. | The healthy replicas had answered `future_version`, and the client waited out the silent one. | After such an answer, wait one more hedge delay and report it. Relocate after 1.5 s of silence. | Random seeds only |
+| Simulator: an idle client never found the cluster after a machine replacement. | Its controller lost power, which closes no connection. It looked for another only when a request failed, and by then every coordinator that it knew was gone. | Check the controller every 4 to 8 s. | `IdleClientFollowsTheReplacementOfAllMachines`. Its first version passed without the fix, because the controller lived long enough to announce the changes. |
+| Simulator: a watch never fired. | A renewal timeout rotated among the cached replicas, all silently dead. | Locate the shard at each renewal. | `WatchFollowsTheReplacementOfAllMachines` |
+| With 2,000 client processes and slow commits, coordinators and the controller each used a core. | Every slow request started a search of all coordinators, five times a second. | Ask the known controller, once a second; search only if it is silent. | None; the fleet run was not repeated for this entry |
+| Against FoundationDB, 28 of 300 seeds had a conflict that it did not have, and 39 an extra `accessed_unreadable`. | Each selector was resolved to the end of the key space, even after the bounds had crossed. | Stop at the other bound. 7 and 21 of 300 remain, in a run without `compare_and_clear` or disabled read-your-writes. | `KeySelectors` checks that no conflict is missed |
+| FoundationDB's binding tester saw a commit fail with `tenant_not_found`. | A failed size estimate failed the commit, as a failed read does. | Estimates no longer count as reads. | The binding tester, outside the repository |

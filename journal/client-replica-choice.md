@@ -1,0 +1,31 @@
+# Which replica a read goes to
+
+## Problem
+
+A message costs about 7 µs, and a row that is not in a storage node's memory costs an engine read. The first suggests sending
+a turn's reads to one replica, in one write. The second suggests sending each key to its own replica, so that the three
+caches hold different keys.
+
+## Options
+
+| | One replica per team and turn (commit e5dd5d0) | One replica per key (chosen) |
+|---|---|---|
+| Engine reads per read, 2 million keys, `--memory 512MiB` | 0.440, 0.415 | 0.313, 0.314 |
+| Storage CPU per commit in those runs | 35.7, 36.6 µs | 25.4, 30.9 µs |
+| Commits/s per server core at 60,000/s, 500,000 keys, all in memory | 32,100, 36,200, 33,000 | 33,600, 34,400, 50,100 |
+| Commits/s per client core in those runs | 61,500, 64,800, 66,500 | 63,000, 62,400, 74,000 |
+
+The runs of `cirruskv bench --workload tenant-mix` alternated, on 32 shared cores at a load average of 35 to 58, so the CPU
+figures are noisy; the 50,100 comes from a run that was starved and therefore batched more. The engine read counts do not
+depend on the load. The second column was measured without any spill; with it, the ratio was 0.297 and 0.293.
+
+I expected three times the writes to show in the CPU figures, and started with the first option for that reason. With one or
+two teams it did not show. It was not measured with many teams, where a client now connects to all three replicas.
+
+A pure hash would put a hot key on one node. A read therefore spills to another replica whose latency times
+(outstanding + 32) is less than half. Without the 32, any burst would move keys and undo the gain.
+
+## Read version batches in flight
+
+One batch instead of two gave 32,700 and 32,800 commits/s per server core, against 32,100 and 36,200: no measurable
+difference. Two stay, because a transaction then rarely waits for another's round trip.
