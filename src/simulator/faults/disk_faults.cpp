@@ -61,6 +61,22 @@ bool restore_old_disk(FaultContext& context, Process& victim) {
   return true;
 }
 
+// Puts back a log's disk from moments ago while all nodes are down, so that the stale replica is
+// of the current generation and no other replica can vouch for its own disk.
+bool roll_back_log_in_outage(FaultContext& context, Process& /*victim*/) {
+  const ProcessList logs = context.find_roles(RoleKind::log);
+  if (logs.empty()) return false;
+  Process& log = *context.random.draw_element(logs);
+  const auto snapshot = std::make_shared<DiskImage>(log.snapshot_disk());
+  context.end_fault_after(context.random.draw_duration(20ms, 500ms), [&context, &log, snapshot] {
+    if (!context.budget.try_lose_data(context.get_zone(log))) return;
+    if (!context.try_interrupt_cluster_power()) return;
+    log.restore_disk(*snapshot);
+    context.world.log("old_disk_restored", log.get_name());
+  });
+  return true;
+}
+
 bool flip_bits(FaultContext& context, Process& victim) {
   if (!context.budget.try_damage(context.get_zone(victim))) return false;
   context.processes_with_disk_faults.insert(victim.get_name());
@@ -96,6 +112,7 @@ constexpr auto kFaults = std::to_array<FaultKind>({
     {"full_disk", FaultLevel::all, fill_disk},
     {"empty_disk", FaultLevel::all, wipe_disk},
     {"old_disk", FaultLevel::all, restore_old_disk},
+    {"old_log_in_outage", FaultLevel::all, roll_back_log_in_outage},
     {"bit_flip", FaultLevel::all, flip_bits},
     {"truncated_file", FaultLevel::all, truncate_file},
 });

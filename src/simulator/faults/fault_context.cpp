@@ -32,6 +32,15 @@ ProcessList FaultContext::get_nodes_and_clients() const {
   return processes;
 }
 
+ProcessList FaultContext::find_roles(RoleKind role) const {
+  ProcessList holders;
+  for (const Address& address : snapshot.find_role_addresses(role)) {
+    Process& holder = cluster.get_process(address);
+    if (!destroyed_zones_.contains(get_zone(holder))) holders.push_back(&holder);
+  }
+  return holders;
+}
+
 Duration FaultContext::draw_duration() {
   constexpr std::array<Duration, 6> kBounds = {10ms, 300ms, 2s, 2s, 6s, 30s};
   return random.draw_duration(1ms, std::min(random.draw_element(kBounds), max_duration_));
@@ -57,6 +66,21 @@ void FaultContext::restart_later(Process& process) {
       process.restart();
     }
   });
+}
+
+void FaultContext::interrupt_power(const ProcessList& processes) {
+  for (Process* process : processes) {
+    process->lose_power();
+    restart_later(*process);
+  }
+}
+
+bool FaultContext::try_interrupt_cluster_power() {
+  FaultBudget::Zones zones;
+  for (const Machine* machine : get_machines()) zones.insert(machine->zone);
+  if (!budget.try_restart(zones)) return false;
+  interrupt_power(get_nodes());
+  return true;
 }
 
 void FaultContext::destroy_machine(const Machine& machine) {

@@ -18,6 +18,7 @@ class FaultContext {
   std::vector<const Machine*> get_machines() const;
   ProcessList get_nodes() const;
   ProcessList get_nodes_and_clients() const;
+  ProcessList find_roles(RoleKind role) const;  // By `snapshot`.
   const std::string& get_zone(const Process& node) const { return cluster.get_machine(node).zone; }
 
   // Spread evenly over the orders of magnitude from a millisecond to the maximum.
@@ -31,6 +32,12 @@ class FaultContext {
   // Restarts `process` later, unless it is running by then or its machine has been destroyed.
   void restart_later(Process& process);
 
+  // Cuts the power of `processes`, and restarts each one later.
+  void interrupt_power(const ProcessList& processes);
+
+  // Does so for every node, and returns true, if the budget allows it.
+  bool try_interrupt_cluster_power();
+
   // Powers `machine` off for good.
   void destroy_machine(const Machine& machine);
 
@@ -39,6 +46,9 @@ class FaultContext {
   Random& random;
   const ProcessList clients;
   FaultBudget budget;
+
+  // Taken before the latest burst of faults, so it may be stale.
+  ClusterSnapshot snapshot;
 
   // The processes that have a reason to terminate themselves.
   std::set<std::string> processes_with_disk_faults;

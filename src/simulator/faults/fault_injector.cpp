@@ -55,7 +55,7 @@ void FaultInjector::run_step() {
   if (random.draw_boolean(fault_count_ == 0 ? 0.7 : 0.1)) wait_for_repair();
   remaining_trigger_count_ = kMaxTriggerCountPerStep;
   context_.world.run_for(random.draw_duration({}, 2 * mix_.mean_interval));
-  snapshot_ = context_.cluster.inspect();
+  context_.snapshot = context_.cluster.inspect();
   do {
     inject_fault(draw_victim(), "timer");
     context_.world.run_for(random.draw_duration({}, 20ms));
@@ -81,14 +81,9 @@ void FaultInjector::stop() {
 
 Process& FaultInjector::draw_victim() {
   Random& random = context_.random;
-  const ProcessList nodes = context_.get_nodes();
-  const std::vector<Address> holders =
-      snapshot_.find_role_addresses(random.draw_element(kTargetedRoles));
-  if (!holders.empty() && random.draw_boolean(0.8)) {
-    Process& holder = context_.cluster.get_process(random.draw_element(holders));
-    if (std::ranges::count(nodes, &holder) > 0) return holder;
-  }
-  return *random.draw_element(nodes);
+  ProcessList candidates = context_.find_roles(random.draw_element(kTargetedRoles));
+  if (candidates.empty() || random.draw_boolean(0.2)) candidates = context_.get_nodes();
+  return *random.draw_element(candidates);
 }
 
 void FaultInjector::handle_event(const TraceEvent& event) {
@@ -123,7 +118,7 @@ void FaultInjector::inject_fault(Process& victim, std::string_view cause) {
 
 bool FaultInjector::inject_permanent_failures() {
   context_.budget.reset();
-  snapshot_ = context_.cluster.inspect();
+  context_.snapshot = context_.cluster.inspect();
   const size_t replica_count = context_.cluster.get_options().configuration.replica_count;
   // Enough zones must remain to place the logs of a new generation.
   const size_t max_count =

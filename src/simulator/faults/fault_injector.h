@@ -52,7 +52,6 @@ class FaultInjector {
 
   FaultContext context_;
   FaultMix mix_;
-  ClusterSnapshot snapshot_;
   bool is_stopped_ = false;
   int remaining_trigger_count_ = 0;
   std::map<std::string, int, std::less<>> event_counts_;

@@ -59,6 +59,21 @@ bool split_cluster(FaultContext& context, Process& victim) {
   return true;
 }
 
+// Hides the sequencer, a read version proxy and a client from the controller, so that they keep
+// using their generation after a recovery has ended it.
+bool depose_generation(FaultContext& context, Process& /*victim*/) {
+  const ProcessList proxies = context.find_roles(RoleKind::read_version_proxy);
+  if (proxies.empty()) return false;
+  ProcessList deposed = context.find_roles(RoleKind::sequencer);
+  deposed.push_back(context.random.draw_element(proxies));
+  deposed.push_back(context.random.draw_element(context.clients));
+  const ProcessList controllers = context.find_roles(RoleKind::controller);
+  const Duration duration = context.random.draw_duration(1s, 4s);
+  block_routes(context, deposed, controllers, duration);
+  block_routes(context, controllers, deposed, duration);
+  return true;
+}
+
 // Isolates nodes one after another; they reconnect in an unrelated order.
 bool roll_partitions(FaultContext& context, Process& /*victim*/) {
   Duration delay{};
@@ -107,6 +122,7 @@ constexpr auto kFaults = std::to_array<FaultKind>({
     {"partial_partition", FaultLevel::transient, partition_partially},
     {"one_way_partition", FaultLevel::transient, partition_one_way},
     {"cluster_split", FaultLevel::transient, split_cluster},
+    {"deposed_generation", FaultLevel::transient, depose_generation},
     {"rolling_partition", FaultLevel::transient, roll_partitions},
     {"connection_reset", FaultLevel::transient, reset_connections},
     {"client_connection_reset", FaultLevel::transient, reset_client_connections},

@@ -25,6 +25,27 @@ bool change_role_count(FaultContext& context, Process& /*victim*/) {
   return true;
 }
 
+Task<> apply_temporary_quota(Database& database, TenantQuota quota, Duration duration) {
+  Result<std::vector<TenantInfo>> tenants = co_await database.list_tenants();
+  if (!tenants.is_ok()) co_return;
+  // The prober must keep its rate, whatever other tenants may use.
+  std::erase_if(*tenants,
+                [](const TenantInfo& tenant) { return tenant.name == kDefaultTenantName; });
+  if (tenants->empty()) co_return;
+  const Bytes name = database.get_runtime().get_random().draw_element(*tenants).name;
+  // Either request fails if a workload has deleted the tenant.
+  static_cast<void>(co_await database.set_tenant_quota(name, quota));
+  co_await sleep_for(duration);
+  static_cast<void>(co_await database.set_tenant_quota(name, {}));
+}
+
+bool throttle_tenant(FaultContext& context, Process& /*victim*/) {
+  const auto rate = static_cast<uint64_t>(context.random.draw_between(2, 30));
+  context.cluster.get_client().spawn(
+      apply_temporary_quota(context.cluster.get_database(), {rate, rate}, context.draw_duration()));
+  return true;
+}
+
 bool add_machine(FaultContext& context, Process& victim) {
   if (context.cluster.get_machines().size() >= kMaxMachineCount) return false;
   context.cluster.add_machine(context.cluster.get_machine(victim).layout);
@@ -43,6 +64,7 @@ bool replace_machine(FaultContext& context, Process& victim) {
 
 constexpr auto kActions = std::to_array<FaultKind>({
     {"reconfiguration", FaultLevel::transient, change_role_count},
+    {"tenant_quota", FaultLevel::transient, throttle_tenant},
     {"machine_addition", FaultLevel::all, add_machine},
     {"machine_replacement", FaultLevel::all, replace_machine},
 });

@@ -8,13 +8,6 @@ void pause_temporarily(FaultContext& context, Process& process) {
   context.end_fault_after(context.draw_duration(), [&process] { process.resume(); });
 }
 
-void interrupt_power(FaultContext& context, const ProcessList& processes) {
-  for (Process* process : processes) {
-    process->lose_power();
-    context.restart_later(*process);
-  }
-}
-
 bool crash_node(FaultContext& context, Process& victim) {
   if (!context.budget.try_restart({context.get_zone(victim)})) return false;
   victim.crash();
@@ -24,16 +17,12 @@ bool crash_node(FaultContext& context, Process& victim) {
 
 bool cut_machine_power(FaultContext& context, Process& victim) {
   if (!context.budget.try_restart({context.get_zone(victim)})) return false;
-  interrupt_power(context, context.cluster.get_machine(victim).nodes);
+  context.interrupt_power(context.cluster.get_machine(victim).nodes);
   return true;
 }
 
 bool cut_cluster_power(FaultContext& context, Process& /*victim*/) {
-  FaultBudget::Zones zones;
-  for (const Machine* machine : context.get_machines()) zones.insert(machine->zone);
-  if (!context.budget.try_restart(zones)) return false;
-  interrupt_power(context, context.get_nodes());
-  return true;
+  return context.try_interrupt_cluster_power();
 }
 
 bool pause_node(FaultContext& context, Process& victim) {

@@ -46,6 +46,7 @@ VersionLimits draw_version_limits(Random& random) {
   limits.read_window = draw_span();
   limits.max_versions_in_flight = draw_span();
   limits.max_commit_expiry = draw_span();
+  if (random.draw_boolean(0.3)) limits.outcome_retention = 10 * kVersionsPerSecond;
   return limits;
 }
 
