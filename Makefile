@@ -8,10 +8,15 @@ SEEDS ?= 1..2000
 REPLAY_SEEDS ?= 1..40
 SANITIZER_SEEDS ?= 1..100
 
+# How long `make test-histories` injects faults into real processes, and the seed that draws them.
+HISTORY_SECONDS ?= 30
+HISTORY_SEED ?= 1
+CIRRUSKV_TEST_PORTS ?= 20000-29999
+
 # How long each fuzzer runs.
 FUZZ_SECONDS ?= 30
 
-.PHONY: build run package fuzz test test-unit test-simulator test-sanitizers test-cluster lint format \
+.PHONY: build run package fuzz test test-unit test-simulator test-sanitizers test-cluster test-histories lint format \
         packages test-packages clean
 .NOTPARALLEL:
 
@@ -25,7 +30,7 @@ run: build
 package: build
 	cpack --config build/CPackConfig.cmake -B build
 
-test: test-unit test-simulator test-cluster
+test: test-unit test-simulator test-cluster test-histories
 
 test-unit: build
 	cmake --build build --parallel $(JOBS) --target unit_tests
@@ -45,6 +50,12 @@ test-sanitizers: packages
 
 test-cluster: build test-packages $(VENV) build/tools/promtool
 	$(VENV)/bin/pytest tests
+
+test-histories: build
+	scripts/build-histories.sh
+	rm -rf build/histories
+	build/bin/histories run -output-directory build/histories -duration $(HISTORY_SECONDS)s \
+	  -seed $(HISTORY_SEED) -ports $(CIRRUSKV_TEST_PORTS)
 
 fuzz: packages
 	test -f build/fuzz/build.ninja || cmake --preset fuzz

@@ -10,14 +10,17 @@ import (
 	"time"
 
 	"cirruskv/histories/client"
+	"cirruskv/histories/cluster"
 )
 
 const usage = `usage: histories COMMAND -output-directory DIRECTORY [OPTIONS]
+  run     Start a cluster on loopback, record its clients during faults, and check the history
   record  Record and check the clients of the cluster in -cluster-file; inject no faults
   check   Check the history that is already in -output-directory`
 
 type options struct {
 	client            client.Options
+	cluster           cluster.Options
 	outputDirectory   string
 	duration          time.Duration
 	recoveryTimeout   time.Duration
@@ -35,11 +38,17 @@ func parseOptions(arguments []string) (options, error) {
 	flags.IntVar(&o.client.ProcessCount, "client-processes", 3, "the number of client processes")
 	flags.IntVar(&o.client.OperationsPerSecond, "rate", 1500, "the limit on operations per second")
 	flags.Int64Var(&o.client.Seed, "seed", 1, "the seed of the operations and faults")
+	flags.StringVar(&o.cluster.Executable, "cirruskv", "build/bin/cirruskv", "run: the server executable")
+	flags.IntVar(&o.cluster.NodeCount, "nodes", 7, "run: the number of nodes")
+	flags.StringVar(&o.cluster.PortRange, "ports", "20000-29999", "run: the loopback ports to choose from, as FIRST-LAST")
 	if err := flags.Parse(arguments); err != nil {
 		return o, err
 	}
 	o.client.TenantPrefix = fmt.Sprintf("histories-%x", time.Now().UnixNano())
+	o.cluster.Directory, o.cluster.Timeout = o.outputDirectory, o.recoveryTimeout
 	switch {
+	case o.cluster.NodeCount < 6:
+		return o, errors.New("-nodes must be at least 6, for two log groups")
 	case flags.NArg() > 0:
 		return o, fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	case o.outputDirectory == "":
@@ -58,7 +67,7 @@ func recordAndCheck(options options, record func(options) error) error {
 	recordError := record(options)
 	checkError := checkDirectory(options)
 	if recordError != nil {
-		return recordError
+		return fmt.Errorf("%w\nThe history may lack the writes in flight, which the check reports as unwritten values", recordError)
 	}
 	return checkError
 }
@@ -75,6 +84,8 @@ func runCommand(arguments []string) error {
 		return err
 	}
 	switch arguments[0] {
+	case "run":
+		return recordAndCheck(options, recordLocalCluster)
 	case "record":
 		return recordAndCheck(options, recordExistingCluster)
 	case "check":

@@ -44,17 +44,25 @@ func startRecording(options options) (*recording, error) {
 	return r, nil
 }
 
-// stopWorkers waits for the operations in flight, which needs an available cluster.
-func (r *recording) stopWorkers() error {
+// killWorkers abandons the operations in flight, which are then missing from the history.
+func (r *recording) killWorkers() {
+	for _, child := range r.processes {
+		_ = child.WaitForExit(0)
+	}
+}
+
+// finishRecording waits for the operations in flight, and then records a read of all data.
+func (r *recording) finishRecording() error {
 	for _, input := range r.inputs {
 		input.Close()
 	}
 	for index, child := range r.processes {
 		if err := child.WaitForExit(r.options.recoveryTimeout); err != nil {
+			r.killWorkers()
 			return fmt.Errorf("client process %d: %w", index, err)
 		}
 	}
-	return nil
+	return r.runTask(finalTask)
 }
 
 func (r *recording) runTask(task string) error {
@@ -138,8 +146,5 @@ func recordExistingCluster(options options) error {
 	}
 	fmt.Printf("Recording for %s in %s\n", options.duration, options.outputDirectory)
 	time.Sleep(options.duration)
-	if err := r.stopWorkers(); err != nil {
-		return err
-	}
-	return r.runTask(finalTask)
+	return r.finishRecording()
 }

@@ -2,9 +2,11 @@
 package process
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"time"
 )
@@ -68,4 +70,25 @@ func (p *Process) WaitForExit(timeout time.Duration) error {
 		<-p.exited
 		return fmt.Errorf("no exit within %s: %w", timeout, p.err)
 	}
+}
+
+// PauseAllThreads sends SIGSTOP and waits until no thread is running or in a system call.
+func (p *Process) PauseAllThreads(timeout time.Duration) error {
+	p.SendSignal(syscall.SIGSTOP)
+	for deadline := time.Now().Add(timeout); p.hasRunningThread(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("process %d has not stopped within %s", p.GetID(), timeout)
+		}
+	}
+	return nil
+}
+
+func (p *Process) hasRunningThread() bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.GetID()))
+	for _, path := range paths {
+		if status, err := os.ReadFile(path); err == nil && !bytes.Contains(status, []byte("State:\tT")) {
+			return true
+		}
+	}
+	return false
 }

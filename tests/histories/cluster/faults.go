@@ -1,0 +1,241 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand"
+	"os"
+	"syscall"
+	"time"
+
+	"cirruskv/histories/history"
+	"cirruskv/histories/process"
+)
+
+// fault's inject returns with every node running and the network whole.
+type fault struct {
+	name   string
+	inject func(*injector) error
+}
+
+// The fault budget: transient faults are unlimited. One node at a time may lose data, along with
+// any transient faults, and only after the cluster has been fully replicated.
+var (
+	transientFaults = []fault{
+		{"kill", (*injector).killNodes},
+		{"kill-all", (*injector).killAllNodes},
+		{"pause", (*injector).pauseProcesses},
+		{"partition", (*injector).partitionNetwork},
+		{"isolate-generation", (*injector).isolateGeneration},
+		{"lose-replies", (*injector).loseReplies},
+	}
+	destructiveFaults = []fault{
+		{"old-disk", (*injector).restoreOldDisk},
+		{"empty-disk", (*injector).wipeDisk},
+	}
+	targetRoles = []string{"log", "log", "storage", "sequencer", "commit_proxy", "resolver", "controller", "coordinator", "read_version_proxy"}
+)
+
+type injector struct {
+	*Cluster
+	random  *rand.Rand
+	clients []*process.Process
+	// maxHoldTime bounds the duration of one fault.
+	maxHoldTime time.Duration
+	counts      map[string]int
+}
+
+// InjectFaults injects faults in rounds that contain each kind once. It completes the first round,
+// and stops after duration. It returns the number of faults of each kind.
+func (c *Cluster) InjectFaults(clients []*process.Process, seed int64, duration time.Duration) (map[string]int, error) {
+	i := &injector{c, rand.New(rand.NewSource(seed)), clients, 3 * time.Second, map[string]int{}}
+	for index, client := range clients {
+		c.network.setProcessID(len(c.nodes)+index, client.GetID())
+	}
+	faults := append(append([]fault(nil), transientFaults...), destructiveFaults...)
+	deadline := time.Now().Add(duration)
+	for round := 0; ; round++ {
+		for _, index := range i.random.Perm(len(faults)) {
+			if round > 0 && time.Now().After(deadline) {
+				return i.counts, nil
+			}
+			i.sleepUpTo(1500 * time.Millisecond)
+			if err := i.injectFault(faults[index]); err != nil {
+				return i.counts, err
+			}
+		}
+		// Every other round outlasts the read window and the timeout that replaces a coordinator.
+		i.maxHoldTime = []time.Duration{14 * time.Second, 3 * time.Second}[round%2]
+	}
+}
+
+func (i *injector) injectFault(f fault) error {
+	i.counts[f.name]++
+	if err := f.inject(i); err != nil {
+		return fmt.Errorf("fault %s: %w", f.name, err)
+	}
+	return i.checkProcesses()
+}
+
+// logEvent prints the clock of the server logs and that of the history.
+func logEvent(format string, arguments ...any) {
+	fmt.Printf("%s %d %s\n", time.Now().UTC().Format("15:04:05.000"), history.GetTime(), fmt.Sprintf(format, arguments...))
+}
+
+func (i *injector) sleepUpTo(limit time.Duration) {
+	time.Sleep(time.Duration(i.random.Float64() * float64(limit)))
+}
+
+// holdFault usually outlasts the 1 s after which the controller treats a silent node as failed.
+func (i *injector) holdFault() {
+	time.Sleep(700 * time.Millisecond)
+	i.sleepUpTo(i.maxHoldTime)
+}
+
+// chooseNodes returns count nodes, with repetitions, each of which runs a randomly chosen role.
+func (i *injector) chooseNodes(count int) []int {
+	current := i.getStatus()
+	chosen := make([]int, count)
+	for index := range chosen {
+		candidates := i.findNodes(current, targetRoles[i.random.Intn(len(targetRoles))])
+		if len(candidates) == 0 {
+			candidates = i.getAllNodes()
+		}
+		chosen[index] = candidates[int(i.random.Float64()*float64(len(candidates)))]
+	}
+	return chosen
+}
+
+// killNodes kills up to three nodes within 100 ms of each other, which interrupts recoveries.
+func (i *injector) killNodes() error {
+	for _, index := range i.chooseNodes(1 + i.random.Intn(3)) {
+		signal := []syscall.Signal{syscall.SIGKILL, syscall.SIGKILL, syscall.SIGKILL, syscall.SIGTERM}[i.random.Intn(4)]
+		logEvent("kill: node %d, signal %d", index, signal)
+		i.stopNodes([]int{index}, signal)
+		i.sleepUpTo(100 * time.Millisecond)
+	}
+	i.holdFault()
+	return i.startStoppedNodes()
+}
+
+func (i *injector) killAllNodes() error {
+	logEvent("kill-all")
+	i.stopNodes(i.getAllNodes(), syscall.SIGKILL)
+	i.sleepUpTo(time.Second)
+	return i.startStoppedNodes()
+}
+
+func (i *injector) pauseProcesses() error {
+	nodes, client := i.chooseNodes(1+i.random.Intn(3)), i.random.Intn(len(i.clients))
+	logEvent("pause: nodes %v, client process %d", nodes, client)
+	paused := []*process.Process{i.clients[client]}
+	for _, index := range nodes {
+		paused = append(paused, i.nodes[index].process)
+	}
+	for _, child := range paused {
+		child.SendSignal(syscall.SIGSTOP)
+		defer child.SendSignal(syscall.SIGCONT)
+	}
+	i.holdFault()
+	return nil
+}
+
+func (i *injector) partitionNetwork() error {
+	i.splitEndpoints("partition", i.chooseNodes(1+i.random.Intn(3)), i.random.Intn(3) == 0)
+	return nil
+}
+
+// isolateGeneration leaves a client with the roles that could serve it a stale read version.
+func (i *injector) isolateGeneration() error {
+	if err := i.WaitUntilHealthy(); err != nil {
+		return err
+	}
+	current := i.getStatus()
+	i.splitEndpoints("isolate-generation",
+		append(i.findNodes(current, "sequencer"), i.findNodes(current, "read_version_proxy")...), false)
+	return nil
+}
+
+// splitEndpoints separates nodes and one client process from all other endpoints. If isOneWay,
+// they still receive.
+func (i *injector) splitEndpoints(name string, nodes []int, isOneWay bool) {
+	client := i.random.Intn(len(i.clients))
+	isSeparated := map[int]bool{len(i.nodes) + client: true}
+	for _, index := range nodes {
+		isSeparated[index] = true
+	}
+	logEvent("%s: nodes %v, client process %d, one-way %t", name, nodes, client, isOneWay)
+	i.network.setFilter(func(source, target int) bool {
+		return isSeparated[source] != isSeparated[target] && (isSeparated[source] || !isOneWay)
+	})
+	defer i.network.setFilter(nil)
+	time.Sleep(time.Second)
+	i.holdFault()
+	if i.random.Intn(2) == 0 {
+		logEvent("%s: reset %d connections", name, i.network.resetBlockedConnections())
+	}
+}
+
+// loseReplies repeatedly delivers the clients' requests and discards the replies.
+func (i *injector) loseReplies() error {
+	if err := i.WaitUntilHealthy(); err != nil {
+		return err
+	}
+	resetCount := 0
+	for repetition := 0; repetition < 4; repetition++ {
+		i.sleepUpTo(400 * time.Millisecond)
+		i.network.setFilter(func(_, target int) bool { return target >= len(i.nodes) })
+		time.Sleep(100 * time.Millisecond)
+		resetCount += i.network.resetBlockedConnections()
+		i.network.setFilter(nil)
+	}
+	logEvent("lose-replies: reset %d connections", resetCount)
+	if resetCount == 0 {
+		return errors.New("the proxies identified no connection of a client, so partitions have no effect")
+	}
+	return nil
+}
+
+// restoreOldDisk restarts a node on a copy of its directory, from this or an earlier generation.
+func (i *injector) restoreOldDisk() error {
+	if err := i.WaitUntilHealthy(); err != nil {
+		return err
+	}
+	index := i.chooseNodes(1)[0]
+	copyPath := i.nodes[index].directory + ".old"
+	logEvent("old-disk: copy node %d", index)
+	if err := i.copyDataDirectory(index, copyPath); err != nil {
+		return err
+	}
+	if i.random.Intn(2) == 0 {
+		if err := i.injectFault(transientFaults[i.random.Intn(len(transientFaults))]); err != nil {
+			return err
+		}
+	}
+	i.holdFault()
+	return i.replaceDisk("old-disk", index, func(directory string) error { return os.Rename(copyPath, directory) })
+}
+
+func (i *injector) wipeDisk() error {
+	return i.replaceDisk("empty-disk", i.chooseNodes(1)[0], func(directory string) error { return os.Mkdir(directory, 0o700) })
+}
+
+// replaceDisk kills one node or all of them, and restarts that node on the result of createDirectory.
+func (i *injector) replaceDisk(name string, index int, createDirectory func(string) error) error {
+	if err := i.WaitUntilHealthy(); err != nil {
+		return err
+	}
+	killed := []int{index}
+	if i.random.Intn(2) == 0 {
+		killed = i.getAllNodes()
+	}
+	logEvent("%s: node %d, kill nodes %v", name, index, killed)
+	i.stopNodes(killed, syscall.SIGKILL)
+	if err := os.RemoveAll(i.nodes[index].directory); err != nil {
+		return err
+	}
+	if err := createDirectory(i.nodes[index].directory); err != nil {
+		return err
+	}
+	return i.startStoppedNodes()
+}
