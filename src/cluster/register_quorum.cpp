@@ -24,7 +24,9 @@ size_t count_members(const VoterSet& voters, const HashSet<NodeId>& nodes) {
 }
 
 Error make_no_quorum_error(const QuorumCounter& quorum) {
-  return make_error(ErrorCode::timed_out, "no majority of the coordinators voted; missing: {}",
+  return make_error(ErrorCode::timed_out,
+                    "no majority of the coordinators voted; missing: {}; if they are lost for "
+                    "good, see `cirruskv force-coordinators`",
                     quorum.describe_failures());
 }
 

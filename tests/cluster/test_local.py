@@ -82,3 +82,17 @@ def test_force_coordinators_recovers_from_a_lost_majority(cluster):
     cluster.run("force-coordinators", *addresses, "--accept-data-loss")
     cluster.wait_until_healthy()
     assert "kept" in list_tenants(cluster)
+
+
+def test_restart_of_all_coordinators_without_a_spare_peer_waits_for_the_operator(small_cluster):
+    """Either survivor could have an old disk, and the other one cannot rule that out."""
+    small_cluster.run("tenant", "create", "kept")
+    small_cluster.stop()
+    shutil.rmtree(small_cluster.directory / "combined-2")
+    arguments = ["--directory", small_cluster.directory, "--timeout", 2]
+    assert "force-coordinators" in get_error_output("local", "start", *arguments)
+
+    addresses = get_coordinator_addresses(small_cluster.cluster_file)
+    small_cluster.run("force-coordinators", *addresses, "--accept-data-loss")
+    small_cluster.wait_until_healthy(timeout_seconds=120)
+    assert "kept" in list_tenants(small_cluster)

@@ -27,6 +27,16 @@ const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
   return best;
 }
 
+// A wiped node returns as a stranger at its old address. The member is then gone for good, and
+// until it is replaced, a restarted coordinator has one peer fewer to adopt from.
+bool has_successor(const NodeInfo& member, const NodeRegistry& registry) {
+  return !registry.is_alive(member.id) &&
+         std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
+           return entry.second.report.node.address == member.address &&
+                  registry.is_alive(entry.second);
+         });
+}
+
 // Each member of a new set adopts the register from its peers, so it takes more than a majority.
 bool can_take_over(const std::vector<NodeInfo>& members, const NodeRegistry& registry) {
   const size_t working_count = std::ranges::count_if(members, [&](const NodeInfo& member) {
@@ -45,7 +55,7 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
   for (NodeInfo member : state.coordinators) {
     member.address = registry.resolve_address(member);
     const bool is_sound =
-        !configuration.is_drained(member.id) &&
+        !configuration.is_drained(member.id) && !has_successor(member, registry) &&
         registry.get_unhealthy_duration(member.id) < options.coordinator_replacement_timeout;
     (is_sound ? members : unsound_members).push_back(std::move(member));
   }

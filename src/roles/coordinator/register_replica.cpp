@@ -5,8 +5,8 @@
 namespace cirrus::coordinator {
 namespace {
 
-// Forgetting a set is safe: the replica adopts again.
-constexpr size_t kMaxAdoptedSetCount = 8;
+// Forgetting a set is safe, but adopting it again needs more running peers than voting does.
+constexpr size_t kMaxAdoptedSetCount = 256;
 
 std::vector<NodeId> get_sorted_ids(const VoterSet& voters) {
   std::vector<NodeId> ids;

@@ -41,6 +41,15 @@ TEST_F(CoordinatorPlanTest, ReplacesADeadMemberAfterTheTimeoutAndADrainedOneAtOn
   EXPECT_EQ(plan_members(), (std::set<NodeId>{3, 4, 5, 6, 7}));
 }
 
+TEST_F(CoordinatorPlanTest, ReplacesAWipedMemberAtOnce) {
+  add_coordinators(3);
+  disconnect_node(1);
+  const NodeId stranger = add_node({}, reports[1].node.zone);
+  reports[stranger].node.address = reports[1].node.address;
+  run_for(100ms);
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, stranger}));
+}
+
 TEST_F(CoordinatorPlanTest, NeverShrinksBelowTheReplicaCount) {
   add_coordinators(4);
   disconnect_node(1);

@@ -42,6 +42,7 @@ class RandomRegisterRun {
     const auto entries = test_.read_entries(test_.add_client(test_.get_addresses(all_indexes)));
     ASSERT_TRUE(entries.is_ok()) << entries.get_error().to_string();
     EXPECT_TRUE(is_prefix(committed_, *entries));
+    check_liveness_after_permanent_failures();
   }
 
   size_t get_committed_count() const { return committed_.size(); }
@@ -49,6 +50,24 @@ class RandomRegisterRun {
  private:
   static bool is_prefix(const std::vector<uint64_t>& prefix, const std::vector<uint64_t>& list) {
     return std::ranges::mismatch(prefix, list).in1 == prefix.end();
+  }
+
+  // No change of the membership may make the register depend on a minority that stays down.
+  void check_liveness_after_permanent_failures() {
+    const auto client = test_.add_client(get_addresses(candidates_));
+    client.process.spawn(append_entries(client.register_client));
+    test_.world.run_for(1s);
+    client.process.pause();
+    test_.world.run_for(1s);
+    // Node 0 is always among them, because it may be a stranger.
+    test_.get_node(0).crash();
+    if (member_count_ == 5) test_.get_node(1 + random_.draw_below(kNodeCount - 1)).crash();
+    client.process.resume();
+    test_.world.run_for(3s);
+    client.process.crash();
+    const auto entries = test_.read_entries(test_.add_client(get_addresses(candidates_)));
+    ASSERT_TRUE(entries.is_ok()) << entries.get_error().to_string();
+    EXPECT_TRUE(is_prefix(committed_, *entries));
   }
 
   Task<> append_entries(RegisterClient& client) {
