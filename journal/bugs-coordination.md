@@ -1,0 +1,27 @@
+# Bugs in the coordinators, the node and the command line
+
+## A change of the coordinators made the register unusable
+
+- **Symptom.** Simulator seed 10523: two of five coordinators failed for good. Recovery worked, but from the next change
+  of the coordinators on, every claim failed with "needs the state of 3 other coordinators to vote, but 2 answered".
+- **Root cause.** The new set had exactly a majority running. Members adopt from `n - majority + 1` peers before they
+  vote in a set, so none could. The joint value had already been stored, and it made every later claim need that set.
+- **Fix.** The new set must accept the current value before the joint value is written.
+- **Regression test.** `Register.ChangeToASetThatCannotVoteLeavesTheRegisterUsable`. The randomized register test had
+  missed it because it healed every fault before it checked liveness; it now ends with permanent failures.
+
+## The environment overrode `--cluster-file` and `--credential`
+
+- **Symptom.** In a manual check, `cirruskv tenant list --credential` succeeded with a revoked, read-only credential.
+- **Root cause.** CLI11 applies `envname()` to subcommands that were not selected. The `tenant` subcommands share one
+  options struct, so a sibling's environment value replaced the explicit one. The command had used the administrator's
+  credential; with two clusters it would have acted on the wrong one.
+- **Fix.** The environment is read once, as the default value.
+- **Regression test.** `test_cluster_file_option_overrides_the_environment`.
+
+## A snapshot with duplicate tenants was accepted
+
+- **Symptom.** `message_fuzzer`: a decoded `Metadata` was encoded to bytes that did not decode.
+- **Root cause.** Two tenants with one name or id left the two tenant indexes with different sizes.
+- **Fix.** Decoding fails on a duplicate.
+- **Regression test.** The round-trip check of `message_fuzzer`.
