@@ -30,12 +30,5 @@ func recordLocalCluster(options options) error {
 	if err := clients.finishRecording(); err != nil {
 		return err
 	}
-	if err := servers.WaitUntilHealthy(); err != nil {
-		return err
-	}
-	output, err := servers.RunCommand("verify")
-	if err == nil {
-		fmt.Printf("%s", output)
-	}
-	return err
+	return servers.VerifyReplicas()
 }

@@ -79,11 +79,11 @@ func StartCluster(options Options) (*Cluster, error) {
 	if err := c.startStoppedNodes(); err != nil {
 		return nil, err
 	}
-	if _, err := c.RunCommand("create", "--replicas=3", "--commit-proxies=2", "--resolvers=2",
+	if _, err := c.runCommand("create", "--replicas=3", "--commit-proxies=2", "--resolvers=2",
 		"--read-version-proxies=2", "--log-groups=2", "--spare-storage-nodes=1"); err != nil {
 		return nil, err
 	}
-	return c, c.WaitUntilHealthy()
+	return c, c.waitUntilHealthy()
 }
 
 func listenOnFreePorts(portRange string, count int) ([]net.Listener, error) {
@@ -115,8 +115,8 @@ func (c *Cluster) Stop() {
 	}
 }
 
-// RunCommand runs a cirruskv subcommand and returns its standard output.
-func (c *Cluster) RunCommand(arguments ...string) ([]byte, error) {
+// runCommand runs a cirruskv subcommand and returns its standard output.
+func (c *Cluster) runCommand(arguments ...string) ([]byte, error) {
 	deadline, cancel := context.WithTimeout(context.Background(), c.options.Timeout)
 	defer cancel()
 	command := exec.CommandContext(deadline, c.options.Executable, append(arguments, "--cluster-file", c.GetClusterFile())...)
@@ -132,13 +132,13 @@ func (c *Cluster) RunCommand(arguments ...string) ([]byte, error) {
 // getStatus returns the zero value if no node answers.
 func (c *Cluster) getStatus() status {
 	var result status
-	output, _ := c.RunCommand("status", "--json")
+	output, _ := c.runCommand("status", "--json")
 	_ = json.Unmarshal(output, &result)
 	return result
 }
 
-// WaitUntilHealthy waits for full replication, in a status that includes every current process.
-func (c *Cluster) WaitUntilHealthy() error {
+// waitUntilHealthy waits for full replication, in a status that includes every current process.
+func (c *Cluster) waitUntilHealthy() error {
 	for deadline := time.Now().Add(c.options.Timeout); ; time.Sleep(200 * time.Millisecond) {
 		if err := c.checkProcesses(); err != nil {
 			return err
@@ -151,6 +151,18 @@ func (c *Cluster) WaitUntilHealthy() error {
 			return fmt.Errorf("the cluster is not fully replicated after %s: %+v", c.options.Timeout, current)
 		}
 	}
+}
+
+// VerifyReplicas waits for full replication and runs `cirruskv verify`.
+func (c *Cluster) VerifyReplicas() error {
+	if err := c.waitUntilHealthy(); err != nil {
+		return err
+	}
+	output, err := c.runCommand("verify")
+	if err == nil {
+		logEvent("verify: %s", strings.TrimSpace(string(output)))
+	}
+	return err
 }
 
 // findNodes returns the indexes of the live nodes that run role, or of all live nodes if it is "".

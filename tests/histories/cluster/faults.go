@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand"
-	"os"
 	"syscall"
 	"time"
 
@@ -29,7 +28,10 @@ var (
 		{"isolate-generation", (*injector).isolateGeneration},
 		{"lose-replies", (*injector).loseReplies},
 	}
-	destructiveFaults = []fault{
+	// These start from a fully replicated cluster.
+	exclusiveFaults = []fault{
+		{"drain", (*injector).drainNodes},
+		{"damaged-disk", (*injector).damageDisk},
 		{"old-disk", (*injector).restoreOldDisk},
 		{"empty-disk", (*injector).wipeDisk},
 	}
@@ -52,7 +54,7 @@ func (c *Cluster) InjectFaults(clients []*process.Process, seed int64, duration 
 	for index, client := range clients {
 		c.network.setProcessID(len(c.nodes)+index, client.GetID())
 	}
-	faults := append(append([]fault(nil), transientFaults...), destructiveFaults...)
+	faults := append(append([]fault(nil), transientFaults...), exclusiveFaults...)
 	deadline := time.Now().Add(duration)
 	for round := 0; ; round++ {
 		for _, index := range i.random.Perm(len(faults)) {
@@ -75,6 +77,10 @@ func (i *injector) injectFault(f fault) error {
 		return fmt.Errorf("fault %s: %w", f.name, err)
 	}
 	return i.checkProcesses()
+}
+
+func (i *injector) injectTransientFault() error {
+	return i.injectFault(transientFaults[i.random.Intn(len(transientFaults))])
 }
 
 // logEvent prints the clock of the server logs and that of the history.
@@ -147,7 +153,7 @@ func (i *injector) partitionNetwork() error {
 
 // isolateGeneration leaves a client with the roles that could serve it a stale read version.
 func (i *injector) isolateGeneration() error {
-	if err := i.WaitUntilHealthy(); err != nil {
+	if err := i.waitUntilHealthy(); err != nil {
 		return err
 	}
 	current := i.getStatus()
@@ -178,7 +184,7 @@ func (i *injector) splitEndpoints(name string, nodes []int, isOneWay bool) {
 
 // loseReplies repeatedly delivers the clients' requests and discards the replies.
 func (i *injector) loseReplies() error {
-	if err := i.WaitUntilHealthy(); err != nil {
+	if err := i.waitUntilHealthy(); err != nil {
 		return err
 	}
 	resetCount := 0
@@ -196,46 +202,25 @@ func (i *injector) loseReplies() error {
 	return nil
 }
 
-// restoreOldDisk restarts a node on a copy of its directory, from this or an earlier generation.
-func (i *injector) restoreOldDisk() error {
-	if err := i.WaitUntilHealthy(); err != nil {
+// drainNodes starts repairs, shard moves and coordinator changes, and interrupts them with a
+// transient fault. Two storage nodes are more than the one spare can replace.
+func (i *injector) drainNodes() error {
+	if err := i.waitUntilHealthy(); err != nil {
 		return err
 	}
-	index := i.chooseNodes(1)[0]
-	copyPath := i.nodes[index].directory + ".old"
-	logEvent("old-disk: copy node %d", index)
-	if err := i.copyDataDirectory(index, copyPath); err != nil {
+	arguments := []string{"drain"}
+	for _, index := range i.random.Perm(len(i.nodes))[:2] {
+		arguments = append(arguments, "--zone", i.nodes[index].name)
+	}
+	logEvent("%v", arguments)
+	// The command fails if the drain has not finished within its timeout, and the drain continues.
+	_, _ = i.runCommand(append(arguments, fmt.Sprintf("--timeout=%.2f", 0.3+i.random.Float64()))...)
+	if err := i.injectTransientFault(); err != nil {
 		return err
 	}
-	if i.random.Intn(2) == 0 {
-		if err := i.injectFault(transientFaults[i.random.Intn(len(transientFaults))]); err != nil {
-			return err
-		}
-	}
-	i.holdFault()
-	return i.replaceDisk("old-disk", index, func(directory string) error { return os.Rename(copyPath, directory) })
-}
-
-func (i *injector) wipeDisk() error {
-	return i.replaceDisk("empty-disk", i.chooseNodes(1)[0], func(directory string) error { return os.Mkdir(directory, 0o700) })
-}
-
-// replaceDisk kills one node or all of them, and restarts that node on the result of createDirectory.
-func (i *injector) replaceDisk(name string, index int, createDirectory func(string) error) error {
-	if err := i.WaitUntilHealthy(); err != nil {
+	if err := i.waitUntilHealthy(); err != nil {
 		return err
 	}
-	killed := []int{index}
-	if i.random.Intn(2) == 0 {
-		killed = i.getAllNodes()
-	}
-	logEvent("%s: node %d, kill nodes %v", name, index, killed)
-	i.stopNodes(killed, syscall.SIGKILL)
-	if err := os.RemoveAll(i.nodes[index].directory); err != nil {
-		return err
-	}
-	if err := createDirectory(i.nodes[index].directory); err != nil {
-		return err
-	}
-	return i.startStoppedNodes()
+	_, err := i.runCommand(append(arguments, "--undo")...)
+	return err
 }

@@ -1,0 +1,91 @@
+package cluster
+
+import (
+	"bytes"
+	"io/fs"
+	"math/rand"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// restoreOldDisk restarts a node on a copy of its directory, from this or an earlier generation.
+func (i *injector) restoreOldDisk() error {
+	if err := i.waitUntilHealthy(); err != nil {
+		return err
+	}
+	index := i.chooseNodes(1)[0]
+	copyPath := i.nodes[index].directory + ".old"
+	logEvent("old-disk: copy node %d", index)
+	if err := i.copyDataDirectory(index, copyPath); err != nil {
+		return err
+	}
+	if i.random.Intn(2) == 0 {
+		if err := i.injectTransientFault(); err != nil {
+			return err
+		}
+	}
+	i.holdFault()
+	return i.replaceDisk("old-disk", index, func(directory string) error {
+		if err := os.RemoveAll(directory); err != nil {
+			return err
+		}
+		return os.Rename(copyPath, directory)
+	})
+}
+
+func (i *injector) wipeDisk() error {
+	return i.replaceDisk("empty-disk", i.chooseNodes(1)[0], os.RemoveAll)
+}
+
+// damageDisk damages about a third of one node's files. It then reads every replica, because damage
+// that the node has not found yet would take the next fault beyond the budget.
+func (i *injector) damageDisk() error {
+	random := rand.New(rand.NewSource(i.random.Int63()))
+	err := i.replaceDisk("damaged-disk", i.chooseNodes(1)[0], func(directory string) error {
+		return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() || random.Intn(3) != 0 {
+				return err
+			}
+			return damageFile(path, random)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return i.VerifyReplicas()
+}
+
+// damageFile flips one bit or truncates, within the part of the file before its trailing zeros.
+func damageFile(path string, random *rand.Rand) error {
+	content, err := os.ReadFile(path)
+	usedSize := len(bytes.TrimRight(content, "\x00"))
+	if err != nil || usedSize == 0 {
+		return err
+	}
+	offset := random.Intn(usedSize)
+	if random.Intn(4) == 0 {
+		logEvent("damaged-disk: truncate %s from %d to %d bytes", path, len(content), offset)
+		return os.Truncate(path, int64(offset))
+	}
+	logEvent("damaged-disk: flip a bit of %s at offset %d", path, offset)
+	content[offset] ^= 1 << random.Intn(8)
+	return os.WriteFile(path, content, 0o600)
+}
+
+// replaceDisk kills one node or all of them, changes that node's directory, and restarts them.
+func (i *injector) replaceDisk(name string, index int, changeDirectory func(string) error) error {
+	if err := i.waitUntilHealthy(); err != nil {
+		return err
+	}
+	killed := []int{index}
+	if i.random.Intn(2) == 0 {
+		killed = i.getAllNodes()
+	}
+	logEvent("%s: node %d, kill nodes %v", name, index, killed)
+	i.stopNodes(killed, syscall.SIGKILL)
+	if err := changeDirectory(i.nodes[index].directory); err != nil {
+		return err
+	}
+	return i.startStoppedNodes()
+}
