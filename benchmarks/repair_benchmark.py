@@ -123,9 +123,8 @@ def run_benchmark(cluster: Cluster) -> None:
     mix = cluster.start_mix(*half_load)
     byte_count, seconds = rebuild_member(cluster)
     print_latency("half load with rebuild", read_report(mix))
-    print(
-        f"rebuilt {byte_count / 1e9:.2f} GB in {seconds:.1f} s: {byte_count / 1e6 / seconds:.0f} MB/s"
-    )
+    megabytes = byte_count / 1e6
+    print(f"rebuilt {megabytes:.0f} MB in {seconds:.1f} s: {megabytes / seconds:.0f} MB/s")
 
 
 def main() -> None:

@@ -9,9 +9,6 @@ constexpr size_t kMaxTransferCount = 2;
 // learn of the receiver, whose own reports then hold the logs.
 constexpr Duration kRetentionHandover = 2s;
 
-// How far the rate limit lets a transfer catch up after a delay.
-constexpr Duration kMaxBurst = 5ms;
-
 }  // namespace
 
 void CheckpointSender::add_handlers(rpc::Service& service) {
@@ -88,20 +85,12 @@ Task<Status> CheckpointSender::send_file(std::string directory, std::string name
     CIRRUS_CO_RETURN_IF_ERROR(data);
     const bool is_last = data->size() < chunk_bytes;
     if (!is_last) next_read = start_read(offset);
-    co_await limit_rate(data->size());
+    co_await pacer_.wait_for_bytes(data->size());
     const bool is_open = co_await writer.wait_until_writable();
     if (!is_open) co_return make_error(ErrorCode::operation_cancelled, "the receiver has stopped");
     writer.write({name, *std::move(data)});
     if (is_last) co_return Status();
   }
-}
-
-Task<> CheckpointSender::limit_rate(size_t byte_count) {
-  const Instant now = state_.get_runtime().get_time();
-  next_send_time_ = std::max(next_send_time_, now - kMaxBurst) +
-                    from_seconds(static_cast<double>(byte_count) /
-                                 static_cast<double>(state_.options.checkpoint_bytes_per_second));
-  if (next_send_time_ > now) co_await sleep_for(next_send_time_ - now);
 }
 
 }  // namespace cirrus::storage

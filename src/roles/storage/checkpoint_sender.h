@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "roles/storage/byte_pacer.h"
 #include "roles/storage/replica_state.h"
 #include "roles/storage/transfer_messages.h"
 #include "rpc/service.h"
@@ -26,12 +27,11 @@ class CheckpointSender {
   Task<> handle_copy_checkpoint(CopyCheckpointRequest request, Writer writer);
   Task<Status> send_checkpoint(std::string directory, Writer& writer);
   Task<Status> send_file(std::string directory, std::string name, Writer& writer);
-  Task<> limit_rate(size_t byte_count);
 
   ReplicaState& state_;
   std::multiset<Version> retained_versions_;
   size_t transfer_count_ = 0;
-  Instant next_send_time_;
+  BytePacer pacer_{state_.get_runtime(), state_.options.checkpoint_bytes_per_second};
 };
 
 }  // namespace cirrus::storage

@@ -1,12 +1,16 @@
 #include "roles/storage/disk_format.h"
 
+#include <algorithm>
+#include <array>
+
 #include "roles/storage/memory_budget.h"
 #include "runtime/checked_file.h"
 
 namespace cirrus::storage {
 namespace {
 
-constexpr const char* kManifestName = "manifest";
+// The manifest is stored twice, so that damage to one small file cannot cost the whole copy.
+constexpr std::array<std::string_view, 2> kManifestNames{"manifest", "manifest.copy"};
 
 std::string get_path(std::string_view name) {
   return fmt::format("{}/{}", kStorageDirectory, name);
@@ -43,28 +47,37 @@ std::string get_checkpoint_directory(uint64_t checkpoint_id) {
 }
 
 Result<Manifest> read_manifest(FileSystem& file_system) {
-  const Result<Bytes> payload = read_checked_file(file_system, get_path(kManifestName));
+  Result<Bytes> payload = read_checked_file(file_system, get_path(kManifestNames[0]));
+  if (payload.has_error(ErrorCode::data_corrupt) || payload.has_error(ErrorCode::file_not_found)) {
+    Result<Bytes> copy = read_checked_file(file_system, get_path(kManifestNames[1]));
+    if (!copy.has_error(ErrorCode::file_not_found)) payload = std::move(copy);
+  }
   CIRRUS_RETURN_IF_ERROR(payload);
   return decode_stored<Manifest>(*payload, "manifest");
 }
 
 Status write_manifest(FileSystem& file_system, const Manifest& manifest) {
   CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
-  return write_checked_file(file_system, get_path(kManifestName), serialize(manifest));
+  for (const std::string_view name : kManifestNames) {
+    CIRRUS_RETURN_IF_ERROR(write_checked_file(file_system, get_path(name), serialize(manifest)));
+  }
+  return {};
 }
 
 Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest>& manifest) {
   CIRRUS_RETURN_IF_ERROR(file_system.create_directory(kStorageDirectory));
   CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(""));
-  if (!manifest) CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(get_path(kManifestName)));
+  for (const std::string_view name : kManifestNames) {
+    if (!manifest) CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(get_path(name)));
+  }
   // A previous process may have replaced the manifest without syncing the directory.
   CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
   const Result<std::vector<std::string>> names = file_system.list_directory(kStorageDirectory);
   CIRRUS_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
     const std::string path = get_path(name);
-    const bool is_used =
-        manifest && (name == kManifestName || path == get_engine_directory(manifest->engine_id));
+    const bool is_used = manifest && (std::ranges::count(kManifestNames, name) > 0 ||
+                                      path == get_engine_directory(manifest->engine_id));
     if (!is_used) CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(path));
   }
   return {};

@@ -43,6 +43,10 @@ class Engine {
   // follow, with strictly increasing keys, and take precedence. Else fails with invalid_argument.
   virtual Status write(MutationSpan batch) = 0;
 
+  // Paces write(), so that it leaves the disk to the logs. It never blocks, and
+  // an engine may ignore it. Until the first call there is no limit.
+  virtual void set_write_rate(uint64_t /*bytes_per_second*/) {}
+
   // Creates the flat `directory`, whose parent exists. Its files, copied anywhere, open as an
   // engine.
   virtual Status create_checkpoint(const std::string& directory) = 0;

@@ -17,9 +17,9 @@ Persister::Persister(ReplicaState& state) : state_(state) { schedule_batch(); }
 // The jitter keeps the members of a team from writing at the same time.
 void Persister::schedule_batch() {
   Runtime& runtime = state_.get_runtime();
-  const Duration interval = state_.options.persist_interval;
-  next_batch_time_ =
-      runtime.get_time() + runtime.get_random().draw_duration(interval * 3 / 4, interval);
+  batch_size_fraction_ = 1 - runtime.get_random().draw_fraction() / 2;
+  next_batch_time_ = runtime.get_time() + from_seconds(to_seconds(state_.options.persist_interval) *
+                                                       batch_size_fraction_);
 }
 
 Task<> Persister::persist_batches() {
@@ -67,9 +67,11 @@ bool Persister::is_batch_due() const {
   const RowTable& rows = state_.rows;
 
   if (rows.get_oldest_version() == state_.durable.get()) return false;
+  const auto batch_bytes = static_cast<uint64_t>(
+      static_cast<double>(state_.budget.get_batch_bytes()) * batch_size_fraction_);
   const bool have_writes_paused = rows.get_dirty_bytes() > 0 && rows.get_window_bytes() == 0;
   return have_writes_paused || state_.get_runtime().get_time() >= next_batch_time_ ||
-         rows.get_dirty_bytes() >= state_.budget.get_batch_bytes() ||
+         rows.get_dirty_bytes() >= batch_bytes ||
          rows.get_unpersisted_bytes() > state_.budget.get_max_unpersisted_bytes() ||
          rows.get_replay_bytes() >= state_.options.max_replay_bytes || is_durability_awaited();
 }
@@ -134,10 +136,20 @@ Task<EngineBatch> Persister::collect_batch(Version version) {
   co_return batch;
 }
 
+// Writes are slow while memory has room, and ever faster as unpersisted changes fill it.
+uint64_t Persister::choose_write_rate() const {
+  const double load = static_cast<double>(state_.rows.get_unpersisted_bytes()) /
+                      static_cast<double>(state_.budget.get_max_unpersisted_bytes());
+  const double headroom = std::clamp(2 * (1 - load), 0.1, 1.0);
+  const auto rate = static_cast<double>(state_.options.min_write_bytes_per_second);
+  return static_cast<uint64_t>(rate / (headroom * headroom));
+}
+
 Task<> Persister::adapt_budget() {
   while (true) {
     co_await sleep_for(kBudgetInterval);
     state_.budget.adapt_to_resident_bytes(state_.get_runtime().get_usage().resident_bytes);
+    state_.engine->set_write_rate(choose_write_rate());
     state_.notify_if_over_budget();
   }
 }
@@ -156,7 +168,7 @@ Task<> Persister::evict_rows() {
       fruitless_row_count = removed_count > 0 ? 0 : fruitless_row_count + 4 * slice_row_count;
       co_await wait_for_phase(TurnPhase::next_turn);
     }
-    if (rows.get_memory_bytes() > max_bytes) co_await sleep_for(10ms);
+    if (rows.get_memory_bytes() > max_bytes) co_await sleep_for(50ms);
   }
 }
 

@@ -24,10 +24,13 @@ class Persister {
   Task<EngineBatch> collect_batch(Version version);
   Task<> remove_deleted_rows();
   void schedule_batch();
+  uint64_t choose_write_rate() const;
 
   ReplicaState& state_;
   Instant next_expiry_time_;
   Instant next_batch_time_;
+  // The next batch begins at this share of the batch size.
+  double batch_size_fraction_ = 1;
 };
 
 }  // namespace cirrus::storage

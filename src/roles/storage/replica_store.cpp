@@ -10,8 +10,11 @@ Task<Status> ReplicaStore::initialize() {
   const auto job = run_job(read_manifest);
   const Result<Manifest>& manifest = co_await job;
   if (manifest.is_ok()) {
-    manifest_ = *manifest;
-  } else if (manifest.has_error(ErrorCode::data_corrupt)) {
+    // Rewriting it repairs a damaged or outdated second file.
+    co_await switch_to(*manifest);
+    co_return Status();
+  }
+  if (manifest.has_error(ErrorCode::data_corrupt)) {
     CIRRUS_PROBE("the storage manifest is damaged");
     context_.runtime.log(Severity::warning, "storage_damaged", "{}",
                          manifest.get_error().to_string());

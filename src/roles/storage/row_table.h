@@ -146,6 +146,7 @@ class RowTable {
 
   ScanResult scan_forward(BytesView begin, BytesView end, Version version, RowVisitor visit);
   ScanResult scan_reverse(BytesView begin, BytesView end, Version version, RowVisitor visit);
+  RowPrefetcher gather_rows(Iterator position) const;
   void prefetch_forward(Iterator position, BytesView end) const;
   void prefetch_reverse(Iterator position, BytesView begin) const;
   Iterator skip_deleted_rows(Iterator position, BytesView end, Version version);

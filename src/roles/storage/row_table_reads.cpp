@@ -114,11 +114,16 @@ ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version versio
   return {};
 }
 
-void RowTable::prefetch_forward(Iterator position, BytesView end) const {
+RowPrefetcher RowTable::gather_rows(Iterator position) const {
   RowPrefetcher prefetcher;
   for (; !prefetcher.is_full() && position != index_.end(); ++position) {
     prefetcher.add_row(&*position);
   }
+  return prefetcher;
+}
+
+void RowTable::prefetch_forward(Iterator position, BytesView end) const {
+  RowPrefetcher prefetcher = gather_rows(position);
   prefetcher.discard_last_while([&](BytesView key) { return key >= end; });
   prefetcher.prefetch_values();
 }

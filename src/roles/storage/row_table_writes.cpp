@@ -65,6 +65,7 @@ std::optional<Bytes> RowTable::clear_range(BytesView begin, BytesView end, Versi
   bool has_unknown_keys = false;
   Iterator position = index_.find_at_or_after(begin);
   for (size_t count = 0; &*position != end_row && count < max_row_count; ++count, ++position) {
+    if (count % RowPrefetcher::kCapacity == 0) gather_rows(position).prefetch_revisions();
     Row& row = *position;
     if (!row.is_known_absent()) live_rows.push_back(&row);
     has_unknown_keys |= row.gap_empty_since == kNever;

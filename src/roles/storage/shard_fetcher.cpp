@@ -15,7 +15,7 @@ Task<> ShardFetcher::fetch_incomplete_ranges() {
   while (true) {
     while (!state_.shards.get_latest().has_incomplete_range())
       co_await state_.shards_changed.wait();
-    co_await wait_for_page_budget();
+    co_await wait_for_memory();
     const std::optional<KeyRange> range = choose_range();
     if (!range.has_value() || !state_.is_following_stream || state_.is_lagging) {
       co_await state_.committed.wait_until_at_least(state_.committed.get() + 1, kRetryDelay);
@@ -46,18 +46,10 @@ std::optional<KeyRange> ShardFetcher::choose_range() const {
   return ranges[failure_count_ / kAttemptsPerRange % ranges.size()];
 }
 
-// Fetched pages must not crowd other changes out of the read window.
-Task<> ShardFetcher::wait_for_page_budget() {
-  while (!unexpired_pages_.empty()) {
-    if (unexpired_pages_.front().version <= state_.rows.get_oldest_version()) {
-      unexpired_bytes_ -= unexpired_pages_.front().byte_count;
-      unexpired_pages_.pop_front();
-    } else if (unexpired_bytes_ < state_.options.max_fetched_bytes) {
-      break;
-    } else {
-      co_await state_.memory_freed.wait();
-    }
-  }
+// Only committed pages can leave a full window, and a paused stream commits none.
+Task<> ShardFetcher::wait_for_memory() {
+  if (state_.rows.get_window_bytes() <= state_.budget.get_max_window_bytes()) co_return;
+  co_await state_.committed.wait_until_at_least(last_page_version_);
 }
 
 // Also clips `range` to the shard that it begins in. The owner may be the node's own team.
@@ -94,14 +86,14 @@ Task<Status> ShardFetcher::fetch_page(KeyRange range) {
                          fetch_version);
   }
   state_.counters.fetched_bytes += page.rows.get_byte_size();
-  unexpired_pages_.push_back({*version, page.rows.get_byte_size()});
-  unexpired_bytes_ += page.rows.get_byte_size();
+  last_page_version_ = *version;
   const bool is_last_page = page.range.end == range.end;
   if (is_last_page) state_.request_durability(*version);
   state_.get_runtime().log(is_last_page ? Severity::info : Severity::debug,
                            is_last_page ? "storage_range_fetched" : "storage_page_fetched",
                            "{} as of version {}, readable from version {}", page.range.to_string(),
                            fetch_version, *version);
+  co_await pacer_.wait_for_bytes(page.rows.get_byte_size());
   co_return Status();
 }
 

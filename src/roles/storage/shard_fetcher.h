@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "roles/storage/byte_pacer.h"
 #include "roles/storage/stream_applier.h"
 
 namespace cirrus::storage {
@@ -15,13 +14,8 @@ class ShardFetcher {
   Task<> fetch_incomplete_ranges();
 
  private:
-  struct InstalledPage {
-    Version version = 0;
-    size_t byte_count = 0;
-  };
-
   std::optional<KeyRange> choose_range() const;
-  Task<> wait_for_page_budget();
+  Task<> wait_for_memory();
   Task<Status> fetch_page(KeyRange range);
   Result<NodeInfo> choose_source(KeyRange& range) const;
 
@@ -29,8 +23,8 @@ class ShardFetcher {
   StreamApplier& applier_;
   // Rotates over the sources and the ranges after each failure.
   size_t failure_count_ = 0;
-  std::deque<InstalledPage> unexpired_pages_;
-  size_t unexpired_bytes_ = 0;
+  Version last_page_version_ = 0;
+  BytePacer pacer_{state_.get_runtime(), state_.options.fetch_bytes_per_second};
 };
 
 }  // namespace cirrus::storage

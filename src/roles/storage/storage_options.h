@@ -15,6 +15,10 @@ struct StorageOptions {
   Duration persist_interval = 30s;
   size_t max_replay_bytes = 2 * kGibibyte;
 
+  // The engine writes batches at this rate while memory has room, and up to 100 times faster
+  // otherwise.
+  size_t min_write_bytes_per_second = 64 * kMebibyte;
+
   // Background work yields to the event loop after this many rows; a row counts once more for each
   // KiB.
   size_t slice_row_count = 512;
@@ -38,10 +42,10 @@ struct StorageOptions {
   // One operation in this many is sampled to estimate the traffic of shards.
   uint32_t traffic_sample_interval = 64;
 
-  // A shard move copies pages of this size, and pauses while max_fetched_bytes are in the read
-  // window.
-  size_t fetch_page_bytes = 256 * kKibibyte;
-  size_t max_fetched_bytes = 128 * kMebibyte;
+  // Shard moves copy pages of this size, at this rate for each destination. A page stays in the
+  // read window for its whole length.
+  size_t fetch_page_bytes = 128 * kKibibyte;
+  size_t fetch_bytes_per_second = 24 * kMebibyte;
 
   // A new member of a team older than this copies a checkpoint instead of replaying the stream.
   Version max_replay_versions = 10 * kVersionsPerSecond;

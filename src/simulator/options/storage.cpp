@@ -23,7 +23,7 @@ void randomize_options(Random& random, StorageOptions& options) {
   randomize_size(random, options.max_cached_load_row_count, 0, 5);
   randomize_size(random, options.traffic_sample_interval, 0, 4);
   randomize_size(random, options.fetch_page_bytes, 8, 14);
-  randomize_size(random, options.max_fetched_bytes, 17, 22);
+  randomize_size(random, options.fetch_bytes_per_second, 17, 24);
   randomize_size(random, options.checkpoint_chunk_bytes, 9, 16);
   randomize_size(random, options.checkpoint_bytes_per_second, 20, 26);
   if (random.draw_boolean(0.75)) options.persist_interval = random.draw_duration(50ms, 3s);

@@ -81,6 +81,19 @@ TEST_P(StorageRepair, DamagedCopyIsNeverServedAndIsRebuilt) {
   EXPECT_EQ(get_metric(0, "rebuilds_total"), 1);
 }
 
+TEST_P(StorageRepair, LastCopySurvivesDamageToEitherManifestFile) {
+  trim_logs();
+  nodes_[1].process->crash();
+  for (const char* path : {"storage/manifest", "storage/manifest.copy", "storage/manifest"}) {
+    nodes_[0].process->crash();
+    simulator::SimulatedFileSystem file_system(nodes_[0].process->get_device());
+    ASSERT_TRUE((*file_system.open_file(path, OpenMode::existing))->write(20, "damage").is_ok());
+    restart_node(0);
+    world_.run_for(1s);
+    EXPECT_EQ(scan(0), "a=0");
+  }
+}
+
 TEST_P(StorageRepair, InterruptedCopyStartsAgain) {
   trim_logs();
   assign_members(kTeam, {0, 1, 4});

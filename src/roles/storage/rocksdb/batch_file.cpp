@@ -46,7 +46,8 @@ Result<size_t> count_adjacent_keys(rocksdb::DB& database, std::span<const BytesV
 class BatchFileWriter {
  public:
   BatchFileWriter(rocksdb::DB& database, const rocksdb::Options& options)
-      : database_(database), table_(rocksdb::EnvOptions(options), options, nullptr, false) {}
+      : database_(database),
+        table_(rocksdb::EnvOptions(options), options, nullptr, false, rocksdb::Env::IO_HIGH) {}
 
   Result<BatchFile> write(MutationSpan batch, const std::string& path) && {
     CIRRUS_RETURN_IF_ERROR(to_status(table_.Open(path)));

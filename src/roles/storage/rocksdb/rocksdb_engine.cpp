@@ -1,6 +1,7 @@
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 
 #include <rocksdb/db.h>
+#include <rocksdb/rate_limiter.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <atomic>
@@ -32,7 +33,8 @@ constexpr uint64_t kReadCountPerScan = 4;
 class RocksDbEngine final : public Engine {
  public:
   RocksDbEngine(std::shared_ptr<rocksdb::Env> environment, std::unique_ptr<rocksdb::DB> database,
-                rocksdb::ReadOptions memory_read_options, std::string root_path,
+                rocksdb::ReadOptions memory_read_options,
+                std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, std::string root_path,
                 const EngineOptions& options)
       : environment_(std::move(environment)),
         database_(std::move(database)),
@@ -42,6 +44,7 @@ class RocksDbEngine final : public Engine {
         compactions_(*database_, get_batch_bytes(options)),
         compression_ratio_(compute_compression_ratio(*database_)) {
     memory_read_options_.max_skippable_internal_keys = kMaxSkippedEntryCount;
+    batch_file_options_.rate_limiter = std::move(batch_rate_limiter);
   }
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
@@ -73,6 +76,11 @@ class RocksDbEngine final : public Engine {
     CIRRUS_RETURN_IF_ERROR(to_status(database_->IngestExternalFile({path}, ingestion)));
     compression_ratio_ = compute_compression_ratio(*database_);
     return compactions_.reclaim_cleared_ranges(file->cleared_ranges);
+  }
+
+  void set_write_rate(uint64_t bytes_per_second) override {
+    if (batch_file_options_.rate_limiter == nullptr) return;
+    batch_file_options_.rate_limiter->SetBytesPerSecond(static_cast<int64_t>(bytes_per_second));
   }
 
   Status create_checkpoint(const std::string& directory) override {
@@ -125,9 +133,10 @@ class RocksDbEngine final : public Engine {
   std::atomic<double> compression_ratio_;
 };
 
-Result<std::shared_ptr<Engine>> open_engine(std::shared_ptr<rocksdb::Env> environment,
-                                            const rocksdb::ReadOptions& memory_read_options,
-                                            FileSystem& file_system, const EngineOptions& options) {
+Result<std::shared_ptr<Engine>> open_engine(
+    std::shared_ptr<rocksdb::Env> environment, const rocksdb::ReadOptions& memory_read_options,
+    std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, FileSystem& file_system,
+    const EngineOptions& options) {
   const std::string path = file_system.get_root_path() + "/" + options.directory;
   if (options.create_if_missing) {
     CIRRUS_RETURN_IF_ERROR(file_system.create_directory(options.directory));
@@ -140,9 +149,9 @@ Result<std::shared_ptr<Engine>> open_engine(std::shared_ptr<rocksdb::Env> enviro
   rocksdb::DB* database = nullptr;
   CIRRUS_RETURN_IF_ERROR(
       to_status(rocksdb::DB::Open(make_database_options(*environment, options), path, &database)));
-  return std::make_shared<RocksDbEngine>(std::move(environment),
-                                         std::unique_ptr<rocksdb::DB>(database),
-                                         memory_read_options, file_system.get_root_path(), options);
+  return std::make_shared<RocksDbEngine>(
+      std::move(environment), std::unique_ptr<rocksdb::DB>(database), memory_read_options,
+      std::move(batch_rate_limiter), file_system.get_root_path(), options);
 }
 
 }  // namespace
@@ -152,8 +161,12 @@ Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
                                                     const EngineOptions& options) {
   rocksdb::ReadOptions page_cache_reads;
   page_cache_reads.io_timeout = std::chrono::microseconds(1);
+  constexpr int64_t kUnlimitedBytesPerSecond = 64 * kGibibyte;
+  constexpr int64_t kRefillMicroseconds = 4000;
+  std::shared_ptr<rocksdb::RateLimiter> rate_limiter(
+      rocksdb::NewGenericRateLimiter(kUnlimitedBytesPerSecond, kRefillMicroseconds));
   return rocksdb_engine::open_engine(rocksdb_engine::make_posix_environment(), page_cache_reads,
-                                     file_system, options);
+                                     std::move(rate_limiter), file_system, options);
 }
 
 Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::Env> environment,
@@ -161,8 +174,8 @@ Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::
                                                        const EngineOptions& options) {
   rocksdb::ReadOptions block_cache_reads;
   block_cache_reads.read_tier = rocksdb::kBlockCacheTier;
-  return rocksdb_engine::open_engine(std::move(environment), block_cache_reads, file_system,
-                                     options);
+  return rocksdb_engine::open_engine(std::move(environment), block_cache_reads, nullptr,
+                                     file_system, options);
 }
 
 }  // namespace cirrus

@@ -13,7 +13,7 @@ Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
                                                     const EngineOptions& options);
 
 // Takes files, time and background threads from `environment`. Its memory_only reads use the block
-// cache alone, not the page cache.
+// cache alone, not the page cache, and it ignores set_write_rate().
 Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::Env> environment,
                                                        FileSystem& file_system,
                                                        const EngineOptions& options);
