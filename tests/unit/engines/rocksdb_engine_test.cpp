@@ -1,6 +1,8 @@
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 
 #include <fcntl.h>
+#include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
 
 #include "roles/storage/rocksdb/compaction_policy.h"
 #include "runtime/real/posix_file_system.h"
@@ -156,6 +158,50 @@ TEST(RocksDbOnDisk, LeftoverBatchFileIsNotOverwritten) {
   batch.push_back({MutationType::set, "second", "value"});
   ASSERT_TRUE(write_list(*engine, batch).is_ok());
   EXPECT_EQ(*read_all_rows(*engine), (Rows{{"first", "value"}, {"second", "value"}}));
+}
+
+// While `is_full`, it has room for a batch file, but not for the output of a compaction.
+class NearlyFullFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  NearlyFullFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  const char* Name() const override { return "NearlyFullFileSystem"; }
+
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* result,
+                                    rocksdb::IODebugContext* debug_context) override {
+    if (is_full && path.ends_with(".sst")) return rocksdb::IOStatus::NoSpace(path);
+    return target()->NewWritableFile(path, options, result, debug_context);
+  }
+
+  rocksdb::IOStatus GetFreeSpace(const std::string& /*path*/, const rocksdb::IOOptions& /*options*/,
+                                 uint64_t* free_bytes,
+                                 rocksdb::IODebugContext* /*debug_context*/) override {
+    *free_bytes = is_full ? 0 : kGibibyte;
+    return {};
+  }
+
+  std::atomic<bool> is_full = false;
+};
+
+TEST(RocksDbOnDisk, CompactionThatLacksSpaceIsNotReportedAsDamage) {
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system(directory.get_path());
+  const auto disk = std::make_shared<NearlyFullFileSystem>();
+  const auto engine = *open_rocksdb_engine_in(rocksdb::NewCompositeEnv(disk), file_system,
+                                              {"engine", true, kMebibyte, kMebibyte});
+  disk->is_full = true;
+  size_t failure_count = 0;
+  for (uint64_t number = 0; number < 20; ++number) {
+    MutationList batch;
+    batch.push_back({MutationType::set, "marker", make_key(number)});
+    const Status status = write_list(*engine, batch);
+    if (status.is_ok()) continue;
+    ASSERT_EQ(status.get_error().code, ErrorCode::disk_full) << status.get_error().to_string();
+    ++failure_count;
+  }
+  EXPECT_EQ(failure_count, 1);
+  EXPECT_EQ(*read_all_rows(*engine), (Rows{{"marker", make_key(19)}}));
 }
 
 }  // namespace

@@ -46,17 +46,20 @@ TreeShape CompactionControl::read_shape() const {
   return shape;
 }
 
-bool CompactionControl::has_background_error() const {
+uint64_t CompactionControl::read_background_error_count() const {
   uint64_t error_count = 0;
   database_.GetIntProperty(rocksdb::DB::Properties::kBackgroundErrors, &error_count);
-  return error_count > 0;
+  return error_count;
 }
 
-// After a failed compaction, the ingestion that follows reports the error.
+// A failed compaction ends the wait, and the ingestion that follows reports the error. The
+// exception is ENOSPC: RocksDB then accepts the ingestion and resumes compactions by itself, but
+// never resets its error count.
 Status CompactionControl::prepare_batch(uint64_t read_count) {
   TreeShape shape = read_shape();
   for (; shape.level0_files.size() >= kMaxLevel0FileCount; shape = read_shape()) {
-    if (has_background_error()) return {};
+    observed_error_count_ = read_background_error_count();
+    if (observed_error_count_ > tolerated_error_count_) return {};
     CIRRUS_PROBE("engine write waits for compaction");
     database_.GetEnv()->SleepForMicroseconds(kCompactionPollMicroseconds);
   }
@@ -81,13 +84,17 @@ Status CompactionControl::compact_files(const std::vector<std::string>& names, i
   options.compression = rocksdb::kDisableCompressionOption;  // As configured for the level.
   if (output_level > 0) options.output_file_size_limit = 2 * batch_bytes_;
   const rocksdb::Status status = database_.CompactFiles(options, names, output_level);
-  // A background compaction may have taken the files meanwhile.
-  return status.IsAborted() || status.IsInvalidArgument() ? Status() : to_status(status);
+  // A background compaction may have taken the files meanwhile. After ENOSPC, RocksDB also refuses
+  // a compaction that exceeds the free space.
+  const bool is_refused =
+      status.IsAborted() || status.IsInvalidArgument() || status.IsCompactionTooLarge();
+  return is_refused ? Status() : to_status(status);
 }
 
 // RocksDB 7.8 ignores the bytes that a range tombstone covers when it schedules compactions. Its
 // SuggestCompactRange() picks files by a memory address, so a simulation would not replay.
 Status CompactionControl::reclaim_cleared_ranges(const std::vector<KeyRange>& cleared_ranges) {
+  tolerated_error_count_ = observed_error_count_;
   CIRRUS_RETURN_IF_ERROR(continue_reclamations());
   std::vector<Reclamation> candidates;
   uint64_t cleared_bytes = 0;

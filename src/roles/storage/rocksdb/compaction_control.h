@@ -30,7 +30,7 @@ class CompactionControl {
   };
 
   TreeShape read_shape() const;
-  bool has_background_error() const;
+  uint64_t read_background_error_count() const;
   Status set_options(int level0_trigger, bool is_compressing);
   Status compact_files(const std::vector<std::string>& names, int output_level);
   Status continue_reclamations();
@@ -41,6 +41,9 @@ class CompactionControl {
   rocksdb::Options options_;  // As the database was opened.
   int level0_trigger_ = kMaxLevel0Trigger;
   bool is_compressing_ = false;
+  // RocksDB's count of failed compactions: as last read, and as of the last successful ingestion.
+  uint64_t observed_error_count_ = 0;
+  uint64_t tolerated_error_count_ = 0;
   std::vector<Reclamation> reclamations_;
 };
 
