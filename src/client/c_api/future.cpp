@@ -82,10 +82,20 @@ void FDB_future::cancel() {
   });
 }
 
+fdb_error_t FDB_future::acquire_value() {
+  if (const fdb_error_t error = get_error(); error != 0) return error;
+  for (int64_t count = value_use_count_; count != kReleased;) {
+    if (value_use_count_.compare_exchange_weak(count, count + 1)) return 0;
+  }
+  return to_number(ErrorCode::future_released);
+}
+
 void FDB_future::release_memory() {
   if (get_error() != 0) return;
-  value_ = std::monostate();
-  error_ = to_number(ErrorCode::future_released);
+  int64_t count = value_use_count_;
+  while (!value_use_count_.compare_exchange_weak(count, count > 1 ? count - 1 : kReleased)) {
+  }
+  if (count == 0 || count == 1) value_ = std::monostate();
 }
 
 void FDB_future::release_reference() {
@@ -93,7 +103,8 @@ void FDB_future::release_reference() {
 }
 
 fdb_error_t FDB_future::get_error() const {
-  return is_ready() ? error_ : to_number(ErrorCode::future_not_set);
+  if (!is_ready()) return to_number(ErrorCode::future_not_set);
+  return value_use_count_ == kReleased ? to_number(ErrorCode::future_released) : error_;
 }
 
 void fdb_future_cancel(FDBFuture* future) { future->cancel(); }

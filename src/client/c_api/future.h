@@ -71,7 +71,7 @@ struct FDB_future {  // NOLINT(readability-identifier-naming)
   // Passes the value to `read` if the future has succeeded with that type.
   template <typename Value>
   fdb_error_t read_value(const auto& read) {
-    if (const fdb_error_t error = get_error(); error != 0) return error;
+    if (const fdb_error_t error = acquire_value(); error != 0) return error;
     Value* value = std::get_if<Value>(&value_);
     if (value == nullptr)
       return cirrus::c_api::to_number(cirrus::ErrorCode::client_invalid_operation);
@@ -83,9 +83,15 @@ struct FDB_future {  // NOLINT(readability-identifier-naming)
   static constexpr int kReady = 1;
   static constexpr int kHasCallback = 2;
   static constexpr int kHasWaiter = 4;
+  static constexpr int64_t kReleased = -1;
+
+  // Keeps the value alive until a matching release_memory().
+  fdb_error_t acquire_value();
 
   std::atomic<int> flags_ = 0;
   std::atomic<int> reference_count_ = 2;
+  // The getter calls that release_memory() has not matched yet, or kReleased.
+  std::atomic<int64_t> value_use_count_ = 0;
   fdb_error_t error_ = 0;
   FDBCallback callback_ = nullptr;
   void* callback_parameter_ = nullptr;

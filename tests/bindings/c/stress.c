@@ -15,7 +15,7 @@
     abort();                                                \
   }
 
-enum { kThreadCount = 8, kRoundCount = 1000 };
+enum { kThreadCount = 8, kRoundCount = 1000, kFutureReleased = 1102 };
 
 static const uint8_t kCounterKey[] = "counter";
 static atomic_long pending_callback_count;
@@ -112,7 +112,14 @@ static void check_counter(FDBTransaction* transaction) {
   const int64_t expected = increment_count;
   CHECK(fdb_future_block_until_ready(future) == 0);
   CHECK(fdb_future_get_value(future, &is_present, &value, &length) == 0);
+
+  /* The value stays valid until each successful get has been matched by a release. */
+  CHECK(fdb_future_get_value(future, &is_present, &value, &length) == 0);
+  fdb_future_release_memory(future);
+  CHECK(fdb_future_get_error(future) == 0);
   CHECK(is_present && length == sizeof(expected) && memcmp(value, &expected, length) == 0);
+  fdb_future_release_memory(future);
+  CHECK(fdb_future_get_value(future, &is_present, &value, &length) == kFutureReleased);
   fdb_future_destroy(future);
 }
 
