@@ -2,6 +2,9 @@
 
 #include <openssl/err.h>
 
+#include <algorithm>
+#include <array>
+
 #include "rpc/tls/certificate.h"
 
 namespace cirrus::rpc {
@@ -13,6 +16,16 @@ constexpr size_t kMaxRetainedBufferBytes = 2 * kMaxWriteBytes;
 
 // Below the amount of data that is safe under one AES-GCM key.
 constexpr uint64_t kBytesPerKey = 64 * kGibibyte;
+
+// Other alerts, such as bad_record_mac and internal_error, concern one connection only.
+bool is_certificate_alert(unsigned long error) {
+  constexpr std::array kAlerts{SSL_AD_BAD_CERTIFICATE,     SSL_AD_UNSUPPORTED_CERTIFICATE,
+                               SSL_AD_CERTIFICATE_REVOKED, SSL_AD_CERTIFICATE_EXPIRED,
+                               SSL_AD_CERTIFICATE_UNKNOWN, SSL_AD_CERTIFICATE_REQUIRED,
+                               SSL_AD_UNKNOWN_CA,          SSL_AD_DECRYPT_ERROR};
+  return ERR_GET_LIB(error) == ERR_LIB_SSL &&
+         std::ranges::count(kAlerts, ERR_GET_REASON(error) - SSL_AD_REASON_OFFSET) > 0;
+}
 
 }  // namespace
 
@@ -118,9 +131,9 @@ Result<size_t> TlsConnection::write_some(BytesView bytes) {
   return size;
 }
 
+// SSL_want_read() is no substitute: it is also true after a fatal error in a handshake read.
 void TlsConnection::record_failure(int result) {
-  if (SSL_want_read(session_.get()) || error_.has_value()) return;
-  if (SSL_get_error(session_.get(), result) == SSL_ERROR_WANT_READ) return;
+  if (error_.has_value() || SSL_get_error(session_.get(), result) == SSL_ERROR_WANT_READ) return;
   error_ = describe_protocol_error();
 }
 
@@ -128,8 +141,7 @@ void TlsConnection::record_failure(int result) {
 // whose certificate has expired counts as down, so that clients use another one.
 Error TlsConnection::describe_protocol_error() {
   const std::string peer = get_peer_address().to_string();
-  const bool is_alert = ERR_GET_REASON(ERR_peek_error()) >= SSL_AD_REASON_OFFSET &&
-                        ERR_GET_LIB(ERR_peek_error()) == ERR_LIB_SSL;
+  const bool is_rejection = is_certificate_alert(ERR_peek_error());
   const std::string reason = take_openssl_error();
   const long verification = SSL_get_verify_result(session_.get());
   if (verification == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY) {
@@ -142,7 +154,7 @@ Error TlsConnection::describe_protocol_error() {
     return make_error(ErrorCode::connection_failed, "the certificate of {} is invalid: {}", peer,
                       X509_verify_cert_error_string(verification));
   }
-  if (is_alert) {
+  if (is_rejection) {
     return make_error(ErrorCode::permission_denied, "{} rejected this process's credential: {}",
                       peer, reason);
   }

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "rpc/service.h"
+#include "rpc/socket_writes.h"
 #include "simulator/world.h"
 #include "unit/security/test_authority.h"
 
@@ -126,6 +127,23 @@ TEST_F(Tls, ServerRefusesAClientOfAnotherAuthority) {
       TlsContext::load({.certificate = {.content = TestAuthority().issue_pem({Access::node})},
                         .authority = {.content = authority_.issue_pem({Access::tenant})}});
   expect_refusal(add_client(*tls), ErrorCode::permission_denied, "rejected");
+}
+
+Task<> answer_with_internal_error(std::unique_ptr<Listener> listener) {
+  const std::unique_ptr<Connection> connection = co_await listener->accept();
+  const BytesView alert_record("\x15\x03\x03\x00\x02\x02\x50", 7);
+  static_cast<void>(co_await write_all(*connection, Bytes(alert_record)));
+  co_await sleep_forever();
+}
+
+TEST_F(Tls, AlertThatDoesNotConcernTheCredentialIsRetryable) {
+  Runtime& runtime = server_process_.get_runtime();
+  server_process_.emplace<TaskGroup>(runtime.get_scheduler())
+      .spawn(answer_with_internal_error(*runtime.get_network().listen(endpoint_.address)));
+  const Result<Bytes> reply = echo(add_client(authority_.issue({Access::tenant})));
+  ASSERT_TRUE(reply.has_error(ErrorCode::request_not_sent)) << reply.get_error().to_string();
+  EXPECT_NE(reply.get_error().message.find("internal error"), std::string::npos)
+      << reply.get_error().to_string();
 }
 
 TEST_F(Tls, OnlyANodeCredentialCanServe) {
