@@ -49,6 +49,7 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
+  // Fails with unavailable at the limit of open files, which says nothing about the file.
   virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
 
   // Succeeds if the directory exists already.

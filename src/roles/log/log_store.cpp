@@ -139,7 +139,7 @@ Task<Result<EntryPage>> LogStore::read_from_disk(EntryQuery query) {
         return directory.read_entries(plan, query, max_bytes);
       });
   Result<EntryPage>& page = co_await read;
-  if (page.is_ok()) co_return std::move(page);
+  if (page.is_ok() || page.has_error(ErrorCode::unavailable)) co_return std::move(page);
 
   CIRRUS_PROBE("log finds damage while it serves a reader");
   if (!damage_.has_value()) {

@@ -32,7 +32,7 @@ class LogStore {
   void trim(Version version);
 
   // Reads durable versions; the page ends after query.position if the store does. Fails with
-  // stream_trimmed or data_corrupt.
+  // stream_trimmed, with data_corrupt, or with unavailable at the limit of open files.
   Task<Result<EntryPage>> read_from_disk(EntryQuery query);
 
   // Set once the files have failed a check. A damaged store is closed.

@@ -13,11 +13,14 @@
 namespace cirrus {
 namespace {
 
+constexpr mode_t kPrivateDirectoryMode = 0700;
+
 Error make_file_error(std::string_view operation, const std::string& path,
                       int error_number = errno) {
   ErrorCode code = ErrorCode::io_error;
   if (error_number == ENOENT) code = ErrorCode::file_not_found;
   if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::disk_full;
+  if (error_number == EMFILE || error_number == ENFILE) code = ErrorCode::unavailable;
   return make_error(code, "cannot {} {}: {}", operation, path, describe_errno(error_number));
 }
 
@@ -142,7 +145,7 @@ Status create_durable_directories(const std::filesystem::path& path, mode_t mode
 }  // namespace
 
 Status PosixFileSystem::create_and_lock_root() {
-  CIRRUS_RETURN_IF_ERROR(create_durable_directories(root_path_, 0700));
+  CIRRUS_RETURN_IF_ERROR(create_durable_directories(root_path_, kPrivateDirectoryMode));
   Result<FileDescriptor> descriptor = open_descriptor(root_path_, O_RDONLY | O_DIRECTORY);
   CIRRUS_RETURN_IF_ERROR(descriptor);
   if (flock(descriptor->get(), LOCK_EX | LOCK_NB) != 0) {
@@ -162,9 +165,10 @@ Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path
 }
 
 Status PosixFileSystem::create_directory(const std::string& path) {
-  std::error_code error;
-  std::filesystem::create_directory(get_full_path(path), error);
-  return check_result(error, "create", get_full_path(path));
+  // The root keeps the mode that an operator gave it, so each subdirectory protects its own files.
+  const std::string full_path = get_full_path(path);
+  if (mkdir(full_path.c_str(), kPrivateDirectoryMode) == 0 || errno == EEXIST) return {};
+  return make_file_error("create", full_path);
 }
 
 Status PosixFileSystem::sync_directory(const std::string& path) {

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -30,6 +31,14 @@ FileDescriptor create_socket(const SocketAddress& address) {
 Error make_socket_error(std::string_view operation, const Address& address, int error_number) {
   return make_error(ErrorCode::connection_failed, "cannot {} {}: {}", operation,
                     address.to_string(), describe_errno(error_number));
+}
+
+// The kernel assigns the lowest free descriptor. Refusing connections in the top quarter of
+// RLIMIT_NOFILE keeps it for files, because a failed open() on a write path ends the process.
+bool is_reserved_descriptor(const FileDescriptor& socket) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 &&
+         static_cast<rlim_t>(socket.get()) >= limit.rlim_cur - limit.rlim_cur / 4;
 }
 
 class TcpConnection final : public Connection, EventPoller::Watcher {
@@ -111,6 +120,7 @@ class TcpListener final : public Listener, EventPoller::Watcher {
       FileDescriptor socket(
           accept4(socket_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.is_valid()) {
+        if (is_reserved_descriptor(socket)) continue;
         co_return std::make_unique<TcpConnection>(poller_, std::move(socket), peer.to_address());
       }
       // Other errors, such as the descriptor limit, leave the backlog without a new edge.

@@ -33,6 +33,15 @@ TEST(RealDisk, RefusesADirectoryInUse) {
                   .has_error(ErrorCode::directory_in_use));
 }
 
+TEST(RealDisk, KeepsSubdirectoriesPrivateInAPublicDataDirectory) {
+  using std::filesystem::perms;
+  const TemporaryDirectory directory;
+  std::filesystem::permissions(directory.get_path(), perms::all);
+  ASSERT_TRUE(PosixFileSystem(directory.get_path()).create_directory("logs").is_ok());
+  EXPECT_EQ(std::filesystem::status(directory.get_path() + "/logs").permissions() & perms::all,
+            perms::owner_all);
+}
+
 TEST(CheckedFile, DistinguishesAbsenceDamageAndANewerFormat) {
   const TemporaryDirectory directory;
   PosixFileSystem files(directory.get_path());
