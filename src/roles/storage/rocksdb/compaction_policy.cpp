@@ -55,7 +55,7 @@ int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes, int
   const int64_t backlog_batch_count =
       std::max<int64_t>(std::ssize(shape.level0_files) - level0_trigger, 0) +
       static_cast<int64_t>(shape.excess_base_level_bytes / (kMaxLevel0Trigger * batch_bytes));
-  const auto base_rate = static_cast<int64_t>(std::max(kMinBytesPerSecond, 2 * batch_bytes));
+  const auto base_rate = static_cast<int64_t>(std::max(kMinBytesPerSecond, batch_bytes / 4));
   return base_rate << std::min(backlog_batch_count, kMaxDoublingCount);
 }
 
