@@ -1,12 +1,7 @@
 package cluster
 
 import (
-	"fmt"
 	"net"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 )
 
@@ -31,20 +26,19 @@ type network struct {
 	mutex       sync.Mutex
 	changed     *sync.Cond
 	isBlocked   linkFilter
-	processIDs  map[int]int
 	connections map[*connection]bool
+	// processIDs maps each endpoint to its current process id.
+	processIDs sync.Map
 }
 
 func newNetwork() *network {
-	n := &network{processIDs: map[int]int{}, connections: map[*connection]bool{}}
+	n := &network{connections: map[*connection]bool{}}
 	n.changed = sync.NewCond(&n.mutex)
 	return n
 }
 
 func (n *network) setProcessID(endpoint, processID int) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.processIDs[endpoint] = processID
+	n.processIDs.Store(endpoint, processID)
 }
 
 // setFilter replaces the partition; nil ends it.
@@ -52,7 +46,6 @@ func (n *network) setFilter(isBlocked linkFilter) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.isBlocked = isBlocked
-	n.identifySources()
 	n.changed.Broadcast()
 }
 
@@ -82,14 +75,14 @@ func (n *network) serveProxy(listener net.Listener, target int, serverAddress st
 		if err != nil {
 			return
 		}
-		go n.forwardConnection(&connection{socket: socket, source: unknownEndpoint, target: target}, serverAddress)
+		go n.forwardConnection(socket, target, serverAddress)
 	}
 }
 
-func (n *network) forwardConnection(c *connection, serverAddress string) {
+func (n *network) forwardConnection(socket net.Conn, target int, serverAddress string) {
+	c := &connection{socket: socket, source: n.identifySource(socket), target: target}
 	n.mutex.Lock()
 	n.connections[c] = true
-	n.identifySources()
 	n.mutex.Unlock()
 	defer func() {
 		n.mutex.Lock()
@@ -136,47 +129,17 @@ func (n *network) waitForLink(c *connection, isReply bool) bool {
 	return !c.isClosed
 }
 
-// identifySources finds the child process that opened each connection. All of them connect from
-// 127.0.0.1, so only the socket inodes in /proc tell them apart. Only a partition needs the result.
-func (n *network) identifySources() {
-	if n.isBlocked == nil {
-		return
-	}
-	endpointsBySocket := map[string]int{}
-	for endpoint, processID := range n.processIDs {
-		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", processID))
-		for _, descriptor := range descriptors {
-			if name, err := os.Readlink(descriptor); err == nil {
-				endpointsBySocket[name] = endpoint
+// identifySource returns the endpoint that opened socket. All endpoints connect from 127.0.0.1, so
+// only the owner of the socket tells them apart.
+func (n *network) identifySource(socket net.Conn) int {
+	source := unknownEndpoint
+	if inode, err := findPeerInode(socket); err == nil {
+		n.processIDs.Range(func(endpoint, processID any) bool {
+			if hasSocket(processID.(int), inode) {
+				source = endpoint.(int)
 			}
-		}
+			return source == unknownEndpoint
+		})
 	}
-	socketsByPorts := readSocketTable()
-	for c := range n.connections {
-		ports := [2]int{c.socket.RemoteAddr().(*net.TCPAddr).Port, c.socket.LocalAddr().(*net.TCPAddr).Port}
-		if endpoint, isFound := endpointsBySocket[socketsByPorts[ports]]; isFound {
-			c.source = endpoint
-		}
-	}
-}
-
-// readSocketTable maps a local and a remote port to the socket's name in /proc/PID/fd.
-func readSocketTable() map[[2]int]string {
-	const localColumn, remoteColumn, inodeColumn = 1, 2, 9
-	parsePort := func(address string) int {
-		_, digits, _ := strings.Cut(address, ":")
-		port, _ := strconv.ParseUint(digits, 16, 16)
-		return int(port)
-	}
-	table, err := os.ReadFile("/proc/self/net/tcp")
-	if err != nil {
-		panic(err)
-	}
-	sockets := map[[2]int]string{}
-	for _, line := range strings.Split(string(table), "\n") {
-		if fields := strings.Fields(line); len(fields) > inodeColumn && fields[inodeColumn] != "0" {
-			sockets[[2]int{parsePort(fields[localColumn]), parsePort(fields[remoteColumn])}] = "socket:[" + fields[inodeColumn] + "]"
-		}
-	}
-	return sockets
+	return source
 }
