@@ -78,7 +78,8 @@ Result<rpc::Credential> issue_credential_file(const path& authority_path,
   // The record comes first: a credential whose id is unknown could never be revoked.
   const path ledger_path = authority_path.parent_path() / kLedgerFileName;
   if (!(std::ofstream(ledger_path, std::ios::app)
-        << issued->credential.to_string() << ", file " << output_path.string() << std::endl)) {
+        << issued->credential.to_string() << ", file " << output_path.string() << '\n'
+        << std::flush)) {
     return make_write_error(ledger_path);
   }
   CIRRUS_RETURN_IF_ERROR(write_secret_file(output_path, issued->pem));

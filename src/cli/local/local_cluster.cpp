@@ -74,7 +74,7 @@ class LocalStart {
     const path cluster_file_path = directory_ / kClusterFileName;
     const path credential_path =
         layout_.uses_tls ? directory_ / kAdministratorCredentialFileName : path();
-    const Status status =
+    Status status =
         run_with_cluster({cluster_file_path, credential_path},
                          [this](ClusterSession& session) { return supervise(session); });
     if (!status.is_ok()) {

@@ -86,7 +86,7 @@ Status NodeProcess::start(const LocalLayout& layout) {
   const Result<pid_t> process_id = spawn_detached(std::move(arguments), get_path(".log"));
   CIRRUS_RETURN_IF_ERROR(process_id);
   child_id_ = *process_id;
-  if (std::ofstream(get_path(".pid")) << child_id_ << std::endl) return {};
+  if (std::ofstream(get_path(".pid")) << child_id_ << '\n' << std::flush) return {};
   kill(child_id_, SIGKILL);
   return make_error(ErrorCode::io_error, "cannot write {}: {}", get_path(".pid"), describe_errno());
 }
