@@ -1,7 +1,7 @@
 #pragma once
 
 // Each seed draws its own options, including tiny buffers and windows. The definitions are in
-// src/simulator/options/, one file for each owner of options.
+// src/simulator/options/, one file for each component.
 
 #include "base/random.h"
 #include "client/database.h"

@@ -3,67 +3,91 @@
 namespace cirrus::simulator {
 namespace {
 
-// Reserves the restart that follows if `victim` terminates itself over a disk error.
-bool allow_exit(FaultContext& context, const Process& victim) {
-  if (!context.budget.try_restart({context.get_zone(victim)})) return false;
-  context.processes_with_disk_faults.insert(victim.get_name());
+// Reserves the restart that follows if `target` terminates itself over a disk error.
+bool allow_exit(FaultContext& context, const Process& target) {
+  if (!context.budget.try_restart({context.get_zone(target)})) return false;
+  context.processes_with_disk_faults.insert(target.get_name());
   return true;
 }
 
-bool slow_disk(FaultContext& context, Process& victim) {
+bool slow_disk(FaultContext& context, Process& target) {
   constexpr std::array kSlowdowns = {10, 100, 1000};
-  victim.get_device().slowdown = context.random.draw_element(kSlowdowns);
-  context.end_fault_after(context.draw_duration(), [&victim] { victim.get_device().slowdown = 1; });
+  target.get_device().slowdown = context.random.draw_element(kSlowdowns);
+  context.end_fault_after(context.draw_duration(), [&target] { target.get_device().slowdown = 1; });
   return true;
 }
 
-bool hang_disk(FaultContext& context, Process& victim) {
+bool hang_disk(FaultContext& context, Process& target) {
   const Duration duration = context.draw_duration();
-  victim.stall_disk(duration);
-  context.end_fault_after(duration, [&victim] { victim.stall_disk({}); });
+  target.stall_disk(duration);
+  context.end_fault_after(duration, [&target] { target.stall_disk({}); });
   return true;
 }
 
-bool fail_write(FaultContext& context, Process& victim) {
-  if (!allow_exit(context, victim)) return false;
-  victim.get_device().should_fail_next_write = true;
-  context.end_fault_after(2s, [&victim] { victim.get_device().should_fail_next_write = false; });
+// Forces a recovery while the disks of one role hang, and then cuts their power. Whatever those
+// nodes have acknowledged without a sync is lost.
+bool cut_power_of_hung_disks(FaultContext& context, Process& target) {
+  constexpr std::array kRoles = {RoleKind::coordinator, RoleKind::log, RoleKind::storage};
+  ProcessList nodes = context.find_roles(context.random.draw_element(kRoles));
+  context.random.shuffle(nodes);
+  if (!nodes.empty() && context.random.draw_boolean()) {
+    nodes.resize(1 + context.random.draw_below(nodes.size()));
+  }
+  FaultBudget::Zones zones;
+  for (const Process* node : nodes) zones.insert(context.get_zone(*node));
+  if (!context.budget.try_restart(zones)) return false;
+
+  const Duration duration = context.random.draw_duration(20ms, 1500ms);
+  for (Process* node : nodes) node->stall_disk(duration + 1ns);
+  context.end_fault_after(
+      duration / 4, [&context, &target] { context.world.get_network().reset_connections(target); });
+  context.end_fault_after(duration, [&context, nodes] {
+    context.interrupt_power(nodes);
+    for (Process* node : nodes) node->stall_disk({});
+  });
   return true;
 }
 
-bool fill_disk(FaultContext& context, Process& victim) {
-  if (!allow_exit(context, victim)) return false;
-  DiskDevice& device = victim.get_device();
+bool fail_write(FaultContext& context, Process& target) {
+  if (!allow_exit(context, target)) return false;
+  target.get_device().should_fail_next_write = true;
+  context.end_fault_after(2s, [&target] { target.get_device().should_fail_next_write = false; });
+  return true;
+}
+
+bool fill_disk(FaultContext& context, Process& target) {
+  if (!allow_exit(context, target)) return false;
+  DiskDevice& device = target.get_device();
   device.capacity_bytes = device.image.get_used_bytes() + context.random.draw_below(64 * kKibibyte);
   context.end_fault_after(context.draw_duration(),
                           [&device] { device.capacity_bytes = DiskDevice::kDefaultCapacityBytes; });
   return true;
 }
 
-bool wipe_disk(FaultContext& context, Process& victim) {
-  if (!context.budget.try_lose_data(context.get_zone(victim))) return false;
-  victim.lose_power();
-  victim.wipe_disk();
-  context.restart_later(victim);
+bool wipe_disk(FaultContext& context, Process& target) {
+  if (!context.budget.try_lose_data(context.get_zone(target))) return false;
+  target.lose_power();
+  target.wipe_disk();
+  context.restart_later(target);
   return true;
 }
 
 // Takes a snapshot of the disk now, and puts it back later.
-bool restore_old_disk(FaultContext& context, Process& victim) {
-  const auto snapshot = std::make_shared<DiskImage>(victim.snapshot_disk());
-  context.end_fault_after(context.draw_duration(), [&context, &victim, snapshot] {
-    if (!context.budget.try_lose_data(context.get_zone(victim))) return;
-    victim.lose_power();
-    victim.restore_disk(*snapshot);
-    context.world.log("old_disk_restored", victim.get_name());
-    context.restart_later(victim);
+bool restore_old_disk(FaultContext& context, Process& target) {
+  const auto snapshot = std::make_shared<DiskImage>(target.snapshot_disk());
+  context.end_fault_after(context.draw_duration(), [&context, &target, snapshot] {
+    if (!context.budget.try_lose_data(context.get_zone(target))) return;
+    target.lose_power();
+    target.restore_disk(*snapshot);
+    context.world.log("old_disk_restored", target.get_name());
+    context.restart_later(target);
   });
   return true;
 }
 
 // Puts back a log's disk from moments ago while all nodes are down, so that the stale replica is
 // of the current generation and no other replica can vouch for its own disk.
-bool roll_back_log_in_outage(FaultContext& context, Process& /*victim*/) {
+bool roll_back_log_in_outage(FaultContext& context, Process& /*target*/) {
   const ProcessList logs = context.find_roles(RoleKind::log);
   if (logs.empty()) return false;
   Process& log = *context.random.draw_element(logs);
@@ -77,23 +101,23 @@ bool roll_back_log_in_outage(FaultContext& context, Process& /*victim*/) {
   return true;
 }
 
-bool flip_bits(FaultContext& context, Process& victim) {
-  if (!context.budget.try_damage(context.get_zone(victim))) return false;
-  context.processes_with_disk_faults.insert(victim.get_name());
-  for (int64_t count = context.random.draw_between(1, 3); count > 0; --count) victim.corrupt_disk();
+bool flip_bits(FaultContext& context, Process& target) {
+  if (!context.budget.try_damage(context.get_zone(target))) return false;
+  context.processes_with_disk_faults.insert(target.get_name());
+  for (int64_t count = context.random.draw_between(1, 3); count > 0; --count) target.corrupt_disk();
   if (context.random.draw_boolean(0.7)) {
-    victim.crash();
-    context.restart_later(victim);
+    target.crash();
+    context.restart_later(target);
   }
   return true;
 }
 
-bool truncate_file(FaultContext& context, Process& victim) {
-  DiskImage& image = victim.get_device().image;
-  if (!context.budget.try_damage(context.get_zone(victim))) return false;
-  context.processes_with_disk_faults.insert(victim.get_name());
-  victim.lose_power();
-  context.restart_later(victim);
+bool truncate_file(FaultContext& context, Process& target) {
+  DiskImage& image = target.get_device().image;
+  if (!context.budget.try_damage(context.get_zone(target))) return false;
+  context.processes_with_disk_faults.insert(target.get_name());
+  target.lose_power();
+  context.restart_later(target);
   const std::vector<std::string> paths = image.list_files();
   if (paths.empty()) return true;
   const std::string& path = context.random.draw_element(paths);
@@ -108,6 +132,7 @@ bool truncate_file(FaultContext& context, Process& victim) {
 constexpr auto kFaults = std::to_array<FaultKind>({
     {"slow_disk", FaultLevel::transient, slow_disk},
     {"hung_disk", FaultLevel::transient, hang_disk},
+    {"hung_disk_power_loss", FaultLevel::transient, cut_power_of_hung_disks},
     {"write_error", FaultLevel::transient, fail_write},
     {"full_disk", FaultLevel::all, fill_disk},
     {"empty_disk", FaultLevel::all, wipe_disk},

@@ -18,9 +18,9 @@ struct FaultKind {
   std::string_view name;
   FaultLevel level;
 
-  // Applies the fault to the node `victim` or around it, and schedules its end. Returns false if
-  // the budget or the node's state rules it out. It may run within the victim's turn.
-  bool (*inject)(FaultContext& context, Process& victim);
+  // Applies the fault to the node `target` or around it, and schedules its end. Returns false if
+  // the budget or the node's state rules it out. It may run within the target's turn.
+  bool (*inject)(FaultContext& context, Process& target);
 };
 
 std::span<const FaultKind> get_process_faults();

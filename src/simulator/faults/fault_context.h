@@ -27,7 +27,6 @@ class FaultContext {
   // Runs `action` after `delay`, or in end_all_faults() if that comes first.
   void end_fault_after(Duration delay, std::function<void()> action);
   void end_all_faults();
-  bool has_active_faults() const { return !endings_.empty(); }
 
   // Restarts `process` later, unless it is running by then or its machine has been destroyed.
   void restart_later(Process& process);

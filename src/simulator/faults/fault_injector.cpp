@@ -57,7 +57,7 @@ void FaultInjector::run_step() {
   context_.world.run_for(random.draw_duration({}, 2 * mix_.mean_interval));
   context_.snapshot = context_.cluster.inspect();
   do {
-    inject_fault(draw_victim(), "timer");
+    inject_fault(draw_target(), "timer");
     context_.world.run_for(random.draw_duration({}, 20ms));
   } while (random.draw_boolean(0.3));
 }
@@ -79,7 +79,7 @@ void FaultInjector::stop() {
   context_.world.run_for(kSettlingTime);
 }
 
-Process& FaultInjector::draw_victim() {
+Process& FaultInjector::draw_target() {
   Random& random = context_.random;
   ProcessList candidates = context_.find_roles(random.draw_element(kTargetedRoles));
   if (candidates.empty() || random.draw_boolean(0.2)) candidates = context_.get_nodes();
@@ -97,23 +97,23 @@ void FaultInjector::handle_event(const TraceEvent& event) {
   if (random.draw_boolean(0.3)) {
     inject_fault(*event.process, event.name);
   } else {
-    Process& victim = random.draw_boolean() ? *event.process : draw_victim();
+    Process& target = random.draw_boolean() ? *event.process : draw_target();
     context_.end_fault_after(random.draw_duration({}, 3ms),
-                             [this, &victim, cause = std::string(event.name)] {
+                             [this, &target, cause = std::string(event.name)] {
                                if (!is_stopped_ && remaining_trigger_count_ > 0)
-                                 inject_fault(victim, cause);
+                                 inject_fault(target, cause);
                              });
   }
   remaining_trigger_count_ = remaining_count;
 }
 
-void FaultInjector::inject_fault(Process& victim, std::string_view cause) {
-  if (std::ranges::count(context_.get_nodes(), &victim) == 0) return;
+void FaultInjector::inject_fault(Process& target, std::string_view cause) {
+  if (std::ranges::count(context_.get_nodes(), &target) == 0) return;
   const FaultKind& kind = context_.random.draw_element(mix_.kinds);
-  if (!kind.inject(context_, victim)) return;
+  if (!kind.inject(context_, target)) return;
   ++fault_count_;
   context_.world.log("FAULT",
-                     fmt::format("{} at {} after {}", kind.name, victim.get_name(), cause));
+                     fmt::format("{} at {} after {}", kind.name, target.get_name(), cause));
 }
 
 bool FaultInjector::inject_permanent_failures() {
@@ -126,7 +126,7 @@ bool FaultInjector::inject_permanent_failures() {
   FaultBudget::Zones failed_zones;
   bool must_repair = true;
   for (size_t attempt = 0; attempt < max_count; ++attempt) {
-    const Machine& machine = context_.cluster.get_machine(draw_victim());
+    const Machine& machine = context_.cluster.get_machine(draw_target());
     if (failed_zones.contains(machine.zone)) continue;
     if (!context_.budget.try_lose_data(machine.zone)) continue;
     failed_zones.insert(machine.zone);

@@ -45,9 +45,9 @@ class FaultInjector {
 
  private:
   void handle_event(const TraceEvent& event);
-  void inject_fault(Process& victim, std::string_view cause);
+  void inject_fault(Process& target, std::string_view cause);
   void wait_for_repair();
-  Process& draw_victim();
+  Process& draw_target();
   bool fail_machine(const Machine& machine);
 
   FaultContext context_;

@@ -25,18 +25,18 @@ ProcessList draw_peers(FaultContext& context) {
   return peers;
 }
 
-bool isolate_node(FaultContext& context, Process& victim) {
-  separate_sides(context, {&victim}, context.get_nodes_and_clients());
+bool isolate_node(FaultContext& context, Process& target) {
+  separate_sides(context, {&target}, context.get_nodes_and_clients());
   return true;
 }
 
-bool partition_partially(FaultContext& context, Process& victim) {
-  separate_sides(context, {&victim}, draw_peers(context));
+bool partition_partially(FaultContext& context, Process& target) {
+  separate_sides(context, {&target}, draw_peers(context));
   return true;
 }
 
-bool partition_one_way(FaultContext& context, Process& victim) {
-  ProcessList senders = {&victim};
+bool partition_one_way(FaultContext& context, Process& target) {
+  ProcessList senders = {&target};
   ProcessList receivers = draw_peers(context);
   if (context.random.draw_boolean()) std::swap(senders, receivers);
   block_routes(context, senders, receivers, context.draw_duration());
@@ -44,12 +44,12 @@ bool partition_one_way(FaultContext& context, Process& victim) {
 }
 
 // Clients that reach both sides see a deposed generation beside its successor.
-bool split_cluster(FaultContext& context, Process& victim) {
+bool split_cluster(FaultContext& context, Process& target) {
   std::array<ProcessList, 2> sides;
   for (const Machine* machine : context.get_machines()) {
-    const bool is_with_victim =
-        machine->zone == context.get_zone(victim) || context.random.draw_boolean(0.3);
-    ProcessList& side = sides.at(is_with_victim ? 0 : 1);
+    const bool is_with_target =
+        machine->zone == context.get_zone(target) || context.random.draw_boolean(0.3);
+    ProcessList& side = sides.at(is_with_target ? 0 : 1);
     side.insert(side.end(), machine->nodes.begin(), machine->nodes.end());
   }
   for (Process* client : context.clients) {
@@ -61,7 +61,7 @@ bool split_cluster(FaultContext& context, Process& victim) {
 
 // Hides the sequencer, a read version proxy and a client from the controller, so that they keep
 // using their generation after a recovery has ended it.
-bool depose_generation(FaultContext& context, Process& /*victim*/) {
+bool depose_generation(FaultContext& context, Process& /*target*/) {
   const ProcessList proxies = context.find_roles(RoleKind::read_version_proxy);
   if (proxies.empty()) return false;
   ProcessList deposed = context.find_roles(RoleKind::sequencer);
@@ -75,7 +75,7 @@ bool depose_generation(FaultContext& context, Process& /*victim*/) {
 }
 
 // Isolates nodes one after another; they reconnect in an unrelated order.
-bool roll_partitions(FaultContext& context, Process& /*victim*/) {
+bool roll_partitions(FaultContext& context, Process& /*target*/) {
   Duration delay{};
   for (Process* process : draw_peers(context)) {
     context.end_fault_after(delay, [&context, process] { isolate_node(context, *process); });
@@ -84,15 +84,15 @@ bool roll_partitions(FaultContext& context, Process& /*victim*/) {
   return true;
 }
 
-bool reset_connections(FaultContext& context, Process& victim) {
+bool reset_connections(FaultContext& context, Process& target) {
   for (const Process* peer : draw_peers(context)) {
-    context.world.get_network().reset_connections(victim, peer);
+    context.world.get_network().reset_connections(target, peer);
   }
   return true;
 }
 
 // Loses the requests or the replies of a client, so that it must look up its commits' outcomes.
-bool reset_client_connections(FaultContext& context, Process& /*victim*/) {
+bool reset_client_connections(FaultContext& context, Process& /*target*/) {
   Process* client = context.random.draw_element(context.clients);
   ProcessList senders = {client};
   ProcessList receivers = context.get_nodes();
@@ -104,10 +104,10 @@ bool reset_client_connections(FaultContext& context, Process& /*victim*/) {
   return true;
 }
 
-bool delay_traffic(FaultContext& context, Process& victim) {
+bool delay_traffic(FaultContext& context, Process& target) {
   SimulatedNetwork& network = context.world.get_network();
   for (Process* peer : draw_peers(context)) {
-    Process* sender = &victim;
+    Process* sender = &target;
     if (context.random.draw_boolean()) std::swap(sender, peer);
     network.delay_traffic(*sender, *peer, context.draw_duration() / 8);
     context.end_fault_after(context.draw_duration(), [&network, sender, peer] {

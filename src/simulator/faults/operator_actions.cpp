@@ -15,7 +15,7 @@ Task<> send_configuration(SimulatedCluster& cluster, ConfigureRequest request) {
     co_await transport.call({*controller, kControllerService}, request).wait(1s);
 }
 
-bool change_role_count(FaultContext& context, Process& /*victim*/) {
+bool change_role_count(FaultContext& context, Process& /*target*/) {
   ConfigureRequest request;
   const std::array counts = {&request.commit_proxy_count, &request.read_version_proxy_count,
                              &request.resolver_count, &request.log_group_count};
@@ -39,21 +39,21 @@ Task<> apply_temporary_quota(Database& database, TenantQuota quota, Duration dur
   static_cast<void>(co_await database.set_tenant_quota(name, {}));
 }
 
-bool throttle_tenant(FaultContext& context, Process& /*victim*/) {
+bool throttle_tenant(FaultContext& context, Process& /*target*/) {
   const auto rate = static_cast<uint64_t>(context.random.draw_between(2, 30));
   context.cluster.get_client().spawn(
       apply_temporary_quota(context.cluster.get_database(), {rate, rate}, context.draw_duration()));
   return true;
 }
 
-bool add_machine(FaultContext& context, Process& victim) {
+bool add_machine(FaultContext& context, Process& target) {
   if (context.cluster.get_machines().size() >= kMaxMachineCount) return false;
-  context.cluster.add_machine(context.cluster.get_machine(victim).layout);
+  context.cluster.add_machine(context.cluster.get_machine(target).layout);
   return true;
 }
 
-bool replace_machine(FaultContext& context, Process& victim) {
-  const Machine& machine = context.cluster.get_machine(victim);
+bool replace_machine(FaultContext& context, Process& target) {
+  const Machine& machine = context.cluster.get_machine(target);
   if (context.cluster.get_machines().size() >= kMaxMachineCount) return false;
   if (!context.budget.try_lose_data(machine.zone)) return false;
   context.destroy_machine(machine);

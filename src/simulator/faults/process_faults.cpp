@@ -8,29 +8,29 @@ void pause_temporarily(FaultContext& context, Process& process) {
   context.end_fault_after(context.draw_duration(), [&process] { process.resume(); });
 }
 
-bool crash_node(FaultContext& context, Process& victim) {
-  if (!context.budget.try_restart({context.get_zone(victim)})) return false;
-  victim.crash();
-  context.restart_later(victim);
+bool crash_node(FaultContext& context, Process& target) {
+  if (!context.budget.try_restart({context.get_zone(target)})) return false;
+  target.crash();
+  context.restart_later(target);
   return true;
 }
 
-bool cut_machine_power(FaultContext& context, Process& victim) {
-  if (!context.budget.try_restart({context.get_zone(victim)})) return false;
-  context.interrupt_power(context.cluster.get_machine(victim).nodes);
+bool cut_machine_power(FaultContext& context, Process& target) {
+  if (!context.budget.try_restart({context.get_zone(target)})) return false;
+  context.interrupt_power(context.cluster.get_machine(target).nodes);
   return true;
 }
 
-bool cut_cluster_power(FaultContext& context, Process& /*victim*/) {
+bool cut_cluster_power(FaultContext& context, Process& /*target*/) {
   return context.try_interrupt_cluster_power();
 }
 
-bool pause_node(FaultContext& context, Process& victim) {
-  pause_temporarily(context, victim);
+bool pause_node(FaultContext& context, Process& target) {
+  pause_temporarily(context, target);
   return true;
 }
 
-bool disturb_client(FaultContext& context, Process& /*victim*/) {
+bool disturb_client(FaultContext& context, Process& /*target*/) {
   Process& client = *context.random.draw_element(context.clients);
   if (context.random.draw_boolean()) {
     pause_temporarily(context, client);
@@ -41,19 +41,19 @@ bool disturb_client(FaultContext& context, Process& /*victim*/) {
   return true;
 }
 
-Process& draw_victim_or_client(FaultContext& context, Process& victim) {
-  return context.random.draw_boolean(0.8) ? victim : *context.random.draw_element(context.clients);
+Process& draw_target_or_client(FaultContext& context, Process& target) {
+  return context.random.draw_boolean(0.8) ? target : *context.random.draw_element(context.clients);
 }
 
-bool skew_clock(FaultContext& context, Process& victim) {
-  Process& process = draw_victim_or_client(context, victim);
+bool skew_clock(FaultContext& context, Process& target) {
+  Process& process = draw_target_or_client(context, target);
   process.set_clock_drift(context.random.draw_between(-500'000, 1'000'000));
   context.end_fault_after(context.draw_duration() * 2, [&process] { process.set_clock_drift(0); });
   return true;
 }
 
-bool advance_clock(FaultContext& context, Process& victim) {
-  Process& process = draw_victim_or_client(context, victim);
+bool advance_clock(FaultContext& context, Process& target) {
+  Process& process = draw_target_or_client(context, target);
   const Duration jump = context.draw_duration();
   process.advance_clock(context.random.draw_boolean(0.1) ? jump * 1000 : jump);
   return true;
