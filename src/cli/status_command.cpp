@@ -25,6 +25,10 @@ Task<Status> print_status(ClusterSession& session, const StatusCommandOptions& o
   for (;;) {
     const ClusterStatus status =
         co_await fetch_cluster_status(session.transport, cluster_file, status_options);
+    if (status.refusal && status.nodes.empty()) {
+      co_return make_error(status.refusal->code, "status needs an administrator credential: {}",
+                           status.refusal->message);
+    }
     fmt::print("{}{}", should_clear ? kClearScreen : "",
                options.is_json ? format_status_json(status) : format_status_text(status));
     std::fflush(stdout);

@@ -21,6 +21,9 @@ class StatusCollector {
 
   Task<ClusterStatus> collect() {
     const Status controller_status = co_await ask_controller();
+    if (controller_status.has_error(ErrorCode::permission_denied)) {
+      status_.refusal = controller_status.get_error();
+    }
     if (!controller_status.is_ok()) {
       status_.problems.push_back("No controller answers: " +
                                  controller_status.get_error().to_string());

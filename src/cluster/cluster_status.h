@@ -35,6 +35,9 @@ struct ClusterStatus {
   // One sentence for each cause of unavailability, missing redundancy or other degradation.
   std::vector<std::string> problems;
 
+  // Set if the cluster refuses the observer's credential, in which case its state is unknown.
+  std::optional<Error> refusal;
+
   // Absent if no controller answered. Its `nodes` and `view` are moved to the members below.
   std::optional<ControllerStatus> controller;
   std::optional<ClusterView> view;  // The newest one found.

@@ -1,6 +1,6 @@
 """Tests status, configure, drain, verify and recover on real processes."""
 
-from harness import get_error_output, wait_until
+from harness import LocalCluster, get_error_output, run_cirruskv, wait_until
 
 ROLES = {"coordinator", "controller", "sequencer", "read_version_proxy", "commit_proxy"}
 ROLES |= {"resolver", "log", "storage", "distributor", "rate_limiter"}
@@ -55,3 +55,14 @@ def test_drain_refuses_to_finish_without_a_replacement(small_cluster):
     assert "must not be wiped" in error
     small_cluster.run("drain", "--zone", zone, "--undo")
     assert not any(node["drained"] for node in small_cluster.wait_until_healthy()["nodes"])
+
+
+def test_status_without_a_credential_reports_no_outage(tmp_path):
+    cluster = LocalCluster(tmp_path)
+    try:
+        cluster.start("--combined-nodes", 3, "--tls")
+        result = run_cirruskv("status", "--cluster-file", cluster.cluster_file, check=False)
+    finally:
+        cluster.stop()
+    assert result.returncode == 1 and result.stdout == ""
+    assert "administrator credential" in result.stderr
