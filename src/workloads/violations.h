@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
+
 namespace cirrus {
 
 // Collects the checks that failed. It counts all of them and keeps the first few messages.
@@ -15,6 +17,10 @@ class Violations {
   void add(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     if (++count_ > kMaxMessageCount) return;
     messages_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  void add_if_error(std::string_view action, const Status& status) {
+    if (!status.is_ok()) add("unexpected error in {}: {}", action, status.get_error().to_string());
   }
 
   uint64_t get_count() const { return count_; }

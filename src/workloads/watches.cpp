@@ -45,7 +45,8 @@ class Watches final : public Workload {
   explicit Watches(uint64_t seed) : random_(seed) {}
 
   Task<> set_up(Runtime&, Database& database) override {
-    report_failure(
+    get_violations().add_if_error(
+        "creating the tenant",
         co_await apply_tenant_changes(database, {.created_names = {Bytes(kTenantName)}}));
   }
 
@@ -65,7 +66,8 @@ class Watches final : public Workload {
   Task<> run_loop(Database& database) {
     while (!is_stopping()) {
       const Status status = co_await watch_and_change(database, fmt::format("{}/", ++key_count_));
-      if (!status.has_error(ErrorCode::commit_unknown_result)) report_failure(status);
+      if (status.has_error(ErrorCode::commit_unknown_result)) continue;
+      get_violations().add_if_error("changing a watched key", status);
     }
   }
 
@@ -102,15 +104,10 @@ class Watches final : public Workload {
 
   Task<> wait_for_watch(const Watch& watch, const Bytes& key, const bool& is_change_submitted) {
     const Status status = co_await watch.wait_for_change();
-    report_failure(status);
+    get_violations().add_if_error("a watch", status);
     if (status.is_ok() && !is_change_submitted) {
       get_violations().add("the watch of key {} fired before its value changed", key);
     }
-  }
-
-  void report_failure(const Status& status) {
-    if (!status.is_ok())
-      get_violations().add("unexpected error: {}", status.get_error().to_string());
   }
 
   Random random_;

@@ -57,10 +57,11 @@ class RandomOperations final : public Workload {
   Task<> set_up(Runtime&, Database& database) override {
     TenantChanges changes;
     for (const TenantState& tenant : tenants_) changes.created_names.push_back(tenant.name);
-    report_failure("creating the tenants", co_await apply_tenant_changes(database, changes));
+    get_violations().add_if_error("creating the tenants",
+                                  co_await apply_tenant_changes(database, changes));
     for (TenantState& tenant : tenants_) {
       const TransactionPlan plan = make_plan(tenant, generator_.draw_initial_data());
-      report_failure("loading a tenant", co_await run_plan(database, tenant, plan));
+      get_violations().add_if_error("loading a tenant", co_await run_plan(database, tenant, plan));
     }
   }
 
@@ -78,7 +79,7 @@ class RandomOperations final : public Workload {
       TransactionPlan plan = make_plan(tenant, {make_range_read("", kUserKeyEnd)});
       const Status status = co_await run_plan(database, tenant, plan);
       if (!tenant.is_transient || !status.has_error(ErrorCode::tenant_not_found)) {
-        report_failure("the final read", status);
+        get_violations().add_if_error("the final read", status);
         continue;
       }
       // Only an empty tenant can be deleted.
@@ -100,7 +101,8 @@ class RandomOperations final : public Workload {
       TenantState& tenant = tenants_[random_.draw_below(tenant_count)];
       const TransactionPlan plan = draw_plan(tenant);
       const Status status = co_await run_plan(database, tenant, plan);
-      if (!is_expected_result(status, tenant, plan)) report_failure("a transaction", status);
+      if (!is_expected_result(status, tenant, plan))
+        get_violations().add_if_error("a transaction", status);
       // Transactions without think time share batches.
       if (random_.draw_boolean(0.3)) continue;
       co_await sleep_for(random_.draw_duration(0ms, max_think_time_));
@@ -116,7 +118,8 @@ class RandomOperations final : public Workload {
       tenant.is_deleted = false;
       ++tenant.creation_count;
       const TenantChanges creation{.created_names = {tenant.name}, .is_strict = false};
-      report_failure("creating a tenant", co_await apply_tenant_changes(database, creation));
+      get_violations().add_if_error("creating a tenant",
+                                    co_await apply_tenant_changes(database, creation));
       co_await sleep_for(random_.draw_duration(0ms, 3s));
       co_await try_delete_tenant(database, tenant);
       co_await sleep_for(random_.draw_duration(0ms, 1s));
@@ -132,12 +135,14 @@ class RandomOperations final : public Workload {
                                  .options = {.retry_limit = 5},
                                  .is_writing = true};
       const Status status = co_await run_plan(database, tenant, plan);
-      if (!is_expected_result(status, tenant, plan)) report_failure("emptying a tenant", status);
+      if (!is_expected_result(status, tenant, plan))
+        get_violations().add_if_error("emptying a tenant", status);
     }
     const TenantChanges deletion{.deleted_names = {tenant.name}, .is_strict = false};
     const Status status = co_await apply_tenant_changes(database, deletion);
     tenant.is_deleted = status.is_ok();
-    if (!status.has_error(ErrorCode::tenant_not_empty)) report_failure("deleting a tenant", status);
+    if (!status.has_error(ErrorCode::tenant_not_empty))
+      get_violations().add_if_error("deleting a tenant", status);
   }
 
   TransactionPlan make_plan(TenantState& tenant, std::vector<Operation> operations) {
@@ -253,11 +258,6 @@ class RandomOperations final : public Workload {
       default:
         return status.get_error().get_class() == ErrorClass::retryable;
     }
-  }
-
-  void report_failure(std::string_view action, const Status& status) {
-    if (status.is_ok()) return;
-    get_violations().add("unexpected error in {}: {}", action, status.get_error().to_string());
   }
 
   Random random_;

@@ -20,7 +20,7 @@ TrafficWorkload::TrafficWorkload(const TrafficOptions& traffic_options,
 
 Task<> TrafficWorkload::set_up(Runtime&, Database& database) {
   NativeStore store(database, tenant_names_);
-  report_failure(co_await store.create_tenants());
+  get_violations().add_if_error("creating the tenants", co_await store.create_tenants());
   co_await process_all_chunks(store, ChunkAction::prepare);
 }
 
@@ -53,11 +53,8 @@ Task<> TrafficWorkload::process_all_chunks(Store& store, ChunkAction action) {
         random_.draw_bits()));
   }
   const std::vector<Status> statuses = co_await run_all(std::move(tasks));
-  for (const Status& status : statuses) report_failure(status);
-}
-
-void TrafficWorkload::report_failure(const Status& status) {
-  if (!status.is_ok()) get_violations().add("unexpected error: {}", status.get_error().to_string());
+  for (const Status& status : statuses)
+    get_violations().add_if_error("loading or auditing", status);
 }
 
 }  // namespace cirrus::traffic

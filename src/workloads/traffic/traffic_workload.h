@@ -21,7 +21,6 @@ class TrafficWorkload final : public Workload {
 
  private:
   Task<> process_all_chunks(Store& store, ChunkAction action);
-  void report_failure(const Status& status);
 
   std::unique_ptr<Traffic> traffic_;
   std::vector<Bytes> tenant_names_;

@@ -7,7 +7,7 @@ class GrayFailure : public ClusterFixture {
  protected:
   void SetUp() override { start_cluster(); }
 
-  // The fault stays, and the cluster must avoid it within 5 s and then leave things alone.
+  // The fault stays, and the cluster must avoid it within 5 s and then start no more recoveries.
   void expect_stable_service() {
     const Duration outage = run_transactions(5s);
     RecordProperty("outage_milliseconds", static_cast<int>(outage / 1ms));
@@ -104,7 +104,8 @@ TEST_F(GrayFailure, OneWayPartitionFromCommitProxyToResolver) {
 TEST_F(GrayFailure, ReadVersionProxyThatCannotReachALog) {
   for (size_t index = 0; index < 3; ++index) {
     start_cluster();
-    get_network().partition_one_way({&cluster->find_role(RoleKind::read_version_proxy)}, {cluster->find_roles(RoleKind::log)[index]});
+    get_network().partition_one_way({&cluster->find_role(RoleKind::read_version_proxy)},
+                                    {cluster->find_roles(RoleKind::log)[index]});
     EXPECT_LT(run_transactions(5s), 5s);
     EXPECT_LT(run_transactions(20s), 250ms);
   }

@@ -74,27 +74,27 @@ TEST_F(RecoveryScenario, SurvivesAFailureInEachPhase) {
                                                         {"recovery_progress", "phase recruit"},
                                                         {"recovery_progress", "phase publish"},
                                                         {"recovery_completed", ""}};
-  enum class Victim : uint8_t { controller, old_log, spare_logs, everything };
+  enum class FaultTarget : uint8_t { controller, old_log, spare_logs, all_nodes };
   uint64_t seed = 0;
   for (const auto& [event, prefix] : phases) {
-    for (const Victim victim :
-         {Victim::controller, Victim::old_log, Victim::spare_logs, Victim::everything}) {
-      SCOPED_TRACE(fmt::format("{} {}, victim {}", event, prefix, static_cast<int>(victim)));
+    for (const FaultTarget target : {FaultTarget::controller, FaultTarget::old_log,
+                                     FaultTarget::spare_logs, FaultTarget::all_nodes}) {
+      SCOPED_TRACE(fmt::format("{} {}, target {}", event, prefix, static_cast<int>(target)));
       start_cluster({}, ++seed);
       const ProcessList logs = cluster->find_roles(RoleKind::log);
-      ProcessList victims{victim == Victim::controller ? &cluster->find_role(RoleKind::controller)
-                                                       : logs[1]};
-      if (victim == Victim::everything) victims = cluster->get_nodes();
-      if (victim == Victim::spare_logs) {
-        victims = get_other_nodes(logs);
-        std::erase_if(victims,
+      ProcessList targets{
+          target == FaultTarget::controller ? &cluster->find_role(RoleKind::controller) : logs[1]};
+      if (target == FaultTarget::all_nodes) targets = cluster->get_nodes();
+      if (target == FaultTarget::spare_logs) {
+        targets = get_other_nodes(logs);
+        std::erase_if(targets,
                       [](const Process* node) { return !node->get_name().ends_with("n1"); });
       }
       bool has_struck = false;
       call_on_event(event, prefix, [&](Process& /*controller*/) {
         has_struck = true;
-        cut_power(victims);
-        get_world().call_after(2s, [victims] { restart_nodes(victims); });
+        cut_power(targets);
+        get_world().call_after(2s, [targets] { restart_nodes(targets); });
       });
       logs[0]->crash();
       EXPECT_LT(run_transactions(5s), 6s);
@@ -136,14 +136,18 @@ TEST_F(RecoveryScenario, PublicationThatTimedOutMayStillWin) {
 }
 
 TEST_F(RecoveryScenario, FailedAttemptsLeaveFewLogsBehind) {
-  start_cluster({.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}), .coordinator_count = 3});
+  start_cluster(
+      {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+       .coordinator_count = 3});
   const ProcessList logs = cluster->find_roles(RoleKind::log);
   const NodeId healthy_log = get_node_id(*logs[1]);
   logs[0]->stall_disk(40s);
   get_world().run_for(19s);
   const ClusterStatus status = fetch_status();
   EXPECT_GE(status.controller->recovery.attempt_count, 5);
-  EXPECT_LE(std::ranges::count(status.find_node(healthy_log)->report.roles, RoleKind::log, &RoleHealth::kind), 3);
+  EXPECT_LE(std::ranges::count(status.find_node(healthy_log)->report.roles, RoleKind::log,
+                               &RoleHealth::kind),
+            3);
   run_transactions(1s);
   check_acknowledged_commits();
 }
