@@ -19,7 +19,7 @@ struct ControllerOptions {
   // A storage replica that applies nothing for this long, while the cluster commits, is suspect.
   Duration storage_stall_timeout = 10s;
   Duration commit_probe_interval = 200ms;
-  // Doubles with each consecutive generation that commits nothing.
+  // Doubles with every two consecutive generations that commit nothing.
   Duration commit_stall_timeout = 2s;
   // A read version proxy is replaced after it has suspected a peer for this long.
   Duration accusation_timeout = 300ms;

@@ -91,25 +91,43 @@ TEST_F(Operations, DeadCoordinatorIsReplacedWithoutARecovery) {
   EXPECT_EQ(recovery_count, 0);
 }
 
-TEST_F(Operations, LogsMoveToNodesWithSpace) {
-  start_cluster(
-      {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
-       .coordinator_count = 3});
-  Process& log = cluster->find_role(RoleKind::log);
-  // A foreign file takes 95% of the disk, so trimming cannot end the condition.
+class LowLogSpace : public Operations {
+ protected:
+  Process& start_cluster_and_find_log() {
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+         .coordinator_count = 3});
+    return cluster->find_role(RoleKind::log);
+  }
+
+  void check_growth_is_refused_until_log_moves(Process& log) {
+    get_world().run_for(3s);
+    EXPECT_TRUE(has_problem("A log is low on space"));
+    EXPECT_TRUE(cluster->set_value("growth", "value").has_error(ErrorCode::disk_full));
+    check_acknowledged_commits();
+
+    cluster->add_machine({kLogOnly});
+    get_world().run_for(3s);
+    EXPECT_FALSE(has_role(log, RoleKind::log));
+    EXPECT_LT(run_transactions(1s), 250ms);
+  }
+};
+
+// A foreign file takes 95% of the disk, so trimming cannot end the condition.
+TEST_F(LowLogSpace, LogMovesFromADiskWithAForeignFile) {
+  Process& log = start_cluster_and_find_log();
   log.get_device().capacity_bytes = 40 * kMebibyte;
   SimulatedFileSystem file_system(log.get_device());
   ASSERT_TRUE(
       (*file_system.open_file("filler", OpenMode::truncate))->resize(38 * kMebibyte).is_ok());
-  get_world().run_for(3s);
-  EXPECT_TRUE(has_problem("A log is low on space"));
-  EXPECT_TRUE(cluster->set_value("growth", "value").has_error(ErrorCode::disk_full));
-  check_acknowledged_commits();
+  check_growth_is_refused_until_log_moves(log);
+}
 
-  cluster->add_machine({kLogOnly});
-  get_world().run_for(3s);
-  EXPECT_FALSE(has_role(log, RoleKind::log));
-  EXPECT_LT(run_transactions(1s), 250ms);
+// The node's own files take 95% of the disk, and the rest is smaller than any segment.
+TEST_F(LowLogSpace, LogMovesFromADiskWithoutSpaceForASegment) {
+  Process& log = start_cluster_and_find_log();
+  log.get_device().capacity_bytes = log.get_device().image.get_used_bytes() * 21 / 20;
+  check_growth_is_refused_until_log_moves(log);
 }
 
 TEST_F(Operations, DrainWithoutAReplacementBlocksAndCanBeUndone) {
