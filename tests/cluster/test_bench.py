@@ -117,3 +117,12 @@ def test_bad_arguments_are_named(small_cluster):
     assert "3/3" in get_error("--partition", "3/3")
     assert "too few" in get_error("--clients", 1, "--processes", 2)
     assert "tenant_not_found" in get_error("--skip-load", "--dataset", "absent")
+
+
+def test_tenant_with_the_name_of_the_dataset_keeps_its_keys(small_cluster):
+    small_cluster.run("tenant", "create", "shop")
+    shell = ("shell", "--tenant", "shop", "--execute")
+    small_cluster.run(*shell, "set seat alice")
+    for name in ("list-append", "sequential-keys"):
+        run_bench(small_cluster, "--workload", name, "--dataset", "shop", "--clients", 16)
+    assert small_cluster.run(*shell, "getrange").stdout == "seat alice\n"

@@ -124,7 +124,9 @@ class ListAppendTraffic final : public Traffic {
  public:
   explicit ListAppendTraffic(const TrafficOptions& options) : recording_{options} {}
 
-  std::vector<Bytes> get_tenant_names() const override { return {recording_.options.dataset}; }
+  std::vector<Bytes> get_tenant_names() const override {
+    return {recording_.options.get_tenant_name()};
+  }
   size_t get_chunk_count() const override { return 1; }
   uint32_t get_chunk_tenant(size_t) const override { return 0; }
 

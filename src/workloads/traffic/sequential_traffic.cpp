@@ -132,7 +132,7 @@ class SequentialClient final : public TrafficClient {
 class SequentialTraffic final : public Traffic {
  public:
   explicit SequentialTraffic(const TrafficOptions& options)
-      : tenant_name_(options.dataset), sequence_(options) {}
+      : tenant_name_(options.get_tenant_name()), sequence_(options) {}
 
   std::vector<Bytes> get_tenant_names() const override { return {tenant_name_}; }
   size_t get_chunk_count() const override {

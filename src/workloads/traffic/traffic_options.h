@@ -28,8 +28,8 @@ struct WeightedKind {
 
 struct TrafficOptions {
   DataModel data_model = DataModel::table;
-  // Tenant names begin with this and the data's dimensions. Runs with equal names share data, and
-  // must not overlap in time.
+  // Tenant names contain this and a table's dimensions. Runs with equal names share data, and must
+  // not overlap in time.
   std::string dataset = "table";
   uint64_t seed = 1;
 
@@ -67,6 +67,10 @@ struct TrafficOptions {
 
   // Where list-append writes its history, if not empty.
   std::string history_path;
+
+  // For the data models with one tenant. A run clears that tenant, so the prefix keeps `dataset`
+  // from naming an application's.
+  std::string get_tenant_name() const { return "cirruskv-bench/" + dataset; }
 };
 
 }  // namespace cirrus::traffic
