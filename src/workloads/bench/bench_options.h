@@ -19,6 +19,8 @@ struct JobOptions {
   traffic::LoadOptions load;  // Totals over all threads.
   uint32_t process_count = 1;
   uint32_t threads_per_process = 1;
+  // Times each read version, read and commit. It is off because it adds client CPU time to every
+  // operation; set it to see which operation a latency comes from.
   bool is_timing_operations = false;
 
   uint32_t get_worker_count() const { return process_count * threads_per_process; }

@@ -17,7 +17,8 @@ struct LoadOptions {
   uint32_t client_count = 1;
   // Poisson arrivals at this rate. 0 means a closed loop.
   double rate_per_second = 0;
-  // Restarts an attempt that conflicted without calling on_error().
+  // Restarts an attempt that conflicted without calling on_error(). It is off because the standard
+  // retry loop calls it; set it to measure clients that bypass the loop (journal/contention.md).
   bool is_retry_immediate = false;
   TenantSlice tenant_slice;
 };

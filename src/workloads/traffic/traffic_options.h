@@ -51,7 +51,8 @@ struct TrafficOptions {
   uint32_t conflict_range_count = 0;
   // Sequential keys are cleared in ranges of this many. 0 means never.
   uint32_t clear_key_count = 0;
-  // Whether each retry of a rewrite draws other sessions.
+  // Whether each retry of a rewrite draws other sessions. It is off because most retries repeat
+  // their keys; set it to measure the retry scheduler's worst case (journal/contention.md).
   bool is_redrawing_keys = false;
 
   // Bounds one read of the loading and the audit, which must fit in the read window.
@@ -62,7 +63,8 @@ struct TrafficOptions {
   uint32_t partition_index = 0;
   uint32_t partition_count = 1;
   // Whether the table is taken as loaded. Sequence numbers are then learned from reads, and the
-  // audit covers the keys that this run has written.
+  // audit covers the keys that this run has written. That saves the scan but weakens the checks, so
+  // set it only for the partitions of a run on several machines (journal/workload-checks.md).
   bool is_loading_skipped = false;
 
   // Where list-append writes its history, if not empty.
