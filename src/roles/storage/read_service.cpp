@@ -78,7 +78,9 @@ bool ReadService::try_get_value(const GetValueRequest& request, ValueResponder& 
   if (!accept(check_tenant_range(context.tenant, key, key_buffer_, context.version), responder)) {
     return true;
   }
+  const uint64_t engine_read_count = state_.counters.engine_read_count;
   const Revision* revision = reader_.find_in_memory(key, context.version);
+  turns_.charge_engine_reads(context.tenant, state_.counters.engine_read_count - engine_read_count);
   if (revision == nullptr) return false;
   value_reply_.value = revision->get_value();
   responder.reply(value_reply_);
@@ -90,9 +92,10 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
                                      Slot /*slot*/) {
   const TenantId tenant = request.context.tenant;
   const ReadPoint point = get_read_point(request.context);
+  Status status = co_await reader_.wait_for_version(point);
+  if (!accept(status, responder)) co_return;
   if (!turns_.can_run(tenant)) co_await turns_.wait_for_turn(tenant);
   while (!try_get_value(request, responder)) {
-    Status status;
     if (reader_.has_version(point)) {
       status = co_await reader_.load_key(make_absolute_key(tenant, request.key));
     } else {
@@ -127,7 +130,7 @@ void ReadService::handle_get_range(const GetRangeRequest& request, RangeResponde
                 responder)) {
       return;
     }
-    reader_.scan_in_memory(scan_, append_rows_to(range_reply_));
+    scan_in_memory(context.tenant, scan_, range_reply_);
     if (scan_.is_finished()) return send_rows(scan_, range_reply_, responder);
   }
   if (std::optional<Slot> slot = acquire_read_slot(context.tenant, responder)) {
@@ -143,9 +146,16 @@ Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRan
   if (!turns_.can_run(context.tenant)) co_await turns_.wait_for_turn(context.tenant);
   status = co_await wait_until_readable(context, scan.range);
   if (!accept(status, responder)) co_return;
+  scan_in_memory(context.tenant, scan, reply);
   const auto append_row = append_rows_to(reply);
   status = co_await reader_.scan(scan, append_row);
   if (accept(status, responder)) send_rows(scan, reply, responder);
+}
+
+void ReadService::scan_in_memory(TenantId tenant, RangeScan& scan, GetRangeReply& reply) {
+  const uint64_t engine_read_count = state_.counters.engine_read_count;
+  reader_.scan_in_memory(scan, append_rows_to(reply));
+  turns_.charge_engine_reads(tenant, state_.counters.engine_read_count - engine_read_count);
 }
 
 void ReadService::send_rows(const RangeScan& scan, GetRangeReply& reply,

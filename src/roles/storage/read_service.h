@@ -32,6 +32,7 @@ class ReadService {
   void handle_get_range(const GetRangeRequest& request, RangeResponder responder);
   Task<> finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
                           RangeResponder responder, Slot slot);
+  void scan_in_memory(TenantId tenant, RangeScan& scan, GetRangeReply& reply);
   void send_rows(const RangeScan& scan, GetRangeReply& reply, RangeResponder& responder);
 
   Task<> handle_find_outcome(FindOutcomeRequest request,

@@ -25,8 +25,13 @@ class TurnScheduler {
 
   // A read costs 1, and 1 more for each KiB.
   void charge_read(TenantId tenant, size_t byte_count) {
-    costs_[tenant] += 1 + byte_count / kKibibyte;
-    has_costs_.notify_all();
+    add_cost(tenant, 1 + byte_count / kKibibyte);
+  }
+
+  // Reads of the engine on the event loop cost far more than reads of the row table.
+  void charge_engine_reads(TenantId tenant, size_t read_count) {
+    constexpr size_t kEngineReadCost = 16;
+    if (read_count > 0) add_cost(tenant, read_count * kEngineReadCost);
   }
 
  private:
@@ -38,6 +43,10 @@ class TurnScheduler {
   bool has_budget(TenantId tenant) const {
     const auto position = costs_.find(tenant);
     return position == costs_.end() || position->second < turn_budget_;
+  }
+  void add_cost(TenantId tenant, size_t cost) {
+    costs_[tenant] += cost;
+    has_costs_.notify_all();
   }
   Task<> reset_costs();
 

@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include "roles/storage/fair_semaphore.h"
+#include "roles/storage/memory_budget.h"
+#include "roles/storage/turn_scheduler.h"
+
+namespace cirrus::storage {
+namespace {
+
+Task<> hold_permit_for_one_turn(FairSemaphore& semaphore, char tenant, std::string& order) {
+  FairSemaphore::Permit permit(semaphore, tenant);
+  co_await permit.wait_until_granted();
+  order += tenant;
+  co_await wait_for_phase(TurnPhase::next_turn);
+}
+
+TEST(FairSemaphore, RotatesOverTenantsAndSkipsCancelledWaiters) {
+  Scheduler scheduler;
+  FairSemaphore semaphore(1);
+  std::string order;
+  TaskGroup tasks(scheduler);
+  TaskGroup cancelled_tasks(scheduler);
+  for (const char tenant : std::string("aaaaxbbc")) {
+    (tenant == 'x' ? cancelled_tasks : tasks)
+        .spawn(hold_permit_for_one_turn(semaphore, tenant, order));
+  }
+  scheduler.run_turn({});
+  cancelled_tasks.cancel_all();
+  while (tasks.size() > 0) scheduler.run_turn({});
+  EXPECT_EQ(order, "aabcaba");
+}
+
+Task<> read_one_kibibyte(TurnScheduler& turns, char tenant, std::string& order) {
+  if (!turns.can_run(tenant)) co_await turns.wait_for_turn(tenant);
+  turns.charge_read(tenant, kKibibyte);
+  order += tenant;
+}
+
+TEST(TurnScheduler, HeavyTenantGetsOneBudgetPerTurnAndDelaysNoOther) {
+  Scheduler scheduler;
+  TurnScheduler turns(scheduler, 4);
+  std::string order;
+  TaskGroup tasks(scheduler);
+  for (const char* arrivals : {"hhhhhhhq", "hq", "", ""}) {
+    for (const char tenant : std::string(arrivals)) {
+      tasks.spawn(read_one_kibibyte(turns, tenant, order));
+    }
+    scheduler.run_turn({});
+    order += '|';
+  }
+  EXPECT_EQ(order, "hhq|qhh|hh|hh|");
+  EXPECT_TRUE(turns.can_run('h'));
+}
+
+TEST(MemoryBudget, LimitsHalveAsTheResidentSizeReachesTheMemory) {
+  MemoryBudget budget(100'000);
+  budget.adapt_to_resident_bytes(90'000);
+  EXPECT_EQ(budget.get_row_table_bytes(), 80'000);
+  budget.adapt_to_resident_bytes(95'000);
+  EXPECT_EQ(budget.get_row_table_bytes(), 60'000);
+  budget.adapt_to_resident_bytes(500'000);
+  EXPECT_EQ(budget.get_row_table_bytes(), 40'000);
+}
+
+}  // namespace
+}  // namespace cirrus::storage
