@@ -5,7 +5,7 @@ set -euo pipefail
 
 cirruskv=$(dirname "$0")/../build/bin/cirruskv
 directory=$(mktemp --directory "$(dirname "$0")/../build/cluster-XXXXXX")
-trap '"$cirruskv" local stop --directory "$directory"; rm -rf "$directory"' EXIT
+trap '"$cirruskv" local stop --directory "$directory" >/dev/null; rm -rf "$directory"' EXIT
 
 "$cirruskv" local start --directory "$directory" ${BASE_PORT:+--base-port "$BASE_PORT"}
 "$cirruskv" bench --workload tenant-mix --cluster-file "$directory/cirruskv.cluster" "$@"

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kRetryDelay = 20ms;
 constexpr uint32_t kMaxReplicaCount = 5;
-constexpr uint32_t kMaxRoleCount = 64;
 
 struct CreateOptions {
   ConnectionOptions connection;
@@ -31,13 +30,13 @@ Task<Status> create(ClusterSession& session, const CreateOptions& options) {
 void add_configuration_options(CLI::App& command, ClusterConfiguration& configuration) {
   command.add_option("--replicas", configuration.replica_count, "Copies of all data; by default 3")
       ->check(CLI::Range(1U, kMaxReplicaCount));
-  for (const auto& [name, count] :
-       {std::pair("--commit-proxies", &configuration.commit_proxy_count),
-        std::pair("--read-version-proxies", &configuration.read_version_proxy_count),
-        std::pair("--resolvers", &configuration.resolver_count),
-        std::pair("--log-groups", &configuration.log_group_count)}) {
-    command.add_option(name, *count, "By default automatic")->check(CLI::Range(0U, kMaxRoleCount));
-  }
+  const auto add_count = [&](const char* name, uint32_t& count, uint32_t maximum) {
+    command.add_option(name, count, "By default automatic")->check(CLI::Range(0U, maximum));
+  };
+  add_count("--commit-proxies", configuration.commit_proxy_count, kMaxProxyCount);
+  add_count("--read-version-proxies", configuration.read_version_proxy_count, kMaxProxyCount);
+  add_count("--resolvers", configuration.resolver_count, kMaxResolverCount);
+  add_count("--log-groups", configuration.log_group_count, kMaxLogGroupCount);
 }
 
 Task<Status> create_cluster_when_ready(ClusterSession& session, ClusterConfiguration configuration,

@@ -23,7 +23,10 @@ struct TenantOptions {
 using TenantAction = Task<Status> (*)(Database&, const TenantOptions&);
 
 Task<Status> create_tenants(Database& database, const TenantOptions& options) {
-  return database.change_tenants({.created_names = options.names});
+  if (std::ranges::count(options.names, "") > 0) {
+    co_return make_error(ErrorCode::invalid_argument, "a tenant name is empty");
+  }
+  co_return co_await database.change_tenants({.created_names = options.names});
 }
 
 Task<Status> delete_tenants(Database& database, const TenantOptions& options) {

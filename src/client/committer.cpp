@@ -1,6 +1,6 @@
 #include "client/committer.h"
 
-#include "client/backoff.h"
+#include "base/backoff.h"
 
 namespace cirrus::client {
 namespace {

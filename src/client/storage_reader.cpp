@@ -1,6 +1,6 @@
 #include "client/storage_reader.h"
 
-#include "client/backoff.h"
+#include "base/backoff.h"
 
 namespace cirrus::client {
 

@@ -1,6 +1,6 @@
 #include "client/transaction.h"
 
-#include "client/backoff.h"
+#include "base/backoff.h"
 #include "client/reads.h"
 #include "client/watch_state.h"
 
@@ -322,8 +322,8 @@ Duration Transaction::draw_retry_delay(ErrorCode code) {
       code == ErrorCode::transaction_too_old || code == ErrorCode::future_version;
   const Duration max_delay =
       std::min(options_.max_retry_delay, is_version_error ? kMaxVersionErrorDelay : kNoTimeout);
-  return client::draw_backoff(context_.runtime.get_random(), retry_count_,
-                              context_.options.min_backoff, max_delay);
+  return draw_backoff(context_.runtime.get_random(), retry_count_, context_.options.min_backoff,
+                      max_delay);
 }
 
 void Transaction::cancel() { attempt_->interrupt({ErrorCode::transaction_cancelled, {}}); }

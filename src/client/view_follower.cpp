@@ -1,7 +1,7 @@
 #include "client/view_follower.h"
 
+#include "base/backoff.h"
 #include "base/probe.h"
-#include "client/backoff.h"
 
 namespace cirrus::client {
 
@@ -84,7 +84,8 @@ void ViewFollower::open_stream() {
 }
 
 Task<> ViewFollower::read_views(Address controller) {
-  connection_error_ = make_error(ErrorCode::unavailable, "the controller at {} has no view yet",
+  connection_error_ = make_error(ErrorCode::unavailable,
+                                 "the controller at {} has no view yet; see `cirruskv status`",
                                  controller.to_string());
   rpc::Stream<ClientView> stream =
       transport_.open_stream({controller, kControllerService}, WatchClientViewRequest{});

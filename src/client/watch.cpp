@@ -1,6 +1,6 @@
 #include "client/watch.h"
 
-#include "client/backoff.h"
+#include "base/backoff.h"
 #include "client/reads.h"
 #include "client/watch_state.h"
 

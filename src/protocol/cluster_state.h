@@ -27,6 +27,10 @@ struct VersionLimits {
   friend bool operator==(const VersionLimits&, const VersionLimits&) = default;
 };
 
+constexpr uint32_t kMaxProxyCount = 64;
+constexpr uint32_t kMaxResolverCount = 32;
+constexpr uint32_t kMaxLogGroupCount = 32;
+
 // The settings that an operator can change on a live cluster. A count of 0 means automatic.
 struct ClusterConfiguration {
   uint32_t replica_count = 3;

@@ -99,7 +99,7 @@ struct NodeInfo {
   Address address;
   std::string zone;
 
-  // The storage service has the node's id, so a new disk at an old address is a stranger.
+  // The storage service has the node's id, so a wiped node at an old address is another service.
   rpc::Endpoint get_storage_endpoint() const { return {address, id}; }
 
   friend auto operator<=>(const NodeInfo&, const NodeInfo&) = default;

@@ -120,6 +120,16 @@ const Team* Metadata::find_team(TeamId id) const {
   return position == teams_.end() ? nullptr : &position->second;
 }
 
+std::vector<rpc::Endpoint> Metadata::get_ready_replicas(TeamId id) const {
+  std::vector<rpc::Endpoint> replicas;
+  const Team* team = find_team(id);
+  if (team == nullptr) return replicas;
+  for (const TeamMember& member : team->members) {
+    if (member.is_ready) replicas.push_back(member.node.get_storage_endpoint());
+  }
+  return replicas;
+}
+
 const Team* Metadata::find_team_of_node(NodeId node) const {
   for (const auto& [id, team] : teams_) {
     if (team.find_member(node) != nullptr) return &team;

@@ -128,6 +128,9 @@ class Metadata {
   const Team* find_team(TeamId id) const;
   const Team* find_team_of_node(NodeId node) const;
 
+  // The storage endpoints of the team's ready members; none if the team does not exist.
+  std::vector<rpc::Endpoint> get_ready_replicas(TeamId id) const;
+
   const absl::btree_map<Bytes, TenantId>& get_tenant_names() const { return tenant_names_; }
   const std::map<TeamId, Team>& get_teams() const { return teams_; }
 

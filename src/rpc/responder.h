@@ -26,7 +26,6 @@ class ReplyHandle {
 
   // Whether the caller's connection has closed, so that no reply can arrive.
   bool is_disconnected() const { return channel_->is_closed(); }
-  Task<> wait_until_disconnected() { return channel_->wait_until_closed(); }
 
   // Calls after the first reply or failure have no effect.
   void fail(const Error& error) { finish(FrameKind::failure, error); }

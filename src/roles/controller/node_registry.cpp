@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/probe.h"
-#include "roles/controller/backoff.h"
 
 namespace cirrus::controller {
 

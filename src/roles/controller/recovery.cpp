@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/probe.h"
-#include "roles/controller/backoff.h"
 #include "roles/controller/log_fence.h"
 #include "roles/controller/state_changes.h"
 
@@ -36,9 +36,9 @@ Task<RecoveredGeneration> Recovery::run() {
     context_.runtime.log(Severity::warning, "recovery_attempt_failed", "phase {}: {}",
                          get_phase_name(status_.phase), status_.last_error);
     // The jitter separates two controllers that supersede each other's ballots.
-    const Duration max_delay =
-        std::min(apply_backoff(kFirstRetryDelay, failure_count), context_.options.max_retry_delay);
-    co_await sleep_for(context_.runtime.get_random().draw_duration(max_delay / 2, max_delay));
+    co_await sleep_for(draw_backoff(context_.runtime.get_random(),
+                                    std::min(failure_count, kDefaultMaxDoublingCount),
+                                    kFirstRetryDelay, context_.options.max_retry_delay));
   }
 }
 

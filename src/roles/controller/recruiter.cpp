@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/probe.h"
-#include "roles/controller/backoff.h"
 #include "roles/controller/link_check.h"
 
 namespace cirrus::controller {
@@ -110,7 +110,8 @@ std::vector<Recruiter::Recruit> Recruiter::send_requests(
                                      .generation = layout.generation,
                                      .group_index = index,
                                      .sequencer = layout.roles.sequencer.get_endpoint(),
-                                     .tail_sources = tail_sources, .abandoned_generations = abandoned_generations_});
+                                     .tail_sources = tail_sources,
+                                     .abandoned_generations = abandoned_generations_});
     }
   }
   return recruits;

@@ -17,13 +17,13 @@ struct CountSetting {
 
 constexpr CountSetting kCountSettings[] = {
     {"commit_proxy_count", &ConfigureRequest::commit_proxy_count,
-     &ClusterConfiguration::commit_proxy_count, 64},
+     &ClusterConfiguration::commit_proxy_count, kMaxProxyCount},
     {"read_version_proxy_count", &ConfigureRequest::read_version_proxy_count,
-     &ClusterConfiguration::read_version_proxy_count, 64},
+     &ClusterConfiguration::read_version_proxy_count, kMaxProxyCount},
     {"resolver_count", &ConfigureRequest::resolver_count, &ClusterConfiguration::resolver_count,
-     32},
+     kMaxResolverCount},
     {"log_group_count", &ConfigureRequest::log_group_count, &ClusterConfiguration::log_group_count,
-     32},
+     kMaxLogGroupCount},
     {"spare_storage_count", &ConfigureRequest::spare_storage_count,
      &ClusterConfiguration::spare_storage_count, 1000},
 };

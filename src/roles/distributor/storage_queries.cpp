@@ -11,13 +11,7 @@ constexpr Duration kReadTimeout = 1s;
 constexpr Duration kMeasurementTimeout = 3s;
 
 std::vector<rpc::Endpoint> get_ready_replicas(const Metadata& metadata, BytesView key) {
-  std::vector<rpc::Endpoint> replicas;
-  const Team* team = metadata.find_team(metadata.get_shards().find(key).value.owner);
-  if (team == nullptr) return replicas;
-  for (const TeamMember& member : team->members) {
-    if (member.is_ready) replicas.push_back(member.node.get_storage_endpoint());
-  }
-  return replicas;
+  return metadata.get_ready_replicas(metadata.get_shards().find(key).value.owner);
 }
 
 Task<Result<bool>> check_range_is_empty(RoleContext context, KeyRange range, Version version) {

@@ -4,19 +4,6 @@
 
 namespace cirrus::read_version_proxy {
 
-namespace {
-
-std::vector<rpc::Endpoint> get_ready_replicas(const Team* team) {
-  std::vector<rpc::Endpoint> replicas;
-  if (team == nullptr) return replicas;
-  for (const TeamMember& member : team->members) {
-    if (member.is_ready) replicas.push_back(member.node.get_storage_endpoint());
-  }
-  return replicas;
-}
-
-}  // namespace
-
 Result<std::vector<ShardLocation>> locate_shards(const Metadata& metadata,
                                                  const LocateRequest& request,
                                                  size_t max_shard_count) {
@@ -31,7 +18,7 @@ Result<std::vector<ShardLocation>> locate_shards(const Metadata& metadata,
                                           : metadata.get_shards().find(remaining.begin);
     const KeyRange range = shard.get_range().intersect(tenant_range);
     locations.push_back({{Bytes(get_relative_key(range.begin)), Bytes(get_relative_key(range.end))},
-                         get_ready_replicas(metadata.find_team(shard.value.owner))});
+                         metadata.get_ready_replicas(shard.value.owner)});
     if (locations.back().replicas.empty()) {
       return make_error(ErrorCode::unavailable, "shard {} has no ready replica",
                         locations.back().range.to_string());
