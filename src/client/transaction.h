@@ -154,7 +154,8 @@ class Transaction {
 };
 
 // The standard retry loop: runs `body` and commits, until that succeeds or fails permanently. The
-// transaction applies exactly once. `body(transaction)` returns Task<Status> or Task<Result<T>>:
+// transaction applies at most once, so unlike on_error(), the loop does not retry
+// commit_unknown_result. `body(transaction)` returns Task<Status> or Task<Result<T>>:
 //
 //   Status status = co_await run_transaction(
 //       transaction, [&](Transaction& current) { return transfer(current, source, target); });
@@ -165,6 +166,7 @@ std::invoke_result_t<Body&, Transaction&> run_transaction(Transaction& transacti
     Status status = result.is_ok() ? Status() : Status(result.get_error());
     if (status.is_ok()) status = co_await transaction.commit();
     if (status.is_ok()) co_return result;
+    if (status.has_error(ErrorCode::commit_unknown_result)) co_return status.get_error();
     status = co_await transaction.on_error(status.get_error());
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }

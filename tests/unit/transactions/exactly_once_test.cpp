@@ -86,22 +86,40 @@ class ShortRetention : public ExactlyOnce {
     options.limits.outcome_retention = 10 * kVersionsPerSecond;
     return options;
   }
+
+  void isolate_client_past_the_retention() {
+    network_.isolate({&client_});
+    Process& other_client = world_.add_process("other-client");
+    Transaction other(cluster_.open_database(other_client));
+    for (int round = 0; round < 60; ++round) {
+      other.set("key", "value");
+      ASSERT_EQ(get_outcome_name(world_.run(other_client, other.commit())), "ok");
+      other.reset();
+      world_.run_for(1s);
+    }
+    network_.heal();
+  }
 };
 
 TEST_F(ShortRetention, ForgottenOutcomeIsUnknownAndNotResent) {
   const Future<Status> commit = start_commit_without_reply();
-  network_.isolate({&client_});
-  Process& other_client = world_.add_process("other-client");
-  Transaction other(cluster_.open_database(other_client));
-  for (int round = 0; round < 60; ++round) {
-    other.set("key", "value");
-    ASSERT_EQ(get_outcome_name(world_.run(other_client, other.commit())), "ok");
-    other.reset();
-    world_.run_for(1s);
-  }
-  network_.heal();
+  ASSERT_NO_FATAL_FAILURE(isolate_client_past_the_retention());
   EXPECT_EQ(wait_for_outcome(commit), "commit_unknown_result");
   EXPECT_EQ(*cluster_.get_value("log"), "x");
+}
+
+Task<Status> append_to_log(Transaction& transaction) {
+  transaction.apply_atomic(MutationType::append_if_fits, "log", "y");
+  co_return Status();
+}
+
+TEST_F(ShortRetention, RetryLoopDoesNotRepeatAForgottenCommit) {
+  network_.partition_one_way({&proxy_}, {&client_});
+  const Future<Status> loop = start_task(run_transaction(transaction_, append_to_log));
+  world_.run_for(200ms);
+  ASSERT_NO_FATAL_FAILURE(isolate_client_past_the_retention());
+  EXPECT_EQ(wait_for_outcome(loop), "commit_unknown_result");
+  EXPECT_EQ(*cluster_.get_value("log"), "xy");
 }
 
 }  // namespace
