@@ -156,6 +156,8 @@ Status PosixFileSystem::create_and_lock_root() {
                       root_path_);
   }
   root_lock_ = *std::move(descriptor);
+  // Whoever created the directory may not have synced its entry. The parent may be unreadable.
+  static_cast<void>(sync_posix_directory(get_full_path("..")));
   return {};
 }
 
