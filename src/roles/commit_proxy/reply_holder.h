@@ -35,7 +35,7 @@ class ReplyHolder {
   }
 
   // Whether many transactions wait for keys, and they are a large part of the traffic.
-  bool is_contended() const { return tasks_.size() >= 16 && rejected_count_ * 4 > accepted_count_; }
+  bool is_contended() const { return tasks_.size() >= 4 && rejected_count_ * 4 > accepted_count_; }
 
  private:
   static constexpr double kDecayFactor = 0.98;
