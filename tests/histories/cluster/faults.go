@@ -26,6 +26,7 @@ var (
 		{"pause", (*injector).pauseProcesses},
 		{"partition", (*injector).partitionNetwork},
 		{"isolate-generation", (*injector).isolateGeneration},
+		{"hide-controller", (*injector).hideController},
 		{"lose-replies", (*injector).loseReplies},
 	}
 	// These start from a fully replicated cluster.
@@ -147,38 +148,70 @@ func (i *injector) pauseProcesses() error {
 }
 
 func (i *injector) partitionNetwork() error {
-	i.splitEndpoints("partition", i.chooseNodes(1+i.random.Intn(3)), i.random.Intn(3) == 0)
+	isSeparated, isOneWay := i.addRandomClient(i.chooseNodes(1+i.random.Intn(3))), i.random.Intn(3) == 0
+	logEvent("partition: endpoints %v, one-way %t", isSeparated, isOneWay)
+	i.holdPartition(func(source, target int) bool {
+		return isSeparated[source] != isSeparated[target] && (isSeparated[source] || !isOneWay)
+	})
 	return nil
 }
 
 // isolateGeneration leaves a client with the roles that could serve it a stale read version.
 func (i *injector) isolateGeneration() error {
-	if err := i.waitUntilHealthy(); err != nil {
+	isSeparated, _, err := i.chooseReadVersionPath()
+	if err != nil {
 		return err
 	}
-	current := i.getStatus()
-	i.splitEndpoints("isolate-generation",
-		append(i.findNodes(current, "sequencer"), i.findNodes(current, "read_version_proxy")...), false)
+	logEvent("isolate-generation: endpoints %v", isSeparated)
+	i.holdPartition(func(source, target int) bool { return isSeparated[source] != isSeparated[target] })
 	return nil
 }
 
-// splitEndpoints separates nodes and one client process from all other endpoints. If isOneWay,
-// they still receive.
-func (i *injector) splitEndpoints(name string, nodes []int, isOneWay bool) {
-	client := i.random.Intn(len(i.clients))
-	isSeparated := map[int]bool{len(i.nodes) + client: true}
-	for _, index := range nodes {
-		isSeparated[index] = true
+// hideController cuts the same endpoints off from the controller alone. They do not learn of the
+// next generation, but still reach the fenced logs and the storage nodes.
+func (i *injector) hideController() error {
+	isSeparated, controller, err := i.chooseReadVersionPath()
+	if err != nil {
+		return err
 	}
-	logEvent("%s: nodes %v, client process %d, one-way %t", name, nodes, client, isOneWay)
-	i.network.setFilter(func(source, target int) bool {
-		return isSeparated[source] != isSeparated[target] && (isSeparated[source] || !isOneWay)
+	logEvent("hide-controller: endpoints %v, controller %d", isSeparated, controller)
+	i.holdPartition(func(source, target int) bool {
+		return source != target && (isSeparated[source] && target == controller || isSeparated[target] && source == controller)
 	})
+	return nil
+}
+
+// chooseReadVersionPath returns the endpoints of the sequencer, the read version proxies and one
+// client process, and that of the controller.
+func (i *injector) chooseReadVersionPath() (endpoints map[int]bool, controller int, err error) {
+	if err := i.waitUntilHealthy(); err != nil {
+		return nil, 0, err
+	}
+	current := i.getStatus()
+	for _, index := range i.findNodes(current, "controller") {
+		controller = index
+	}
+	nodes := append(i.findNodes(current, "sequencer"), i.findNodes(current, "read_version_proxy")...)
+	return i.addRandomClient(nodes), controller, nil
+}
+
+// addRandomClient returns the set of the endpoints of nodes and of one client process.
+func (i *injector) addRandomClient(nodes []int) map[int]bool {
+	endpoints := map[int]bool{len(i.nodes) + i.random.Intn(len(i.clients)): true}
+	for _, index := range nodes {
+		endpoints[index] = true
+	}
+	return endpoints
+}
+
+// holdPartition ends the partition by delivering the delayed bytes, or by discarding them.
+func (i *injector) holdPartition(isBlocked linkFilter) {
+	i.network.setFilter(isBlocked)
 	defer i.network.setFilter(nil)
 	time.Sleep(time.Second)
 	i.holdFault()
 	if i.random.Intn(2) == 0 {
-		logEvent("%s: reset %d connections", name, i.network.resetBlockedConnections())
+		logEvent("partition: reset %d connections", i.network.resetBlockedConnections())
 	}
 }
 
