@@ -13,7 +13,7 @@ from pathlib import Path
 
 from harness import LocalCluster, wait_until
 
-NODE_COUNT = 3
+REPLICA_COUNT = 3
 TENANT_NAMES = ("default", "shop", "archive")
 EMPTY_TENANT_NAME = "empty"
 DELETED_TENANT_NAME = "deleted"
@@ -85,14 +85,14 @@ def count_logs_with_value(directory, prefix):
 
 def check_value_locations(directory):
     """Asserts that each node has one set of values only in RocksDB, and one only in a log."""
-    assert count_engines_with_value(directory, ENGINE_PREFIX) == NODE_COUNT
+    assert count_engines_with_value(directory, ENGINE_PREFIX) == REPLICA_COUNT
     assert count_logs_with_value(directory, ENGINE_PREFIX) == 0
     assert count_engines_with_value(directory, LOG_PREFIX) == 0
-    assert count_logs_with_value(directory, LOG_PREFIX) == NODE_COUNT
+    assert count_logs_with_value(directory, LOG_PREFIX) == REPLICA_COUNT
 
 
 def write_data_directories(cluster):
-    cluster.start("--combined-nodes", NODE_COUNT)
+    cluster.start("--combined-nodes", REPLICA_COUNT)
     cluster.run("tenant", "create", *TENANT_NAMES[1:], EMPTY_TENANT_NAME, DELETED_TENANT_NAME)
     cluster.run("tenant", "delete", DELETED_TENANT_NAME)
     cluster.run(

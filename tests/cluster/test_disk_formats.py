@@ -72,7 +72,7 @@ def test_archived_data_directories_open_whole(restored_cluster):
     assert "All replicas agree" in cluster.run("verify").stdout
 
     # A node that misreads its files could still answer, after a repair from its teammates.
-    assert len(status["nodes"]) == content.NODE_COUNT
+    assert len(status["nodes"]) == content.REPLICA_COUNT
     for node in status["nodes"]:
         events = {record["event"] for record in cluster.read_events(node["zone"])}
         assert {"log_reopened", "storage_opened"} <= events
