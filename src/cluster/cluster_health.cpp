@@ -21,7 +21,7 @@ class HealthAssessment {
     }
   }
 
-  void assess(const Status& probe_status) {
+  void assess_cluster(const Status& probe_status) {
     status_.is_available = probe_status.is_ok();
     status_.is_fully_replicated = status_.controller && status_.view;
     if (status_.controller && status_.controller->recovery.phase != RecoveryPhase::complete) {
@@ -177,7 +177,7 @@ std::vector<NodeDuty> list_duties(const ClusterView& view) {
 }
 
 void assess_health(ClusterStatus& status, const Status& probe_status) {
-  HealthAssessment(status).assess(probe_status);
+  HealthAssessment(status).assess_cluster(probe_status);
 }
 
 std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId node) {

@@ -19,7 +19,7 @@ class StatusCollector {
         discovery_(transport, std::move(cluster_file)),
         options_(std::move(options)) {}
 
-  Task<ClusterStatus> collect() {
+  Task<ClusterStatus> collect_status() {
     const Status controller_status = co_await ask_controller();
     if (controller_status.has_error(ErrorCode::permission_denied)) {
       status_.refusal = controller_status.get_error();
@@ -167,7 +167,7 @@ const ObservedNode* ClusterStatus::find_node(NodeId node) const {
 Task<ClusterStatus> fetch_cluster_status(rpc::Transport& transport, ClusterFile cluster_file,
                                          StatusOptions options) {
   StatusCollector collector(transport, std::move(cluster_file), std::move(options));
-  co_return co_await collector.collect();
+  co_return co_await collector.collect_status();
 }
 
 std::vector<RoleKind> get_active_roles(const ClusterStatus& status, const ObservedNode& node) {

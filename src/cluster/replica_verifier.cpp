@@ -26,7 +26,7 @@ class ReplicaVerifier {
         discovery_(transport, std::move(cluster_file)),
         options_(std::move(options)) {}
 
-  Task<Result<VerifyReport>> verify() {
+  Task<Result<VerifyReport>> verify_shards() {
     TaskGroup shard_tasks(transport_.get_runtime().get_scheduler());
     Instant deadline = get_deadline();
     for (Bytes position; position < kAbsoluteKeyEnd;) {
@@ -153,7 +153,7 @@ class ReplicaVerifier {
 Task<Result<VerifyReport>> verify_replicas(rpc::Transport& transport, ClusterFile cluster_file,
                                            VerifyOptions options) {
   ReplicaVerifier verifier(transport, std::move(cluster_file), std::move(options));
-  co_return co_await verifier.verify();
+  co_return co_await verifier.verify_shards();
 }
 
 }  // namespace cirrus

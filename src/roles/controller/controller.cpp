@@ -84,7 +84,7 @@ class Controller final : public Role {
   Task<> run_generations() {
     Fault fault{"a new controller was elected"};
     for (;;) {
-      RecoveredGeneration recovered = co_await recover(std::move(fault.reason));
+      RecoveredGeneration recovered = co_await run_recovery(std::move(fault.reason));
       supervisor_.emplace(
           context_, publisher_, std::move(recovered),
           apply_backoff(options_.commit_stall_timeout, stalled_generation_count_ / 2));
@@ -97,7 +97,7 @@ class Controller final : public Role {
     }
   }
 
-  Task<RecoveredGeneration> recover(std::string reason) {
+  Task<RecoveredGeneration> run_recovery(std::string reason) {
     context_.runtime.log(Severity::info, "recovery_started", "{}", reason);
     recovery_status_ = {.reason = std::move(reason)};
     recovery_start_time_ = context_.runtime.get_time();

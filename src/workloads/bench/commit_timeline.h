@@ -28,7 +28,7 @@ class GapTracker {
 
   GapTracker(int64_t count, Duration now) : count_(count), last_change_time_(now) {}
 
-  void observe(int64_t count, Duration now) {
+  void record_progress(int64_t count, Duration now) {
     const Duration gap = now - last_change_time_;
     longest_gap_ = std::max(longest_gap_, gap);
     if (gap > kMinListedGap) {
@@ -58,13 +58,13 @@ class CommitTimeline {
         read_only_gaps_(totals.read_only, now),
         writing_gaps_(totals.writing, now) {}
 
-  void observe(CommitCounts totals, Duration now) {
+  void record_progress(CommitCounts totals, Duration now) {
     CommitCounts& counts = counts_by_second_[now / 1s];
     counts.read_only += totals.read_only - totals_.read_only;
     counts.writing += totals.writing - totals_.writing;
     totals_ = totals;
-    read_only_gaps_.observe(totals.read_only, now);
-    writing_gaps_.observe(totals.writing, now);
+    read_only_gaps_.record_progress(totals.read_only, now);
+    writing_gaps_.record_progress(totals.writing, now);
   }
 
   const std::map<int64_t, CommitCounts>& get_counts_by_second() const { return counts_by_second_; }

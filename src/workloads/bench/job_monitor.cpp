@@ -76,7 +76,7 @@ void JobMonitor::start_measurement() {
 }
 
 void JobMonitor::observe_commits() {
-  result_.timeline.observe(sum_commit_counts(), get_unix_time());
+  result_.timeline.record_progress(sum_commit_counts(), get_unix_time());
 }
 
 void JobMonitor::end_measurement() {

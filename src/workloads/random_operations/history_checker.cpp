@@ -121,7 +121,7 @@ class TenantChecker {
     }
   }
 
-  void check(Violations& violations) {
+  void check_history(Violations& violations) {
     std::ranges::sort(readers_, {}, &Attempt::read_version);
     std::ranges::sort(commits_, {}, &Attempt::versionstamp);
     for (const Attempt* reader : readers_) {
@@ -145,7 +145,8 @@ class TenantChecker {
       check_reads(attempt, true, violations);
       check_conflicts(attempt, violations);
       for (const Operation& operation : attempt.operations) {
-        if (operation.kind == OperationKind::mutate) model_.mutate(operation, attempt.versionstamp);
+        if (operation.kind == OperationKind::mutate)
+          model_.apply_mutation(operation, attempt.versionstamp);
       }
       model_.commit();
     }
@@ -168,7 +169,7 @@ class TenantChecker {
     if (attempt.is_read_your_writes &&
         (!read.is_snapshot || attempt.is_snapshot_read_your_writes)) {
       for (const Operation* earlier = attempt.operations.data(); earlier != &read; ++earlier) {
-        if (earlier->kind == OperationKind::mutate) model_.mutate(*earlier, {});
+        if (earlier->kind == OperationKind::mutate) model_.apply_mutation(*earlier, {});
       }
     }
     ReadResult expected = model_.read(read);
@@ -215,7 +216,7 @@ void check_history(History& history, Violations& violations) {
     check_real_time_order(attempt, violations);
     checkers[attempt.tenant].add_attempt(attempt);
   }
-  for (auto& [tenant, checker] : checkers) checker.check(violations);
+  for (auto& [tenant, checker] : checkers) checker.check_history(violations);
 }
 
 }  // namespace cirrus::random_operations

@@ -77,7 +77,7 @@ ReadResult SerialModel::read(const Operation& operation) const {
   return {{{operation.begin.key, *value}}};
 }
 
-void SerialModel::mutate(const Operation& operation, BytesView versionstamp) {
+void SerialModel::apply_mutation(const Operation& operation, BytesView versionstamp) {
   const Bytes& key = operation.begin.key;
   switch (operation.mutation_type) {
     case MutationType::set:

@@ -17,7 +17,7 @@ class SerialModel {
   ReadResult read(const Operation& operation) const;
 
   // `versionstamp` is used by versionstamped mutations only.
-  void mutate(const Operation& operation, BytesView versionstamp);
+  void apply_mutation(const Operation& operation, BytesView versionstamp);
 
   // Keeps, or reverts, the mutations since the last call of either.
   void commit() { undo_log_.clear(); }

@@ -25,7 +25,7 @@ class ListChecker {
   ListChecker(std::span<const ListAttempt> history, const FinalLists& lists, Violations& violations)
       : history_(history), lists_(lists), violations_(violations) {}
 
-  void check() {
+  void check_lists() {
     for (const auto& [key, elements] : lists_) {
       if (!add_write_order(key, elements)) return;
     }
@@ -144,7 +144,7 @@ uint64_t compute_list_checksum(std::span<const uint32_t> elements) {
 
 void check_list_history(std::span<const ListAttempt> history, const FinalLists& lists,
                         Violations& violations) {
-  ListChecker(history, lists, violations).check();
+  ListChecker(history, lists, violations).check_lists();
 }
 
 Status write_list_history(std::span<const ListAttempt> history, const FinalLists& lists,

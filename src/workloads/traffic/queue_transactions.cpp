@@ -46,7 +46,7 @@ Task<Status> QueueTransactions::dequeue(uint32_t queue, uint32_t item_count) {
   co_return co_await access_.commit();
 }
 
-Task<Status> QueueTransactions::prepare(IndexRange queues) {
+Task<Status> QueueTransactions::prepare_queues(IndexRange queues) {
   const Result<RangeResult> result = co_await read_queues(queues, 0);
   CIRRUS_CO_RETURN_IF_ERROR(result);
   RowCursor rows = result->rows.begin();
@@ -65,7 +65,7 @@ Task<Status> QueueTransactions::prepare(IndexRange queues) {
   co_return co_await access_.commit();
 }
 
-Task<Status> QueueTransactions::audit(IndexRange queues) {
+Task<Status> QueueTransactions::audit_queues(IndexRange queues) {
   std::vector<QueueBounds> minimums;
   for (uint32_t queue = queues.first; queue < queues.get_end(); ++queue) {
     minimums.push_back(get_acknowledged_bounds(queue));
@@ -87,7 +87,7 @@ Task<Status> QueueTransactions::audit_tracked(IndexRange queues) {
     if (!get_counter(queue, QueueEnd::head).is_tracked() &&
         !get_counter(queue, QueueEnd::tail).is_tracked())
       continue;
-    const Status status = co_await audit({queue, 1});
+    const Status status = co_await audit_queues({queue, 1});
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   co_return Status();

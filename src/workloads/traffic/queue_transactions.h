@@ -18,8 +18,8 @@ class QueueTransactions {
   // always writes.
   Task<Status> dequeue(uint32_t queue, uint32_t item_count);
 
-  Task<Status> prepare(IndexRange queues);
-  Task<Status> audit(IndexRange queues);
+  Task<Status> prepare_queues(IndexRange queues);
+  Task<Status> audit_queues(IndexRange queues);
 
   // Audits only the queues with a tracked counter.
   Task<Status> audit_tracked(IndexRange queues);

@@ -12,7 +12,8 @@ KeyRange make_key_range(const Section& section, IndexRange indexes) {
 
 }  // namespace
 
-Task<Status> SectionTransactions::read(const Section& section, std::span<const uint32_t> indexes) {
+Task<Status> SectionTransactions::read_keys(const Section& section,
+                                            std::span<const uint32_t> indexes) {
   const size_t count = indexes.size();
   keys_.resize(std::max(keys_.size(), count));
   values_.resize(count);
@@ -35,8 +36,8 @@ Task<Status> SectionTransactions::read(const Section& section, std::span<const u
   co_return Status();
 }
 
-Task<Status> SectionTransactions::scan(const Section& section, IndexRange indexes,
-                                       bool is_reverse) {
+Task<Status> SectionTransactions::scan_keys(const Section& section, IndexRange indexes,
+                                            bool is_reverse) {
   sequences_.resize(indexes.count);
   for (uint32_t offset = 0; offset < indexes.count; ++offset) {
     sequences_[offset] = get_counter(section, indexes.first + offset).acknowledged;
@@ -67,9 +68,10 @@ Task<Status> SectionTransactions::scan(const Section& section, IndexRange indexe
   co_return Status();
 }
 
-Task<Status> SectionTransactions::rewrite(const Section& section, std::span<const uint32_t> indexes,
-                                          uint32_t conflict_range_count) {
-  const Status status = co_await read(section, indexes);
+Task<Status> SectionTransactions::rewrite_keys(const Section& section,
+                                               std::span<const uint32_t> indexes,
+                                               uint32_t conflict_range_count) {
+  const Status status = co_await read_keys(section, indexes);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   CIRRUS_CO_RETURN_IF_ERROR(add_conflict_ranges(conflict_range_count));
   for (size_t position = 0; position < indexes.size(); ++position) {
@@ -95,7 +97,7 @@ Task<Status> SectionTransactions::write_blindly(const Section& section,
   co_return Status();
 }
 
-Task<Status> SectionTransactions::prepare(const Section& section, IndexRange indexes) {
+Task<Status> SectionTransactions::prepare_keys(const Section& section, IndexRange indexes) {
   const Result<RangeResult> result =
       co_await access_.get_session().get_range(make_key_range(section, indexes), 0, false);
   CIRRUS_CO_RETURN_IF_ERROR(result);
@@ -119,7 +121,7 @@ Task<Status> SectionTransactions::audit_tracked(const Section& section, IndexRan
     if (get_counter(section, index).is_tracked()) tracked_indexes.push_back(index);
   }
   if (tracked_indexes.empty()) co_return Status();
-  co_return co_await read(section, tracked_indexes);
+  co_return co_await read_keys(section, tracked_indexes);
 }
 
 // Reads and writes use different prefixes, so the ranges cost resolver work but never conflict.

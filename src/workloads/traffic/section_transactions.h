@@ -12,19 +12,19 @@ class SectionTransactions {
  public:
   explicit SectionTransactions(TableAccess& access) : access_(access) {}
 
-  Task<Status> read(const Section& section, std::span<const uint32_t> indexes);
+  Task<Status> read_keys(const Section& section, std::span<const uint32_t> indexes);
 
   // Also checks that the keys of each group have one sequence number.
-  Task<Status> scan(const Section& section, IndexRange indexes, bool is_reverse);
+  Task<Status> scan_keys(const Section& section, IndexRange indexes, bool is_reverse);
 
   // Reads the keys, then increments every key of their groups. Requires: the groups differ.
-  Task<Status> rewrite(const Section& section, std::span<const uint32_t> indexes,
-                       uint32_t conflict_range_count);
+  Task<Status> rewrite_keys(const Section& section, std::span<const uint32_t> indexes,
+                            uint32_t conflict_range_count);
 
   // Requires: Counter::try_submit_exclusively() has succeeded for each key.
   Task<Status> write_blindly(const Section& section, std::span<const uint32_t> indexes);
 
-  Task<Status> prepare(const Section& section, IndexRange indexes);
+  Task<Status> prepare_keys(const Section& section, IndexRange indexes);
 
   // Reads only the keys whose counters are tracked.
   Task<Status> audit_tracked(const Section& section, IndexRange indexes);

@@ -34,18 +34,19 @@ class TableClient final : public TrafficClient {
     switch (kind_) {
       case TransactionKind::read_session:
       case TransactionKind::read_four_sessions:
-        return sections_.read(layout.sessions, indexes_);
+        return sections_.read_keys(layout.sessions, indexes_);
       case TransactionKind::read_config_range:
-        return sections_.scan(layout.configs, range_, false);
+        return sections_.scan_keys(layout.configs, range_, false);
       case TransactionKind::scan_sessions:
-        return sections_.scan(layout.sessions, range_, table_.options.is_scan_reverse);
+        return sections_.scan_keys(layout.sessions, range_, table_.options.is_scan_reverse);
       case TransactionKind::rewrite_sessions:
         if (table_.options.is_redrawing_keys && !has_exclusive_keys()) draw_keys();
-        return sections_.rewrite(layout.sessions, indexes_, table_.options.conflict_range_count);
+        return sections_.rewrite_keys(layout.sessions, indexes_,
+                                      table_.options.conflict_range_count);
       case TransactionKind::write_sessions_blindly:
         return sections_.write_blindly(layout.sessions, indexes_);
       case TransactionKind::change_config:
-        return sections_.rewrite(layout.configs, indexes_, 0);
+        return sections_.rewrite_keys(layout.configs, indexes_, 0);
       case TransactionKind::enqueue:
         return queues_.enqueue(queue_, item_count_);
       case TransactionKind::dequeue:
@@ -56,18 +57,19 @@ class TableClient final : public TrafficClient {
 
   Task<Status> prepare_chunk(size_t index) override {
     const TableChunk& chunk = select_chunk(index);
-    if (chunk.kind == TableChunk::Kind::queues) return queues_.prepare(chunk.indexes);
-    return sections_.prepare(get_section(chunk), chunk.indexes);
+    if (chunk.kind == TableChunk::Kind::queues) return queues_.prepare_queues(chunk.indexes);
+    return sections_.prepare_keys(get_section(chunk), chunk.indexes);
   }
 
   Task<Status> audit_chunk(size_t index) override {
     const TableChunk& chunk = select_chunk(index);
     const bool is_partial = table_.options.is_loading_skipped && !table_.is_write_shared;
     if (chunk.kind == TableChunk::Kind::queues) {
-      return is_partial ? queues_.audit_tracked(chunk.indexes) : queues_.audit(chunk.indexes);
+      return is_partial ? queues_.audit_tracked(chunk.indexes)
+                        : queues_.audit_queues(chunk.indexes);
     }
     if (is_partial) return sections_.audit_tracked(get_section(chunk), chunk.indexes);
-    return sections_.scan(get_section(chunk), chunk.indexes, false);
+    return sections_.scan_keys(get_section(chunk), chunk.indexes, false);
   }
 
  private:

@@ -88,10 +88,10 @@ TEST(LatencyHistogramTest, BoundsQuantilesFromAbove) {
 
 TEST(CommitTimelineTest, ListsWriteGapsIncludingAnUnfinishedOne) {
   bench::CommitTimeline timeline({0, 0}, 10s);
-  timeline.observe({1, 1}, 10'100ms);
-  timeline.observe({2, 1}, 10'900ms);
-  timeline.observe({3, 2}, 11'100ms);
-  timeline.observe({4, 2}, 11'400ms);
+  timeline.record_progress({1, 1}, 10'100ms);
+  timeline.record_progress({2, 1}, 10'900ms);
+  timeline.record_progress({3, 2}, 11'100ms);
+  timeline.record_progress({4, 2}, 11'400ms);
   const auto& gaps = timeline.get_gaps().get_long_gaps();
   ASSERT_EQ(gaps.size(), 2);
   EXPECT_EQ(gaps[0].start_time, 10'100ms);

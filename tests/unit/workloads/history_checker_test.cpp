@@ -167,8 +167,8 @@ TEST_F(HistoryCheckerTest, RejectsRangeThatHidesRemainingRows) {
 
 std::optional<Bytes> apply_atomic(MutationType type, std::optional<Bytes> existing, Bytes operand) {
   SerialModel model;
-  if (existing) model.mutate(make_set("key", *existing), {});
-  model.mutate(make_mutation(type, "key", operand), {});
+  if (existing) model.apply_mutation(make_set("key", *existing), {});
+  model.apply_mutation(make_mutation(type, "key", operand), {});
   const ReadResult result = model.read(make_get("key", std::nullopt));
   if (result.rows.empty()) return std::nullopt;
   return result.rows.front().value;
@@ -188,7 +188,7 @@ TEST(SerialModelTest, AppliesAtomicOperations) {
 
 TEST(SerialModelTest, ResolvesSelectors) {
   SerialModel model;
-  for (const char* key : {"a", "b", "c"}) model.mutate(make_set(key, ""), {});
+  for (const char* key : {"a", "b", "c"}) model.apply_mutation(make_set(key, ""), {});
   const auto resolve_selector = [&](KeySelector selector) {
     return model.read({.kind = OperationKind::get_key, .begin = selector}).rows.front().key;
   };
