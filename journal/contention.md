@@ -28,7 +28,7 @@ Held replies give nearly all of the gain. Reservations and reordering gain no th
 keys from 2.16 attempts to 2.05 and trim the tail; uncontended, they cost one emptiness test and one
 comparison per transaction. Early abort overlaps the range without it, and would hash every written key
 on the main path, so it was removed. It is in the commit "Pace batches by load, and add early abort for
-measurement". Shorter batch intervals now apply while a proxy holds 16 replies or more.
+measurement". Shorter batch intervals now apply while a proxy holds several replies and aborts a fifth of its traffic.
 
 ## Details that mattered
 

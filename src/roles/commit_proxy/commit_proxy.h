@@ -19,7 +19,7 @@ struct CommitProxyOptions {
   size_t max_batch_bytes = 1 * kMebibyte;
 
   // Above this size the queue admits only tenants that hold less than an equal share of it.
-  size_t max_queued_bytes = 32 * kMebibyte;
+  size_t max_queued_bytes = 64 * kMebibyte;
   // A tenant whose oldest queued commit has waited this long gets server_overloaded for new ones,
   // because waiting lengthens the conflict window. Commits without reads get three times as long.
   Duration max_queue_delay = 150ms;
@@ -28,7 +28,7 @@ struct CommitProxyOptions {
   // storage has not applied. The window is largest for a sole tenant, or at a high latency.
   size_t min_bulk_bytes = 16 * kKibibyte;
   size_t min_bulk_window_bytes = 256 * kKibibyte;
-  size_t max_bulk_window_bytes = 4 * kMebibyte;
+  size_t max_bulk_window_bytes = 16 * kMebibyte;
   // A commit that backpressure would delay for longer fails with tenant_throttled.
   Duration max_pacing_delay = 500ms;
 

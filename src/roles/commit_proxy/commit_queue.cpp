@@ -91,7 +91,10 @@ Status CommitQueue::check_capacity(const Transaction& transaction) const {
                       queue_.get_queued_bytes());
   }
   const TransactionPointer* oldest = queue_.find_oldest(request.tenant);
-  if (oldest == nullptr) return {};
+  // Refusing a blind bulk commit saves no conflict, and wastes its transfer.
+  const bool is_blind_bulk =
+      request.read_ranges.empty() && queue_.is_bulk(transaction.summary.byte_count);
+  if (oldest == nullptr || is_blind_bulk) return {};
   const Duration delay = transaction.queue_time - (*oldest)->queue_time;
   return delay <= get_max_delay(request) ? Status() : make_delay_error(delay);
 }

@@ -31,10 +31,22 @@ void RecordBuilder::append_mutation(const Shard& shard, uint32_t transaction_ind
   }
 }
 
+// Growing by doubling would copy and page in a large transaction twice. Most have one team.
+void RecordBuilder::reserve_payload(const RangeMap<Shard>& shards, TenantId tenant,
+                                    const MutationList& mutations) {
+  constexpr size_t kSpareBytes = 256 * kKibibyte;
+  const Bytes key = make_absolute_key(tenant, mutations.begin()->key);
+  if (key >= kAbsoluteKeyEnd) return;
+  Bytes& payload = streams_[shards.find(key).value.owner].payload;
+  payload.reserve(payload.size() + mutations.get_byte_size() +
+                  mutations.size() * kTenantPrefixBytes + kSpareBytes);
+}
+
 void RecordBuilder::add_transaction(const RangeMap<Shard>& shards, uint32_t transaction_index,
                                     TenantId tenant, const MutationList& mutations) {
   key_buffer_.clear();
   append_big_endian(key_buffer_, tenant);
+  if (mutations.get_byte_size() >= kMebibyte) reserve_payload(shards, tenant, mutations);
   for (const MutationView& mutation : mutations) {
     key_buffer_.resize(kTenantPrefixBytes);
     const BytesView key = key_buffer_.append(mutation.key);

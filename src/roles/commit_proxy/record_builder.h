@@ -43,6 +43,8 @@ class RecordBuilder {
     std::vector<Segment> segments;
   };
 
+  void reserve_payload(const RangeMap<Shard>& shards, TenantId tenant,
+                       const MutationList& mutations);
   Bytes& open_segment(StreamId stream, uint32_t transaction_index);
   void append_mutation(const Shard& shard, uint32_t transaction_index,
                        const MutationView& mutation);

@@ -1,0 +1,48 @@
+# Protecting quiet tenants
+
+## Problem
+
+The first design had a fair queue at the commit proxy and backpressure from the rate limiter. Beside a
+bulk loader, `tenant-mix` at 30,000/s reached only 18,000/s, with a p99 of 1.6 s; beside 10 MB commits,
+3.2 s (one run each). A fair queue orders the entrance, but the loader's backlog formed behind it, in the
+storage stream that every read waits for. The rate limiter sees a lag only above 250 ms, and its three
+reporting hops add up to 600 ms.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A faster rate limiter | Not built. It must see a lag before it acts, and by then the p99 has more than doubled. |
+| A window of unapplied bytes for all commits of a tenant | Built, and withdrawn: at high latency it throttled an ordinary busy tenant into a collapse (see `bugs-commit.md`). |
+| The window for commits of 16 KiB or more, with a pause as long as each commit | Chosen. The rate limiter remains for lag that many tenants cause together. |
+
+## Measurements
+
+A default `local` cluster on a quiet 32-core machine; three runs of 3 s.
+`cirruskv bench --keys 300000 --rate 30000 --neighbor NAME`, p99 of the quiet tenants in ms:
+
+| Neighbor | Its commits/s | Reads | Writes |
+|---|---|---|---|
+| None | | 1.4, 1.4, 5.9 | 4.0, 4.1, 7.3 |
+| `hot-range` | 12,233-14,757 | 1.3, 1.7, 7.4 | 4.1, 4.5, 10.0 |
+| `reverse-scan` | 476-558 | 5.9, 6.6, 7.2 | 10.2, 10.8, 10.9 |
+| `bulk-load` | 49-110 | 3.1, 3.4, 11.0 | 7.9, 13.6, 14.7 |
+| `read-modify-write`, one tenant, 2,000 clients | 81,639-122,474 | 6.7, 9.0, 34.8 | 39.9, 41.0, 52.2 |
+| `large-transactions` | 3.7-4.7 | 56, 106, 128 | 145, 184, 291 |
+
+Only the hot range leaves the p99 within twice its base. A flood of small commits is limited only by its
+place in the fair queue, so it fills the batches and brings pacing to its maximum. A 10 MB commit cannot
+be divided, and holds the version chain while it is copied and synced; about 60% of the proxy's time for
+it was page faults and their release, mostly in connection buffers that grow by doubling.
+
+## Overload
+
+| Load | Commits/s | Note |
+|---|---|---|
+| `tenant-mix`, 4,000 clients in 8 processes | 616,337-705,684 | Proxies, resolver and sequencer: 2.1-2.6 us per transaction. |
+| The same at `--rate 2000000 --clients 30000` | 487,896-657,050 | 100%, 89% and 79% of the run before it; no recovery. |
+| `--rate 150000` right afterwards | 149,594-149,984 | Write p99 9.3-12.0 ms, against 8.8-9.0 ms on a fresh cluster. |
+| `hot-range`, one key: 50, 2,000, 10,000 clients | 13,920-15,184; 21,611-22,284; 22,423-23,054 | With 50 clients pacing stayed on, so the contention threshold was lowered from 16 held replies to 4. |
+| The same with `--retry-immediately` | 13,278-13,849; 22,249-22,626; 22,890-23,467 | Without priority the p99 doubles; at 10,000 clients some had no commit in 3 s. |
+| `hot-range --redraw-keys` | 17,340-17,880 | 2.53 attempts per commit. |
+| `queue`, 1,000 producers and 1,000 consumers | 1,255-1,288 | 2.0 attempts per commit: one dequeue per conflict window. |
