@@ -9,3 +9,5 @@
 | With 2,000 client processes and slow commits, coordinators and the controller each used a core. | Every slow request started a search of all coordinators, five times a second. | Ask the known controller, once a second; search only if it is silent. | None; the fleet run was not repeated for this entry |
 | Against FoundationDB, 28 of 300 seeds had a conflict that it did not have, and 39 an extra `accessed_unreadable`. | Each selector was resolved to the end of the key space, even after the bounds had crossed. | Stop at the other bound. 7 and 21 of 300 remain, in a run without `compare_and_clear` or disabled read-your-writes. | `KeySelectors` checks that no conflict is missed |
 | FoundationDB's binding tester saw a commit fail with `tenant_not_found`. | A failed size estimate failed the commit, as a failed read does. | Estimates no longer count as reads. | The binding tester, outside the repository |
+| Two transactions read a tenant's key as absent, created it, and both committed. Deletions did the same. | Tenant changes bypass the resolvers, and nothing recorded the reads. | Compare the ids read with a listing at the commit; the distributor refuses existing names and absent ids. Python's `create_tenant(database, name)` still returns twice, by its design: it skips the read on a retry. | `test_one_of_several_changes_of_a_tenant_commits` and the two tests after it. Their first version failed with the fix, because the binding does not read when it is given a transaction. |
+| A credential that ended during a commit gave `commit_unknown_result`, which `on_error` retries, while the commit could still apply. | A denied outcome lookup shared the code of an outcome past its retention. | The permanent error `commit_outcome_denied`. | `RevokedCommit.DeniedOutcomeLookupIsNotRetried` |

@@ -43,6 +43,7 @@ CIRRUS_ERROR(tenant_not_empty, 2133, permanent, "The tenant still has keys")
 CIRRUS_ERROR(invalid_tenant_name, 2134, permanent, "The tenant name is invalid")
 CIRRUS_ERROR(storage_quota_exceeded, 2225, permanent, "The tenant exceeds its storage quota")
 CIRRUS_ERROR(invalid_credential, 2107, permanent, "The TLS credential cannot be loaded")
+CIRRUS_ERROR(commit_outcome_denied, 10300, permanent, "The commit may apply; its lookup was denied")
 CIRRUS_ERROR(permission_denied, 6000, permanent, "The credential does not permit this operation")
 
 // Disks.

@@ -90,7 +90,8 @@ Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcom
       reply = co_await storage_.read_shard(bucket, {}, request);
     }
     if (reply.has_error(ErrorCode::permission_denied)) {
-      co_return make_error(ErrorCode::commit_unknown_result, "cannot look up the outcome: {}",
+      // Not commit_unknown_result, which is retried: the request may still be on its way.
+      co_return make_error(ErrorCode::commit_outcome_denied, "cannot look up the outcome: {}",
                            reply.get_error().to_string());
     }
     if (reply.is_ok() && reply->outcome == FindOutcomeReply::Outcome::committed) {

@@ -72,20 +72,27 @@ Task<Status> Database::change_tenants(TenantChanges changes) {
   for (const Bytes& name : changes.created_names) {
     CIRRUS_CO_RETURN_IF_ERROR(check_tenant_name(name));
   }
-  Result<std::vector<TenantId>> deleted_ids =
-      co_await find_tenant_ids(*this, changes.deleted_names, changes.is_strict);
+  Result<std::vector<TenantId>> deleted_ids = std::move(changes.deleted_ids);
+  if (deleted_ids->empty()) {
+    deleted_ids = co_await find_tenant_ids(*this, changes.deleted_names, changes.is_strict);
+  }
   CIRRUS_CO_RETURN_IF_ERROR(deleted_ids);
 
   ChangeTenantsRequest request{.request_id = draw_identifier(context_->runtime.get_random()),
                                .deleted_tenants = *std::move(deleted_ids),
                                .created_names = std::move(changes.created_names),
-                               .is_exclusive = changes.is_strict};
+                               .is_exclusive = changes.is_strict,
+                               .are_deletions_strict = changes.is_strict};
+  const auto relax_deletions = [&request](ChangeTenantsRequest& copy) {
+    request.are_deletions_strict = copy.are_deletions_strict = false;
+  };
   while (true) {
     const Result<ListTenantsReply> listing =
         co_await context_->distributor.call_until_answered(ListTenantsRequest{.limit = 1});
     CIRRUS_CO_RETURN_IF_ERROR(listing);
     request.removed_tenant_count = listing->removed_tenant_count;
-    const Result<rpc::Empty> reply = co_await context_->distributor.call_until_answered(request);
+    const Result<rpc::Empty> reply =
+        co_await context_->distributor.call_until_answered(request, relax_deletions);
     if (reply.has_error(ErrorCode::not_committed)) continue;
     for (const Bytes& name : changes.deleted_names) context_->locations.forget_tenant(name);
     co_return reply.to_status();

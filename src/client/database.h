@@ -35,6 +35,8 @@ struct TenantChanges {
   std::vector<Bytes> created_names;
   // If true, fails with tenant_not_found or tenant_already_exists instead of skipping a name.
   bool is_strict = true;
+  // If not empty, the ids of `deleted_names`. A newer tenant with such a name is then not deleted.
+  std::vector<TenantId> deleted_ids;
 };
 
 // One client's connections and caches, shared by all of its transactions. Use it on the event

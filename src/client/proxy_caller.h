@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "client/view_follower.h"
@@ -33,8 +34,10 @@ class ProxyCaller {
   }
 
   // Repeats an idempotent request until it succeeds, fails permanently or is not_committed.
+  // `prepare_resend`, if given, changes the request after each transmission without such an answer.
   template <typename Request>
-  Task<Result<typename Request::Reply>> call_until_answered(Request request) {
+  Task<Result<typename Request::Reply>> call_until_answered(
+      Request request, std::function<void(std::type_identity_t<Request>&)> prepare_resend = {}) {
     for (uint32_t failure_count = 0;; ++failure_count) {
       if (follower_.get_view() == nullptr) {
         const Status status = co_await follower_.wait_for_view();
@@ -46,6 +49,7 @@ class ProxyCaller {
             reply.get_error().get_class() == ErrorClass::permanent) {
           co_return reply;
         }
+        if (prepare_resend) prepare_resend(request);
       }
       co_await follower_.back_off(failure_count);
     }

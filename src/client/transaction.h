@@ -99,8 +99,8 @@ class Transaction {
 
   // Waits for the running reads, then commits. After a lost reply it finds the true outcome.
   // The commit may have applied after these errors only: commit_unknown_result (the outcome is
-  // past its retention), transaction_timed_out, transaction_cancelled and used_during_commit. The
-  // same holds if the Task is destroyed.
+  // past its retention), commit_outcome_denied, transaction_timed_out, transaction_cancelled and
+  // used_during_commit. The same holds if the Task is destroyed.
   Task<Status> commit();
 
   // If the transaction is read-only and nothing has failed or is running, returns the time until

@@ -38,6 +38,9 @@ struct ChangeTenantsRequest {
   std::vector<TenantId> deleted_tenants;
   std::vector<Bytes> created_names;
   bool is_exclusive = true;
+  // If true, an absent id fails with tenant_not_found. Clear it before sending the request again,
+  // because the first transmission may have deleted the tenant.
+  bool are_deletions_strict = false;
 };
 
 struct SetTenantQuotaRequest {

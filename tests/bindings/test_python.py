@@ -15,6 +15,7 @@ TRANSACTION_CANCELLED = 1025
 TRANSACTION_TIMED_OUT = 1031
 OPERATION_CANCELLED = 1101
 TENANT_NOT_FOUND = 2131
+TENANT_MAP_PREFIX = b"\xff\xff/management/tenant/map/"
 
 
 @contextmanager
@@ -180,6 +181,58 @@ def test_locality_and_status_describe_the_cluster(database, shared_cluster):
     assert list(fdb.locality.get_boundary_keys(database, b"", b"\xff")) == [b""]
     assert tr.get_range_split_points(b"a", b"z", 1_000_000).wait() == [b"a", b"z"]
     assert json.loads(database.get_client_status().wait())["Healthy"]
+
+
+def start_tenant_change(database, change, name):
+    """Returns an uncommitted transaction that has read the tenant's key and then written it."""
+    tr = database.create_transaction()
+    tr[TENANT_MAP_PREFIX + name].wait()  # Given a transaction, the binding only writes.
+    change(tr, name)
+    return tr
+
+
+def count_successful_commits(transactions):
+    codes = []
+    for commit in [tr.commit() for tr in transactions]:
+        try:
+            commit.wait()
+        except fdb.FDBError as error:
+            codes.append(error.code)
+    assert set(codes) <= {NOT_COMMITTED}
+    return len(transactions) - len(codes)
+
+
+@pytest.mark.parametrize("batch_size", [1, 8], ids=["sequential", "simultaneous"])
+def test_one_of_several_changes_of_a_tenant_commits(database, batch_size):
+    name = b"contended-%d" % batch_size
+    for change in (fdb.tenant_management.create_tenant, fdb.tenant_management.delete_tenant):
+        transactions = [start_tenant_change(database, change, name) for _ in range(8)]
+        batches = [transactions[index : index + batch_size] for index in range(0, 8, batch_size)]
+        assert sum(map(count_successful_commits, batches)) == 1
+
+
+def test_deletion_conflicts_with_the_replacement_of_its_tenant(database, tenant_name):
+    management, name = fdb.tenant_management, tenant_name.encode()
+    deletion = start_tenant_change(database, management.delete_tenant, name)
+    management.delete_tenant(database, name)
+    management.create_tenant(database, name)
+    with expect_error(NOT_COMMITTED):
+        deletion.commit().wait()
+    assert database.open_tenant(name)[:] == []
+
+
+def test_tenant_listing_conflicts_unless_it_is_a_snapshot_read(database, tenant_name):
+    prefix = TENANT_MAP_PREFIX
+    reader, snapshot_reader, unrelated_reader = (database.create_transaction() for _ in range(3))
+    assert list(reader[prefix + b"listed-" : prefix + b"listed."]) == []
+    assert list(snapshot_reader.snapshot[prefix + b"listed-" : prefix + b"listed."]) == []
+    assert not unrelated_reader[prefix + b"listed-a"].present()
+    fdb.tenant_management.create_tenant(database, b"listed-b")
+    for tr in (reader, snapshot_reader, unrelated_reader):
+        tr.options.set_special_key_space_enable_writes()
+        tr[prefix + tenant_name.encode()] = b""  # Setting an existing name is not an error.
+    assert count_successful_commits([reader]) == 0
+    assert count_successful_commits([snapshot_reader, unrelated_reader]) == 2
 
 
 def test_size_estimate_approaches_the_stored_bytes(tenant):

@@ -70,12 +70,34 @@ Error make_no_module_error(ErrorCode code, BytesView key) {
 
 }  // namespace
 
-Task<Result<std::optional<Bytes>>> SpecialKeys::get(FDBDatabase& database, BytesView key) const {
-  return read_key(*this, database, Bytes(key));
+Task<Result<std::optional<Bytes>>> SpecialKeys::get(FDBDatabase& database, BytesView key,
+                                                    Isolation isolation) {
+  const bool is_tenant_key = key.starts_with(kTenantMapPrefix);
+  return read_key(is_tenant_key ? copy_for_read(isolation) : SpecialKeys(), database, Bytes(key));
 }
 
-Task<Result<RangeResult>> SpecialKeys::get_range(Database& database, SelectedRange range) const {
-  return read_range(*this, database, std::move(range));
+Task<Result<RangeResult>> SpecialKeys::get_range(Database& database, SelectedRange range) {
+  SpecialKeys copy = copy_for_read(range.options.isolation);
+  return read_range(std::move(copy), database, std::move(range));
+}
+
+SpecialKeys SpecialKeys::copy_for_read(Isolation isolation) {
+  if (reads_ == nullptr && isolation == Isolation::serializable) {
+    reads_ = std::make_shared<std::vector<TenantRead>>();
+  }
+  SpecialKeys copy = *this;
+  if (isolation == Isolation::snapshot) copy.reads_ = nullptr;
+  return copy;
+}
+
+Task<Result<std::vector<TenantInfo>>> SpecialKeys::list_tenants(Database& database,
+                                                                KeyRange names) const {
+  Result<std::vector<TenantInfo>> tenants = co_await database.list_tenants(names);
+  if (tenants.is_ok() && reads_ != nullptr && !names.is_empty()) {
+    TenantRead& read = reads_->emplace_back(std::move(names));
+    for (const TenantInfo& tenant : *tenants) read.ids.push_back(tenant.id);
+  }
+  co_return tenants;
 }
 
 Task<Status> SpecialKeys::commit(Database& database) const {
@@ -119,7 +141,7 @@ Task<Result<std::optional<Bytes>>> SpecialKeys::read_key(SpecialKeys keys, FDBDa
   if (keys.created_names_.contains(name)) co_return Bytes();
   if (keys.is_deleted(name)) co_return std::nullopt;
   const Result<std::vector<TenantInfo>> tenants =
-      co_await database.database->list_tenants(make_single_key_range(name));
+      co_await keys.list_tenants(*database.database, make_single_key_range(name));
   CIRRUS_CO_RETURN_IF_ERROR(tenants);
   if (tenants->empty()) co_return std::nullopt;
   co_return describe_tenant(tenants->front());
@@ -131,7 +153,7 @@ Task<Result<RangeResult>> SpecialKeys::read_range(SpecialKeys keys, Database& da
     co_return make_no_module_error(ErrorCode::special_keys_no_module_found, range.begin.key);
   }
   const Result<std::vector<TenantInfo>> tenants =
-      co_await database.list_tenants(get_suffix_range(range, kTenantMapPrefix));
+      co_await keys.list_tenants(database, get_suffix_range(range, kTenantMapPrefix));
   CIRRUS_CO_RETURN_IF_ERROR(tenants);
   Rows rows;
   for (const Bytes& name : keys.created_names_) rows[concatenate(kTenantMapPrefix, name)];
@@ -142,19 +164,58 @@ Task<Result<RangeResult>> SpecialKeys::read_range(SpecialKeys keys, Database& da
   co_return select_rows(rows, range);
 }
 
-Task<Status> SpecialKeys::change_tenants(SpecialKeys keys, Database& database) {
-  TenantChanges changes{.created_names = {keys.created_names_.begin(), keys.created_names_.end()},
-                        .is_strict = false};
-  const KeyRangeList cleared_ranges = keys.cleared_names_.to_list();
-  for (const KeyRangeView& range : cleared_ranges) {
-    const Result<std::vector<TenantInfo>> tenants =
-        co_await database.list_tenants({Bytes(range.begin), Bytes(range.end)});
-    CIRRUS_CO_RETURN_IF_ERROR(tenants);
-    for (const TenantInfo& tenant : *tenants) {
-      if (keys.is_deleted(tenant.name)) changes.deleted_names.push_back(tenant.name);
+KeyRange SpecialKeys::get_checked_names() const {
+  KeyRange names;
+  const auto include_range = [&names](BytesView begin, BytesView end) {
+    if (names.is_empty() || begin < names.begin) names.begin = begin;
+    if (end > names.end) names.end = end;
+  };
+  const KeyRangeList cleared_ranges = cleared_names_.to_list();
+  for (const KeyRangeView& range : cleared_ranges) include_range(range.begin, range.end);
+  if (reads_ == nullptr) return names;
+  for (const TenantRead& read : *reads_) include_range(read.names.begin, read.names.end);
+  for (const Bytes& name : created_names_) include_range(name, get_key_after(name));
+  return names;
+}
+
+Result<TenantChanges> SpecialKeys::plan_changes(const std::vector<TenantInfo>& tenants) const {
+  const auto find_tenant = [&tenants](const Bytes& name) {
+    return std::ranges::lower_bound(tenants, name, {}, &TenantInfo::name);
+  };
+  if (reads_ != nullptr) {
+    for (const auto& [names, ids] : *reads_) {
+      const std::ranges::subrange current(find_tenant(names.begin), find_tenant(names.end));
+      if (std::ranges::equal(current, ids, {}, &TenantInfo::id)) continue;
+      return make_error(ErrorCode::not_committed, "the tenants in [{}, {}) changed after the read",
+                        escape_bytes(names.begin), escape_bytes(names.end));
     }
   }
-  co_return co_await database.change_tenants(std::move(changes));
+  // After a read, the distributor refuses a name that has been created since the listing.
+  TenantChanges changes{.is_strict = reads_ != nullptr};
+  for (const Bytes& name : created_names_) {
+    const auto tenant = find_tenant(name);
+    if (tenant == tenants.end() || tenant->name != name) changes.created_names.push_back(name);
+  }
+  for (const TenantInfo& tenant : tenants) {
+    if (!is_deleted(tenant.name)) continue;
+    changes.deleted_names.push_back(tenant.name);
+    changes.deleted_ids.push_back(tenant.id);
+  }
+  return changes;
+}
+
+Task<Status> SpecialKeys::change_tenants(SpecialKeys keys, Database& database) {
+  const Result<std::vector<TenantInfo>> tenants =
+      co_await database.list_tenants(keys.get_checked_names());
+  CIRRUS_CO_RETURN_IF_ERROR(tenants);
+  Result<TenantChanges> changes = keys.plan_changes(*tenants);
+  CIRRUS_CO_RETURN_IF_ERROR(changes);
+  const Status status = co_await database.change_tenants(*std::move(changes));
+  if (status.has_error(ErrorCode::tenant_already_exists) ||
+      status.has_error(ErrorCode::tenant_not_found)) {
+    co_return Error{ErrorCode::not_committed, status.get_error().message};
+  }
+  co_return status;
 }
 
 bool is_shard_boundary_range(const SelectedRange& range) {

@@ -30,12 +30,29 @@ class SpecialKeys {
   void enable_writes() { are_writes_enabled_ = true; }
   bool has_writes() const { return !created_names_.empty() || !cleared_names_.is_empty(); }
 
-  Task<Result<std::optional<Bytes>>> get(FDBDatabase& database, BytesView key) const;
-  Task<Result<RangeResult>> get_range(Database& database, SelectedRange range) const;
+  Task<Result<std::optional<Bytes>>> get(FDBDatabase& database, BytesView key, Isolation isolation);
+  Task<Result<RangeResult>> get_range(Database& database, SelectedRange range);
   Status add_mutation(const MutationView& mutation);
+
+  // Fails with not_committed if a serializable read of the tenant map is no longer true.
   Task<Status> commit(Database& database) const;
 
  private:
+  struct TenantRead {
+    KeyRange names;
+    std::vector<TenantId> ids;
+  };
+
+  // Returns a copy that records its reads in this object, unless they are snapshot reads.
+  SpecialKeys copy_for_read(Isolation isolation);
+  Task<Result<std::vector<TenantInfo>>> list_tenants(Database& database, KeyRange names) const;
+
+  // Returns a range of all the names on which the commit depends. It is empty for blind creations.
+  KeyRange get_checked_names() const;
+
+  // `tenants` is the current listing of get_checked_names().
+  Result<TenantChanges> plan_changes(const std::vector<TenantInfo>& tenants) const;
+
   static Task<Result<std::optional<Bytes>>> read_key(SpecialKeys keys, FDBDatabase& database,
                                                      Bytes key);
   static Task<Result<RangeResult>> read_range(SpecialKeys keys, Database& database,
@@ -47,6 +64,8 @@ class SpecialKeys {
   bool is_default_deleted_ = false;
   std::set<Bytes, std::less<>> created_names_;
   client::RangeSet cleared_names_;
+  // Null until the first serializable read.
+  std::shared_ptr<std::vector<TenantRead>> reads_;
 };
 
 bool is_shard_boundary_range(const SelectedRange& range);

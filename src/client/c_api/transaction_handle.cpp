@@ -126,7 +126,7 @@ void FDB_transaction::apply_atomic(FDBMutationType type, BytesView key, BytesVie
 
 Task<Result<std::optional<Bytes>>> FDB_transaction::get(BytesView key, Isolation isolation) {
   if (key.starts_with(kSpecialKeyPrefix)) {
-    return run_interruptibly(*transaction_, attempt_.special_keys.get(*database_, key));
+    return run_interruptibly(*transaction_, attempt_.special_keys.get(*database_, key, isolation));
   }
   attempt_.has_reads = true;
   if (attempt_.can_read_system_keys && key >= kUserKeyEnd && key != kMetadataVersionKey) {

@@ -56,6 +56,13 @@ Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest reque
 
   Mutex::Guard guard;
   if (!request.deleted_tenants.empty()) guard = co_await deletion_mutex_.lock();
+  // Checked once and not in the plan, which runs again after a delta with an unknown outcome.
+  for (const TenantId id : request.deleted_tenants) {
+    if (request.are_deletions_strict &&
+        context_.metadata.get_metadata().find_tenant(id) == nullptr) {
+      co_return make_error(ErrorCode::tenant_not_found, "tenant {:016x} has been deleted", id);
+    }
+  }
   Status status = Error{ErrorCode::stale_metadata, {}};
   while (status.has_error(ErrorCode::stale_metadata)) status = co_await apply_request(request);
   if (!status.is_ok()) co_await unlock_tenants(request.deleted_tenants);

@@ -53,6 +53,7 @@ class Store {
 
 inline bool is_outcome_unknown(const Status& commit_status) {
   return commit_status.has_error(ErrorCode::commit_unknown_result) ||
+         commit_status.has_error(ErrorCode::commit_outcome_denied) ||
          commit_status.has_error(ErrorCode::transaction_timed_out) ||
          commit_status.has_error(ErrorCode::transaction_cancelled);
 }
