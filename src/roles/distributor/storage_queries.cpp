@@ -24,7 +24,9 @@ Task<Result<bool>> check_range_is_empty(RoleContext context, KeyRange range, Ver
   context.runtime.get_random().shuffle(replicas);
   for (const rpc::Endpoint& replica : replicas) {
     const auto reply = co_await context.transport.call(replica, request).get_result(kReadTimeout);
-    if (reply.is_ok()) co_return reply->rows.empty();
+    if (!reply.is_ok()) continue;
+    const bool is_empty = reply->rows.empty();
+    co_return is_empty;
   }
   co_return make_error(ErrorCode::unavailable, "no replica of {} answered", range.to_string());
 }
