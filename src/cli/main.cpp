@@ -2,10 +2,21 @@
 
 #include "cli/command.h"
 
+namespace {
+
+// CLI11 reports a misspelled subcommand as a missing one, so the message lists the subcommands.
+std::string format_usage_error(const CLI::App* application, const CLI::Error& error) {
+  if (error.get_name() != "RequiredError") return CLI::FailureMessage::simple(application, error);
+  return fmt::format("{}\n\n{}", error.what(), application->help());
+}
+
+}  // namespace
+
 int main(int argument_count, char** arguments) {
   CLI::App application("A multi-tenant, strictly serializable, ordered key-value store.",
                        "cirruskv");
   application.set_version_flag("--version", "cirruskv " CIRRUS_VERSION);
+  application.failure_message(format_usage_error);
 
   cirrus::cli::Action action;
   cirrus::cli::CommandSet commands(application, action);

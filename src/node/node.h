@@ -46,7 +46,9 @@ struct NodeOptions {
   rpc::TransportOptions transport;  // The node fills in the cluster id.
   RoleOptions roles;
   EngineOpener open_engine;
-  std::optional<Address> metrics_address;  // Serves /metrics and /health over HTTP.
+  // Serves /metrics and /health over HTTP. It is off by default because it has no authentication;
+  // set it on a network that only the monitoring system reaches (docs/monitoring.md).
+  std::optional<Address> metrics_address;
   NodeShutdown shutdown;
 };
 

@@ -67,10 +67,10 @@ def run_workload(cluster, seconds):
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "stop"])
 def test_commits_resume_without_the_role(cluster, role, signal_number):
     """The node stays down until the end, so the cluster cannot just wait for it."""
-    victim = cluster.find_nodes(role)[0]
+    target = cluster.find_nodes(role)[0]
     try:
         with run_workload(cluster, MAX_OUTAGE_SECONDS + 3) as report:
-            cluster.signal_node(victim, signal_number)
+            cluster.signal_node(target, signal_number)
             signal_time = time.time()
         assert report["start_unix_time"] + report["duration_seconds"] > (
             signal_time + MAX_OUTAGE_SECONDS
@@ -79,7 +79,7 @@ def test_commits_resume_without_the_role(cluster, role, signal_number):
         assert report["max_latency_ms"] < 1000 * MAX_OUTAGE_SECONDS
     finally:
         if signal_number == signal.SIGSTOP:
-            cluster.signal_node(victim, signal.SIGCONT)
+            cluster.signal_node(target, signal.SIGCONT)
 
 
 def test_acknowledged_data_survives_a_kill_of_every_process(cluster):
@@ -102,6 +102,6 @@ def test_rolling_restart_shows_no_error_to_the_retry_loop(cluster):
 
 @pytest.mark.parametrize("role", ["sequencer", "log", "read_version_proxy"])
 def test_sigterm_moves_the_role_before_the_exit(cluster, role):
-    victim = cluster.find_nodes(role)[0]
-    cluster.kill_nodes(victim, signal_number=signal.SIGTERM)
-    assert "roles_handed_over" in [event["event"] for event in cluster.read_events(victim)[-3:]]
+    target = cluster.find_nodes(role)[0]
+    cluster.kill_nodes(target, signal_number=signal.SIGTERM)
+    assert "roles_handed_over" in [event["event"] for event in cluster.read_events(target)[-3:]]

@@ -48,7 +48,7 @@ Result<ReadRegisterReply> RegisterServer::handle_read(const ReadRegisterRequest&
 
 Task<Result<VoteReply>> RegisterServer::handle_vote(VoteRequest request) {
   if (request.voter != context_.node.id) {
-    CIRRUS_PROBE("a vote request reaches a stranger");
+    CIRRUS_PROBE("a vote request reaches a node with another id");
     co_return make_error(ErrorCode::unknown_service, "node {:x} has been replaced by node {:x}",
                          request.voter, context_.node.id);
   }
@@ -110,7 +110,8 @@ Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& vot
   }
   if (answer_count >= required_count) co_return peer_state;
   co_return make_error(ErrorCode::unavailable,
-                       "is new to this set or has restarted, and needs the state of {} other coordinators to vote, but "
+                       "is new to this set or has restarted, and needs the state of {} other "
+                       "coordinators to vote, but "
                        "{} answered",
                        required_count, answer_count);
 }
