@@ -14,6 +14,10 @@ namespace {
 constexpr size_t kMaxWriteBytes = 256 * kKibibyte;
 constexpr size_t kMaxRetainedBufferBytes = 2 * kMaxWriteBytes;
 
+// The input buffer grows with the traffic, because most of a server's connections are idle.
+constexpr size_t kInitialInputBytes = 2 * kKibibyte;
+constexpr size_t kMaxInputBytes = 256 * kKibibyte;
+
 // Below the amount of data that is safe under one AES-GCM key.
 constexpr uint64_t kBytesPerKey = 64 * kGibibyte;
 
@@ -31,7 +35,10 @@ bool is_certificate_alert(unsigned long error) {
 
 TlsConnection::TlsConnection(Scheduler& scheduler, Connection& socket, const TlsContext& context,
                              bool is_server)
-    : socket_(socket), session_(SSL_new(context.get_openssl_context().get())), tasks_(scheduler) {
+    : socket_(socket),
+      session_(SSL_new(context.get_openssl_context().get())),
+      input_(kInitialInputBytes, '\0'),
+      tasks_(scheduler) {
   BIO* bio = BIO_new(get_socket_method());
   CIRRUS_ASSERT(session_ != nullptr && bio != nullptr, "{}", take_openssl_error());
   BIO_set_data(bio, this);
@@ -57,18 +64,28 @@ const BIO_METHOD* TlsConnection::get_socket_method() {
 
 int TlsConnection::read_ciphertext(BIO* bio, char* data, size_t size, size_t* read_size) {
   auto& connection = *static_cast<TlsConnection*>(BIO_get_data(bio));
-  const Result<size_t> received = connection.socket_.read_some({data, size});
   BIO_clear_retry_flags(bio);
-  if (!received.is_ok()) connection.error_ = received.get_error();
-  if (!received.is_ok() || *received == 0) {
+  if (!connection.fill_input()) {
     BIO_set_retry_read(bio);
     return 0;
   }
-  if (!connection.is_peer_plaintext_.has_value()) {
-    connection.is_peer_plaintext_ = data[0] != SSL3_RT_HANDSHAKE && data[0] != SSL3_RT_ALERT;
-  }
-  *read_size = *received;
+  *read_size = connection.unread_input_.copy(data, size);
+  connection.unread_input_.remove_prefix(*read_size);
   return 1;
+}
+
+bool TlsConnection::fill_input() {
+  if (!unread_input_.empty()) return true;
+  if (was_input_full_ && input_.size() < kMaxInputBytes) input_.resize(2 * input_.size());
+  const Result<size_t> received = socket_.read_some(input_);
+  if (!received.is_ok()) error_ = received.get_error();
+  was_input_full_ = received.is_ok() && *received == input_.size();
+  if (!received.is_ok() || *received == 0) return false;
+  if (!is_peer_plaintext_.has_value()) {
+    is_peer_plaintext_ = input_[0] != SSL3_RT_HANDSHAKE && input_[0] != SSL3_RT_ALERT;
+  }
+  unread_input_ = {input_.data(), *received};
+  return true;
 }
 
 int TlsConnection::queue_ciphertext(BIO* bio, const char* data, size_t size, size_t* written_size) {
@@ -97,9 +114,11 @@ Task<Result<Credential>> TlsConnection::shake_hands() {
 
 Result<size_t> TlsConnection::read_some(std::span<char> buffer) {
   size_t total_size = 0;
-  // The application may share this thread's error queue, and may have left an entry in it.
-  if (ERR_peek_error() != 0) ERR_clear_error();
-  while (total_size < buffer.size() && !error_.has_value()) {
+  // A call that finds no input still sets up and frees a record buffer, so it is avoided.
+  while (total_size < buffer.size() && !error_.has_value() &&
+         (SSL_pending(session_.get()) > 0 || fill_input())) {
+    // The application may share this thread's error queue, and may have left an entry in it.
+    if (ERR_peek_error() != 0) ERR_clear_error();
     size_t size = 0;
     const int result =
         SSL_read_ex(session_.get(), &buffer[total_size], buffer.size() - total_size, &size);

@@ -36,12 +36,17 @@ class TlsConnection final : public Connection {
   void record_failure(int result);
   Error describe_protocol_error();
 
+  // Reads from the socket if all earlier ciphertext is consumed. Returns whether there is any.
+  bool fill_input();
   void flush_ciphertext();
   Task<> forward_readability();
   Task<> flush_when_writable();
 
   Connection& socket_;
   Owned<SSL> session_;
+  Bytes input_;
+  BytesView unread_input_;
+  bool was_input_full_ = false;
   Bytes ciphertext_;
   size_t sent_byte_count_ = 0;
   uint64_t byte_count_since_key_update_ = 0;

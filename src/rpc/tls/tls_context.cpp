@@ -12,9 +12,6 @@ namespace {
 
 constexpr size_t kMaxPemBytes = 1 * kMebibyte;
 
-// One read from the socket takes several records.
-constexpr size_t kReadBufferBytes = 64 * kKibibyte;
-
 struct PemTexts {
   std::string certificate;
   std::string key;
@@ -48,8 +45,6 @@ Owned<SSL_CTX> make_openssl_context() {
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_read_ahead(context.get(), 1);
-  SSL_CTX_set_default_read_buffer_len(context.get(), kReadBufferBytes);
   return context;
 }
 
