@@ -1,5 +1,6 @@
 #include "cli/cluster_creation.h"
 #include "cli/command.h"
+#include "cluster/cluster_status.h"
 #include "protocol/coordinator_messages.h"
 
 namespace cirrus::cli {
@@ -11,17 +12,39 @@ constexpr uint32_t kMaxReplicaCount = 5;
 struct CreateOptions {
   ConnectionOptions connection;
   ClusterConfiguration configuration;
-  double timeout_seconds = 10;
+  double timeout_seconds = 20;
 };
 
+// Prints what the cluster lacks if it is still unavailable after `timeout`.
+Task<> wait_until_available(ClusterSession& session, Duration timeout) {
+  const Instant deadline = session.runtime.get_time() + timeout;
+  while (true) {
+    const ClusterStatus status =
+        co_await fetch_cluster_status(session.transport, session.settings.cluster_file);
+    if (status.is_available) {
+      fmt::print("The cluster is available.\n");
+      co_return;
+    }
+    if (session.runtime.get_time() >= deadline) {
+      fmt::print(
+          "The cluster is not available yet; start more nodes, and see `cirruskv status`.\n");
+      for (const std::string& problem : status.problems) fmt::print("  {}\n", problem);
+      co_return;
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+// Succeeds without availability too, because the remaining nodes may be started later.
 Task<Status> create(ClusterSession& session, const CreateOptions& options) {
-  const Status status = co_await create_cluster_when_ready(session, options.configuration,
-                                                           from_seconds(options.timeout_seconds));
+  const Duration timeout = from_seconds(options.timeout_seconds);
+  const Status status = co_await create_cluster_when_ready(session, options.configuration, timeout);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   fmt::print(
-      "Created cluster {} with {} replicas. It serves once it has log and storage nodes in "
-      "that many zones; see `cirruskv status`.\n",
+      "Created cluster {0} with {1} replicas. Waiting for log and storage nodes in {1} zones.\n",
       session.settings.cluster_file.cluster_id, options.configuration.replica_count);
+  std::fflush(stdout);
+  co_await wait_until_available(session, timeout);
   co_return Status();
 }
 
@@ -68,7 +91,9 @@ void add_create_command(CommandSet& commands) {
   add_configuration_options(command, options->configuration);
   command.add_option("--spare-storage-nodes", options->configuration.spare_storage_count,
                      "Storage nodes to keep out of teams, for repairs");
-  command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for the coordinators")
+  command
+      .add_option("--timeout", options->timeout_seconds,
+                  "Seconds to wait for the coordinators, and then for availability; by default 20")
       ->check(CLI::Range(0.0, 86400.0));
 }
 

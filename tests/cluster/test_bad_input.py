@@ -179,8 +179,8 @@ def test_local_start_on_a_used_port_leaves_no_process_and_can_be_repeated(tmp_pa
         arguments = ["--directory", tmp_path, "--combined-nodes", 3]
         output = get_error_output("local", "start", *arguments, "--base-port", cluster.base_port)
         assert "Address already in use" in output
-        process_ids = map(cluster.get_process_id, cluster.get_node_names())
-        assert not any(map(is_process_running, process_ids))
+        process_ids = list(map(cluster.get_process_id, cluster.get_node_names()))
+        wait_until(lambda: not any(map(is_process_running, process_ids)), "the exit of all nodes")
         try:
             run_cirruskv("local", "start", *arguments, "--base-port", find_free_ports(3))
         finally:

@@ -104,4 +104,5 @@ def test_rolling_restart_shows_no_error_to_the_retry_loop(cluster):
 def test_sigterm_moves_the_role_before_the_exit(cluster, role):
     target = cluster.find_nodes(role)[0]
     cluster.kill_nodes(target, signal_number=signal.SIGTERM)
-    assert "roles_handed_over" in [event["event"] for event in cluster.read_events(target)[-3:]]
+    newest_first = [event["event"] for event in reversed(cluster.read_events(target))]
+    assert "roles_handed_over" in newest_first[: newest_first.index("node_stopping")]
