@@ -33,14 +33,17 @@ Committer::Committer(rpc::Transport& transport, ViewFollower& follower,
 Task<Result<CommitReply>> Committer::commit(CommitRequest& request) {
   constexpr Duration kMaxMargin = 1h;
   Duration margin = options_.commit_expiry;
+  // A lost reply costs the margin in time, so only a commit that arrived too late gets more.
+  bool has_arrived_late = false;
   std::optional<Version> expiry = estimate_expiry(margin);
   for (uint32_t failure_count = 0;; ++failure_count) {
     if (!expiry.has_value()) {
       const Future<Result<Version>> read_version = read_versions_.request_read_version();
       const Result<Version>& version = co_await read_version;
       CIRRUS_CO_RETURN_IF_ERROR(version);
+      const Version max_span = follower_.get_view()->limits.max_commit_expiry;
       expiry = observation_.version +
-               std::min(to_versions(margin), follower_.get_view()->limits.max_commit_expiry);
+               std::min(to_versions(margin), has_arrived_late ? max_span : max_span / 2);
     }
     request.expiry_version = *std::exchange(expiry, std::nullopt);
     const std::optional<size_t> proxy_index = proxies_.choose_instance();
@@ -52,6 +55,7 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request) {
     request.id = last_id_;
     const Version after_version = observation_.version;
     Result<CommitReply> reply = co_await proxies_.call_instance(*proxy_index, request);
+    const bool is_expired = reply.has_error(ErrorCode::commit_expired);
 
     if (!reply.is_ok() && reply.get_error().get_class() == ErrorClass::unknown_outcome) {
       reply = co_await find_outcome(*proxy_index,
@@ -60,10 +64,10 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request) {
     if (reply.is_ok()) observation_.record(reply->version, runtime_.get_time());
     if (reply.is_ok() || !should_resend(reply.get_error().code)) co_return reply;
 
-    const bool is_expired = reply.has_error(ErrorCode::commit_expired);
     if (is_expired) {
       CIRRUS_PROBE("client resends an expired commit");
       margin = std::min(2 * margin, kMaxMargin);
+      has_arrived_late = true;
     }
     if (!is_expired || failure_count > 0) co_await follower_.back_off(failure_count);
   }

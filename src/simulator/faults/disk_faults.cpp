@@ -13,7 +13,11 @@ bool allow_exit(FaultContext& context, const Process& target) {
 bool slow_disk(FaultContext& context, Process& target) {
   constexpr std::array kSlowdowns = {10, 100, 1000};
   target.get_device().slowdown = context.random.draw_element(kSlowdowns);
-  context.end_fault_after(context.draw_duration(), [&target] { target.get_device().slowdown = 1; });
+  context.end_fault_after(context.draw_duration(), [&target] {
+    target.get_device().slowdown = 1;
+    // The jobs that have started must not stay slow for seconds after the fault.
+    target.stall_disk(target.get_device().stalled_until - target.get_world().get_time());
+  });
   return true;
 }
 

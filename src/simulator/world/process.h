@@ -87,7 +87,8 @@ class Process {
   // Gives direct access to the files, the capacity, the slowdown and injected write errors.
   DiskDevice& get_device() { return device_; }
 
-  // No disk job makes progress for `duration`; zero ends a stall.
+  // No disk job makes progress for `duration`; zero ends a stall. Started jobs then lose
+  // the rest of their latency.
   void stall_disk(Duration duration);
 
   DiskImage snapshot_disk() const { return device_.image.clone(); }

@@ -125,6 +125,17 @@ TEST(World, StalledDiskDelaysJobs) {
   EXPECT_TRUE(world.run_until([&] { return status.is_ready(); }, 10ms));
 }
 
+TEST(World, EndOfStallAlsoEndsTheLatencyOfSlowJobs) {
+  World world(1);
+  Process& process = world.add_process("node");
+  process.get_device().slowdown = 1'000'000;
+  const Future<Status> status = world.start(process, write_file(process.get_runtime(), "x", true));
+  world.run_for(100ms);
+  process.get_device().slowdown = 1;
+  process.stall_disk({});
+  EXPECT_TRUE(world.run_until([&] { return status.is_ready(); }, 10ms));
+}
+
 TEST(World, SnapshotRestoresOldContent) {
   World world(1);
   Process& process = world.add_process("node");

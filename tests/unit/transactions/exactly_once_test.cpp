@@ -56,6 +56,27 @@ TEST_F(ExactlyOnce, CommitThatArrivesAfterItsExpiryIsReplaced) {
   expect_one_application(start_delayed_commit(6s));
 }
 
+// Each of two lost requests costs one commit_expiry of 2 s. A doubled margin would take 2 + 4 s.
+TEST_F(ExactlyOnce, LostRequestDoesNotLengthenTheNextExpiry) {
+  ASSERT_TRUE(cluster_.set_value("opens the connection", "").is_ok());
+  const Duration start_time = world_.get_time();
+  network_.partition_one_way({&client_}, {&proxy_});
+  const Future<Status> commit = start_task(transaction_.commit());
+  world_.run_for(100ms);
+  network_.reset_connections(client_, &proxy_);
+  network_.heal();
+
+  ASSERT_TRUE(cluster_.set_value("opens the connection", "").is_ok());
+  network_.partition_one_way({&client_}, {&proxy_});
+  world_.run_for(3s);
+  network_.reset_connections(client_, &proxy_);
+  network_.heal();
+  ASSERT_EQ(wait_for_outcome(commit), "ok");
+  EXPECT_GT(world_.get_time() - start_time, 4s);
+  EXPECT_LT(world_.get_time() - start_time, 4800ms);
+  expect_one_application(commit);
+}
+
 TEST_F(ExactlyOnce, LostReplyIsRecoveredFromTheOutcomeRecord) {
   const Future<Status> commit = start_commit_without_reply();
   network_.reset_connections(client_, &proxy_);
