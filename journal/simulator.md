@@ -32,6 +32,32 @@ A list of interesting phases would go stale. Instead any logged event triggers a
 probability p / (times seen in this run), within the logging turn or up to 3 ms later. Probe
 coverage at the time was 80 of 93 after 474 seeds. The gain over timer-only faults was not measured.
 
+## What the mutations taught
+
+The first seeds passed almost at once, which proves little. Of 25 seeded bugs, 8 survived 200 seeds,
+and each needed a sequence that independent faults rarely produce. Three compound faults followed:
+
+| Fault | Mutation | Before | After |
+|---|---|---|---|
+| Hide the sequencer, a proxy and a client from the controller | `read-version-ignores-fence` | None of 200 | Seed 200 |
+| The same | `log_confirms_when_fenced` | None of 200 | Seed 123 |
+| Roll one log's disk back during a cluster outage | `recover_to_minimum_within_group` | Seed 189, doubtfully | Seed 4 |
+| Hang disks, then cut their power | `coordinator_votes_before_sync` | None of 200 | Seed 202, doubtfully |
+
+These are single samples, and only the third is a clear gain. "Doubtfully" marks a liveness
+violation that a mutation may have exposed without causing it. Three mutations still survive 400
+seeds, and rest on their scripted tests.
+
+## Bugs in the simulator
+
+| Symptom | Root cause | Fix |
+|---|---|---|
+| A recovery after two failures found no majority. | A job on a disk slowed 1,000 times outlived its fault by seconds, which made a third failure. | The end of the fault reschedules started jobs. `EndOfStallAlsoEndsTheLatencyOfSlowJobs` covers the mechanism. |
+| The replica comparison never finished. | A 4 MB digest took longer than a 1 s read window. | The digest shrinks after `transaction_too_old`. |
+
+Bytes delayed by a network fault can likewise arrive up to 3.75 s after it ends, while the next phase
+waits only 2 s plus a health check. No failure has been traced to that.
+
 ## Durability at the acknowledgment
 
 Checking the logs' own reports would trust the code under test. The prober instead puts 12 random
@@ -62,10 +88,13 @@ seed with thousands of 8 KB log segments quadratic (49% of its samples).
 |---|---|---|
 | Each of 2,000 clients draws from all 4,000 tenants | 40 to 45 s | 16 GB after 3 s |
 | Each client serves a slice of the Zipf distribution | 20 to 30 s | 22 GB after 30 s |
+| One copy of each file plus undo records, 200,000 keys instead of 400,000 | 19 to 30 s | 13 GB after 30 s |
 
 The first version measured cold caches: every client kept looking up new tenants and opening up to
 300 connections. Slices keep the total distribution, and match applications that serve some tenants
-each. Huge pages were on in both rows (`MIMALLOC_LARGE_OS_PAGES=1`); their gain was not isolated.
+each. Whole runs took 836 s, 679 s and 963 s, the last without huge pages and at up to twice the
+load. Side by side on the short unbatched run, huge pages were no gain (61 s against 53 s of CPU), so
+the simulator does not enable them. Applying the shard map on 351 nodes alone takes about 50 s.
 
 Deriving 40 TB of rows from the seed was not built. The shard map is what stresses the production
 code, so the engine only adds synthetic bytes to its size estimates, and a repair copies real rows.

@@ -4,7 +4,7 @@
 
 namespace cirrus::simulator {
 
-// The CPU time that real processes spend on `tenant-mix`. docs/simulator.md has the calibration.
+// Approximates the CPU time of real processes. docs/simulator.md compares the two.
 CpuModel make_calibrated_cpu_model();
 
 }  // namespace cirrus::simulator
