@@ -45,4 +45,25 @@ sizes depend on how the processes are scheduled, so these runs do not establish 
 
 A profile of one run does not have that problem. In six runs of `perf record` on the TLS cluster, libssl and libcrypto
 had 5.8% to 10.7% of the servers' samples and 5.0% to 7.2% of the clients'. That omits their effect on caches, and about
-1% in the connection wrapper, so it is a lower bound. `benchmarks/measure_tls_cost.py` repeats the comparison.
+1% in the connection wrapper, so it is a lower bound.
+
+`benchmarks/measure_tls_cost.py --repeats 5 --duration 6 --no-audit` at commit 824f830, at a load average of about 180,
+gave +30% on the servers (median; +2% to +39%) and +16% on the client. The target was therefore not met on an
+oversubscribed machine, where the cluster made only 19,000 to 30,000 commits/s. The cost is per message rather than per
+byte, so it should fall as batches grow; that was not measured on a quiet machine.
+
+## Calls that find no input
+
+The first version let OpenSSL read ahead from the socket. Each message then cost three `SSL_read` calls, two of which
+found nothing, and each allocated and freed a 64 KiB buffer. The connection now reads the socket itself, and calls
+OpenSSL only when it has ciphertext.
+
+A single-threaded echo of 300 bytes over loopback measured the CPU that TLS adds to one message, as the best of 60
+rounds, in eight alternating runs. Plaintext cost 5.9 to 7.5 µs.
+
+| Version | Added µs per message | Median |
+|---|---|---|
+| Read-ahead | 3.66, 2.56, 3.37, 2.26, 2.50, 3.73, 2.43, 3.62 | 2.97 |
+| Own input buffer | 1.92, 2.74, 2.88, 1.64, 1.95, 2.11, 2.04, 2.07 | 2.06 |
+
+The cluster figures above predate this change.

@@ -12,9 +12,17 @@ namespace {
 constexpr size_t kMaxHelloBytes = 1024;
 
 // Buffers start small, because most of a server's connections are idle. They grow with traffic
-// up to kMaxRetainedBufferBytes, and beyond it only for one large frame.
+// up to kMaxRetainedBufferBytes, and beyond it only for large frames.
 constexpr size_t kInitialBufferBytes = 2 * kKibibyte;
 constexpr size_t kMaxRetainedBufferBytes = 512 * kKibibyte;
+
+// Large frames tend to come in series, and fresh pages cost more than the copy into them.
+constexpr Duration kLargeBufferLifetime = 1s;
+
+// An idle connection wakes up only to free a large buffer.
+Duration get_idle_timeout(size_t buffer_bytes) {
+  return buffer_bytes > kMaxRetainedBufferBytes ? kLargeBufferLifetime : kNoTimeout;
+}
 
 Bytes encode_hello_frame(const std::string& cluster_id) {
   Bytes frame;
@@ -127,7 +135,8 @@ Task<> Channel::read_frames(Connection& connection) {
     if (!is_socket_empty) co_await wait_for_phase(TurnPhase::next_turn);
     Result<size_t> received = read_input(connection);
     for (; received.is_ok() && *received == 0; received = read_input(connection)) {
-      co_await connection.readable.wait();
+      co_await connection.readable.wait(get_idle_timeout(input_.size()));
+      shrink_input();
     }
     if (!received.is_ok()) co_return close(received.get_error());
     is_socket_empty = input_size_ < input_.size();
@@ -149,12 +158,17 @@ Result<size_t> Channel::read_input(Connection& connection) {
 
 void Channel::consume_input(size_t byte_count) {
   if (byte_count == 0) return;
+  if (input_size_ > kMaxRetainedBufferBytes) last_large_input_time_ = runtime_.get_time();
   input_size_ -= byte_count;
   std::memmove(input_.data(), input_.data() + byte_count, input_size_);
-  if (input_.size() > kMaxRetainedBufferBytes && input_size_ < kMaxRetainedBufferBytes) {
-    input_.resize(kMaxRetainedBufferBytes);
-    input_.shrink_to_fit();
-  }
+  shrink_input();
+}
+
+void Channel::shrink_input() {
+  if (input_.size() <= kMaxRetainedBufferBytes || input_size_ >= kMaxRetainedBufferBytes) return;
+  if (runtime_.get_time() - last_large_input_time_ < kLargeBufferLifetime) return;
+  input_.resize(kMaxRetainedBufferBytes);
+  input_.shrink_to_fit();
 }
 
 Result<size_t> Channel::dispatch_frames(BytesView input) {
@@ -178,8 +192,14 @@ void Channel::refuse_input(Connection& connection, const Error& error) {
 }
 
 Task<> Channel::write_frames(Connection& connection) {
-  while (true) {
-    while (output_.empty()) co_await has_output_.wait();
+  for (Instant last_large_output_time;;) {
+    while (output_.empty()) {
+      if (output_.capacity() > kMaxRetainedBufferBytes &&
+          runtime_.get_time() - last_large_output_time >= kLargeBufferLifetime) {
+        output_.shrink_to_fit();
+      }
+      co_await has_output_.wait(get_idle_timeout(output_.capacity()));
+    }
     co_await wait_for_phase(TurnPhase::flush);
 
     for (bool was_blocked = false; get_unsent_byte_count() > 0;) {
@@ -198,9 +218,9 @@ Task<> Channel::write_frames(Connection& connection) {
       co_await connection.writable.wait();
     }
 
+    if (output_.size() > kMaxRetainedBufferBytes) last_large_output_time = runtime_.get_time();
     output_.clear();
     sent_byte_count_ = 0;
-    if (output_.capacity() > kMaxRetainedBufferBytes) output_.shrink_to_fit();
   }
 }
 

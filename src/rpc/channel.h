@@ -97,10 +97,12 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   Result<size_t> dispatch_frames(BytesView input);
   Status check_hello(const Frame& frame, const Address& peer_address) const;
   void consume_input(size_t byte_count);
+  void shrink_input();
   Task<> close_when_invalid(const PeerConnection& peer, Authenticator& authenticator);
 
   Bytes input_;
   size_t input_size_ = 0;
+  Instant last_large_input_time_;
   Bytes output_;
   size_t sent_byte_count_ = 0;
   std::optional<Error> close_error_;
