@@ -10,6 +10,14 @@
 - **Regression test.** `Register.ChangeToASetThatCannotVoteLeavesTheRegisterUsable`. The randomized register test had
   missed it because it healed every fault before it checked liveness; it now ends with permanent failures.
 
+## Discovery ignored a coordinator that had rebooted
+
+- **Symptom.** Simulator seed 1090692: a client's outage exceeded 5 s, 1.5 s of it in one search for the controller.
+- **Root cause.** The client's idle connection to one coordinator predated that machine's reboot. The request failed at
+  once, and the search then waited for a dead coordinator to complete its majority.
+- **Fix.** A request that loses its connection is sent once more.
+- **Regression test.** `Election.DiscoveryRetriesAConnectionFromBeforeAReboot`.
+
 ## The environment overrode `--cluster-file` and `--credential`
 
 - **Symptom.** In a manual check, `cirruskv tenant list --credential` succeeded with a revoked, read-only credential.
@@ -25,3 +33,10 @@
 - **Root cause.** Two tenants with one name or id left the two tenant indexes with different sizes.
 - **Fix.** Decoding fails on a duplicate.
 - **Regression test.** The round-trip check of `message_fuzzer`.
+
+## `create` returned before the cluster was available
+
+- **Symptom.** On a loaded machine, `test_init_leads_to_a_secure_cluster` found `available` false after `create`.
+- **Root cause.** The command ended with the register's first write, before the first recovery and the first team.
+- **Fix.** It waits for availability, up to its timeout, and otherwise prints what is missing.
+- **Regression test.** The same test, unchanged.

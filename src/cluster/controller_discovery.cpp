@@ -25,6 +25,7 @@ Task<Result<Address>> ControllerDiscovery::find_controller() {
   ElectionTally tally(cluster_file_.coordinators);
   CallSet<Address, ElectionState> calls(transport_.get_runtime(), kAnswerTimeout);
   HashSet<Address> asked_addresses;
+  HashSet<Address> retried_addresses;
   std::optional<Candidacy> nominee;
   while (!nominee.has_value() || !nominee->is_elected) {
     for (const Address& address : tally.get_contacts()) {
@@ -33,6 +34,12 @@ Task<Result<Address>> ControllerDiscovery::find_controller() {
     }
     auto completion = co_await calls.read_next();
     if (!completion.has_value()) break;
+    // An idle connection may date from before a reboot of the coordinator.
+    if (completion->result.has_error(ErrorCode::connection_failed) &&
+        retried_addresses.insert(completion->key).second) {
+      asked_addresses.erase(completion->key);
+      continue;
+    }
     tally.record_answer(completion->key, std::move(completion->result));
     nominee = tally.find_majority_nominee();
     if (tally.has_answers_of_majority()) calls.shorten_timeout(kStragglerTimeout);

@@ -76,6 +76,25 @@ TEST_F(Election, ControllerOutlivesTheReplacementOfTheOtherCoordinators) {
   EXPECT_TRUE(elected_.empty());
 }
 
+TEST_F(Election, DiscoveryRetriesAConnectionFromBeforeAReboot) {
+  const ProcessList coordinators = find_other_coordinators();
+  rpc::Transport idle_transport(cluster_.get_client().get_runtime(),
+                                {.cluster_id = cluster_.get_cluster_file().cluster_id});
+  ControllerDiscovery discovery(idle_transport, cluster_.get_cluster_file());
+  ASSERT_TRUE(cluster_.run(discovery.find_controller()).is_ok());
+  world_.run_for(2s);
+  for (size_t index = 0; index < 2; ++index) {
+    coordinators[index]->lose_power();
+    coordinators[index]->restart();
+    world_.run_for(2s);
+  }
+  coordinators[2]->pause();
+
+  const auto controller = world_.try_run(cluster_.get_client(), discovery.find_controller(), 100ms);
+  ASSERT_TRUE(controller.has_value());
+  EXPECT_TRUE(controller->is_ok());
+}
+
 TEST_F(Election, FormerCoordinatorForwardsAStaleClusterFile) {
   const ClusterFile stale_file = cluster_.get_cluster_file();
   const ProcessList old_coordinators = cluster_.find_roles(RoleKind::coordinator);
