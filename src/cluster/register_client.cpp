@@ -40,7 +40,8 @@ Task<Status> RegisterClient::find_newest_value() {
       co_await survey_register(transport_, std::move(addresses), SurveyExtent::majority);
   known_state_.merge(survey.newest_state);
   if (known_state_.value.has_value()) co_return Status();
-  if (!survey.errors.empty()) co_return Error{ErrorCode::unavailable, survey.errors.front().message};
+  if (!survey.errors.empty())
+    co_return Error{ErrorCode::unavailable, survey.errors.front().message};
   co_return make_error(ErrorCode::unavailable, "no coordinator holds a cluster state");
 }
 

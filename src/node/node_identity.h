@@ -29,7 +29,8 @@ struct LoadedIdentity {
 
 // Reads the identity from either of its two copies, and repairs the other. Without an intact copy,
 // the directory becomes the new node `unused_node_id`. Fails with wrong_cluster,
-// unsupported_format or, for another program's directory, invalid_argument; it then changes nothing.
+// unsupported_format or, for another program's directory, invalid_argument; it then changes
+// nothing.
 Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string& cluster_id,
                                      NodeId unused_node_id);
 

@@ -25,10 +25,10 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
   report.process_id = usage_.process_id;
   report.data_directory = disk.get_file_system().get_root_path();
   report.disk_space = space_;
-  report.disk_stall = std::max({disk.get_stall_duration(DiskLane::control),
-                                disk.get_stall_duration(DiskLane::log_write),
-                                disk.get_stall_duration(DiskLane::storage_read),
- disk.get_stall_duration(DiskLane::storage_write) - kStorageWriteAllowance});
+  report.disk_stall = std::max(
+      {disk.get_stall_duration(DiskLane::control), disk.get_stall_duration(DiskLane::log_write),
+       disk.get_stall_duration(DiskLane::storage_read),
+       disk.get_stall_duration(DiskLane::storage_write) - kStorageWriteAllowance});
   report.cpu_time = usage_.cpu_time;
   report.resident_bytes = usage_.resident_bytes;
 }
