@@ -51,3 +51,39 @@ kernel has 18%. About a third of the total is the benchmark's own thread. No run
 
 The last row is a loss. Page faults on new 10 MB buffers were 37% of its profile, and in that run a third of the commits were
 sent twice. Reserving the mutation buffer once, instead of doubling it, changed nothing measurable (36 and 38 ms).
+
+## Reusing the buffers of large transactions
+
+`perf` put 29% of a 10 MB commit in page faults, in two buffers that were new each time: the mutations and the channel's
+output. Client CPU per commit in `cirruskv bench --workload large-transactions --keys 1000 --processes 1 --duration 2`, three
+alternating runs of about 20 commits each, on 32 shared cores at a load average of 60:
+
+| | Native | C ABI |
+|---|---|---|
+| Before | 20.4, 25.0, 20.8 ms | 37.0, 37.0, 34.5 ms |
+| The database keeps one mutation buffer | 13.3, 10.1, 12.7 ms | 24.4, 21.7, 18.9 ms |
+| And a channel keeps a large output buffer for 1 s | 10.2, 9.3, 9.9 ms | 18.9, 13.9, 13.9 ms |
+
+The last row was measured with a prototype of commit 2a52872 that covered the output buffer only.
+
+The cost is 10 MB per database after its first large transaction. No copy was removed: a value is still copied into the
+mutations and then into the frame, and once more through the C ABI's command queue. With one client and `--keys 200`, the second
+change showed no gain. With four clients that key count is a trap: the workload then writes far fewer than 99 keys.
+
+The repeated attempts were all `server_overloaded` (15 of 48 commits from four Python threads). The commit proxy now keeps
+blind bulk commits queued, and every run above, the first row included, took 1.000 attempts per commit.
+
+## A branchless varint decoder (rejected)
+
+`Reader::read_varint` was 7 to 8% of `range-read`, so I inlined a branchless path for one and two bytes. Thousands of commits/s
+per client core, with `--keys 100000 --tenants 500 --clients 500 --processes 1 --duration 2`, at a load average of 55 to 60:
+
+| | Loop (kept) | Branchless |
+|---|---|---|
+| `range-read`, native | 47, 44, 52 | 42, 46, 59 |
+| `range-read`, C ABI | 25, 28, 25 | 24, 32, 25 |
+| `tenant-mix`, native | 74, 65, 75 | 78, 72, 71 |
+| `tenant-mix`, C ABI | 46, 55, 63 | 68, 48, 51 |
+
+The difference is within the noise, and all figures miss the goal of 90,000. In `tenant-mix` the allocator is the largest entry
+(11 to 15%); a pool of coroutine frames was not tried. In `range-read` it is the workload's checksum of each value (15%).

@@ -50,7 +50,9 @@ class Attempt {
   };
 
   Attempt(DatabaseContext& context, std::shared_ptr<TenantEntry> tenant_entry)
-      : context_(context), tenant_entry_(std::move(tenant_entry)) {}
+      : context_(context),
+        tenant_entry_(std::move(tenant_entry)),
+        writes_(&context.spare_mutations) {}
 
   DatabaseContext& get_context() { return context_; }
   WriteBuffer& get_writes() { return writes_; }

@@ -32,6 +32,8 @@ struct DatabaseContext {
   StorageReader storage;
   Committer committer;
   std::shared_ptr<TenantEntry> default_tenant;
+  // The empty buffer of an earlier large transaction, whose pages are already mapped.
+  MutationList spare_mutations;
   uint64_t last_transaction_id = 0;
   uint32_t watch_count = 0;
 };

@@ -21,6 +21,10 @@ Status check_metadata_version_write(const MutationView& mutation) {
                     operand.size());
 }
 
+bool has_maximum_capacity(const MutationList& mutations) {
+  return mutations.get_encoded().capacity() >= kMaxTransactionBytes;
+}
+
 KeyRangeList merge_ranges(const KeyRangeList& ranges) {
   RangeSet merged;
   for (const KeyRangeView& range : ranges) merged.insert(range.begin, range.end);
@@ -61,6 +65,14 @@ Status check_readable_key(BytesView key) {
   return {};
 }
 
+WriteBuffer::~WriteBuffer() {
+  if (spare_mutations_ == nullptr || !has_maximum_capacity(request_.mutations)) return;
+  // A buffer that grew beyond the transaction size limit is freed, which bounds the spare's size.
+  if (request_.mutations.get_encoded().capacity() >= 2 * kMaxTransactionBytes) return;
+  request_.mutations.clear();
+  *spare_mutations_ = std::move(request_.mutations);
+}
+
 Status WriteBuffer::add_mutation(MutationView mutation, Version read_version) {
   const bool is_conflict_skipped = std::exchange(is_next_conflict_skipped_, false) &&
                                    mutation.type != MutationType::set_versionstamped_key;
@@ -82,16 +94,23 @@ Status WriteBuffer::add_mutation(MutationView mutation, Version read_version) {
   } else if (!request_.do_mutations_conflict) {
     add_mutation_conflict(mutation, read_version);
   }
-  // Doubling would copy a large transaction several times, into pages that are new each time.
-  // Reserved pages cost nothing until they are written.
   constexpr size_t kLargeTransactionBytes = 512 * kKibibyte;
-  const size_t capacity = request_.mutations.get_encoded().capacity();
   if (request_.mutations.get_byte_size() > kLargeTransactionBytes &&
-      capacity < kMaxTransactionBytes) {
-    request_.mutations.reserve_bytes(kMaxTransactionBytes);
+      !has_maximum_capacity(request_.mutations)) {
+    reserve_maximum_size();
   }
   request_.mutations.push_back(mutation);
   return {};
+}
+
+// Doubling would copy a large transaction several times, into pages that are new each time.
+// Reserved pages cost nothing until they are written.
+void WriteBuffer::reserve_maximum_size() {
+  MutationList mutations;
+  if (spare_mutations_ != nullptr) std::swap(mutations, *spare_mutations_);
+  mutations.reserve_bytes(kMaxTransactionBytes);
+  mutations.append(request_.mutations);
+  request_.mutations = std::move(mutations);
 }
 
 void WriteBuffer::make_conflicts_explicit(Version read_version) {

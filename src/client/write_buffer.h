@@ -20,6 +20,13 @@ Status check_readable_key(BytesView key);
 // the index for read-your-writes is built when a read follows a write.
 class WriteBuffer {
  public:
+  // A large transaction borrows the buffer of `spare_mutations`, which must outlive this object.
+  explicit WriteBuffer(MutationList* spare_mutations = nullptr)
+      : spare_mutations_(spare_mutations) {}
+  WriteBuffer(const WriteBuffer&) = delete;
+  WriteBuffer& operator=(const WriteBuffer&) = delete;
+  ~WriteBuffer();
+
   // Validates and appends. `read_version` is 0 while unknown.
   Status add_mutation(MutationView mutation, Version read_version);
   void skip_next_write_conflict() { is_next_conflict_skipped_ = true; }
@@ -42,9 +49,11 @@ class WriteBuffer {
   CommitRequest& get_request() { return request_; }
 
  private:
+  void reserve_maximum_size();
   void add_mutation_conflict(const MutationView& mutation, Version read_version);
   void make_conflicts_explicit(Version read_version);
 
+  MutationList* spare_mutations_;
   CommitRequest request_;
   bool is_next_conflict_skipped_ = false;
   std::shared_ptr<WriteIndex> index_;
