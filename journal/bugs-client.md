@@ -12,3 +12,4 @@
 | Two transactions read a tenant's key as absent, created it, and both committed. Deletions did the same. | Tenant changes bypass the resolvers, and nothing recorded the reads. | Compare the ids read with a listing at the commit; the distributor refuses existing names and absent ids. Python's `create_tenant(database, name)` still returns twice, by its design: it skips the read on a retry. | `test_one_of_several_changes_of_a_tenant_commits` and the two tests after it. Their first version failed with the fix, because the binding does not read when it is given a transaction. |
 | A credential that ended during a commit gave `commit_unknown_result`, which `on_error` retries, while the commit could still apply. | A denied outcome lookup shared the code of an outcome past its retention. | The permanent error `commit_outcome_denied`. | `RevokedCommit.DeniedOutcomeLookupIsNotRetried` |
 | Simulator, 5 of about 30,000 seeds: a commit took over 5 s after a failure that the cluster had survived within 2 s. | The resend went out on a connection whose peer had rebooted, so it was lost too, and the client waited for its expiry. That margin had doubled, because a lost request counted as an expired one, and a resend could use the whole `max_commit_expiry`. | Only a commit that the proxy refuses as expired gets a larger margin; others use at most half the limit. | `LostRequestDoesNotLengthenTheNextExpiry` (6.2 s without the fix) |
+| Simulator: a commit took just over 5 s with one storage node paused and the disk of another hung. | The cached location also listed a former member, whose failure did not shorten the wait for the silent two. That wait of 1.5 s began again when the paused node's connection timed out. | After a replica turns out to be gone, relocate after 375 ms of silence. | `ReadRelocatesSoonAfterAReplicaRefusesItsConnection` |

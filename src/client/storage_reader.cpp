@@ -46,6 +46,15 @@ StorageReader::Reaction StorageReader::classify_error(const Error& error) {
   }
 }
 
+Duration StorageReader::get_silence_timeout(const Replica& replica,
+                                            const std::optional<Error>& failure) const {
+  if (!failure.has_value()) return kMaxSilence;
+  // A replica that answered but could not serve may be able to by now.
+  if (classify_error(*failure) == Reaction::failover) return get_hedge_delay(replica);
+  // One that is gone may have a replacement.
+  return std::max(kMaxSilence / 4, get_hedge_delay(replica));
+}
+
 Duration StorageReader::get_hedge_delay(const Replica& replica) const {
   constexpr int kLatencyMultiple = 4;
   constexpr Duration kMaxHedgeDelay = 500ms;

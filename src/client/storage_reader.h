@@ -74,6 +74,9 @@ class StorageReader {
                              : tenant.shards.find(target.begin);
   }
   Duration get_hedge_delay(const Replica& replica) const;
+
+  // How long to wait once every replica has been asked, given the `failure` of an earlier one.
+  Duration get_silence_timeout(const Replica& replica, const std::optional<Error>& failure) const;
   Suspension back_off(uint32_t failure_count);
 
   // Continues after `first` has failed or is late: adds one replica at a time, and returns the
@@ -169,13 +172,7 @@ Task<Result<Reply>> StorageReader::hedge_read(const ReplicaSet& replicas, Replic
     }
     if (unused.empty()) {
       if (pending.empty()) co_return *failure;
-      // A replica that answered but could not serve may be able to by now, so a retry is better
-      // than a long wait for the silent ones.
-      const bool has_live_replica =
-          failure.has_value() && classify_error(*failure) == Reaction::failover;
-      if (co_await answered.wait(has_live_replica ? get_hedge_delay(pending.back()->replica)
-                                                  : kMaxSilence))
-        continue;
+      if (co_await answered.wait(get_silence_timeout(pending.back()->replica, failure))) continue;
       for (ReplicaCall<Reply>* late : pending) late->replica.record_failure(runtime_.get_time());
       co_return failure.value_or(Error{ErrorCode::timed_out, {}});
     }

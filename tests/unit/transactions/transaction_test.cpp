@@ -65,6 +65,18 @@ TEST_F(Transactions, ReadIsHedgedPastFrozenReplicas) {
   }
 }
 
+// The client's location lists a replaced replica and two frozen ones, but not the only live one.
+TEST_F(Transactions, ReadRelocatesSoonAfterAReplicaRefusesItsConnection) {
+  const std::vector<Address> replicas = *cluster_.run(transaction_.get_addresses("key"));
+  cluster_.add_machine({kStorageOnly});
+  cluster_.get_process(replicas[0]).crash();
+  ASSERT_EQ(get_outcome_name(cluster_.wait_until_fully_replicated(120s)), "ok");
+  cluster_.get_process(replicas[1]).pause();
+  cluster_.get_process(replicas[2]).pause();
+  transaction_.reset();
+  EXPECT_EQ(run_to_outcome(transaction_.get("key"), 1s), "ok");
+}
+
 TEST_F(Transactions, ClientLeavesAFrozenController) {
   Process& controller = cluster_.find_role(RoleKind::controller);
   Process& sequencer = cluster_.find_role(RoleKind::sequencer);
