@@ -1,0 +1,66 @@
+# Checking client histories of real processes
+
+## Problem
+
+The simulator runs neither the real runtime, nor the C API and its threads, nor real files. Its checkers were written
+with the workloads that they check. `tests/histories/` was written from the documented promises alone, in another
+language, on the official Go binding.
+
+## Design
+
+| Question | Choice | Reason |
+|---|---|---|
+| Unit of the record | One attempt, with its own unique values | A value read from an attempt that was reported as aborted is then a violation by itself. Counters use the binding's whole retry loop. |
+| Reads of aborted attempts | Checked as read-only transactions | "Never a wrong answer" covers them. |
+| Unknown outcomes | A write counts only if some read returned it | Values are unique, so an unread write constrains nothing, and Porcupine need not keep it open for the rest of the run. |
+| Several clients | Three processes that share `CLOCK_MONOTONIC` | One library instance could hide a stale read version behind its own state. |
+| Timeouts | 60% of the attempts have one | Without timeouts, all clients block at the start of an outage and nothing new is sent during it. Without the other 40%, no outcome lookup would finish. |
+| Partitions | A TCP proxy for each node | Network namespaces need privileges that `make test` may lack. |
+| Real-time edges | A chain of completion times | The edge count is linear in the history, not quadratic. |
+| Versions | Checked in addition to the values | With one seeded bug, `stale-read-version` fired 846 times and the value checks 10 times. |
+
+## What went wrong
+
+- **The proxies stalled the cluster.** To tell the sources of loopback connections apart, the first version read
+  `/proc/net/tcp` under the proxies' lock for each new connection. With 11,500 sockets on the machine a read took 1 s,
+  and separated nodes reconnect constantly. Two runs of 300 s had no commit for 158 s and 211 s, and the fault driver
+  itself waited as long for the lock. They found no violation, and are not counted below. The proxy now makes one
+  `sock_diag` query outside the lock, and the longest gap since is 14 s.
+- **Full partitions did not expose a deposed generation.** `read-version-ignores-fence` passed a short run. The likely
+  reason is that a separated proxy gets no answer from the logs, so it has no refusal to ignore. The fault
+  `hide-controller` leaves it the logs and removes only the controller. The next run, of 150 s, caught the bug.
+
+## Seeded bugs
+
+Each ran once with seed 1 and `-duration 30s`, unless stated.
+
+| Seeded bug | Result |
+|---|---|
+| `rejected-mutations-are-logged` | 21,407 violations, mostly `aborted-read` |
+| `client_joins_sent_read_version_batch` | 856, mostly `stale-read-version` |
+| `storage_keeps_discarded_rows` | `duplicate-increment`, `duplicate-append` and others; `cirruskv verify` found 3 differing ranges |
+| `client_trusts_absence_before_expiry` | 1 `aborted-read` and 1 `not-linearizable` |
+| `range-read-misses-key-writes` | A `dependency-cycle`; no other check saw it |
+| `read-version-ignores-fence` | Missed; with `hide-controller` and 150 s, 13 violations |
+| `recover_to_minimum_within_group` | **Missed**, also in 150 s. It needs an old copy of a current log while all nodes restart. Of the three `old-disk` faults, one restarted all nodes. A scripted scenario covers it. |
+
+## Runs of the unmodified system
+
+All ran on one shared 32-core machine with a load average of about 50 to 85.
+
+| Commit | Seeds | Nodes | Seconds each | Operations | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 692fa1f | 21, 22, 23 | 7 | 360 | 586,160 | 202 | 0 |
+| b599153 | 31, 32, 33 | 7, 6, 10 | 420 | 1,743,259 | 274 | 0 |
+| 3e6337a | 41, 42, 43 | 7 | 150 | 404,813 | 101 | 0 |
+
+No client got `commit_unknown_result`, no node exited by itself, and all replicas agreed. The short version passed on two
+cores in 50 s.
+
+In the first six runs, commits stopped for more than 5 s several times, and for at most 14 s. Each such gap had one of
+three causes, all within the documented limits:
+
+- Three nodes were out at once, which can be a whole log group or most of the coordinators.
+- Two nodes were cut off just after all had restarted, one of them on an old or empty disk. In the logs of one case, a
+  group had one restarted log left, and the recovery waited for a second.
+- Two nodes were cut off while two others of six were drained, which had left four coordinators.
