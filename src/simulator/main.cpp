@@ -16,6 +16,7 @@ const std::map<std::string, Scenario> kScenarios = {
     {"random", run_random_scenario},
     {"calibration", run_calibration_scenario},
     {"fleet", run_fleet_scenario},
+    {"fleet-large", run_large_fleet_scenario},
     {"fleet-unbatched", run_unbatched_fleet_scenario}};
 const std::map<std::string, std::optional<EngineKind>> kEngines = {
     {"any", std::nullopt}, {"model", EngineKind::model}, {"rocksdb", EngineKind::rocksdb}};

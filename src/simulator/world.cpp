@@ -25,6 +25,7 @@ World::~World() { shut_down(); }
 
 void World::shut_down() {
   for (const std::unique_ptr<Process>& process : processes_) process->stall_disk(1s);
+  network_.close_all_sockets();
   for (size_t count = processes_.size(); count > 0; --count) processes_[count - 1]->stop();
 }
 

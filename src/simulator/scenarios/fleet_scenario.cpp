@@ -1,20 +1,13 @@
 #include "protocol/sequencer_messages.h"
-#include "simulator/scenarios/load_run.h"
+#include "simulator/scenarios/fleet_layout.h"
 #include "simulator/scenarios/synthetic_data.h"
 
 namespace cirrus::simulator {
 namespace {
 
-constexpr size_t kStorageMachineCount = 100;
-constexpr size_t kLogMachineCount = 15;
-constexpr size_t kStatelessMachineCount = 12;
-constexpr size_t kNodesPerMachine = 3;
-constexpr LoadShape kFleetLoad{
-    .key_count = 200'000, .client_count = 2000, .transactions_per_second = 250'000};
-
-// 4,000 tenants of 21 shards of 480 MB make 40 TB.
+// With 4,000 tenants, 21 shards for each make 40 TB, and 53 make 102 TB.
 constexpr uint32_t kShardsPerTenant = 21;
-constexpr uint64_t kShardBytes = 480'000'000;
+constexpr uint32_t kLargeFleetShardsPerTenant = 53;
 
 constexpr size_t kLaggingNodeCount = 10;
 constexpr Duration kRecoveryLimit = 2s;
@@ -22,18 +15,19 @@ constexpr double kMaxSequencerUtilization = 0.3;
 constexpr double kSaturatedUtilization = 0.9;
 constexpr double kRateTolerance = 0.03;
 
-ClusterOptions make_fleet_options() {
-  ClusterOptions options;
-  options.machines.assign(kStatelessMachineCount, MachineLayout(kNodesPerMachine, kStatelessOnly));
-  options.machines.insert(options.machines.end(), kLogMachineCount, {kLogOnly});
-  options.machines.insert(options.machines.end(), kStorageMachineCount,
-                          MachineLayout(kNodesPerMachine, kStorageOnly));
-  options.configuration = {.commit_proxy_count = 8,
-                           .read_version_proxy_count = 12,
-                           .resolver_count = 4,
-                           .log_group_count = 4};
-  // The default waits for a reboot, which would put the repair past the end of the run.
-  options.roles.distributor.failure_timeout = 5s;
+FleetLayout make_large_layout() {
+  return {
+      .storage_machine_count = 200,
+      .configuration = {.commit_proxy_count = 32,
+                        .read_version_proxy_count = 64,
+                        .resolver_count = 4,
+                        .log_group_count = 8},
+      .load = {.key_count = 400'000, .client_count = 2000, .transactions_per_second = 1'000'000}};
+}
+
+ClusterOptions make_synthetic_data_options(const FleetLayout& layout, const SyntheticData& data) {
+  ClusterOptions options = make_fleet_options(layout);
+  options.wrap_engine = std::bind_front(&SyntheticData::wrap_engine, &data);
   return options;
 }
 
@@ -46,30 +40,32 @@ ClusterSnapshot wait_for_metadata(SimulatedCluster& cluster) {
   }
 }
 
-void install_shard_map(SimulatedCluster& cluster, SyntheticData& data) {
-  while (true) {
+// Every node receives each delta from a log, so one delta for the whole map would stall the logs.
+void install_shard_map(SimulatedCluster& cluster, SyntheticData& data, uint32_t shards_per_tenant) {
+  for (uint32_t shard_index = 0; shard_index < shards_per_tenant;) {
     const ClusterSnapshot snapshot = wait_for_metadata(cluster);
     auto call = cluster.get_transport().call(
         snapshot.view->transaction_roles.sequencer.get_endpoint(),
-        ProposeDeltaRequest{data.fill_tenants(*snapshot.metadata, kShardsPerTenant, kShardBytes)});
-    if (cluster.run(make_task<Result<ProposeDeltaReply>>(std::move(call))).is_ok()) return;
+        ProposeDeltaRequest{data.add_shards(*snapshot.metadata, shard_index)});
+    if (cluster.run(make_task<Result<ProposeDeltaReply>>(std::move(call))).is_ok()) ++shard_index;
   }
+  cluster.get_world().log("shard_map_installed", {});
 }
 
-void measure_full_load(LoadRun& run, const std::string& phase) {
-  const double rate = kFleetLoad.transactions_per_second;
-  run.measure_load(phase, 3s);
+void measure_full_load(LoadRun& run, const std::string& phase, Duration duration) {
+  const double rate = run.get_shape().transactions_per_second;
+  run.measure_load(phase, duration);
   run.check_measurement(phase + "_commits_per_second", rate * (1 - kRateTolerance),
                         rate * (1 + kRateTolerance));
   run.check_measurement(phase + "_sequencer_utilization", 0, kMaxSequencerUtilization);
 }
 
 // A power loss is the slowest failure to detect, as it resets no connection.
-void lose_log(LoadRun& run) {
+void lose_log(LoadRun& run, Duration observation_time) {
   Process& log = run.get_cluster().find_role(RoleKind::log);
   run.get_prober().reset_max_latency();
   log.lose_power();
-  log.get_world().run_for(2 * kRecoveryLimit);
+  log.get_world().run_for(observation_time);
   run.record_measurement("recovery_seconds", to_seconds(run.get_prober().get_max_latency()));
   run.check_measurement("recovery_seconds", 0, to_seconds(kRecoveryLimit));
 }
@@ -91,37 +87,54 @@ void replace_machine(SimulatedCluster& cluster) {
   cluster.add_machine(machine.layout);
 }
 
+RunResult audit_fleet(LoadRun& run) {
+  run.audit_data();
+  const size_t shard_count = wait_for_metadata(run.get_cluster()).metadata->get_shards().size();
+  run.record_measurement("shard_count", static_cast<double>(shard_count));
+  return run.make_result();
+}
+
 }  // namespace
 
 RunResult run_fleet_scenario(const RunRequest& request) {
+  const FleetLayout layout = make_measured_layout();
   SyntheticData data;
-  ClusterOptions options = make_fleet_options();
-  options.wrap_engine = std::bind_front(&SyntheticData::wrap_engine, &data);
-  LoadRun run(request, std::move(options), kFleetLoad);
+  LoadRun run(request, make_synthetic_data_options(layout, data), layout.load);
   SimulatedCluster& cluster = run.get_cluster();
-  install_shard_map(cluster, data);
+  install_shard_map(cluster, data, kShardsPerTenant);
   run.start_clients();
   run.run_until(5s);
-  measure_full_load(run, "steady");
-  lose_log(run);
+  measure_full_load(run, "steady", 3s);
+  lose_log(run, 2 * kRecoveryLimit);
   run.run_until(13s);
   lag_storage_nodes(cluster);
   run.run_until(17s);
   replace_machine(cluster);
   run.run_until(27s);
-  measure_full_load(run, "final");
-  run.audit_data();
-  const size_t shard_count = wait_for_metadata(cluster).metadata->get_shards().size();
-  run.record_measurement("shard_count", static_cast<double>(shard_count));
-  return run.make_result();
+  measure_full_load(run, "final", 3s);
+  return audit_fleet(run);
+}
+
+RunResult run_large_fleet_scenario(const RunRequest& request) {
+  const FleetLayout layout = make_large_layout();
+  SyntheticData data;
+  LoadRun run(request, make_synthetic_data_options(layout, data), layout.load);
+  install_shard_map(run.get_cluster(), data, kLargeFleetShardsPerTenant);
+  run.start_clients();
+  run.run_until(1s);
+  measure_full_load(run, "steady", 500ms);
+  lose_log(run, 3s);
+  measure_full_load(run, "final", 500ms);
+  return audit_fleet(run);
 }
 
 RunResult run_unbatched_fleet_scenario(const RunRequest& request) {
-  ClusterOptions options = make_fleet_options();
+  const FleetLayout layout = make_measured_layout();
+  ClusterOptions options = make_fleet_options(layout);
   // No request waits for a batch; those that arrive in one turn still share one.
   options.roles.read_version_proxy.pacing = {};
   options.roles.read_version_proxy.max_batches_in_flight = 100'000;
-  LoadRun run(request, std::move(options), kFleetLoad);
+  LoadRun run(request, std::move(options), layout.load);
   run.start_clients();
   run.run_until(500ms);
   run.measure_load("steady", 500ms);

@@ -11,10 +11,13 @@ namespace {
 // Each client can keep this much of its arrivals in flight.
 constexpr Duration kMaxConcurrentArrivals = 100ms;
 
+// For loading and auditing. An idle fleet takes seconds of wall time for each simulated second.
+constexpr size_t kConcurrentChunkCount = 256;
+
 constexpr std::array kMeasuredRoles = {
-    RoleKind::controller,   RoleKind::sequencer, RoleKind::read_version_proxy,
-    RoleKind::commit_proxy, RoleKind::resolver,  RoleKind::log,
-    RoleKind::storage};
+    RoleKind::controller,   RoleKind::sequencer,   RoleKind::read_version_proxy,
+    RoleKind::commit_proxy, RoleKind::resolver,    RoleKind::log,
+    RoleKind::storage,      RoleKind::rate_limiter};
 
 traffic::TrafficOptions make_traffic_options(uint64_t seed, const LoadShape& shape) {
   traffic::TrafficOptions options = traffic::find_catalog_entry("tenant-mix")->options;
@@ -43,7 +46,8 @@ ClusterOptions add_cost_model(ClusterOptions options, const RunRequest& request)
 
 LoadRun::LoadRun(const RunRequest& request, ClusterOptions options, const LoadShape& shape)
     : shape_(shape),
-      workload_(make_traffic_options(request.seed, shape), make_load_options(request.seed, shape)),
+      workload_(make_traffic_options(request.seed, shape), make_load_options(request.seed, shape),
+                kConcurrentChunkCount),
       cluster_(request.seed, add_cost_model(std::move(options), request)),
       world_(cluster_.get_world()),
       prober_(cluster_, violations_) {
@@ -98,16 +102,23 @@ void LoadRun::measure_load(std::string_view phase, Duration duration) {
   statistics.add(earlier_statistics, -1);
   record("commits_per_second",
          static_cast<double>(statistics.get_commit_count()) / to_seconds(duration));
+  record("read_p50_seconds", to_seconds(statistics.read_only_latency.compute_quantile(0.5)));
+  record("write_p50_seconds", to_seconds(statistics.writing_latency.compute_quantile(0.5)));
   record("read_p99_seconds", to_seconds(statistics.read_only_latency.compute_quantile(0.99)));
   record("write_p99_seconds", to_seconds(statistics.writing_latency.compute_quantile(0.99)));
   for (const RoleKind role : kMeasuredRoles) {
-    Duration busy_time{};
+    Duration max_cpu_time{};
+    Duration total_cpu_time{};
     for (const Address& address : snapshot.find_role_addresses(role)) {
-      const Duration cpu_time = cluster_.get_process(address).get_cpu_time();
-      busy_time = std::max(busy_time, cpu_time - earlier_cpu_times[address.host]);
+      const Duration cpu_time =
+          cluster_.get_process(address).get_cpu_time() - earlier_cpu_times[address.host];
+      max_cpu_time = std::max(max_cpu_time, cpu_time);
+      total_cpu_time += cpu_time;
     }
     record(fmt::format("{}_utilization", get_role_name(role)),
-           to_seconds(busy_time) / to_seconds(duration));
+           to_seconds(max_cpu_time) / to_seconds(duration));
+    record(fmt::format("{}_cores", get_role_name(role)),
+           to_seconds(total_cpu_time) / to_seconds(duration));
   }
 }
 
@@ -119,6 +130,11 @@ void LoadRun::audit_data() {
   wait_for_replication();
   Database& database = cluster_.get_database();
   cluster_.run(workload_.check(database.get_runtime(), database));
+}
+
+void LoadRun::record_measurement(const std::string& name, double value) {
+  measurements_[name] = value;
+  world_.log("measurement_recorded", fmt::format("{} is {:.6g}", name, value));
 }
 
 void LoadRun::check_measurement(const std::string& name, double minimum, double maximum) {

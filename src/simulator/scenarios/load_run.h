@@ -21,14 +21,15 @@ class LoadRun {
 
   SimulatedCluster& get_cluster() { return cluster_; }
   CommitProber& get_prober() { return prober_; }
+  const LoadShape& get_shape() const { return shape_; }
 
   void start_clients();
 
   // Runs the world until the clients have run for `time`.
   void run_until(Duration time) { world_.run_for(start_time_ + time - world_.get_time()); }
 
-  // Runs for `duration`, and records the throughput, the latency and the utilization of the
-  // busiest process of each role, as measurements whose names begin with `phase`.
+  // Runs for `duration`, and records the throughput, the latency, and each role's cores in total
+  // and in its busiest process, as measurements whose names begin with `phase`.
   void measure_load(std::string_view phase, Duration duration);
 
   // Stops the clients, and checks all data once the cluster is fully replicated.
@@ -36,7 +37,7 @@ class LoadRun {
 
   // Adds a violation unless the measurement `name` is within [minimum, maximum].
   void check_measurement(const std::string& name, double minimum, double maximum);
-  void record_measurement(const std::string& name, double value) { measurements_[name] = value; }
+  void record_measurement(const std::string& name, double value);
 
   RunResult make_result();
 

@@ -36,10 +36,15 @@ RunResult run_random_scenario(const RunRequest& request);
 // through the loss of a log, lagging storage nodes and the replacement of a machine.
 RunResult run_fleet_scenario(const RunRequest& request);
 
-// The same load without read version batching, which must saturate the sequencer.
+// 1,000 storage nodes and a 100 TB shard map at 1,000,000 transactions/s for 5 s, through the loss
+// of a log.
+RunResult run_large_fleet_scenario(const RunRequest& request);
+
+// The load of run_fleet_scenario() without read version batching, which must saturate the
+// sequencer.
 RunResult run_unbatched_fleet_scenario(const RunRequest& request);
 
-// A cluster small enough to run on real processes too, for comparison with the cost model.
+// Checks that the cost model reproduces a real fleet's throughput and cores by role within 25%.
 RunResult run_calibration_scenario(const RunRequest& request);
 
 }  // namespace cirrus::simulator

@@ -39,28 +39,22 @@ class SyntheticDataEngine final : public Engine {
 
 }  // namespace
 
-MetadataDelta SyntheticData::fill_tenants(const Metadata& metadata, uint32_t shard_count,
-                                          uint64_t shard_bytes) {
-  shard_bytes_ = shard_bytes;
-  shard_keys_.clear();
-  for (const auto& [name, tenant] : metadata.get_tenant_names()) {
-    for (uint32_t index = 0; index < shard_count; ++index) {
-      shard_keys_.push_back(make_absolute_key(tenant, fmt::format("~{:04}", index)));
-    }
-  }
-  std::ranges::sort(shard_keys_);
-
+MetadataDelta SyntheticData::add_shards(const Metadata& metadata, uint32_t shard_index) {
   MetadataDelta delta{metadata.get_version(), {}};
-  for (const Bytes& key : shard_keys_) {
+  for (const auto& [name, tenant] : metadata.get_tenant_names()) {
+    const Bytes key = make_absolute_key(tenant, fmt::format("~{:04}", shard_index));
     const auto shard = metadata.get_shards().find(key);
     delta.changes.emplace_back(AssignShard{{key, shard.end}, shard.value});
+    shard_keys_.push_back(key);
   }
+  std::ranges::sort(shard_keys_);
+  shard_keys_.erase(std::ranges::unique(shard_keys_).begin(), shard_keys_.end());
   return delta;
 }
 
 uint64_t SyntheticData::count_bytes(const KeyRange& range) const {
-  return shard_bytes_ * (std::ranges::lower_bound(shard_keys_, range.end) -
-                         std::ranges::lower_bound(shard_keys_, range.begin));
+  return kShardBytes * (std::ranges::lower_bound(shard_keys_, range.end) -
+                        std::ranges::lower_bound(shard_keys_, range.begin));
 }
 
 std::shared_ptr<Engine> SyntheticData::wrap_engine(std::shared_ptr<Engine> engine) const {

@@ -11,9 +11,11 @@ namespace cirrus::simulator {
 // the shard map of a large one. It fills the keys of each tenant that begin with '~'.
 class SyntheticData {
  public:
-  // Gives each tenant `shard_count` shards of `shard_bytes`, and returns the delta that creates
-  // their boundaries.
-  MetadataDelta fill_tenants(const Metadata& metadata, uint32_t shard_count, uint64_t shard_bytes);
+  static constexpr uint64_t kShardBytes = 480'000'000;
+
+  // Gives each tenant its shard number `shard_index`, and returns the delta that creates the
+  // boundaries. A call may be repeated if its delta was rejected.
+  MetadataDelta add_shards(const Metadata& metadata, uint32_t shard_index);
 
   uint64_t count_bytes(const KeyRange& range) const;
 
@@ -21,8 +23,7 @@ class SyntheticData {
   std::shared_ptr<Engine> wrap_engine(std::shared_ptr<Engine> engine) const;
 
  private:
-  std::vector<Bytes> shard_keys_;  // Sorted. Each stands for `shard_bytes_` bytes.
-  uint64_t shard_bytes_ = 0;
+  std::vector<Bytes> shard_keys_;  // Sorted. Each stands for kShardBytes.
 };
 
 }  // namespace cirrus::simulator

@@ -207,7 +207,10 @@ void Process::wake() {
 
 void Process::run_turn() {
   is_in_turn_ = true;
-  charge_cpu(world_.get_options().cpu.turn_cost);
+  const CpuModel& cpu = world_.get_options().cpu;
+  const Duration idle_time = get_busy_until() - busy_until_;
+  charge_cpu(cpu.turn_cost +
+             std::min(idle_time * cpu.wakeup_cost_percent / 100, cpu.max_wakeup_cost));
   get_runtime().get_scheduler().run_turn(read_clock());
   is_in_turn_ = false;
   is_running_ ? wake() : release_memory();

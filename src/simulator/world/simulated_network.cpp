@@ -205,6 +205,11 @@ void SimulatedNetwork::close_sockets(const Process& process) {
   }
 }
 
+void SimulatedNetwork::close_all_sockets() {
+  for (Link& link : links_) link.client.state = link.server.state = Socket::State::closed;
+  closed_links_.splice(closed_links_.end(), links_);
+}
+
 void SimulatedNetwork::retransmit_all() {
   for (Link& link : links_) {
     link.upstream.retransmit();

@@ -46,6 +46,9 @@ class SimulatedNetwork {
 
   // Closes the sockets of `process`. Without power, the peers are not told.
   void close_sockets(const Process& process);
+
+  // For shutdown: one pass over the links instead of one for each process. No peer is told.
+  void close_all_sockets();
   void retransmit_all();
 
  private:
@@ -69,6 +72,7 @@ class SimulatedNetwork {
 
   World& world_;
   std::list<Link> links_;
+  std::list<Link> closed_links_;  // Connections refer to them until their processes stop.
   size_t link_count_after_sweep_ = 0;
   std::map<Address, SimulatedListener*> listeners_;
   HashSet<uint64_t> blocked_routes_;

@@ -32,6 +32,10 @@ struct DiskModel {
 // The CPU time that the event loop spends. A process starts no turn while it is busy.
 struct CpuModel {
   Duration turn_cost = 1us;
+  // A turn also costs this percentage of the idle time before it, up to `max_wakeup_cost`.
+  int64_t wakeup_cost_percent = 0;
+  Duration max_wakeup_cost{};
+
   Duration send_cost{};
   Duration receive_cost{};
   Duration cost_per_kibibyte{};  // Sent or received.

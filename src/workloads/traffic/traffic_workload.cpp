@@ -5,17 +5,13 @@
 #include "workloads/traffic/native_store.h"
 
 namespace cirrus::traffic {
-namespace {
-
-constexpr size_t kConcurrentChunkCount = 16;
-
-}  // namespace
 
 TrafficWorkload::TrafficWorkload(const TrafficOptions& traffic_options,
-                                 const LoadOptions& load_options)
+                                 const LoadOptions& load_options, size_t concurrent_chunk_count)
     : traffic_(make_traffic(traffic_options)),
       tenant_names_(traffic_->get_tenant_names()),
       load_options_(load_options),
+      concurrent_chunk_count_(concurrent_chunk_count),
       random_(load_options.seed) {}
 
 Task<> TrafficWorkload::set_up(Runtime&, Database& database) {
@@ -47,7 +43,7 @@ Task<> TrafficWorkload::check(Runtime&, Database& database) {
 Task<> TrafficWorkload::process_all_chunks(Store& store, ChunkAction action) {
   size_t next_chunk = 0;
   std::vector<Task<Status>> tasks;
-  while (tasks.size() < kConcurrentChunkCount) {
+  while (tasks.size() < concurrent_chunk_count_) {
     tasks.push_back(process_chunks(
         *traffic_, store, action, [&] { return next_chunk++; }, get_violations(),
         random_.draw_bits()));

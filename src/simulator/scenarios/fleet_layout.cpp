@@ -1,0 +1,43 @@
+#include "simulator/scenarios/fleet_layout.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr size_t kNodesPerStorageMachine = 5;
+constexpr size_t kSpareLogCount = 3;
+// For the coordinators, controller, sequencer, distributor, rate limiter and spares.
+constexpr size_t kExtraStatelessNodeCount = 11;
+
+}  // namespace
+
+FleetLayout make_measured_layout() {
+  return {.storage_machine_count = 60,
+          .configuration = {.commit_proxy_count = 16,
+                            .read_version_proxy_count = 32,
+                            .resolver_count = 1,
+                            .log_group_count = 4},
+          .load = {.key_count = 200'000, .client_count = 2000, .transactions_per_second = 250'000}};
+}
+
+ClusterOptions make_fleet_options(const FleetLayout& layout) {
+  const ClusterConfiguration& configuration = layout.configuration;
+  const size_t stateless_count = configuration.commit_proxy_count +
+                                 configuration.read_version_proxy_count +
+                                 configuration.resolver_count + kExtraStatelessNodeCount;
+  const size_t log_count =
+      size_t{configuration.log_group_count} * configuration.replica_count + kSpareLogCount;
+
+  ClusterOptions options;
+  options.configuration = configuration;
+  options.machines.assign(stateless_count, {kStatelessOnly});
+  options.machines.insert(options.machines.end(), log_count, {kLogOnly});
+  options.machines.insert(options.machines.end(), layout.storage_machine_count,
+                          MachineLayout(kNodesPerStorageMachine, kStorageOnly));
+  options.world.network.min_latency = 1ms;
+  options.world.network.max_latency = 2ms;
+  // The default waits for a reboot, which would put a repair past the end of the run.
+  options.roles.distributor.failure_timeout = 5s;
+  return options;
+}
+
+}  // namespace cirrus::simulator

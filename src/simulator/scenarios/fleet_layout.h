@@ -1,0 +1,20 @@
+#pragma once
+
+#include "simulator/scenarios/load_run.h"
+
+namespace cirrus::simulator {
+
+// The size of a fleet. A storage machine has five nodes; every other node has a machine of its own.
+struct FleetLayout {
+  size_t storage_machine_count = 0;
+  ClusterConfiguration configuration;
+  LoadShape load;
+};
+
+// The layout of the real fleet that the cost model is fitted to.
+FleetLayout make_measured_layout();
+
+// Provides a node for every role of `layout`, spare nodes, and round trips of 2 to 4 ms.
+ClusterOptions make_fleet_options(const FleetLayout& layout);
+
+}  // namespace cirrus::simulator
