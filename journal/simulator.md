@@ -53,7 +53,7 @@ seeds, and rest on their scripted tests.
 | Symptom | Root cause | Fix |
 |---|---|---|
 | A recovery after two failures found no majority. | A job on a disk slowed 1,000 times outlived its fault by seconds, which made a third failure. | The end of the fault reschedules started jobs. `EndOfStallAlsoEndsTheLatencyOfSlowJobs` covers the mechanism. |
-| The replica comparison never finished. | A 4 MB digest took longer than a 1 s read window, or than its timeout. | The digest shrinks after either error. |
+| The replica comparison never finished. | A 4 MB digest took longer than a 1 s read window. | The digest shrinks after `transaction_too_old`. |
 
 Bytes delayed by a network fault can likewise arrive up to 3.75 s after it ends, while the next phase
 waits only 2 s plus a health check. No failure has been traced to that.

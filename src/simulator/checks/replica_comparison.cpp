@@ -76,11 +76,9 @@ Status compare_replicas(SimulatedCluster& cluster, Duration timeout) {
     }
     if (status.is_ok() || status.has_error(ErrorCode::check_failed)) return status;
     if (world.get_time() >= deadline) return status;
-    // A digest must complete within the read window and the request timeout.
-    if (status.has_error(ErrorCode::transaction_too_old) ||
-        status.has_error(ErrorCode::timed_out)) {
+    // A digest must complete within the read window.
+    if (status.has_error(ErrorCode::transaction_too_old))
       cursor.digest_bytes = cursor.digest_bytes / 4 + 1;
-    }
     world.run_for(200ms);
   }
 }
