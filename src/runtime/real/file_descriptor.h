@@ -2,9 +2,10 @@
 
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
+#include <cstring>
 #include <string>
-#include <system_error>
 #include <utility>
 
 namespace cirrus {
@@ -31,7 +32,8 @@ class FileDescriptor {
 };
 
 inline std::string describe_errno(int error_number = errno) {
-  return std::generic_category().message(error_number);
+  std::array<char, 128> buffer{};
+  return strerror_r(error_number, buffer.data(), buffer.size());
 }
 
 }  // namespace cirrus
