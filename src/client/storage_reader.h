@@ -124,7 +124,12 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
       Result<Reply> reply = co_await hedge_read(replicas, first, request);
       if (reply.is_ok()) co_return reply;
       const Reaction reaction = classify_error(reply.get_error());
-      if (reaction == Reaction::report || reaction == Reaction::failover) co_return reply;
+      if (reaction == Reaction::report) co_return reply;
+      if (reaction == Reaction::failover) {
+        // Replicas that lag never learn that the shard has moved, so they cannot say so.
+        if (!reply.has_error(ErrorCode::server_overloaded)) forget_shard(tenant, target);
+        co_return reply;
+      }
       if (runtime_.get_time() - start_time > kMaxReadDuration) {
         CIRRUS_PROBE("client finds no replica for a read");
         co_return make_error(ErrorCode::transaction_too_old, "no replica served the read: {}",

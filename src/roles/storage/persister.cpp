@@ -24,7 +24,9 @@ void Persister::schedule_batch() {
 
 Task<> Persister::persist_batches() {
   while (true) {
-    const Version version = choose_expiry_version();
+    const auto& held = state_.held_versions;
+    const Version version =
+        std::min(choose_expiry_version(), held.empty() ? kNever : *held.begin());
     const bool can_expire = version > state_.rows.get_oldest_version();
     if (can_expire) co_await expire_through(version);
     if (is_batch_due()) {

@@ -79,6 +79,8 @@ struct ReplicaState {
   bool is_following_stream = false;
   bool is_lagging = false;
 
+  // Expiry stops at these versions, at which pages are being read for shard moves.
+  std::multiset<Version> held_versions;
   std::set<Version> requested_durable_versions;
   Condition persistence_needed;
   Condition memory_freed;

@@ -1,12 +1,17 @@
 #include "roles/storage/row_reader.h"
 
 #include "base/probe.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::storage {
 namespace {
 
 // A scan loads at least this many rows, so that reads of a queue's head rarely reach the engine.
 constexpr size_t kMinLoadRowCount = 16;
+constexpr size_t kMaxLoadBytes = 256 * kKibibyte;
+
+// The default read window: no read can succeed after a longer wait.
+constexpr Duration kLoadTimeout = 5s;
 
 // Larger loads run on a disk thread even if the engine has them in memory.
 constexpr ScanLimits kMaxInlineLoad{64, 64 * kKibibyte};
@@ -36,6 +41,23 @@ auto apply_limits(RangeScan& scan, RowVisitor visit) {
 }
 
 }  // namespace
+
+// A hung disk and damage both give the client a retryable error, because a teammate can answer.
+template <typename Function>
+Task<std::invoke_result_t<Function&>> RowReader::run_load(TenantId tenant, Function function) {
+  auto result =
+      co_await run_with_timeout(run_engine_job(tenant, std::move(function)), kLoadTimeout);
+  if (!result.has_value()) {
+    CIRRUS_PROBE("a storage read times out on the disk");
+    co_return make_error(ErrorCode::process_behind, "a disk read has taken over {} s",
+                         to_seconds(kLoadTimeout));
+  }
+  if (result->is_ok()) co_return *std::move(result);
+  CIRRUS_PROBE("storage detects damage during a read");
+  state_.fail(result->get_error());
+  co_return make_error(ErrorCode::process_behind, "the node must be repaired: {}",
+                       result->get_error().to_string());
+}
 
 Task<Status> RowReader::wait_for_version(ReadPoint point) {
   const Instant deadline = state_.get_runtime().get_time() + state_.options.version_wait_timeout;
@@ -91,16 +113,16 @@ Task<Result<std::optional<Bytes>>> RowReader::get(Bytes key, ReadPoint point) {
 Task<Status> RowReader::load_key(Bytes key) {
   const RowTable::Pin pin(state_.rows);
   auto read = [engine = state_.engine, key] { return engine->get(key, ReadMode::blocking); };
-  const auto value = co_await run_engine_job(get_tenant_of_key(key), std::move(read));
-  if (!value.is_ok()) co_return report_engine_error(value.get_error());
+  const auto value = co_await run_load(get_tenant_of_key(key), std::move(read));
+  CIRRUS_CO_RETURN_IF_ERROR(value);
   state_.rows.cache_value(key, *value);
   state_.notify_if_over_budget();
   co_return Status();
 }
 
-ScanLimits RowReader::get_load_limits(const RangeScan& scan) const {
+ScanLimits RowReader::get_load_limits(const RangeScan& scan) {
   return {std::max(scan.limits.row_count, kMinLoadRowCount),
-          std::min(scan.limits.byte_count, state_.options.max_reply_bytes)};
+          std::min(scan.limits.byte_count, kMaxLoadBytes)};
 }
 
 void RowReader::scan_table(RangeScan& scan, RowVisitor visit) {
@@ -139,9 +161,8 @@ Task<Status> RowReader::scan(RangeScan& scan, RowVisitor visit) {
                  limits = get_load_limits(scan)] {
       return load_rows(*engine, range, is_reverse, limits, ReadMode::blocking);
     };
-    const auto loaded =
-        co_await run_engine_job(get_tenant_of_key(scan.range.begin), std::move(read));
-    if (!loaded.is_ok()) co_return report_engine_error(loaded.get_error());
+    const auto loaded = co_await run_load(get_tenant_of_key(scan.range.begin), std::move(read));
+    CIRRUS_CO_RETURN_IF_ERROR(loaded);
     readable = co_await wait_until_readable(scan.range, scan.point);
     CIRRUS_CO_RETURN_IF_ERROR(readable);
     consume_loaded_rows(*loaded, scan, visit);
@@ -159,13 +180,6 @@ void RowReader::consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, R
   if (loaded.rows.size() > state_.options.max_cached_load_row_count) return;
   state_.rows.cache_range(loaded);
   state_.notify_if_over_budget();
-}
-
-// The client receives a retryable error, because a teammate can answer.
-Error RowReader::report_engine_error(const Error& error) {
-  CIRRUS_PROBE("storage detects damage during a read");
-  state_.fail(error);
-  return make_error(ErrorCode::process_behind, "the node must be repaired: {}", error.to_string());
 }
 
 }  // namespace cirrus::storage

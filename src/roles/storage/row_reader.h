@@ -77,10 +77,11 @@ class RowReader {
     return point.is_known_committed ? state_.applied : state_.committed;
   }
   Task<Status> wait_until_readable(const KeyRange& range, ReadPoint point);
-  ScanLimits get_load_limits(const RangeScan& scan) const;
+  static ScanLimits get_load_limits(const RangeScan& scan);
   void scan_table(RangeScan& scan, RowVisitor visit);
   void consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, RowVisitor visit);
-  Error report_engine_error(const Error& error);
+  template <typename Function>
+  Task<std::invoke_result_t<Function&>> run_load(TenantId tenant, Function function);
 
   ReplicaState& state_;
   FairSemaphore load_permits_;

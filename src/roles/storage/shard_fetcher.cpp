@@ -72,12 +72,21 @@ Result<NodeInfo> ShardFetcher::choose_source(KeyRange& range) const {
 Task<Status> ShardFetcher::fetch_page(KeyRange range) {
   const Result<NodeInfo> source = choose_source(range);
   CIRRUS_CO_RETURN_IF_ERROR(source);
-  const Version fetch_version = applier_.begin_fetch();
+  const Version oldest_version = applier_.begin_fetch();
   auto call = state_.context.transport.call(
       source->get_storage_endpoint(),
-      FetchPageRequest{range, fetch_version, state_.options.fetch_page_bytes});
+      FetchPageRequest{range, oldest_version, state_.options.fetch_page_bytes});
   Result<FetchPageReply> reply = co_await call.get_result(kPageTimeout);
   CIRRUS_CO_RETURN_IF_ERROR(reply);
+
+  // The source may have chosen a version that this node has yet to apply.
+  const Version fetch_version = reply->version;
+  const bool is_applied =
+      co_await state_.committed.wait_until_at_least(fetch_version, kPageTimeout);
+  if (!is_applied) {
+    co_return make_error(ErrorCode::process_behind, "the page has version {}, above {}",
+                         fetch_version, state_.committed.get());
+  }
 
   const FetchedPage page{{range.begin, reply->end_key}, fetch_version, std::move(reply->rows)};
   const std::optional<Version> version = co_await applier_.install_page(page);

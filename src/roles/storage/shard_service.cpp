@@ -1,5 +1,7 @@
 #include "roles/storage/shard_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace cirrus::storage {
 namespace {
 
@@ -124,14 +126,20 @@ Task<Result<RangeDigestReply>> ShardService::handle_range_digest(RangeDigestRequ
 
 Task<Result<FetchPageReply>> ShardService::handle_fetch_page(FetchPageRequest request) {
   CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(request.range));
-  FetchPageReply reply;
+  // A node that is short of memory keeps only its newest committed version, and would otherwise
+  // lose even that one during the read.
+  FetchPageReply reply{std::max(request.version, state_.get_oldest_readable_version())};
+  const absl::Cleanup release_version = [this, hold = state_.held_versions.insert(reply.version)] {
+    state_.held_versions.erase(hold);
+    state_.persistence_needed.notify_all();
+  };
   const auto add_row = [&](BytesView key, BytesView value) {
     reply.rows.push_back({key, value});
     reply.end_key.assign(key).push_back('\0');
     return true;
   };
   RangeScan scan{request.range,
-                 {request.version, true},
+                 {reply.version, true},
                  {.byte_count = std::clamp<size_t>(request.byte_limit, 1, kMaxPageBytes)}};
   const Status status = co_await reader_.scan(scan, add_row);
   CIRRUS_CO_RETURN_IF_ERROR(status);

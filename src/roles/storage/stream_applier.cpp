@@ -150,7 +150,7 @@ Task<> StreamApplier::apply_slow_mutation(MutationView mutation, Version version
                   static_cast<int>(mutation.type));
     while (!try_apply_mutation(mutation, version)) {
       const Status loaded = co_await reader_.load_key(Bytes(mutation.key));
-      if (!loaded.is_ok()) co_await sleep_forever();  // The replica is ending.
+      if (!loaded.is_ok() && state_.failure.is_ready()) co_await sleep_forever();
     }
   }
 }

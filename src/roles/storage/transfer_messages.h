@@ -11,11 +11,13 @@
 namespace cirrus::storage {
 
 struct FetchPageReply {
-  Bytes end_key;  // `rows` are all rows in [range.begin, end_key).
+  Version version = 0;
+  Bytes end_key;  // `rows` are all rows in [range.begin, end_key) at `version`.
   KeyValueList rows;
 };
 
-// Reads a prefix of `range` at the committed `version`.
+// Reads a prefix of `range` at the committed `version`, or at a later committed one if the node no
+// longer has that.
 struct FetchPageRequest {
   static constexpr rpc::MessageSpec kSpec{"storage.fetch_page"};
   using Reply = FetchPageReply;

@@ -134,6 +134,18 @@ TEST_F(StorageReads, LaggingNodeFailsAtOnceAndCatchesUp) {
   EXPECT_EQ(get(0, "a"), "1");
 }
 
+TEST_F(StorageReads, HungDiskFailsReadsAndAtomicOperationsResumeAfterIt) {
+  set("a", "0");
+  empty_cache(0);
+  nodes_[0].process->stall_disk(20s);
+  const auto rows = start_call(0, make_scan(log_.get_version()));
+  EXPECT_EQ(get(0, "a"), "process_behind");
+  EXPECT_EQ(describe(wait_for_result(rows)), "process_behind");
+  write(MutationType::append_if_fits, "a", "+");
+  world_.run_for(20s);
+  EXPECT_EQ(get(0, "a"), "0+");
+}
+
 TEST_F(StorageReads, FindsOutcomes) {
   using Outcome = FindOutcomeReply::Outcome;
   const TenantId bucket = get_outcome_bucket(3);
@@ -214,6 +226,16 @@ TEST_F(StorageLimits, StalledDiskBoundsMemoryAndLosesNoWrite) {
   const RangeDigestRequest digest{get_tenant_range(tenant_), log_.get_version(), 0};
   EXPECT_EQ(call(0, digest)->row_count, 1000);
   EXPECT_EQ(call(0, digest)->digest, call(1, digest)->digest);
+}
+
+TEST_F(StorageLimits, ReplySizeDoesNotLimitTheLoadsOfADigest) {
+  options_.max_reply_bytes = 64;
+  start_cluster();
+  for (int index = 0; index < 1000; ++index) set(std::to_string(index), "value");
+  empty_cache(0);
+  EXPECT_EQ(call(0, RangeDigestRequest{get_tenant_range(tenant_), log_.get_version()})->row_count,
+            1000);
+  EXPECT_EQ(get_metric(0, "disk_reads_total"), 1);
 }
 
 TEST_F(StorageLimits, TenantWithFullQueueLeavesRoomForAnother) {

@@ -124,5 +124,30 @@ TEST_F(ShardMoves, DiscardsPageOfCancelledMove) {
   EXPECT_EQ(scan(2), "a=1 b=0 c=0");
 }
 
+using ShardMovesWithoutMemory = StorageFixture;
+
+// Each write fills the sources' read windows, so they keep only their newest committed version.
+TEST_F(ShardMovesWithoutMemory, CompletesWhileTheSourcesShrinkTheirWindows) {
+  options_.memory_bytes = 20'000;
+  start_cluster();
+  const TenantId other_tenant = make_tenant_id(kOutcomeBucketCount + 1);
+  set("a", "0");
+  empty_cache(0);
+  empty_cache(1);
+  for (const size_t source : {0, 1}) {
+    for (const size_t destination : {2, 3}) {
+      world_.get_network().delay_traffic(*nodes_[destination].process, *nodes_[source].process,
+                                         30ms);
+    }
+  }
+  log_.append_delta({AssignShard{get_tenant_range(tenant_), {kTeam, kOtherTeam}}});
+  const Bytes value(10'000, 'v');
+  for (int count = 0; count < 200; ++count) {
+    log_.append_mutations({{MutationType::set, make_absolute_key(other_tenant, "k"), value}});
+    world_.run_for(5ms);
+  }
+  EXPECT_EQ(scan(2), "a=0");
+}
+
 }  // namespace
 }  // namespace cirrus::storage

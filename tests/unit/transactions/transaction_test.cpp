@@ -77,6 +77,35 @@ TEST_F(Transactions, ReadRelocatesSoonAfterAReplicaRefusesItsConnection) {
   EXPECT_EQ(run_to_outcome(transaction_.get("key"), 1s), "ok");
 }
 
+class ShortVersionWait : public TransactionFixture {
+ protected:
+  ShortVersionWait() : TransactionFixture(make_options()) {}
+
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.roles.storage.version_wait_timeout = 20ms;
+    return options;
+  }
+};
+
+// The two lagging replicas answer every read promptly, but never with wrong_shard.
+TEST_F(ShortVersionWait, ReadRelocatesAfterEveryKnownReplicaLags) {
+  const std::vector<Address> replicas = *cluster_.run(transaction_.get_addresses("key"));
+  cluster_.add_machine({kStorageOnly});
+  cluster_.get_process(replicas[0]).crash();
+  ASSERT_EQ(get_outcome_name(cluster_.wait_until_fully_replicated(120s)), "ok");
+  for (Process* log : cluster_.find_roles(RoleKind::log)) {
+    for (const size_t index : {1, 2}) {
+      network_.delay_traffic(*log, cluster_.get_process(replicas[index]), 60s);
+    }
+  }
+  world_.run_for(500ms);
+  transaction_.reset();
+  EXPECT_NE(run_to_outcome(transaction_.get("key"), 3s), "ok");
+  transaction_.reset();
+  EXPECT_EQ(run_to_outcome(transaction_.get("key"), 3s), "ok");
+}
+
 TEST_F(Transactions, ClientLeavesAFrozenController) {
   Process& controller = cluster_.find_role(RoleKind::controller);
   Process& sequencer = cluster_.find_role(RoleKind::sequencer);

@@ -1,0 +1,13 @@
+# Bugs found in the storage role
+
+Seeds refer to commit 692fa1f unless stated. With its fix applied to that commit, each of those seeds
+passes. A fix can change a seed's schedule, so each bug also has a scripted test.
+
+| Symptom | Root cause | Fix | Regression test |
+|---|---|---|---|
+| Seeds 1190537 and 1211658: a range digest timed out for 120 s. In another seed, a team with one live copy was never repaired, because every page timed out. | Internal scans loaded from the engine in pieces of `max_reply_bytes`. At 64 bytes that is two rows for each disk job, so one page outlasted its timeout, and each retry did the same. | Loads have their own limit of 256 KiB. | `StorageLimits.ReplySizeDoesNotLimitTheLoadsOfADigest` |
+| Seed 1150398: a move never completed; every page failed with `transaction_too_old`. | A source that is short of memory shrinks its read window to its newest committed version. The destination's version had expired by the time the request arrived. | The source may answer at a later version, and holds that version during the read. The destination waits until it has applied it. | `ShardMovesWithoutMemory.CompletesWhileTheSourcesShrinkTheirWindows` |
+| Seeds 1161578, 1172288 and 1211429: workloads never finished after disks hung, although the data had a healthy replica. | The client's cached location listed only dead replicas and lagging ones. A lagging replica answers `future_version` for ever and never learns of a move, and the client kept a location after that error. | The client forgets a location when every replica fails that way. Disk reads also time out after 5 s, so that they release their queue slots. | `ShortVersionWait.ReadRelocatesAfterEveryKnownReplicaLags`, `StorageReads.HungDiskFailsReadsAndAtomicOperationsResumeAfterIt` |
+| Code review: one damaged bit in the manifest deleted an intact copy before it had a replacement. | Start-up removes all that the manifest does not name. | The manifest is stored twice. | `StorageRepair.LastCopySurvivesDamageToEitherManifestFile` |
+| Code review: a slow engine read could restore a cleared row. | A second, newer read of the range reset the gap's version, which let its bounding rows be evicted under the first read. | A known gap keeps its version. | `RowTable.StaleLoadDoesNotRestoreClearedRow` |
+| Real cluster: for 6 s after a bulk load, writes took seconds. | The node reported its whole read window as queued bytes, so the rate limiter throttled a healthy team. | Only bytes above the window's limit count. | None |
