@@ -8,6 +8,7 @@ namespace {
 // With 4,000 tenants, 21 shards for each make 40 TB, and 53 make 102 TB.
 constexpr uint32_t kShardsPerTenant = 21;
 constexpr uint32_t kLargeFleetShardsPerTenant = 53;
+constexpr size_t kShardsPerDelta = 4000;
 
 constexpr size_t kLaggingNodeCount = 10;
 constexpr Duration kRecoveryLimit = 2s;
@@ -42,14 +43,18 @@ ClusterSnapshot wait_for_metadata(SimulatedCluster& cluster) {
 
 // Every node receives each delta from a log, so one delta for the whole map would stall the logs.
 void install_shard_map(SimulatedCluster& cluster, SyntheticData& data, uint32_t shards_per_tenant) {
-  for (uint32_t shard_index = 0; shard_index < shards_per_tenant;) {
+  const std::vector<Bytes> keys =
+      make_shard_keys(*wait_for_metadata(cluster).metadata, shards_per_tenant);
+  for (std::span<const Bytes> remaining_keys = keys; !remaining_keys.empty();) {
+    const size_t key_count = std::min(remaining_keys.size(), kShardsPerDelta);
     const ClusterSnapshot snapshot = wait_for_metadata(cluster);
     auto call = cluster.get_transport().call(
         snapshot.view->transaction_roles.sequencer.get_endpoint(),
-        ProposeDeltaRequest{data.add_shards(*snapshot.metadata, shard_index)});
-    if (cluster.run(make_task<Result<ProposeDeltaReply>>(std::move(call))).is_ok()) ++shard_index;
+        ProposeDeltaRequest{data.add_shards(*snapshot.metadata, remaining_keys.first(key_count))});
+    if (!cluster.run(make_task<Result<ProposeDeltaReply>>(std::move(call))).is_ok()) continue;
+    remaining_keys = remaining_keys.subspan(key_count);
+    cluster.get_world().log("shards_installed", fmt::format("{} remain", remaining_keys.size()));
   }
-  cluster.get_world().log("shard_map_installed", {});
 }
 
 void measure_full_load(LoadRun& run, const std::string& phase, Duration duration) {

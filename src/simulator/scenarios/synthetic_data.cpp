@@ -39,16 +39,24 @@ class SyntheticDataEngine final : public Engine {
 
 }  // namespace
 
-MetadataDelta SyntheticData::add_shards(const Metadata& metadata, uint32_t shard_index) {
-  MetadataDelta delta{metadata.get_version(), {}};
+std::vector<Bytes> make_shard_keys(const Metadata& metadata, uint32_t shards_per_tenant) {
+  std::vector<Bytes> keys;
   for (const auto& [name, tenant] : metadata.get_tenant_names()) {
-    const Bytes key = make_absolute_key(tenant, fmt::format("~{:04}", shard_index));
+    for (uint32_t index = 0; index < shards_per_tenant; ++index) {
+      keys.push_back(make_absolute_key(tenant, fmt::format("~{:04}", index)));
+    }
+  }
+  std::ranges::sort(keys);
+  return keys;
+}
+
+MetadataDelta SyntheticData::add_shards(const Metadata& metadata, std::span<const Bytes> keys) {
+  MetadataDelta delta{metadata.get_version(), {}};
+  for (const Bytes& key : keys) {
     const auto shard = metadata.get_shards().find(key);
     delta.changes.emplace_back(AssignShard{{key, shard.end}, shard.value});
-    shard_keys_.push_back(key);
+    if (shard_keys_.empty() || shard_keys_.back() < key) shard_keys_.push_back(key);
   }
-  std::ranges::sort(shard_keys_);
-  shard_keys_.erase(std::ranges::unique(shard_keys_).begin(), shard_keys_.end());
   return delta;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "protocol/metadata.h"
@@ -7,15 +8,18 @@
 
 namespace cirrus::simulator {
 
+// Returns the begin keys of `shards_per_tenant` synthetic shards in each tenant, sorted.
+std::vector<Bytes> make_shard_keys(const Metadata& metadata, uint32_t shards_per_tenant);
+
 // Data that counts towards the sizes of shards, but has no rows: it lets a simulated cluster have
 // the shard map of a large one. It fills the keys of each tenant that begin with '~'.
 class SyntheticData {
  public:
   static constexpr uint64_t kShardBytes = 480'000'000;
 
-  // Gives each tenant its shard number `shard_index`, and returns the delta that creates the
-  // boundaries. A call may be repeated if its delta was rejected.
-  MetadataDelta add_shards(const Metadata& metadata, uint32_t shard_index);
+  // Adds a shard at each of `keys`, and returns the delta that creates the boundaries. Keys must
+  // ascend from call to call, except that a call may be repeated if its delta was rejected.
+  MetadataDelta add_shards(const Metadata& metadata, std::span<const Bytes> keys);
 
   uint64_t count_bytes(const KeyRange& range) const;
 
