@@ -46,3 +46,32 @@ Timing each stage in the commit proxy found the causes:
 With clients that keep a proxy for 256 turns, a 4 MB window, pacing always on, 14 commit proxies, 16 read version proxies, one
 resolver and 4 log groups, the cluster held 249,847/s at a read-only p99 of 82 ms and a writing p99 of 139 ms. These changes
 were measured together only.
+
+## After the fixes
+
+Commit ff282d9 has the three fixes: small commits bypass the tenant window and a standing queue is shed, contention is
+relative to a proxy's traffic, and clients keep their proxy and search for the controller only after silence.
+`docs/performance.md` has its figures. It held 250,000/s for ten minutes, and 500,000/s for 30 s.
+
+- **More proxies did not lower the latency.** With 32 read version proxies instead of 16, the read version's p50 went from
+  20.5 to 22.8 ms. The minimum batch interval grows with the proxy count, to 12.8 ms for each of 32, so it took back what
+  the emptier machines gained. Bounding that interval would double the packets at the sequencer and logs; it is untested.
+- **The limit is packets at the edges.** At an offered 1,000,000/s the cluster completed 450,000 to 620,000/s. The busiest
+  server process used 0.36 cores, while the client machines used 2.7 of their 4 cores and the storage machines 2.3, mostly in
+  the tunnel. Each client process is too idle to batch, so a transaction is about five messages.
+- **A second recovery follows most faults.** With only two spare log machines, both under a fault penalty, the controller
+  moved a log again when the failed machine returned ("less busy nodes are available"). That happened after 13 of 15 trials,
+  and stopped commits for up to 0.6 s each time.
+- **The controller trial was scheduled too late.** It began one second before the load ended, so it has a recovery time
+  (1.4 s after the election) and no client-side gap.
+
+## Machine replacement and the soak
+
+On seven machines, wiping each in turn between partitions, slow disks and a full power loss gave no violation at the first
+attempt (commit d170273). It showed one fault: when a machine could receive but not send, reads were slow for the whole 8 s,
+and some took 7 s. The client's handling of silent replicas has changed since (`bugs-client.md`), but that run's cause was not
+isolated. The soak had three such partitions, and its slowest transaction took 4.8 s.
+
+The 30-minute soak (commit e865339) had 49 faults, among them 10 wiped machines and 2 power losses of the whole cluster.
+Log directories stayed at or below 193 MB. The machines' anonymous memory stayed between 336 and 909 MB; it followed the
+storage caches, which refill after each restart, and one machine rose throughout, from 349 to 809 MB, under a 2 GiB budget.
