@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "roles/controller/generation_supervisor.h"
 #include "rpc/service.h"
+#include "runtime/combinators.h"
 
 namespace cirrus {
 namespace controller {
@@ -125,10 +126,22 @@ class Controller final : public Role {
     const SessionId session = registry_.open_session(std::move(request.report));
     context_.runtime.log(Severity::debug, "node_registered", "{}", node.address.to_string());
     nodes_changed_.notify_all();
-    co_await publisher_.serve_node(writer);
+    co_await race(publisher_.serve_node(writer), wait_until_disconnected(node.id));
+    writer.fail(make_error(ErrorCode::unavailable, "another registration replaced this session"));
     context_.runtime.log(Severity::info, "node_disconnected", "{}", node.address.to_string());
     registry_.close_session(node.id, session);
+    session_closed_.notify_all();
     nodes_changed_.notify_all();
+  }
+
+  // A delayed registration from a closed connection replaces the node's current session and then
+  // ends. The replaced stream must end too, so that the node registers again.
+  Task<> wait_until_disconnected(NodeId node) {
+    for (;;) {
+      const NodeRecord* record = registry_.find_node(node);
+      if (record == nullptr || record->session == 0) co_return;
+      co_await session_closed_.wait();
+    }
   }
 
   void handle_heartbeat(HeartbeatMessage message) {
@@ -194,6 +207,7 @@ class Controller final : public Role {
   NodeRegistry registry_;
   StateStore store_;
   Condition nodes_changed_;
+  Condition session_closed_;
   ControllerContext context_;
   ViewPublisher publisher_;
 

@@ -156,9 +156,14 @@ Task<Status> GenerationSupervisor::update_register() {
 TrimPlan GenerationSupervisor::make_trim_plan() const {
   const MetadataFollower& follower = context_.metadata;
   const ControllerOptions& options = context_.options;
-  return {{follower.get_metadata(), follower.get_position(), follower.get_snapshot_version()},
-          context_.registry,
-          view_.is_log_space_low ? options.low_space_trim_hold_timeout : options.trim_hold_timeout};
+  const MetadataPosition committed{follower.get_metadata(), follower.get_position(),
+                                   follower.get_snapshot_version()};
+  if (view_.is_log_space_low) {
+    return {committed, context_.registry, options.low_space_trim_hold_timeout, 1};
+  }
+  // Trimming invalidates the copies of the disregarded members, so at least half must remain.
+  const size_t min_copy_count = (view_.state.configuration.replica_count + 1) / 2;
+  return {committed, context_.registry, options.trim_hold_timeout, min_copy_count};
 }
 
 void GenerationSupervisor::trim_logs() {

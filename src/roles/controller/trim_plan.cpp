@@ -16,10 +16,10 @@ const StorageProgress* find_progress(const NodeRegistry& registry, NodeId node, 
 }
 
 Version compute_team_trim_version(const Team& team, const NodeRegistry& registry,
-                                  Duration hold_timeout) {
+                                  Duration hold_timeout, size_t min_copy_count) {
   Version all_minimum = std::numeric_limits<Version>::max();
   Version holding_minimum = all_minimum;
-  bool has_holding_copy = false;
+  size_t copy_count = 0;
   for (const TeamMember& member : team.members) {
     const StorageProgress* progress = find_progress(registry, member.node.id, team.id);
     const Version version = progress ? progress->retained_version : team.created_version - 1;
@@ -29,20 +29,21 @@ Version compute_team_trim_version(const Team& team, const NodeRegistry& registry
       continue;
     }
     holding_minimum = std::min(holding_minimum, version);
-    has_holding_copy |= progress != nullptr && progress->has_complete_copy;
+    if (progress != nullptr && progress->has_complete_copy) ++copy_count;
   }
-  return has_holding_copy ? holding_minimum : all_minimum;
+  return copy_count >= min_copy_count ? holding_minimum : all_minimum;
 }
 
 }  // namespace
 
 TrimPlan::TrimPlan(const MetadataPosition& committed, const NodeRegistry& registry,
-                   Duration hold_timeout)
+                   Duration hold_timeout, size_t min_copy_count)
     : metadata_position_(committed.position) {
   streams_.push_back({kMetadataDeltaStream, committed.snapshot_version - 1});
   streams_.push_back({kMetadataSnapshotStream, committed.snapshot_version - 1});
   for (const auto& [id, team] : committed.metadata.get_teams()) {
-    streams_.push_back({id, compute_team_trim_version(team, registry, hold_timeout)});
+    streams_.push_back(
+        {id, compute_team_trim_version(team, registry, hold_timeout, min_copy_count)});
   }
 }
 

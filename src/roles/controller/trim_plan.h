@@ -17,9 +17,10 @@ struct MetadataPosition {
 // The version up to which no reader needs each stream.
 class TrimPlan {
  public:
-  // A member that has been unhealthy for `hold_timeout` is disregarded if another member of its
-  // team has a complete copy.
-  TrimPlan(const MetadataPosition& committed, const NodeRegistry& registry, Duration hold_timeout);
+  // A member that has been unhealthy for `hold_timeout` is disregarded if `min_copy_count` other
+  // members of its team have complete copies.
+  TrimPlan(const MetadataPosition& committed, const NodeRegistry& registry, Duration hold_timeout,
+           size_t min_copy_count);
 
   // Returns the trim version of each of the generation's log groups.
   std::vector<Version> get_trim_versions(const Generation& generation) const;

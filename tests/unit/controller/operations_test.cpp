@@ -20,6 +20,14 @@ class Operations : public ClusterFixture {
         nodes, [&](NodeId node) { return find_drain_blockers(status, node).empty(); });
   }
 
+  // Opens a session with `report` and closes it after the first view.
+  Task<bool> register_temporarily(Address controller, NodeReport report) {
+    rpc::Stream<ClusterView> views = cluster->get_transport().open_stream(
+        {controller, kControllerService}, RegisterNodeRequest{std::move(report)});
+    const Result<ClusterView> view = co_await views.read_next();
+    co_return view.is_ok();
+  }
+
   VerifyReport verify_cluster() {
     const VerifyOptions options{.chunk_bytes = 500, .range_timeout = 5s};
     return *cluster->run(
@@ -40,6 +48,20 @@ TEST_F(Operations, StatusReportsHealthAndMissingReplicas) {
   EXPECT_TRUE(status.is_available);
   EXPECT_FALSE(status.is_fully_replicated);
   EXPECT_TRUE(has_problem("2 of 3 replicas: " + storage.get_address().to_string() + " is down"));
+}
+
+TEST_F(Operations, NodeRegistersAgainAfterADelayedRegistrationReplacesItsSession) {
+  start_cluster();
+  const NodeId node = get_node_id(find_worker(RoleKind::storage));
+  const auto fetch_node_status = [&] {
+    const std::vector<NodeStatus> nodes = call_controller(ListNodesRequest{})->nodes;
+    return *std::ranges::find(nodes, node, [](const auto& each) { return each.report.node.id; });
+  };
+  const NodeReport report = fetch_node_status().report;
+  const Address controller = fetch_status().controller.value().address;
+  ASSERT_TRUE(cluster->run(register_temporarily(controller, report)));
+  get_world().run_for(2s);
+  EXPECT_TRUE(fetch_node_status().is_alive);
 }
 
 TEST_F(Operations, StatusAnswersWithoutAController) {

@@ -250,6 +250,33 @@ TEST_F(RecoveryScenario, FindsLogsAtNewAddresses) {
   EXPECT_TRUE(cluster->wait_until_fully_replicated().is_ok());
 }
 
+TEST_F(RecoveryScenario, TwoReturningMembersCatchUpAfterTheThirdIsLost) {
+  ClusterOptions options;
+  options.roles.controller.trim_hold_timeout = 2s;
+  options.roles.distributor.failure_timeout = 1000s;
+  start_cluster(options);
+  const ClusterStatus status = fetch_status();
+  // Each team is treated alike, since any of them may own the keys.
+  ProcessList returning_nodes;
+  ProcessList lost_nodes;
+  for (const TeamStatus& entry : status.controller->teams) {
+    for (Process* node : cluster->find_roles(RoleKind::storage)) {
+      const NodeId id = get_node_id(*node);
+      if (entry.team.find_member(id) == nullptr) continue;
+      (id == entry.team.members[0].node.id ? lost_nodes : returning_nodes).push_back(node);
+    }
+  }
+  ASSERT_EQ(returning_nodes.size(), 4);
+  for (Process* node : returning_nodes) node->crash();
+  run_transactions(10s);
+  // A recovery makes the versions that the crashed members need belong to an old generation.
+  find_worker(RoleKind::log).restart();
+  run_transactions(40s);
+  for (Process* node : lost_nodes) node->crash();
+  for (Process* node : returning_nodes) node->restart();
+  check_acknowledged_commits();
+}
+
 TEST_F(RecoveryScenario, HundredthRecoveryWithAStorageNodeDownIsAsFastAsTheFirst) {
   ClusterOptions options;
   options.roles.controller.trim_hold_timeout = 1000s;

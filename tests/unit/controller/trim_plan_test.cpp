@@ -28,13 +28,14 @@ class TrimPlanTest : public RegistryFixture {
   }
 
   TrimPlan make_plan() const {
-    return {{metadata, position, snapshot_version}, registry, kHoldTimeout};
+    return {{metadata, position, snapshot_version}, registry, kHoldTimeout, min_copy_count};
   }
 
   std::vector<Version> get_trim_versions(size_t group_count = 1) const {
     return make_plan().get_trim_versions({.log_groups = std::vector<LogGroup>(group_count)});
   }
 
+  size_t min_copy_count = 1;
   Metadata metadata;
   Version position = 1000;
   Version snapshot_version = 900;
@@ -74,6 +75,19 @@ TEST_F(TrimPlanTest, DeadMembersHoldWhileNoLiveOneHasACopy) {
   report_progress(1, 500, false);
   run_for(2 * kHoldTimeout);
   EXPECT_EQ(get_trim_versions()[0], 200);
+}
+
+TEST_F(TrimPlanTest, DeadMembersHoldWhileFewerThanMinCopyCountRemain) {
+  min_copy_count = 2;
+  report_all(200);
+  disconnect_node(2);
+  disconnect_node(3);
+  report_progress(1, 500);
+  run_for(2 * kHoldTimeout);
+  EXPECT_EQ(get_trim_versions()[0], 200);
+  registry.open_session(reports[2]);
+  report_progress(2, 400);
+  EXPECT_EQ(get_trim_versions()[0], 400);
 }
 
 TEST_F(TrimPlanTest, GenerationRetiresOnceItsEndIsTrimmed) {

@@ -1,0 +1,56 @@
+# Liveness bugs in retirement and repair
+
+Five simulator seeds failed at commit 233d334. They have three root causes.
+
+| Seed | Symptom | Root cause | State |
+|---|---|---|---|
+| 3169227 | 2 old generations are never retired | Delayed registration | Fixed |
+| 3170349 | 1 old generation is never retired | Delayed registration | Fixed |
+| 3181474 | 2 old generations are never retired | Delayed registration | Fixed |
+| 3082555 | A reachable member never gets a copy; **data is lost** | Trimming to one copy | Fixed, except while log space is low |
+| 3061042 | A team with a lost member is not repaired in 120 s | A move is slower than the appends to its shard | Open |
+
+Both fixes change the order of events. With them all five seeds pass, but seeds 3169227, 3082555 and
+3061042 then inject different faults, so their passing proves nothing. Seeds 3170349 and 3181474 keep
+their traces up to the bug. The evidence for each fix is a scripted test that fails without it.
+
+## Delayed registration
+
+**Root cause.** A node's registration was delayed on a connection that the node then closed. It
+reached the controller after the node's next registration, replaced that session, and ended at once.
+The controller then counted the node as disconnected and ignored its heartbeats. The node still
+received views on its open stream, so it never registered again. Its last report held the trim version
+forever, because its team had no other member.
+
+**Fix.** When a node's current session closes, the controller ends the node's other streams too, and
+the node registers again.
+
+**Test.** `Operations.NodeRegistersAgainAfterADelayedRegistrationReplacesItsSession`.
+
+## Trimming to one copy
+
+**Root cause.** A partition cut off two members of team 6 for longer than `trim_hold_timeout`, which
+the seed shortens from 60 s. The controller disregarded both, because the third had a complete copy,
+and trimmed the logs past their versions. The third member's machine was then replaced. The other two
+returned with intact disks but could not catch up, so the loss of one disk lost the team's data.
+
+**Fix.** The controller disregards unhealthy members only while at least half of `replica_count`
+other members have complete copies.
+
+**Remaining risk.** While log space is low, and with a `replica_count` of 2, one copy is still enough
+for trimming. Losing that copy before the repair ends loses data.
+
+**Tests.** `RecoveryScenario.TwoReturningMembersCatchUpAfterTheThirdIsLost` and
+`TrimPlanTest.DeadMembersHoldWhileFewerThanMinCopyCountRemain`.
+
+## A move that is slower than the appends (open)
+
+**Root cause.** With no spare, team 4 is evacuated. The seed's small `fetch_page_bytes` gives pages of
+a few rows, and a destination fetches one page at a time. The workload appends to the end of the
+moving shard. One destination member fetched 18,217 pages in 108 s without reaching the end; the whole
+run had 8 failed fetches. `ShardFetcher::choose_range` changes ranges only after failures, so the
+later ranges wait too. Two members of the team kept their copies, and no data was lost.
+
+**Possible fix, not tried.** Grow the page while a range takes many pages, and rotate among the
+incomplete ranges. The default page of 128 KiB needs a far higher append rate for the same effect; that
+rate was not measured.
