@@ -1,0 +1,53 @@
+# Liveness bugs: long outages and a missing coordinator
+
+The seeds refer to commit 233d334.
+
+## A commit on a connection from before a reboot (open)
+
+**Symptom.** "A tolerated failure blocked commits for more than 5 s", although the recovery had completed and other
+transactions were committing.
+
+| Seed | Permanent failure | Time until the recovery completed | Commits sent on a stale connection |
+|---|---|---|---|
+| 3164403 | Pause and one-way partition | 1.9 s | 2 |
+| 3195519 | One-way partition | 2.6 s | 1 |
+| 3032237 | Crash | 0.08 s | 2 |
+| 3047000 | Crash | 0.04 s | 2 |
+
+**Root cause.** A power loss closes no connection, so a client kept idle connections to nodes that had rebooted much
+earlier. The recovery placed a commit proxy on such a node. The next commit got `connection reset`, which is an unknown
+outcome, so the client had to wait for the commit's expiry: 2.5 s with the options of these seeds, 1 s by default. In
+three seeds the client then chose another proxy with another stale connection. The first guess, throttling by the rate
+limiter, was wrong.
+
+**Candidate fix, not applied.** Before its first commit to each commit proxy, the client pings the proxy's node and waits at most
+`stall_timeout`. A reset then fails the ping, and the commit opens a new connection. The cost is one round trip for each
+client, proxy and generation. A connection that breaks silently within a generation still costs one expiry.
+
+**Measurements.** In a scripted scenario with 10 machines, an idle client, a 2 s expiry and 20 power losses of the whole
+cluster, the next commit takes about 2 s after 18 of them. With the ping it always takes less than 1 s. The four seeds
+and seeds 1 to 100 also pass with it, but the pings change their schedules, so the scenario is the stronger evidence.
+
+**Why it is not applied.** With the changed schedule, `HealingTest.AddedMachinesTakeTheirShareOfSequentialInserts` fails
+because of the next bug.
+
+## Balancing lags sequential inserts by up to a persist interval (open)
+
+**Symptom.** With the ping above, one of three teams owns 455 keys at the end of that test, which requires more than 564.
+
+**Root cause.** Shard sizes and split keys come from the storage engine alone, so they omit data that is not yet
+persisted, and `persist_interval` is 30 s. In the failing run the distributor started no move from 50.4 s to 70.4 s while
+the last shard grew. The moves that it then started had not completed when the test counted the keys. The test's result
+therefore depends on when the replicas persist.
+
+## A delayed registration leaves a live node disconnected (fixed)
+
+**Symptom.** Seed 3175012: "5 zones have only 4 of 5 coordinators".
+
+**Root cause.** Under a network delay, a node abandoned its connection to the controller and registered on a new one. The
+registration on the old connection arrived 1 s later, replaced the new session, and closed. The controller then ignored
+the node's heartbeats. The node still received views on its stream, so it never registered again, and was no candidate
+when a coordinator crashed.
+
+**Fix.** When a node's current session closes, the controller also ends the node's other streams, and the node registers
+again. The seed passes with this change alone.
