@@ -7,7 +7,7 @@ Five simulator seeds failed at commit 233d334. They have three root causes.
 | 3169227 | 2 old generations are never retired | Delayed registration | Fixed |
 | 3170349 | 1 old generation is never retired | Delayed registration | Fixed |
 | 3181474 | 2 old generations are never retired | Delayed registration | Fixed |
-| 3082555 | A reachable member never gets a copy; **data is lost** | Trimming to one copy | Fixed, except while log space is low |
+| 3082555 | A reachable member never gets a copy; **data is lost** | Trimming to one copy | Fixed |
 | 3061042 | A team with a lost member is not repaired in 120 s | A move is slower than the appends to its shard | Open |
 
 Both fixes change the order of events. With them all five seeds pass, but seeds 3169227, 3082555 and
@@ -34,11 +34,12 @@ the seed shortens from 60 s. The controller disregarded both, because the third 
 and trimmed the logs past their versions. The third member's machine was then replaced. The other two
 returned with intact disks but could not catch up, so the loss of one disk lost the team's data.
 
-**Fix.** The controller disregards unhealthy members only while at least half of `replica_count`
-other members have complete copies.
+**Fix.** The controller disregards unhealthy members only while a majority of `replica_count`
+members have complete copies without them.
 
-**Remaining risk.** While log space is low, and with a `replica_count` of 2, one copy is still enough
-for trimming. Losing that copy before the repair ends loses data.
+A first version still accepted one copy while log space was low, and with a `replica_count` of 2. That
+traded data for availability, so it was removed: the logs now refuse growth instead. No test covers
+those two cases by themselves.
 
 **Tests.** `RecoveryScenario.TwoReturningMembersCatchUpAfterTheThirdIsLost` and
 `TrimPlanTest.DeadMembersHoldWhileFewerThanMinCopyCountRemain`.

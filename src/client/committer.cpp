@@ -46,7 +46,11 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request) {
                std::min(to_versions(margin), has_arrived_late ? max_span : max_span / 2);
     }
     request.expiry_version = *std::exchange(expiry, std::nullopt);
-    const std::optional<size_t> proxy_index = proxies_.choose_instance();
+    std::optional<size_t> proxy_index = proxies_.choose_instance();
+    if (proxy_index.has_value() && !proxies_.is_connection_checked(*proxy_index)) {
+      co_await proxies_.check_connection(*proxy_index);
+      proxy_index = proxies_.choose_instance();
+    }
     if (!proxy_index.has_value()) {
       co_await follower_.back_off(failure_count);
       continue;

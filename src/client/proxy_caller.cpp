@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/link_messages.h"
+
 namespace cirrus::client {
 
 ProxyCaller::ProxyCaller(rpc::Transport& transport, ViewFollower& follower,
@@ -32,6 +34,19 @@ std::optional<size_t> ProxyCaller::choose_instance() {
     }
   }
   return rotation_ % instances.size();
+}
+
+bool ProxyCaller::is_connection_checked(size_t index) const {
+  return checked_services_.contains(get_instances()[index].service);
+}
+
+Task<> ProxyCaller::check_connection(size_t index) {
+  const rpc::Endpoint instance = get_instances()[index];
+  // The result is irrelevant: after a failure, the next request opens a new connection.
+  auto ping = transport_.call({instance.address, kLinkService}, PingRequest{});
+  co_await ping.wait(options_.stall_timeout);
+  erase_if(checked_services_, [this](rpc::ServiceId service) { return !is_listed(service); });
+  checked_services_.insert(instance.service);
 }
 
 std::span<const rpc::Endpoint> ProxyCaller::get_instances() const {

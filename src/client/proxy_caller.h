@@ -17,6 +17,13 @@ class ProxyCaller {
   // Returns the index of the instance to use, or nothing if the view lists none.
   std::optional<size_t> choose_instance();
 
+  // An idle connection may date from before a reboot of its node, and a request that is sent on it
+  // has an unknown outcome. check_connection() pings the node of instance `index`, which closes
+  // such a connection. One check for each instance is enough, because no instance survives a
+  // reboot.
+  bool is_connection_checked(size_t index) const;
+  Task<> check_connection(size_t index);
+
   // Sends `request` once. Fails with request_dropped if the instance leaves the view before it
   // replies. Requires: no suspension since `index` was chosen.
   template <typename Request>
@@ -69,6 +76,7 @@ class ProxyCaller {
   uint32_t turn_count_ = 0;
   // The instances that failed recently, with the time until which others are preferred.
   HashMap<rpc::ServiceId, Instant> avoided_until_;
+  HashSet<rpc::ServiceId> checked_services_;
 };
 
 }  // namespace cirrus::client

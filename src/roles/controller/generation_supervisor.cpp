@@ -158,12 +158,12 @@ TrimPlan GenerationSupervisor::make_trim_plan() const {
   const ControllerOptions& options = context_.options;
   const MetadataPosition committed{follower.get_metadata(), follower.get_position(),
                                    follower.get_snapshot_version()};
-  if (view_.is_log_space_low) {
-    return {committed, context_.registry, options.low_space_trim_hold_timeout, 1};
-  }
-  // Trimming invalidates the copies of the disregarded members, so at least half must remain.
-  const size_t min_copy_count = (view_.state.configuration.replica_count + 1) / 2;
-  return {committed, context_.registry, options.trim_hold_timeout, min_copy_count};
+  const Duration hold_timeout =
+      view_.is_log_space_low ? options.low_space_trim_hold_timeout : options.trim_hold_timeout;
+  // Trimming invalidates the copies of the disregarded members, so a majority must remain, even
+  // if the logs then fill their disks.
+  const size_t min_copy_count = view_.state.configuration.replica_count / 2 + 1;
+  return {committed, context_.registry, hold_timeout, min_copy_count};
 }
 
 void GenerationSupervisor::trim_logs() {

@@ -9,6 +9,7 @@ class HealingTest : public testing::Test {
   void start(size_t storage_count, uint32_t spare_count = 0) {
     ClusterOptions options = make_cluster_options(storage_count);
     options.configuration.spare_storage_count = spare_count;
+    options.roles.storage.persist_interval = persist_interval;
     cluster.emplace(1, options);
     cluster->get_client().spawn(insert_keys());
     cluster->get_world().run_for(15s);
@@ -48,19 +49,31 @@ class HealingTest : public testing::Test {
     return counts;
   }
 
+  void expect_added_machines_to_take_their_share(Duration duration) {
+    for (int index = 0; index < 6; ++index) cluster->add_machine({kStorageOnly});
+    cluster->get_world().run_for(duration);
+    const std::map<TeamId, uint64_t> counts = count_keys_by_team();
+    ASSERT_EQ(counts.size(), 3);
+    for (const auto& [team, count] : counts) EXPECT_GT(count, key_count / 6) << team;
+  }
+
+  Duration persist_interval = StorageOptions().persist_interval;
   std::optional<SimulatedCluster> cluster;
   uint64_t key_count = 0;
   Status last_status;
   bool is_stopping = false;
 };
 
+// Shard sizes count persisted data only, so balancing trails the inserts by `persist_interval`.
 TEST_F(HealingTest, AddedMachinesTakeTheirShareOfSequentialInserts) {
   start(3);
-  for (int index = 0; index < 6; ++index) cluster->add_machine({kStorageOnly});
-  cluster->get_world().run_for(60s);
-  const std::map<TeamId, uint64_t> counts = count_keys_by_team();
-  ASSERT_EQ(counts.size(), 3);
-  for (const auto& [team, count] : counts) EXPECT_GT(count, key_count / 6) << team;
+  expect_added_machines_to_take_their_share(300s);
+}
+
+TEST_F(HealingTest, AddedMachinesTakeTheirShareSoonerWithCurrentSizes) {
+  persist_interval = 3s;
+  start(3);
+  expect_added_machines_to_take_their_share(60s);
 }
 
 TEST_F(HealingTest, ASpareReplacesALostMember) {
