@@ -1,0 +1,46 @@
+# The baseline, and the comparison with FoundationDB
+
+## The baseline
+
+**The baseline is commit d170273**, the first on which the checked `tenant-mix` ran end to end on a replicated cluster of
+separate processes and machines, through recoveries, with the Python binding. Its performance is that of the design before any
+tuning under load. The first commit on which every end-to-end check was run together and passed (`make test` with its 2,000
+seeds, both replay checks and the signal tests) is 6f39b84; by then the tuning was done, so it would be a useless reference.
+
+`cirruskv bench --duration 20 --clients 4000 --processes 8` on the default `local` layout, alternating on an idle 32-core machine:
+
+| Commit | Commits/s | Per server core | Writing p99 (ms) |
+|---|---|---|---|
+| d170273 | 242,467; 263,144; 256,273 | 15,104; 16,767; 16,046 | 332; 508; 213 |
+| 4c95e61 | 497,566; 615,842; 576,982 | 54,904; 77,248; 70,186 | 42; 33; 45 |
+
+The medians are 4.4 times apart. `storage-row-table.md`, `rocksdb-write-path.md` and `commit-pipeline.md` attribute the gain.
+
+## Measuring beside FoundationDB
+
+Figures from the shared development machine were unusable for ratios, so each workload got an 8-core virtual machine of its own,
+with both systems on it. Those machines are noisy too: one `point-read` series gave 371,541, 198,919 and 106,830/s while
+FoundationDB, in between, gave 51,060, 65,840 and 39,214. Only alternation makes the ratios meaningful.
+
+A first full round, at commit 518f56e, gave a better headline than the round in `docs/performance.md`:
+
+| Rate | Worst p99 (ms) | Per server core | FoundationDB (memory engine) | Ratio |
+|---|---|---|---|---|
+| 170,000 | 23.0 | 60,321 | 8,351 | 7.2 |
+| 125,000 | 15.0 | 46,572 | 7,935 | 5.9 |
+| 125,000 | 16.6 | 47,796 | 8,062 | 5.9 |
+
+On another machine of that round no rate down to 65,000/s met 20 ms. Its 10 s sweep met 20 ms up to 175,000/s, at 81,299 per
+core, where the later sweep failed at 100,000/s. The commits between the two rounds were liveness fixes, so the difference is
+probably the machines, but that was not tested. The target of 5 times at p99 <= 20 ms is therefore not reliably met.
+
+What would close the gap: throughput per core is above 5 times at every rate from about 105,000/s, so the remaining work is the
+tail. The 60 s run at 400,000/s had a p50 of 9 ms and a p99 of 614 ms, which points at engine batches and compaction.
+
+## Runs that did not finish
+
+- Two clusters with 4 million keys each filled a 24 GB disk in both rounds. Their storage directories were up to 4.7 GB, three
+  times the data. The teams refused growth as designed, but six nodes shared one 2 GiB reserve, so compaction still met `ENOSPC`
+  and four nodes ended. The reserve should grow with the engine's size.
+- In each round one third run of `blind-write` made no progress, once on FoundationDB and once on CirrusKV. The cause was not
+  established; a full disk is likely.
