@@ -39,7 +39,7 @@ tail. The 60 s run at 400,000/s had a p50 of 9 ms and a p99 of 614 ms, which poi
 
 ## Runs that did not finish
 
-- Two clusters with 4 million keys each filled a 24 GB disk in both rounds. Their storage directories were up to 4.7 GB, three
+- Two clusters with 4 million keys each filled a 24 GB disk in the second round, and probably in the first. Their storage directories were up to 4.7 GB, three
   times the data. The teams refused growth as designed, but six nodes shared one 2 GiB reserve, so compaction still met `ENOSPC`
   and four nodes ended. The reserve should grow with the engine's size.
 - In each round one third run of `blind-write` made no progress, once on FoundationDB and once on CirrusKV. The cause was not
