@@ -33,6 +33,8 @@ struct StorageProgress {
   // Whether the node has a durable copy of all that the team owns at durable_version.
   bool has_complete_copy = false;
   Version applied_version = 0;
+  // No recovery may choose a lower version.
+  Version committed_version = 0;
   Version durable_version = 0;
   // The logs must keep the team's stream after this version.
   Version retained_version = 0;

@@ -104,7 +104,7 @@ Version Recovery::get_known_committed_version() const {
   Version version = generations.empty() ? 0 : generations.back().start_version;
   for (const auto& [id, record] : context_.registry.get_records()) {
     if (context_.registry.is_foreign(record) || !record.report.storage) continue;
-    version = std::max(version, record.report.storage->durable_version);
+    version = std::max(version, record.report.storage->committed_version);
   }
   return version;
 }

@@ -28,6 +28,7 @@ StorageProgress Replica::get_progress() const {
           .has_complete_copy = state_.has_complete_durable_copy &&
                                state_.shards.get_latest().is_owned_data_complete(),
           .applied_version = state_.applied.get(),
+          .committed_version = state_.committed.get(),
           .durable_version = durable_version,
           .retained_version = std::min(durable_version, checkpoint_sender_.get_retained_version()),
           .stored_bytes = state_.stored_bytes,

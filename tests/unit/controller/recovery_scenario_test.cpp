@@ -277,6 +277,23 @@ TEST_F(RecoveryScenario, TwoReturningMembersCatchUpAfterTheThirdIsLost) {
   check_acknowledged_commits();
 }
 
+TEST_F(RecoveryScenario, TwoOldLogsDoNotOutvoteWhatStorageKnowsToBeCommitted) {
+  start_cluster(ClusterOptions());
+  run_transactions(1s);
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  const DiskImage first_disk = logs[0]->snapshot_disk();
+  const DiskImage second_disk = logs[1]->snapshot_disk();
+  run_transactions(1s);
+  logs[2]->pause();
+  for (Process* log : {logs[0], logs[1]}) log->lose_power();
+  logs[0]->restore_disk(first_disk);
+  logs[1]->restore_disk(second_disk);
+  for (Process* log : {logs[0], logs[1]}) log->restart();
+  EXPECT_TRUE(cluster->set_value("blocked", "value", 10s).has_error(ErrorCode::timed_out));
+  logs[2]->resume();
+  check_acknowledged_commits();
+}
+
 TEST_F(RecoveryScenario, HundredthRecoveryWithAStorageNodeDownIsAsFastAsTheFirst) {
   ClusterOptions options;
   options.roles.controller.trim_hold_timeout = 1000s;
