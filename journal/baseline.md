@@ -2,10 +2,19 @@
 
 ## The baseline
 
-**The baseline is commit d170273**, the first on which the checked `tenant-mix` ran end to end on a replicated cluster of
-separate processes and machines, through recoveries, with the Python binding. Its performance is that of the design before any
-tuning under load. The first commit on which every end-to-end check was run together and passed (`make test` with its 2,000
-seeds, both replay checks and the signal tests) is 6f39b84; by then the tuning was done, so it would be a useless reference.
+**The baseline is commit 6f39b84**, the first on which all end-to-end checks were run together and passed: `make run` and
+`make test` from a clean clone, with 2,000 seeds, both replay checks, the signal tests and the Python binding's queue.
+
+`cirruskv bench --duration 20 --warmup 5 --processes 3 --clients 2000`, alternating on an 8-core virtual machine with one
+stateless, three log and three storage nodes, and `--memory 4GiB`:
+
+| Commit | Commits/s | Per server core | Writing p99 (ms) |
+|---|---|---|---|
+| 6f39b84 | 201,231; 216,577; 196,202 | 71,576; 82,492; 78,394 | 32; 28; 34 |
+| bf5d94e | 206,756; 166,809; 208,994 | 72,791; 70,149; 79,287 | 30; 47; 31 |
+
+The difference is within the noise. The tuning came before the baseline, so its gain is measured against d170273, on which the
+checked `tenant-mix` already ran on a replicated cluster, untuned.
 
 `cirruskv bench --duration 20 --clients 4000 --processes 8` on the default `local` layout, alternating on an idle 32-core machine:
 
@@ -33,6 +42,15 @@ A first full round, at commit 518f56e, gave a better headline than the round in 
 On another machine of that round no rate down to 65,000/s met 20 ms. Its 10 s sweep met 20 ms up to 175,000/s, at 81,299 per
 core, where the later sweep failed at 100,000/s. The commits between the two rounds were liveness fixes, so the difference is
 probably the machines, but that was not tested. The target of 5 times at p99 <= 20 ms is therefore not reliably met.
+
+A later round, at bf5d94e, met 20 ms in one of three runs. Simulator runs occupied other machines of the same cluster meanwhile;
+whether they caused the two slow runs was not tested.
+
+| Rate | p99 read-only, writing (ms) | Per server core | FoundationDB | Ratio |
+|---|---|---|---|---|
+| 135,000 | 7.0, 14.0 | 52,757 | 9,230 | 5.7 |
+| 134,000 | 1,278, 1,294 | 56,532 | 8,702 | 6.5 |
+| 105,000 | 352, 377 | 49,279 | 8,841 | 5.6 |
 
 What would close the gap: throughput per core is above 5 times at every rate from about 105,000/s, so the remaining work is the
 tail. The 60 s run at 400,000/s had a p50 of 9 ms and a p99 of 614 ms, which points at engine batches and compaction.

@@ -13,3 +13,4 @@ The regression tests are in `test_controller`.
 | After a power loss, a long-running status client reported no controller. | Its first request to each peer used a connection from before the restart. | One retry. | `RecoveryScenario.StopsIfTheRegisterHasLostAGeneration` |
 | A storage node cut off from the logs would hold the trim version for ever (found by reading the code). | It sent heartbeats, so it counted as healthy. | No progress for 10 s of commits makes it suspect. | `GrayFailure.StorageNodeThatOnlyTheControllerCanReach` |
 | A random seed lost the register's majority for good, with two failed machines. | Just before, the controller had shrunk five coordinators to four, for a disk whose hang had already ended. | Without a replacement, a member is removed only if it still fails after 30 s. | `CoordinatorPlanTest.WithoutAReplacementRemovesOnlyAMemberThatStillFails` |
+| **Seed 4195914 at bf5d94e lost acknowledged commits.** | Two logs of a group returned with old disks while the third was partitioned, and the recovery took the two as a majority. Its safety check compared only the durable versions of storage nodes, which trail by many seconds. | Storage nodes report the version that they know to be committed, and a recovery never goes below it (4bebc6d). The fault is still not covered if no reachable storage node knows those commits. | `RecoveryScenario.TwoOldLogsDoNotOutvoteWhatStorageKnowsToBeCommitted` |

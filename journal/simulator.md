@@ -98,3 +98,19 @@ the simulator does not enable them. Applying the shard map on 351 nodes alone ta
 
 Deriving 40 TB of rows from the seed was not built. The shard map is what stresses the production
 code, so the engine only adds synthetic bytes to its size estimates, and a repair copies real rows.
+
+## Runs of 100,000 fresh seeds
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 233d334 | 103,320 | 10. One lost data: the logs were trimmed while a single storage copy held the data (fixed by 405a846 and bf5d94e). |
+| bf5d94e | Stopped before its end | 4 seen. One lost data; see seed 4195914 in `bugs-controller.md`. |
+
+These liveness failures are open. A seed replays only at its commit.
+
+| Commit | Seed | What is known |
+|---|---|---|
+| bf5d94e | 4094684 | Three machines, and both nodes of one were wiped. One never rejoins, probably because its cluster file is stale, and the recovery waits for logs in three zones. |
+| bf5d94e | 4095198 | Two coordinators were wiped and a third restarted, which leaves no quorum. This is the limit in `docs/guarantees.md`. |
+| bf5d94e | 4185605 | Nothing commits. Not analyzed. |
+| 233d334 | 3061042 | With tiny pages, a shard move is slower than the appends to the shard. |
