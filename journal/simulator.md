@@ -105,11 +105,17 @@ code, so the engine only adds synthetic bytes to its size estimates, and a repai
 |---|---|---|
 | 233d334 | 103,320 | 10. One lost data: the logs were trimmed while a single storage copy held the data (fixed by 405a846 and bf5d94e). |
 | bf5d94e | Stopped before its end | 4 seen. One lost data; see seed 4195914 in `bugs-controller.md`. |
+| 4bebc6d | 115,256 | 10, all of liveness and listed below. No safety check failed. |
 
 These liveness failures are open. A seed replays only at its commit.
 
 | Commit | Seed | What is known |
 |---|---|---|
+| 4bebc6d | 5113840, 5131475, 5180921, 5227227 | Nothing commits after the faults end, and a coordinator is not running. Not analyzed. |
+| 4bebc6d | 5174208, 5194343, 5206112 | The cluster is fully replicated, but a queue client (the first two) or the check of `random-operations` does not finish. Not analyzed. |
+| 4bebc6d | 5162836 | Nine old generations are not retired. Not analyzed. |
+| 4bebc6d | 5173232 | A new team member has no copy after a permanent failure. Not analyzed. |
+| 4bebc6d | 5227044 | The current metadata cannot be read after the faults end. Not analyzed. |
 | bf5d94e | 4094684 | Three machines, and both nodes of one were wiped. One never rejoins, probably because its cluster file is stale, and the recovery waits for logs in three zones. |
 | bf5d94e | 4095198 | Two coordinators were wiped and a third restarted, which leaves no quorum. This is the limit in `docs/guarantees.md`. |
 | bf5d94e | 4185605 | Nothing commits. Not analyzed. |
