@@ -13,3 +13,18 @@
 | A credential that ended during a commit gave `commit_unknown_result`, which `on_error` retries, while the commit could still apply. | A denied outcome lookup shared the code of an outcome past its retention. | The permanent error `commit_outcome_denied`. | `RevokedCommit.DeniedOutcomeLookupIsNotRetried` |
 | Simulator, 5 of about 30,000 seeds: a commit took over 5 s after a failure that the cluster had survived within 2 s. | The resend went out on a connection whose peer had rebooted, so it was lost too, and the client waited for its expiry. That margin had doubled, because a lost request counted as an expired one, and a resend could use the whole `max_commit_expiry`. | Only a commit that the proxy refuses as expired gets a larger margin; others use at most half the limit. | `LostRequestDoesNotLengthenTheNextExpiry` (6.2 s without the fix) |
 | Simulator: a commit took just over 5 s with one storage node paused and the disk of another hung. | The cached location also listed a former member, whose failure did not shorten the wait for the silent two. That wait of 1.5 s began again when the paused node's connection timed out. | After a replica turns out to be gone, relocate after 375 ms of silence. | `ReadRelocatesSoonAfterAReplicaRefusesItsConnection` |
+
+## A livelock across two resolvers
+
+**Symptom.** Seeds 5174208 and 5194343 at 4bebc6d: about 30 queue clients each conflicted thousands of times in a row, and none
+committed.
+
+**Root cause.** A resolver boundary divided the queue. Each resolver records the writes of a transaction that it accepts, even
+if the other rejects it. Every attempt therefore left a write on one side that aborted the next attempts there. The retry
+schedulers work per resolver and released different waiters, and the client retried conflicts with no backoff at all.
+
+**Fix.** From its eighth conflict, a transaction backs off exponentially, with jitter. Hot keys on one resolver need about two
+attempts, so they are not affected. Retracting the writes of aborted transactions was rejected: later batches are checked
+before the retraction arrives, so it would not guarantee progress.
+
+**Test.** `ResolverLivelock.TransactionsThatSpanResolversKeepCommitting`. Without the fix it commits nothing after its first second.

@@ -8,7 +8,7 @@ Five simulator seeds failed at commit 233d334. They have three root causes.
 | 3170349 | 1 old generation is never retired | Delayed registration | Fixed |
 | 3181474 | 2 old generations are never retired | Delayed registration | Fixed |
 | 3082555 | A reachable member never gets a copy; **data is lost** | Trimming to one copy | Fixed |
-| 3061042 | A team with a lost member is not repaired in 120 s | A move is slower than the appends to its shard | Open |
+| 3061042 | A team with a lost member is not repaired in 120 s | A move is slower than the appends to its shard | Fixed later; see the last section |
 
 Both fixes change the order of events. With them all five seeds pass, but seeds 3169227, 3082555 and
 3061042 then inject different faults, so their passing proves nothing. Seeds 3170349 and 3181474 keep
@@ -55,3 +55,15 @@ later ranges wait too. Two members of the team kept their copies, and no data wa
 **Possible fix, not tried.** Grow the page while a range takes many pages, and rotate among the
 incomplete ranges. The default page of 128 KiB needs a far higher append rate for the same effect; that
 rate was not measured.
+
+## The fix for moves that chase appends
+
+Seed 5173232 at 4bebc6d repeated seed 3061042: a destination fetched one or two rows for each round trip, and stayed behind
+the tail of a shard with appends for 120 s. Tiny pages only made it likely. In production, appends above the fetch rate of
+24 MiB/s would do the same.
+
+The destination already sees every write to its incomplete ranges, so it now adds their bytes to its next page, outside the
+rate limit. The fetch then gains on the tail at its configured rate, whatever the write rate. Raising the smallest page size
+in the simulator would have hidden the bug instead.
+
+**Test.** `ShardMoves.OvertakesAppendsThatAreFasterThanItsPages`, which fails without the fix.

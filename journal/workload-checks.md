@@ -63,3 +63,9 @@ one, applies an aborted one, misses a conflict, serves an old snapshot, flips a 
 - `disk_full` is a permanent error that simulated faults cause for a while, so workloads wait it out.
 - FoundationDB's tenant handle remembers that its tenant did not exist when it was opened. Opening
   all handles before creating the tenants failed with `tenant_not_found`; they now open on first use.
+
+## A final read longer than the read window
+
+In seed 5206112 at 4bebc6d, the final read of `random-operations` visited the tiny shards of one tenant one after another, and
+always took longer than that seed's read window of 0.5 s. `transaction_too_old` is the specified answer, so the check was wrong.
+It now covers the same keys, in the same single transaction, with up to 16 concurrent reads.

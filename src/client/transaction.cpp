@@ -315,15 +315,22 @@ Task<Status> Transaction::on_error(Error error) {
 }
 
 Duration Transaction::draw_retry_delay(ErrorCode code) {
-  // The commit proxy holds a conflict's reply until a retry is likely to succeed.
-  if (code == ErrorCode::not_committed) return Duration::zero();
+  Random& random = context_.runtime.get_random();
+  if (code == ErrorCode::not_committed) {
+    // The commit proxy holds a conflict's reply until a retry is likely to succeed. That is only
+    // advisory: a resolver records the writes of a transaction that another resolver rejects, so
+    // without a backoff a set of transactions could abort each other forever.
+    constexpr uint32_t kImmediateRetryCount = 8;
+    if (conflict_count_ < kImmediateRetryCount) return Duration::zero();
+    return draw_backoff(random, conflict_count_ - kImmediateRetryCount,
+                        context_.options.min_backoff, options_.max_retry_delay);
+  }
   constexpr Duration kMaxVersionErrorDelay = 10ms;
   const bool is_version_error =
       code == ErrorCode::transaction_too_old || code == ErrorCode::future_version;
   const Duration max_delay =
       std::min(options_.max_retry_delay, is_version_error ? kMaxVersionErrorDelay : kNoTimeout);
-  return draw_backoff(context_.runtime.get_random(), retry_count_, context_.options.min_backoff,
-                      max_delay);
+  return draw_backoff(random, retry_count_, context_.options.min_backoff, max_delay);
 }
 
 void Transaction::cancel() { attempt_->interrupt({ErrorCode::transaction_cancelled, {}}); }

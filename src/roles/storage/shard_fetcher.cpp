@@ -73,9 +73,12 @@ Task<Status> ShardFetcher::fetch_page(KeyRange range) {
   const Result<NodeInfo> source = choose_source(range);
   CIRRUS_CO_RETURN_IF_ERROR(source);
   const Version oldest_version = applier_.begin_fetch();
+  // Each page also covers what the range may have grown by, outside the rate limit. Otherwise the
+  // fetch would never overtake appends that are faster than that limit.
+  const size_t growth_bytes = applier_.take_deferred_byte_count();
   auto call = state_.context.transport.call(
       source->get_storage_endpoint(),
-      FetchPageRequest{range, oldest_version, state_.options.fetch_page_bytes});
+      FetchPageRequest{range, oldest_version, state_.options.fetch_page_bytes + growth_bytes});
   Result<FetchPageReply> reply = co_await call.get_result(kPageTimeout);
   CIRRUS_CO_RETURN_IF_ERROR(reply);
 
@@ -102,7 +105,8 @@ Task<Status> ShardFetcher::fetch_page(KeyRange range) {
                            is_last_page ? "storage_range_fetched" : "storage_page_fetched",
                            "{} as of version {}, readable from version {}", page.range.to_string(),
                            fetch_version, *version);
-  co_await pacer_.wait_for_bytes(page.rows.get_byte_size());
+  const size_t page_bytes = page.rows.get_byte_size();
+  co_await pacer_.wait_for_bytes(page_bytes - std::min(page_bytes, growth_bytes));
   co_return Status();
 }
 

@@ -113,6 +113,7 @@ bool StreamApplier::defer_if_incomplete(const MutationView& mutation, Version ve
   if (is_complete) return false;
   deferred_mutations_.push_back(
       {version, mutation.type, Bytes(mutation.key), Bytes(mutation.value)});
+  deferred_byte_count_ += mutation.key.size() + mutation.value.size();
   return !is_range;
 }
 

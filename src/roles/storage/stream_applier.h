@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "cluster/stream_cursor.h"
 #include "roles/storage/row_reader.h"
@@ -27,6 +28,9 @@ class StreamApplier {
   // incomplete ranges until end_fetch().
   Version begin_fetch();
   void end_fetch() { fetch_version_ = kNever; }
+
+  // Returns the bytes that the stream has written to incomplete ranges since the previous call.
+  size_t take_deferred_byte_count() { return std::exchange(deferred_byte_count_, 0); }
 
   // Writes the page and the mutations that followed it at the next version, at which the range
   // becomes complete. Returns that version, or nothing if the page is obsolete.
@@ -63,6 +67,7 @@ class StreamApplier {
 
   // The mutations of incomplete ranges after min(committed, fetch_version_).
   std::deque<DeferredMutation> deferred_mutations_;
+  size_t deferred_byte_count_ = 0;
   Version fetch_version_ = kNever;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "workloads/full_disk.h"
 #include "workloads/random_operations/attempt_runner.h"
@@ -37,6 +38,32 @@ struct TransactionPlan {
 bool has_stored_read(const Attempt& attempt) {
   const Operation& first = attempt.operations.front();
   return first.kind == OperationKind::get && first.result && !attempt.is_read_version_set;
+}
+
+// Returns concurrent reads that cover all of a tenant's keys. A single read visits the shards one
+// after another, and never ends if that takes longer than the read window.
+std::vector<Operation> make_final_reads(const History& history, BytesView tenant) {
+  constexpr size_t kMaxReadCount = 16;
+  std::set<BytesView> written_keys;
+  for (const Attempt& attempt : history.attempts) {
+    if (attempt.tenant != tenant || attempt.outcome != Outcome::committed) continue;
+    for (const Operation& operation : attempt.operations) {
+      if (operation.kind == OperationKind::mutate && operation.mutation_type == MutationType::set) {
+        written_keys.insert(operation.begin.key);
+      }
+    }
+  }
+  const size_t keys_per_read = written_keys.size() / kMaxReadCount + 1;
+  std::vector<Operation> reads;
+  BytesView begin;
+  size_t key_count = 0;
+  for (const BytesView key : written_keys) {
+    if (++key_count % keys_per_read != 0) continue;
+    reads.push_back(make_range_read(std::exchange(begin, key), key));
+    reads.back().is_concurrent = true;
+  }
+  reads.push_back(make_range_read(begin, kUserKeyEnd));
+  return reads;
 }
 
 class RandomOperations final : public Workload {
@@ -76,14 +103,14 @@ class RandomOperations final : public Workload {
 
   Task<> check(Runtime&, Database& database) override {
     for (TenantState& tenant : tenants_) {
-      TransactionPlan plan = make_plan(tenant, {make_range_read("", kUserKeyEnd)});
+      TransactionPlan plan = make_plan(tenant, make_final_reads(history_, tenant.name));
       const Status status = co_await run_plan(database, tenant, plan);
       if (!tenant.is_transient || !status.has_error(ErrorCode::tenant_not_found)) {
         get_violations().add_if_error("the final read", status);
         continue;
       }
       // Only an empty tenant can be deleted.
-      plan.attempt.operations.front().result.emplace();
+      for (Operation& read : plan.attempt.operations) read.result.emplace();
       plan.attempt.read_version = history_.known_version;
       history_.add_attempt(plan.attempt);
     }

@@ -46,6 +46,16 @@ TEST_F(ShardMoves, AppliesConcurrentAtomicOperationsOnce) {
   EXPECT_EQ(nodes_[0].role->get_progress().stored_bytes, 0);
 }
 
+TEST_F(ShardMoves, OvertakesAppendsThatAreFasterThanItsPages) {
+  begin_move();
+  for (int index = 0; index < 2000; ++index) {
+    set(fmt::format("item/{:08}", index), "value");
+    world_.run_for(100us);
+  }
+  // Only the last page covers the keys after the last item.
+  EXPECT_EQ(get(2, "z"), "absent");
+}
+
 TEST_F(ShardMoves, NeverServesVersionsBeforeTheCopy) {
   isolate_from_sources(2);
   const Version move_version = begin_move();

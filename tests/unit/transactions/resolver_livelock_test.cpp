@@ -1,0 +1,70 @@
+#include "unit/transactions/transaction_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// Two resolvers that divide a tenant as soon as it has traffic, and schedule no retries.
+ClusterOptions make_divided_tenant_options() {
+  ClusterOptions options;
+  options.configuration.resolver_count = 2;
+  options.roles.sequencer.balance_interval = 300ms;
+  options.roles.sequencer.min_balanced_transactions_per_second = 1;
+  options.roles.sequencer.tenant_split_transactions_per_second = 1;
+  options.roles.resolver.max_waiter_count = 0;
+  return options;
+}
+
+// Reads one end of the key space, and writes both.
+Task<Status> rewrite_both_ends(Transaction& transaction, BytesView read_key) {
+  const Result<std::optional<Bytes>> value = co_await transaction.get(Bytes(read_key));
+  CIRRUS_CO_RETURN_IF_ERROR(value);
+  co_await sleep_for(20ms);
+  transaction.set("a", "value");
+  transaction.set("z", "value");
+  co_return Status();
+}
+
+class ResolverLivelock : public TransactionFixture {
+ protected:
+  ResolverLivelock() : TransactionFixture(make_divided_tenant_options()) {}
+
+  Task<Status> run_client(BytesView read_key, Duration start_delay) {
+    co_await sleep_for(start_delay);
+    while (true) {
+      Transaction transaction(database_);
+      const Status status = co_await run_transaction(
+          transaction, [&](Transaction& current) { return rewrite_both_ends(current, read_key); });
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+      ++commit_count_;
+    }
+  }
+
+  // This traffic puts the resolver boundary between "a" and "z".
+  Task<Status> write_middle_key(Bytes key) {
+    while (true) {
+      Transaction transaction(database_);
+      transaction.set(key, "value");
+      const Status status = co_await transaction.commit();
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+    }
+  }
+
+  size_t commit_count_ = 0;
+};
+
+// Each resolver accepts the transactions that read the other one's key, and records their writes.
+TEST_F(ResolverLivelock, TransactionsThatSpanResolversKeepCommitting) {
+  for (int index = 0; index < 8; ++index) start_task(write_middle_key(fmt::format("m{}", index)));
+  world_.run_for(2s);
+  for (int index = 0; index < 32; ++index) {
+    start_task(run_client(index % 2 == 0 ? "a" : "z", index * 1300us));
+  }
+  for (int second = 0; second < 5; ++second) {
+    commit_count_ = 0;
+    world_.run_for(1s);
+    EXPECT_GT(commit_count_, 0) << "in second " << second;
+  }
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
