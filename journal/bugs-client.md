@@ -28,3 +28,4 @@ attempts, so they are not affected. Retracting the writes of aborted transaction
 before the retraction arrives, so it would not guarantee progress.
 
 **Test.** `ResolverLivelock.TransactionsThatSpanResolversKeepCommitting`. Without the fix it commits nothing after its first second.
+| A binding's retry loop could apply a transaction twice after its client was cut off for longer than the outcome retention. | An expired outcome gave `commit_unknown_result`, which `on_error` must retry. FoundationDB 7.3 has a second code for exactly this case of its automatic idempotency, which no loop retries. | The permanent `commit_unknown_result_fatal` (1022). A power loss or pause of the whole cluster for 12 times the retention was found not to consume it. | `ShortRetention.OnErrorDoesNotRetryAForgottenCommit` |

@@ -8,6 +8,7 @@ CIRRUS_ERROR(transaction_too_old, 1007, retryable, "The read version is too old 
 CIRRUS_ERROR(future_version, 1009, retryable, "The read version is not available yet")
 CIRRUS_ERROR(not_committed, 1020, retryable, "The transaction conflicted with another transaction")
 CIRRUS_ERROR(commit_unknown_result, 1021, unknown_outcome, "The commit may or may not have applied")
+CIRRUS_ERROR(commit_unknown_result_fatal, 1022, permanent, "The commit's outcome has expired")
 CIRRUS_ERROR(transaction_cancelled, 1025, permanent, "The transaction was cancelled")
 CIRRUS_ERROR(transaction_timed_out, 1031, permanent, "The transaction exceeded its timeout")
 CIRRUS_ERROR(too_many_watches, 1032, permanent, "The number of watches exceeds the limit")

@@ -98,7 +98,6 @@ Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcom
       reply = co_await storage_.read_shard(bucket, {}, request);
     }
     if (reply.has_error(ErrorCode::permission_denied)) {
-      // Not commit_unknown_result, which is retried: the request may still be on its way.
       co_return make_error(ErrorCode::commit_outcome_denied, "cannot look up the outcome: {}",
                            reply.get_error().to_string());
     }
@@ -114,9 +113,10 @@ Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcom
     }
     if (is_final && (reply.is_ok() || reply.get_error().get_class() == ErrorClass::permanent)) {
       CIRRUS_PROBE("client finds that an outcome is past its retention");
-      co_return make_error(ErrorCode::commit_unknown_result,
-                           "the outcome of the commit after version {} is no longer readable",
-                           request.after_version);
+      co_return make_error(
+          ErrorCode::commit_unknown_result_fatal,
+          "the commit after version {} may have applied, but its outcome is past the retention",
+          request.after_version);
     }
     co_await sleep_for(draw_backoff(runtime_.get_random(), failure_count, options_.min_backoff,
                                     options_.max_backoff));

@@ -15,15 +15,16 @@ class Committer {
             VersionObservation& observation);
 
   // Sets the id and the expiry of `request`, anew for each transmission. After any error but
-  // commit_unknown_result and commit_outcome_denied, the commit has not applied and never will.
+  // commit_unknown_result_fatal and commit_outcome_denied, the commit has not applied and never
+  // will.
   Task<Result<CommitReply>> commit(CommitRequest& request);
 
  private:
   // Returns nothing if the observed version is too old for an expiry `margin` in the future.
   std::optional<Version> estimate_expiry(Duration margin) const;
 
-  // Returns the commit's position, commit_unknown_result, commit_outcome_denied, or commit_expired
-  // if it never applies.
+  // Returns the commit's position, commit_unknown_result_fatal, commit_outcome_denied, or
+  // commit_expired if it never applies.
   Task<Result<CommitReply>> find_outcome(size_t proxy_index, FindOutcomeRequest request);
 
   Runtime& runtime_;

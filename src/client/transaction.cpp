@@ -297,6 +297,7 @@ std::optional<TenantId> Transaction::find_tenant_id() const {
 
 Task<Status> Transaction::on_error(Error error) {
   const std::shared_ptr<Attempt> attempt = attempt_;
+  // No operation fails with commit_unknown_result, but applications pass it to request a retry.
   const bool is_retried =
       (error.get_class() == ErrorClass::retryable ||
        error.code == ErrorCode::commit_unknown_result) &&

@@ -98,9 +98,10 @@ class Transaction {
   size_t get_approximate_size() const;
 
   // Waits for the running reads, then commits. After a lost reply it finds the true outcome.
-  // The commit may have applied after these errors only: commit_unknown_result (the outcome is
-  // past its retention), commit_outcome_denied, transaction_timed_out, transaction_cancelled and
-  // used_during_commit. The same holds if the Task is destroyed.
+  // The commit may have applied after these errors only, none of which on_error() retries:
+  // commit_unknown_result_fatal (the outcome is past its retention), commit_outcome_denied,
+  // transaction_timed_out, transaction_cancelled and used_during_commit. The same holds if the Task
+  // is destroyed.
   Task<Status> commit();
 
   // If the transaction is read-only and nothing has failed or is running, returns the time until
@@ -154,8 +155,7 @@ class Transaction {
 };
 
 // The standard retry loop: runs `body` and commits, until that succeeds or fails permanently. The
-// transaction applies at most once, so unlike on_error(), the loop does not retry
-// commit_unknown_result. `body(transaction)` returns Task<Status> or Task<Result<T>>:
+// transaction applies at most once. `body(transaction)` returns Task<Status> or Task<Result<T>>:
 //
 //   Status status = co_await run_transaction(
 //       transaction, [&](Transaction& current) { return transfer(current, source, target); });
@@ -166,7 +166,6 @@ std::invoke_result_t<Body&, Transaction&> run_transaction(Transaction& transacti
     Status status = result.is_ok() ? Status() : Status(result.get_error());
     if (status.is_ok()) status = co_await transaction.commit();
     if (status.is_ok()) co_return result;
-    if (status.has_error(ErrorCode::commit_unknown_result)) co_return status.get_error();
     status = co_await transaction.on_error(status.get_error());
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }

@@ -66,7 +66,7 @@ class Watches final : public Workload {
   Task<> run_loop(Database& database) {
     while (!is_stopping()) {
       const Status status = co_await watch_and_change(database, fmt::format("{}/", ++key_count_));
-      if (status.has_error(ErrorCode::commit_unknown_result)) continue;
+      if (status.has_error(ErrorCode::commit_unknown_result_fatal)) continue;
       get_violations().add_if_error("changing a watched key", status);
     }
   }

@@ -40,7 +40,7 @@ Task<> CommitProber::run(Database& database) {
         violations_.add("prober: commit {} was acknowledged when {} of {} zones had synced it",
                         commit_count_, synced_zones_.size(), replica_count);
       }
-    } else if (status.has_error(ErrorCode::commit_unknown_result)) {
+    } else if (status.has_error(ErrorCode::commit_unknown_result_fatal)) {
       is_outcome_unknown_ = true;
     } else if (!status.has_error(ErrorCode::disk_full)) {
       violations_.add("prober: a transaction failed with {}", status.get_error().to_string());

@@ -6,7 +6,7 @@ namespace cirrus::random_operations {
 namespace {
 
 bool may_have_committed(const Status& status) {
-  return status.has_error(ErrorCode::commit_unknown_result) ||
+  return status.has_error(ErrorCode::commit_unknown_result_fatal) ||
          status.has_error(ErrorCode::transaction_timed_out) ||
          status.has_error(ErrorCode::transaction_cancelled);
 }

@@ -214,7 +214,8 @@ class RandomOperations final : public Workload {
     transaction.get_options() = plan.options;
     while (true) {
       Status status = co_await run_attempt(database.get_runtime(), transaction, tenant, plan);
-      if (status.is_ok() || status.has_error(ErrorCode::commit_unknown_result)) co_return status;
+      if (status.is_ok() || status.has_error(ErrorCode::commit_unknown_result_fatal))
+        co_return status;
       status = co_await prepare_retry(transaction, status.get_error());
       CIRRUS_CO_RETURN_IF_ERROR(status);
     }
@@ -255,8 +256,9 @@ class RandomOperations final : public Workload {
     const Instant start_time = runtime.get_time();
     const Status status = co_await runner.commit();
     const Duration elapsed = runtime.get_time() - start_time;
-    if (status.has_error(ErrorCode::commit_unknown_result) && elapsed < kMinOutcomeRetention) {
-      get_violations().add("exactly once: {} got commit_unknown_result after only {:.3f} s",
+    if (status.has_error(ErrorCode::commit_unknown_result_fatal) &&
+        elapsed < kMinOutcomeRetention) {
+      get_violations().add("exactly once: {} got commit_unknown_result_fatal after only {:.3f} s",
                            attempt.to_string(), to_seconds(elapsed));
     }
     runtime.log(Severity::debug, "workload_commit", "attempt {}, version {}, {}", attempt.id,
@@ -274,7 +276,7 @@ class RandomOperations final : public Workload {
                                  const TransactionPlan& plan) {
     if (status.is_ok()) return true;
     switch (status.get_error().code) {
-      case ErrorCode::commit_unknown_result:
+      case ErrorCode::commit_unknown_result_fatal:
         return true;
       case ErrorCode::transaction_timed_out:
         return plan.options.timeout != kNoTimeout;

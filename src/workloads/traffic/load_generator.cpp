@@ -51,7 +51,7 @@ Task<> LoadGenerator::run_client(uint32_t index) {
         session->begin(plan.tenant);
         continue;
       }
-      status = co_await session->on_error(status.get_error());
+      status = co_await prepare_retry(*session, status.get_error());
       if (status.is_ok()) continue;
       co_return context_.violations.add("a transaction of tenant {} failed: {}", plan.tenant,
                                         status.get_error().to_string());
@@ -98,7 +98,7 @@ Task<Status> process_chunks(Traffic& traffic, Store& store, ChunkAction action,
                                                             : client->audit_chunk(chunk);
       Status status = co_await attempt;
       if (status.is_ok()) break;
-      status = co_await session->on_error(status.get_error());
+      status = co_await prepare_retry(*session, status.get_error());
       CIRRUS_CO_RETURN_IF_ERROR(status);
     }
   }

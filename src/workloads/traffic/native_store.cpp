@@ -54,7 +54,7 @@ class NativeSession final : public Session {
 
   Task<Status> commit() override { return transaction_->commit(); }
   Task<Status> on_error(Error error) override {
-    return prepare_retry(*transaction_, std::move(error));
+    return cirrus::prepare_retry(*transaction_, std::move(error));
   }
 
  private:

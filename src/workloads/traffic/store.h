@@ -53,9 +53,19 @@ class Store {
 
 inline bool is_outcome_unknown(const Status& commit_status) {
   return commit_status.has_error(ErrorCode::commit_unknown_result) ||
+         commit_status.has_error(ErrorCode::commit_unknown_result_fatal) ||
          commit_status.has_error(ErrorCode::commit_outcome_denied) ||
          commit_status.has_error(ErrorCode::transaction_timed_out) ||
          commit_status.has_error(ErrorCode::transaction_cancelled);
+}
+
+// The workloads' checks allow for a commit that applies twice, so they retry an expired outcome
+// too.
+inline Task<Status> prepare_retry(Session& session, Error error) {
+  if (error.code == ErrorCode::commit_unknown_result_fatal) {
+    error.code = ErrorCode::commit_unknown_result;
+  }
+  return session.on_error(std::move(error));
 }
 
 }  // namespace cirrus::traffic

@@ -125,8 +125,39 @@ class ShortRetention : public ExactlyOnce {
 TEST_F(ShortRetention, ForgottenOutcomeIsUnknownAndNotResent) {
   const Future<Status> commit = start_commit_without_reply();
   ASSERT_NO_FATAL_FAILURE(isolate_client_past_the_retention());
-  EXPECT_EQ(wait_for_outcome(commit), "commit_unknown_result");
+  EXPECT_EQ(wait_for_outcome(commit), "commit_unknown_result_fatal");
   EXPECT_EQ(*cluster_.get_value("log"), "x");
+}
+
+// The bindings' retry loops pass every error to on_error().
+TEST_F(ShortRetention, OnErrorDoesNotRetryAForgottenCommit) {
+  const Future<Status> commit = start_commit_without_reply();
+  ASSERT_NO_FATAL_FAILURE(isolate_client_past_the_retention());
+  ASSERT_NE(wait_for_outcome(commit), "ok");
+  EXPECT_EQ(wait_for_outcome(start_task(transaction_.on_error(commit.get_value().get_error()))),
+            "commit_unknown_result_fatal");
+}
+
+TEST_F(ShortRetention, PowerLossOfTheClusterDoesNotConsumeTheRetention) {
+  const Future<Status> commit = start_commit_without_reply();
+  network_.isolate({&client_});
+  for (Process* node : cluster_.get_nodes()) node->lose_power();
+  world_.run_for(120s);
+  for (Process* node : cluster_.get_nodes()) node->restart();
+  world_.run_for(7s);
+  network_.heal();
+  expect_one_application(commit);
+}
+
+TEST_F(ShortRetention, PauseOfTheClusterDoesNotConsumeTheRetention) {
+  const Future<Status> commit = start_commit_without_reply();
+  network_.isolate({&client_});
+  for (Process* node : cluster_.get_nodes()) node->pause();
+  world_.run_for(120s);
+  for (Process* node : cluster_.get_nodes()) node->resume();
+  world_.run_for(3s);
+  network_.heal();
+  expect_one_application(commit);
 }
 
 Task<Status> append_to_log(Transaction& transaction) {
@@ -139,7 +170,7 @@ TEST_F(ShortRetention, RetryLoopDoesNotRepeatAForgottenCommit) {
   const Future<Status> loop = start_task(run_transaction(transaction_, append_to_log));
   world_.run_for(200ms);
   ASSERT_NO_FATAL_FAILURE(isolate_client_past_the_retention());
-  EXPECT_EQ(wait_for_outcome(loop), "commit_unknown_result");
+  EXPECT_EQ(wait_for_outcome(loop), "commit_unknown_result_fatal");
   EXPECT_EQ(*cluster_.get_value("log"), "xy");
 }
 
