@@ -43,6 +43,7 @@ func (n *network) setProcessID(endpoint, processID int) {
 
 // setFilter replaces the partition; nil ends it.
 func (n *network) setFilter(isBlocked linkFilter) {
+	n.identifyUnknownSources()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.isBlocked = isBlocked
@@ -127,6 +128,28 @@ func (n *network) waitForLink(c *connection, isReply bool) bool {
 		n.changed.Wait()
 	}
 	return !c.isClosed
+}
+
+// identifyUnknownSources covers the connections that a process opened before its setProcessID call.
+// No partition would affect them otherwise.
+func (n *network) identifyUnknownSources() {
+	for _, c := range n.listUnidentifiedConnections() {
+		source := n.identifySource(c.socket)
+		n.mutex.Lock()
+		c.source = source
+		n.mutex.Unlock()
+	}
+}
+
+func (n *network) listUnidentifiedConnections() (unidentified []*connection) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for c := range n.connections {
+		if c.source == unknownEndpoint {
+			unidentified = append(unidentified, c)
+		}
+	}
+	return unidentified
 }
 
 // identifySource returns the endpoint that opened socket. All endpoints connect from 127.0.0.1, so
