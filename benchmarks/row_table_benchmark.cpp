@@ -98,11 +98,11 @@ void overwrite_row(benchmark::State& state) {
   size_t index = 0;
   for (auto iteration : state) {
     if (index % RowPrefetcher::kCapacity == 0) {
-      RowPrefetcher prefetcher;
-      for (size_t offset = 0; offset < RowPrefetcher::kCapacity; ++offset) {
-        prefetcher.add_row(table.rows.guess_row(keys[(index + offset) % keys.size()]));
+      KeyPrefetcher prefetcher = table.rows.make_key_prefetcher();
+      for (size_t offset = 0; !prefetcher.is_full(); ++offset) {
+        prefetcher.add_key(keys[(index + offset) % keys.size()]);
       }
-      prefetcher.prefetch_revisions();
+      prefetcher.prefetch_rows().prefetch_revisions();
     }
     table.write(keys[index++ % keys.size()], table.value);
     if (index % kRowsPerBatch == 0) table.persist();

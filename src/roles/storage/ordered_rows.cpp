@@ -16,9 +16,8 @@ OrderedRows::Leaf& OrderedRows::add_leaf(BytesView lower_bound) {
 
 OrderedRows::Leaf& OrderedRows::find_leaf(BytesView key) const {
   Leaf& leaf = *std::prev(directory_.upper_bound(DirectoryKey(key)))->second;
-  for (size_t offset = 0; offset < sizeof(Leaf); offset += kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&leaf) + offset);
-  }
+  leaf.prefetch_rows();
+  prefetch_bytes(&leaf.fragments, sizeof(leaf.fragments));
   return leaf;
 }
 
@@ -38,9 +37,10 @@ OrderedRows::Iterator OrderedRows::find_at_or_before(BytesView key) const {
   return std::prev(Iterator(&leaf, count_rows_through(leaf, key)));
 }
 
-OrderedRows::Iterator OrderedRows::find_at_or_after(BytesView key) const {
-  const Iterator position = find_at_or_before(key);
-  return position->get_key() == key ? position : std::next(position);
+OrderedRows::Iterator OrderedRows::get_position(const Row& row) {
+  Leaf& leaf = *row.leaf;
+  leaf.prefetch_rows();
+  return {&leaf, static_cast<uint32_t>(std::ranges::find(leaf.rows, &row) - leaf.rows.begin())};
 }
 
 OrderedRows::Iterator OrderedRows::insert(Iterator next, Row* row) {
@@ -51,9 +51,9 @@ OrderedRows::Iterator OrderedRows::insert(Iterator next, Row* row) {
     leaf = leaf->previous;
     index = leaf->row_count;
   }
-  if (leaf->row_count == kLeafCapacity) {
+  if (leaf->row_count == Leaf::kCapacity) {
     // An insertion near the end suggests increasing keys, which would leave the left leaf as is.
-    const uint32_t kept_count = std::clamp(index, kLeafCapacity / 2, kLeafCapacity * 7 / 8);
+    const uint32_t kept_count = std::clamp(index, Leaf::kCapacity / 2, Leaf::kCapacity * 7 / 8);
     split_leaf(*leaf, kept_count);
     if (index > kept_count) {
       leaf = leaf->next;
@@ -68,6 +68,7 @@ OrderedRows::Iterator OrderedRows::insert(Iterator next, Row* row) {
   insert_element(leaf->fragments, leaf->get_fragment(key));
   insert_element(leaf->rows, row);
   ++leaf->row_count;
+  row->leaf = leaf;
   return {leaf, index};
 }
 
@@ -78,8 +79,8 @@ void OrderedRows::split_leaf(Leaf& leaf, uint32_t kept_count) {
   (right.next != nullptr ? right.next->previous : last_leaf_) = &right;
   right.row_count = std::exchange(leaf.row_count, kept_count) - kept_count;
   std::copy_n(leaf.rows.begin() + kept_count, right.row_count, right.rows.begin());
-  update_fragments(leaf);
-  update_fragments(right);
+  reindex_rows(leaf);
+  reindex_rows(right);
 }
 
 OrderedRows::Iterator OrderedRows::erase(Iterator position) {
@@ -88,11 +89,11 @@ OrderedRows::Iterator OrderedRows::erase(Iterator position) {
   std::shift_left(leaf.fragments.begin() + index, leaf.fragments.begin() + leaf.row_count, 1);
   std::shift_left(leaf.rows.begin() + index, leaf.rows.begin() + leaf.row_count, 1);
   --leaf.row_count;
-  if (leaf.row_count >= kLeafCapacity / 4) return {&leaf, index};
+  if (leaf.row_count >= Leaf::kCapacity / 4) return {&leaf, index};
 
   const auto can_absorb = [&](const Leaf* other) {
     return other != nullptr &&
-           (leaf.row_count == 0 || leaf.row_count + other->row_count <= kLeafCapacity * 3 / 4);
+           (leaf.row_count == 0 || leaf.row_count + other->row_count <= Leaf::kCapacity * 3 / 4);
   };
   if (can_absorb(leaf.previous)) {
     Leaf& left = *leaf.previous;
@@ -111,16 +112,17 @@ void OrderedRows::merge_next_leaf(Leaf& leaf) {
   leaf.next = right.next;
   (leaf.next != nullptr ? leaf.next->previous : last_leaf_) = &leaf;
   directory_.erase(directory_.find(DirectoryKey(right.lower_bound)));
-  update_fragments(leaf);
+  reindex_rows(leaf);
 }
 
-void OrderedRows::update_fragments(Leaf& leaf) {
+void OrderedRows::reindex_rows(Leaf& leaf) {
   const BytesView lower = leaf.lower_bound;
   const BytesView upper = leaf.next != nullptr ? leaf.next->lower_bound : BytesView();
   leaf.shared_size = static_cast<uint32_t>(std::ranges::mismatch(lower, upper).in1 - lower.begin());
   for (uint32_t index = 0; index < leaf.row_count; ++index)
-    __builtin_prefetch(leaf.rows[index] + 1);
+    prefetch_bytes(leaf.rows[index], sizeof(Row) + leaf.shared_size + sizeof(Leaf::Fragment));
   for (uint32_t index = 0; index < leaf.row_count; ++index) {
+    leaf.rows[index]->leaf = &leaf;
     leaf.fragments[index] = leaf.get_fragment(leaf.rows[index]->get_key());
   }
 }

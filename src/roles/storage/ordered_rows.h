@@ -10,29 +10,34 @@
 
 namespace cirrus::storage {
 
-// Pointers to rows in key order: linked leaves below a small directory that stays in the CPU cache.
-// A leaf holds 8 bytes of each key, those after the prefix that all its keys share, so a search
-// loads one leaf and rarely more than one row.
-//
-// The first row inserted must have the empty key, and is never erased.
-class OrderedRows {
-  static constexpr uint32_t kLeafCapacity = 64;
+// Adjacent rows. A leaf holds 8 bytes of each key, those after the prefix that all its keys share,
+// so a search loads one leaf and rarely more than one row.
+struct RowLeaf {
+  static constexpr uint32_t kCapacity = 64;
 
   using Fragment = BasicKeyPrefix<1>;
 
-  struct Leaf {
-    Fragment get_fragment(BytesView key) const { return Fragment(key.substr(shared_size)); }
+  Fragment get_fragment(BytesView key) const { return Fragment(key.substr(shared_size)); }
 
-    uint32_t row_count = 0;
-    // The length of the prefix that lower_bound shares with that of the next leaf.
-    uint32_t shared_size = 0;
-    Leaf* previous = nullptr;
-    Leaf* next = nullptr;
-    std::array<Fragment, kLeafCapacity> fragments;
-    std::array<Row*, kLeafCapacity> rows{};
-    // The leaf holds the keys from this one up to the next leaf's.
-    Bytes lower_bound;
-  };
+  // Loads what an iterator reads.
+  void prefetch_rows() const { prefetch_bytes(this, offsetof(RowLeaf, fragments)); }
+
+  uint32_t row_count = 0;
+  // The length of the prefix that lower_bound shares with that of the next leaf.
+  uint32_t shared_size = 0;
+  RowLeaf* previous = nullptr;
+  RowLeaf* next = nullptr;
+  std::array<Row*, kCapacity> rows{};
+  std::array<Fragment, kCapacity> fragments;
+  // The leaf holds the keys from this one up to the next leaf's.
+  Bytes lower_bound;
+};
+
+// Pointers to rows in key order: linked leaves below a directory.
+//
+// The first row inserted must have the empty key, and is never erased.
+class OrderedRows {
+  using Leaf = RowLeaf;
 
  public:
   // Insertion and erasure invalidate iterators.
@@ -75,7 +80,8 @@ class OrderedRows {
   Iterator begin() const { return {first_leaf_, 0}; }
   Iterator end() const { return {last_leaf_, last_leaf_->row_count}; }
   Iterator find_at_or_before(BytesView key) const;
-  Iterator find_at_or_after(BytesView key) const;
+  // Needs no search of the directory.
+  static Iterator get_position(const Row& row);
 
   // Requires: the row's key is new, and `next` is the first row after it.
   Iterator insert(Iterator next, Row* row);
@@ -98,7 +104,7 @@ class OrderedRows {
   static uint32_t count_rows_through(const Leaf& leaf, BytesView key);
   void split_leaf(Leaf& leaf, uint32_t kept_count);
   void merge_next_leaf(Leaf& leaf);
-  static void update_fragments(Leaf& leaf);
+  static void reindex_rows(Leaf& leaf);
 
   // The keys point to each leaf's lower_bound.
   absl::btree_map<DirectoryKey, std::unique_ptr<Leaf>> directory_;

@@ -48,7 +48,9 @@ ReadService::ReadService(ReplicaState& state, RowReader& reader)
       turns_(state.get_runtime().get_scheduler(), state.options.tenant_turn_budget),
       read_slots_(state.options.max_pending_read_count),
       watch_slots_(state.options.max_watch_count),
-      tasks_(state.get_runtime().get_scheduler()) {}
+      tasks_(state.get_runtime().get_scheduler()) {
+  tasks_.spawn(serve_incomplete_groups());
+}
 
 void ReadService::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ReadService::handle_get_value);
@@ -59,8 +61,59 @@ void ReadService::add_handlers(rpc::Service& service) {
 }
 
 void ReadService::handle_get_value(GetValueRequest request, ValueResponder responder) {
+  if (!authorize(request.context.tenant, responder) || !accept(check_key(request.key), responder)) {
+    return;
+  }
+  value_reads_.push_back({std::move(request), std::move(responder)});
+  has_reads_.notify_all();
+  if (value_reads_.size() == RowPrefetcher::kCapacity) serve_value_reads();
+}
+
+void ReadService::handle_get_range(GetRangeRequest request, RangeResponder responder) {
+  if (!authorize(request.context.tenant, responder) ||
+      !accept(check_range(request.range.begin, request.range.end), responder)) {
+    return;
+  }
+  range_reads_.push_back({std::move(request), std::move(responder)});
+  has_reads_.notify_all();
+  if (range_reads_.size() == RowPrefetcher::kCapacity) serve_range_reads();
+}
+
+Task<> ReadService::serve_incomplete_groups() {
+  while (true) {
+    while (value_reads_.empty() && range_reads_.empty()) co_await has_reads_.wait();
+    co_await wait_for_phase(TurnPhase::end_of_turn);
+    serve_value_reads();
+    serve_range_reads();
+  }
+}
+
+void ReadService::serve_value_reads() {
+  KeyPrefetcher prefetcher = state_.rows.make_key_prefetcher();
+  for (const auto& [request, responder] : value_reads_) {
+    assign_absolute_key(key_buffer_, request.context.tenant, request.key);
+    prefetcher.add_key(key_buffer_);
+  }
+  prefetcher.prefetch_rows().prefetch_values();
+  for (auto& [request, responder] : value_reads_) serve_value_read(request, responder);
+  value_reads_.clear();
+}
+
+void ReadService::serve_range_reads() {
+  KeyPrefetcher prefetcher = state_.rows.make_key_prefetcher();
+  for (const auto& [request, responder] : range_reads_) {
+    assign_absolute_key(key_buffer_, request.context.tenant,
+                        request.is_reverse ? request.range.end : request.range.begin);
+    prefetcher.add_key(key_buffer_);
+  }
+  const RowPrefetcher first_rows = prefetcher.prefetch_rows();
+  for (const Row* row : first_rows.get_rows()) row->leaf->prefetch_rows();
+  for (auto& [request, responder] : range_reads_) serve_range_read(request, responder);
+  range_reads_.clear();
+}
+
+void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& responder) {
   const TenantId tenant = request.context.tenant;
-  if (!authorize(tenant, responder) || !accept(check_key(request.key), responder)) return;
   if (!accept(meter_.admit_operation(tenant), responder)) return;
   if (turns_.can_run(tenant) && try_get_value(request, responder)) return;
   if (std::optional<Slot> slot = acquire_read_slot(tenant, responder)) {
@@ -105,13 +158,9 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
   }
 }
 
-void ReadService::handle_get_range(const GetRangeRequest& request, RangeResponder responder) {
+void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponder& responder) {
   const ReadContext& context = request.context;
-  if (!authorize(context.tenant, responder) ||
-      !accept(check_range(request.range.begin, request.range.end), responder) ||
-      !accept(meter_.admit_operation(context.tenant), responder)) {
-    return;
-  }
+  if (!accept(meter_.admit_operation(context.tenant), responder)) return;
   assign_absolute_key(scan_.range.begin, context.tenant, request.range.begin);
   assign_absolute_key(scan_.range.end, context.tenant, request.range.end);
   scan_.point = get_read_point(context);

@@ -9,8 +9,9 @@
 
 namespace cirrus::storage {
 
-// Answers clients' reads and watches. A read that memory can answer completes during delivery;
-// any other continues in a coroutine.
+// Answers clients' reads and watches. Reads are served in groups, so that their cache misses
+// overlap, and at the latest at the end of the turn. One that memory cannot answer continues in a
+// coroutine.
 class ReadService {
  public:
   ReadService(ReplicaState& state, RowReader& reader);
@@ -25,11 +26,23 @@ class ReadService {
   using ValueResponder = rpc::Responder<GetValueReply>;
   using RangeResponder = rpc::Responder<GetRangeReply>;
 
+  template <typename Request>
+  struct QueuedRead {
+    Request request;
+    rpc::Responder<typename Request::Reply> responder;
+  };
+
   void handle_get_value(GetValueRequest request, ValueResponder responder);
+  void handle_get_range(GetRangeRequest request, RangeResponder responder);
+  Task<> serve_incomplete_groups();
+  void serve_value_reads();
+  void serve_range_reads();
+
+  void serve_value_read(GetValueRequest& request, ValueResponder& responder);
   Task<> finish_get_value(GetValueRequest request, ValueResponder responder, Slot slot);
   bool try_get_value(const GetValueRequest& request, ValueResponder& responder);
 
-  void handle_get_range(const GetRangeRequest& request, RangeResponder responder);
+  void serve_range_read(const GetRangeRequest& request, RangeResponder& responder);
   Task<> finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
                           RangeResponder responder, Slot slot);
   void scan_in_memory(TenantId tenant, RangeScan& scan, GetRangeReply& reply);
@@ -55,6 +68,11 @@ class ReadService {
   TurnScheduler turns_;
   TenantSlots read_slots_;
   TenantSlots watch_slots_;
+
+  // The groups that are being gathered.
+  std::vector<QueuedRead<GetValueRequest>> value_reads_;
+  std::vector<QueuedRead<GetRangeRequest>> range_reads_;
+  Condition has_reads_;
 
   // Reused by the reads that complete at once, so that they allocate nothing.
   Bytes key_buffer_;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <limits>
 #include <optional>
+#include <span>
 
 #include "base/bytes.h"
 #include "protocol/identifiers.h"
@@ -17,6 +18,15 @@ inline constexpr Version kNever = std::numeric_limits<Version>::max();
 
 inline constexpr size_t kCacheLineBytes = 64;
 
+// Starts to load the bytes into the CPU cache. The hardware prefetcher takes over after 1 KiB.
+inline void prefetch_bytes(const void* address, size_t size) {
+  const auto begin = reinterpret_cast<uintptr_t>(address);
+  const uintptr_t end = begin + std::min(size, kKibibyte);
+  for (uintptr_t line = begin & ~(kCacheLineBytes - 1); line < end; line += kCacheLineBytes) {
+    __builtin_prefetch(static_cast<const char*>(address) + static_cast<ptrdiff_t>(line - begin));
+  }
+}
+
 using OptionalValue = std::optional<BytesView>;
 
 // A key's value from `version` until the next revision. The bytes follow it in one allocation.
@@ -27,17 +37,10 @@ struct Revision {
   bool is_present = false;
 
   BytesView get_bytes() const { return {reinterpret_cast<const char*>(this + 1), value_size}; }
-  // The hardware prefetcher takes over for the rest of a long value.
-  void prefetch_value() const {
-    constexpr size_t kMaxPrefetchBytes = 512;
-    const BytesView bytes = get_bytes().substr(0, kMaxPrefetchBytes);
-    for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) {
-      __builtin_prefetch(&bytes[std::min(offset + kCacheLineBytes, bytes.size()) - 1]);
-    }
-  }
-
   OptionalValue get_value() const { return is_present ? OptionalValue(get_bytes()) : std::nullopt; }
 };
+
+struct RowLeaf;
 
 // One key in memory. The key's bytes follow it in one allocation.
 struct Row {
@@ -45,6 +48,8 @@ struct Row {
 
   // In descending version order. Before the last one, only the engine knows the value.
   Revision* newest = nullptr;
+  // The node of the ordered index that lists the row.
+  RowLeaf* leaf = nullptr;
   // From this version on, no key exists between this row and the next row in memory.
   Version gap_empty_since = kNever;
   // The number of the last expiry pass that handled the row.
@@ -85,8 +90,7 @@ class RowPrefetcher {
   // Ignores null.
   void add_row(const Row* row) {
     if (row == nullptr) return;
-    __builtin_prefetch(row);
-    __builtin_prefetch(row + 1);
+    prefetch_bytes(row, sizeof(Row) + kTypicalKeyBytes);
     rows_[row_count_++] = row;
   }
 
@@ -94,12 +98,15 @@ class RowPrefetcher {
     for (size_t index = 0; index < row_count_; ++index) __builtin_prefetch(rows_[index]->newest);
   }
 
+  std::span<const Row* const> get_rows() const { return {rows_.data(), row_count_}; }
+
   void discard_last_while(auto is_unneeded_key) {
     while (row_count_ > 0 && is_unneeded_key(rows_[row_count_ - 1]->get_key())) --row_count_;
   }
 
   void prefetch_values() const {
-    visit_newest_revisions([](const Revision& revision) { revision.prefetch_value(); });
+    visit_newest_revisions(
+        [](const Revision& revision) { prefetch_bytes(&revision + 1, revision.value_size); });
   }
 
   void prefetch_previous_revisions() const {
@@ -107,6 +114,8 @@ class RowPrefetcher {
   }
 
  private:
+  static constexpr size_t kTypicalKeyBytes = 32;
+
   void visit_newest_revisions(auto visit) const {
     prefetch_revisions();
     for (size_t index = 0; index < row_count_; ++index) {

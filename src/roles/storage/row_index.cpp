@@ -8,15 +8,22 @@
 namespace cirrus::storage {
 namespace {
 
+// Free blocks may take this fraction of the memory in use.
+constexpr size_t kRetainedBytesDivisor = 32;
+
+}  // namespace
+
 // Allocates `header` followed by a copy of `bytes`.
 template <typename Header>
-Header* allocate_with_bytes(const Header& header, BytesView bytes) {
-  auto* object = new (::operator new(sizeof(Header) + bytes.size())) Header(header);
+Header* RowIndex::allocate_with_bytes(const Header& header, BytesView bytes) {
+  auto* object = new (blocks_.allocate(sizeof(Header) + bytes.size())) Header(header);
   bytes.copy(reinterpret_cast<char*>(object + 1), bytes.size());
   return object;
 }
 
-}  // namespace
+void RowIndex::release_block(void* block, size_t size) {
+  blocks_.release(block, size, memory_bytes_ / kRetainedBytesDivisor);
+}
 
 RowIndex::RowIndex() {
   push_revision(insert(ordered_.end(), {})->newest, kBaseVersion, std::nullopt);
@@ -26,11 +33,21 @@ RowIndex::~RowIndex() {
   for (Row& row : ordered_) destroy_row(&row);
 }
 
+RowIndex::Iterator RowIndex::find_at_or_before(BytesView key) const {
+  const Row* row = find(key);
+  return row != nullptr ? OrderedRows::get_position(*row) : ordered_.find_at_or_before(key);
+}
+
+RowIndex::Iterator RowIndex::find_at_or_after(BytesView key) const {
+  const Iterator position = find_at_or_before(key);
+  return position->get_key() == key ? position : std::next(position);
+}
+
 RowIndex::Iterator RowIndex::insert(Iterator next, BytesView key) {
   CIRRUS_ASSERT(key.size() <= std::numeric_limits<uint16_t>::max());
   Row* row = allocate_with_bytes(Row{.key_size = static_cast<uint16_t>(key.size())}, key);
   memory_bytes_ += get_row_memory_bytes(key.size());
-  get_partition(row).insert(row);
+  hashed_.insert(row);
   ++row_count_;
   return ordered_.insert(next, row);
 }
@@ -38,7 +55,7 @@ RowIndex::Iterator RowIndex::insert(Iterator next, BytesView key) {
 RowIndex::Iterator RowIndex::erase(Iterator position) {
   Row* row = &*position;
   --row_count_;
-  get_partition(row).erase(row);
+  hashed_.erase(row);
   const Iterator next = ordered_.erase(position);
   destroy_row(row);
   return next;
@@ -52,8 +69,9 @@ void RowIndex::push_revision(Revision*& chain, Version version, OptionalValue va
 }
 
 void RowIndex::pop_revision(Revision*& chain) {
-  memory_bytes_ -= get_revision_memory_bytes(chain->value_size);
-  ::operator delete(std::exchange(chain, chain->older));
+  Revision* revision = std::exchange(chain, chain->older);
+  memory_bytes_ -= get_revision_memory_bytes(revision->value_size);
+  release_block(revision, sizeof(Revision) + revision->value_size);
 }
 
 void RowIndex::clear_revisions(Revision*& chain) {
@@ -63,7 +81,7 @@ void RowIndex::clear_revisions(Revision*& chain) {
 void RowIndex::destroy_row(Row* row) {
   clear_revisions(row->newest);
   memory_bytes_ -= get_row_memory_bytes(row->key_size);
-  ::operator delete(row);
+  release_block(row, sizeof(Row) + row->key_size);
 }
 
 }  // namespace cirrus::storage

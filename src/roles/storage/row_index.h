@@ -1,9 +1,7 @@
 #pragma once
 
-#include <array>
-#include <boost/unordered/unordered_flat_set.hpp>
-
-#include "base/checksum.h"
+#include "roles/storage/block_pool.h"
+#include "roles/storage/hashed_rows.h"
 #include "roles/storage/ordered_rows.h"
 
 namespace cirrus::storage {
@@ -20,25 +18,13 @@ class RowIndex {
   RowIndex& operator=(const RowIndex&) = delete;
   ~RowIndex();
 
-  Row* find(BytesView key) const {
-    const HashedKey hashed{key, compute_checksum(key)};
-    const HashedRows& rows = partitions_[hashed.hash % kPartitionCount];
-    const auto position = rows.find(hashed);
-    return position == rows.end() ? nullptr : *position;
-  }
-
-  // Returns the likely row of `key`, or null, without touching any row. It suits prefetching.
-  const Row* guess_row(BytesView key) const {
-    const HashOnly hashed{compute_checksum(key)};
-    const HashedRows& rows = partitions_[hashed.hash % kPartitionCount];
-    const auto position = rows.find(hashed);
-    return position == rows.end() ? nullptr : *position;
-  }
+  Row* find(BytesView key) const { return hashed_.find(key); }
+  KeyPrefetcher make_key_prefetcher() const { return KeyPrefetcher(hashed_); }
 
   Iterator begin() const { return ordered_.begin(); }
   Iterator end() const { return ordered_.end(); }
-  Iterator find_at_or_before(BytesView key) const { return ordered_.find_at_or_before(key); }
-  Iterator find_at_or_after(BytesView key) const { return ordered_.find_at_or_after(key); }
+  Iterator find_at_or_before(BytesView key) const;
+  Iterator find_at_or_after(BytesView key) const;
 
   // Adds a row without revisions. Requires: `key` is new, and `next` is the first row after it.
   Iterator insert(Iterator next, BytesView key);
@@ -55,7 +41,7 @@ class RowIndex {
   size_t get_memory_bytes() const { return memory_bytes_; }
 
   // Both include the allocator's rounding, and the first includes the index entries.
-  static size_t get_row_memory_bytes(size_t key_size) { return sizeof(Row) + key_size + 56; }
+  static size_t get_row_memory_bytes(size_t key_size) { return sizeof(Row) + key_size + 64; }
   static size_t get_memory_bytes(const Row& row, const Revision& revision) {
     return get_row_memory_bytes(row.key_size) + get_revision_memory_bytes(revision.value_size);
   }
@@ -64,44 +50,13 @@ class RowIndex {
   }
 
  private:
-  struct HashedKey {
-    BytesView key;
-    uint64_t hash;
-  };
-
-  struct HashOnly {
-    uint64_t hash;
-  };
-
-  struct KeyHash {
-    using is_transparent = void;
-
-    size_t operator()(const HashedKey& key) const { return key.hash; }
-    size_t operator()(HashOnly key) const { return key.hash; }
-    size_t operator()(const Row* row) const { return compute_checksum(row->get_key()); }
-  };
-
-  struct KeyEquality {
-    using is_transparent = void;
-
-    bool operator()(const Row* left, const Row* right) const { return left == right; }
-    bool operator()(HashOnly /*key*/, const Row* /*row*/) const { return true; }
-    bool operator()(const HashedKey& key, const Row* row) const {
-      return key.key == row->get_key();
-    }
-  };
-
-  using HashedRows = boost::unordered_flat_set<Row*, KeyHash, KeyEquality>;
-
-  // Growing one partition at a time keeps each rehash short.
-  static constexpr size_t kPartitionCount = 256;
-
-  HashedRows& get_partition(const Row* row) {
-    return partitions_[KeyHash()(row) % kPartitionCount];
-  }
+  template <typename Header>
+  Header* allocate_with_bytes(const Header& header, BytesView bytes);
+  void release_block(void* block, size_t size);
   void destroy_row(Row* row);
 
-  std::array<HashedRows, kPartitionCount> partitions_;
+  BlockPool blocks_;
+  HashedRows hashed_;
   OrderedRows ordered_;
   size_t row_count_ = 0;
   size_t memory_bytes_ = 0;

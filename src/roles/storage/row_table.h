@@ -68,7 +68,7 @@ class RowTable {
   // Returns null if only the engine knows the value. The result lasts until the next change.
   const Revision* find(BytesView key, Version version);
 
-  const Row* guess_row(BytesView key) const { return index_.guess_row(key); }
+  KeyPrefetcher make_key_prefetcher() const { return index_.make_key_prefetcher(); }
 
   ScanResult scan(BytesView begin, BytesView end, bool is_reverse, Version version,
                   RowVisitor visit);

@@ -9,12 +9,11 @@ namespace {
 constexpr size_t kMaxParallelLoadCount = 256;
 
 void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
-  RowPrefetcher prefetcher;
-  for (size_t count = 0; count < RowPrefetcher::kCapacity && position != std::default_sentinel;
-       ++count, ++position) {
-    prefetcher.add_row(rows.guess_row(position->key));
+  KeyPrefetcher prefetcher = rows.make_key_prefetcher();
+  for (; !prefetcher.is_full() && position != std::default_sentinel; ++position) {
+    prefetcher.add_key(position->key);
   }
-  prefetcher.prefetch_revisions();
+  prefetcher.prefetch_rows().prefetch_revisions();
 }
 
 }  // namespace
