@@ -14,7 +14,7 @@ import (
 const valueSize = 8
 
 // The documented commit errors after which the transaction may have applied.
-var unknownOutcomeCodes = map[int]bool{1021: true, 1025: true, 1031: true, 2017: true, 10300: true}
+var unknownOutcomeCodes = map[int]bool{1021: true, 1022: true, 1025: true, 1031: true, 2017: true, 10300: true}
 
 // transaction records each step in operation. Its methods panic with an fdb.Error.
 type transaction struct {
