@@ -35,7 +35,9 @@ Bytes encode_hello_frame(const std::string& cluster_id) {
 }  // namespace
 
 Channel::Channel(Runtime& runtime, const TransportOptions& options)
-    : runtime_(runtime), options_(options) {}
+    : runtime_(runtime), options_(options) {
+  if (options.make_frame_observer) observer_ = options.make_frame_observer();
+}
 
 void Channel::close(const Error& error) {
   if (is_closed()) return;
@@ -51,7 +53,9 @@ Task<> Channel::wait_until_closed() {
 size_t Channel::finish_frame(size_t frame_offset, FrameKind kind, uint32_t call_id) {
   end_frame(output_, frame_offset, kind, call_id);
   has_output_.notify_all();
-  return output_.size() - frame_offset - sizeof(FrameHeader);
+  const BytesView payload = BytesView(output_).substr(frame_offset + sizeof(FrameHeader));
+  if (observer_ != nullptr) observer_->observe_sent({kind, call_id, payload});
+  return payload.size();
 }
 
 Task<Status> Channel::exchange_hellos(Connection& connection) {
@@ -177,6 +181,7 @@ Result<size_t> Channel::dispatch_frames(BytesView input) {
     const auto frame = parse_frame(input.substr(offset), get_max_input_frame_bytes());
     CIRRUS_RETURN_IF_ERROR(frame);
     if (!frame->has_value()) break;
+    if (observer_ != nullptr) observer_->observe_received(**frame);
     CIRRUS_RETURN_IF_ERROR(handle_frame(**frame));
     offset += (*frame)->get_encoded_size();
   }

@@ -2,6 +2,7 @@
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -11,6 +12,14 @@
 #include "runtime/runtime.h"
 
 namespace cirrus::rpc {
+
+// Sees the frames of one channel, a local one too, in the turn that queues or handles them.
+class FrameObserver {
+ public:
+  virtual ~FrameObserver() = default;
+  virtual void observe_sent(const Frame& frame) = 0;
+  virtual void observe_received(const Frame& frame) = 0;
+};
 
 struct TransportOptions {
   std::string cluster_id;
@@ -31,6 +40,9 @@ struct TransportOptions {
 
   // If set, every connection uses mutual TLS. Otherwise every peer has node access.
   std::shared_ptr<TlsContext> tls;
+
+  // If set, called once for each channel.
+  std::function<std::unique_ptr<FrameObserver>()> make_frame_observer;
 };
 
 // Frames over one connection. Requests flow in one direction only, from a ClientChannel to a
@@ -100,6 +112,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   void shrink_input();
   Task<> close_when_invalid(const PeerConnection& peer, Authenticator& authenticator);
 
+  std::unique_ptr<FrameObserver> observer_;
   Bytes input_;
   size_t input_size_ = 0;
   Instant last_large_input_time_;

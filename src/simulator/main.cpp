@@ -5,12 +5,15 @@
 #include <thread>
 
 #include "simulator/runner/run_summary.h"
+#include "simulator/runner/slab_allocator.h"
 #include "workloads/workload.h"
 
 namespace cirrus::simulator {
 namespace {
 
 constexpr size_t kTraceTailLineCount = 40;
+
+constinit SlabAllocator allocator;
 
 const std::map<std::string, Scenario> kScenarios = {
     {"random", run_random_scenario},
@@ -137,6 +140,7 @@ void run_in_workers(const Arguments& arguments, RunSummary& summary) {
     RunRequest request = arguments.make_request(seed);
     if (arguments.first_seed == arguments.last_seed) request.printed_severity = Severity::info;
     pool.start_worker(seed, [&] {
+      allocator.enable();
       const Scenario scenario = kScenarios.at(arguments.scenario);
       fmt::print("{}", encode_report(run_seed(scenario, request, arguments.should_rerun)));
     });
@@ -147,6 +151,7 @@ void run_in_workers(const Arguments& arguments, RunSummary& summary) {
 }
 
 void run_with_trace(const Arguments& arguments, RunSummary& summary) {
+  allocator.enable();
   RunRequest request = arguments.make_request(arguments.first_seed);
   request.printed_severity = arguments.should_trace_debug ? Severity::debug : Severity::info;
   const SeedReport report =
@@ -166,6 +171,17 @@ int run_simulator(const Arguments& arguments) {
 
 }  // namespace
 }  // namespace cirrus::simulator
+
+// AddressSanitizer must see every allocation.
+#if !__has_feature(address_sanitizer)
+using cirrus::simulator::allocator;
+void* operator new(size_t size) { return allocator.allocate(size); }
+void* operator new[](size_t size) { return allocator.allocate(size); }
+void operator delete(void* pointer) noexcept { allocator.deallocate(pointer); }
+void operator delete[](void* pointer) noexcept { allocator.deallocate(pointer); }
+void operator delete(void* pointer, size_t /*size*/) noexcept { allocator.deallocate(pointer); }
+void operator delete[](void* pointer, size_t /*size*/) noexcept { allocator.deallocate(pointer); }
+#endif
 
 int main(int argument_count, char** argument_values) {
   CLI::App application("Runs CirrusKV on simulated time, network and disks, with seeded faults.",

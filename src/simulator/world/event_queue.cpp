@@ -41,7 +41,7 @@ void EventQueue::sift(size_t index, Entry entry) {
     size_t first_child = index * kArity + 1;
     const size_t end = std::min(first_child + kArity, heap_.size());
     for (size_t child = first_child + 1; child < end; ++child) {
-      if (heap_[child].precedes(heap_[first_child])) first_child = child;
+      first_child += (child - first_child) * heap_[child].precedes(heap_[first_child]);
     }
     if (entry.precedes(heap_[first_child])) break;
     store(index, heap_[first_child]);

@@ -58,9 +58,9 @@ class EventQueue {
     uint64_t sequence;
     Event* event;
 
-    bool precedes(const Entry& other) const {
-      return time != other.time ? time < other.time : sequence < other.sequence;
-    }
+    // One wide comparison has no branch to mispredict.
+    bool precedes(const Entry& other) const { return get_key() < other.get_key(); }
+    __uint128_t get_key() const { return static_cast<__uint128_t>(time.count()) << 64 | sequence; }
   };
 
   static constexpr size_t kArity = 4;

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <cstdlib>
+#include <new>
+
+namespace cirrus::simulator {
+
+// Reuses small blocks in LIFO order, so that the short-lived frames and messages of all simulated
+// processes share few cache lines and huge pages. It never returns memory. Larger blocks, and those
+// of other threads, come from malloc(). journal/simulator.md has its gain over mimalloc alone.
+class SlabAllocator {
+ public:
+  // Makes the calling thread use slabs from now on, if their address range can be reserved.
+  void enable();
+
+  void* allocate(size_t size) {
+    if (size > kMaxBlockBytes || !is_enabled_) return std::malloc(size);
+    const size_t size_class = (size == 0 ? 0 : size - 1) / kAlignment;
+    FreeBlock* block = free_lists_[size_class];
+    if (block == nullptr) return allocate_from_slab(size_class);
+    free_lists_[size_class] = block->next;
+    return block;
+  }
+
+  // Leaks a slab's block on another thread. The only such thread is RocksDB's idle timer.
+  void deallocate(void* pointer) {
+    const uintptr_t offset =
+        reinterpret_cast<uintptr_t>(pointer) - reinterpret_cast<uintptr_t>(region_);
+    if (region_ == nullptr || offset >= kRegionBytes) return std::free(pointer);
+    if (!is_enabled_) return;
+    FreeBlock*& head = free_lists_[size_classes_[offset / kSlabBytes]];
+    head = new (pointer) FreeBlock{head};
+  }
+
+ private:
+  struct FreeBlock {
+    FreeBlock* next = nullptr;
+  };
+
+  // The part of a size class's newest slab that has never been allocated.
+  struct UnusedSpan {
+    size_t offset = 0;
+    size_t end_offset = 0;
+  };
+
+  static constexpr size_t kAlignment = 16;
+  static constexpr size_t kMaxBlockBytes = 2048;
+  static constexpr size_t kSizeClassCount = kMaxBlockBytes / kAlignment;
+  static constexpr size_t kSlabBytes = size_t{1} << 16;
+  static constexpr size_t kRegionBytes = size_t{1} << 36;
+
+  void* allocate_from_slab(size_t size_class);
+
+  static inline thread_local bool is_enabled_ = false;
+  char* region_ = nullptr;
+  size_t used_bytes_ = 0;
+  std::array<FreeBlock*, kSizeClassCount> free_lists_{};
+  std::array<UnusedSpan, kSizeClassCount> unused_spans_{};
+  std::array<uint8_t, kRegionBytes / kSlabBytes> size_classes_{};  // Of each slab.
+};
+
+}  // namespace cirrus::simulator
