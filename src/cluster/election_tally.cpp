@@ -16,6 +16,7 @@ void ElectionTally::record_answer(const Address& address, Result<ElectionState> 
     errors_[address] = answer.get_error();
   }
   update_membership();
+  update_confirmed_instance();
   update_contacts();
 }
 
@@ -44,6 +45,15 @@ void ElectionTally::update_membership() {
       membership_ = state.membership;
     }
   }
+}
+
+void ElectionTally::update_confirmed_instance() {
+  if (!membership_.has_value()) return;
+  const size_t confirmation_count =
+      std::ranges::count_if(get_coordinator_states(), [this](const ElectionState* state) {
+        return state->membership && state->membership->instance_id == membership_->instance_id;
+      });
+  if (confirmation_count >= get_required_count()) confirmed_instance_id_ = membership_->instance_id;
 }
 
 void ElectionTally::update_contacts() {

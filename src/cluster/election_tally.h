@@ -27,6 +27,10 @@ class ElectionTally {
   // The newest membership that a majority of its own coordinators has reported as current.
   const std::optional<Membership>& get_confirmed_membership() const { return confirmed_; }
 
+  // The instance that a majority of the coordinators has reported, or 0. Unlike a membership, it is
+  // confirmed during an unfinished change of the coordinators too.
+  uint64_t get_confirmed_instance_id() const { return confirmed_instance_id_; }
+
   bool has_answers_of_majority() const;
 
   // The candidacy that a majority of the coordinators nominates.
@@ -50,6 +54,7 @@ class ElectionTally {
   uint64_t find_most_common_instance() const;
   std::vector<Error> get_refusals() const;
   void update_membership();
+  void update_confirmed_instance();
   void update_contacts();
   std::vector<const ElectionState*> get_coordinator_states() const;
   std::map<uint64_t, NominationCount> count_nominations() const;
@@ -60,6 +65,7 @@ class ElectionTally {
   std::map<Address, Error> errors_;
   std::optional<Membership> membership_;
   std::optional<Membership> confirmed_;
+  uint64_t confirmed_instance_id_ = 0;
 };
 
 }  // namespace cirrus

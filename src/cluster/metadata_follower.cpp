@@ -21,7 +21,7 @@ Task<> MetadataFollower::follow_streams() {
 // Returns when the logs no longer retain the position.
 Task<> MetadataFollower::follow_deltas() {
   StreamCursor cursor(transport_, views_, kMetadataDeltaStream, position_.get(),
-                      {.is_committed_only = true});
+                      {.is_committed_only = true, .fails_at_first_trim = true});
   while (true) {
     const Result<CursorBatch> next = co_await cursor.read_next();
     if (!next.is_ok()) co_return;

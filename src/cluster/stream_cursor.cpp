@@ -29,7 +29,8 @@ class StreamCursor::Implementation {
         options_(options),
         position_(position),
         known_committed_version_(position),
-        failover_(options.local_node, runtime_.get_random().draw_bits()) {}
+        failover_(options.local_node, runtime_.get_random().draw_bits(),
+                  options.fails_at_first_trim) {}
 
   Task<Result<CursorBatch>> read_next() {
     if (views_.get() == nullptr) co_await views_.wait_for_generation(0);
@@ -74,6 +75,8 @@ class StreamCursor::Implementation {
     if (view_ == views_.get()) return std::nullopt;
     const GenerationId previous_generation = view_ == nullptr ? 0 : view_->get_generation().id;
     const bool is_first_view = view_ == nullptr;
+    const bool is_in_ended_generation =
+        !is_first_view && position_ < view_->get_generation().begin_version;
     view_ = views_.get();
     if (!is_first_view && view_->get_generation().id == previous_generation) return std::nullopt;
 
@@ -81,7 +84,9 @@ class StreamCursor::Implementation {
     position_ = std::min(position_, known_committed_version_);
     known_committed_version_ =
         std::max(known_committed_version_, view_->get_generation().start_version);
-    end_subscription();
+    // A new generation changes nothing for a reader of an ended one. Its failover must continue,
+    // because it may take longer than each of a series of generations.
+    if (!is_in_ended_generation) end_subscription();
     if (position_ == delivered_version) return std::nullopt;
     CIRRUS_PROBE("stream cursor rolls back at a generation change");
     runtime_.log(Severity::debug, "stream_rolled_back", "stream {} from version {} to {}", stream_,

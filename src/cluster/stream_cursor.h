@@ -13,6 +13,9 @@ struct StreamCursorOptions {
   // Whether to continue at the oldest retained version instead of failing with stream_trimmed.
   // This suits a stream in which each entry replaces the earlier ones.
   bool skips_trimmed_versions = false;
+  // Whether to fail with stream_trimmed at the first such answer, instead of waiting for replicas
+  // that may not have trimmed yet. This suits a reader that can start again at little cost.
+  bool fails_at_first_trim = false;
   // The reader's own node. A replica on it is tried first.
   NodeId local_node = 0;
 };

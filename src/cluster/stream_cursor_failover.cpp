@@ -45,6 +45,8 @@ void ReplicaFailover::record_success(NodeId node) {
 Duration ReplicaFailover::record_failure(NodeId node, ErrorCode code) {
   round_.tried_nodes.push_back(node);
   round_.has_trimmed_replica |= code == ErrorCode::stream_trimmed;
+  is_position_trimmed_ |= round_.has_trimmed_replica && fails_at_first_trim_;
+  if (is_position_trimmed_) return {};
   if (code == ErrorCode::timed_out) ++round_.timeout_count;
   if (!is_answer_of_node(code)) {
     ++round_.unreachable_count;

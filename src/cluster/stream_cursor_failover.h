@@ -12,7 +12,8 @@ namespace cirrus {
 class ReplicaFailover {
  public:
   // `seed` spreads readers over the replicas.
-  ReplicaFailover(NodeId local_node, uint64_t seed) : local_node_(local_node), seed_(seed) {}
+  ReplicaFailover(NodeId local_node, uint64_t seed, bool fails_at_first_trim = false)
+      : local_node_(local_node), seed_(seed), fails_at_first_trim_(fails_at_first_trim) {}
 
   // Among the replicas not tried in this round, prefers one that has not been unreachable, and
   // then the local one.
@@ -30,7 +31,8 @@ class ReplicaFailover {
   // How long an item may be overdue. It grows while every replica is too slow for it.
   Duration get_grace_period() const { return grace_period_; }
 
-  // True once a replica has trimmed the position and no other one can serve it.
+  // True once a replica has trimmed the position and no other one can serve it, or at once
+  // with `fails_at_first_trim`.
   bool is_position_trimmed() const { return is_position_trimmed_; }
 
  private:
@@ -47,6 +49,7 @@ class ReplicaFailover {
 
   NodeId local_node_;
   uint64_t seed_;
+  bool fails_at_first_trim_;
   size_t replica_count_ = 0;
   std::vector<NodeId> unreachable_nodes_;  // Oldest first.
   Round round_;

@@ -32,37 +32,43 @@ Task<Error> ClusterMembership::follow_coordinators() {
   while (true) {
     CIRRUS_CO_RETURN_IF_ERROR(check_cluster());
     report_missing_controller();
-    if (const std::optional<Membership>& membership =
-            elector_.get_tally().get_confirmed_membership()) {
+    const ElectionTally& tally = elector_.get_tally();
+    const uint64_t instance_id = tally.get_confirmed_instance_id();
+    const std::optional<Membership>& membership = tally.get_confirmed_membership();
+    if (membership.has_value() && membership->instance_id == instance_id) {
       coordinator_.observe_membership(*membership);
       update_cluster_file(*membership);
-      if (identity_.instance_id == 0) {
-        const NodeIdentity joined{identity_.cluster_id, identity_.node_id, membership->instance_id};
-        co_await store(joined);
-        identity_ = joined;
-        joined_.notify_all();
-        context_.runtime.log(Severity::info, "cluster_joined", "instance {:x}", joined.instance_id);
-        continue;
-      }
+    }
+    if (identity_.instance_id == 0 && instance_id != 0) {
+      co_await join_instance(instance_id);
+      continue;
     }
     co_await elector_.wait_for_change(kReportInterval);
   }
 }
 
+Task<> ClusterMembership::join_instance(uint64_t instance_id) {
+  const NodeIdentity joined{identity_.cluster_id, identity_.node_id, instance_id};
+  co_await store(joined);
+  identity_ = joined;
+  joined_.notify_all();
+  context_.runtime.log(Severity::info, "cluster_joined", "instance {:x}", instance_id);
+}
+
 Status ClusterMembership::check_cluster() const {
   const ElectionTally& tally = elector_.get_tally();
-  const std::optional<Membership>& membership = tally.get_confirmed_membership();
   if (identity_.instance_id == 0) {
     // A node with data keeps trying: the fault may be on the other side.
     const std::optional<Error> refusal = tally.find_refusal_of_majority();
     return refusal.has_value() ? Status(*refusal) : Status();
   }
-  if (!membership.has_value() || membership->instance_id == identity_.instance_id) return {};
+  const uint64_t instance_id = tally.get_confirmed_instance_id();
+  if (instance_id == 0 || instance_id == identity_.instance_id) return {};
   return make_error(ErrorCode::wrong_cluster,
                     "data directory {} belongs to instance {:x} of cluster '{}', but the "
                     "coordinators run instance {:x}; use an empty data directory",
                     context_.runtime.get_disk().get_file_system().get_root_path(),
-                    identity_.instance_id, identity_.cluster_id, membership->instance_id);
+                    identity_.instance_id, identity_.cluster_id, instance_id);
 }
 
 void ClusterMembership::update_cluster_file(const Membership& membership) {
@@ -87,9 +93,14 @@ void ClusterMembership::report_missing_controller() {
 Task<> ClusterMembership::enforce_revocations() {
   while (true) {
     co_await context_.views.wait_for_change();
-    const auto& revoked = context_.views.get()->state.configuration.revoked_credentials;
-    if (revoked == identity_.revoked_credentials) continue;
-    identity_.revoked_credentials = revoked;
+    // A view may come from a deposed controller, so a missing entry lifts no revocation.
+    std::vector<uint64_t>& revoked = identity_.revoked_credentials;
+    const std::vector<uint64_t>& listed =
+        context_.views.get()->state.configuration.revoked_credentials;
+    if (listed == revoked) continue;
+    const HashSet<uint64_t> known(revoked.begin(), revoked.end());
+    std::ranges::copy_if(listed, std::back_inserter(revoked),
+                         [&](uint64_t id) { return !known.contains(id); });
     context_.transport.set_revoked_credentials(revoked);
   }
 }

@@ -22,6 +22,7 @@ class ClusterMembership {
   Task<Error> follow_coordinators();
 
  private:
+  Task<> join_instance(uint64_t instance_id);
   Status check_cluster() const;
   void update_cluster_file(const Membership& membership);
   void report_missing_controller();

@@ -46,8 +46,8 @@ class Node {
         link_service_(transport),
         service_(transport, kNodeService) {}
 
-  Task<Error> run(NodeIdentity identity) {
-    auto coordinator = co_await open_coordinator(context_, options_.roles.coordinator);
+  Task<Error> run(NodeIdentity identity, bool is_new_node) {
+    auto coordinator = co_await open_coordinator(context_, options_.roles.coordinator, is_new_node);
     CIRRUS_CO_RETURN_IF_ERROR(coordinator);
     coordinator_ = *std::move(coordinator);
     membership_.emplace(context_, options_, std::move(identity), elector_, *coordinator_);
@@ -219,7 +219,7 @@ Task<Error> run_node(Runtime& runtime, NodeOptions options) {
   const auto opening = node::open_disk(runtime, options.cluster_file.cluster_id);
   const Result<node::OpenedDisk>& disk = co_await opening;
   CIRRUS_CO_RETURN_IF_ERROR(disk);
-  const auto& [identity, quarantine_directory] = disk->loaded;
+  const auto& [identity, quarantine_directory, is_new] = disk->loaded;
   if (!quarantine_directory.empty()) {
     runtime.log(Severity::error, "identity_lost",
                 "the identity files are damaged or missing; the old data is now in {}, and can be "
@@ -230,7 +230,7 @@ Task<Error> run_node(Runtime& runtime, NodeOptions options) {
               options.public_address.to_string(), options.zone);
   transport.set_revoked_credentials(identity.revoked_credentials);
   node::Node node(transport, options, identity, disk->space);
-  co_return co_await node.run(identity);
+  co_return co_await node.run(identity, is_new);
 }
 
 }  // namespace cirrus

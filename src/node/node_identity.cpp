@@ -70,7 +70,7 @@ Result<LoadedIdentity> format_directory(FileSystem& file_system, const NodeIdent
   CIRRUS_RETURN_IF_ERROR(quarantine_directory);
   CIRRUS_RETURN_IF_ERROR(format_coordinator_file(file_system));
   CIRRUS_RETURN_IF_ERROR(store_identity(file_system, identity));
-  return LoadedIdentity{identity, *std::move(quarantine_directory)};
+  return LoadedIdentity{identity, *std::move(quarantine_directory), true};
 }
 
 }  // namespace

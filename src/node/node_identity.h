@@ -15,7 +15,7 @@ struct NodeIdentity {
   NodeId node_id = 0;
   uint64_t instance_id = 0;  // 0 until the node joins a cluster.
   GenerationId newest_generation = 0;
-  // From the newest view, so that they are refused before the first view after a restart.
+  // From all views so far, so that they are refused before the first view after a restart.
   std::vector<uint64_t> revoked_credentials;
 
   friend bool operator==(const NodeIdentity&, const NodeIdentity&) = default;
@@ -25,6 +25,8 @@ struct LoadedIdentity {
   NodeIdentity identity;
   // Where the data of a lost identity has been moved; empty if there was none.
   std::string quarantine_directory;
+  // Whether the load has formatted the directory.
+  bool is_new = false;
 };
 
 // Reads the identity from either of its two copies, and repairs the other. Without an intact copy,

@@ -26,6 +26,7 @@ const ClusterView& GenerationSupervisor::publish_first_view(TransactionRoles rol
   view_.controller = context_.node.address;
   view_.transaction_roles = std::move(roles);
   view_.is_log_space_low = is_log_space_low();
+  review_.record_failed_nodes(context_.views.get().get());
   review_.update_replaceable_roles(view_);
   publish_view();
   return *publisher_.get_view();

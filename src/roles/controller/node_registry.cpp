@@ -25,6 +25,8 @@ SessionId NodeRegistry::open_session(NodeReport report) {
   NodeRecord& record = records_[report.node.id];
   record.session = ++last_session_;
   record.last_report_time = clock_;
+  record.cpu_sample_time = clock_;
+  record.sampled_cpu_time = report.cpu_time;
   last_registration_time_ = clock_;
   apply_report(record, std::move(report));
   return record.session;
@@ -49,6 +51,7 @@ void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   record.report = std::move(report);
   update_disk_speed(record, interval);
   update_disk_space(record);
+  update_cpu_usage(record);
   record.last_report_time = clock_;
   if (!is_suspect(record)) record.last_healthy_time = clock_;
 }
@@ -88,6 +91,15 @@ void NodeRegistry::update_disk_space(NodeRecord& record) const {
                static_cast<double>(options_.low_space_bytes));
   const double hysteresis = record.is_space_low ? 1.5 : 1;
   record.is_space_low = static_cast<double>(space.available_bytes) < threshold * hysteresis;
+}
+
+void NodeRegistry::update_cpu_usage(NodeRecord& record) const {
+  const Duration period = clock_ - record.cpu_sample_time;
+  if (period < options_.cpu_sample_period) return;
+  const Duration used_time = record.report.cpu_time - record.sampled_cpu_time;
+  record.is_busy = to_seconds(used_time) >= options_.busy_core_count * to_seconds(period);
+  record.cpu_sample_time = clock_;
+  record.sampled_cpu_time = record.report.cpu_time;
 }
 
 void NodeRegistry::record_fault(NodeId node) {

@@ -21,6 +21,9 @@ struct NodeRecord {
   bool had_disk_stall = false;  // In the last report.
   bool is_disk_slow = false;
   bool is_space_low = false;
+  bool is_busy = false;  // In the last cpu_sample_period.
+  Duration cpu_sample_time{};
+  Duration sampled_cpu_time{};
 
   // For how long a storage replica has applied nothing although the cluster was committing.
   Duration storage_stall{};
@@ -86,6 +89,7 @@ class NodeRegistry {
   void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const;
   void update_disk_speed(NodeRecord& record, Duration interval) const;
   void update_disk_space(NodeRecord& record) const;
+  void update_cpu_usage(NodeRecord& record) const;
 
   const ControllerOptions& options_;
   std::map<NodeId, NodeRecord> records_;

@@ -151,6 +151,12 @@ Result<LogGroup> Placement::place_log_group(Random& random) {
   return group;
 }
 
+void Placement::penalize_nodes(const std::set<Address>& addresses) {
+  for (auto& [id, candidate] : candidates_) {
+    if (addresses.contains(candidate.record->report.node.address)) ++candidate.penalty;
+  }
+}
+
 void Placement::add_role(const PlacedRole& role) {
   const auto entry = candidates_.find(role.instance.node.id);
   if (entry == candidates_.end()) return;

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,9 @@ class Placement {
   // Both fail with unavailable and a message that names the missing nodes.
   Result<GenerationRoles> place_generation(Random& random);
   Result<RoleInstance> place_stateless_role(RoleKind kind, Random& random);
+
+  // Ranks the nodes at `addresses` as if they had had one more recent fault.
+  void penalize_nodes(const std::set<Address>& addresses);
 
   // Accounts for a role that is running already.
   void add_role(const PlacedRole& role);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "cluster/cluster_health.h"
 
 namespace cirrus::controller {
 namespace {
@@ -122,6 +123,38 @@ Result<GenerationRoles> PlacementReview::propose_roles(const ClusterView& view) 
   return Placement(registry_, view.state.configuration, controller_).place_generation(random_);
 }
 
+void PlacementReview::record_failed_nodes(const ClusterView* previous_view) {
+  if (previous_view != nullptr) {
+    failed_addresses_.insert(previous_view->controller);
+    for (const NodeDuty& duty : list_duties(*previous_view)) {
+      failed_addresses_.insert(duty.node.address);
+    }
+  }
+  for (const auto& [id, record] : registry_.get_records()) {
+    if (registry_.is_alive(record)) failed_addresses_.erase(record.report.node.address);
+  }
+  for (const auto& [id, record] : registry_.get_records()) {
+    if (registry_.is_alive(record) && registry_.get_penalty(record) == 0) continue;
+    failed_addresses_.insert(record.report.node.address);
+  }
+}
+
+// A recovery interrupts the commits, and a node that has failed may fail again. Its return
+// therefore moves roles only if they lack CPU time where they are.
+bool PlacementReview::is_move_justified(const ClusterView& view, const Placement& current) {
+  const bool has_busy_node =
+      std::ranges::any_of(list_roles(view.get_generation().log_groups, view.transaction_roles),
+                          [this](const PlacedRole& role) {
+                            const NodeRecord* record = registry_.find_node(role.instance.node.id);
+                            return record != nullptr && record->is_busy;
+                          });
+  if (has_busy_node) return true;
+  Placement without_failed_nodes(registry_, view.state.configuration, controller_);
+  without_failed_nodes.penalize_nodes(failed_addresses_);
+  return without_failed_nodes.place_generation(random_).is_ok() &&
+         without_failed_nodes.get_cost().contention < current.get_cost().contention;
+}
+
 std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& view) {
   for (const auto& [suspect, accusers] : accusers_) {
     if (accusers.size() < 2) continue;
@@ -149,7 +182,8 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   const bool is_as_healthy = proposed.get_cost().unfitness <= current.get_cost().unfitness &&
                              proposed.get_cost().penalty <= current.get_cost().penalty;
   const bool is_less_busy = proposed.get_role_count() == current.get_role_count() &&
-                            proposed.get_cost().contention < current.get_cost().contention;
+                            proposed.get_cost().contention < current.get_cost().contention &&
+                            is_move_justified(view, current);
   const bool is_better = is_as_healthy && (is_resized || is_less_busy);
   if (!is_better) {
     improvement_start_time_.reset();

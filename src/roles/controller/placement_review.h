@@ -21,6 +21,10 @@ class PlacementReview {
   // Adds, moves and removes those roles, which needs no recovery. Returns whether `view` changed.
   bool update_replaceable_roles(ClusterView& view);
 
+  // Call at the start of the generation. `previous_view` names nodes that a new controller has
+  // never seen, and may be null.
+  void record_failed_nodes(const ClusterView* previous_view);
+
   // Returns why a new generation would be better than that of `view`.
   std::optional<Fault> find_recovery_reason(const ClusterView& view);
 
@@ -30,6 +34,7 @@ class PlacementReview {
  private:
   bool is_running(const RoleInstance& instance) const;
   bool is_isolated(const RoleInstance& proxy);
+  bool is_move_justified(const ClusterView& view, const Placement& current);
   Placement make_placement(const ClusterView& view) const;
   void update_instances(RoleKind kind, uint32_t count, Placement& placement,
                         std::vector<RoleInstance>& instances);
@@ -44,6 +49,8 @@ class PlacementReview {
   std::map<rpc::ServiceId, Duration> accusation_start_times_;
   // For each suspected node, the nodes of the proxies that were replaced for suspecting it.
   std::map<NodeId, std::set<NodeId>> accusers_;
+  // The nodes that were dead or under a penalty when the generation began.
+  std::set<Address> failed_addresses_;
   std::optional<Duration> improvement_start_time_;
 };
 

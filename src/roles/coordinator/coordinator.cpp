@@ -1,5 +1,7 @@
 #include "roles/coordinator/coordinator.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 #include "cluster/register_client.h"
 #include "roles/coordinator/election_server.h"
@@ -10,14 +12,13 @@ namespace coordinator {
 namespace {
 
 // Joins the register and the election: it derives the membership that the election publishes, and
-// adopts the peers' state as soon as the node is a member, while the peers are still there.
+// adopts the coordinators' state as soon as it knows them, while they are still there.
 class CoordinatorRole final : public Coordinator {
  public:
-  CoordinatorRole(RoleContext context, const CoordinatorOptions& options,
-                  std::optional<RegisterState> stored_state)
+  CoordinatorRole(RoleContext context, const CoordinatorOptions& options, RegisterReplica replica)
       : context_(context),
         options_(options),
-        register_(context, options, std::move(stored_state)),
+        register_(context, options, std::move(replica)),
         election_(context.runtime),
         service_(context.transport, kCoordinatorService),
         tasks_(context.runtime.get_scheduler()) {
@@ -27,7 +28,7 @@ class CoordinatorRole final : public Coordinator {
     service_.add_handler(this, &CoordinatorRole::handle_force_coordinators);
     update_membership();
     tasks_.spawn(follow_register());
-    tasks_.spawn(adopt_current_voter_sets());
+    tasks_.spawn(catch_up());
   }
 
   bool is_member() const override {
@@ -46,7 +47,7 @@ class CoordinatorRole final : public Coordinator {
 
   std::vector<Metric> get_metrics() const override {
     const RegisterReplica& replica = register_.get_replica();
-    const bool can_vote = is_member() && replica.has_adopted(voter_sets_.back());
+    const bool can_vote = is_member() && replica.can_vote_in(voter_sets_.back());
     return {{"promised_ballot", static_cast<double>(replica.get_state().promise.number)},
             {"can_vote", can_vote ? 1.0 : 0.0}};
   }
@@ -97,13 +98,17 @@ class CoordinatorRole final : public Coordinator {
     }
   }
 
-  Task<> adopt_current_voter_sets() {
-    while (true) {
+  // A node that is no member catches up too. It may join a set in which it could no longer adopt,
+  // because two of its peers fail before it hears of that set.
+  Task<> catch_up() {
+    while (!register_.get_replica().is_caught_up()) {
       const std::vector<VoterSet> voter_sets = voter_sets_;
-      const Status status = co_await register_.adopt_from_peers(voter_sets);
+      for (const VoterSet& voters : voter_sets | std::views::reverse) {
+        static_cast<void>(co_await register_.adopt_from_peers(voters));
+      }
       if (voter_sets != voter_sets_) continue;
-      co_await voter_sets_changed_.wait(status.is_ok() ? kNoTimeout
-                                                       : options_.adoption_retry_delay);
+      co_await voter_sets_changed_.wait(voter_sets.empty() ? kNoTimeout
+                                                           : options_.adoption_retry_delay);
     }
   }
 
@@ -127,7 +132,8 @@ Status format_coordinator_file(FileSystem& file_system) {
 }
 
 Task<Result<std::unique_ptr<Coordinator>>> open_coordinator(RoleContext context,
-                                                            CoordinatorOptions options) {
+                                                            CoordinatorOptions options,
+                                                            bool is_new_node) {
   Disk& disk = context.runtime.get_disk();
   const auto read = disk.run(DiskLane::control, [&file_system = disk.get_file_system()] {
     return coordinator::read_register_state(file_system);
@@ -139,8 +145,9 @@ Task<Result<std::unique_ptr<Coordinator>>> open_coordinator(RoleContext context,
     context.runtime.log(Severity::warning, "coordinator_file_damaged",
                         "this node votes only after it has copied the state of its peers");
   }
-  co_return std::make_unique<coordinator::CoordinatorRole>(context, options,
-                                                           *std::move(stored_state));
+  co_return std::make_unique<coordinator::CoordinatorRole>(
+      context, options,
+      coordinator::RegisterReplica(context.node.id, *std::move(stored_state), is_new_node));
 }
 
 }  // namespace cirrus

@@ -31,8 +31,9 @@ inline constexpr const char* kCoordinatorFileName = "coordinator";
 // Writes the empty state of a new node. Blocking. Afterwards, a missing file counts as damage.
 Status format_coordinator_file(FileSystem& file_system);
 
-// Fails with unsupported_format.
+// `is_new_node` is true if this process has drawn the node id. Fails with unsupported_format.
 Task<Result<std::unique_ptr<Coordinator>>> open_coordinator(RoleContext context,
-                                                            CoordinatorOptions options);
+                                                            CoordinatorOptions options,
+                                                            bool is_new_node);
 
 }  // namespace cirrus

@@ -1,6 +1,7 @@
 #include "roles/coordinator/register_replica.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace cirrus::coordinator {
 namespace {
@@ -18,22 +19,32 @@ std::vector<NodeId> get_sorted_ids(const VoterSet& voters) {
 
 }  // namespace
 
-bool RegisterReplica::has_adopted(const VoterSet& voters) const {
-  return std::ranges::count(adopted_sets_, get_sorted_ids(voters)) > 0;
+bool RegisterReplica::can_vote_in(const VoterSet& voters) const {
+  return is_caught_up_ || std::ranges::count(adopted_sets_, get_sorted_ids(voters)) > 0;
 }
 
-size_t RegisterReplica::get_required_peer_count(size_t voter_count) const {
+size_t RegisterReplica::get_required_peer_count(const VoterSet& voters) const {
   // A sole coordinator has no peer to ask, so it can only trust an intact file.
-  if (voter_count == 1 && !is_damaged_) return 0;
-  return voter_count - get_majority_size(voter_count) + 1;
+  if (voters.size() == 1 && contains_node(voters, node_) && !is_damaged_) return 0;
+  return voters.size() - get_majority_size(voters.size()) + 1;
 }
 
 void RegisterReplica::adopt(const VoterSet& voters, const RegisterState& peer_state) {
-  if (state_.merge(peer_state) || is_damaged_) ++change_count_;
-  is_damaged_ = false;
-  if (has_adopted(voters)) return;
-  adopted_sets_.push_back(get_sorted_ids(voters));
+  if (std::exchange(is_damaged_, false)) ++change_count_;
+  if (!can_vote_in(voters)) adopted_sets_.push_back(get_sorted_ids(voters));
   if (adopted_sets_.size() > kMaxAdoptedSetCount) adopted_sets_.pop_front();
+  merge_state(peer_state);
+}
+
+// A set votes only after a majority of its predecessor has accepted the joint value, which an
+// adoption from the predecessor would have found. So if the newest value names adopted sets only,
+// no later set had voted when this process started.
+void RegisterReplica::merge_state(const RegisterState& state) {
+  if (state_.merge(state)) ++change_count_;
+  if (is_caught_up_ || !state_.value.has_value()) return;
+  is_caught_up_ =
+      std::ranges::all_of(state_.value->get_voter_sets(),
+                          [this](const VoterSet& voters) { return can_vote_in(voters); });
 }
 
 bool RegisterReplica::claim(const Ballot& ballot) {
@@ -46,7 +57,7 @@ bool RegisterReplica::claim(const Ballot& ballot) {
 
 bool RegisterReplica::write(const Ballot& ballot, const RegisterValue& value) {
   if (is_damaged_ || ballot.number < state_.promise.number) return false;
-  if (state_.merge({ballot, value})) ++change_count_;
+  merge_state({ballot, value});
   return true;
 }
 

@@ -11,9 +11,12 @@ namespace cirrus::coordinator {
 // reports a vote.
 class RegisterReplica {
  public:
-  // An empty `stored_state` means that the state file is damaged.
-  explicit RegisterReplica(std::optional<RegisterState> stored_state)
-      : is_damaged_(!stored_state.has_value()),
+  // An empty `stored_state` means that the state file is damaged. `is_new_node` means that this
+  // process has drawn the node's id, so that no earlier process can have voted under it.
+  RegisterReplica(NodeId node, std::optional<RegisterState> stored_state, bool is_new_node)
+      : node_(node),
+        is_damaged_(!stored_state.has_value()),
+        is_caught_up_(is_new_node && !is_damaged_),
         state_(std::move(stored_state).value_or(RegisterState{})) {}
 
   const RegisterState& get_state() const { return state_; }
@@ -22,12 +25,15 @@ class RegisterReplica {
   // Increases with each change of the state.
   int64_t get_change_count() const { return change_count_; }
 
-  // Whether the replica has adopted the state of its peers in `voters` since the process started.
-  // Until then its disk may be older than its own votes, so it must not vote in that set.
-  bool has_adopted(const VoterSet& voters) const;
+  // The disk may be older than the votes of the node's earlier processes. The replica is caught up
+  // once its state covers all of them, in whichever set they were cast. It then stays so.
+  bool is_caught_up() const { return is_caught_up_; }
 
-  // The number of undamaged peers that intersects every majority that includes this replica.
-  size_t get_required_peer_count(size_t voter_count) const;
+  // Whether the state covers the votes that earlier processes have cast in `voters`.
+  bool can_vote_in(const VoterSet& voters) const;
+
+  // The number of undamaged peers that intersects every majority of `voters`.
+  size_t get_required_peer_count(const VoterSet& voters) const;
 
   // Requires: `peer_state` merges the states of get_required_peer_count() peers in `voters`.
   void adopt(const VoterSet& voters, const RegisterState& peer_state);
@@ -37,7 +43,11 @@ class RegisterReplica {
   bool write(const Ballot& ballot, const RegisterValue& value);
 
  private:
+  void merge_state(const RegisterState& state);
+
+  NodeId node_;
   bool is_damaged_;
+  bool is_caught_up_;
   RegisterState state_;
   int64_t change_count_ = 0;
   std::deque<std::vector<NodeId>> adopted_sets_;

@@ -28,10 +28,10 @@ Status write_register_state(FileSystem& file_system, const RegisterState& state)
 }
 
 RegisterServer::RegisterServer(RoleContext context, const CoordinatorOptions& options,
-                               std::optional<RegisterState> stored_state)
+                               RegisterReplica replica)
     : context_(context),
       options_(options),
-      replica_(std::move(stored_state)),
+      replica_(std::move(replica)),
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(persist_changes());
 }
@@ -52,8 +52,11 @@ Task<Result<VoteReply>> RegisterServer::handle_vote(VoteRequest request) {
     co_return make_error(ErrorCode::unknown_service, "node {:x} has been replaced by node {:x}",
                          request.voter, context_.node.id);
   }
-  const Status adopted = co_await adopt_from_peers(std::move(request.voter_sets));
-  CIRRUS_CO_RETURN_IF_ERROR(adopted);
+  for (const VoterSet& voters : request.voter_sets) {
+    if (!contains_node(voters, context_.node.id) || replica_.can_vote_in(voters)) continue;
+    const Status adopted = co_await adopt_from_peers(voters);
+    CIRRUS_CO_RETURN_IF_ERROR(adopted);
+  }
 
   const bool is_write = request.value.has_value();
   VoteReply reply{.boot_id = context_.boot_id};
@@ -75,16 +78,14 @@ Result<rpc::Empty> RegisterServer::handle_confirm_boot(const ConfirmBootRequest&
   return make_error(ErrorCode::unavailable, "the coordinator has restarted since its vote");
 }
 
-Task<Status> RegisterServer::adopt_from_peers(std::vector<VoterSet> voter_sets) {
-  for (const VoterSet& voters : voter_sets) {
-    if (!contains_node(voters, context_.node.id) || replica_.has_adopted(voters)) continue;
-    const Result<RegisterState> peer_state = co_await read_peer_states(voters);
-    CIRRUS_CO_RETURN_IF_ERROR(peer_state);
-    replica_.adopt(voters, *peer_state);
-    state_changed_.notify_all();
-    context_.runtime.log(Severity::debug, "register_adopted", "promise {}, {} coordinators",
-                         replica_.get_state().promise.number, voters.size());
-  }
+Task<Status> RegisterServer::adopt_from_peers(VoterSet voters) {
+  const Result<RegisterState> peer_state = co_await read_peer_states(voters);
+  CIRRUS_CO_RETURN_IF_ERROR(peer_state);
+  replica_.adopt(voters, *peer_state);
+  state_changed_.notify_all();
+  context_.runtime.log(Severity::debug, "register_adopted",
+                       "promise {}, {} coordinators, is_caught_up {}",
+                       replica_.get_state().promise.number, voters.size(), replica_.is_caught_up());
   co_return Status();
 }
 
@@ -97,7 +98,7 @@ Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& vot
     calls.add(peer.id,
               context_.transport.call({peer.address, kCoordinatorService}, ReadRegisterRequest{}));
   }
-  const size_t required_count = replica_.get_required_peer_count(voters.size());
+  const size_t required_count = replica_.get_required_peer_count(voters);
   size_t answer_count = 0;
   RegisterState peer_state;
   while (const auto completion = co_await calls.read_next()) {
@@ -110,8 +111,7 @@ Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& vot
   }
   if (answer_count >= required_count) co_return peer_state;
   co_return make_error(ErrorCode::unavailable,
-                       "is new to this set or has restarted, and needs the state of {} other "
-                       "coordinators to vote, but "
+                       "has restarted, and needs the state of {} other coordinators to vote, but "
                        "{} answered",
                        required_count, answer_count);
 }

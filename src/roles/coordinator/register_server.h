@@ -14,17 +14,15 @@ Status write_register_state(FileSystem& file_system, const RegisterState& state)
 // Performs the I/O of a RegisterReplica: votes, the state file, and adoption from peers.
 class RegisterServer {
  public:
-  RegisterServer(RoleContext context, const CoordinatorOptions& options,
-                 std::optional<RegisterState> stored_state);
+  RegisterServer(RoleContext context, const CoordinatorOptions& options, RegisterReplica replica);
 
   void add_handlers(rpc::Service& service);
 
   const RegisterReplica& get_replica() const { return replica_; }
   Suspension wait_for_change() { return state_changed_.wait(); }
 
-  // Adopts the state of the peers in each of `voter_sets` that includes this node, unless it has
-  // done so already.
-  Task<Status> adopt_from_peers(std::vector<VoterSet> voter_sets);
+  // Merges the states of enough of `voters`, which need not include this node.
+  Task<Status> adopt_from_peers(VoterSet voters);
 
  private:
   Result<ReadRegisterReply> handle_read(const ReadRegisterRequest& request);

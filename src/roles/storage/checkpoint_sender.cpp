@@ -1,5 +1,8 @@
 #include "roles/storage/checkpoint_sender.h"
 
+#include "base/probe.h"
+#include "runtime/combinators.h"
+
 namespace cirrus::storage {
 namespace {
 
@@ -8,6 +11,21 @@ constexpr size_t kMaxTransferCount = 2;
 // After a transfer the sender keeps retaining the stream until the controller has had time to
 // learn of the receiver, whose own reports then hold the logs.
 constexpr Duration kRetentionHandover = 2s;
+
+// A transfer holds the trim version of the logs, and a receiver that loses power closes no stream.
+constexpr Duration kReceiverStallTimeout = 10s;
+
+Task<Status> wait_for_receiver(rpc::StreamWriter<CopyCheckpointRequest::Item>& writer) {
+  const std::optional<bool> is_open =
+      co_await run_with_timeout(writer.wait_until_writable(), kReceiverStallTimeout);
+  if (!is_open.has_value()) {
+    CIRRUS_PROBE("the receiver of a checkpoint stalls");
+    co_return make_error(ErrorCode::timed_out, "the receiver has read nothing for {} s",
+                         to_seconds(kReceiverStallTimeout));
+  }
+  if (!*is_open) co_return make_error(ErrorCode::operation_cancelled, "the receiver has stopped");
+  co_return Status();
+}
 
 }  // namespace
 
@@ -86,8 +104,8 @@ Task<Status> CheckpointSender::send_file(std::string directory, std::string name
     const bool is_last = data->size() < chunk_bytes;
     if (!is_last) next_read = start_read(offset);
     co_await pacer_.wait_for_bytes(data->size());
-    const bool is_open = co_await writer.wait_until_writable();
-    if (!is_open) co_return make_error(ErrorCode::operation_cancelled, "the receiver has stopped");
+    const Status receiver_status = co_await wait_for_receiver(writer);
+    CIRRUS_CO_RETURN_IF_ERROR(receiver_status);
     writer.write({name, *std::move(data)});
     if (is_last) co_return Status();
   }

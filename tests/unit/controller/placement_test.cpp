@@ -16,6 +16,7 @@ class PlacementTest : public RegistryFixture {
     view.state.generations = {{.log_groups = roles.log_groups}};
     view.transaction_roles = roles.transaction_roles;
     review.emplace(registry, options, 0, random);
+    review->record_failed_nodes(nullptr);
     review->update_replaceable_roles(view);
     std::map<NodeId, BootId> boot_ids;
     for (const PlacedRole& role : list_roles(roles.log_groups, roles.transaction_roles)) {
@@ -111,6 +112,23 @@ TEST_F(PlacementTest, OnlyAStrictImprovementCausesARecovery) {
   EXPECT_TRUE(is_recovery_proposed_within(2s));
   start_generation();
   EXPECT_FALSE(is_recovery_proposed_within(10s));
+}
+
+TEST_F(PlacementTest, ReturningNodeCausesARecoveryOnlyIfARoleLacksCpuTime) {
+  add_nodes(3, kLog);
+  add_nodes(3, kStateless);
+  disconnect_node(6);
+  start_generation();
+  registry.open_session(reports[6]);
+  const auto is_recovery_proposed_at = [this](Duration cpu_time_per_second) {
+    for (int second = 0; second < 60; ++second) {
+      reports[4].cpu_time += cpu_time_per_second;
+      if (is_recovery_proposed_within(1s)) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(is_recovery_proposed_at(300ms));
+  EXPECT_TRUE(is_recovery_proposed_at(700ms));
 }
 
 TEST_F(PlacementTest, ConfiguredCountsApply) {

@@ -56,6 +56,20 @@ TEST_F(RecoveryScenario, LossOfAReplaceableRoleCausesNoRecovery) {
   }
 }
 
+// No node is free, so the roles of the lost machine must share other nodes.
+TEST_F(RecoveryScenario, ReturningMachineCausesNoSecondRecovery) {
+  for (const RoleKind role : {RoleKind::log, RoleKind::controller}) {
+    SCOPED_TRACE(get_role_name(role));
+    start_cluster({.configuration = {.commit_proxy_count = 3, .log_group_count = 2}});
+    const ProcessList nodes = cluster->get_machine(cluster->find_role(role)).nodes;
+    cut_power(nodes);
+    EXPECT_LT(run_transactions(5s), 5s);
+    restart_nodes(nodes);
+    EXPECT_LT(run_transactions(70s), 250ms);
+    EXPECT_EQ(recovery_count, 1);
+  }
+}
+
 TEST_F(RecoveryScenario, ShortPauseOfTheControllerCausesNoRecovery) {
   ClusterOptions options;
   options.roles.controller.node_silence_timeout = 400ms;

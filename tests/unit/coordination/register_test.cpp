@@ -203,10 +203,15 @@ TEST_F(Register, ChangeNeedsAMajorityOfTheNewCoordinators) {
   EXPECT_EQ(*test_.read_entries(reader_), Entries{1});
 }
 
-// Nodes 3 and 4 are a majority of the new set, but cannot vote: node 5 is their second peer.
+// Nodes 3 and 4 are a majority of the new set, but cannot vote: they have restarted without a
+// connection to the coordinators, and node 5 is their second peer.
 TEST_F(Register, ChangeToASetThatCannotVoteLeavesTheRegisterUsable) {
   ClusterState state = *test_.claim(writer_);
   state.coordinators = test_.identify_nodes({3, 4, 5});
+  network_.partition({test_.nodes[0], test_.nodes[1], test_.nodes[2]},
+                     {test_.nodes[3], test_.nodes[4]});
+  for (const size_t index : {3, 4}) test_.get_node(index).restart();
+  test_.world.run_for(50ms);
   test_.get_node(5).crash();
   EXPECT_FALSE(test_.write(writer_, state).is_ok());
   EXPECT_TRUE(test_.append(reader_, 1).is_ok());
@@ -240,6 +245,45 @@ TEST_F(Register, OneFormerCoordinatorLeadsToTheCurrentOnes) {
   EXPECT_EQ(*test_.read_entries(reader_), Entries{1});
 }
 
+// Node 0 can adopt from its former peers, but they know nothing of its votes in the later set.
+TEST_F(Register, AdoptionFromAnEarlierSetAllowsNoVoteInALaterOne) {
+  const DiskImage old_disk = test_.get_node(0).snapshot_disk();
+  ClusterState state = *test_.claim(writer_);
+  state.coordinators = test_.identify_nodes({0, 3, 4});
+  ASSERT_TRUE(test_.write(writer_, state).is_ok());
+  test_.world.run_for(50ms);
+  network_.partition({&writer_.process}, {&test_.get_node(4)});
+  ASSERT_TRUE(test_.append(writer_, 1).is_ok());
+  writer_.process.crash();
+  test_.get_node(0).crash();
+  test_.get_node(0).restore_disk(old_disk);
+  test_.get_node(3).pause();
+  test_.get_node(0).restart();
+  test_.world.run_for(3s);
+  EXPECT_FALSE(test_.read_entries(reader_).is_ok());
+  test_.get_node(3).resume();
+  test_.world.run_for(3s);
+  EXPECT_EQ(*test_.read_entries(reader_), Entries{1});
+}
+
+// The recovery that would finish the change may need the logs of that very node.
+TEST_F(Register, EmptyNodeJoinsDuringAnUnfinishedChange) {
+  ClusterState state = *test_.claim(writer_);
+  state.coordinators = test_.identify_nodes({3, 4, 5});
+  bool has_joined = false;
+  test_.world.get_trace().add_observer([&](const TraceEvent& event) {
+    has_joined |= event.name == "cluster_joined";
+    if (event.name != "coordinator_change_prepared") return;
+    network_.partition({&writer_.process}, {&test_.get_node(3), &test_.get_node(4)});
+  });
+  ASSERT_FALSE(test_.write(writer_, state).is_ok());
+  ASSERT_TRUE(test_.read_replica(0).state.value->is_joint());
+  test_.get_node(5).crash();
+  test_.get_node(5).wipe_disk();
+  test_.get_node(5).restart();
+  EXPECT_TRUE(test_.world.run_until([&] { return has_joined; }, 1s));
+}
+
 TEST_F(Register, ForcedChangeContinuesFromTheSurvivor) {
   ASSERT_TRUE(test_.append(writer_, 1).is_ok());
   test_.world.run_for(50ms);
@@ -253,6 +297,59 @@ TEST_F(Register, ForcedChangeContinuesFromTheSurvivor) {
   ASSERT_TRUE(status.is_ok());
   ASSERT_TRUE(test_.append(reader_, 2).is_ok());
   EXPECT_EQ(*test_.read_entries(reader_), (Entries{1, 2}));
+}
+
+// Five coordinators and a spare node, none of which runs in the process that formatted its disk.
+class MissedChange : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(test_.create_cluster().is_ok());
+    for (Process* node : test_.nodes) node->restart();
+    test_.world.run_for(1s);
+  }
+
+  void separate_from_nodes(Process& node) {
+    ProcessList peers = test_.nodes;
+    std::erase(peers, &node);
+    peers.push_back(&writer_.process);
+    test_.world.get_network().partition({&node}, peers);
+  }
+
+  // Node 5 replaces node 4. Then two members fail for good, and the partition ends.
+  void expect_majority_of_the_other_three() {
+    ClusterState state = *test_.claim(writer_);
+    state.coordinators = test_.identify_nodes({0, 1, 2, 3, 5});
+    get_entries(state) = {1};
+    ASSERT_TRUE(test_.write(writer_, state).is_ok());
+    for (Process* process : {&writer_.process, test_.nodes[0], test_.nodes[1]}) process->crash();
+    test_.world.get_network().heal();
+    const Result<Entries> entries = test_.read_entries(test_.add_client());
+    ASSERT_TRUE(entries.is_ok()) << entries.get_error().to_string();
+    EXPECT_EQ(*entries, Entries{1});
+  }
+
+  CoordinatorWorld test_{5, 6, 5};
+  CoordinatorWorld::Client writer_ = test_.add_client();
+};
+
+TEST_F(MissedChange, MemberOfBothSetsVotes) {
+  separate_from_nodes(test_.get_node(2));
+  expect_majority_of_the_other_three();
+}
+
+TEST_F(MissedChange, AddedMemberVotes) {
+  separate_from_nodes(test_.get_node(5));
+  expect_majority_of_the_other_three();
+}
+
+TEST_F(MissedChange, NewNodeThatHasNeverReachedACoordinatorVotes) {
+  Process& node = test_.get_node(5);
+  separate_from_nodes(node);
+  node.crash();
+  node.wipe_disk();
+  node.restart();
+  test_.world.run_for(50ms);
+  expect_majority_of_the_other_three();
 }
 
 TEST(RegisterState, AdoptedPromiseOfTwoClaimantsMatchesNeither) {

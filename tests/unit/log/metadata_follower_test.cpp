@@ -67,6 +67,17 @@ TEST_F(MetadataFollowing, BootstrapsFromASnapshotAfterATrim) {
   EXPECT_EQ(follower.get_snapshot_version(), snapshot_version);
 }
 
+// A commit proxy waits for its node's metadata, and a generation ends after 2 s without a commit.
+TEST_F(MetadataFollowing, BootstrapsWithinTheCommitStallTimeoutWhileTwoLogsAreSilent) {
+  options_.cache_bytes = 0;
+  start_first_generation();
+  commit_records(100);
+  const Version snapshot_version = commit_tenant("first", true);
+  trim_logs(snapshot_version - 1);
+  for (const size_t index : {0, 1}) nodes_[index].process.lose_power();
+  expect_current_metadata(start_follower(), snapshot_version);
+}
+
 TEST_F(MetadataFollowing, BootstrapsFromASnapshotAfterAGenerationRetires) {
   start_first_generation();
   commit_tenant("first");

@@ -56,6 +56,22 @@ TEST_F(LogReader, PositionIsTrimmedOnlyIfNoReplicaHasIt) {
   EXPECT_TRUE(reader.entries.empty());
 }
 
+TEST_F(LogReader, LearnsOfATrimAlthoughGenerationsChangeFasterThanItsFailover) {
+  options_.cache_bytes = 0;
+  start_first_generation();
+  commit_records(100);
+  trim_logs(last_version_);
+  publish_generation(recruit_generation({{3, 4, 5}}, last_version_, last_version_));
+  for (const size_t index : {0, 1}) nodes_[index].process.lose_power();
+  const StreamReader& reader = start_reader(kStream, 0);
+  for (int count = 0; count < 5; ++count) {
+    world_.run_for(1s);
+    publish_generation(recruit_generation({{3, 4, 5}}, last_version_, last_version_));
+  }
+  ASSERT_TRUE(reader.error.has_value());
+  EXPECT_EQ(reader.error->code, ErrorCode::stream_trimmed);
+}
+
 TEST_F(LogReader, CommittedOnlyReaderGetsEntriesPromptlyAndLittleElse) {
   start_first_generation();
   const StreamReader& reader = start_reader(kMetadataDeltaStream, 0, {.is_committed_only = true});

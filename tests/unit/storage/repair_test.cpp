@@ -108,6 +108,29 @@ TEST_P(StorageRepair, InterruptedCopyStartsAgain) {
   EXPECT_EQ(scan(4), "a=0");
 }
 
+TEST_P(StorageRepair, ReceiverThatLosesPowerDoesNotHoldTheTrimVersion) {
+  Random random(1);
+  for (size_t index = 0; index < 2 * rpc::TransportOptions().stream_window_bytes / 50'000;
+       ++index) {
+    set(fmt::format("key-{}", index), random.draw_bytes(50'000));
+  }
+  world_.run_for(2 * kPersistenceDelay);
+  trim_logs();
+  bool has_started = false;
+  world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
+    has_started |= event.name == "storage_checkpoint_started";
+  });
+  assign_members(kTeam, {0, 1, 4});
+  ASSERT_TRUE(world_.run_until([&] { return has_started; }, 3s));
+  nodes_[4].process->lose_power();
+  world_.run_for(1s);
+  const Version version = log_.get_version();
+  world_.run_for(15s);
+  for (const size_t index : {0, 1}) {
+    EXPECT_GE(nodes_[index].role->get_progress().retained_version, version);
+  }
+}
+
 // After a restart the metadata follower passes through states from before the node joined.
 TEST_P(StorageRepair, OldMetadataDoesNotDeleteTheCopy) {
   const Version joined_version = assign_members(kTeam, {0, 1, 4});
