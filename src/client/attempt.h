@@ -105,6 +105,9 @@ class Attempt {
   Task<Status> commit(size_t size_limit_bytes);
   Task<Status> wait_for_commit();
   bool is_committed() const { return commit_status_.has_value() && commit_status_->is_ok(); }
+  bool has_conflicted() const {
+    return commit_status_.has_value() && commit_status_->has_error(ErrorCode::not_committed);
+  }
   const std::optional<CommitReply>& get_commit_reply() const { return commit_reply_; }
 
  private:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/committer.h"
+#include "client/retry_identity.h"
 
 namespace cirrus::client {
 
@@ -34,7 +35,7 @@ struct DatabaseContext {
   std::shared_ptr<TenantEntry> default_tenant;
   // The empty buffer of an earlier large transaction, whose pages are already mapped.
   MutationList spare_mutations;
-  uint64_t last_transaction_id = 0;
+  RetryIdentities retry_identities;
   uint32_t watch_count = 0;
 };
 

@@ -48,10 +48,15 @@ Transaction::Transaction(Database& database, Tenant tenant)
       tenant_(std::move(tenant)),
       options_(context_.options.transaction),
       start_time_(context_.runtime.get_time()),
-      id_(++context_.last_transaction_id),
+      identity_(context_.retry_identities.take_identity()),
       attempt_(std::make_shared<Attempt>(context_, tenant_.entry_)) {}
 
-Transaction::~Transaction() { cancel(); }
+Transaction::~Transaction() { discard_attempt(); }
+
+void Transaction::discard_attempt() {
+  if (attempt_->has_conflicted()) context_.retry_identities.record_discarded_conflict(identity_);
+  cancel();
+}
 
 Duration Transaction::get_remaining_time() const {
   if (options_.timeout == kNoTimeout) return kNoTimeout;
@@ -261,8 +266,8 @@ Task<Status> Transaction::commit() {
     attempt->interrupt(status.get_error());
     co_return status;
   }
-  attempt->get_writes().get_request().transaction_id = id_;
-  attempt->get_writes().get_request().conflict_count = conflict_count_;
+  attempt->get_writes().get_request().transaction_id = identity_.transaction_id;
+  attempt->get_writes().get_request().conflict_count = identity_.conflict_count;
   const Status status = co_await attempt->run_interruptibly(
       attempt->commit(options_.size_limit_bytes), get_remaining_time());
   co_return attempt->is_committed() ? Status() : status;
@@ -310,7 +315,7 @@ Task<Status> Transaction::on_error(Error error) {
   cancel();
   if (!is_retried) co_return error;
   ++retry_count_;
-  if (error.code == ErrorCode::not_committed) ++conflict_count_;
+  if (error.code == ErrorCode::not_committed) ++identity_.conflict_count;
   attempt_ = std::make_shared<Attempt>(context_, tenant_.entry_);
   co_return Status();
 }
@@ -322,8 +327,8 @@ Duration Transaction::draw_retry_delay(ErrorCode code) {
     // advisory: a resolver records the writes of a transaction that another resolver rejects, so
     // without a backoff a set of transactions could abort each other forever.
     constexpr uint32_t kImmediateRetryCount = 8;
-    if (conflict_count_ < kImmediateRetryCount) return Duration::zero();
-    return draw_backoff(random, conflict_count_ - kImmediateRetryCount,
+    if (identity_.conflict_count < kImmediateRetryCount) return Duration::zero();
+    return draw_backoff(random, identity_.conflict_count - kImmediateRetryCount,
                         context_.options.min_backoff, options_.max_retry_delay);
   }
   constexpr Duration kMaxVersionErrorDelay = 10ms;
@@ -337,12 +342,11 @@ Duration Transaction::draw_retry_delay(ErrorCode code) {
 void Transaction::cancel() { attempt_->interrupt({ErrorCode::transaction_cancelled, {}}); }
 
 void Transaction::reset() {
-  cancel();
+  discard_attempt();
   options_ = context_.options.transaction;
   start_time_ = context_.runtime.get_time();
-  id_ = ++context_.last_transaction_id;
+  identity_ = context_.retry_identities.take_identity();
   retry_count_ = 0;
-  conflict_count_ = 0;
   attempt_ = std::make_shared<Attempt>(context_, tenant_.entry_);
 }
 

@@ -8,6 +8,7 @@
 #include "client/database.h"
 #include "client/key_selector.h"
 #include "client/read_options.h"
+#include "client/retry_identity.h"
 #include "client/watch.h"
 #include "protocol/mutation.h"
 
@@ -133,6 +134,7 @@ class Transaction {
   void reset();
 
  private:
+  void discard_attempt();
   Duration get_remaining_time() const;
   Duration draw_retry_delay(ErrorCode code);
   std::shared_ptr<const client::WriteIndex> get_visible_writes(Isolation isolation);
@@ -148,9 +150,8 @@ class Transaction {
   Tenant tenant_;
   TransactionOptions options_;
   Instant start_time_;
-  uint64_t id_;
+  client::RetryIdentity identity_;
   uint32_t retry_count_ = 0;
-  uint32_t conflict_count_ = 0;
   std::shared_ptr<client::Attempt> attempt_;
 };
 
