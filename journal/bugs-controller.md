@@ -14,3 +14,16 @@ The regression tests are in `test_controller`.
 | A storage node cut off from the logs would hold the trim version for ever (found by reading the code). | It sent heartbeats, so it counted as healthy. | No progress for 10 s of commits makes it suspect. | `GrayFailure.StorageNodeThatOnlyTheControllerCanReach` |
 | A random seed lost the register's majority for good, with two failed machines. | Just before, the controller had shrunk five coordinators to four, for a disk whose hang had already ended. | Without a replacement, a member is removed only if it still fails after 30 s. | `CoordinatorPlanTest.WithoutAReplacementRemovesOnlyAMemberThatStillFails` |
 | **Seed 4195914 at bf5d94e lost acknowledged commits.** | Two logs of a group returned with old disks while the third was partitioned, and the recovery took the two as a majority. Its safety check compared only the durable versions of storage nodes, which trail by many seconds. | Storage nodes report the version that they know to be committed, and a recovery never goes below it (4bebc6d). The fault is still not covered if no reachable storage node knows those commits. | `RecoveryScenario.TwoOldLogsDoNotOutvoteWhatStorageKnowsToBeCommitted` |
+
+## Status counted a member that could not catch up
+
+The independent audit found that `fully_replicated` stayed true for a live storage node that had been cut off from the logs for
+130 s. The logs had been trimmed past it, so the team had two usable copies, while the docs told operators that two zones could
+now be lost. A member now counts only within 4 s of the committed version, below the shortest trim hold of 5 s, and only in a
+zone of its own. Test: `Operations.MemberThatCannotFollowTheLogsIsNoReplica`.
+
+## A tenant with a metadata version could not be deleted
+
+Also from the audit. The emptiness check covered the reserved keys, and clients cannot clear `\xff/metadataVersion`. The check now
+covers user keys only, and the proxy that writes the removal clears the rest, as an ordinary mutation so that moves replay it.
+Test: `Operations.MetadataVersionIsRemovedWithItsTenant`.

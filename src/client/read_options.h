@@ -3,11 +3,9 @@
 #include <cstdint>
 
 #include "base/packed_list.h"
+#include "protocol/key_space.h"
 
 namespace cirrus {
-
-// Applications use the keys below this one.
-inline constexpr BytesView kUserKeyEnd = "\xff";
 
 // The one reserved key that applications may read, and change with a versionstamped value.
 inline constexpr BytesView kMetadataVersionKey = "\xff/metadataVersion";

@@ -6,8 +6,9 @@
 namespace cirrus {
 namespace {
 
-// A ready member that trails the committed version by more than this is reported.
-constexpr Version kReportedLag = 30 * kVersionsPerSecond;
+// A member that trails the committed version by more than this does not count as a replica. The
+// logs may stop retaining its stream, and it could then never catch up without a teammate.
+constexpr Version kMaxReplicaLag = 4 * kVersionsPerSecond;
 
 void append_address(std::string& list, const NodeInfo& node, std::string_view state) {
   list += fmt::format("{}{} {}", list.empty() ? "" : ", ", node.address.to_string(), state);
@@ -67,6 +68,12 @@ class HealthAssessment {
     add_problem("Of {} coordinators, {}", status_.view->state.coordinators.size(), missing);
   }
 
+  // Adds the current zone of the live `node` to `zones`, and describes the defect if it is taken.
+  std::string claim_zone(NodeId node, std::set<std::string>& zones) const {
+    const std::string& zone = find_live_report(node)->node.zone;
+    return zones.insert(zone).second ? "" : fmt::format("shares zone {}", escape_bytes(zone));
+  }
+
   std::string_view find_log_defect(const RoleInstance& log) const {
     const NodeReport* report = find_live_report(log.node.id);
     if (report == nullptr) return "is down";
@@ -78,8 +85,10 @@ class HealthAssessment {
   void check_logs(const Generation& generation) {
     std::string missing;
     for (const LogGroup& group : generation.log_groups) {
+      std::set<std::string> zones;
       for (const RoleInstance& log : group.replicas) {
-        const std::string_view defect = find_log_defect(log);
+        std::string defect(find_log_defect(log));
+        if (defect.empty()) defect = claim_zone(log.node.id, zones);
         if (!defect.empty()) append_address(missing, log.node, defect);
       }
     }
@@ -103,37 +112,38 @@ class HealthAssessment {
     }
   }
 
+  // Returns an empty string for a member with a current copy.
+  std::string find_member_defect(TeamId team, const TeamMember& member) const {
+    const NodeReport* report = find_live_report(member.node.id);
+    if (report == nullptr) return "is down";
+    if (!member.is_ready || !report->storage || report->storage->team != team ||
+        !report->storage->has_complete_copy) {
+      return "is copying";
+    }
+    const Version committed_version = status_.controller->committed_version;
+    const Version applied_version = report->storage->applied_version;
+    if (applied_version <
+        status_.view->state.subtract_service_versions(committed_version, kMaxReplicaLag)) {
+      return fmt::format("is {} versions behind", committed_version - applied_version);
+    }
+    return {};
+  }
+
   void check_team(const TeamStatus& team) {
-    uint32_t copy_count = 0;
+    std::set<std::string> zones;
     std::string missing;
     for (const TeamMember& member : team.team.members) {
-      const NodeReport* report = find_live_report(member.node.id);
-      if (report == nullptr) {
-        append_address(missing, member.node, "is down");
-      } else if (!member.is_ready || !report->storage || report->storage->team != team.team.id ||
-                 !report->storage->has_complete_copy) {
-        append_address(missing, member.node, "is copying");
-      } else {
-        ++copy_count;
-        check_lag(member.node, *report->storage);
-      }
+      std::string defect = find_member_defect(team.team.id, member);
+      if (defect.empty()) defect = claim_zone(member.node.id, zones);
+      if (!defect.empty()) append_address(missing, member.node, defect);
     }
+    const size_t copy_count = zones.size();
     const uint32_t replica_count = status_.view->state.configuration.replica_count;
     if (copy_count >= replica_count) return;
     status_.is_fully_replicated = false;
     status_.is_available &= copy_count > 0;
     add_problem("Team {} ({} shards) has {} of {} replicas: {}", team.team.id, team.shard_count,
                 copy_count, replica_count, missing);
-  }
-
-  void check_lag(const NodeInfo& node, const StorageProgress& progress) {
-    const Version committed_version = status_.controller->committed_version;
-    if (progress.applied_version >=
-        status_.view->state.subtract_service_versions(committed_version, kReportedLag)) {
-      return;
-    }
-    add_problem("Storage node {} is {} versions behind", node.address.to_string(),
-                committed_version - progress.applied_version);
   }
 
   void check_disks() {

@@ -18,7 +18,10 @@ inline constexpr size_t kMaxTransactionBytes = 10'000'000;
 inline constexpr size_t kMaxTenantNameBytes = 1'000;
 inline constexpr size_t kTenantPrefixBytes = sizeof(TenantId);
 
-// Servers accept relative keys below this one. Clients reserve the keys from "\xff" upwards.
+// Applications use the relative keys below this one. The client library reserves the others.
+inline constexpr BytesView kUserKeyEnd = "\xff";
+
+// Servers accept relative keys below this one.
 inline constexpr BytesView kRelativeKeyEnd = "\xff\xff";
 
 // Every absolute key is below this one.

@@ -14,6 +14,9 @@ namespace cirrus::commit_proxy {
 // the shard map of that version, and those of rejected transactions are removed afterwards.
 class RecordBuilder {
  public:
+  // The transaction index of what is never removed.
+  static constexpr uint32_t kNoTransaction = UINT32_MAX;
+
   // Appends bytes that belong to no transaction.
   void add_payload(StreamId stream, BytesView payload);
 
@@ -30,8 +33,6 @@ class RecordBuilder {
   std::vector<std::vector<StreamPayload>> take_payloads(const Generation& generation);
 
  private:
-  static constexpr uint32_t kNoTransaction = UINT32_MAX;
-
   // The bytes from `offset` to the next segment's offset.
   struct Segment {
     uint32_t transaction_index = 0;

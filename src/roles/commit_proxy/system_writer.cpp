@@ -13,6 +13,15 @@ void apply_and_write_delta(const BoundDelta& delta, Metadata& metadata, RecordBu
   for (const auto& [team, control] : controls) {
     record.add_mutation({.owner = team}, {MutationType::control, {}, serialize(control)});
   }
+  // An empty tenant may still have reserved keys, such as its metadata version.
+  MutationList clear;
+  clear.push_back({MutationType::clear_range, kUserKeyEnd, kRelativeKeyEnd});
+  for (const MetadataChange& change : delta.delta.changes) {
+    if (const auto* removal = std::get_if<RemoveTenant>(&change)) {
+      record.add_transaction(metadata.get_shards(), RecordBuilder::kNoTransaction, removal->tenant,
+                             clear);
+    }
+  }
 }
 
 void Maintenance::write(const Metadata& metadata, const ClusterState& state, Version version,

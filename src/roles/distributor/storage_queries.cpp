@@ -45,7 +45,7 @@ void add_replica_load(ShardLoad& total, const ShardLoad& replica) {
 
 Task<Result<bool>> check_tenant_is_empty(RoleContext context, TenantId tenant, Version version) {
   const std::vector<KeyRange> ranges =
-      split_by_shard(context.metadata.get_metadata(), get_tenant_range(tenant));
+      split_by_shard(context.metadata.get_metadata(), make_absolute_range(tenant, {}, kUserKeyEnd));
   for (const KeyRange& range : ranges) {
     const Result<bool> is_empty = co_await check_range_is_empty(context, range, version);
     if (!is_empty.is_ok() || !*is_empty) co_return is_empty;

@@ -183,6 +183,35 @@ TEST_F(Operations, EveryMachineCanBeDrainedAndWiped) {
 }
 
 // Two runs of one seed have equal identities and versions, so a disk of one fits into the other.
+TEST_F(Operations, MemberThatCannotFollowTheLogsIsNoReplica) {
+  start_cluster(
+      {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+       .coordinator_count = 3});
+  get_network().partition({&cluster->find_role(RoleKind::storage)},
+                          cluster->find_roles(RoleKind::log));
+  run_transactions(5s);
+  EXPECT_FALSE(fetch_status().is_fully_replicated);
+  EXPECT_TRUE(has_problem("versions behind"));
+
+  get_network().heal();
+  run_transactions(5s);
+  EXPECT_TRUE(fetch_status().is_fully_replicated);
+}
+
+TEST_F(Operations, MetadataVersionIsRemovedWithItsTenant) {
+  start_cluster();
+  Database& database = cluster->get_database();
+  ASSERT_TRUE(cluster->run(database.create_tenant("shop")).is_ok());
+  Transaction transaction(database, database.open_tenant("shop"));
+  transaction.apply_atomic(MutationType::set_versionstamped_value, kMetadataVersionKey,
+                           Bytes(14, '\0'));
+  ASSERT_TRUE(cluster->run(transaction.commit()).is_ok());
+  const uint64_t row_count = verify_cluster().row_count;
+
+  ASSERT_TRUE(cluster->run(database.delete_tenant("shop")).is_ok());
+  EXPECT_EQ(verify_cluster().row_count, row_count - 1);
+}
+
 TEST_F(Operations, VerifyFindsAReplicaWithAnotherValue) {
   const auto store_value = [&](Bytes value) {
     start_cluster(
