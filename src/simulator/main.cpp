@@ -1,3 +1,4 @@
+#include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -181,6 +182,14 @@ void operator delete(void* pointer) noexcept { allocator.deallocate(pointer); }
 void operator delete[](void* pointer) noexcept { allocator.deallocate(pointer); }
 void operator delete(void* pointer, size_t /*size*/) noexcept { allocator.deallocate(pointer); }
 void operator delete[](void* pointer, size_t /*size*/) noexcept { allocator.deallocate(pointer); }
+
+// RocksDB asks for the size of blocks from operator new.
+extern "C" [[gnu::visibility("default")]] size_t malloc_usable_size(void* pointer) noexcept {
+  static const auto get_malloc_size =
+      reinterpret_cast<size_t (*)(void*)>(dlsym(RTLD_NEXT, "malloc_usable_size"));
+  return allocator.owns_block(pointer) ? allocator.get_block_size(pointer)
+                                       : get_malloc_size(pointer);
+}
 #endif
 
 int main(int argument_count, char** argument_values) {

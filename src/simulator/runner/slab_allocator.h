@@ -27,12 +27,19 @@ class SlabAllocator {
 
   // Leaks a slab's block on another thread. The only such thread is RocksDB's idle timer.
   void deallocate(void* pointer) {
-    const uintptr_t offset =
-        reinterpret_cast<uintptr_t>(pointer) - reinterpret_cast<uintptr_t>(region_);
-    if (region_ == nullptr || offset >= kRegionBytes) return std::free(pointer);
+    if (!owns_block(pointer)) return std::free(pointer);
     if (!is_enabled_) return;
-    FreeBlock*& head = free_lists_[size_classes_[offset / kSlabBytes]];
+    FreeBlock*& head = free_lists_[get_size_class(pointer)];
     head = new (pointer) FreeBlock{head};
+  }
+
+  bool owns_block(const void* pointer) const {
+    return region_ != nullptr && get_offset(pointer) < kRegionBytes;
+  }
+
+  // Requires: owns_block(pointer).
+  size_t get_block_size(const void* pointer) const {
+    return (get_size_class(pointer) + 1) * kAlignment;
   }
 
  private:
@@ -53,6 +60,13 @@ class SlabAllocator {
   static constexpr size_t kRegionBytes = size_t{1} << 36;
 
   void* allocate_from_slab(size_t size_class);
+
+  size_t get_offset(const void* pointer) const {
+    return reinterpret_cast<uintptr_t>(pointer) - reinterpret_cast<uintptr_t>(region_);
+  }
+  size_t get_size_class(const void* pointer) const {
+    return size_classes_[get_offset(pointer) / kSlabBytes];
+  }
 
   static inline thread_local bool is_enabled_ = false;
   char* region_ = nullptr;
