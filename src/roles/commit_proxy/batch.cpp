@@ -29,25 +29,23 @@ void Batch::add_refusal(TransactionPointer transaction, Error error) {
 
 std::vector<Conflict> Batch::apply_verdicts(size_t resolver_index, const ResolveReply& reply) {
   const std::vector<uint32_t>& indexes = resolve_requests_.get_transaction_indexes(resolver_index);
-  auto ranges = resolve_requests_.get_request(resolver_index).transactions.begin();
-  uint32_t ranges_index = 0;
   std::vector<Conflict> conflicts;
   for (const Rejection& rejection : reply.rejections) {
     CIRRUS_ASSERT(rejection.transaction_index < indexes.size());
-    for (; ranges_index < rejection.transaction_index; ++ranges_index) ++ranges;
-    const TransactionPointer transaction = std::move(transactions_[indexes[ranges_index]]);
+    const TransactionPointer transaction =
+        std::move(transactions_[indexes[rejection.transaction_index]]);
     if (transaction == nullptr) continue;
     ++rejected_count_;
     if (rejection.verdict == Verdict::conflict) {
-      conflicts.push_back({std::move(transaction->responder), {}});
-      Writer writer(conflicts.back().request.transaction);
-      ranges->encode(writer);
+      conflicts.push_back(
+          {std::move(transaction->responder),
+           resolve_requests_.make_retry_waits(transaction->request, resolver_index)});
     } else {
       transaction->responder.fail(make_error(
           ErrorCode::transaction_too_old,
           "read_version {} is outside the read window or precedes a recovery; retry with a new "
           "read version",
-          ranges->read_version));
+          transaction->request.read_version));
     }
   }
   return conflicts;

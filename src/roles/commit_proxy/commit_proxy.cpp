@@ -60,7 +60,8 @@ class CommitProxy final : public Role {
   }
 
   void handle_commit(CommitRequest request, rpc::Responder<CommitReply> responder) {
-    pacer_.count_transactions(1);
+    // Pacing delays every tenant, so one tenant must not be able to raise it for the others.
+    if (!queue_.is_dominant(request.tenant)) pacer_.count_transactions(1);
     queue_.add_request(std::move(request), std::move(responder));
   }
 
@@ -224,7 +225,7 @@ class CommitProxy final : public Role {
         co_return false;
       }
       for (Conflict& conflict : batch.apply_verdicts(index, *reply)) {
-        holder_.hold_reply(index, std::move(conflict));
+        holder_.hold_reply(std::move(conflict));
       }
     }
     co_return true;

@@ -24,10 +24,11 @@ struct CommitProxyOptions {
   // because waiting lengthens the conflict window. Commits without reads get three times as long.
   Duration max_queue_delay = 150ms;
 
-  // A transaction of this size is bulk. It waits while its tenant has a window of bulk bytes that
-  // storage has not applied. The window is largest for a sole tenant, or at a high latency.
+  // A transaction of this size is bulk, as is any of a tenant that commits more than all others
+  // together. It waits while its tenant has a window of bulk bytes that storage has not applied.
+  // The window is largest for a sole tenant, or at a high latency.
   size_t min_bulk_bytes = 16 * kKibibyte;
-  size_t min_bulk_window_bytes = 256 * kKibibyte;
+  size_t min_bulk_window_bytes = 128 * kKibibyte;
   size_t max_bulk_window_bytes = 16 * kMebibyte;
   // A commit that backpressure would delay for longer fails with tenant_throttled.
   Duration max_pacing_delay = 500ms;

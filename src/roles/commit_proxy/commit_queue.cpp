@@ -26,7 +26,7 @@ CommitQueue::CommitQueue(RoleContext context, const CommitProxyOptions& options,
       options_(options),
       is_filled_(is_filled),
       meter_(context, OperationKind::commit),
-      queue_(options.max_queued_bytes, options.min_bulk_bytes, options.min_bulk_window_bytes),
+      queue_(options.max_queued_bytes, options.min_bulk_window_bytes),
       window_(options),
       tasks_(context.runtime.get_scheduler()) {}
 
@@ -75,11 +75,28 @@ void CommitQueue::push_transaction(TransactionPointer transaction) {
   const TenantId tenant = transaction->request.tenant;
   const size_t byte_count = transaction->summary.byte_count;
   if (!queue_.can_pop()) is_filled_.notify_all();
-  window_.record_arrival(tenant, transaction->queue_time);
-  if (queue_.is_bulk(byte_count)) {
-    queue_.set_window_bytes(window_.get_byte_size(transaction->queue_time));
+  record_arrival(*transaction);
+  const bool is_bulk = byte_count >= options_.min_bulk_bytes || is_dominant(tenant);
+  transaction->is_bulk = is_bulk;
+  if (is_bulk) {
+    queue_.set_window_bytes(
+        window_.get_byte_size(is_shared(), dominant_.get_other_bytes_per_second()));
   }
-  queue_.push(tenant, byte_count, std::move(transaction));
+  queue_.push(tenant, byte_count, std::move(transaction), is_bulk);
+}
+
+void CommitQueue::record_arrival(const Transaction& transaction) {
+  const Instant now = transaction.queue_time;
+  if (dominant_.is_period_over(now)) {
+    const std::optional<TenantId> tenant = dominant_.get_tenant();
+    dominant_.end_period(now, tenant.has_value() && queue_.has_backlog(*tenant));
+  }
+  dominant_.record_arrival(transaction.request.tenant, transaction.summary.byte_count);
+  sharing_.record_request(transaction.request.tenant, now);
+}
+
+bool CommitQueue::is_dominant(TenantId tenant) const {
+  return dominant_.get_tenant() == tenant && is_shared();
 }
 
 Status CommitQueue::check_capacity(const Transaction& transaction) const {
@@ -93,7 +110,7 @@ Status CommitQueue::check_capacity(const Transaction& transaction) const {
   const TransactionPointer* oldest = queue_.find_oldest(request.tenant);
   // Refusing a blind bulk commit saves no conflict, and wastes its transfer.
   const bool is_blind_bulk =
-      request.read_ranges.empty() && queue_.is_bulk(transaction.summary.byte_count);
+      request.read_ranges.empty() && transaction.summary.byte_count >= options_.min_bulk_bytes;
   if (oldest == nullptr || is_blind_bulk) return {};
   const Duration delay = transaction.queue_time - (*oldest)->queue_time;
   return delay <= get_max_delay(request) ? Status() : make_delay_error(delay);
@@ -105,7 +122,7 @@ Duration CommitQueue::get_max_delay(const CommitRequest& request) const {
 
 void CommitQueue::shed_transaction(Transaction& transaction, Duration delay) {
   const size_t byte_count = transaction.summary.byte_count;
-  if (queue_.is_bulk(byte_count)) queue_.release(transaction.request.tenant, byte_count);
+  if (transaction.is_bulk) queue_.release(transaction.request.tenant, byte_count);
   refuse_transaction(transaction, make_delay_error(delay));
 }
 
@@ -128,7 +145,7 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
     }
     batch.push_back(std::move(transaction));
     const size_t byte_count = batch.back()->summary.byte_count;
-    if (queue_.is_bulk(byte_count)) charges.charges.push_back(make_charge(*batch.back()));
+    if (batch.back()->is_bulk) charges.charges.push_back(make_charge(*batch.back()));
     charges.byte_count += byte_count;
   }
   if (options_.do_retries_go_first) {
@@ -143,6 +160,7 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
 WindowCharge CommitQueue::make_charge(const Transaction& transaction) const {
   const CommitRequest& request = transaction.request;
   WindowCharge charge{request.tenant, transaction.summary.byte_count};
+  if (request.mutations.empty()) return charge;
   const Bytes key = make_absolute_key(request.tenant, request.mutations.begin()->key);
   if (key < kAbsoluteKeyEnd) {
     charge.team = context_.metadata.get_metadata().get_shards().find(key).value.owner;
@@ -165,7 +183,7 @@ void CommitQueue::release_batch(const BatchCharges& charges, Version version) {
 Task<> CommitQueue::release_when_applied(BatchCharges charges, Version version) {
   co_await wait_until_applied(context_, charges.charges.front().team, version);
   const Instant now = context_.runtime.get_time();
-  if (window_.is_shared(now)) co_await sleep_for(std::min(now - charges.start_time, kMaxBulkPause));
+  if (is_shared()) co_await sleep_for(std::min(now - charges.start_time, kMaxBulkPause));
   release_charges(charges.charges);
 }
 

@@ -2,9 +2,11 @@
 
 #include <optional>
 
+#include "cluster/sharing_detector.h"
 #include "cluster/tenant_meter.h"
 #include "roles/commit_proxy/bulk_window.h"
 #include "roles/commit_proxy/commit_proxy.h"
+#include "roles/commit_proxy/dominant_tenant.h"
 #include "roles/commit_proxy/fair_queue.h"
 #include "roles/commit_proxy/transaction.h"
 #include "roles/commit_proxy/write_pacer.h"
@@ -42,6 +44,9 @@ class CommitQueue {
   // Answers all queued and all later requests with `error`.
   void close(const Error& error);
 
+  // Whether the tenant commits more than all the other active tenants together.
+  bool is_dominant(TenantId tenant) const;
+
   bool has_ready_transactions() const { return queue_.can_pop(); }
   size_t get_queued_bytes() const { return queue_.get_queued_bytes() + delayed_bytes_; }
 
@@ -49,6 +54,8 @@ class CommitQueue {
   void pace_transaction(TransactionPointer transaction);
   Task<> push_after_delay(TransactionPointer transaction, Duration delay);
   void push_transaction(TransactionPointer transaction);
+  bool is_shared() const { return sharing_.is_shared(context_.runtime.get_time()); }
+  void record_arrival(const Transaction& transaction);
   Status check_capacity(const Transaction& transaction) const;
   Duration get_max_delay(const CommitRequest& request) const;
   void shed_transaction(Transaction& transaction, Duration delay);
@@ -63,7 +70,9 @@ class CommitQueue {
   TenantMeter meter_;
   WritePacer pacer_;
   FairQueue<TransactionPointer> queue_;
+  SharingDetector sharing_;
   BulkWindow window_;
+  DominantTenant dominant_;
   size_t delayed_bytes_ = 0;
   std::optional<Error> close_error_;
   TaskGroup tasks_;

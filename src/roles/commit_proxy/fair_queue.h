@@ -16,8 +16,8 @@ namespace cirrus::commit_proxy {
 template <typename Item>
 class FairQueue {
  public:
-  FairQueue(size_t max_bytes, size_t min_bulk_bytes, size_t window_bytes)
-      : max_bytes_(max_bytes), min_bulk_bytes_(min_bulk_bytes), window_bytes_(window_bytes) {}
+  FairQueue(size_t max_bytes, size_t window_bytes)
+      : max_bytes_(max_bytes), window_bytes_(window_bytes) {}
 
   // Past `max_bytes`, only a tenant within an equal share may add, up to twice that size.
   bool has_capacity(TenantId tenant, size_t byte_count) const {
@@ -27,9 +27,9 @@ class FairQueue {
     return queued_bytes_ < 2 * max_bytes_ && tenant_bytes < max_bytes_ / (flows_.size() + 1);
   }
 
-  void push(TenantId tenant, size_t byte_count, Item item) {
+  void push(TenantId tenant, size_t byte_count, Item item, bool is_bulk = false) {
     Flow& flow = flows_[tenant];
-    flow.entries.push_back({byte_count, std::move(item)});
+    flow.entries.push_back({byte_count, is_bulk, std::move(item)});
     flow.queued_bytes += byte_count;
     queued_bytes_ += byte_count;
     schedule_flow(tenant, flow);
@@ -48,7 +48,7 @@ class FairQueue {
     flow.entries.pop_front();
     queued_bytes_ -= entry.byte_count;
     flow.queued_bytes -= entry.byte_count;
-    if (is_bulk(entry.byte_count)) flow.in_flight_bytes += entry.byte_count;
+    if (entry.is_bulk) flow.in_flight_bytes += entry.byte_count;
     flow.is_scheduled = false;
     update_flow(position);
     return std::move(entry.item);
@@ -72,12 +72,19 @@ class FairQueue {
     return &flow->second.entries.front().item;
   }
 
-  bool is_bulk(size_t byte_count) const { return byte_count >= min_bulk_bytes_; }
+  // Whether the tenant's queued and in-flight bytes exceed its window.
+  bool has_backlog(TenantId tenant) const {
+    const auto flow = flows_.find(tenant);
+    return flow != flows_.end() &&
+           flow->second.queued_bytes + flow->second.in_flight_bytes > window_bytes_;
+  }
+
   size_t get_queued_bytes() const { return queued_bytes_; }
 
  private:
   struct Entry {
     size_t byte_count = 0;
+    bool is_bulk = false;
     Item item;
   };
 
@@ -93,7 +100,7 @@ class FairQueue {
   // Self-clocked fair queueing: a turn comes after the other tenants have sent as many bytes.
   void schedule_flow(TenantId tenant, Flow& flow) {
     if (flow.is_scheduled || flow.entries.empty()) return;
-    if (flow.in_flight_bytes >= window_bytes_ && is_bulk(flow.entries.front().byte_count)) return;
+    if (flow.in_flight_bytes >= window_bytes_ && flow.entries.front().is_bulk) return;
     flow.is_scheduled = true;
     schedule_.emplace(current_tag_ + flow.entries.front().byte_count, tenant);
   }
@@ -105,7 +112,6 @@ class FairQueue {
   }
 
   size_t max_bytes_;
-  size_t min_bulk_bytes_;
   size_t window_bytes_;
   size_t queued_bytes_ = 0;
   uint64_t current_tag_ = 0;

@@ -15,25 +15,30 @@ ReplyHolder::ReplyHolder(rpc::Transport& transport, const TransactionRoles& role
       max_held_count_(max_held_count),
       tasks_(transport.get_runtime().get_scheduler()) {}
 
-void ReplyHolder::hold_reply(size_t resolver_index, Conflict conflict) {
+void ReplyHolder::hold_reply(Conflict conflict) {
   HeldReply reply(std::move(conflict.responder));
   if (tasks_.size() >= max_held_count_) {
     CIRRUS_PROBE("too many replies are held");
     return;
   }
-  const rpc::Endpoint resolver = roles_.resolvers[resolver_index].get_endpoint();
-  tasks_.spawn(reply_on_release(std::move(reply), transport_.call(resolver, conflict.request)));
+  tasks_.spawn(reply_on_release(std::move(reply), std::move(conflict.waits)));
 }
 
-Task<> ReplyHolder::reply_on_release(HeldReply /*reply*/, rpc::Call<AwaitRetryReply> call) {
-  const Result<AwaitRetryReply> release = co_await call;
-  if (!release.is_ok()) co_return;
-  if (release->version > std::max(watched_version_, committed_version_.get())) {
-    watched_version_ = release->version;
+// All transactions pass the resolvers in the same order, so they cannot wait for each other.
+Task<> ReplyHolder::reply_on_release(HeldReply /*reply*/, std::vector<RetryWait> waits) {
+  Version version = 0;
+  for (const RetryWait& wait : waits) {
+    const Result<AwaitRetryReply> release = co_await transport_.call(
+        roles_.resolvers[wait.resolver_index].get_endpoint(), wait.request);
+    if (!release.is_ok()) co_return;
+    version = std::max(version, release->version);
+  }
+  if (version > std::max(watched_version_, committed_version_.get())) {
+    watched_version_ = version;
     transport_.send(roles_.sequencer.get_endpoint(),
                     WatchCommitMessage{proxy_index_, watched_version_});
   }
-  co_await committed_version_.wait_until_at_least(release->version);
+  co_await committed_version_.wait_until_at_least(version);
 }
 
 }  // namespace cirrus::commit_proxy

@@ -2,7 +2,7 @@
 
 #include "protocol/node_messages.h"
 #include "protocol/proxy_messages.h"
-#include "protocol/resolver_messages.h"
+#include "roles/commit_proxy/resolve_request_builder.h"
 #include "rpc/responder.h"
 #include "rpc/transport.h"
 #include "runtime/monotonic_value.h"
@@ -12,7 +12,7 @@ namespace cirrus::commit_proxy {
 // A transaction that a resolver has rejected for a conflict.
 struct Conflict {
   rpc::Responder<CommitReply> responder;
-  AwaitRetryRequest request;
+  std::vector<RetryWait> waits;
 };
 
 // Holds the not_committed replies until a retry can succeed: the resolver has found the keys free,
@@ -22,7 +22,7 @@ class ReplyHolder {
   ReplyHolder(rpc::Transport& transport, const TransactionRoles& roles, uint32_t proxy_index,
               MonotonicValue& committed_version, size_t max_held_count);
 
-  void hold_reply(size_t resolver_index, Conflict conflict);
+  void hold_reply(Conflict conflict);
 
   // Sends all held replies now.
   void release_all() { tasks_.cancel_all(); }
@@ -47,7 +47,7 @@ class ReplyHolder {
     ~HeldReply() { fail({ErrorCode::not_committed, {}}); }
   };
 
-  Task<> reply_on_release(HeldReply reply, rpc::Call<AwaitRetryReply> call);
+  Task<> reply_on_release(HeldReply reply, std::vector<RetryWait> waits);
 
   rpc::Transport& transport_;
   const TransactionRoles& roles_;

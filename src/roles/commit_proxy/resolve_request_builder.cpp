@@ -32,32 +32,62 @@ ResolveRequestBuilder::ResolveRequestBuilder(const VersionGrant& grant,
   }
 }
 
-void ResolveRequestBuilder::add_transaction(uint32_t transaction_index,
-                                            const CommitRequest& request) {
+template <typename Visitor>
+void ResolveRequestBuilder::split_transaction(const CommitRequest& request, Visitor visit) {
   collect_writes(request);
   const TenantId tenant = request.tenant;
   const uint64_t retry_id = Random(request.id.client).draw_bits() + request.transaction_id;
-  for (ResolverBatch& resolver : resolvers_) {
+  for (size_t index = 0; index < resolvers_.size(); ++index) {
+    const ResolverBatch& resolver = resolvers_[index];
     if (tenant < resolver.first_tenant || tenant > resolver.last_tenant) continue;
-    const auto add_ranges = [&](const KeyRangeList& reads, const KeyRangeList& writes) {
+    const auto visit_ranges = [&](const KeyRangeList& reads, const KeyRangeList& writes) {
       if (reads.empty() && writes.empty()) return;
-      resolver.request.transactions.push_back({tenant,
-                                               request.read_version,
-                                               {reads.get_encoded()},
-                                               {writes.get_encoded()},
-                                               retry_id,
-                                               request.conflict_count});
-      resolver.transaction_indexes.push_back(transaction_index);
+      visit(index, ConflictRanges{tenant,
+                                  request.read_version,
+                                  {reads.get_encoded()},
+                                  {writes.get_encoded()},
+                                  retry_id,
+                                  request.conflict_count});
     };
     if (tenant > resolver.first_tenant && tenant < resolver.last_tenant) {
-      add_ranges(request.read_ranges, writes_);
+      visit_ranges(request.read_ranges, writes_);
     } else {
       CIRRUS_PROBE("a resolver boundary touches a tenant");
       const KeyRange& owned_range = resolver.request.owned_range;
-      add_ranges(select_ranges(request.read_ranges, tenant, owned_range),
-                 select_ranges(writes_, tenant, owned_range));
+      visit_ranges(select_ranges(request.read_ranges, tenant, owned_range),
+                   select_ranges(writes_, tenant, owned_range));
     }
   }
+}
+
+void ResolveRequestBuilder::add_transaction(uint32_t transaction_index,
+                                            const CommitRequest& request) {
+  split_transaction(request, [&](size_t resolver_index, const ConflictRanges& ranges) {
+    resolvers_[resolver_index].request.transactions.push_back(ranges);
+    resolvers_[resolver_index].transaction_indexes.push_back(transaction_index);
+  });
+}
+
+// A resolver records the writes of a transaction that only another resolver rejects, so those
+// writes abort other attempts too. A transaction that spans resolvers therefore locks all its
+// writes, and the reads that have conflicted.
+std::vector<RetryWait> ResolveRequestBuilder::make_retry_waits(const CommitRequest& request,
+                                                               size_t rejecting_index) {
+  size_t part_count = 0;
+  split_transaction(request, [&](size_t, const ConflictRanges&) { ++part_count; });
+  std::vector<RetryWait> waits;
+  split_transaction(request, [&](size_t resolver_index, ConflictRanges ranges) {
+    Bytes locked_ranges;
+    if (part_count > 1) {
+      CIRRUS_PROBE("a conflict waits at several resolvers");
+      if (resolver_index == rejecting_index) locked_ranges = ranges.reads.encoded;
+      locked_ranges += ranges.writes.encoded;
+      ranges.reads = ranges.writes = {locked_ranges};
+    }
+    Writer writer(waits.emplace_back(resolver_index).request.transaction);
+    ranges.encode(writer);
+  });
+  return waits;
 }
 
 void ResolveRequestBuilder::collect_writes(const CommitRequest& request) {

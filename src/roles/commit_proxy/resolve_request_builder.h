@@ -8,6 +8,12 @@
 
 namespace cirrus::commit_proxy {
 
+// What an aborted transaction waits for at one resolver.
+struct RetryWait {
+  size_t resolver_index = 0;
+  AwaitRetryRequest request;
+};
+
 // Splits the conflict ranges of one batch among the resolvers.
 class ResolveRequestBuilder {
  public:
@@ -15,6 +21,9 @@ class ResolveRequestBuilder {
 
   // Requires: the versionstamps are substituted.
   void add_transaction(uint32_t transaction_index, const CommitRequest& request);
+
+  // Returns one wait for each resolver of the transaction, in the order of the resolvers.
+  std::vector<RetryWait> make_retry_waits(const CommitRequest& request, size_t rejecting_index);
 
   const ResolveRequest& get_request(size_t resolver_index) const {
     return resolvers_[resolver_index].request;
@@ -34,6 +43,9 @@ class ResolveRequestBuilder {
     TenantId last_tenant = 0;
   };
 
+  // Calls `visit(resolver_index, ranges)` for each resolver that owns keys of the transaction.
+  template <typename Visitor>
+  void split_transaction(const CommitRequest& request, Visitor visit);
   void collect_writes(const CommitRequest& request);
 
   std::vector<ResolverBatch> resolvers_;

@@ -35,6 +35,7 @@ struct Transaction {
   RequestSummary summary;
   rpc::Responder<CommitReply> responder;
   Instant queue_time;
+  bool is_bulk = false;  // Whether it counts against its tenant's window.
 };
 
 using TransactionPointer = std::unique_ptr<Transaction>;

@@ -5,8 +5,8 @@ namespace {
 
 using Outcome = FindOutcomeReply::Outcome;
 
-// The search yields to the event loop after this many bytes of records.
-constexpr size_t kSliceBytes = 128 * kKibibyte;
+// The search checks its turn budget after this many bytes of records.
+constexpr size_t kSliceBytes = 32 * kKibibyte;
 
 std::optional<uint16_t> find_batch_index(BytesView record, CommitId id) {
   for (Reader reader(record); !reader.is_at_end();) {
@@ -18,7 +18,8 @@ std::optional<uint16_t> find_batch_index(BytesView record, CommitId id) {
 
 }  // namespace
 
-Task<Result<FindOutcomeReply>> find_outcome(RowReader& reader, FindOutcomeRequest request) {
+Task<Result<FindOutcomeReply>> find_outcome(RowReader& reader, TurnScheduler& turns,
+                                            TenantId tenant, FindOutcomeRequest request) {
   const TenantId bucket = request.context.tenant;
   if (!is_outcome_bucket(bucket)) {
     co_return make_error(ErrorCode::invalid_argument, "{:016x} is not an outcome bucket", bucket);
@@ -35,6 +36,7 @@ Task<Result<FindOutcomeReply>> find_outcome(RowReader& reader, FindOutcomeReques
   FindOutcomeReply reply;
   const auto search_record = [&](BytesView key, BytesView record) {
     last_key = key;
+    turns.charge_read(tenant, record.size());
     const std::optional<uint16_t> batch_index = find_batch_index(record, request.id);
     if (!batch_index.has_value()) return true;
     const uint64_t version = decode_big_endian(key.substr(key.size() - sizeof(Version)));
@@ -42,13 +44,14 @@ Task<Result<FindOutcomeReply>> find_outcome(RowReader& reader, FindOutcomeReques
     return false;
   };
   for (Bytes begin_key = make_outcome_key(bucket, first_version);;) {
+    if (!turns.can_run(tenant)) co_await turns.wait_for_turn(tenant);
+    turns.charge_read(tenant, 0);
     RangeScan scan{{begin_key, end_key}, point, {.byte_count = kSliceBytes}};
     const Status status = co_await reader.scan(scan, search_record);
     CIRRUS_CO_RETURN_IF_ERROR(status);
     if (reply.outcome == Outcome::committed) co_return reply;
     if (!scan.is_stopped) break;
     begin_key = get_key_after(last_key);
-    co_await wait_for_phase(TurnPhase::next_turn);
   }
   const auto horizon_version = static_cast<Version>(decode_big_endian(horizon->value_or(Bytes())));
   co_return FindOutcomeReply{first_version < horizon_version ? Outcome::forgotten

@@ -2,10 +2,12 @@
 
 #include "protocol/storage_messages.h"
 #include "roles/storage/row_reader.h"
+#include "roles/storage/turn_scheduler.h"
 
 namespace cirrus::storage {
 
-// Searches an outcome bucket for a commit id.
-Task<Result<FindOutcomeReply>> find_outcome(RowReader& reader, FindOutcomeRequest request);
+// Searches an outcome bucket for a commit id, within the turn budget of the requesting `tenant`.
+Task<Result<FindOutcomeReply>> find_outcome(RowReader& reader, TurnScheduler& turns,
+                                            TenantId tenant, FindOutcomeRequest request);
 
 }  // namespace cirrus::storage

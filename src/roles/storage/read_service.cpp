@@ -164,7 +164,7 @@ void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponde
   assign_absolute_key(scan_.range.begin, context.tenant, request.range.begin);
   assign_absolute_key(scan_.range.end, context.tenant, request.range.end);
   scan_.point = get_read_point(context);
-  scan_.limits = {.byte_count = state_.options.max_reply_bytes};
+  scan_.limits = {.byte_count = get_max_reply_bytes()};
   if (request.row_limit != 0) scan_.limits.row_count = request.row_limit;
   if (request.byte_limit != 0) {
     scan_.limits.byte_count = std::min<size_t>(scan_.limits.byte_count, request.byte_limit);
@@ -186,6 +186,12 @@ void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponde
     tasks_.spawn(
         finish_get_range(context, scan_, range_reply_, std::move(responder), *std::move(slot)));
   }
+}
+
+size_t ReadService::get_max_reply_bytes() const {
+  const StorageOptions& options = state_.options;
+  if (!sharing_.is_shared(state_.get_runtime().get_time())) return options.max_reply_bytes;
+  return std::min(options.max_reply_bytes, options.max_shared_reply_bytes);
 }
 
 Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
@@ -216,9 +222,14 @@ void ReadService::send_rows(const RangeScan& scan, GetRangeReply& reply,
 
 Task<> ReadService::handle_find_outcome(FindOutcomeRequest request,
                                         rpc::Responder<FindOutcomeReply> responder) {
-  const std::optional<Slot> slot = acquire_read_slot(responder.get_principal().tenant, responder);
+  const TenantId tenant = responder.get_principal().tenant;
+  const std::optional<Slot> slot = acquire_read_slot(tenant, responder);
   if (!slot.has_value()) co_return;
-  responder.send_result(co_await find_outcome(reader_, request));
+  // A proxy admits a commit at most this long before its expiry, which bounds the search.
+  const Version max_span = state_.context.views.get()->state.limits.max_commit_expiry;
+  request.after_version =
+      std::max(request.after_version, std::max<Version>(request.expiry_version, 0) - max_span - 1);
+  responder.send_result(co_await find_outcome(reader_, turns_, tenant, request));
 }
 
 Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,
@@ -263,8 +274,8 @@ Task<> ReadService::handle_watch(WatchRequest request, rpc::StreamWriter<WatchFi
 
 // Compares the value at the watch's version and at each later change, once that has committed.
 Task<> ReadService::run_watch(const WatchRequest& request, rpc::StreamWriter<WatchFired>& writer) {
-  const KeyRange range =
-      make_single_key_range(make_absolute_key(request.context.tenant, request.key));
+  const TenantId tenant = request.context.tenant;
+  const KeyRange range = make_single_key_range(make_absolute_key(tenant, request.key));
   const Status reached = co_await reader_.wait_for_version(get_read_point(request.context));
   if (!accept(reached, writer)) co_return;
   WatchIndex::Registration registration(state_.watches, range.begin);
@@ -275,9 +286,11 @@ Task<> ReadService::run_watch(const WatchRequest& request, rpc::StreamWriter<Wat
     while (!registration.has_version()) co_await registration.wait_for_version();
     Version version = registration.take_version();
     co_await state_.committed.wait_until_at_least(version);
+    if (!turns_.can_run(tenant)) co_await turns_.wait_for_turn(tenant);
+    turns_.charge_read(tenant, request.value.has_value() ? request.value->size() : 0);
     version = std::max(version, state_.get_oldest_readable_version());
 
-    Status status = check_tenant_range(request.context.tenant, range.begin, range.end, version);
+    Status status = check_tenant_range(tenant, range.begin, range.end, version);
     if (status.is_ok()) {
       const Result<std::optional<Bytes>> value = co_await reader_.get(range.begin, {version});
       status = value.to_status();
@@ -322,8 +335,11 @@ std::optional<ReadService::Slot> ReadService::acquire_read_slot(TenantId tenant,
 
 void ReadService::record_read(BytesView key, size_t byte_count) {
   ++state_.counters.read_count;
-  turns_.charge_read(get_tenant_of_key(key), byte_count);
-  state_.traffic.record(key, byte_count, false, state_.get_runtime().get_time());
+  const TenantId tenant = get_tenant_of_key(key);
+  const Instant now = state_.get_runtime().get_time();
+  turns_.charge_read(tenant, byte_count);
+  sharing_.record_request(tenant, now);
+  state_.traffic.record(key, byte_count, false, now);
 }
 
 }  // namespace cirrus::storage

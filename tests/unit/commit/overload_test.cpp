@@ -3,6 +3,7 @@
 #include "protocol/backpressure_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/rate_limiter_messages.h"
+#include "roles/commit_proxy/dominant_tenant.h"
 #include "roles/commit_proxy/fair_queue.h"
 #include "rpc/service.h"
 #include "unit/commit/pipeline.h"
@@ -11,7 +12,7 @@ namespace cirrus {
 namespace {
 
 TEST(FairQueue, ServesALightTenantBeforeTheBacklogOfAHeavyOne) {
-  commit_proxy::FairQueue<int> queue(10'000, 1000, 1000);
+  commit_proxy::FairQueue<int> queue(10'000, 1000);
   for (int item = 0; item < 50; ++item) queue.push(1, 100, item);
   EXPECT_EQ(queue.pop(), 0);
   queue.push(2, 50, -1);
@@ -21,7 +22,7 @@ TEST(FairQueue, ServesALightTenantBeforeTheBacklogOfAHeavyOne) {
 }
 
 TEST(FairQueue, FullQueueRefusesOnlyTenantsAboveTheirShare) {
-  commit_proxy::FairQueue<int> queue(1000, 1000, 1000);
+  commit_proxy::FairQueue<int> queue(1000, 1000);
   while (queue.has_capacity(1, 100)) queue.push(1, 100, 0);
   EXPECT_EQ(queue.get_queued_bytes(), 1000);
   TenantId tenant = 2;
@@ -31,17 +32,37 @@ TEST(FairQueue, FullQueueRefusesOnlyTenantsAboveTheirShare) {
 }
 
 TEST(FairQueue, FullWindowStopsOnlyItsTenant) {
-  commit_proxy::FairQueue<int> queue(10'000, 100, 150);
-  for (int item = 0; item < 3; ++item) queue.push(1, 100, item);
+  commit_proxy::FairQueue<int> queue(10'000, 150);
+  for (int item = 0; item < 3; ++item) queue.push(1, 100, item, true);
   EXPECT_EQ(queue.pop(), 0);
   EXPECT_EQ(queue.pop(), 1);
   EXPECT_FALSE(queue.can_pop());
-  queue.push(2, 5000, -1);
+  EXPECT_TRUE(queue.has_backlog(1));
+  queue.push(2, 5000, -1, true);
   EXPECT_EQ(queue.pop(), -1);
   queue.release(1, 100);
   EXPECT_EQ(queue.pop(), 2);
   queue.push(1, 99, 3);
   EXPECT_EQ(queue.pop(), 3);
+}
+
+TEST(DominantTenant, NeedsAMajorityOfTheBytesAndKeepsItsStatusWhileItHasABacklog) {
+  commit_proxy::DominantTenant dominant;
+  Instant now;
+  const auto run_period = [&](size_t heavy_bytes, bool has_backlog) {
+    for (TenantId tenant = 2; tenant < 102; ++tenant) {
+      dominant.record_arrival(tenant, 1000);
+      dominant.record_arrival(1, heavy_bytes);
+    }
+    dominant.end_period(now += 1s, has_backlog);
+    return dominant.get_tenant();
+  };
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(run_period(999, true), std::nullopt);
+  run_period(1001, false);
+  EXPECT_EQ(run_period(1001, false), 1);
+  EXPECT_EQ(dominant.get_other_bytes_per_second(), 100'000);
+  EXPECT_EQ(run_period(50, true), 1);
+  EXPECT_EQ(run_period(50, false), std::nullopt);
 }
 
 // Two tenants commit in closed loops. The test acts as the controller and reports the first team.
@@ -149,8 +170,23 @@ TEST_F(RateLimits, BulkWriterAdvancesAtTheSpeedOfItsStorageTeam) {
   }
   client->process.spawn(commit_repeatedly(other_tenant.id, 10, 0, 18ms));
   measure_commits();
-  // A window of three transactions takes 100 ms to apply, and pauses for as long again.
-  EXPECT_NEAR(commit_counts_[tenant.id], 15, 3);
+  // A window of two transactions takes 100 ms to apply, and pauses for as long again.
+  EXPECT_NEAR(commit_counts_[tenant.id], 10, 2);
+  EXPECT_GE(commit_counts_[other_tenant.id], 45);
+}
+
+TEST_F(RateLimits, FloodOfSmallCommitsHasAWindowOnlyBesideAnotherTenant) {
+  start_slow_storage();
+  for (int count = 0; count < 60; ++count) {
+    client->process.spawn(commit_repeatedly(tenant.id, 8000, 0, 5ms));
+  }
+  measure_commits();
+  EXPECT_GT(commit_counts_[tenant.id], 2000);
+
+  client->process.spawn(commit_repeatedly(other_tenant.id, 10, 0, 18ms));
+  measure_commits();
+  // A window holds 16 transactions.
+  EXPECT_NEAR(commit_counts_[tenant.id], 80, 20);
   EXPECT_GE(commit_counts_[other_tenant.id], 45);
 }
 

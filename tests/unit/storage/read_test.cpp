@@ -167,6 +167,35 @@ TEST_F(StorageReads, FindsOutcomes) {
   EXPECT_EQ(find(3, version - 12).outcome, Outcome::forgotten);
 }
 
+TEST_F(StorageReads, OutcomeSearchCoversOnlyTheVersionsThatTheExpiryAdmits) {
+  const TenantId bucket = get_outcome_bucket(0);
+  const Version version = log_.get_version() + 1;
+  Bytes record;
+  Writer(record).write_fixed(OutcomeEntry{7, 1, 0});
+  log_.append_mutations({{MutationType::set, make_outcome_key(bucket, version), record}});
+  const auto find_outcome = [&](Version expiry_version) {
+    return call(0, FindOutcomeRequest{{bucket, version}, {7, 1}, 0, expiry_version})->outcome;
+  };
+  const Version latest_expiry = version + nodes_[0].views->get()->state.limits.max_commit_expiry;
+  EXPECT_EQ(find_outcome(latest_expiry), FindOutcomeReply::Outcome::committed);
+  EXPECT_EQ(find_outcome(latest_expiry + 1), FindOutcomeReply::Outcome::absent);
+}
+
+TEST_F(StorageReads, RangeRepliesAreSmallerBesideAnotherTenant) {
+  for (int index = 0; index < 100; ++index) set(std::to_string(index), Bytes(kKibibyte, 'v'));
+  // The first read counts as a change of tenant.
+  ASSERT_TRUE(call(0, make_scan(log_.get_version())).is_ok());
+  world_.run_for(1100ms);
+  EXPECT_FALSE(call(0, make_scan(log_.get_version()))->has_more);
+
+  const TenantId other_tenant = make_tenant_id(kOutcomeBucketCount + 1);
+  const Version version = log_.append_delta({PutTenant{{other_tenant, "other"}}});
+  ASSERT_TRUE(call(0, GetValueRequest{{other_tenant, version}, "key"}).is_ok());
+  const Result<GetRangeReply> reply = call(0, make_scan(version));
+  EXPECT_TRUE(reply->has_more);
+  EXPECT_LE(reply->rows.size(), options_.max_shared_reply_bytes / kKibibyte);
+}
+
 TEST_F(StorageReads, WatchFiresOnlyForCommittedChange) {
   const Version committed = set("a", "1");
   const auto watch = start_watch(0, "a", "1");

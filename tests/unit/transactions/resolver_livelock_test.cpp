@@ -3,14 +3,14 @@
 namespace cirrus::simulator {
 namespace {
 
-// Two resolvers that divide a tenant as soon as it has traffic, and schedule no retries.
-ClusterOptions make_divided_tenant_options() {
+// Two resolvers that divide a tenant as soon as it has traffic.
+ClusterOptions make_divided_tenant_options(size_t max_waiter_count) {
   ClusterOptions options;
   options.configuration.resolver_count = 2;
   options.roles.sequencer.balance_interval = 300ms;
   options.roles.sequencer.min_balanced_transactions_per_second = 1;
   options.roles.sequencer.tenant_split_transactions_per_second = 1;
-  options.roles.resolver.max_waiter_count = 0;
+  options.roles.resolver.max_waiter_count = max_waiter_count;
   return options;
 }
 
@@ -26,7 +26,9 @@ Task<Status> rewrite_both_ends(Transaction& transaction, BytesView read_key) {
 
 class ResolverLivelock : public TransactionFixture {
  protected:
-  ResolverLivelock() : TransactionFixture(make_divided_tenant_options()) {}
+  // By default the resolvers schedule no retries.
+  explicit ResolverLivelock(size_t max_waiter_count = 0)
+      : TransactionFixture(make_divided_tenant_options(max_waiter_count)) {}
 
   Task<Status> run_client(BytesView read_key, Duration start_delay) {
     co_await sleep_for(start_delay);
@@ -64,6 +66,36 @@ TEST_F(ResolverLivelock, TransactionsThatSpanResolversKeepCommitting) {
     world_.run_for(1s);
     EXPECT_GT(commit_count_, 0) << "in second " << second;
   }
+}
+
+class ScheduledResolvers : public ResolverLivelock {
+ protected:
+  ScheduledResolvers() : ResolverLivelock(ResolverOptions().max_waiter_count) {}
+
+  Task<Status> run_client_without_backoff(BytesView read_key, Duration start_delay) {
+    co_await sleep_for(start_delay);
+    while (true) {
+      Transaction transaction(database_);
+      Status status = co_await rewrite_both_ends(transaction, read_key);
+      if (status.is_ok()) status = co_await transaction.commit();
+      ++attempt_count_;
+      if (status.is_ok()) ++commit_count_;
+    }
+  }
+
+  size_t attempt_count_ = 0;
+};
+
+TEST_F(ScheduledResolvers, TransactionsThatSpanResolversRetryOneAtATime) {
+  for (int index = 0; index < 8; ++index) start_task(write_middle_key(fmt::format("m{}", index)));
+  world_.run_for(2s);
+  for (int index = 0; index < 32; ++index) {
+    start_task(run_client_without_backoff(index % 2 == 0 ? "a" : "z", index * 1300us));
+  }
+  world_.run_for(5s);
+  // An attempt takes over 20 ms, and all of them conflict.
+  EXPECT_GT(commit_count_, 5s / 20ms / 2);
+  EXPECT_LT(attempt_count_, 3 * commit_count_);
 }
 
 }  // namespace
