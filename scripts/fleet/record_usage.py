@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints this machine's busy cores and used memory and disk space, one JSON line per interval."""
+"""Prints this machine's CPU, packet rates, memory and disk use, one JSON line per interval."""
 
 import argparse
 import json
@@ -16,6 +16,15 @@ def read_busy_seconds() -> float:
     return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
 
 
+def read_packet_counts() -> dict[str, int]:
+    """Returns the packets received and sent, by interface."""
+    rows = (
+        line.replace(":", " ").split()
+        for line in Path("/proc/net/dev").read_text().splitlines()[2:]
+    )
+    return {row[0]: int(row[2]) + int(row[10]) for row in rows}
+
+
 def read_anonymous_bytes() -> int:
     fields = Path("/proc/meminfo").read_text().split()
     return int(fields[fields.index("AnonPages:") + 1]) * 1024
@@ -28,11 +37,17 @@ def main() -> None:
     arguments = parser.parse_args()
     while True:
         start_time, start_busy_seconds = time.monotonic(), read_busy_seconds()
+        start_packet_counts = read_packet_counts()
         time.sleep(arguments.interval)
-        busy_cores = (read_busy_seconds() - start_busy_seconds) / (time.monotonic() - start_time)
+        elapsed_seconds = time.monotonic() - start_time
         sample = {
             "unix_time": round(time.time()),
-            "busy_cores": round(busy_cores, 2),
+            "busy_cores": round((read_busy_seconds() - start_busy_seconds) / elapsed_seconds, 2),
+            "packets_per_second": {
+                interface: round((count - start_packet_counts.get(interface, 0)) / elapsed_seconds)
+                for interface, count in read_packet_counts().items()
+                if count > 0
+            },
             "memory_bytes": read_anonymous_bytes(),
             "disk_bytes": shutil.disk_usage(arguments.data_directory).used,
         }

@@ -9,10 +9,10 @@
 namespace cirrus {
 
 struct PacingOptions {
-  // All proxies of one kind together start at most one batch in this interval. A small cluster
-  // starts four under contention.
+  // All proxies of one kind together start at most one batch in this interval, or in twice that
+  // with several log groups. A small cluster starts four under contention.
   Duration min_interval{};
-  // The interval of each of up to two proxies once the cluster reaches the full rate.
+  // The interval of each proxy at the full rate, or twice that with four or more proxies.
   Duration max_interval{};
   double full_transactions_per_second = 1;
 };
@@ -51,7 +51,7 @@ class BatchPacer {
   static constexpr Duration kMeasurementPeriod = 50ms;
 
   // Bounds the latency that the size of the cluster adds.
-  static int64_t limit_scale(size_t scale) { return std::clamp<int64_t>(scale, 1, 4); }
+  static int64_t limit_scale(size_t scale) { return std::clamp<int64_t>(scale, 1, 2); }
 
   double full_rate_;
   Duration min_interval_;

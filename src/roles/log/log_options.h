@@ -34,7 +34,7 @@ struct LogOptions {
   // The total rate of batches to subscribers that are up to date. With many subscribers the
   // interval takes precedence, because reads wait for it.
   size_t max_batches_per_second = 10'000;
-  Duration max_batch_interval = 2500us;
+  Duration max_batch_interval = 4ms;
 
   Duration health_check_interval = 250ms;
   // The log reports a failure after waiting this long for a missing record, or for the sequencer.

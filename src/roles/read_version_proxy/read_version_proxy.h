@@ -9,9 +9,10 @@ namespace cirrus {
 
 struct ReadVersionProxyOptions {
   PacingOptions pacing = {100us, 1500us, 160'000};
-  size_t max_batches_in_flight = 8;
+  size_t max_batches_in_flight = 16;
   // A peer that takes longer is suspected, even if its connection carries other traffic.
   Duration confirmation_timeout = 1500ms;
+  // Unanswered requests. The credentials of one tenant can take half of them.
   size_t max_queued_requests = 100'000;
   size_t max_located_shards = 64;
   // How long a request waits for the metadata follower to catch up.

@@ -1,5 +1,7 @@
 #include "roles/read_version_proxy/version_batcher.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 #include "protocol/log_messages.h"
 
@@ -13,6 +15,7 @@ VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOption
       view_(context.views.get()),
       pacer_(options.pacing, view_->read_version_proxies.size(),
              view_->get_generation().log_groups.size()),
+      slots_(options.max_queued_requests),
       batch_tasks_(context.runtime.get_scheduler()),
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(send_batches());
@@ -21,14 +24,14 @@ VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOption
 void VersionBatcher::add_request(uint32_t transaction_count,
                                  rpc::Responder<ReadVersionReply> responder) {
   pacer_.count_transactions(transaction_count);
-  Batch& batch = get_next_batch();
-  if (batch.responders.size() >= options_.max_queued_requests) {
+  std::optional<TenantSlots::Slot> slot = slots_.try_acquire(responder.get_principal().tenant);
+  if (!slot.has_value()) {
     CIRRUS_PROBE("the read version queue is full");
     return responder.fail(make_error(ErrorCode::server_overloaded,
                                      "{} read version requests are queued",
-                                     batch.responders.size()));
+                                     slots_.get_used_count()));
   }
-  batch.responders.push_back(std::move(responder));
+  get_next_batch().requests.push_back({std::move(responder), *std::move(slot)});
 }
 
 VersionBatcher::VersionFuture VersionBatcher::join_next_batch() { return get_next_batch().result; }
@@ -49,25 +52,35 @@ Task<> VersionBatcher::send_batches() {
     if (delay > 0s) co_await sleep_for(delay);
     co_await wait_for_phase(TurnPhase::end_of_turn);
     pacer_.record_batch_start(context_.runtime.get_time());
-    batch_tasks_.spawn(run_batch(*std::exchange(next_batch_, std::nullopt)));
+    sent_batches_.emplace(batch_count_, *std::exchange(next_batch_, std::nullopt));
+    batch_tasks_.spawn(run_batch(batch_count_++));
   }
 }
 
-Task<> VersionBatcher::run_batch(Batch batch) {
-  Result<CommittedVersionReply> result = co_await fetch_confirmed_version();
-  for (rpc::Responder<ReadVersionReply>& responder : batch.responders) {
-    result.is_ok() ? responder.reply({result->committed_version})
-                   : responder.fail(result.get_error());
-  }
+// A confirmed version also answers the earlier batches, whose requests arrived before this batch
+// was sent. A slow log then delays them only until another group has confirmed.
+Task<> VersionBatcher::run_batch(uint64_t batch_index) {
+  const Result<CommittedVersionReply> result = co_await fetch_confirmed_version(batch_index);
   is_contended_ = result.is_ok() && result->is_contended;
-  batch.result.set_value(std::move(result));
+  const auto begin =
+      result.is_ok() ? sent_batches_.begin() : sent_batches_.lower_bound(batch_index);
+  const auto end = sent_batches_.upper_bound(batch_index);
+  for (auto& [index, batch] : std::ranges::subrange(begin, end)) batch.send_result(result);
+  sent_batches_.erase(begin, end);
+}
+
+void VersionBatcher::Batch::send_result(const Result<CommittedVersionReply>& reply) {
+  for (auto& [responder, slot] : requests) {
+    reply.is_ok() ? responder.reply({reply->committed_version}) : responder.fail(reply.get_error());
+  }
+  result.set_value(reply);
 }
 
 // Recovery fences a replica of every log group before a new generation commits, so the
 // confirmations of one whole group prove that the sequencer's answer is current.
-Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version() {
+Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version(uint64_t batch_index) {
   const std::vector<LogGroup>& groups = view_->get_generation().log_groups;
-  const std::vector<RoleInstance>& logs = groups[batch_count_++ % groups.size()].replicas;
+  const std::vector<RoleInstance>& logs = groups[batch_index % groups.size()].replicas;
   const RoleInstance& sequencer = view_->transaction_roles.sequencer;
 
   const Instant deadline = context_.runtime.get_time() + options_.confirmation_timeout;

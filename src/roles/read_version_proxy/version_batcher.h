@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "cluster/health_reporter.h"
+#include "cluster/tenant_slots.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/read_version_proxy/read_version_proxy.h"
@@ -28,15 +30,22 @@ class VersionBatcher {
   uint64_t get_batch_count() const { return batch_count_; }
 
  private:
+  struct Request {
+    rpc::Responder<ReadVersionReply> responder;
+    TenantSlots::Slot slot;
+  };
+
   struct Batch {
-    std::vector<rpc::Responder<ReadVersionReply>> responders;
+    void send_result(const Result<CommittedVersionReply>& reply);
+
+    std::vector<Request> requests;
     VersionFuture result;
   };
 
   Batch& get_next_batch();
   Task<> send_batches();
-  Task<> run_batch(Batch batch);
-  Task<Result<CommittedVersionReply>> fetch_confirmed_version();
+  Task<> run_batch(uint64_t batch_index);
+  Task<Result<CommittedVersionReply>> fetch_confirmed_version(uint64_t batch_index);
   Error convert_error(const RoleInstance& peer, const Error& error);
 
   RoleContext context_;
@@ -44,9 +53,11 @@ class VersionBatcher {
   HealthReporter& health_;
   std::shared_ptr<const ClusterView> view_;  // Of the generation that this proxy serves.
   BatchPacer pacer_;
+  TenantSlots slots_;
   bool is_contended_ = false;
   std::optional<Batch> next_batch_;
   Condition has_next_batch_;
+  std::map<uint64_t, Batch> sent_batches_;  // The unanswered ones, by batch index.
   uint64_t batch_count_ = 0;
   TaskGroup batch_tasks_;
   TaskGroup tasks_;

@@ -2,9 +2,9 @@
 
 #include "cluster/sharing_detector.h"
 #include "cluster/tenant_meter.h"
+#include "cluster/tenant_slots.h"
 #include "protocol/storage_messages.h"
 #include "roles/storage/row_reader.h"
-#include "roles/storage/tenant_slots.h"
 #include "roles/storage/turn_scheduler.h"
 #include "rpc/service.h"
 

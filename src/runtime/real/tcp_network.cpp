@@ -15,6 +15,7 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr uint32_t kOneWayReadCount = 32;
 
 void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof(value));
@@ -75,10 +76,12 @@ class TcpConnection final : public Connection, EventPoller::Watcher {
     if (count < 0 && errno != EAGAIN) return make_socket_error("read from", peer_address_, errno);
     // A short read empties the socket, which saves the system call that would find it empty.
     is_readable_ = count == std::ssize(buffer);
+    delay_one_way_acknowledgments();
     return static_cast<size_t>(std::max<ssize_t>(count, 0));
   }
 
   Result<size_t> write_some(BytesView bytes) override {
+    reads_since_write_ = 0;
     const ssize_t count =
         TEMP_FAILURE_RETRY(send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
     if (count < 0 && errno != EAGAIN) return make_socket_error("write to", peer_address_, errno);
@@ -88,6 +91,13 @@ class TcpConnection final : public Connection, EventPoller::Watcher {
   Address get_peer_address() const override { return peer_address_; }
 
  private:
+  // On a connection that only receives, Linux sends an ACK for each message, or for every second
+  // one with TCP_QUICKACK off. It turns the option on again after a pause in the traffic.
+  void delay_one_way_acknowledgments() {
+    if (++reads_since_write_ % kOneWayReadCount != 0) return;
+    set_socket_option(socket_, IPPROTO_TCP, TCP_QUICKACK, 0);
+  }
+
   void handle_events(uint32_t events) override {
     has_hung_up_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
     is_readable_ |= (events & EPOLLIN) != 0;
@@ -99,6 +109,7 @@ class TcpConnection final : public Connection, EventPoller::Watcher {
   EventPoller& poller_;
   FileDescriptor socket_;
   Address peer_address_;
+  uint32_t reads_since_write_ = 0;
   bool is_readable_ = false;
   bool is_writable_ = false;
   bool has_hung_up_ = false;

@@ -233,6 +233,28 @@ TEST_F(CommitPath, ReadVersionRequestJoinsNoBatchInFlight) {
   EXPECT_GE(get_read_version(), commit_version);
 }
 
+TEST_F(CommitPath, LaterReadVersionBatchAnswersOneThatASlowLogDelays) {
+  world.get_network().delay_traffic(logs[0]->process, read_version_proxy->process, 500ms);
+  const auto delayed = start_call(*read_version_proxy, ReadVersionRequest{});
+  world.run_for(20ms);
+  ASSERT_FALSE(delayed.is_ready());
+  get_read_version();
+  world.run_for(5ms);
+  EXPECT_TRUE(delayed.is_ready());
+}
+
+TEST(ReadVersionQueue, OneCredentialTakesAtMostHalfOfIt) {
+  RoleOptions options;
+  options.read_version_proxy.max_queued_requests = 8;
+  Pipeline pipeline(options);
+  const PipelineHost& proxy = *pipeline.read_version_proxy;
+  pipeline.world.get_network().delay_traffic(pipeline.sequencer->process, proxy.process, 50ms);
+  for (int count = 0; count < 4; ++count) pipeline.start_call(proxy, ReadVersionRequest{});
+  EXPECT_TRUE(pipeline.call(proxy, ReadVersionRequest{}).has_error(ErrorCode::server_overloaded));
+  pipeline.world.run_for(200ms);
+  EXPECT_TRUE(pipeline.call(proxy, ReadVersionRequest{}).is_ok());
+}
+
 TEST_F(CommitPath, FindsTenantAsSoonAsItIsAcknowledged) {
   const TenantInfo created{make_tenant_id(kOutcomeBucketCount + 2), "created"};
   apply_delta({PutTenant{created}});

@@ -6,7 +6,7 @@
 #include "base/hash_map.h"
 #include "protocol/identifiers.h"
 
-namespace cirrus::storage {
+namespace cirrus {
 
 // A bounded number of slots. A tenant may take one only while it holds fewer than remain free, so
 // no group of heavy tenants can take the last slots from the others.
@@ -53,4 +53,4 @@ class TenantSlots {
   HashMap<TenantId, size_t> held_counts_;
 };
 
-}  // namespace cirrus::storage
+}  // namespace cirrus
