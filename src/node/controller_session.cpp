@@ -4,6 +4,7 @@
 
 #include "protocol/controller_messages.h"
 #include "runtime/combinators.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::node {
 namespace {
@@ -79,7 +80,7 @@ Task<> ControllerSession::receive_views(Address controller, Duration& retry_dela
 Task<> ControllerSession::send_heartbeats(Address controller) {
   for (Duration interval = kCommitPathHeartbeatInterval;;) {
     // Several changes in one turn share a heartbeat.
-    if (co_await context_.health_changed.wait(interval)) {
+    if (co_await context_.health_changed.wait(get_time_until_tick(context_.runtime, interval))) {
       co_await wait_for_phase(TurnPhase::end_of_turn);
     }
     const HeartbeatMessage heartbeat{make_report_()};

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/ticks.h"
+
 namespace cirrus::node {
 namespace {
 
@@ -36,7 +38,7 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
 Task<> ResourceMonitor::sample_periodically() {
   Disk& disk = runtime_.get_disk();
   while (true) {
-    co_await sleep_for(kSampleInterval);
+    co_await sleep_until_tick(runtime_, kSampleInterval);
     sample_usage();
     const Future<Result<DiskSpace>> measurement =
         disk.run(DiskLane::control,

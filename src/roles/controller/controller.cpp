@@ -7,6 +7,7 @@
 #include "roles/controller/generation_supervisor.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
+#include "runtime/ticks.h"
 
 namespace cirrus {
 namespace controller {
@@ -64,7 +65,7 @@ class Controller final : public Role {
   Task<> run_clock() {
     for (;;) {
       const Instant start_time = context_.runtime.get_time();
-      co_await sleep_for(options_.tick_interval);
+      co_await sleep_until_tick(context_.runtime, options_.tick_interval);
       registry_.advance_clock(context_.runtime.get_time() - start_time);
       nodes_changed_.notify_all();
       if (resignation_) continue;

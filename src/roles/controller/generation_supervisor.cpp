@@ -8,6 +8,7 @@
 #include "roles/controller/link_check.h"
 #include "roles/controller/state_changes.h"
 #include "runtime/combinators.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::controller {
 
@@ -61,7 +62,7 @@ Task<> GenerationSupervisor::watch_roles() {
 
 Task<> GenerationSupervisor::probe_commits() {
   for (;;) {
-    co_await sleep_for(context_.options.commit_probe_interval);
+    co_await sleep_until_tick(context_.runtime, context_.options.commit_probe_interval);
     const Result<CommittedVersionReply> reply = co_await context_.transport.call(
         view_.transaction_roles.sequencer.get_endpoint(), CommittedVersionRequest{});
     if (!reply.is_ok() || reply->committed_version <= detector_.get_committed_version()) continue;
@@ -72,7 +73,7 @@ Task<> GenerationSupervisor::probe_commits() {
 
 Task<> GenerationSupervisor::wait_for_better_placement() {
   for (;;) {
-    co_await sleep_for(context_.options.maintenance_interval);
+    co_await sleep_until_tick(context_.runtime, context_.options.maintenance_interval);
     std::optional<Fault> fault = review_.find_recovery_reason(view_);
     if (!fault) continue;
     const bool is_possible = co_await check_recovery_is_possible();
@@ -96,7 +97,7 @@ Task<bool> GenerationSupervisor::check_recovery_is_possible() {
 
 Task<> GenerationSupervisor::maintain_view() {
   for (;;) {
-    co_await sleep_for(context_.options.maintenance_interval);
+    co_await sleep_until_tick(context_.runtime, context_.options.maintenance_interval);
     const bool has_space_changed = view_.is_log_space_low != is_log_space_low();
     if (has_space_changed) {
       view_.is_log_space_low = !view_.is_log_space_low;
@@ -112,7 +113,8 @@ Task<> GenerationSupervisor::maintain_view() {
 // The generation keeps serving while the coordinators are unavailable.
 Task<> GenerationSupervisor::maintain_register() {
   for (;;) {
-    co_await context_.store.wait_for_request(context_.options.maintenance_interval);
+    co_await context_.store.wait_for_request(
+        get_time_until_tick(context_.runtime, context_.options.maintenance_interval));
     const Status status = co_await update_register();
     if (status.is_ok()) continue;
     if (status.has_error(ErrorCode::generation_ended)) {

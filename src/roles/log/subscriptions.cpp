@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::log_role {
 namespace {
@@ -63,7 +64,7 @@ Task<Error> Subscriptions::send_batches(SubscribeRequest& request,
       co_await wait_for_committed_entry(request);
     } else {
       send_time = compute_next_send_time(send_time);
-      co_await store_.wait_for_append(request.heartbeat_interval);
+      co_await store_.wait_for_append(get_time_until_tick(runtime_, request.heartbeat_interval));
       if (send_time > runtime_.get_time()) co_await sleep_for(send_time - runtime_.get_time());
     }
   }
@@ -95,7 +96,8 @@ Task<Result<StreamBatch>> Subscriptions::read_from_disk(const SubscribeRequest& 
 // Returns when the stream has a new committed entry, the store closes, or a heartbeat is due.
 Task<> Subscriptions::wait_for_committed_entry(const SubscribeRequest& request) {
   StreamCache& cache = store_.get_cache();
-  const Instant deadline = runtime_.get_time() + request.heartbeat_interval;
+  const Instant deadline =
+      runtime_.get_time() + get_time_until_tick(runtime_, request.heartbeat_interval);
   while (runtime_.get_time() < deadline && !store_.is_closed() &&
          cache.covers(request.stream, request.position)) {
     const Duration timeout = deadline - runtime_.get_time();

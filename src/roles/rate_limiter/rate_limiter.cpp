@@ -7,6 +7,7 @@
 #include "roles/rate_limiter/team_backpressure.h"
 #include "roles/rate_limiter/usage_table.h"
 #include "rpc/service.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::rate_limiter {
 namespace {
@@ -51,7 +52,7 @@ class RateLimiter final : public Role {
 
   Task<> poll_teams() {
     while (true) {
-      co_await sleep_for(options_.poll_interval);
+      co_await sleep_until_tick(context_.runtime, options_.poll_interval);
       usage_.remove_reports_before(context_.runtime.get_time() - kReportLifetime);
       std::map<TeamId, TeamBacklog> backlogs;
       if (usage_.get_max_commit_bytes_per_second() > 0 ||

@@ -8,7 +8,7 @@ namespace cirrus {
 
 struct SequencerOptions {
   // An idle cluster commits an empty batch this often, so that read versions follow the clock.
-  Duration idle_batch_interval = 100ms;
+  Duration idle_batch_interval = 200ms;
   // An empty batch follows a commit after this delay unless another batch does, so that the logs
   // and their readers learn the committed version.
   Duration follow_up_delay = 3ms;
