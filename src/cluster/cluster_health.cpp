@@ -130,10 +130,14 @@ class HealthAssessment {
   }
 
   void check_team(const TeamStatus& team) {
+    bool is_readable = false;
     std::set<std::string> zones;
     std::string missing;
     for (const TeamMember& member : team.team.members) {
       std::string defect = find_member_defect(team.team.id, member);
+      is_readable |= defect.empty();
+      // A suspect node serves from memory, but the logs are not retained until it has flushed.
+      if (defect.empty() && live_nodes_.at(member.node.id)->is_suspect) defect = "is suspect";
       if (defect.empty()) defect = claim_zone(member.node.id, zones);
       if (!defect.empty()) append_address(missing, member.node, defect);
     }
@@ -141,7 +145,7 @@ class HealthAssessment {
     const uint32_t replica_count = status_.view->state.configuration.replica_count;
     if (copy_count >= replica_count) return;
     status_.is_fully_replicated = false;
-    status_.is_available &= copy_count > 0;
+    status_.is_available &= is_readable;
     add_problem("Team {} ({} shards) has {} of {} replicas: {}", team.team.id, team.shard_count,
                 copy_count, replica_count, missing);
   }

@@ -182,7 +182,6 @@ TEST_F(Operations, EveryMachineCanBeDrainedAndWiped) {
   EXPECT_TRUE(verify_cluster().is_clean());
 }
 
-// Two runs of one seed have equal identities and versions, so a disk of one fits into the other.
 TEST_F(Operations, MemberThatCannotFollowTheLogsIsNoReplica) {
   start_cluster(
       {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
@@ -196,6 +195,17 @@ TEST_F(Operations, MemberThatCannotFollowTheLogsIsNoReplica) {
   get_network().heal();
   run_transactions(5s);
   EXPECT_TRUE(fetch_status().is_fully_replicated);
+}
+
+TEST_F(Operations, MemberWithAHungDiskIsNoReplica) {
+  start_cluster(
+      {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+       .coordinator_count = 3});
+  cluster->find_role(RoleKind::storage).stall_disk(1000s);
+  run_transactions(20s);
+  const ClusterStatus status = fetch_status();
+  EXPECT_TRUE(status.is_available);
+  EXPECT_FALSE(status.is_fully_replicated);
 }
 
 TEST_F(Operations, MetadataVersionIsRemovedWithItsTenant) {
@@ -212,6 +222,7 @@ TEST_F(Operations, MetadataVersionIsRemovedWithItsTenant) {
   EXPECT_EQ(verify_cluster().row_count, row_count - 1);
 }
 
+// Two runs of one seed have equal identities and versions, so a disk of one fits into the other.
 TEST_F(Operations, VerifyFindsAReplicaWithAnotherValue) {
   const auto store_value = [&](Bytes value) {
     start_cluster(
