@@ -52,8 +52,6 @@ struct Row {
   RowLeaf* leaf = nullptr;
   // From this version on, no key exists between this row and the next row in memory.
   Version gap_empty_since = kNever;
-  // The number of the last expiry pass that handled the row.
-  uint32_t expiry_pass = 0;
   // The row's index among the rows that the next engine batch includes.
   uint32_t dirty_index = kClean;
   uint16_t key_size = 0;
@@ -105,23 +103,14 @@ class RowPrefetcher {
   }
 
   void prefetch_values() const {
-    visit_newest_revisions(
-        [](const Revision& revision) { prefetch_bytes(&revision + 1, revision.value_size); });
-  }
-
-  void prefetch_previous_revisions() const {
-    visit_newest_revisions([](const Revision& revision) { __builtin_prefetch(revision.older); });
+    prefetch_revisions();
+    for (const Row* row : get_rows()) {
+      if (row->newest != nullptr) prefetch_bytes(row->newest + 1, row->newest->value_size);
+    }
   }
 
  private:
   static constexpr size_t kTypicalKeyBytes = 32;
-
-  void visit_newest_revisions(auto visit) const {
-    prefetch_revisions();
-    for (size_t index = 0; index < row_count_; ++index) {
-      if (rows_[index]->newest != nullptr) visit(*rows_[index]->newest);
-    }
-  }
 
   std::array<const Row*, kCapacity> rows_;
   size_t row_count_ = 0;

@@ -129,6 +129,8 @@ class RowTable {
 
     Version version = 0;
     Row* row = nullptr;
+    // The revision that it added. To find it from the row, expiry would walk a whole read window.
+    Revision* revision = nullptr;
     uint64_t written_bytes = 0;  // The running total, this change included.
     Kind kind = Kind::row;
   };
@@ -172,7 +174,6 @@ class RowTable {
   uint64_t written_bytes_ = 0;
   uint64_t expired_bytes_ = 0;
   uint64_t persisted_bytes_ = 0;
-  uint32_t expiry_pass_ = 0;
 
   // What changed between engine_version_ and oldest_version_. A removed row leaves a null.
   std::vector<Row*> dirty_rows_;

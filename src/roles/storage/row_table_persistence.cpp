@@ -1,6 +1,7 @@
 // Expiry and persistence of a RowTable.
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -11,7 +12,6 @@ namespace cirrus::storage {
 void RowTable::begin_expiry(Version version) {
   CIRRUS_ASSERT(version > oldest_version_);
   oldest_version_ = version;
-  ++expiry_pass_;
 }
 
 bool RowTable::expire_changes(size_t max_change_count) {
@@ -23,7 +23,7 @@ bool RowTable::expire_changes(size_t max_change_count) {
       dirty_ranges_.push_back(std::move(cleared_ranges_.front()));
       cleared_ranges_.pop_front();
       dirty_bytes_ += change.written_bytes - expired_bytes_;
-    } else if (change.row->expiry_pass != expiry_pass_) {
+    } else {
       expire_row(change);
     }
     expired_bytes_ = change.written_bytes;
@@ -32,17 +32,20 @@ bool RowTable::expire_changes(size_t max_change_count) {
 }
 
 void RowTable::prefetch_changes() const {
-  RowPrefetcher prefetcher;
-  const size_t count = std::min(changes_.size(), RowPrefetcher::kCapacity);
-  for (size_t index = 0; index < count; ++index) prefetcher.add_row(changes_[index].row);
-  prefetcher.prefetch_previous_revisions();
+  const auto changes = changes_ | std::views::take(RowPrefetcher::kCapacity);
+  for (const Change& change : changes) {
+    __builtin_prefetch(change.row);
+    __builtin_prefetch(change.revision);
+  }
+  for (const Change& change : changes) {
+    if (change.revision != nullptr) __builtin_prefetch(change.revision->older);
+  }
 }
 
-// Frees the revisions before the row's value at oldest_version_.
+// Frees the revisions that the change superseded.
 void RowTable::expire_row(const Change& change) {
   Row& row = *change.row;
-  row.expiry_pass = expiry_pass_;
-  Revision& revision = *row.find_revision(oldest_version_);
+  Revision& revision = *change.revision;
   mark_dirty(row, revision);
   if (change.kind == Change::Kind::covered_row) row.may_be_stored = false;
   if (!revision.is_present && !row.may_be_stored) deleted_keys_.emplace_back(row.get_key());

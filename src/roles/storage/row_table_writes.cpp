@@ -48,7 +48,7 @@ void RowTable::add_revision(Row& row, OptionalValue value, Version version, Chan
 void RowTable::add_change(Version version, Row* row, size_t byte_count, Change::Kind kind) {
   CIRRUS_ASSERT(version > oldest_version_);
   written_bytes_ += byte_count + sizeof(Change);
-  changes_.push_back({version, row, written_bytes_, kind});
+  changes_.push_back({version, row, row == nullptr ? nullptr : row->newest, written_bytes_, kind});
 }
 
 std::optional<Bytes> RowTable::clear_range(BytesView begin, BytesView end, Version version,
