@@ -24,6 +24,8 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 TENANT_MIX = "--keys 300000"
+# The time that a run needs to adopt its data.
+PREPARATION_SECONDS = 4
 FLOOD = "--workload read-modify-write --tenants 1 --keys 300000 --clients 2000 --processes 2"
 NEIGHBORS = {
     "hot-range": "--workload hot-range --keys-per-write 1 --processes 2",
@@ -155,30 +157,39 @@ def get_max_resident_bytes(process_ids: list[int]) -> int:
 
 
 def run_overload(cluster: Cluster, label: str, options: str, peak: Any) -> None:
-    """Also prints the largest resident size of a node without and with storage, in MiB."""
+    """Also prints the largest resident size of a node without and with storage, in MiB, and the
+    latency of a light load before the overload and in the second second after it."""
+    probe = f"{TENANT_MIX} --dataset probe --rate 10000 --processes 1 --duration 1 --no-audit"
+    print_report("  before", cluster.run_bench(f"{probe} --warmup 2"))
     status = cluster.get_status()
     groups = [
         [node["pid"] for node in status["nodes"] if ("storage" in node["roles"]) == is_storage]
         for is_storage in (False, True)
     ]
+    start_time = time.time() + PREPARATION_SECONDS
+    end_time = start_time + 1 + cluster.arguments.duration
     sizes = [0, 0]
     with ThreadPoolExecutor() as executor:
-        future = executor.submit(cluster.run_bench, options)
-        while not future.done():
+        overload = executor.submit(cluster.run_bench, f"{options} --start-at {start_time}")
+        later_probe = executor.submit(cluster.run_bench, f"{probe} --start-at {end_time}")
+        while not overload.done():
             sizes = [max(size, get_max_resident_bytes(pids)) for size, pids in zip(sizes, groups)]
             time.sleep(0.1)
-    report = future.result()
+    report = overload.result()
     has_recovered = cluster.get_status()["generation"] != status["generation"]
     suffix = f"{report['write_commits_per_second'] / peak['write_commits_per_second']:.0%} of peak"
     suffix += f" MiB {sizes[0] >> 20},{sizes[1] >> 20} recovery {has_recovered}"
     print_report(label, report, suffix)
+    after = later_probe.result()
+    delay = after["start_unix_time"] - report["start_unix_time"] - report["duration_seconds"]
+    print_report(f"  {delay:.1f} s after", after)
 
 
 def measure_overload(cluster: Cluster) -> None:
-    peak = cluster.run_bench(f"{TENANT_MIX} --clients 4000")
+    peak = cluster.run_bench(f"{TENANT_MIX} --clients 4000 --no-audit")
     print_report("peak", peak)
     rate = peak["commits_per_second"]
-    options = f"{TENANT_MIX} --rate {3 * rate:.0f} --clients 30000"
+    options = f"{TENANT_MIX} --rate {3 * rate:.0f} --clients 30000 --no-audit"
     run_overload(cluster, "3x", options, peak)
 
 
@@ -196,6 +207,22 @@ def measure_queue(cluster: Cluster) -> None:
         print_report(f"queue {client_count} clients", cluster.run_bench(options))
 
 
+def measure_queue_head(cluster: Cluster) -> None:
+    program = cluster.arguments.cirruskv.with_name("queue_head_benchmark")
+
+    def measure_head(label: str, dequeue_count: int) -> None:
+        command = [str(program), cluster.connection[1], str(dequeue_count)]
+        print(f"{label}: {run_command(pin_command(cluster.client_cores, command))}", end="")
+
+    for dequeue_count in (1000, 10_000_000):
+        measure_head(f"{dequeue_count} dequeues", dequeue_count)
+        # A restart empties the caches, once the dequeues have reached the engine.
+        time.sleep(8)
+        cluster.stop()
+        cluster.start()
+        measure_head("  restarted", 0)
+
+
 def measure_uncontended(cluster: Cluster) -> None:
     report = cluster.run_bench(f"{TENANT_MIX} --clients 4000 --no-audit")
     print_report("tenant-mix", report, f"per server core {report['commits_per_server_core']:.0f}")
@@ -208,6 +235,7 @@ SCENARIOS: dict[str, Callable[[Cluster], None]] = {
     "overload": measure_overload,
     "large-commits": measure_large_commits,
     "queue": measure_queue,
+    "queue-head": measure_queue_head,
     "uncontended": measure_uncontended,
 }
 

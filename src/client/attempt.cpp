@@ -34,8 +34,10 @@ Task<Status> Attempt::prepare_reads() {
   if (tenant_ == nullptr && !requested_version_.has_value()) tenant_ = tenant_entry_->current;
   if (tenant_ == nullptr) tenant_status = co_await bind_tenant();
   if (!read_version_.has_value()) {
-    if (!requested_version_.has_value())
-      requested_version_ = context_.read_versions.request_read_version();
+    if (!requested_version_.has_value()) {
+      requested_version_ = tenant_ == nullptr ? context_.read_versions.request_read_version()
+          : context_.read_versions.request_read_version(tenant_->conflicting_commit);
+    }
     const Result<Version>& version = co_await *requested_version_;
     CIRRUS_CO_RETURN_IF_ERROR(version);
     read_version_ = *version;
@@ -119,7 +121,7 @@ Task<Status> Attempt::send_commit(size_t size_limit_bytes) {
   }
   request.tenant = tenant_->id;
   request.read_version = read_version_.value_or(0);
-  const Result<CommitReply> reply = co_await context_.committer.commit(request);
+  const Result<CommitReply> reply = co_await context_.committer.commit(request, *tenant_);
   if (!reply.is_ok()) co_return co_await translate_error(reply.get_error());
   commit_reply_ = *reply;
   co_return Status();

@@ -1,6 +1,7 @@
 #include "client/committer.h"
 
 #include "base/backoff.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::client {
 namespace {
@@ -28,14 +29,16 @@ Committer::Committer(rpc::Transport& transport, ViewFollower& follower,
       options_(options),
       observation_(observation),
       proxies_(transport, follower, options, RoleKind::commit_proxy),
-      last_id_{runtime_.get_random().draw_bits(), 0} {}
+      last_id_{runtime_.get_random().draw_bits(), 0},
+      tasks_(runtime_.get_scheduler()) {}
 
-Task<Result<CommitReply>> Committer::commit(CommitRequest& request) {
+Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards& tenant) {
   constexpr Duration kMaxMargin = 1h;
   Duration margin = options_.commit_expiry;
   // A lost reply costs the margin in time, so only a commit that arrived too late gets more.
   bool has_arrived_late = false;
   std::optional<Version> expiry = estimate_expiry(margin);
+  request.accepts_early_conflict = true;
   for (uint32_t failure_count = 0;; ++failure_count) {
     if (!expiry.has_value()) {
       const Future<Result<Version>> read_version = read_versions_.request_read_version();
@@ -59,6 +62,10 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request) {
     request.id = last_id_;
     const Version after_version = observation_.version;
     Result<CommitReply> reply = co_await proxies_.call_instance(*proxy_index, request);
+    if (reply.is_ok() && reply->is_early_conflict) {
+      tenant.conflicting_commit = watch_commit(*proxy_index, reply->version);
+      co_return Error{ErrorCode::not_committed, {}};
+    }
     const bool is_expired = reply.has_error(ErrorCode::commit_expired);
 
     if (!reply.is_ok() && reply.get_error().get_class() == ErrorClass::unknown_outcome) {
@@ -75,6 +82,24 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request) {
     }
     if (!is_expired || failure_count > 0) co_await follower_.back_off(failure_count);
   }
+}
+
+// The conflicts that one batch releases share one request.
+Future<Version> Committer::watch_commit(size_t proxy_index, Version version) {
+  if (std::exchange(watched_version_, version) != version) {
+    watched_commit_ = {};
+    tasks_.spawn(await_commit(proxy_index, version, watched_commit_));
+  }
+  return watched_commit_;
+}
+
+// A failure only lets the retry begin too early.
+Task<> Committer::await_commit(size_t proxy_index, Version version, Future<Version> committed_version) {
+  // The view may have changed since the conflict.
+  if (proxy_index >= follower_.get_view()->commit_proxies.size()) co_return committed_version.set_value(0);
+  const AwaitCommitRequest request{version};
+  const auto reply = co_await run_with_timeout(proxies_.call_instance(proxy_index, request), options_.stall_timeout);
+  committed_version.set_value(reply.has_value() && reply->is_ok() ? (*reply)->version : 0);
 }
 
 std::optional<Version> Committer::estimate_expiry(Duration margin) const {

@@ -17,7 +17,7 @@ class Committer {
   // Sets the id and the expiry of `request`, anew for each transmission. After any error but
   // commit_unknown_result_fatal and commit_outcome_denied, the commit has not applied and never
   // will.
-  Task<Result<CommitReply>> commit(CommitRequest& request);
+  Task<Result<CommitReply>> commit(CommitRequest& request, TenantShards& tenant);
 
  private:
   // Returns nothing if the observed version is too old for an expiry `margin` in the future.
@@ -26,6 +26,9 @@ class Committer {
   // Returns the commit's position, commit_unknown_result_fatal, commit_outcome_denied, or
   // commit_expired if it never applies.
   Task<Result<CommitReply>> find_outcome(size_t proxy_index, FindOutcomeRequest request);
+
+  Future<Version> watch_commit(size_t proxy_index, Version version);
+  Task<> await_commit(size_t proxy_index, Version version, Future<Version> committed_version);
 
   Runtime& runtime_;
   ViewFollower& follower_;
@@ -36,6 +39,9 @@ class Committer {
   ProxyCaller proxies_;
   CommitId last_id_;
   std::map<TenantId, TenantShards> outcome_buckets_;
+  Version watched_version_ = 0;
+  Future<Version> watched_commit_;
+  TaskGroup tasks_;
 };
 
 }  // namespace cirrus::client

@@ -17,6 +17,8 @@ struct TenantShards {
   TenantId id;
   // By tenant-relative key. Null where the location is unknown.
   RangeMap<ReplicaSet*> shards{kRelativeKeyEnd};
+  // Yields a committed version once the write behind the latest early conflict has committed.
+  std::optional<Future<Version>> conflicting_commit;
 };
 
 using TenantLookupResult = Result<std::shared_ptr<TenantShards>>;

@@ -20,6 +20,21 @@ Future<Result<Version>> ReadVersionBatcher::request_read_version() {
   return *unsent_batch_;
 }
 
+Future<Result<Version>> ReadVersionBatcher::request_read_version(const std::optional<Future<Version>>& min_version) {
+  if (!min_version.has_value() || min_version->is_ready()) return request_read_version();
+  const Future<Result<Version>> result;
+  tasks_.spawn(raise_version(request_read_version(), *min_version, result));
+  return result;
+}
+
+Task<> ReadVersionBatcher::raise_version(Future<Result<Version>> read_version, Future<Version> min_version, Future<Result<Version>> result) {
+  const Result<Version>& version = co_await read_version;
+  if (!version.is_ok()) co_return result.set_value(version);
+  const Version committed_version = co_await min_version;
+  observation_.record(committed_version, runtime_.get_time());
+  result.set_value(std::max(*version, committed_version));
+}
+
 Task<> ReadVersionBatcher::send_batch() {
   while (sent_batch_count_ >= options_.max_read_version_batches) co_await batch_answered_.wait();
   co_await wait_for_phase(TurnPhase::end_of_turn);

@@ -28,7 +28,11 @@ class ReadVersionBatcher {
   // acknowledged before this call. Fails with permanent errors only.
   Future<Result<Version>> request_read_version();
 
+  // Also waits for `min_version`, which must yield a committed version, and returns the higher one.
+  Future<Result<Version>> request_read_version(const std::optional<Future<Version>>& min_version);
+
  private:
+  Task<> raise_version(Future<Result<Version>> read_version, Future<Version> min_version, Future<Result<Version>> result);
   Task<> send_batch();
 
   Runtime& runtime_;

@@ -59,6 +59,9 @@ struct FindTenantRequest {
 struct CommitReply {
   Version version = 0;
   uint16_t batch_index = 0;
+  // If set, this is not_committed, sent early: the transaction has not committed, and its retry
+  // should read at `version` or later, which may not have committed yet.
+  bool is_early_conflict = false;
 };
 
 // All keys are tenant-relative. An error of class unknown_outcome means that the commit may
@@ -84,6 +87,16 @@ struct CommitRequest {
   // transaction and unique within id.client; the count is that of its earlier conflicts.
   uint64_t transaction_id = 0;
   uint32_t conflict_count = 0;
+  bool accepts_early_conflict = false;
+};
+
+// Waits for the version of an early conflict. The reply is a committed version, but not a read
+// version: it may miss acknowledged commits, or lie below the requested one.
+struct AwaitCommitRequest {
+  static constexpr rpc::MessageSpec kSpec{"commit_proxy.await_commit", rpc::Access::tenant};
+  using Reply = ReadVersionReply;
+
+  Version version = 0;
 };
 
 }  // namespace cirrus

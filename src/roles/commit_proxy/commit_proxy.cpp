@@ -38,6 +38,7 @@ class CommitProxy final : public Role {
         tasks_(context.runtime.get_scheduler()),
         service_(context.transport, service) {
     service_.add_handler(this, &CommitProxy::handle_commit);
+    service_.add_handler(this, &CommitProxy::handle_await_commit);
     tasks_.spawn(run());
   }
 
@@ -63,6 +64,10 @@ class CommitProxy final : public Role {
     // Pacing delays every tenant, so one tenant must not be able to raise it for the others.
     if (!queue_.is_dominant(request.tenant)) pacer_.count_transactions(1);
     queue_.add_request(std::move(request), std::move(responder));
+  }
+
+  void handle_await_commit(const AwaitCommitRequest& request, rpc::Responder<ReadVersionReply> responder) {
+    holder_.await_commit(request.version, std::move(responder));
   }
 
   Task<> run() {

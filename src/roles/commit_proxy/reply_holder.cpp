@@ -13,6 +13,7 @@ ReplyHolder::ReplyHolder(rpc::Transport& transport, const TransactionRoles& role
       proxy_index_(proxy_index),
       committed_version_(committed_version),
       max_held_count_(max_held_count),
+      commit_waiters_(transport.get_runtime().get_scheduler()),
       tasks_(transport.get_runtime().get_scheduler()) {}
 
 void ReplyHolder::hold_reply(Conflict conflict) {
@@ -21,11 +22,11 @@ void ReplyHolder::hold_reply(Conflict conflict) {
     CIRRUS_PROBE("too many replies are held");
     return;
   }
-  tasks_.spawn(reply_on_release(std::move(reply), std::move(conflict.waits)));
+  tasks_.spawn(reply_on_release(std::move(reply), std::move(conflict.waits), conflict.accepts_early_reply));
 }
 
 // All transactions pass the resolvers in the same order, so they cannot wait for each other.
-Task<> ReplyHolder::reply_on_release(HeldReply /*reply*/, std::vector<RetryWait> waits) {
+Task<> ReplyHolder::reply_on_release(HeldReply reply, std::vector<RetryWait> waits, bool accepts_early_reply) {
   Version version = 0;
   for (const RetryWait& wait : waits) {
     const Result<AwaitRetryReply> release = co_await transport_.call(
@@ -38,7 +39,22 @@ Task<> ReplyHolder::reply_on_release(HeldReply /*reply*/, std::vector<RetryWait>
     transport_.send(roles_.sequencer.get_endpoint(),
                     WatchCommitMessage{proxy_index_, watched_version_});
   }
+  if (accepts_early_reply && is_contended() && version > committed_version_.get()) {
+    CIRRUS_PROBE("a conflict is answered before the conflicting commit");
+    co_return reply.reply({.version = version, .is_early_conflict = true});
+  }
   co_await committed_version_.wait_until_at_least(version);
+}
+
+// The sequencer reports commits to this proxy only through the watched version.
+void ReplyHolder::await_commit(Version version, rpc::Responder<ReadVersionReply> responder) {
+  if (commit_waiters_.size() >= max_held_count_) return responder.reply({committed_version_.get()});
+  commit_waiters_.spawn(reply_on_commit(std::min(version, watched_version_), std::move(responder)));
+}
+
+Task<> ReplyHolder::reply_on_commit(Version version, rpc::Responder<ReadVersionReply> responder) {
+  co_await committed_version_.wait_until_at_least(version);
+  responder.reply({committed_version_.get()});
 }
 
 }  // namespace cirrus::commit_proxy

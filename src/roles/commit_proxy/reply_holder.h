@@ -13,10 +13,14 @@ namespace cirrus::commit_proxy {
 struct Conflict {
   rpc::Responder<CommitReply> responder;
   std::vector<RetryWait> waits;
+  bool accepts_early_reply = false;
 };
 
 // Holds the not_committed replies until a retry can succeed: the resolver has found the keys free,
 // and their last write is committed. This paces clients whether or not they back off.
+//
+// Under contention the reply goes out before that commit. The client then fetches its read version
+// meanwhile, and waits for the commit with an AwaitCommitRequest.
 class ReplyHolder {
  public:
   ReplyHolder(rpc::Transport& transport, const TransactionRoles& roles, uint32_t proxy_index,
@@ -24,8 +28,13 @@ class ReplyHolder {
 
   void hold_reply(Conflict conflict);
 
+  void await_commit(Version version, rpc::Responder<ReadVersionReply> responder);
+
   // Sends all held replies now.
-  void release_all() { tasks_.cancel_all(); }
+  void release_all() {
+    tasks_.cancel_all();
+    commit_waiters_.cancel_all();
+  }
 
   size_t get_held_count() const { return tasks_.size(); }
 
@@ -47,7 +56,8 @@ class ReplyHolder {
     ~HeldReply() { fail({ErrorCode::not_committed, {}}); }
   };
 
-  Task<> reply_on_release(HeldReply reply, std::vector<RetryWait> waits);
+  Task<> reply_on_release(HeldReply reply, std::vector<RetryWait> waits, bool accepts_early_reply);
+  Task<> reply_on_commit(Version version, rpc::Responder<ReadVersionReply> responder);
 
   rpc::Transport& transport_;
   const TransactionRoles& roles_;
@@ -58,6 +68,7 @@ class ReplyHolder {
   // Both decay with each batch.
   double accepted_count_ = 0;
   double rejected_count_ = 0;
+  TaskGroup commit_waiters_;
   TaskGroup tasks_;
 };
 
