@@ -225,8 +225,10 @@ Task<> ReadService::handle_find_outcome(FindOutcomeRequest request,
   const TenantId tenant = responder.get_principal().tenant;
   const std::optional<Slot> slot = acquire_read_slot(tenant, responder);
   if (!slot.has_value()) co_return;
+  const std::shared_ptr<const ClusterView> view = state_.context.views.get();
+  if (view == nullptr) co_return responder.fail({ErrorCode::process_behind, "the node has no cluster view yet"});
   // A proxy admits a commit at most this long before its expiry, which bounds the search.
-  const Version max_span = state_.context.views.get()->state.limits.max_commit_expiry;
+  const Version max_span = view->state.limits.max_commit_expiry;
   request.after_version =
       std::max(request.after_version, std::max<Version>(request.expiry_version, 0) - max_span - 1);
   responder.send_result(co_await find_outcome(reader_, turns_, tenant, request));
