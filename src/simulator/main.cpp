@@ -7,6 +7,7 @@
 
 #include "simulator/runner/run_summary.h"
 #include "simulator/runner/slab_allocator.h"
+#include "simulator/scripts/fault_script.h"
 #include "workloads/workload.h"
 
 namespace cirrus::simulator {
@@ -36,6 +37,7 @@ struct Arguments {
   std::string engine = "any";
   std::string fault_level = "all";
   std::vector<std::string> workload_names;
+  std::string script_name;
   size_t max_failure_count = 20;
   uint32_t cpu_limit_seconds = 1800;
   std::optional<double> time_limit_seconds;
@@ -45,7 +47,7 @@ struct Arguments {
   bool should_report_probes = false;
 
   RunRequest make_request(uint64_t seed) const {
-    return {seed, kEngines.at(engine), kFaultLevels.at(fault_level), workload_names};
+    return {seed, kEngines.at(engine), kFaultLevels.at(fault_level), workload_names, script_name};
   }
 };
 
@@ -79,6 +81,10 @@ void add_options(CLI::App& application, Arguments& arguments) {
   application.add_option("--faults", arguments.fault_level)->check(CLI::IsMember(kFaultLevels));
   application.add_option("--workload", arguments.workload_names, "Instead of each seed's own")
       ->check(CLI::IsMember(workload_names));
+  std::vector<std::string> script_names;
+  for (const FaultScript& script : list_fault_scripts()) script_names.emplace_back(script.name);
+  application.add_option("--script", arguments.script_name, "A fault script for every seed")
+      ->check(CLI::IsMember(script_names));
   application.add_option("--max-failures", arguments.max_failure_count, "Stop after this many")
       ->check(CLI::PositiveNumber);
   application.add_option("--cpu-limit", arguments.cpu_limit_seconds, "CPU seconds for each seed")
@@ -101,6 +107,7 @@ std::string format_replay_command(const Arguments& arguments, uint64_t seed) {
   if (arguments.fault_level != defaults.fault_level)
     command += " --faults " + arguments.fault_level;
   for (const std::string& name : arguments.workload_names) command += " --workload " + name;
+  if (!arguments.script_name.empty()) command += " --script " + arguments.script_name;
   return command + (arguments.should_rerun ? " --rerun --trace" : " --trace");
 }
 

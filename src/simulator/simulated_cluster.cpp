@@ -1,6 +1,7 @@
 #include "simulator/simulated_cluster.h"
 
 #include "cluster/register_client.h"
+#include "simulator/cluster/message_tap.h"
 #include "simulator/engines/engine_openers.h"
 
 namespace cirrus::simulator {
@@ -99,6 +100,7 @@ Task<> SimulatedCluster::run_node_process(Runtime& runtime, Process& process) {
   options.zone = settings.machine->zone;
   options.capabilities = settings.capabilities;
   options.transport = options_.transport;
+  if (options_.tap != nullptr) options.transport = options_.tap->attach(process, options.transport);
   options.roles = options_.roles;
   options.open_engine = make_engine_opener(options_, runtime.get_random().draw_bits());
   const Error error = co_await run_node(runtime, std::move(options));

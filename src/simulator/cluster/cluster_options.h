@@ -8,6 +8,8 @@
 
 namespace cirrus::simulator {
 
+class MessageTap;
+
 enum class EngineKind : uint8_t { model, rocksdb };
 
 // The capabilities of each node of one machine. A machine is a zone.
@@ -42,6 +44,9 @@ struct ClusterOptions {
   DatabaseOptions database;
   EngineKind engine = EngineKind::model;
   WorldOptions world;
+
+  // If set, sees the messages of every node.
+  MessageTap* tap = nullptr;
 
   // If set, decorates each engine that a node opens.
   std::function<std::shared_ptr<Engine>(std::shared_ptr<Engine>)> wrap_engine;

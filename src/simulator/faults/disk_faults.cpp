@@ -1,3 +1,4 @@
+#include "roles/coordinator/coordinator.h"
 #include "simulator/faults/fault_catalog.h"
 
 namespace cirrus::simulator {
@@ -10,14 +11,30 @@ bool allow_exit(FaultContext& context, const Process& target) {
   return true;
 }
 
+// The jobs that have started must not stay slow for seconds after a fault.
+void end_job_latencies(Process& node) {
+  node.stall_disk(node.get_device().stalled_until - node.get_world().get_time());
+}
+
 bool slow_disk(FaultContext& context, Process& target) {
   constexpr std::array kSlowdowns = {10, 100, 1000};
   target.get_device().slowdown = context.random.draw_element(kSlowdowns);
   context.end_fault_after(context.draw_duration(), [&target] {
     target.get_device().slowdown = 1;
-    // The jobs that have started must not stay slow for seconds after the fault.
-    target.stall_disk(target.get_device().stalled_until - target.get_world().get_time());
+    end_job_latencies(target);
   });
+  return true;
+}
+
+// On all storage nodes, because a client would drop the late answer of only one of them.
+bool delay_reads(FaultContext& context, Process& /*target*/) {
+  const Duration max_delay = context.random.draw_duration(50ms, 3s);
+  const Duration duration = context.draw_duration();
+  for (Process* node : context.find_roles(RoleKind::storage)) {
+    node->get_device().max_read_delay = max_delay;
+    context.end_fault_after(duration, [node] { node->get_device().max_read_delay = {}; });
+    context.end_fault_after(duration + max_delay, [node] { end_job_latencies(*node); });
+  }
   return true;
 }
 
@@ -116,6 +133,19 @@ bool flip_bits(FaultContext& context, Process& target) {
   return true;
 }
 
+// Recovery needs the damaged log or coordinator most when all of its peers have restarted.
+bool damage_file_in_outage(FaultContext& context, Process& /*target*/) {
+  const bool is_log = context.random.draw_boolean();
+  const ProcessList nodes = context.find_roles(is_log ? RoleKind::log : RoleKind::coordinator);
+  if (nodes.empty()) return false;
+  Process& node = *context.random.draw_element(nodes);
+  if (!context.budget.try_damage(context.get_zone(node))) return false;
+  if (!context.try_interrupt_cluster_power()) return false;
+  context.processes_with_disk_faults.insert(node.get_name());
+  node.corrupt_disk(is_log ? "logs/" : kCoordinatorFileName);
+  return true;
+}
+
 bool truncate_file(FaultContext& context, Process& target) {
   DiskImage& image = target.get_device().image;
   if (!context.budget.try_damage(context.get_zone(target))) return false;
@@ -135,6 +165,7 @@ bool truncate_file(FaultContext& context, Process& target) {
 
 constexpr auto kFaults = std::to_array<FaultKind>({
     {"slow_disk", FaultLevel::transient, slow_disk},
+    {"delayed_reads", FaultLevel::transient, delay_reads},
     {"hung_disk", FaultLevel::transient, hang_disk},
     {"hung_disk_power_loss", FaultLevel::transient, cut_power_of_hung_disks},
     {"write_error", FaultLevel::transient, fail_write},
@@ -143,6 +174,7 @@ constexpr auto kFaults = std::to_array<FaultKind>({
     {"old_disk", FaultLevel::all, restore_old_disk},
     {"old_log_in_outage", FaultLevel::all, roll_back_log_in_outage},
     {"bit_flip", FaultLevel::all, flip_bits},
+    {"bit_flip_in_outage", FaultLevel::all, damage_file_in_outage},
     {"truncated_file", FaultLevel::all, truncate_file},
 });
 

@@ -33,6 +33,8 @@ class FaultBudget {
   bool try_damage(const std::string& zone);
   void forget_damage(const std::string& zone) { damaged_zones_.erase(zone); }
 
+  bool has_damage() const { return !damaged_zones_.empty(); }
+
   // Call when the cluster is fully replicated and no fault is active.
   void reset();
 

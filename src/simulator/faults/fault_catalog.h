@@ -27,6 +27,9 @@ std::span<const FaultKind> get_process_faults();
 std::span<const FaultKind> get_network_faults();
 std::span<const FaultKind> get_disk_faults();
 
+// These wait for one step of a protocol.
+std::span<const FaultKind> get_aimed_faults();
+
 // Not failures, but what an operator does to a live cluster.
 std::span<const FaultKind> get_operator_actions();
 

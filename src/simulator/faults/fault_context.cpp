@@ -60,6 +60,26 @@ void FaultContext::end_all_faults() {
   while (!endings_.empty()) end_fault(endings_.begin()->first);
 }
 
+void FaultContext::aim_fault(ProtocolStep step, Duration timeout,
+                             std::function<void(Process&)> action) {
+  aimed_faults_[step] = std::move(action);
+  end_fault_after(timeout, [this, step] { aimed_faults_.erase(step); });
+}
+
+void FaultContext::run_aimed_fault(ProtocolStep step, Process& node) {
+  const auto fault = aimed_faults_.extract(step);
+  if (fault.empty()) return;
+  world.log("FAULT", fmt::format("occurs at {} after {}", node.get_name(), get_step_name(step)));
+  fault.mapped()(node);
+}
+
+void FaultContext::provoke_recovery() {
+  for (const RoleKind role : {RoleKind::sequencer, RoleKind::resolver, RoleKind::log}) {
+    const ProcessList nodes = find_roles(role);
+    if (!nodes.empty()) world.get_network().reset_connections(*nodes.back());
+  }
+}
+
 void FaultContext::restart_later(Process& process) {
   end_fault_after(draw_duration(), [this, &process] {
     if (!process.is_running() && std::ranges::count(get_nodes_and_clients(), &process) > 0) {

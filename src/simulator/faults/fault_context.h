@@ -4,6 +4,7 @@
 #include <map>
 
 #include "simulator/faults/fault_budget.h"
+#include "simulator/faults/protocol_steps.h"
 #include "simulator/simulated_cluster.h"
 
 namespace cirrus::simulator {
@@ -27,6 +28,14 @@ class FaultContext {
   // Runs `action` after `delay`, or in end_all_faults() if that comes first.
   void end_fault_after(Duration delay, std::function<void()> action);
   void end_all_faults();
+
+  // Runs `action` inside the turn of the next node that takes `step`, unless `timeout` or
+  // end_all_faults() comes first. It replaces an earlier action for `step`.
+  void aim_fault(ProtocolStep step, Duration timeout, std::function<void(Process&)> action);
+  void run_aimed_fault(ProtocolStep step, Process& node);
+
+  // Ends the current generation, by `snapshot`, without restarting anything.
+  void provoke_recovery();
 
   // Restarts `process` later, unless it is running by then or its machine has been destroyed.
   void restart_later(Process& process);
@@ -59,6 +68,7 @@ class FaultContext {
   FaultBudget::Zones destroyed_zones_;
   uint64_t fault_count_ = 0;
   std::map<uint64_t, std::function<void()>> endings_;
+  std::map<ProtocolStep, std::function<void(Process&)>> aimed_faults_;
 };
 
 }  // namespace cirrus::simulator

@@ -33,8 +33,8 @@ FaultMix FaultMix::draw(Random& random, FaultLevel level) {
                random.draw_element(kTriggerProbabilities)};
   const double inclusion_probability = random.draw_element(kInclusionProbabilities);
   while (mix.kinds.empty() && level != FaultLevel::none) {
-    for (const auto catalog :
-         {get_process_faults(), get_network_faults(), get_disk_faults(), get_operator_actions()}) {
+    for (const auto catalog : {get_process_faults(), get_network_faults(), get_disk_faults(),
+                               get_aimed_faults(), get_operator_actions()}) {
       for (const FaultKind& kind : catalog) {
         if (kind.level > level || !random.draw_boolean(inclusion_probability)) continue;
         mix.kinds.insert(mix.kinds.end(), random.draw_between(1, 3), kind);
@@ -47,6 +47,9 @@ FaultMix FaultMix::draw(Random& random, FaultLevel level) {
 FaultInjector::FaultInjector(SimulatedCluster& cluster, ProcessList clients, FaultMix mix)
     : context_(cluster, std::move(clients), mix.max_duration), mix_(std::move(mix)) {
   context_.world.get_trace().add_observer([this](const TraceEvent& event) { handle_event(event); });
+  if (MessageTap* tap = cluster.get_options().tap) {
+    subscribe_to_steps(*tap, std::bind_front(&FaultInjector::handle_step, this));
+  }
 }
 
 void FaultInjector::run_step() {
@@ -87,19 +90,30 @@ Process& FaultInjector::draw_target() {
 }
 
 void FaultInjector::handle_event(const TraceEvent& event) {
-  if (is_stopped_ || remaining_trigger_count_ == 0 || !is_logged_by_node(event)) return;
+  if (is_logged_by_node(event)) try_trigger_fault(*event.process, event.name);
+}
+
+void FaultInjector::handle_step(Process& node, ProtocolStep step) {
+  context_.run_aimed_fault(step, node);
+  if (step != ProtocolStep::append_received && node.is_running()) {
+    try_trigger_fault(node, get_step_name(step));
+  }
+}
+
+void FaultInjector::try_trigger_fault(Process& node, std::string_view cause) {
+  if (is_stopped_ || remaining_trigger_count_ == 0) return;
   Random& random = context_.random;
-  const int count = ++event_counts_[std::string(event.name)];
+  const int count = ++event_counts_[std::string(cause)];
   if (!random.draw_boolean(mix_.trigger_probability / count)) return;
-  if (std::ranges::count(context_.get_nodes(), event.process) == 0) return;
+  if (std::ranges::count(context_.get_nodes(), &node) == 0) return;
   // A fault logs events of its own, which must not trigger again.
   const int remaining_count = std::exchange(remaining_trigger_count_, 0) - 1;
   if (random.draw_boolean(0.3)) {
-    inject_fault(*event.process, event.name);
+    inject_fault(node, cause);
   } else {
-    Process& target = random.draw_boolean() ? *event.process : draw_target();
+    Process& target = random.draw_boolean() ? node : draw_target();
     context_.end_fault_after(random.draw_duration({}, 3ms),
-                             [this, &target, cause = std::string(event.name)] {
+                             [this, &target, cause = std::string(cause)] {
                                if (!is_stopped_ && remaining_trigger_count_ > 0)
                                  inject_fault(target, cause);
                              });
@@ -114,6 +128,17 @@ void FaultInjector::inject_fault(Process& target, std::string_view cause) {
   ++fault_count_;
   context_.world.log("FAULT",
                      fmt::format("{} at {} after {}", kind.name, target.get_name(), cause));
+}
+
+bool FaultInjector::try_run_script(const FaultScript& script, Violations& violations) {
+  context_.snapshot = context_.cluster.inspect_with_metadata();
+  if (!context_.snapshot.check_full_replication().is_ok()) return false;
+  context_.budget.reset();
+  context_.world.log("fault_script_drawn", script.name);
+  if (!script.run(context_, violations)) return false;
+  ++fault_count_;
+  if (violations.get_count() == 0) stop();
+  return true;
 }
 
 bool FaultInjector::inject_permanent_failures() {

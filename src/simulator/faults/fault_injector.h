@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulator/faults/fault_catalog.h"
+#include "simulator/scripts/fault_script.h"
 
 namespace cirrus::simulator {
 
@@ -20,9 +21,9 @@ struct FaultMix {
   static FaultMix draw(Random& random, FaultLevel level);
 };
 
-// Injects faults at random times, and at the moment when a node logs an event. The rarer an event
-// has been in the run, the likelier it triggers, which aims faults at the phases of recoveries,
-// shard moves and coordinator changes.
+// Injects faults at random times, and at the moment when a node logs an event or takes a
+// ProtocolStep. The rarer that has been in the run, the likelier it triggers, which aims faults at
+// the phases of recoveries, shard moves and coordinator changes.
 class FaultInjector {
  public:
   FaultInjector(SimulatedCluster& cluster, ProcessList clients, FaultMix mix);
@@ -32,6 +33,10 @@ class FaultInjector {
 
   // Ends every temporary fault, and injects no more.
   void stop();
+
+  // Runs `script`, ends its faults and returns true, unless it does not apply to the cluster.
+  // Requires: stop() has been called.
+  bool try_run_script(const FaultScript& script, Violations& violations);
 
   // Makes as many machines fail for good as the cluster tolerates, or fewer. Requires: the
   // cluster is fully replicated. Returns whether it must become so again, which a machine that
@@ -45,6 +50,8 @@ class FaultInjector {
 
  private:
   void handle_event(const TraceEvent& event);
+  void handle_step(Process& node, ProtocolStep step);
+  void try_trigger_fault(Process& node, std::string_view cause);
   void inject_fault(Process& target, std::string_view cause);
   void wait_for_repair();
   Process& draw_target();

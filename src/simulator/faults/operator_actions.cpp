@@ -1,19 +1,10 @@
-#include "protocol/controller_messages.h"
 #include "simulator/faults/fault_catalog.h"
+#include "simulator/scripts/fault_script.h"
 
 namespace cirrus::simulator {
 namespace {
 
 constexpr size_t kMaxMachineCount = 20;
-
-// The change may be lost, like that of an operator who interrupts the command.
-Task<> send_configuration(SimulatedCluster& cluster, ConfigureRequest request) {
-  rpc::Transport& transport = cluster.get_transport();
-  ControllerDiscovery discovery(transport, cluster.get_cluster_file());
-  const Result<Address> controller = co_await discovery.find_controller();
-  if (controller.is_ok())
-    co_await transport.call({*controller, kControllerService}, request).wait(1s);
-}
 
 bool change_role_count(FaultContext& context, Process& /*target*/) {
   ConfigureRequest request;
@@ -21,7 +12,8 @@ bool change_role_count(FaultContext& context, Process& /*target*/) {
                              &request.resolver_count, &request.log_group_count};
   std::optional<uint32_t>& count = *context.random.draw_element(counts);
   count = context.random.draw_between(0, 3);
-  context.cluster.get_client().spawn(send_configuration(context.cluster, request));
+  // The change may be lost, like that of an operator who interrupts the command.
+  context.world.start(context.cluster.get_client(), send_configuration(context.cluster, request));
   return true;
 }
 

@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
 #include "simulator/checks/commit_prober.h"
+#include "simulator/checks/register_invariants.h"
 #include "simulator/checks/replica_comparison.h"
+#include "simulator/checks/storage_invariants.h"
 #include "simulator/faults/fault_injector.h"
 #include "simulator/scenarios/random_options.h"
 #include "simulator/scenarios/scenario.h"
@@ -24,8 +26,22 @@ struct RunPlan {
   size_t client_count = 0;
   FaultMix faults;
   Duration fault_phase_duration{};
+  std::vector<FaultScript> scripts;  // The first one that applies is run.
   bool has_permanent_failures = false;
 };
+
+std::vector<FaultScript> draw_scripts(Random& random, const RunRequest& request) {
+  // A second one stands in for a first that does not apply to the cluster.
+  constexpr size_t kScriptCount = 2;
+  std::vector<FaultScript> scripts = list_fault_scripts();
+  if (!request.script_name.empty()) {
+    return {*std::ranges::find(scripts, request.script_name, &FaultScript::name)};
+  }
+  if (request.fault_level != FaultLevel::all || random.draw_boolean(0.6)) return {};
+  random.shuffle(scripts);
+  scripts.resize(kScriptCount);
+  return scripts;
+}
 
 RunPlan draw_plan(const RunRequest& request) {
   Random random(request.seed);
@@ -42,6 +58,7 @@ RunPlan draw_plan(const RunRequest& request) {
     if (random.draw_boolean(probability)) plan.workload_names.emplace_back(name);
   }
   if (plan.workload_names.empty()) plan.workload_names.emplace_back(kModelWorkload);
+  plan.scripts = draw_scripts(random, request);
   if (!request.workload_names.empty()) plan.workload_names = request.workload_names;
   return plan;
 }
@@ -57,12 +74,17 @@ std::string describe_plan(const RunPlan& plan) {
       cluster.limits.max_commit_expiry, plan.client_count, fmt::join(plan.workload_names, ", "));
 }
 
+ClusterOptions add_tap(ClusterOptions options, MessageTap& tap) {
+  options.tap = &tap;
+  return options;
+}
+
 // The phases of one run. It ends at the first violation, so that the trace ends there too.
 class RandomRun {
  public:
   RandomRun(uint64_t seed, RunPlan plan)
       : plan_(std::move(plan)),
-        cluster_(seed, plan_.cluster),
+        cluster_(seed, add_tap(plan_.cluster, tap_)),
         world_(cluster_.get_world()),
         prober_(cluster_, violations_),
         workloads_(cluster_, plan_.workload_names, plan_.client_count),
@@ -73,8 +95,9 @@ class RandomRun {
   ~RandomRun() { world_.shut_down(); }
 
   RunResult run() {
-    for (const auto phase : {&RandomRun::inject_faults, &RandomRun::wait_for_recovery,
-                             &RandomRun::fail_permanently, &RandomRun::finish_workloads}) {
+    for (const auto phase :
+         {&RandomRun::inject_faults, &RandomRun::wait_for_recovery, &RandomRun::run_fault_script,
+          &RandomRun::fail_permanently, &RandomRun::finish_workloads}) {
       if (!has_failed()) (this->*phase)();
     }
     std::vector<std::string> violations = workloads_.get_violations();
@@ -116,6 +139,12 @@ class RandomRun {
                       describe_shortfall());
     }
     wait_for_repair("the faults have ended");
+  }
+
+  void run_fault_script() {
+    for (const FaultScript& script : plan_.scripts) {
+      if (injector_.try_run_script(script, violations_)) return wait_for_recovery();
+    }
   }
 
   void wait_for_repair(std::string_view occasion) {
@@ -166,6 +195,10 @@ class RandomRun {
   Violations violations_;
   std::map<std::string, double> measurements_;
   bool can_compare_replicas_ = true;
+  MessageTap tap_;
+  RegisterInvariants register_invariants_{tap_, violations_};
+  LogInvariants log_invariants_{tap_, violations_};
+  StorageInvariants storage_invariants_{tap_, log_invariants_, violations_};
   SimulatedCluster cluster_;
   World& world_;
   CommitProber prober_;

@@ -15,6 +15,7 @@ struct RunRequest {
   std::optional<EngineKind> engine;
   FaultLevel fault_level = FaultLevel::all;
   std::vector<std::string> workload_names;
+  std::string script_name;
 
   // Has no influence on the run.
   std::optional<Severity> printed_severity;

@@ -29,6 +29,22 @@ std::shared_ptr<Inode> clone_tree(const Inode& inode) {
   return copy;
 }
 
+// Of the entries of `inode`, copies only those on `path` and below it.
+std::shared_ptr<Inode> clone_durable_tree(const Inode& inode, std::string_view path) {
+  auto copy = std::make_shared<Inode>(Inode{inode.is_directory, inode.content});
+  Random unused_random(0);
+  copy->content.lose_power({}, unused_random);
+  const std::string_view first_name = path.substr(0, path.find('/'));
+  path.remove_prefix(std::min(path.size(), first_name.size() + 1));
+  for (const auto& [name, child] : inode.durable_entries) {
+    if (first_name.empty() || name == first_name) {
+      copy->entries[name] = clone_durable_tree(*child, path);
+    }
+  }
+  copy->durable_entries = copy->entries;
+  return copy;
+}
+
 }  // namespace
 
 void DiskImage::EntryChange::apply(Inode::Entries Inode::* entries) const {
@@ -129,6 +145,12 @@ void DiskImage::lose_power(const PowerLossModel& model, Random& random) {
 DiskImage DiskImage::clone() const {
   DiskImage copy;
   copy.root_ = clone_tree(*root_);
+  return copy;
+}
+
+DiskImage DiskImage::clone_durable(std::string_view path) const {
+  DiskImage copy;
+  copy.root_ = clone_durable_tree(*root_, path);
   return copy;
 }
 

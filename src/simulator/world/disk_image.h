@@ -40,6 +40,9 @@ class DiskImage {
   // Returns an independent copy of the current content, all of it durable.
   DiskImage clone() const;
 
+  // Returns what would remain of the file or directory `path` if all unsynced changes were lost.
+  DiskImage clone_durable(std::string_view path) const;
+
   // Returns the paths of all files, in sorted order.
   std::vector<std::string> list_files() const;
   uint64_t get_used_bytes() const;

@@ -187,6 +187,7 @@ std::optional<std::string> Process::corrupt_disk(std::string_view path_prefix) {
   FileContent& content = device_.image.find(path)->content;
   const uint64_t offset = content.get_bytes().draw_written_offset(random);
   content.flip_bit(offset, static_cast<int>(random.draw_below(8)));
+  damaged_start_count_ = get_start_count();
   log(Severity::info, "bit_flipped", fmt::format("{} at offset {}", path, offset));
   return path;
 }

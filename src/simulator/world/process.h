@@ -76,6 +76,10 @@ class Process {
   bool is_paused() const { return is_paused_; }
   bool has_power() const { return has_power_; }
   bool is_in_turn() const { return is_in_turn_; }
+  size_t get_start_count() const { return runtimes_.size(); }
+
+  // Whether corrupt_disk() has changed a file under the latest start.
+  bool is_disk_damaged_since_start() const { return damaged_start_count_ == get_start_count(); }
 
   // The argument of Runtime::terminate_process(), if that ended the latest start.
   const std::optional<Error>& get_exit_error() const { return exit_error_; }
@@ -130,6 +134,7 @@ class Process {
   bool is_in_turn_ = false;
   bool has_power_ = true;
   std::optional<Error> exit_error_;
+  size_t damaged_start_count_ = 0;
 
   // The clock read `clock_origin_` at the world time `clock_origin_time_`.
   Instant clock_origin_;

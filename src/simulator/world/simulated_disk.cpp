@@ -16,7 +16,7 @@ void SimulatedDisk::submit(DiskLane lane, std::unique_ptr<DiskJob> job) {
   process_.charge_cpu(process_.get_world().get_options().cpu.disk_job_cost);
   std::list<QueuedJob>& jobs = get_lane(lane);
   jobs.emplace_back(*this, lane, std::move(job));
-  if (jobs.size() == 1 || lane == DiskLane::storage_read) start_job(jobs.back());
+  if (jobs.size() == 1 || lane == DiskLane::storage_read) start_job(lane, jobs.back());
 }
 
 Duration SimulatedDisk::get_stall_duration(DiskLane lane) const {
@@ -24,11 +24,12 @@ Duration SimulatedDisk::get_stall_duration(DiskLane lane) const {
   return jobs.empty() ? Duration() : process_.get_world().get_time() - jobs.front().start_time;
 }
 
-void SimulatedDisk::start_job(QueuedJob& job) {
+void SimulatedDisk::start_job(DiskLane lane, QueuedJob& job) {
   World& world = process_.get_world();
   job.start_time = world.get_time();
   const Duration max_latency = world.get_options().disk.max_start_latency;
-  schedule_job(job, world.get_random().draw_duration(1us, max_latency));
+  const Duration latency = world.get_random().draw_duration(1us, max_latency);
+  schedule_job(job, latency + draw_read_delay(lane));
 }
 
 void SimulatedDisk::schedule_job(QueuedJob& job, Duration latency) {
@@ -44,6 +45,14 @@ Duration SimulatedDisk::draw_latency(const DiskWork& work) {
          Duration(1s) * work.byte_count / model.bytes_per_second;
 }
 
+Duration SimulatedDisk::draw_read_delay(DiskLane lane) {
+  constexpr double kDelayProbability = 0.1;
+  const Duration max_delay = process_.get_device().max_read_delay;
+  if (lane != DiskLane::storage_read || max_delay == 0s) return {};
+  Random& random = process_.get_world().get_random();
+  return random.draw_boolean(kDelayProbability) ? random.draw_duration({}, max_delay) : Duration();
+}
+
 void SimulatedDisk::advance_job(DiskLane lane, QueuedJob& job) {
   EventQueue& events = process_.get_world().get_events();
   const Duration stalled_until = process_.get_device().stalled_until;
@@ -53,12 +62,13 @@ void SimulatedDisk::advance_job(DiskLane lane, QueuedJob& job) {
     job.has_executed = true;
     file_system_.take_work();
     job.job->execute();
-    return schedule_job(job, draw_latency(file_system_.take_work()));
+    const Duration latency = draw_latency(file_system_.take_work());
+    return schedule_job(job, latency + draw_read_delay(lane));
   }
   const std::unique_ptr<DiskJob> finished_job = std::move(job.job);
   std::list<QueuedJob>& jobs = get_lane(lane);
   jobs.erase(std::ranges::find(jobs, &job, [](QueuedJob& other) { return &other; }));
-  if (!jobs.empty() && lane != DiskLane::storage_read) start_job(jobs.front());
+  if (!jobs.empty() && lane != DiskLane::storage_read) start_job(lane, jobs.front());
   finished_job->complete();
   process_.wake();
 }

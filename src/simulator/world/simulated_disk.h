@@ -40,10 +40,11 @@ class SimulatedDisk final : public Disk {
   };
 
   std::list<QueuedJob>& get_lane(DiskLane lane) { return lanes_.at(static_cast<size_t>(lane)); }
-  void start_job(QueuedJob& job);
+  void start_job(DiskLane lane, QueuedJob& job);
   void advance_job(DiskLane lane, QueuedJob& job);
   void schedule_job(QueuedJob& job, Duration latency);
   Duration draw_latency(const DiskWork& work);
+  Duration draw_read_delay(DiskLane lane);
 
   Process& process_;
   bool has_crashed_ = false;

@@ -20,6 +20,8 @@ struct DiskDevice {
 
   // Multiplies all latencies.
   int64_t slowdown = 1;
+  // Some jobs of the storage_read lane start or complete up to this much later.
+  Duration max_read_delay{};
   // No job runs or completes before this world time.
   Duration stalled_until{};
   // The next write, resize or sync fails with io_error.

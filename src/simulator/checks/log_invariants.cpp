@@ -1,0 +1,117 @@
+#include "simulator/checks/log_invariants.h"
+
+#include "simulator/world.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// Longer than a write or a deletion takes on a healthy disk.
+constexpr Duration kRecheckDelay = 15ms;
+
+// A check reads all of a log, so only one in this many fenced logs gets it, and each restarted one.
+constexpr uint64_t kSamplingInterval = 4;
+
+}  // namespace
+
+LogInvariants::LogInvariants(MessageTap& tap, Violations& violations) : violations_(violations) {
+  tap.subscribe(TapPoint::request_sent, this, &LogInvariants::check_recruitment);
+  tap.subscribe(TapPoint::reply_sent, this, &LogInvariants::check_start_record);
+  tap.subscribe(TapPoint::reply_sent, this, &LogInvariants::check_fence_reply);
+  tap.subscribe(TapPoint::reply_received, this, &LogInvariants::record_fence_reply);
+  tap.subscribe(TapPoint::request_received, this, &LogInvariants::check_trim);
+}
+
+void LogInvariants::check_recruitment(const TappedCall<RecruitLogRequest>& call) {
+  const RecruitLogRequest request = call.decode_request();
+  const std::vector<LogGroup>& groups = request.generation.log_groups;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    for (const RoleInstance& log : groups[index].replicas) {
+      placements_[log.service] = {request.generation.id, index, groups.size(), groups[index]};
+    }
+  }
+  const FenceReplies& replies = nodes_.get_state(call.process).received_replies;
+  for (const TailSource& source : request.tail_sources) {
+    const Placement& placement = get_placement(source.replicas.at(0).service);
+    size_t reply_count = 0;
+    bool has_continuous_log = false;
+    for (const RoleInstance& log : placement.group.replicas) {
+      const auto reply = replies.find(log.service);
+      if (reply == replies.end()) continue;
+      ++reply_count;
+      has_continuous_log |= !reply->second.has_restarted;
+    }
+    if (has_continuous_log || 2 * reply_count > placement.group.replicas.size()) continue;
+    violations_.add("log: {} recovers generation {} from {} restarted log of group {}",
+                    call.process.get_name(), placement.generation, reply_count,
+                    placement.group_index);
+  }
+}
+
+void LogInvariants::check_start_record(const TappedCall<RecruitLogRequest>& call) {
+  const RecruitLogRequest request = call.decode_request();
+  if (!call.decode_reply().is_ok()) return;
+  check_files(call.process, request.instance.service, request.generation.start_version,
+              "its recruitment");
+}
+
+void LogInvariants::check_fence_reply(const TappedCall<FenceRequest>& call) {
+  const Result<FenceReply> reply = call.decode_reply();
+  if (!reply.is_ok()) return;
+  if (!nodes_.get_state(call.process).sent_replies.emplace(call.service, *reply).second) return;
+  if (reply->has_restarted) {
+    check_files(call.process, call.service, reply->durable_version, "its fence reply");
+  } else if (call.service % kSamplingInterval == 0) {
+    check_files_later(call.process, call.service, reply->durable_version, "its fence reply");
+  }
+}
+
+void LogInvariants::record_fence_reply(const TappedCall<FenceRequest>& call) {
+  const Result<FenceReply> reply = call.decode_reply();
+  if (!reply.is_ok()) return;
+  // A recovery may still use the reply of a log that has restarted since.
+  FenceReply& first_reply =
+      nodes_.get_state(call.process).received_replies.emplace(call.service, *reply).first->second;
+  first_reply.has_restarted &= reply->has_restarted;
+}
+
+// Files that lack the versions above their known committed version count as damaged.
+void LogInvariants::check_trim(const TappedCall<TrimMessage>& call) {
+  NodeState& node = nodes_.get_state(call.process);
+  const auto reply = node.sent_replies.find(call.service);
+  if (reply == node.sent_replies.end()) return;
+  if (call.decode_request().version <= reply->second.known_committed_version) return;
+  if (!node.checked_trimmed_logs.insert(call.service).second) return;
+  check_files_later(call.process, call.service, reply->second.durable_version, "a trim");
+}
+
+void LogInvariants::check_files_later(Process& process, rpc::ServiceId log, Version last_version,
+                                      std::string_view occasion) {
+  const size_t start_count = process.get_start_count();
+  process.get_world().call_after(kRecheckDelay, [=, this, &process] {
+    if (!process.is_running() || process.get_start_count() != start_count) return;
+    check_files(process, log, last_version, occasion);
+  });
+}
+
+void LogInvariants::check_files(Process& process, rpc::ServiceId log, Version last_version,
+                                std::string_view occasion) {
+  if (process.is_disk_damaged_since_start()) return;
+  DiskDevice device;
+  SimulatedFileSystem file_system(device);
+  const log_role::LogDirectory directory(file_system, {get_placement(log).generation, log});
+  const DiskImage& image = process.get_device().image;
+  // The log has been deleted, or its deletion has begun.
+  if (image.find(directory.get_path() + "/manifest") == nullptr) return;
+  device.image = image.clone_durable(directory.get_path());
+  const Result<log_role::ScannedLog> scanned = log_role::scan_log(directory, kMebibyte);
+  if (!scanned.is_ok() || scanned->damage.has_value()) {
+    const Error& error = scanned.is_ok() ? *scanned->damage : scanned.get_error();
+    violations_.add("log: after {}, a log of {} is unusable: {}", occasion, process.get_name(),
+                    error.to_string());
+  } else if (scanned->index.get_last_version() != last_version) {
+    violations_.add("log: after {}, a log of {} is durable through version {}; it reported {}",
+                    occasion, process.get_name(), scanned->index.get_last_version(), last_version);
+  }
+}
+
+}  // namespace cirrus::simulator

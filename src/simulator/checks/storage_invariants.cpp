@@ -1,0 +1,68 @@
+#include "simulator/checks/storage_invariants.h"
+
+#include "simulator/world.h"
+
+namespace cirrus::simulator {
+
+StorageInvariants::StorageInvariants(MessageTap& tap, const LogInvariants& logs,
+                                     Violations& violations)
+    : logs_(logs), violations_(violations) {
+  const auto record = [this](const auto& call) { record_report(call.decode_request().report); };
+  tap.subscribe<HeartbeatMessage>(TapPoint::request_sent, record);
+  tap.subscribe<RegisterNodeRequest>(TapPoint::request_sent, record);
+  tap.subscribe(TapPoint::request_received, this, &StorageInvariants::record_proposal);
+  tap.subscribe(TapPoint::request_sent, this, &StorageInvariants::check_trim);
+  tap.subscribe<storage::FetchPageRequest>(TapPoint::request_received, [this](const auto& call) {
+    page_request_times_.get_state(call.process) = call.process.get_world().get_time();
+  });
+  tap.subscribe(TapPoint::reply_sent, this, &StorageInvariants::check_page);
+}
+
+void StorageInvariants::record_proposal(const TappedCall<ProposeDeltaRequest>& call) {
+  const ProposeDeltaRequest request = call.decode_request();
+  for (const MetadataChange& change : request.delta.changes) {
+    if (const auto* removal = std::get_if<RemoveTeam>(&change)) {
+      teams_[removal->team].min_member_count = 0;
+    } else if (const auto* update = std::get_if<PutTeam>(&change)) {
+      size_t& member_count = teams_[update->team.id].min_member_count;
+      member_count = std::min(member_count, update->team.members.size());
+    }
+  }
+}
+
+void StorageInvariants::record_report(const NodeReport& report) {
+  if (!report.storage.has_value() || report.storage->team == kNoTeam) return;
+  const Version version = report.storage->retained_version;
+  if (version == 0) return;
+  TeamHistory& team = teams_[report.storage->team];
+  team.first_version = std::min(team.first_version, version);
+  Version& max_version = team.max_retained_versions[report.node.id];
+  max_version = std::max(max_version, version);
+}
+
+void StorageInvariants::check_trim(const TappedCall<TrimMessage>& call) {
+  const Version version = call.decode_request().version;
+  const LogInvariants::Placement& log = logs_.get_placement(call.service);
+  for (const auto& [id, team] : teams_) {
+    if (id % log.group_count != log.group_index || version <= team.first_version) continue;
+    const size_t copy_count = std::ranges::count_if(
+        team.max_retained_versions, [&](const auto& entry) { return entry.second >= version; });
+    if (copy_count < std::min(log.group.replicas.size() / 2 + 1, team.min_member_count)) {
+      violations_.add("storage: {} trims through version {}, which {} members of team {} have",
+                      call.process.get_name(), version, copy_count, id);
+    }
+  }
+}
+
+void StorageInvariants::check_page(const TappedCall<storage::FetchPageRequest>& call) {
+  if (call.reply.kind != rpc::FrameKind::failure) return;
+  // While a page waits for the disk, the jump of a recovery may still pass its version.
+  if (page_request_times_.get_state(call.process) != call.process.get_world().get_time()) return;
+  const Error error = rpc::decode_error(call.reply.payload);
+  // A source that has itself fetched the range later answers with the same code.
+  if (error.message.find("oldest readable version") == std::string::npos) return;
+  violations_.add("storage: {} refuses a page of a move: {}", call.process.get_name(),
+                  error.to_string());
+}
+
+}  // namespace cirrus::simulator

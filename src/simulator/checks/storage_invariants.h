@@ -1,0 +1,39 @@
+#pragma once
+
+#include <limits>
+#include <map>
+
+#include "protocol/controller_messages.h"
+#include "protocol/sequencer_messages.h"
+#include "roles/storage/transfer_messages.h"
+#include "simulator/checks/log_invariants.h"
+
+namespace cirrus::simulator {
+
+// Checks that no log is trimmed past what a majority of each of its teams has made durable, and
+// that the source of a move never refuses a page because its read window has advanced.
+class StorageInvariants {
+ public:
+  StorageInvariants(MessageTap& tap, const LogInvariants& logs, Violations& violations);
+
+ private:
+  struct TeamHistory {
+    // The fewest members that any proposal gave the team; 0 once its removal has been proposed.
+    size_t min_member_count = std::numeric_limits<size_t>::max();
+    // The lowest retained version that a member has reported. The team existed by the next one.
+    Version first_version = std::numeric_limits<Version>::max();
+    std::map<NodeId, Version> max_retained_versions;
+  };
+
+  void record_proposal(const TappedCall<ProposeDeltaRequest>& call);
+  void record_report(const NodeReport& report);
+  void check_trim(const TappedCall<TrimMessage>& call);
+  void check_page(const TappedCall<storage::FetchPageRequest>& call);
+
+  const LogInvariants& logs_;
+  Violations& violations_;
+  std::map<TeamId, TeamHistory> teams_;
+  ProcessStates<Duration> page_request_times_;
+};
+
+}  // namespace cirrus::simulator

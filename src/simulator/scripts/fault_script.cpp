@@ -1,0 +1,125 @@
+#include "simulator/scripts/fault_script.h"
+
+namespace cirrus::simulator {
+namespace {
+
+Task<Status> add_one(Transaction& transaction, Bytes key) {
+  transaction.apply_atomic(MutationType::add, key, "\x01");
+  co_return Status();
+}
+
+Task<Result<Watch>> create_watch(Transaction& transaction, Bytes key) {
+  co_return transaction.watch(std::move(key));
+}
+
+}  // namespace
+
+std::vector<FaultScript> list_fault_scripts() {
+  std::vector<FaultScript> scripts;
+  for (const auto catalog : {get_recovery_scripts(), get_storage_scripts(), get_client_scripts()}) {
+    scripts.insert(scripts.end(), catalog.begin(), catalog.end());
+  }
+  return scripts;
+}
+
+bool has_any_role(const FaultContext& context, const Process& node,
+                  std::initializer_list<RoleKind> roles) {
+  return std::ranges::any_of(roles, [&](RoleKind role) {
+    return std::ranges::count(context.snapshot.find_role_addresses(role), node.get_address()) > 0;
+  });
+}
+
+std::vector<NodeId> get_node_ids(const FaultContext& context, const ProcessList& nodes) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, report] : context.snapshot.reports) {
+    if (std::ranges::count(nodes, report.node.address, &Process::get_address) > 0) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+const NodeCapabilities& get_capabilities(const FaultContext& context, const Process& node) {
+  const Machine& machine = context.cluster.get_machine(node);
+  return machine.layout.at(std::ranges::find(machine.nodes, &node) - machine.nodes.begin());
+}
+
+bool poll_snapshot(FaultContext& context, absl::FunctionRef<bool()> is_done, Duration timeout,
+                   Duration interval) {
+  const Duration deadline = context.world.get_time() + timeout;
+  while (context.world.get_time() < deadline) {
+    context.snapshot = context.cluster.inspect();
+    if (is_done()) return true;
+    context.world.run_for(interval);
+  }
+  return false;
+}
+
+Task<Status> send_configuration(SimulatedCluster& cluster, ConfigureRequest request) {
+  rpc::Transport& transport = cluster.get_transport();
+  ControllerDiscovery discovery(transport, cluster.get_cluster_file());
+  const Result<Address> controller = co_await discovery.find_controller();
+  CIRRUS_CO_RETURN_IF_ERROR(controller);
+  auto call = transport.call({*controller, kControllerService}, request);
+  const Result<ClusterConfiguration> reply = co_await call.get_result(2s);
+  co_return reply.to_status();
+}
+
+void configure_cluster(FaultContext& context, Violations& violations,
+                       const ConfigureRequest& request) {
+  Status status;
+  const auto try_configure = [&] {
+    status = context.cluster.run(send_configuration(context.cluster, request));
+    return status.is_ok();
+  };
+  poll_snapshot(context, try_configure, kScriptTimeout);
+  violations.add_if_error("a configuration change", status);
+}
+
+ScriptClient::ScriptClient(FaultContext& context, const std::string& name, DatabaseOptions options)
+    : cluster_(context.cluster),
+      process_(context.world.add_process(name)),
+      database_(process_.emplace<Database>(process_.get_runtime(), cluster_.get_cluster_file(),
+                                           std::move(options))) {}
+
+template <typename Body>
+auto ScriptClient::run_with_retries(Body body, Duration timeout) {
+  return cluster_.get_world()
+      .try_run(process_, run_transaction(database_, database_.get_default_tenant(), body), timeout)
+      .value_or(Error{ErrorCode::timed_out, {}});
+}
+
+Future<Status> ScriptClient::start_increment(Bytes key) {
+  const auto body = [key](Transaction& transaction) { return add_one(transaction, key); };
+  return cluster_.get_world().start(
+      process_, run_transaction(database_, database_.get_default_tenant(), body));
+}
+
+Status ScriptClient::increment_counter(Bytes key, Duration timeout) {
+  return run_with_retries([&](Transaction& current) { return add_one(current, key); }, timeout);
+}
+
+Result<uint64_t> ScriptClient::read_counter(Bytes key, Duration timeout) {
+  const auto value =
+      run_with_retries([&](Transaction& current) { return current.get(key); }, timeout);
+  CIRRUS_RETURN_IF_ERROR(value);
+  return value->has_value() ? static_cast<uint8_t>((*value)->front()) : 0;
+}
+
+Result<ProcessList> ScriptClient::find_replicas(Bytes key, Duration timeout) {
+  const auto addresses =
+      run_with_retries([&](Transaction& current) { return current.get_addresses(key); }, timeout);
+  CIRRUS_RETURN_IF_ERROR(addresses);
+  ProcessList replicas;
+  for (const Address& address : *addresses) replicas.push_back(&cluster_.get_process(address));
+  return replicas;
+}
+
+Result<Future<Status>> ScriptClient::start_watch(Bytes key, Duration timeout) {
+  const Result<Watch> watch =
+      run_with_retries([&](Transaction& current) { return create_watch(current, key); }, timeout);
+  CIRRUS_RETURN_IF_ERROR(watch);
+  return cluster_.get_world().start(process_, watch->wait_for_change());
+}
+
+}  // namespace cirrus::simulator
