@@ -5,21 +5,7 @@
 
 namespace cirrus::storage {
 
-OrderedRows::OrderedRows() : first_leaf_(&add_leaf({})), last_leaf_(first_leaf_) {}
-
-OrderedRows::Leaf& OrderedRows::add_leaf(BytesView lower_bound) {
-  auto leaf = std::make_unique<Leaf>();
-  leaf->lower_bound = lower_bound;
-  const DirectoryKey key(leaf->lower_bound);
-  return *directory_.emplace(key, std::move(leaf)).first->second;
-}
-
-OrderedRows::Leaf& OrderedRows::find_leaf(BytesView key) const {
-  Leaf& leaf = *std::prev(directory_.upper_bound(DirectoryKey(key)))->second;
-  leaf.prefetch_rows();
-  prefetch_bytes(&leaf.fragments, sizeof(leaf.fragments));
-  return leaf;
-}
+OrderedRows::OrderedRows() : first_leaf_(&directory_.find_leaf({})), last_leaf_(first_leaf_) {}
 
 // Counts the leaf's rows at or before `key`. Requires: `key` belongs to the leaf.
 uint32_t OrderedRows::count_rows_through(const Leaf& leaf, BytesView key) {
@@ -33,7 +19,9 @@ uint32_t OrderedRows::count_rows_through(const Leaf& leaf, BytesView key) {
 }
 
 OrderedRows::Iterator OrderedRows::find_at_or_before(BytesView key) const {
-  Leaf& leaf = find_leaf(key);
+  Leaf& leaf = directory_.find_leaf(key);
+  leaf.prefetch_rows();
+  prefetch_bytes(&leaf.fragments, sizeof(leaf.fragments));
   return std::prev(Iterator(&leaf, count_rows_through(leaf, key)));
 }
 
@@ -73,7 +61,7 @@ OrderedRows::Iterator OrderedRows::insert(Iterator next, Row* row) {
 }
 
 void OrderedRows::split_leaf(Leaf& leaf, uint32_t kept_count) {
-  Leaf& right = add_leaf(leaf.rows[kept_count]->get_key());
+  Leaf& right = directory_.add_leaf(leaf.rows[kept_count]->get_key());
   right.previous = &leaf;
   right.next = std::exchange(leaf.next, &right);
   (right.next != nullptr ? right.next->previous : last_leaf_) = &right;
@@ -111,7 +99,7 @@ void OrderedRows::merge_next_leaf(Leaf& leaf) {
   leaf.row_count += right.row_count;
   leaf.next = right.next;
   (leaf.next != nullptr ? leaf.next->previous : last_leaf_) = &leaf;
-  directory_.erase(directory_.find(DirectoryKey(right.lower_bound)));
+  directory_.erase_leaf(right);
   reindex_rows(leaf);
 }
 

@@ -1,37 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <iterator>
-#include <memory>
 
-#include "roles/storage/key_prefix.h"
-#include "roles/storage/row.h"
+#include "roles/storage/leaf_directory.h"
 
 namespace cirrus::storage {
-
-// Adjacent rows. A leaf holds 8 bytes of each key, those after the prefix that all its keys share,
-// so a search loads one leaf and rarely more than one row.
-struct RowLeaf {
-  static constexpr uint32_t kCapacity = 64;
-
-  using Fragment = BasicKeyPrefix<1>;
-
-  Fragment get_fragment(BytesView key) const { return Fragment(key.substr(shared_size)); }
-
-  // Loads what an iterator reads.
-  void prefetch_rows() const { prefetch_bytes(this, offsetof(RowLeaf, fragments)); }
-
-  uint32_t row_count = 0;
-  // The length of the prefix that lower_bound shares with that of the next leaf.
-  uint32_t shared_size = 0;
-  RowLeaf* previous = nullptr;
-  RowLeaf* next = nullptr;
-  std::array<Row*, kCapacity> rows{};
-  std::array<Fragment, kCapacity> fragments;
-  // The leaf holds the keys from this one up to the next leaf's.
-  Bytes lower_bound;
-};
 
 // Pointers to rows in key order: linked leaves below a directory.
 //
@@ -90,24 +63,12 @@ class OrderedRows {
   Iterator erase(Iterator position);
 
  private:
-  struct DirectoryKey {
-    explicit DirectoryKey(BytesView full_key) : prefix(full_key), key(full_key) {}
-
-    friend auto operator<=>(const DirectoryKey&, const DirectoryKey&) = default;
-
-    KeyPrefix prefix;
-    BytesView key;
-  };
-
-  Leaf& add_leaf(BytesView lower_bound);
-  Leaf& find_leaf(BytesView key) const;
   static uint32_t count_rows_through(const Leaf& leaf, BytesView key);
   void split_leaf(Leaf& leaf, uint32_t kept_count);
   void merge_next_leaf(Leaf& leaf);
   static void reindex_rows(Leaf& leaf);
 
-  // The keys point to each leaf's lower_bound.
-  absl::btree_map<DirectoryKey, std::unique_ptr<Leaf>> directory_;
+  LeafDirectory directory_;
   Leaf* first_leaf_;
   Leaf* last_leaf_;
 };
