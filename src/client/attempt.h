@@ -1,17 +1,22 @@
 #pragma once
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+
 #include "client/database_context.h"
 #include "client/write_buffer.h"
+#include "runtime/block_cache.h"
 
 namespace cirrus::client {
 
 // The state of one try of a transaction. Running operations share it, so it outlives a reset.
-class Attempt {
+class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsafe_counter>,
+                public CacheAllocated {
  public:
   // Keeps the commit waiting while a read can still add a conflict range.
   class ReadGuard {
    public:
-    explicit ReadGuard(std::shared_ptr<Attempt> attempt) : attempt_(std::move(attempt)) {
+    explicit ReadGuard(boost::intrusive_ptr<Attempt> attempt) : attempt_(std::move(attempt)) {
       ++attempt_->running_read_count_;
     }
     ReadGuard(ReadGuard&&) = default;
@@ -24,7 +29,7 @@ class Attempt {
     Attempt& operator*() const { return *attempt_; }
 
    private:
-    std::shared_ptr<Attempt> attempt_;
+    boost::intrusive_ptr<Attempt> attempt_;
   };
 
   // Awaits a Task, but yields the interruption instead if that or the timeout comes first.
@@ -49,7 +54,7 @@ class Attempt {
     }
   };
 
-  Attempt(DatabaseContext& context, std::shared_ptr<TenantEntry> tenant_entry)
+  Attempt(DatabaseContext& context, boost::local_shared_ptr<TenantEntry> tenant_entry)
       : context_(context),
         tenant_entry_(std::move(tenant_entry)),
         writes_(&context.spare_mutations) {}
@@ -88,7 +93,7 @@ class Attempt {
   void set_read_version(Version version);
 
   const std::optional<Version>& get_read_version() const { return read_version_; }
-  const std::shared_ptr<TenantShards>& get_tenant() const { return tenant_; }
+  const boost::local_shared_ptr<TenantShards>& get_tenant() const { return tenant_; }
 
   // Requires: is_prepared().
   ReadContext get_read_context() const { return {tenant_->id, *read_version_, !is_version_set_}; }
@@ -117,8 +122,8 @@ class Attempt {
   Task<Status> send_commit(size_t size_limit_bytes);
 
   DatabaseContext& context_;
-  std::shared_ptr<TenantEntry> tenant_entry_;
-  std::shared_ptr<TenantShards> tenant_;
+  boost::local_shared_ptr<TenantEntry> tenant_entry_;
+  boost::local_shared_ptr<TenantShards> tenant_;
   std::optional<Future<Result<Version>>> requested_version_;
   std::optional<Version> read_version_;
   bool is_version_set_ = false;

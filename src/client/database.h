@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/smart_ptr/local_shared_ptr.hpp>
 #include <memory>
 #include <vector>
 
@@ -24,9 +25,9 @@ class Tenant {
   friend class Database;
   friend class Transaction;
 
-  explicit Tenant(std::shared_ptr<client::TenantEntry> entry) : entry_(std::move(entry)) {}
+  explicit Tenant(boost::local_shared_ptr<client::TenantEntry> entry) : entry_(std::move(entry)) {}
 
-  std::shared_ptr<client::TenantEntry> entry_;
+  boost::local_shared_ptr<client::TenantEntry> entry_;
 };
 
 // Tenant changes that apply atomically, deletions first.

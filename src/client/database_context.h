@@ -32,7 +32,7 @@ struct DatabaseContext {
   LocationCache locations;
   StorageReader storage;
   Committer committer;
-  std::shared_ptr<TenantEntry> default_tenant;
+  boost::local_shared_ptr<TenantEntry> default_tenant;
   // The empty buffer of an earlier large transaction, whose pages are already mapped.
   MutationList spare_mutations;
   RetryIdentities retry_identities;

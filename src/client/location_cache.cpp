@@ -1,5 +1,7 @@
 #include "client/location_cache.h"
 
+#include <boost/smart_ptr/make_local_shared.hpp>
+
 #include "base/probe.h"
 
 namespace cirrus::client {
@@ -10,21 +12,21 @@ LocationCache::LocationCache(Runtime& runtime, ProxyCaller& proxies, const Datab
 
       tasks_(runtime.get_scheduler()) {}
 
-std::shared_ptr<TenantEntry> LocationCache::get_entry(BytesView name) {
+boost::local_shared_ptr<TenantEntry> LocationCache::get_entry(BytesView name) {
   if (const auto found = entries_.find(name); found != entries_.end()) return found->second;
   // Doubling keeps the eviction amortized when most entries have handles.
   if (entries_.size() >= std::max(options_.tenant_cache_capacity, 2 * size_after_eviction_)) {
     CIRRUS_PROBE("client evicts cached tenants");
-    erase_if(entries_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    erase_if(entries_, [](const auto& entry) { return entry.second.local_use_count() == 1; });
     size_after_eviction_ = entries_.size();
   }
-  auto entry = std::make_shared<TenantEntry>();
+  auto entry = boost::make_local_shared<TenantEntry>();
   entry->name = name;
   entries_.emplace(name, entry);
   return entry;
 }
 
-Task<TenantLookupResult> LocationCache::find_tenant(std::shared_ptr<TenantEntry> entry) {
+Task<TenantLookupResult> LocationCache::find_tenant(boost::local_shared_ptr<TenantEntry> entry) {
   // A lookup that began before this call may have missed the tenant's creation.
   bool is_failure_final = !entry->running_lookup.has_value();
   for (; entry->current == nullptr; is_failure_final = true) {
@@ -43,12 +45,12 @@ void LocationCache::forget_tenant(BytesView name) {
   if (const auto found = entries_.find(name); found != entries_.end()) found->second->current = {};
 }
 
-Task<> LocationCache::look_up_tenant(std::shared_ptr<TenantEntry> entry) {
+Task<> LocationCache::look_up_tenant(boost::local_shared_ptr<TenantEntry> entry) {
   const Result<FindTenantReply> reply =
       co_await proxies_.call_until_answered(FindTenantRequest{entry->name});
   const Future<TenantLookupResult> lookup = *std::exchange(entry->running_lookup, std::nullopt);
   if (!reply.is_ok()) co_return lookup.set_value(reply.get_error());
-  entry->current = std::make_shared<TenantShards>(reply->tenant);
+  entry->current = boost::make_local_shared<TenantShards>(reply->tenant);
   store_shards(*entry->current, reply->shards);
   lookup.set_value(entry->current);
 }

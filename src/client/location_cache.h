@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <boost/smart_ptr/local_shared_ptr.hpp>
 
 #include "base/range_map.h"
 #include "client/proxy_caller.h"
@@ -21,12 +21,12 @@ struct TenantShards {
   std::optional<Future<Version>> conflicting_commit;
 };
 
-using TenantLookupResult = Result<std::shared_ptr<TenantShards>>;
+using TenantLookupResult = Result<boost::local_shared_ptr<TenantShards>>;
 
 struct TenantEntry {
   Bytes name;
   // Null until a lookup succeeds, and after the tenant turns out to be deleted.
-  std::shared_ptr<TenantShards> current;
+  boost::local_shared_ptr<TenantShards> current;
   std::optional<Future<TenantLookupResult>> running_lookup;
 };
 
@@ -36,10 +36,10 @@ class LocationCache {
  public:
   LocationCache(Runtime& runtime, ProxyCaller& proxies, const DatabaseOptions& options);
 
-  std::shared_ptr<TenantEntry> get_entry(BytesView name);
+  boost::local_shared_ptr<TenantEntry> get_entry(BytesView name);
 
   // Returns the cached tenant, or looks it up. tenant_not_found is never cached or stale.
-  Task<TenantLookupResult> find_tenant(std::shared_ptr<TenantEntry> entry);
+  Task<TenantLookupResult> find_tenant(boost::local_shared_ptr<TenantEntry> entry);
   void forget_tenant(BytesView name);
 
   // Caches the shards at the begin of `range`, or at its end if `is_reverse`. It may cache none
@@ -47,13 +47,13 @@ class LocationCache {
   Task<Status> locate_shards(TenantShards& tenant, KeyRange range, bool is_reverse);
 
  private:
-  Task<> look_up_tenant(std::shared_ptr<TenantEntry> entry);
+  Task<> look_up_tenant(boost::local_shared_ptr<TenantEntry> entry);
   void store_shards(TenantShards& tenant, const std::vector<ShardLocation>& shards);
 
   ProxyCaller& proxies_;
   const DatabaseOptions& options_;
   ReplicaRegistry replicas_;
-  HashMap<Bytes, std::shared_ptr<TenantEntry>> entries_;
+  HashMap<Bytes, boost::local_shared_ptr<TenantEntry>> entries_;
   size_t size_after_eviction_ = 0;
   TaskGroup tasks_;
 };

@@ -59,6 +59,15 @@ KeyRangeView RangeScan::get_covered_range() const {
   return {origin_, unread_.begin};
 }
 
+std::optional<KeyRange> RangeScan::find_hidden_prefix() const {
+  if (hidden_row_count_ == 0) return std::nullopt;
+  const auto [begin, end] = get_covered_range();
+  if (rows_.empty()) return KeyRange{Bytes(begin), Bytes(end)};
+  const BytesView first_key = rows_.begin()->key;
+  return options_.is_reverse ? KeyRange{get_key_after(first_key), origin_}
+                             : KeyRange{origin_, Bytes(first_key)};
+}
+
 RangeResult RangeScan::take_result() {
   const bool has_more = is_limit_reached();
   return {std::move(rows_), has_more};
@@ -84,25 +93,25 @@ bool RangeScan::skip_cleared_range() {
   return true;
 }
 
-void RangeScan::merge_rows(Bytes bound, const KeyValueList& stored_rows) {
+const RangeScan::Write* RangeScan::find_next_write(const Write* previous, BytesView bound) const {
   const WriteIndex::KeyWrites& writes = writes_->get_key_writes();
   if (options_.is_reverse) {
-    merge_rows(stored_rows, std::make_reverse_iterator(writes.lower_bound(unread_.end)),
-               std::make_reverse_iterator(writes.lower_bound(bound)));
-  } else {
-    merge_rows(stored_rows, writes.lower_bound(unread_.begin), writes.lower_bound(bound));
+    const Write* write = writes.find_last_before(previous == nullptr ? unread_.end : previous->key);
+    return write != nullptr && write->key >= bound ? write : nullptr;
   }
-  advance_to(is_limit_reached() ? get_bound_after(get_last_key(rows_)) : std::move(bound));
+  const Write* write = previous == nullptr ? writes.find_first_from(unread_.begin)
+                                           : writes.find_first_after(previous->key);
+  return write != nullptr && write->key < bound ? write : nullptr;
 }
 
-template <typename Iterator>
-void RangeScan::merge_rows(const KeyValueList& stored_rows, Iterator write, Iterator writes_end) {
+void RangeScan::merge_rows(Bytes bound, const KeyValueList& stored_rows) {
   KeyValueList::Iterator row = stored_rows.begin();
-  while (!is_limit_reached() && (row != stored_rows.end() || write != writes_end)) {
+  const Write* write = find_next_write(nullptr, bound);
+  while (!is_limit_reached() && (row != stored_rows.end() || write != nullptr)) {
     const bool has_row = row != stored_rows.end();
     const bool is_row_first =
-        write == writes_end ||
-        (has_row && (options_.is_reverse ? row->key > write->first : row->key < write->first));
+        write == nullptr ||
+        (has_row && (options_.is_reverse ? row->key > write->key : row->key < write->key));
     if (is_row_first) {
       if (writes_->get_cleared_ranges().contains(row->key)) {
         ++hidden_row_count_;
@@ -113,18 +122,19 @@ void RangeScan::merge_rows(const KeyValueList& stored_rows, Iterator write, Iter
       continue;
     }
     std::optional<Bytes> value;
-    if (has_row && row->key == write->first) {
+    if (has_row && row->key == write->key) {
       value = row->value;
       ++row;
     }
-    value = write->second.apply_to(std::move(value));
+    value = write->value.apply_to(std::move(value));
     if (value.has_value()) {
-      rows_.push_back({write->first, *value});
+      rows_.push_back({write->key, *value});
     } else {
       ++hidden_row_count_;
     }
-    ++write;
+    write = find_next_write(write, bound);
   }
+  advance_to(is_limit_reached() ? get_bound_after(get_last_key(rows_)) : std::move(bound));
 }
 
 void RangeScan::advance_to(Bytes bound) {

@@ -25,17 +25,24 @@ class RangeScan {
   // The keys on which the result depends. Requires: the scan is complete.
   KeyRangeView get_covered_range() const;
 
+  // If own writes have hidden rows, returns the scanned keys before the first row of the result.
+  // Requires: the scan is complete.
+  std::optional<KeyRange> find_hidden_prefix() const;
+
   // Requires: the scan is complete.
   RangeResult take_result();
 
  private:
+  using Write = WriteIndex::KeyWrites::Entry;
+
   bool is_limit_reached() const;
   bool skip_cleared_range();
 
   // Adds the rows up to `bound`, in scan order, and moves the unread range past them.
   void merge_rows(Bytes bound, const KeyValueList& stored_rows);
-  template <typename Iterator>
-  void merge_rows(const KeyValueList& stored_rows, Iterator write, Iterator writes_end);
+
+  // Returns the write after `previous` in scan order, or the first unread one; null at `bound`.
+  const Write* find_next_write(const Write* previous, BytesView bound) const;
   void advance_to(Bytes bound);
   Bytes get_bound_after(BytesView key) const;
 

@@ -1,41 +1,38 @@
 #include "client/range_set.h"
 
+#include "base/key_range.h"
+
 namespace cirrus::client {
 
 void RangeSet::insert(BytesView begin, BytesView end) {
   if (begin >= end) return;
-  Bytes merged_begin(begin);
-  Bytes merged_end(end);
-  auto position = ranges_.lower_bound(begin);
-  for (; position != ranges_.end() && position->second <= end; position = ranges_.erase(position)) {
-    if (position->second < merged_begin) merged_begin = position->second;
-    if (position->first > merged_end) merged_end = position->first;
-  }
-  ranges_.emplace_hint(position, std::move(merged_end), std::move(merged_begin));
+  const Ranges::Entry* first = ranges_.find_first_from(begin);
+  const Ranges::Entry* last = ranges_.find_first_from(end);
+  Bytes merged_begin(first != nullptr && first->value < begin ? first->value : begin);
+  const Bytes merged_end(last != nullptr && last->value <= end ? last->key : end);
+  ranges_.erase_range(begin, merged_end);
+  ranges_.get_or_insert(merged_end) = std::move(merged_begin);
 }
 
 void RangeSet::erase(BytesView begin, BytesView end) {
-  if (begin >= end) return;
-  auto position = ranges_.upper_bound(begin);
-  for (; position != ranges_.end() && position->second < end; position = ranges_.erase(position)) {
-    if (position->second < begin) ranges_.emplace_hint(position, begin, position->second);
-    if (position->first > end) {
-      position->second = end;
-      return;
-    }
-  }
+  if (!intersects(begin, end)) return;
+  Bytes first_begin = ranges_.find_first_after(begin)->value;
+  const Ranges::Entry* last = ranges_.find_first_after(end);
+  if (last != nullptr && last->value < end) ranges_.get_or_insert(Bytes(last->key)) = end;
+  ranges_.erase_range(get_key_after(begin), get_key_after(end));
+  if (first_begin < begin) ranges_.get_or_insert(begin) = std::move(first_begin);
 }
 
 std::optional<KeyRangeView> RangeSet::find_next(BytesView key) const {
-  const auto position = ranges_.upper_bound(key);
-  if (position == ranges_.end()) return std::nullopt;
-  return KeyRangeView{position->second, position->first};
+  const Ranges::Entry* range = ranges_.find_first_after(key);
+  if (range == nullptr) return std::nullopt;
+  return KeyRangeView{range->value, range->key};
 }
 
 std::optional<KeyRangeView> RangeSet::find_before(BytesView key) const {
-  const auto position = ranges_.lower_bound(key);
-  if (position == ranges_.end() || position->second >= key) return std::nullopt;
-  return KeyRangeView{position->second, position->first};
+  const Ranges::Entry* range = ranges_.find_first_from(key);
+  if (range == nullptr || range->value >= key) return std::nullopt;
+  return KeyRangeView{range->value, range->key};
 }
 
 bool RangeSet::contains(BytesView key) const {
@@ -50,7 +47,9 @@ bool RangeSet::intersects(BytesView begin, BytesView end) const {
 
 KeyRangeList RangeSet::to_list() const {
   KeyRangeList list;
-  for (const auto& [end, begin] : ranges_) list.push_back({begin, end});
+  for (auto range = find_next({}); range.has_value(); range = find_next(range->end)) {
+    list.push_back(*range);
+  }
   return list;
 }
 

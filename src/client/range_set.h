@@ -1,17 +1,16 @@
 #pragma once
 
-#include <functional>
-#include <map>
 #include <optional>
 
 #include "base/packed_list.h"
+#include "client/persistent_map.h"
 
 namespace cirrus::client {
 
-// A set of keys, as disjoint ranges that do not touch.
+// A set of keys, as disjoint ranges that do not touch. A copy takes constant time.
 class RangeSet {
   // Maps each range's end key to its begin key.
-  using Ranges = std::map<Bytes, Bytes, std::less<>>;
+  using Ranges = PersistentMap<Bytes>;
 
  public:
   void insert(BytesView begin, BytesView end);
@@ -23,7 +22,7 @@ class RangeSet {
   // Returns the range that contains the keys just below `key`.
   std::optional<KeyRangeView> find_before(BytesView key) const;
 
-  bool is_empty() const { return ranges_.empty(); }
+  bool is_empty() const { return ranges_.is_empty(); }
   bool contains(BytesView key) const;
   bool intersects(BytesView begin, BytesView end) const;
   KeyRangeList to_list() const;

@@ -100,6 +100,8 @@ Task<Result<std::optional<Bytes>>> read_value(Attempt& attempt, Bytes key, Resul
                                               Isolation isolation) {
   CIRRUS_CO_RETURN_IF_ERROR(write);
   if (write->is_independent) co_return std::move(write->value);
+  const bool is_recorded = isolation == Isolation::serializable && !write->operations.empty();
+  const WriteSnapshot writes = is_recorded ? attempt.get_write_index() : nullptr;
   if (!attempt.is_prepared()) {
     const Status status = co_await attempt.prepare_reads();
     CIRRUS_CO_RETURN_IF_ERROR(status);
@@ -109,7 +111,12 @@ Task<Result<std::optional<Bytes>>> read_value(Attempt& attempt, Bytes key, Resul
       *attempt.get_tenant(), {request.key}, request);
   if (!reply.is_ok()) co_return co_await attempt.translate_error(reply.get_error());
   if (isolation == Isolation::serializable) attempt.get_writes().add_read_conflict(request.key);
-  co_return write->apply_to(std::move(reply->value));
+  std::optional<Bytes> value = write->apply_to(std::move(reply->value));
+  if (is_recorded) {
+    const MutationType type = value.has_value() ? MutationType::set : MutationType::clear;
+    attempt.get_writes().record_read_result({type, request.key, value.value_or(Bytes())}, *writes);
+  }
+  co_return value;
 }
 
 Task<Result<RangeResult>> read_range(Attempt& attempt, KeyRange range, RangeOptions options,
@@ -134,6 +141,10 @@ Task<Result<RangeResult>> read_range(Attempt& attempt, KeyRange range, RangeOpti
   if (writes != nullptr) CIRRUS_CO_RETURN_IF_ERROR(writes->check_readable(begin, end));
   if (options.isolation == Isolation::serializable) {
     attempt.get_writes().add_read_conflict(begin, end, writes.get());
+    if (const std::optional<KeyRange> prefix = scan.find_hidden_prefix()) {
+      attempt.get_writes().record_read_result(
+          {MutationType::clear_range, prefix->begin, prefix->end}, *writes);
+    }
   }
   co_return scan.take_result();
 }

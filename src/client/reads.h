@@ -11,6 +11,7 @@ namespace cirrus::client {
 // The own writes that a read sees; null for none.
 using WriteSnapshot = std::shared_ptr<const WriteIndex>;
 
+// Requires: for a serializable read, no write comes between finding `write` and the Task's start.
 Task<Result<std::optional<Bytes>>> read_value(Attempt& attempt, Bytes key, Result<KeyWrite> write,
                                               Isolation isolation);
 Task<Result<RangeResult>> read_range(Attempt& attempt, KeyRange range, RangeOptions options,

@@ -49,7 +49,7 @@ Transaction::Transaction(Database& database, Tenant tenant)
       options_(context_.options.transaction),
       start_time_(context_.runtime.get_time()),
       identity_(context_.retry_identities.take_identity()),
-      attempt_(std::make_shared<Attempt>(context_, tenant_.entry_)) {}
+      attempt_(new Attempt(context_, tenant_.entry_)) {}
 
 Transaction::~Transaction() { discard_attempt(); }
 
@@ -88,14 +88,14 @@ void Transaction::set_timeout(Duration timeout, Instant start_time) {
 }
 
 Task<Status> Transaction::run_interruptibly(Task<> task) {
-  const std::shared_ptr<Attempt> attempt = attempt_;
+  const boost::intrusive_ptr<Attempt> attempt = attempt_;
   CIRRUS_CO_RETURN_IF_ERROR(attempt->check_usable());
   co_return co_await attempt->run_interruptibly(run_to_completion(std::move(task)),
                                                 get_remaining_time());
 }
 
 Task<Result<Version>> Transaction::get_read_version() {
-  const std::shared_ptr<Attempt> attempt = attempt_;
+  const boost::intrusive_ptr<Attempt> attempt = attempt_;
   CIRRUS_CO_RETURN_IF_ERROR(attempt->check_no_write_failed());
   co_return co_await attempt->run_interruptibly(attempt->obtain_read_version(),
                                                 get_remaining_time());
@@ -151,7 +151,7 @@ Task<Result<RangeResult>> Transaction::get_range(KeySelector begin, KeySelector 
 
 // Unlike a read, an estimate neither delays the commit nor makes it fail.
 Task<Result<EstimateSizeReply>> Transaction::estimate_size(KeyRange range, uint64_t chunk_bytes) {
-  const std::shared_ptr<Attempt> attempt = attempt_;
+  const boost::intrusive_ptr<Attempt> attempt = attempt_;
   CIRRUS_CO_RETURN_IF_ERROR(attempt->check_usable());
   CIRRUS_CO_RETURN_IF_ERROR(check_ordered_range(range.begin, range.end));
   co_return co_await attempt->run_interruptibly(
@@ -261,7 +261,7 @@ bool Transaction::try_commit_locally() {
 
 Task<Status> Transaction::commit() {
   if (try_commit_locally()) co_return Status();
-  const std::shared_ptr<Attempt> attempt = attempt_;
+  const boost::intrusive_ptr<Attempt> attempt = attempt_;
   if (const Status status = attempt->check_usable(); !status.is_ok()) {
     attempt->interrupt(status.get_error());
     co_return status;
@@ -280,7 +280,7 @@ std::optional<CommitPosition> Transaction::get_commit_position() const {
 }
 
 Task<Result<Bytes>> Transaction::get_versionstamp() {
-  const std::shared_ptr<Attempt> attempt = attempt_;
+  const boost::intrusive_ptr<Attempt> attempt = attempt_;
   static_cast<void>(
       co_await attempt->run_interruptibly(attempt->wait_for_commit(), get_remaining_time()));
   // The transaction may be reset between its commit and this point, so the commit decides.
@@ -301,7 +301,7 @@ std::optional<TenantId> Transaction::find_tenant_id() const {
 }
 
 Task<Status> Transaction::on_error(Error error) {
-  const std::shared_ptr<Attempt> attempt = attempt_;
+  const boost::intrusive_ptr<Attempt> attempt = attempt_;
   // No operation fails with commit_unknown_result, but applications pass it to request a retry.
   const bool is_retried =
       (error.get_class() == ErrorClass::retryable ||
@@ -316,7 +316,7 @@ Task<Status> Transaction::on_error(Error error) {
   if (!is_retried) co_return error;
   ++retry_count_;
   if (error.code == ErrorCode::not_committed) ++identity_.conflict_count;
-  attempt_ = std::make_shared<Attempt>(context_, tenant_.entry_);
+  attempt_ = new Attempt(context_, tenant_.entry_);
   co_return Status();
 }
 
@@ -347,7 +347,7 @@ void Transaction::reset() {
   start_time_ = context_.runtime.get_time();
   identity_ = context_.retry_identities.take_identity();
   retry_count_ = 0;
-  attempt_ = std::make_shared<Attempt>(context_, tenant_.entry_);
+  attempt_ = new Attempt(context_, tenant_.entry_);
 }
 
 }  // namespace cirrus

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <memory>
 #include <optional>
 #include <type_traits>
@@ -152,7 +153,7 @@ class Transaction {
   Instant start_time_;
   client::RetryIdentity identity_;
   uint32_t retry_count_ = 0;
-  std::shared_ptr<client::Attempt> attempt_;
+  boost::intrusive_ptr<client::Attempt> attempt_;
 };
 
 // The standard retry loop: runs `body` and commits, until that succeeds or fails permanently. The

@@ -22,7 +22,7 @@ WatchState::WatchState(DatabaseContext& context, Error error)
   outcome_.set_value(std::move(error));
 }
 
-WatchState::WatchState(const std::shared_ptr<Attempt>& attempt, Bytes key, KeyWrite write,
+WatchState::WatchState(const boost::intrusive_ptr<Attempt>& attempt, Bytes key, KeyWrite write,
                        Duration timeout)
     : context_(attempt->get_context()),
       request_{.key = std::move(key)},
@@ -37,7 +37,7 @@ WatchState::~WatchState() {
   if (!outcome_.is_ready()) --context_.watch_count;
 }
 
-Task<> WatchState::run(std::shared_ptr<Attempt> attempt, Task<Status> read, Duration timeout) {
+Task<> WatchState::run(boost::intrusive_ptr<Attempt> attempt, Task<Status> read, Duration timeout) {
   Status status = co_await attempt->run_interruptibly(std::move(read), timeout);
   // The transaction may be reset between its commit and this point, so the commit decides.
   if (!status.is_ok() && tenant_ != nullptr) status = co_await attempt->wait_for_commit();
@@ -53,7 +53,7 @@ Task<> WatchState::run(std::shared_ptr<Attempt> attempt, Task<Status> read, Dura
   outcome_.set_value(std::move(status));
 }
 
-Task<Status> WatchState::read_value_and_commit(std::shared_ptr<Attempt> attempt,
+Task<Status> WatchState::read_value_and_commit(boost::intrusive_ptr<Attempt> attempt,
                                                std::optional<Attempt::ReadGuard> guard,
                                                KeyWrite write) {
   const Status status = co_await attempt->prepare_reads();

@@ -11,7 +11,8 @@ class WatchState {
   WatchState(DatabaseContext& context, Error error);
 
   // `write` is the attempt's own write of `key`; `timeout` bounds the wait for the commit.
-  WatchState(const std::shared_ptr<Attempt>& attempt, Bytes key, KeyWrite write, Duration timeout);
+  WatchState(const boost::intrusive_ptr<Attempt>& attempt, Bytes key, KeyWrite write,
+             Duration timeout);
   WatchState(const WatchState&) = delete;
   WatchState& operator=(const WatchState&) = delete;
   ~WatchState();
@@ -19,13 +20,13 @@ class WatchState {
   const Future<Status>& get_outcome() const { return outcome_; }
 
  private:
-  Task<> run(std::shared_ptr<Attempt> attempt, Task<Status> read, Duration timeout);
-  Task<Status> read_value_and_commit(std::shared_ptr<Attempt> attempt,
+  Task<> run(boost::intrusive_ptr<Attempt> attempt, Task<Status> read, Duration timeout);
+  Task<Status> read_value_and_commit(boost::intrusive_ptr<Attempt> attempt,
                                      std::optional<Attempt::ReadGuard> guard, KeyWrite write);
   Task<Status> wait_for_change();
 
   DatabaseContext& context_;
-  std::shared_ptr<TenantShards> tenant_;
+  boost::local_shared_ptr<TenantShards> tenant_;
   WatchRequest request_;
   Future<Status> outcome_;
   TaskGroup tasks_;

@@ -138,7 +138,11 @@ void WriteBuffer::add_read_conflict(BytesView begin, BytesView end, const WriteI
 }
 
 void WriteBuffer::add_read_conflict(BytesView key) {
-  request_.read_ranges.push_back({key, get_key_after(key)});
+  // Unlike get_key_after(), this does not allocate for a usual key.
+  fmt::memory_buffer end;
+  end.append(key);
+  end.push_back('\0');
+  request_.read_ranges.push_back({key, {end.data(), end.size()}});
 }
 
 void WriteBuffer::add_write_conflict(BytesView begin, BytesView end) {
@@ -158,6 +162,13 @@ std::shared_ptr<const WriteIndex> WriteBuffer::get_index(Version read_version) {
   for (; mutation != std::default_sentinel; ++mutation) index_->apply(*mutation, read_version);
   indexed_byte_count_ = encoded.size();
   return index_;
+}
+
+void WriteBuffer::record_read_result(const MutationView& result, const WriteIndex& writes) {
+  // A newer index may have later writes to the same keys.
+  if (index_.get() != &writes) return;
+  index_ = std::make_shared<WriteIndex>(writes);
+  index_->apply(result, 0);
 }
 
 size_t WriteBuffer::get_byte_size() const {

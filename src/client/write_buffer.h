@@ -39,6 +39,11 @@ class WriteBuffer {
   // Returns a snapshot of the writes so far, or null if there are none.
   std::shared_ptr<const WriteIndex> get_index(Version read_version);
 
+  // Lets later reads use the result of a read with `writes`, stated as a mutation that changes
+  // nothing. They would otherwise pass over the same cleared keys and atomic operations again.
+  // Requires: the read has added its conflict ranges.
+  void record_read_result(const MutationView& result, const WriteIndex& writes);
+
   bool is_read_only() const { return request_.mutations.empty() && request_.write_ranges.empty(); }
   size_t get_byte_size() const;
 

@@ -1,6 +1,27 @@
 #include "client/write_index.h"
 
 namespace cirrus::client {
+namespace {
+
+// Whether two operations with operands of one size equal one operation with their combined operand.
+bool is_associative(MutationType type) {
+  return type != MutationType::append_if_fits && type != MutationType::compare_and_clear;
+}
+
+}  // namespace
+
+void KeyWrite::add_operation(MutationType type, BytesView operand) {
+  if (is_independent) {
+    value = apply_atomic_operation(type, value, operand);
+  } else if (!operations.empty() && operations.back().type == type && is_associative(type) &&
+             operations.back().operand.size() == operand.size()) {
+    // Otherwise each read of a counter would repeat all its increments.
+    Bytes& combined = operations.back().operand;
+    combined = *apply_atomic_operation(type, combined, operand);
+  } else {
+    operations.push_back({type, Bytes(operand)});
+  }
+}
 
 std::optional<Bytes> KeyWrite::apply_to(std::optional<Bytes> stored_value) const {
   if (is_independent) return value;
@@ -20,14 +41,14 @@ void WriteIndex::apply(const MutationView& mutation, Version read_version) {
   const auto& [type, key, value] = mutation;
   switch (type) {
     case MutationType::set:
-      get_or_create_write(key) = {true, Bytes(value)};
+      key_writes_.get_or_insert(key) = {true, Bytes(value)};
       return;
     case MutationType::clear:
-      get_or_create_write(key) = {true, std::nullopt};
+      key_writes_.get_or_insert(key) = {true, std::nullopt};
       unreadable_.erase(key, get_key_after(key));
       return;
     case MutationType::clear_range:
-      key_writes_.erase(key_writes_.lower_bound(key), key_writes_.lower_bound(value));
+      key_writes_.erase_range(key, value);
       cleared_.insert(key, value);
       unreadable_.erase(key, value);
       return;
@@ -37,30 +58,18 @@ void WriteIndex::apply(const MutationView& mutation, Version read_version) {
       return;
     }
     case MutationType::set_versionstamped_value:
-      get_or_create_write(key) = {true, Bytes()};
+      key_writes_.get_or_insert(key) = {true, Bytes()};
       unreadable_.insert(key, get_key_after(key));
       return;
-    default: {
-      KeyWrite& write = get_or_create_write(key);
-      if (write.is_independent) {
-        write.value = apply_atomic_operation(type, write.value, value);
-      } else {
-        write.operations.push_back({type, Bytes(value)});
-      }
-    }
+    default:
+      key_writes_.get_or_insert(key, {cleared_.contains(key)}).add_operation(type, value);
   }
-}
-
-KeyWrite& WriteIndex::get_or_create_write(BytesView key) {
-  const auto position = key_writes_.lower_bound(key);
-  if (position != key_writes_.end() && position->first == key) return position->second;
-  return key_writes_.emplace_hint(position, key, KeyWrite{cleared_.contains(key)})->second;
 }
 
 Result<KeyWrite> WriteIndex::find_write(BytesView key) const {
   if (unreadable_.contains(key)) return check_readable(key, get_key_after(key)).get_error();
-  const auto found = key_writes_.find(key);
-  return found != key_writes_.end() ? found->second : KeyWrite{cleared_.contains(key)};
+  const KeyWrites::Entry* write = key_writes_.find_first_from(key);
+  return write != nullptr && write->key == key ? write->value : KeyWrite{cleared_.contains(key)};
 }
 
 Status WriteIndex::check_readable(BytesView begin, BytesView end) const {
@@ -72,8 +81,8 @@ Status WriteIndex::check_readable(BytesView begin, BytesView end) const {
 }
 
 bool WriteIndex::intersects(BytesView begin, BytesView end) const {
-  const auto write = key_writes_.lower_bound(begin);
-  return (write != key_writes_.end() && write->first < end) || cleared_.intersects(begin, end) ||
+  const KeyWrites::Entry* write = key_writes_.find_first_from(begin);
+  return (write != nullptr && write->key < end) || cleared_.intersects(begin, end) ||
          unreadable_.intersects(begin, end);
 }
 
@@ -90,11 +99,11 @@ void WriteIndex::append_dependent_ranges(BytesView begin, BytesView end,
 void WriteIndex::append_ranges_between_writes(BytesView begin, BytesView end,
                                               KeyRangeList& ranges) const {
   Bytes gap_begin(begin);
-  for (auto write = key_writes_.lower_bound(begin);
-       write != key_writes_.end() && write->first < end; ++write) {
-    if (!write->second.is_independent) continue;
-    if (gap_begin < write->first) ranges.push_back({gap_begin, write->first});
-    gap_begin = get_key_after(write->first);
+  for (const KeyWrites::Entry* write = key_writes_.find_first_from(begin);
+       write != nullptr && write->key < end; write = key_writes_.find_first_after(write->key)) {
+    if (!write->value.is_independent) continue;
+    if (gap_begin < write->key) ranges.push_back({gap_begin, write->key});
+    gap_begin = get_key_after(write->key);
   }
   if (gap_begin < end) ranges.push_back({gap_begin, end});
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "base/key_range.h"
@@ -22,16 +21,17 @@ struct KeyWrite {
   // If dependent: the atomic operations to apply to the stored value.
   std::vector<Operation> operations;
 
+  void add_operation(MutationType type, BytesView operand);
   std::optional<Bytes> apply_to(std::optional<Bytes> stored_value) const;
 };
 
 // Returns the keys that a set_versionstamped_key can write in a commit after `read_version`.
 KeyRange get_versionstamp_range(BytesView key_parameter, Version read_version);
 
-// A transaction's writes in key order, for read-your-writes.
+// A transaction's writes in key order, for read-your-writes. A copy takes constant time.
 class WriteIndex {
  public:
-  using KeyWrites = std::map<Bytes, KeyWrite, std::less<>>;
+  using KeyWrites = PersistentMap<KeyWrite>;
 
   // `read_version` is 0 while unknown. Requires: `mutation` is valid.
   void apply(const MutationView& mutation, Version read_version);
@@ -50,7 +50,6 @@ class WriteIndex {
   void append_dependent_ranges(BytesView begin, BytesView end, KeyRangeList& ranges) const;
 
  private:
-  KeyWrite& get_or_create_write(BytesView key);
   void append_ranges_between_writes(BytesView begin, BytesView end, KeyRangeList& ranges) const;
 
   KeyWrites key_writes_;

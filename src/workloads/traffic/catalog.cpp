@@ -1,6 +1,7 @@
 #include "workloads/traffic/catalog.h"
 
 #include "workloads/traffic/list_append_traffic.h"
+#include "workloads/traffic/own_writes_traffic.h"
 #include "workloads/traffic/sequential_traffic.h"
 #include "workloads/traffic/table_traffic.h"
 
@@ -46,6 +47,8 @@ std::vector<CatalogEntry> get_catalog() {
       {"conflict-ranges", "Read-modify-write with 2,000 explicit conflict ranges", 16,
        {.dataset = "conflict-ranges", .tenant_count = 1, .key_count = 10'000,
         .mix = {{{rewrite_sessions, 1}}}, .conflict_range_count = 2'000}},
+      {"read-your-writes", "1,000 sets, clears and atomic operations, each followed by a read", 16,
+       {.data_model = DataModel::own_writes, .dataset = "own-writes", .max_write_key_count = 1'000}},
       {"sequential-keys", "Blind writes of one new, increasing key", 1024,
        {.data_model = DataModel::sequential, .dataset = "sequential"}},
       {"wide-clear", "Batches of 100 increasing keys, cleared 100,000 at a time", 32,
@@ -71,6 +74,7 @@ Result<CatalogEntry> find_catalog_entry(std::string_view name) {
 std::unique_ptr<Traffic> make_traffic(const TrafficOptions& options) {
   if (options.data_model == DataModel::sequential) return make_sequential_traffic(options);
   if (options.data_model == DataModel::list_append) return make_list_append_traffic(options);
+  if (options.data_model == DataModel::own_writes) return make_own_writes_traffic(options);
   return make_table_traffic(options);
 }
 

@@ -26,6 +26,7 @@ class TableClient final : public TrafficClient {
       access_.select_tenant(tenant);
       draw_keys();
     } while (is_write_of_other_partition());
+    prefetch_counters();
     return {tenant, kind_ >= TransactionKind::rewrite_sessions};
   }
 
@@ -91,6 +92,16 @@ class TableClient final : public TrafficClient {
       number = layout.get_queue_counter(queue_, QueueEnd::head) / 2;
     }
     return number % table_.options.partition_count != table_.options.partition_index;
+  }
+
+  // The counters do not fit the CPU cache. They load while the session begins the transaction.
+  void prefetch_counters() const {
+    const TenantLayout& layout = access_.get_layout();
+    const Section& section =
+        kind_ == TransactionKind::change_config ? layout.configs : layout.sessions;
+    for (const uint32_t index : indexes_) {
+      __builtin_prefetch(&access_.get_counter(section.get_counter(index)));
+    }
   }
 
   uint32_t draw_tenant() {

@@ -6,7 +6,7 @@
 
 namespace cirrus::traffic {
 
-enum class DataModel : uint8_t { table, sequential, list_append };
+enum class DataModel : uint8_t { table, sequential, list_append, own_writes };
 
 // The transactions on the table of sessions, config keys and queues.
 enum class TransactionKind : uint8_t {

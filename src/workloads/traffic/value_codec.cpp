@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "base/checksum.h"
+#include "base/serialization.h"
 
 namespace cirrus::traffic {
 namespace {
@@ -54,11 +55,14 @@ std::optional<uint32_t> ValueCodec::decode(uint32_t tenant, BytesView key, Bytes
 }
 
 void append_index(Bytes& key, uint32_t index) {
-  std::array<char, 8> digits{};
-  for (size_t position = digits.size(); position-- > 0; index >>= 4) {
-    digits[position] = "0123456789abcdef"[index & 0xf];
-  }
-  key.append(digits.data(), digits.size());
+  // Spreads the digits over the bytes of a word, and converts them all at once.
+  constexpr uint64_t kOnes = 0x0101010101010101;
+  uint64_t digits = index;
+  digits = (digits | digits << 16) & 0x0000ffff0000ffff;
+  digits = (digits | digits << 8) & 0x00ff00ff00ff00ff;
+  digits = (digits | digits << 4) & 0x0f * kOnes;
+  const uint64_t letters = (digits + 6 * kOnes) >> 4 & kOnes;
+  Writer(key).write_fixed(__builtin_bswap64(digits + '0' * kOnes + ('a' - '0' - 10) * letters));
 }
 
 }  // namespace cirrus::traffic

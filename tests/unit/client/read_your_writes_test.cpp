@@ -155,6 +155,26 @@ TEST_P(ReadYourWrites, RangeReadsAndTheirConflictsMatchTheModel) {
   }
 }
 
+TEST_P(ReadYourWrites, RecordedEmptyRangesChangeNoResult) {
+  for (int step = 0; step < 100; ++step) {
+    add_random_mutation(random_, writes_);
+    const KeyRange range = draw_range(random_);
+    const RangeOptions options{.row_limit = 2, .is_reverse = random_.draw_boolean()};
+    const std::shared_ptr<const WriteIndex> index = writes_.get_index(0);
+    const RangeResult expected = read_model(get_expected(), range, options);
+    RangeScan scan(range, options, index.get());
+    run_scan(random_, stored_, scan);
+    // A write may come between the start and the end of a read, and another read may index it.
+    if (random_.draw_boolean(0.3)) add_random_mutation(random_, writes_);
+    if (random_.draw_boolean()) writes_.get_index(0);
+    if (const std::optional<KeyRange> prefix = scan.find_hidden_prefix()) {
+      writes_.record_read_result({MutationType::clear_range, prefix->begin, prefix->end}, *index);
+    }
+    ASSERT_EQ(escape_bytes(scan.take_result().rows.get_encoded()),
+              escape_bytes(expected.rows.get_encoded()));
+  }
+}
+
 TEST_P(ReadYourWrites, SnapshotIgnoresLaterWrites) {
   for (int step = 0; step < 10; ++step) add_random_mutation(random_, writes_);
   const std::shared_ptr<const WriteIndex> snapshot = writes_.get_index(0);
@@ -188,6 +208,33 @@ TEST(RangeScan, SkipsManyClearedKeysInFewRequests) {
   RangeScan scan({"", "\x01"}, {.row_limit = 1}, &writes);
   EXPECT_LT(run_scan(random, stored, scan), 40);
   EXPECT_EQ(scan.take_result().rows.begin()->key, encode_big_endian(kClearedCount));
+}
+
+TEST(KeyWrite, CombinedOperationsEqualSeparateOnes) {
+  using enum MutationType;
+  constexpr std::array kTypes{add, bit_and, bit_or,   bit_xor,  append_if_fits,
+                              max, min,     byte_min, byte_max, compare_and_clear};
+  Random random(1);
+  for (int trial = 0; trial < 5000; ++trial) {
+    std::optional<Bytes> stored_value;
+    if (random.draw_boolean(0.8)) stored_value = random.draw_bytes(random.draw_below(4));
+    std::optional<Bytes> expected = stored_value;
+    KeyWrite write;
+    MutationType type = random.draw_element(kTypes);
+    for (int step = 0; step < 5; ++step) {
+      if (random.draw_boolean(0.2)) type = random.draw_element(kTypes);
+      const Bytes operand = random.draw_bytes(random.draw_below(3));
+      write.add_operation(type, operand);
+      expected = apply_atomic_operation(type, expected, operand);
+      ASSERT_EQ(write.apply_to(stored_value), expected);
+    }
+  }
+}
+
+TEST(KeyWrite, KeepsManyIncrementsAsOneOperation) {
+  KeyWrite write;
+  for (int count = 0; count < 100; ++count) write.add_operation(MutationType::add, "\x01");
+  EXPECT_EQ(write.operations.size(), 1);
 }
 
 TEST(WriteIndex, VersionstampedKeyMakesOnlyLaterStampsUnreadable) {

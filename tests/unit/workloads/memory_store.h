@@ -62,7 +62,7 @@ class MemorySession final : public Session {
     for (size_t index = 0; index < keys.size(); ++index) {
       read_ranges_.push_back(make_single_key_range(keys[index]));
       values[index].reset();
-      for (auto& [key, value] : copy_rows(*snapshot_, read_ranges_.back())) {
+      for (auto& [key, value] : read_rows(read_ranges_.back())) {
         if (store_.draw_fault(StoreFault::damaged_value)) value.back() ^= 1;
         values[index] = value;
       }
@@ -74,7 +74,7 @@ class MemorySession final : public Session {
                                       bool is_reverse) override {
     static_cast<void>(co_await get_read_version());
     read_ranges_.push_back(range);
-    auto rows = copy_rows(*snapshot_, range);
+    auto rows = read_rows(range);
     if (is_reverse) std::ranges::reverse(rows);
     if (rows.size() > 2 && store_.draw_fault(StoreFault::skipped_row)) rows.erase(rows.begin() + 1);
     if (row_limit != 0 && rows.size() > row_limit) rows.resize(row_limit);
@@ -126,6 +126,13 @@ class MemorySession final : public Session {
 
   static std::vector<std::pair<Bytes, Bytes>> copy_rows(const Rows& rows, const KeyRange& range) {
     return {rows.lower_bound(range.begin), rows.lower_bound(range.end)};
+  }
+
+  std::vector<std::pair<Bytes, Bytes>> read_rows(const KeyRange& range) const {
+    if (mutations_.empty()) return copy_rows(*snapshot_, range);
+    Rows rows = *snapshot_;
+    for (const auto& apply_mutation : mutations_) apply_mutation(rows);
+    return copy_rows(rows, range);
   }
 
   std::deque<std::shared_ptr<const Rows>>& get_snapshots() {
