@@ -42,6 +42,7 @@ class StreamCursor::Implementation {
           retry_time_ = {};
           continue;
         }
+        if (std::optional<CursorBatch> gap = skip_lost_versions()) co_return *std::move(gap);
         const Status status = subscribe();
         CIRRUS_CO_RETURN_IF_ERROR(status);
       }
@@ -100,27 +101,48 @@ class StreamCursor::Implementation {
     failover_.reset_attempts();
   }
 
+  // The generation that follows the one with the position. That may be the oldest one, or none.
+  std::vector<Generation>::const_iterator find_next_generation() const {
+    return std::ranges::upper_bound(view_->state.generations, position_, {},
+                                    &Generation::begin_version);
+  }
+
+  const LogGroup& get_log_group(const Generation& generation) const {
+    return generation.log_groups[generation.get_group_index(stream_)];
+  }
+
+  // Returns an empty batch for the versions whose loss an operator has accepted.
+  std::optional<CursorBatch> skip_lost_versions() {
+    const auto next = find_next_generation();
+    if (next == view_->state.generations.begin()) return std::nullopt;
+    const std::optional<Version>& last_version =
+        get_log_group(*std::prev(next)).last_surviving_version;
+    if (!last_version.has_value() || position_ < *last_version) return std::nullopt;
+    position_ = next->begin_version;
+    return CursorBatch{std::nullopt, {{}, position_, known_committed_version_}};
+  }
+
   Status subscribe() {
     const std::vector<Generation>& generations = view_->state.generations;
     if (options_.skips_trimmed_versions) {
       position_ = std::max(position_, generations.front().begin_version);
     }
-    const auto next =
-        std::ranges::upper_bound(generations, position_, {}, &Generation::begin_version);
+    const auto next = find_next_generation();
     if (next == generations.begin() || failover_.is_position_trimmed()) {
       return make_error(ErrorCode::stream_trimmed,
                         "the logs no longer retain stream {} after version {}", stream_, position_);
     }
-    const Generation& generation = *std::prev(next);
-    const RoleInstance& replica = failover_.choose_replica(
-        generation.log_groups[generation.get_group_index(stream_)].replicas);
+    const LogGroup& group = get_log_group(*std::prev(next));
+    const RoleInstance& replica = failover_.choose_replica(group.replicas);
 
     SubscribeRequest request{.stream = stream_,
                              .position = position_,
                              .is_committed_only = options_.is_committed_only,
                              .skips_trimmed_versions = options_.skips_trimmed_versions,
                              .heartbeat_interval = get_heartbeat_interval()};
-    if (next != generations.end()) request.end_version = next->begin_version;
+    if (next != generations.end()) {
+      request.end_version = group.last_surviving_version.value_or(next->begin_version);
+    }
     subscription_.emplace(Subscription{transport_.open_stream(replica.get_endpoint(), request),
                                        replica.node.id, request.end_version, runtime_.get_time()});
     return {};

@@ -55,6 +55,9 @@ struct ClusterConfiguration {
 // `replica_count` logs in distinct zones with identical contents.
 struct LogGroup {
   std::vector<RoleInstance> replicas;
+  // Set if the replicas lack committed versions after this one, and an operator has accepted that
+  // loss. Readers skip from here to the end of the generation.
+  std::optional<Version> last_surviving_version;
 
   friend bool operator==(const LogGroup&, const LogGroup&) = default;
 };

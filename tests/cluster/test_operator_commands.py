@@ -1,5 +1,7 @@
 """Tests status, configure, drain, verify and recover on real processes."""
 
+from pathlib import Path
+
 from harness import LocalCluster, get_error_output, run_cirruskv, wait_until
 
 ROLES = {"coordinator", "controller", "sequencer", "read_version_proxy", "commit_proxy"}
@@ -48,11 +50,22 @@ def test_configure_changes_role_counts(small_cluster):
     assert "not recovering" in get_cluster_error(small_cluster, "recover", "--accept-data-loss")
 
 
+def test_cluster_file_with_host_names(small_cluster, tmp_path):
+    environment = small_cluster.get_environment()
+    text = Path(environment["FDB_CLUSTER_FILE"]).read_text()
+    assert "127.0.0.1" in text
+    cluster_file = tmp_path / "named.cluster"
+    cluster_file.write_text(text.replace("127.0.0.1", "localhost"))
+    result = small_cluster.run("status", "--cluster-file", cluster_file)
+    assert "available, fully replicated" in result.stdout
+
+
 def test_drain_refuses_to_finish_without_a_replacement(small_cluster):
     zone = small_cluster.get_node_names()[0]
     assert "no node has the zone" in get_cluster_error(small_cluster, "drain", "--zone", "unknown")
-    error = get_cluster_error(small_cluster, "drain", "--zone", zone, "--timeout", 2)
-    assert "must not be wiped" in error
+    result = small_cluster.run("drain", "--zone", zone, "--timeout", 2, check=False)
+    assert result.returncode == 1 and "must not be wiped" in result.stderr
+    assert "Waiting after" in result.stdout and "member of team" in result.stdout
     small_cluster.run("drain", "--zone", zone, "--undo")
     assert not any(node["drained"] for node in small_cluster.wait_until_healthy()["nodes"])
 

@@ -66,6 +66,7 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   }
   status = co_await start_roles(layout, *point);
   CIRRUS_CO_RETURN_IF_ERROR(status);
+  record_lost_versions(*point, state);
   status = co_await write_generation(std::move(state), layout.generation);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return recovered;
@@ -145,6 +146,15 @@ Task<Status> Recovery::start_roles(const GenerationLayout& layout, const Recover
     recruiter_.abandon_generation(layout.generation.id);
   }
   co_return status;
+}
+
+void Recovery::record_lost_versions(const RecoveryPoint& point, ClusterState& state) {
+  for (const auto& [index, version] : point.last_surviving_versions) {
+    state.generations.back().log_groups[index].last_surviving_version = version;
+    context_.runtime.log(Severity::error, "log_versions_lost",
+                         "group {} lacks the committed versions in ({}, {}]; run `cirruskv verify`",
+                         index, version, point.begin_version);
+  }
 }
 
 Task<Status> Recovery::write_generation(ClusterState state, Generation generation) {

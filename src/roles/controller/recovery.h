@@ -33,6 +33,7 @@ class Recovery {
   Task<Status> claim_register();
   Task<Result<RecoveryPoint>> fence_logs();
   Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
+  void record_lost_versions(const RecoveryPoint& point, ClusterState& state);
   Task<Status> write_generation(ClusterState state, Generation generation);
 
   Status check_node_knowledge() const;

@@ -89,12 +89,16 @@ Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& grou
     }
     const Version group_version = get_group_version(group, conditions);
     if (group_version < point.begin_version) {
-      return make_error(ErrorCode::unavailable,
-                        "a log of group {} that has the committed version {} ({})", index,
-                        point.begin_version, describe_group(group));
+      if (!conditions.may_use_minority || !conditions.has_restart_wait_ended) {
+        return make_error(ErrorCode::unavailable,
+                          "a log of group {} that has the committed version {} ({})", index,
+                          point.begin_version, describe_group(group));
+      }
+      point.last_surviving_versions[index] = group_version;
     }
-    point.recovery_version = std::min(point.recovery_version, group_version);
+    point.recovery_version = std::clamp(group_version, point.begin_version, point.recovery_version);
   }
+  if (!point.last_surviving_versions.empty()) return point;
   for (const FencedGroup& group : groups) {
     point.tail_sources.push_back(select_tail_source(group, point.recovery_version));
   }

@@ -2,6 +2,7 @@
 
 // Chooses the version at which a generation ends, from the replies of its fenced logs.
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,7 +26,8 @@ struct RecoveryConditions {
   Version known_committed_version = 0;
   // Whether the wait for every replica of a restarted group has ended.
   bool has_restart_wait_ended = false;
-  // Set by an operator: one restarted replica stands for its group.
+  // Set by an operator: one restarted replica stands for its group, even if it lacks versions that
+  // are known to be committed.
   bool may_use_minority = false;
   // Set after a failed copy of the tail: end where every continuous replica can supply it.
   bool should_maximize_sources = false;
@@ -35,6 +37,8 @@ struct RecoveryPoint {
   Version begin_version = 0;
   Version recovery_version = 0;
   std::vector<TailSource> tail_sources;
+  // By group index, the last version of each group that ends below begin_version.
+  std::map<size_t, Version> last_surviving_versions;
 };
 
 // A replica is continuous if it has run since the generation began. Only a restarted one can have
@@ -48,6 +52,7 @@ struct RecoveryPoint {
 //   none                                            wait
 //
 // The recovery version is the minimum over the groups, and never below a known committed version.
+// If an operator allows a group to end below one, the recovery version is that committed version.
 // Fails with unavailable and a message that names what is missing.
 Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& groups,
                                             const RecoveryConditions& conditions);

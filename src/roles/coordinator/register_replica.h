@@ -16,11 +16,15 @@ class RegisterReplica {
   RegisterReplica(NodeId node, std::optional<RegisterState> stored_state, bool is_new_node)
       : node_(node),
         is_damaged_(!stored_state.has_value()),
+        was_damaged_(is_damaged_),
         is_caught_up_(is_new_node && !is_damaged_),
         state_(std::move(stored_state).value_or(RegisterState{})) {}
 
   const RegisterState& get_state() const { return state_; }
-  bool is_damaged() const { return is_damaged_; }
+
+  // Whether the state lacks votes of a damaged file. The file itself is repaired by the first
+  // adoption, but that may come from an earlier set.
+  bool is_damaged() const { return was_damaged_ && !is_caught_up_; }
 
   // Increases with each change of the state.
   int64_t get_change_count() const { return change_count_; }
@@ -47,6 +51,7 @@ class RegisterReplica {
 
   NodeId node_;
   bool is_damaged_;
+  bool was_damaged_;
   bool is_caught_up_;
   RegisterState state_;
   int64_t change_count_ = 0;

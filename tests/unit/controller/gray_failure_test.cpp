@@ -16,6 +16,9 @@ class GrayFailure : public ClusterFixture {
     EXPECT_GE(recovery_count, 1);
     const size_t settled_recovery_count = recovery_count;
     EXPECT_LT(run_transactions(20s), 250ms);
+    // The penalties of the faulty nodes expire within this time.
+    get_world().run_for(120s);
+    EXPECT_LT(run_transactions(1s), 250ms);
     EXPECT_EQ(recovery_count, settled_recovery_count);
     check_acknowledged_commits();
   }
@@ -42,6 +45,49 @@ TEST_F(GrayFailure, SlowLogDisk) {
   log.get_device().slowdown = 1000;
   expect_stable_service();
   EXPECT_FALSE(has_role(log, RoleKind::log));
+}
+
+TEST_F(GrayFailure, HungOrSlowStorageDisk) {
+  for (const bool is_hung : {true, false}) {
+    start_cluster();
+    cluster->add_machine({kStorageOnly});
+    Process& storage = cluster->find_role(RoleKind::storage);
+    if (is_hung) {
+      storage.stall_disk(1000s);
+    } else {
+      storage.get_device().slowdown = 1000;
+    }
+    EXPECT_LT(run_transactions(5s), 5s);
+    EXPECT_LT(run_transactions(60s), 250ms);
+    EXPECT_EQ(recovery_count, 0);
+    check_acknowledged_commits();
+  }
+}
+
+TEST_F(GrayFailure, HungDiskOfTheControllerAndOfACoordinator) {
+  cluster->add_machine({kStatelessOnly});
+  Process& controller = cluster->find_role(RoleKind::controller);
+  Process& coordinator = find_worker(RoleKind::coordinator);
+  controller.stall_disk(1000s);
+  coordinator.stall_disk(1000s);
+  find_worker(RoleKind::log).crash();
+  expect_stable_service();
+  EXPECT_FALSE(has_role(controller, RoleKind::coordinator));
+  EXPECT_FALSE(has_role(coordinator, RoleKind::coordinator));
+}
+
+TEST_F(GrayFailure, MachineThatCanOnlySendOrOnlyReceive) {
+  for (const RoleKind role : {RoleKind::controller, RoleKind::log, RoleKind::sequencer}) {
+    for (const bool can_send : {true, false}) {
+      SCOPED_TRACE(fmt::format("{}, can_send {}", get_role_name(role), can_send));
+      start_cluster();
+      const ProcessList nodes = cluster->get_machine(cluster->find_role(role)).nodes;
+      ProcessList peers = get_other_nodes(nodes);
+      peers.push_back(&cluster->get_client());
+      get_network().partition_one_way(can_send ? peers : nodes, can_send ? nodes : peers);
+      expect_stable_service();
+    }
+  }
 }
 
 TEST_F(GrayFailure, LogThatOnlyTheControllerCanReach) {

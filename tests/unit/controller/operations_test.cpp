@@ -152,6 +152,23 @@ TEST_F(LowLogSpace, LogMovesFromADiskWithoutSpaceForASegment) {
   check_growth_is_refused_until_log_moves(log);
 }
 
+TEST_F(LowLogSpace, RecoveryReadsAndStatusWorkWhileEveryLogDiskIsLow) {
+  start_cluster_and_find_log();
+  for (Process* log : cluster->find_roles(RoleKind::log)) {
+    log->get_device().capacity_bytes = 40 * kMebibyte;
+    SimulatedFileSystem file_system(log->get_device());
+    ASSERT_TRUE(
+        (*file_system.open_file("filler", OpenMode::truncate))->resize(38 * kMebibyte).is_ok());
+  }
+  get_world().run_for(3s);
+  find_worker(RoleKind::log).restart();
+  get_world().run_for(3s);
+  EXPECT_EQ(recovery_count, 1);
+  EXPECT_TRUE(has_problem("A log is low on space"));
+  EXPECT_TRUE(cluster->set_value("growth", "value").has_error(ErrorCode::disk_full));
+  check_acknowledged_commits();
+}
+
 TEST_F(Operations, DrainWithoutAReplacementBlocksAndCanBeUndone) {
   start_cluster({.machines = std::vector<MachineLayout>(3, {kAnyRole}), .coordinator_count = 3});
   const std::vector<NodeId> nodes = get_node_ids(cluster->get_machines()[0].nodes);

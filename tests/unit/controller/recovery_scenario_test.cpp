@@ -149,6 +149,29 @@ TEST_F(RecoveryScenario, PublicationThatTimedOutMayStillWin) {
   check_acknowledged_commits();
 }
 
+// The same controller makes the next attempt, and finds its own generation in the register.
+TEST_F(RecoveryScenario, NextAttemptKeepsTheLogsOfAPublicationThatTimedOut) {
+  start_cluster();
+  const ProcessList coordinators = cluster->find_roles(RoleKind::coordinator);
+  call_on_event("recovery_progress", "phase publish", [&](Process& /*controller*/) {
+    for (Process* node : coordinators) node->stall_disk(2200ms);
+  });
+  Process& storage = cluster->find_role(RoleKind::storage);
+  storage.pause();
+  find_worker(RoleKind::commit_proxy).crash();
+  ASSERT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 5s));
+  get_world().run_for(1s);
+  const ClusterStatus status = fetch_status();
+  ASSERT_EQ(status.controller->recovery.attempt_count, 2);
+  ASSERT_EQ(status.view->state.generations.size(), 3);
+  for (const RoleInstance& log : status.view->state.generations[1].log_groups[0].replicas) {
+    const std::vector<RoleHealth>& roles = status.find_node(log.node.id)->report.roles;
+    EXPECT_EQ(std::ranges::count(roles, log.service, &RoleHealth::service), 1);
+  }
+  storage.resume();
+  check_acknowledged_commits();
+}
+
 TEST_F(RecoveryScenario, FailedAttemptsLeaveFewLogsBehind) {
   start_cluster(
       {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
@@ -229,6 +252,44 @@ TEST_F(RecoveryScenario, OneRestartedLogNeedsTheOperator) {
   EXPECT_TRUE(call_controller(RecoverFromFewerLogsRequest{generation}).is_ok());
   EXPECT_LT(run_transactions(1s), 3s);
   check_acknowledged_commits();
+}
+
+// The old disk is further behind than the jump of a recovery. Storage has every commit.
+TEST_F(RecoveryScenario, OperatorProceedsWithALogThatIsOlderThanStorage) {
+  for (const uint32_t group_count : {1, 2}) {
+    for (const bool should_restart_all : {false, true}) {
+      SCOPED_TRACE(
+          fmt::format("{} groups, should_restart_all {}", group_count, should_restart_all));
+      start_cluster({.configuration = {.log_group_count = group_count}});
+      const ProcessList all_logs = cluster->find_roles(RoleKind::log);
+      const ProcessList logs(all_logs.end() - 3, all_logs.end());
+      const DiskImage old_disk = logs[2]->snapshot_disk();
+      run_transactions(15s);
+      get_world().run_for(40s);
+      const GenerationId generation = fetch_status().get_generation();
+      cut_power(should_restart_all ? cluster->get_nodes() : logs);
+      for (Process* log : logs) log->wipe_disk();
+      logs[2]->restore_disk(old_disk);
+      restart_nodes(should_restart_all ? cluster->get_nodes() : logs);
+      get_world().run_for(10s);
+      ASSERT_FALSE(fetch_status().is_available);
+      ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{generation}).is_ok());
+      EXPECT_LT(run_transactions(1s), 5s);
+      EXPECT_TRUE(cluster->wait_until_fully_replicated().is_ok());
+      check_acknowledged_commits();
+    }
+  }
+}
+
+TEST_F(RecoveryScenario, StatusNamesTheZonesThatARecoveryLacks) {
+  start_cluster(
+      {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+       .coordinator_count = 3});
+  find_worker(RoleKind::log).crash();
+  get_world().run_for(10s);
+  EXPECT_TRUE(has_problem("waiting for live nodes that accept logs in 3 zones (found in 2)"));
+  cluster->add_machine({kLogOnly});
+  EXPECT_LT(run_transactions(1s), 1s);
 }
 
 TEST_F(RecoveryScenario, StopsIfTheRegisterHasLostAGeneration) {

@@ -72,6 +72,19 @@ TEST(RecoveryVersion, NeverEndsBelowAKnownCommittedVersion) {
   EXPECT_EQ(choose_version({old_disks, {make_continuous(60, 40)}}), -1);
 }
 
+TEST(RecoveryVersion, OperatorMayAcceptAGroupThatEndsBelowACommittedVersionAfterTheWait) {
+  const std::vector<FencedGroup> groups{{make_continuous(95, 85)},
+                                        {make_restarted(20, 15), make_damaged(), make_damaged()}};
+  RecoveryConditions conditions{.known_committed_version = 90, .may_use_minority = true};
+  EXPECT_EQ(choose_version(groups, conditions), -1);
+  conditions.has_restart_wait_ended = true;
+  const Result<RecoveryPoint> point = choose_recovery_point(groups, conditions);
+  ASSERT_TRUE(point.is_ok());
+  EXPECT_EQ(point->begin_version, 90);
+  EXPECT_EQ(point->recovery_version, 90);
+  EXPECT_EQ(point->last_surviving_versions, (std::map<size_t, Version>{{1, 20}}));
+}
+
 TEST(RecoveryVersion, MaximizingSourcesTrustsOnlyContinuousReplicas) {
   const RecoveryConditions conditions{.should_maximize_sources = true};
   EXPECT_EQ(

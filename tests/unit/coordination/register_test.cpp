@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "roles/coordinator/register_replica.h"
 #include "unit/coordination/coordinator_world.h"
 
 namespace cirrus::simulator {
@@ -350,6 +351,18 @@ TEST_F(MissedChange, NewNodeThatHasNeverReachedACoordinatorVotes) {
   node.restart();
   test_.world.run_for(50ms);
   expect_majority_of_the_other_three();
+}
+
+TEST(RegisterReplica, DamageIsReportedUntilTheAdoptionFromTheCurrentSet) {
+  const VoterSet earlier_set{{.id = 1}, {.id = 2}, {.id = 3}};
+  const VoterSet current_set{{.id = 1}, {.id = 4}, {.id = 5}};
+  const RegisterState state{.value = RegisterValue{.membership = {.coordinators = current_set},
+                                                   .state = {.coordinators = current_set}}};
+  coordinator::RegisterReplica replica(1, std::nullopt, false);
+  replica.adopt(earlier_set, state);
+  EXPECT_TRUE(replica.is_damaged());
+  replica.adopt(current_set, state);
+  EXPECT_FALSE(replica.is_damaged());
 }
 
 TEST(RegisterState, AdoptedPromiseOfTwoClaimantsMatchesNeither) {

@@ -107,6 +107,20 @@ TEST_F(ShardMoves, RefetchesIncompleteRangeAfterCheckpointCopy) {
   EXPECT_EQ(scan(4), "a=0 b=0 c=0");
 }
 
+// The former owner deletes the rows while the reads wait for its disk.
+TEST_F(ShardMoves, ReadRechecksTheOwnershipAfterDiskWait) {
+  wait_until_durable(2, begin_move());
+  empty_cache(0);
+  const Version version = log_.get_version();
+  nodes_[0].process->stall_disk(1s);
+  const auto rows = start_call(0, make_scan(version));
+  const auto value = start_call(0, GetValueRequest{{tenant_, version}, "a"});
+  world_.run_for(50ms);
+  switch_owner();
+  EXPECT_EQ(describe(wait_for_result(rows)), "wrong_shard");
+  EXPECT_EQ(describe(wait_for_result(value)), "wrong_shard");
+}
+
 TEST_F(ShardMoves, RollbackUndoesPagesAndOwnership) {
   const Version move_version = begin_move();
   log_.hold_commits();
