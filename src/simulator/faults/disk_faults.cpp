@@ -31,8 +31,8 @@ bool delay_reads(FaultContext& context, Process& /*target*/) {
   const Duration max_delay = context.random.draw_duration(50ms, 3s);
   const Duration duration = context.draw_duration();
   for (Process* node : context.find_roles(RoleKind::storage)) {
-    node->get_device().max_read_delay = max_delay;
-    context.end_fault_after(duration, [node] { node->get_device().max_read_delay = {}; });
+    node->get_device().read_delay = {0.3, max_delay};
+    context.end_fault_after(duration, [node] { node->get_device().read_delay = {}; });
     context.end_fault_after(duration + max_delay, [node] { end_job_latencies(*node); });
   }
   return true;

@@ -22,7 +22,8 @@ ProtocolStep classify_write(const VoteRequest& request) {
 std::string_view get_step_name(ProtocolStep step) {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"claim_answered", "write_sent", "preparation_sent", "joint_write_sent", "fence_answered",
-       "append_received", "delta_proposed", "page_requested", "range_confirmed"});
+       "append_received", "delta_proposed", "page_requested", "range_confirmed",
+       "checkpoint_requested"});
   return kNames.at(static_cast<size_t>(step));
 }
 
@@ -36,6 +37,8 @@ void subscribe_to_steps(MessageTap& tap,
   tap.subscribe<ProposeDeltaRequest>(TapPoint::request_sent, report(ProtocolStep::delta_proposed));
   tap.subscribe<storage::FetchPageRequest>(TapPoint::request_sent,
                                            report(ProtocolStep::page_requested));
+  tap.subscribe<storage::CopyCheckpointRequest>(TapPoint::request_sent,
+                                                report(ProtocolStep::checkpoint_requested));
   tap.subscribe<AwaitRangeDurableRequest>(TapPoint::reply_sent,
                                           report(ProtocolStep::range_confirmed));
   tap.subscribe<VoteRequest>(TapPoint::request_sent, [handler](const auto& call) {

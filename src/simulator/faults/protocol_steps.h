@@ -15,6 +15,7 @@ enum class ProtocolStep : uint8_t {
   delta_proposed,
   page_requested,
   range_confirmed,
+  checkpoint_requested,
 };
 
 std::string_view get_step_name(ProtocolStep step);

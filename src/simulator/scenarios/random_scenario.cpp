@@ -26,26 +26,26 @@ struct RunPlan {
   size_t client_count = 0;
   FaultMix faults;
   Duration fault_phase_duration{};
-  std::vector<FaultScript> scripts;  // The first one that applies is run.
+  std::optional<FaultScript> script;
   bool has_permanent_failures = false;
 };
 
-std::vector<FaultScript> draw_scripts(Random& random, const RunRequest& request) {
-  // A second one stands in for a first that does not apply to the cluster.
-  constexpr size_t kScriptCount = 2;
-  std::vector<FaultScript> scripts = list_fault_scripts();
+std::optional<FaultScript> draw_script(Random& random, const RunRequest& request) {
+  const std::vector<FaultScript> scripts = list_fault_scripts();
   if (!request.script_name.empty()) {
-    return {*std::ranges::find(scripts, request.script_name, &FaultScript::name)};
+    return *std::ranges::find(scripts, request.script_name, &FaultScript::name);
   }
-  if (request.fault_level != FaultLevel::all || random.draw_boolean(0.6)) return {};
-  random.shuffle(scripts);
-  scripts.resize(kScriptCount);
-  return scripts;
+  if (request.fault_level != FaultLevel::all || random.draw_boolean(0.55)) return std::nullopt;
+  return random.draw_element(scripts);
 }
 
 RunPlan draw_plan(const RunRequest& request) {
   Random random(request.seed);
-  RunPlan plan{draw_cluster_options(random)};
+  RunPlan plan;
+  plan.script = draw_script(random, request);
+  do {
+    plan.cluster = draw_cluster_options(random);
+  } while (plan.script.has_value() && !plan.script->is_suitable(plan.cluster));
   plan.cluster.engine = request.engine.value_or(plan.cluster.engine);
   plan.cluster.world.printed_severity = request.printed_severity;
   plan.client_count = random.draw_between(1, 3);
@@ -58,7 +58,6 @@ RunPlan draw_plan(const RunRequest& request) {
     if (random.draw_boolean(probability)) plan.workload_names.emplace_back(name);
   }
   if (plan.workload_names.empty()) plan.workload_names.emplace_back(kModelWorkload);
-  plan.scripts = draw_scripts(random, request);
   if (!request.workload_names.empty()) plan.workload_names = request.workload_names;
   return plan;
 }
@@ -142,8 +141,8 @@ class RandomRun {
   }
 
   void run_fault_script() {
-    for (const FaultScript& script : plan_.scripts) {
-      if (injector_.try_run_script(script, violations_)) return wait_for_recovery();
+    if (plan_.script.has_value() && injector_.try_run_script(*plan_.script, violations_)) {
+      wait_for_recovery();
     }
   }
 

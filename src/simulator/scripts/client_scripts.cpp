@@ -5,16 +5,6 @@
 namespace cirrus::simulator {
 namespace {
 
-const char* const kKey = "script/counter";
-
-// For one transaction on a cluster that has all it needs.
-constexpr Duration kTransactionTimeout = 20s;
-
-bool is_storage_only(const FaultContext& context, const Process& node) {
-  return get_capabilities(context, node) == kStorageOnly &&
-         !has_any_role(context, node, {RoleKind::coordinator});
-}
-
 void drain_machines(FaultContext& context, Violations& violations, const ProcessList& nodes) {
   configure_cluster(context, violations, {.nodes_to_drain = get_node_ids(context, nodes)});
   const auto has_role = [&](const Process* node) {
@@ -35,15 +25,14 @@ void drain_machines(FaultContext& context, Violations& violations, const Process
 bool replace_all_machines(FaultContext& context, Violations& violations) {
   const std::vector<const Machine*> old_machines = context.get_machines();
   const ProcessList old_nodes = context.get_nodes();
-  if (old_machines.size() > 6) return false;
+  if (old_machines.size() > 7) return false;
   const Machine& first_machine =
       context.cluster.get_machine(context.cluster.get_process(context.snapshot.view->controller));
   if (!context.budget.try_lose_data(first_machine.zone)) return false;
   ScriptClient idle_client(context, "idle", {});
   ScriptClient watcher(context, "watcher", {.watch_renewal_interval = 300ms});
-  violations.add_if_error("a read",
-                          idle_client.read_counter(kKey, kTransactionTimeout).to_status());
-  const Result<Future<Status>> change = watcher.start_watch(kKey, kTransactionTimeout);
+  violations.add_if_error("a read", idle_client.read_counter().to_status());
+  const Result<Future<Status>> change = watcher.start_watch();
   if (!change.is_ok()) return true;
   context.world.run_for(1s);
   for (Process* node : old_nodes) {
@@ -59,7 +48,7 @@ bool replace_all_machines(FaultContext& context, Violations& violations) {
   context.world.run_for(DatabaseOptions().idle_view_check_interval + 3s);
   for (const Machine* machine : old_machines) context.destroy_machine(*machine);
   violations.add_if_error("a commit of a client that was idle while all machines were replaced",
-                          idle_client.increment_counter(kKey, kTransactionTimeout));
+                          idle_client.increment_counter());
   if (!context.world.run_until([&] { return change->is_ready(); }, kTransactionTimeout)) {
     violations.add("liveness: a watch does not fire after all machines were replaced");
   }
@@ -68,10 +57,9 @@ bool replace_all_machines(FaultContext& context, Violations& violations) {
 
 // Of the replicas that a client knows, one is replaced, and the others stop following the logs.
 bool lag_known_replicas(FaultContext& context, Violations& violations) {
-  if (context.cluster.get_machines().back().layout.back() != kStorageOnly) return false;
-  if (context.budget.get_tolerance() < 2 || context.budget.has_damage()) return false;
+  if (context.budget.has_damage()) return false;
   ScriptClient reader(context, "reader", {});
-  Result<ProcessList> replicas = reader.find_replicas(kKey, kTransactionTimeout);
+  Result<ProcessList> replicas = reader.find_replicas();
   const auto is_eligible = [&](const Process* node) { return is_storage_only(context, *node); };
   if (!replicas.is_ok() || replicas->size() != 3) return false;
   if (!std::ranges::all_of(*replicas, is_eligible)) return false;
@@ -85,8 +73,7 @@ bool lag_known_replicas(FaultContext& context, Violations& violations) {
   if (!std::ranges::all_of(*replicas, is_eligible)) return true;
   context.world.get_network().partition(*replicas, context.get_nodes());
   context.world.run_for(300ms);
-  violations.add_if_error("a read whose known replicas lag",
-                          reader.read_counter(kKey, 10s).to_status());
+  violations.add_if_error("a read whose known replicas lag", reader.read_counter(10s).to_status());
   context.world.get_network().heal();
   return true;
 }
@@ -95,19 +82,18 @@ bool lag_known_replicas(FaultContext& context, Violations& violations) {
 bool outlast_outcome_retention(FaultContext& context, Violations& violations) {
   const Duration retention =
       Duration(1s) * context.cluster.get_options().limits.outcome_retention / kVersionsPerSecond;
-  if (retention > 30s) return false;
   ScriptClient client(context, "isolated", {});
-  if (!client.increment_counter(kKey, kTransactionTimeout).is_ok()) return true;
+  if (!client.increment_counter().is_ok()) return true;
   SimulatedNetwork& network = context.world.get_network();
   network.partition_one_way(context.get_nodes(), {&client.get_process()});
-  const Future<Status> outcome = client.start_increment(kKey);
+  const Future<Status> outcome = client.start_increment();
   context.world.run_for(retention + context.random.draw_duration(1s, 6s));
   network.reset_connections(client.get_process());
   network.heal();
   if (!context.world.run_until([&] { return outcome.is_ready(); }, kTransactionTimeout)) {
     violations.add("liveness: a commit does not end after its client has reconnected");
   }
-  const Result<uint64_t> count = client.read_counter(kKey, kTransactionTimeout);
+  const Result<uint64_t> count = client.read_counter();
   if (count.is_ok() && *count > 2) {
     violations.add("exactly once: the counter is {} after 2 increments", *count);
   }
@@ -116,6 +102,7 @@ bool outlast_outcome_retention(FaultContext& context, Violations& violations) {
 
 // A commit on a connection from before the reboot would have to wait for its expiry.
 bool reboot_under_idle_client(FaultContext& context, Violations& violations) {
+  constexpr int kRebootCount = 3;
   constexpr int kCommitCount = 4;
   if (context.budget.has_damage()) return false;
   MessageTap tap;
@@ -128,31 +115,49 @@ bool reboot_under_idle_client(FaultContext& context, Violations& violations) {
   ScriptClient client(context, "idle", options);
   const auto commit_to_all_proxies = [&] {
     for (int count = 0; count < kCommitCount; ++count) {
-      violations.add_if_error("a commit", client.increment_counter(kKey, kTransactionTimeout));
+      violations.add_if_error("a commit", client.increment_counter());
     }
   };
   commit_to_all_proxies();
-  for (Process* node : context.get_nodes()) node->lose_power();
-  for (Process* node : context.get_nodes()) node->restart();
-  if (!context.cluster.wait_until_fully_replicated(kScriptTimeout).is_ok()) return true;
-  const GenerationId generation = context.cluster.inspect().view->get_generation().id;
-  // The client learns of the current generation.
-  violations.add_if_error("a read", client.read_counter(kKey, kTransactionTimeout).to_status());
-  lookup_count = 0;
-  commit_to_all_proxies();
-  context.world.run_for(1s);
-  if (lookup_count > 0 && context.cluster.inspect().view->get_generation().id == generation) {
-    violations.add("a client lost a commit in generation {}, which had no fault", generation);
+  for (int count = 0; count < kRebootCount && violations.get_count() == 0; ++count) {
+    for (Process* node : context.get_nodes()) node->lose_power();
+    for (Process* node : context.get_nodes()) node->restart();
+    if (!context.cluster.wait_until_fully_replicated(kScriptTimeout).is_ok()) return true;
+    const GenerationId generation = context.cluster.inspect().view->get_generation().id;
+    // The client learns of the current generation.
+    violations.add_if_error("a read", client.read_counter().to_status());
+    lookup_count = 0;
+    commit_to_all_proxies();
+    if (lookup_count == 0) continue;
+    context.world.run_for(1s);
+    if (context.cluster.inspect().view->get_generation().id == generation) {
+      violations.add("a client lost a commit in generation {}, which had no fault", generation);
+    }
   }
   return true;
 }
 
+bool is_small_and_redundant(const ClusterOptions& options) {
+  return options.coordinator_count == 5 && options.machines.size() <= 6 &&
+         options.machines.front().size() <= 2;
+}
+
+bool has_short_retention(const ClusterOptions& options) {
+  return options.limits.outcome_retention <= 10 * kVersionsPerSecond;
+}
+
+// Requests to other roles would replace the connections to the commit proxies.
+bool has_separate_proxies(const ClusterOptions& options) {
+  return options.machines.size() > options.coordinator_count &&
+         !options.machines.front().front().storage && options.configuration.commit_proxy_count > 1;
+}
+
 constexpr auto kScripts = std::to_array<FaultScript>({
-    {"all_machines_replaced", replace_all_machines},
-    {"known_replicas_lag", lag_known_replicas},
-    {"forgotten_outcome", outlast_outcome_retention},
-    {"reboot_under_idle_client", reboot_under_idle_client},
-    {"tenant_flood", flood_from_one_tenant},
+    {"all_machines_replaced", replace_all_machines, is_small_and_redundant},
+    {"known_replicas_lag", lag_known_replicas, has_storage_only_nodes},
+    {"forgotten_outcome", outlast_outcome_retention, has_short_retention},
+    {"reboot_under_idle_client", reboot_under_idle_client, has_separate_proxies},
+    {"tenant_flood", flood_from_one_tenant, has_small_queues},
 });
 
 }  // namespace

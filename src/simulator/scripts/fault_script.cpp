@@ -3,23 +3,47 @@
 namespace cirrus::simulator {
 namespace {
 
-Task<Status> add_one(Transaction& transaction, Bytes key) {
-  transaction.apply_atomic(MutationType::add, key, "\x01");
+constexpr const char* kCounterKey = "script/counter";
+
+Task<Status> set_rows(Transaction& transaction, size_t row_count, Bytes value) {
+  for (size_t index = 0; index < row_count; ++index) {
+    transaction.set(ScriptClient::make_row_key(index), value);
+  }
   co_return Status();
 }
 
-Task<Result<Watch>> create_watch(Transaction& transaction, Bytes key) {
-  co_return transaction.watch(std::move(key));
+Task<Status> add_one(Transaction& transaction) {
+  transaction.apply_atomic(MutationType::add, kCounterKey, "\x01");
+  co_return Status();
+}
+
+Task<Result<Watch>> create_watch(Transaction& transaction) {
+  co_return transaction.watch(kCounterKey);
 }
 
 }  // namespace
 
 std::vector<FaultScript> list_fault_scripts() {
   std::vector<FaultScript> scripts;
-  for (const auto catalog : {get_recovery_scripts(), get_storage_scripts(), get_client_scripts()}) {
+  for (const auto catalog : {get_coordinator_scripts(), get_recovery_scripts(),
+                             get_storage_scripts(), get_client_scripts()}) {
     scripts.insert(scripts.end(), catalog.begin(), catalog.end());
   }
   return scripts;
+}
+
+bool has_storage_only_nodes(const ClusterOptions& options) {
+  return options.coordinator_count == 5 && options.machines.front().back() == kStorageOnly;
+}
+
+bool is_storage_only(const FaultContext& context, const Process& node) {
+  const Machine& machine = context.cluster.get_machine(node);
+  return machine.nodes.back() == &node && machine.layout.back() == kStorageOnly &&
+         !has_any_role(context, node, {RoleKind::coordinator});
+}
+
+GenerationId get_generation_id(const FaultContext& context) {
+  return context.snapshot.view.has_value() ? context.snapshot.view->get_generation().id : 0;
 }
 
 bool has_any_role(const FaultContext& context, const Process& node,
@@ -37,11 +61,6 @@ std::vector<NodeId> get_node_ids(const FaultContext& context, const ProcessList&
     }
   }
   return ids;
-}
-
-const NodeCapabilities& get_capabilities(const FaultContext& context, const Process& node) {
-  const Machine& machine = context.cluster.get_machine(node);
-  return machine.layout.at(std::ranges::find(machine.nodes, &node) - machine.nodes.begin());
 }
 
 bool poll_snapshot(FaultContext& context, absl::FunctionRef<bool()> is_done, Duration timeout,
@@ -82,44 +101,41 @@ ScriptClient::ScriptClient(FaultContext& context, const std::string& name, Datab
       database_(process_.emplace<Database>(process_.get_runtime(), cluster_.get_cluster_file(),
                                            std::move(options))) {}
 
-template <typename Body>
-auto ScriptClient::run_with_retries(Body body, Duration timeout) {
-  return cluster_.get_world()
-      .try_run(process_, run_transaction(database_, database_.get_default_tenant(), body), timeout)
-      .value_or(Error{ErrorCode::timed_out, {}});
-}
-
-Future<Status> ScriptClient::start_increment(Bytes key) {
-  const auto body = [key](Transaction& transaction) { return add_one(transaction, key); };
+Future<Status> ScriptClient::start_increment() {
   return cluster_.get_world().start(
-      process_, run_transaction(database_, database_.get_default_tenant(), body));
+      process_, run_transaction(database_, database_.get_default_tenant(), add_one));
 }
 
-Status ScriptClient::increment_counter(Bytes key, Duration timeout) {
-  return run_with_retries([&](Transaction& current) { return add_one(current, key); }, timeout);
+Status ScriptClient::increment_counter(Duration timeout) {
+  return run_with_retries(add_one, timeout);
 }
 
-Result<uint64_t> ScriptClient::read_counter(Bytes key, Duration timeout) {
+Result<uint64_t> ScriptClient::read_counter(Duration timeout) {
   const auto value =
-      run_with_retries([&](Transaction& current) { return current.get(key); }, timeout);
+      run_with_retries([](Transaction& current) { return current.get(kCounterKey); }, timeout);
   CIRRUS_RETURN_IF_ERROR(value);
   return value->has_value() ? static_cast<uint8_t>((*value)->front()) : 0;
 }
 
-Result<ProcessList> ScriptClient::find_replicas(Bytes key, Duration timeout) {
+Result<ProcessList> ScriptClient::find_replicas() {
   const auto addresses =
-      run_with_retries([&](Transaction& current) { return current.get_addresses(key); }, timeout);
+      run_with_retries([](Transaction& current) { return current.get_addresses(kCounterKey); });
   CIRRUS_RETURN_IF_ERROR(addresses);
   ProcessList replicas;
   for (const Address& address : *addresses) replicas.push_back(&cluster_.get_process(address));
   return replicas;
 }
 
-Result<Future<Status>> ScriptClient::start_watch(Bytes key, Duration timeout) {
-  const Result<Watch> watch =
-      run_with_retries([&](Transaction& current) { return create_watch(current, key); }, timeout);
+Result<Future<Status>> ScriptClient::start_watch() {
+  const Result<Watch> watch = run_with_retries(create_watch);
   CIRRUS_RETURN_IF_ERROR(watch);
   return cluster_.get_world().start(process_, watch->wait_for_change());
+}
+
+Status ScriptClient::write_rows(size_t row_count, size_t value_bytes) {
+  const Bytes value = cluster_.get_world().get_random().draw_bytes(value_bytes);
+  return run_with_retries(
+      [&](Transaction& current) { return set_rows(current, row_count, value); });
 }
 
 }  // namespace cirrus::simulator

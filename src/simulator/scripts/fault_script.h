@@ -13,10 +13,14 @@ namespace cirrus::simulator {
 struct FaultScript {
   std::string_view name;
 
-  // Runs the world. Returns false if the cluster's layout or the budget rules the script out.
+  // Runs the world. Returns false if the cluster's state or the budget rules the script out.
   bool (*run)(FaultContext& context, Violations& violations);
+
+  // A seed with this script draws its cluster again until this holds.
+  bool (*is_suitable)(const ClusterOptions& options) = [](const ClusterOptions&) { return true; };
 };
 
+std::span<const FaultScript> get_coordinator_scripts();
 std::span<const FaultScript> get_recovery_scripts();
 std::span<const FaultScript> get_storage_scripts();
 std::span<const FaultScript> get_client_scripts();
@@ -27,12 +31,22 @@ std::vector<FaultScript> list_fault_scripts();
 // Bounds the waits for a repair or a drain.
 inline constexpr Duration kScriptTimeout = 120s;
 
+// Bounds one transaction on a cluster that has all it needs.
+inline constexpr Duration kTransactionTimeout = 20s;
+
+// Three replicas, five coordinators, and nodes that are only for storage.
+bool has_storage_only_nodes(const ClusterOptions& options);
+
+// Whether the failure of `node` affects nothing but its storage replica.
+bool is_storage_only(const FaultContext& context, const Process& node);
+
+GenerationId get_generation_id(const FaultContext& context);  // 0 without a view.
+
 // Whether `node` has one of `roles`, by the context's snapshot.
 bool has_any_role(const FaultContext& context, const Process& node,
                   std::initializer_list<RoleKind> roles);
 
 std::vector<NodeId> get_node_ids(const FaultContext& context, const ProcessList& nodes);
-const NodeCapabilities& get_capabilities(const FaultContext& context, const Process& node);
 
 // Takes a new snapshot until `is_done` holds, and returns whether it did before `timeout`.
 bool poll_snapshot(FaultContext& context, absl::FunctionRef<bool()> is_done, Duration timeout,
@@ -56,17 +70,27 @@ class ScriptClient {
   Process& get_process() { return process_; }
   Database& get_database() { return database_; }
 
-  // Each runs one transaction in the default tenant, with retries, and may fail with timed_out.
-  Future<Status> start_increment(Bytes key);
-  Status increment_counter(Bytes key, Duration timeout);
-  Result<uint64_t> read_counter(Bytes key, Duration timeout);
-  Result<ProcessList> find_replicas(Bytes key, Duration timeout);
-  Result<Future<Status>> start_watch(Bytes key, Duration timeout);
+  // Each runs one transaction on a counter in the default tenant, with retries. The counter wraps
+  // at 256.
+  Future<Status> start_increment();
+  Status increment_counter(Duration timeout = kTransactionTimeout);
+  Result<uint64_t> read_counter(Duration timeout = kTransactionTimeout);
+  Result<ProcessList> find_replicas();
+  Result<Future<Status>> start_watch();
+
+  // Sets the keys make_row_key(index) for each index below `row_count`.
+  Status write_rows(size_t row_count, size_t value_bytes);
+  static Bytes make_row_key(size_t index) { return "script/row/" + encode_big_endian(index); }
+
+  template <typename Body>
+  auto run_with_retries(Body body, Duration timeout = kTransactionTimeout) {
+    return cluster_.get_world()
+        .try_run(process_, run_transaction(database_, database_.get_default_tenant(), body),
+                 timeout)
+        .value_or(Error{ErrorCode::timed_out, {}});
+  }
 
  private:
-  template <typename Body>
-  auto run_with_retries(Body body, Duration timeout);
-
   SimulatedCluster& cluster_;
   Process& process_;
   Database& database_;

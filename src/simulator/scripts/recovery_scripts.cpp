@@ -1,47 +1,12 @@
-#include "roles/coordinator/coordinator.h"
 #include "simulator/scripts/fault_script.h"
 
 namespace cirrus::simulator {
 namespace {
 
-GenerationId get_generation_id(const FaultContext& context) {
-  return context.snapshot.view.has_value() ? context.snapshot.view->get_generation().id : 0;
-}
-
-// Replaces a coordinator, and lets a write of that change reach only one remote node.
-bool interrupt_coordinator_change(FaultContext& context, Violations& violations) {
-  const ProcessList coordinators = context.find_roles(RoleKind::coordinator);
-  if (coordinators.size() < 3) return false;
-  Process& drained = *context.random.draw_element(coordinators);
-  context.cluster.add_machine(context.cluster.get_machine(drained).layout);
-  context.world.run_for(500ms);
-
-  const ProtocolStep step = context.random.draw_boolean(0.25) ? ProtocolStep::preparation_sent
-                                                              : ProtocolStep::joint_write_sent;
-  context.aim_fault(step, kScriptTimeout, [&context, coordinators](Process& writer) {
-    const Process* spared = context.random.draw_element(coordinators);
-    for (const Process* node : context.get_nodes()) {
-      if (node != spared) context.world.get_network().reset_connections(writer, node);
-    }
-    // The writer's own copy would show the value to its next claim at once.
-    if (std::ranges::count(coordinators, &writer) == 0) return;
-    if (!context.budget.try_restart({context.get_zone(writer)})) return;
-    context.end_fault_after(1ns, [&context, &writer] { context.interrupt_power({&writer}); });
-  });
-  const std::vector<NodeId> ids = get_node_ids(context, {&drained});
-  configure_cluster(context, violations, {.nodes_to_drain = ids});
-  poll_snapshot(
-      context, [&] { return !has_any_role(context, drained, {RoleKind::coordinator}); }, 5s);
-  context.end_all_faults();
-  configure_cluster(context, violations, {.nodes_to_undrain = ids});
-  return true;
-}
-
 // Two old disks exceed the budget, but the running controller has heard from storage nodes which
 // versions are committed, and so must wait for the third log.
 bool roll_back_two_logs(FaultContext& context, Violations& /*violations*/) {
   ProcessList logs = context.find_roles(RoleKind::log);
-  if (context.cluster.get_options().configuration.replica_count != 3) return false;
   if (context.budget.has_damage()) return false;
   logs.resize(3);
   const auto has_other_state = [&](const Process* log) {
@@ -67,62 +32,11 @@ bool roll_back_two_logs(FaultContext& context, Violations& /*violations*/) {
   return true;
 }
 
-void restore_register(Process& node, const DiskImage& source) {
-  FileContent& content = node.get_device().image.find(kCoordinatorFileName)->content;
-  content = source.find(kCoordinatorFileName)->content;
-}
-
-// Gives all coordinators a register that lacks the newest generation. No recovery may proceed from
-// it; an operator then puts the current files back.
-bool roll_back_register(FaultContext& context, Violations& violations) {
-  if (context.budget.has_damage()) return false;
-  const ProcessList nodes = context.get_nodes();
-  const auto copy_registers = [&] {
-    std::vector<DiskImage> images;
-    for (Process* node : nodes) {
-      images.push_back(node->get_device().image.clone_durable(kCoordinatorFileName));
-    }
-    return images;
-  };
-  const auto restart_with_registers = [&](const std::vector<DiskImage>& images) {
-    for (Process* node : nodes) node->lose_power();
-    for (size_t index = 0; index < nodes.size(); ++index) {
-      restore_register(*nodes[index], images[index]);
-      nodes[index]->restart();
-    }
-  };
-  const std::vector<DiskImage> old_registers = copy_registers();
-  const auto lacks_file = [](const DiskImage& image) { return !image.find(kCoordinatorFileName); };
-  if (std::ranges::any_of(old_registers, lacks_file)) return false;
-  const GenerationId old_generation = get_generation_id(context);
-  const auto has_everyone_advanced = [&] {
-    return context.snapshot.reports.size() == nodes.size() &&
-           std::ranges::all_of(context.snapshot.reports, [&](const auto& entry) {
-             return entry.second.newest_generation > old_generation;
-           });
-  };
-  context.provoke_recovery();
-  if (!poll_snapshot(context, has_everyone_advanced, 500ms, 5ms)) return true;
-  // The nodes sync what they have reported.
-  context.world.run_for(30ms);
-
-  for (Process* node : nodes) node->lose_power();
-  const std::vector<DiskImage> current_registers = copy_registers();
-  restart_with_registers(old_registers);
-  if (poll_snapshot(context, [&] { return get_generation_id(context) != 0; }, 3s)) {
-    violations.add("generation {} was recovered from a register that lacks its predecessor",
-                   get_generation_id(context));
-  }
-  restart_with_registers(current_registers);
-  return true;
-}
-
 // Leaves a log's disk low on space, but never full.
 bool fill_log_disk(FaultContext& context, Violations& violations) {
   constexpr uint64_t kFreeBytes = 8 * kMebibyte;
   const ProcessList logs = context.find_roles(RoleKind::log);
   Process& log = *context.random.draw_element(logs);
-  if (get_capabilities(context, log).storage) return false;
   context.cluster.add_machine(context.cluster.get_machine(log).layout);
   DiskDevice& device = log.get_device();
   FileContent& ballast = (*device.image.create("ballast", false))->content;
@@ -140,31 +54,79 @@ bool fill_log_disk(FaultContext& context, Violations& violations) {
 
 // To the controller, a jump of its clock looks like its own pause.
 bool advance_controller_clock(FaultContext& context, Violations& violations) {
-  constexpr Duration kJump = 1500ms;
+  // Shorter than an election lease, and longer than three ticks of the controller.
+  constexpr Duration kJump = 400ms;
   Process& controller = context.cluster.get_process(context.snapshot.view->controller);
-  const auto count_silent_nodes = [&]() -> int64_t {
+  const auto list_nodes = [&] {
     auto call = context.cluster.get_transport().call({controller.get_address(), kControllerService},
                                                      ListNodesRequest{});
     const auto reply = context.cluster.run(make_task<Result<ListNodesReply>>(std::move(call)));
-    if (!reply.is_ok()) return 0;
-    return std::ranges::count_if(reply->nodes, [&](const NodeStatus& node) {
-      return node.silence >= kJump && context.snapshot.reports.contains(node.report.node.id);
-    });
+    return reply.is_ok() ? reply->nodes : std::vector<NodeStatus>();
   };
-  if (count_silent_nodes() > 0) return false;
+  const Duration start_time = context.world.get_time();
+  std::map<NodeId, Duration> silences;
+  for (const NodeStatus& node : list_nodes()) silences[node.report.node.id] = node.silence;
   controller.advance_clock(kJump);
-  if (const int64_t node_count = count_silent_nodes(); node_count > 0) {
-    violations.add("the controller counts a jump of its clock as silence of {} nodes", node_count);
+  for (const NodeStatus& node : list_nodes()) {
+    const auto silence = silences.find(node.report.node.id);
+    if (silence == silences.end() || context.world.get_time() - start_time > 50ms) continue;
+    if (node.silence - silence->second >= kJump) {
+      violations.add("the controller counts a jump of its clock as silence of {}",
+                     node.report.node.address.host);
+    }
   }
   return true;
 }
 
+// A storage node must find the one live log of an ended generation, although each of the following
+// generations is shorter than that search.
+bool repeat_recoveries(FaultContext& context, Violations& violations) {
+  constexpr int kRecoveryCount = 16;
+  const ProcessList storage_nodes = context.find_roles(RoleKind::storage);
+  Process& reader = *context.random.draw_element(storage_nodes);
+  if (!is_storage_only(context, reader) || context.budget.has_damage()) return false;
+  const NodeId reader_id = get_node_ids(context, {&reader}).at(0);
+  const TeamId team = context.snapshot.reports.at(reader_id).storage->team;
+  const Generation generation = context.snapshot.view->get_generation();
+  std::vector<RoleInstance> logs = generation.log_groups[generation.get_group_index(team)].replicas;
+  context.random.shuffle(logs);
+  reader.pause();
+  context.world.run_for(400ms);
+  for (const RoleInstance& log : std::span(logs).first(2)) {
+    Process& node = context.cluster.get_process(log.node.address);
+    node.pause();
+    context.end_fault_after(kScriptTimeout, [&node] { node.resume(); });
+  }
+  poll_snapshot(context, [&] { return get_generation_id(context) > generation.id; }, 10s);
+  const Version end_version = context.snapshot.view->get_generation().begin_version;
+  reader.resume();
+  for (int count = 0; count < kRecoveryCount; ++count) {
+    context.provoke_recovery();
+    context.world.run_for(500ms);
+    context.snapshot = context.cluster.inspect();
+    const auto report = context.snapshot.reports.find(reader_id);
+    if (report == context.snapshot.reports.end()) return true;
+    const StorageProgress progress = report->second.storage.value_or(StorageProgress{});
+    if (!progress.has_complete_copy || progress.applied_version >= end_version) return true;
+  }
+  violations.add("liveness: {} does not finish reading generation {} during {} recoveries",
+                 reader.get_name(), generation.id, kRecoveryCount);
+  return true;
+}
+
+bool has_separate_logs(const ClusterOptions& options) {
+  return options.configuration.replica_count == 3 && options.machines.front().size() == 3;
+}
+
+bool has_logs_without_storage(const ClusterOptions& options) {
+  return !options.machines.front().front().storage;
+}
+
 constexpr auto kScripts = std::to_array<FaultScript>({
-    {"interrupted_coordinator_change", interrupt_coordinator_change},
-    {"two_old_logs", roll_back_two_logs},
-    {"old_register", roll_back_register},
-    {"low_log_space", fill_log_disk},
+    {"two_old_logs", roll_back_two_logs, has_separate_logs},
+    {"low_log_space", fill_log_disk, has_logs_without_storage},
     {"controller_clock_jump", advance_controller_clock},
+    {"repeated_recoveries", repeat_recoveries, has_storage_only_nodes},
 });
 
 }  // namespace

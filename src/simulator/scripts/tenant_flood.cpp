@@ -4,12 +4,11 @@ namespace cirrus::simulator {
 namespace {
 
 const char* const kFloodTenant = "flood";
-const char* const kVictimKey = "script/counter";
-constexpr Duration kFloodDuration = 1s;
-constexpr Duration kMaxVictimLatency = 2s;
+constexpr Duration kMaxVictimLatency = 1s;
+constexpr Duration kFloodDuration = 1500ms;
 
-// Bounds the simulator's own work: after this many attempts the flood stops.
-constexpr int64_t kMaxAttemptCount = 20'000;
+// Between the starts of one loop's attempts. It bounds the simulator's own work.
+constexpr Duration kMinAttemptInterval = 20ms;
 
 struct Flood {
   int64_t key_count = 0;
@@ -21,7 +20,8 @@ struct Flood {
 Task<> send_attempts(Database& database, Flood& flood) {
   Random& random = database.get_runtime().get_random();
   const Bytes value(flood.value_bytes, 'f');
-  while (++flood.attempt_count < kMaxAttemptCount) {
+  for (;; ++flood.attempt_count) {
+    const Instant start_time = database.get_runtime().get_time();
     Transaction transaction(database, database.open_tenant(kFloodTenant));
     for (int64_t count = 0; count < flood.read_count; ++count) {
       static_cast<void>(
@@ -30,7 +30,7 @@ Task<> send_attempts(Database& database, Flood& flood) {
     if (!value.empty())
       transaction.set(encode_big_endian(random.draw_below(flood.key_count)), value);
     static_cast<void>(co_await transaction.commit());
-    co_await sleep_for(1ms);
+    co_await sleep_for(start_time + kMinAttemptInterval - database.get_runtime().get_time());
   }
 }
 
@@ -47,14 +47,19 @@ Duration measure_victim(World& world, ScriptClient& victim, Duration duration) {
   Duration max_latency{};
   for (const Duration end_time = world.get_time() + duration; world.get_time() < end_time;) {
     const Duration start_time = world.get_time();
-    static_cast<void>(victim.read_counter(kVictimKey, kMaxVictimLatency));
-    static_cast<void>(victim.increment_counter(kVictimKey, kMaxVictimLatency));
+    static_cast<void>(victim.read_counter(kMaxVictimLatency));
+    static_cast<void>(victim.increment_counter(kMaxVictimLatency));
     max_latency = std::max(max_latency, world.get_time() - start_time);
   }
   return max_latency;
 }
 
 }  // namespace
+
+bool has_small_queues(const ClusterOptions& options) {
+  const CommitProxyOptions& proxy = options.roles.commit_proxy;
+  return proxy.max_queued_bytes <= 64 * kKibibyte || proxy.max_batch_transactions <= 8;
+}
 
 bool flood_from_one_tenant(FaultContext& context, Violations& violations) {
   SimulatedCluster& cluster = context.cluster;

@@ -8,4 +8,7 @@ namespace cirrus::simulator {
 // transaction of another tenant must still commit within a bound.
 bool flood_from_one_tenant(FaultContext& context, Violations& violations);
 
+// Whether a flood that the simulator can afford fills the cluster's queues.
+bool has_small_queues(const ClusterOptions& options);
+
 }  // namespace cirrus::simulator

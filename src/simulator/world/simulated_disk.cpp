@@ -46,11 +46,10 @@ Duration SimulatedDisk::draw_latency(const DiskWork& work) {
 }
 
 Duration SimulatedDisk::draw_read_delay(DiskLane lane) {
-  constexpr double kDelayProbability = 0.1;
-  const Duration max_delay = process_.get_device().max_read_delay;
+  const auto [probability, max_delay] = process_.get_device().read_delay;
   if (lane != DiskLane::storage_read || max_delay == 0s) return {};
   Random& random = process_.get_world().get_random();
-  return random.draw_boolean(kDelayProbability) ? random.draw_duration({}, max_delay) : Duration();
+  return random.draw_boolean(probability) ? random.draw_duration({}, max_delay) : Duration();
 }
 
 void SimulatedDisk::advance_job(DiskLane lane, QueuedJob& job) {

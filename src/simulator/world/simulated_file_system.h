@@ -9,6 +9,12 @@
 
 namespace cirrus::simulator {
 
+// The chance that a job of the storage_read lane starts late, and again that it completes late.
+struct ReadDelay {
+  double probability = 0;
+  Duration max_delay{};
+};
+
 // A disk, which outlives the processes that use it.
 struct DiskDevice {
   static constexpr uint64_t kDefaultCapacityBytes = 1024 * kGibibyte;
@@ -20,8 +26,7 @@ struct DiskDevice {
 
   // Multiplies all latencies.
   int64_t slowdown = 1;
-  // Some jobs of the storage_read lane start or complete up to this much later.
-  Duration max_read_delay{};
+  ReadDelay read_delay;
   // No job runs or completes before this world time.
   Duration stalled_until{};
   // The next write, resize or sync fails with io_error.
