@@ -49,6 +49,7 @@ void RangeScan::add_reply(const KeyRange& range, GetRangeReply reply) {
   if (rows_.empty()) {
     rows_ = std::move(reply.rows);
   } else {
+    reserve_row_bytes(reply.rows.get_byte_size());
     rows_.append(reply.rows);
   }
   advance_to(std::move(bound));
@@ -71,6 +72,14 @@ std::optional<KeyRange> RangeScan::find_hidden_prefix() const {
 RangeResult RangeScan::take_result() {
   const bool has_more = is_limit_reached();
   return {std::move(rows_), has_more};
+}
+
+// Doubling would write a long result twice, into pages that are new each time. Reserved pages cost
+// nothing until they are written.
+void RangeScan::reserve_row_bytes(size_t added_byte_count) {
+  constexpr size_t kGrowthFactor = 8;
+  const size_t byte_count = rows_.get_byte_size() + added_byte_count;
+  if (byte_count > rows_.get_encoded().capacity()) rows_.reserve_bytes(kGrowthFactor * byte_count);
 }
 
 bool RangeScan::is_limit_reached() const {

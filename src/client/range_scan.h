@@ -35,6 +35,7 @@ class RangeScan {
  private:
   using Write = WriteIndex::KeyWrites::Entry;
 
+  void reserve_row_bytes(size_t added_byte_count);
   bool is_limit_reached() const;
   bool skip_cleared_range();
 

@@ -18,6 +18,11 @@ uint64_t choose_block_size(uint64_t begin, uint64_t end) {
   return 1;
 }
 
+bool does_summary_intersect(const std::vector<KeyRangeView>& summary, KeyRangeView range) {
+  const auto written = std::ranges::upper_bound(summary, range.begin, {}, &KeyRangeView::end);
+  return written != summary.end() && written->begin < range.end;
+}
+
 }  // namespace
 
 StoredRange KeyArena::store_range(KeyRangeView range, Version version) {
@@ -45,16 +50,17 @@ void KeyArena::discard_through(Version version) {
 
 bool WriteHistory::search_from(uint64_t sequence, KeyRangeView range) {
   const uint64_t end = first_sequence_ + writes_.size();
+  if (const Summary* summary = find_repeated_summary({sequence, end - sequence})) {
+    return does_summary_intersect(*summary, range);
+  }
   while (sequence < end) {
     const uint64_t block_size = choose_block_size(sequence, end);
     if (block_size == 1) {
       if (do_ranges_intersect(writes_[sequence - first_sequence_].range.get_view(), range)) {
         return true;
       }
-    } else {
-      const Summary& summary = get_summary({sequence, block_size});
-      const auto written = std::ranges::upper_bound(summary, range.begin, {}, &KeyRangeView::end);
-      if (written != summary.end() && written->begin < range.end) return true;
+    } else if (does_summary_intersect(get_summary({sequence, block_size}), range)) {
+      return true;
     }
     sequence += block_size;
   }
@@ -73,15 +79,34 @@ uint64_t WriteHistory::find_first_after(Version version) const {
 }
 
 const WriteHistory::Summary& WriteHistory::get_summary(Block block) {
-  if (summaries_ == nullptr) summaries_ = std::make_unique<std::map<Block, Summary>>();
-  Summary& summary = (*summaries_)[block];
-  if (!summary.empty()) return summary;
+  if (summaries_ == nullptr) summaries_ = std::make_unique<Summaries>();
+  Summary& summary = summaries_->aligned_blocks[block];
+  if (summary.empty()) summary = build_summary(block);
+  return summary;
+}
+
+const WriteHistory::Summary* WriteHistory::find_repeated_summary(Block block) {
+  // One query through aligned blocks costs about as much as sorting this many writes.
+  constexpr uint64_t kWritesPerQuery = 8;
+  if (summaries_ == nullptr || block.size < kBlockSizes.back()) return nullptr;
+  Summary& summary = summaries_->repeated_summary;
+  if (std::exchange(summaries_->repeated_block, block) != block) {
+    summaries_->repeat_count = 0;
+    summary = Summary();
+  }
+  if (++summaries_->repeat_count * kWritesPerQuery < block.size) return nullptr;
+  if (summary.empty()) summary = build_summary(block);
+  return &summary;
+}
+
+WriteHistory::Summary WriteHistory::build_summary(Block block) const {
   Summary ranges;
   ranges.reserve(block.size);
   for (uint64_t offset = 0; offset < block.size; ++offset) {
     ranges.push_back(writes_[block.begin - first_sequence_ + offset].range.get_view());
   }
   std::ranges::sort(ranges, {}, &KeyRangeView::begin);
+  Summary summary;
   summary.reserve(ranges.size());
   for (const KeyRangeView& range : ranges) {
     if (summary.empty() || summary.back().end < range.begin) {
@@ -98,7 +123,9 @@ void WriteHistory::discard_through(Version version) {
   writes_.erase(writes_.begin(), writes_.begin() + (first_kept - first_sequence_));
   first_sequence_ = first_kept;
   if (summaries_ != nullptr) {
-    summaries_->erase(summaries_->begin(), summaries_->lower_bound({first_kept, 0}));
+    std::map<Block, Summary>& blocks = summaries_->aligned_blocks;
+    blocks.erase(blocks.begin(), blocks.lower_bound({first_kept, 0}));
+    summaries_->repeated_summary = Summary();
   }
 }
 

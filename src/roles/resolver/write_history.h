@@ -77,14 +77,25 @@ class WriteHistory {
     friend auto operator<=>(const Block&, const Block&) = default;
   };
 
+  struct Summaries {
+    std::map<Block, Summary> aligned_blocks;
+    // The writes that the latest queries covered. The many ranges of one transaction cover the
+    // same writes, and get one summary of them all once that is cheaper than the aligned blocks.
+    Block repeated_block;
+    uint64_t repeat_count = 0;
+    Summary repeated_summary;
+  };
+
   uint64_t find_first_after(Version version) const;
   bool search_from(uint64_t sequence, KeyRangeView range);
   const Summary& get_summary(Block block);
+  const Summary* find_repeated_summary(Block block);
+  Summary build_summary(Block block) const;
 
   Version last_version_ = 0;
   std::vector<Write> writes_;
-  uint64_t first_sequence_ = 0;                          // The sequence number of writes_[0].
-  std::unique_ptr<std::map<Block, Summary>> summaries_;  // Most tenants never need one.
+  uint64_t first_sequence_ = 0;           // The sequence number of writes_[0].
+  std::unique_ptr<Summaries> summaries_;  // Most tenants never need one.
 };
 
 inline bool do_ranges_intersect(KeyRangeView left, KeyRangeView right) {

@@ -104,6 +104,27 @@ TEST(WriteHistory, FindsEachWriteOfALongHistoryOnlyBeforeItsVersion) {
   EXPECT_LT(arena.get_byte_size(), 600 * kKibibyte);
 }
 
+TEST(WriteHistory, RepeatedQueriesAtOneVersionSeeExactlyTheLaterWrites) {
+  constexpr Version kWritesPerRound = 300;
+  KeyArena arena;
+  WriteHistory history;
+  const auto make_range = [](Version version) {
+    return make_single_key_range(encode_big_endian(Random(version).draw_bits()));
+  };
+  Version last_version = 0;
+  for (const Version read_version : {100, 100, 50, 700}) {
+    for (Version count = 0; count < kWritesPerRound; ++count) {
+      const KeyRange range = make_range(++last_version);
+      history.append(arena.store_range({range.begin, range.end}, last_version), last_version);
+    }
+    for (Version version = 1; version <= last_version + 10; ++version) {
+      const KeyRange range = make_range(version);
+      ASSERT_EQ(history.intersects_after({range.begin, range.end}, read_version),
+                version > read_version && version <= last_version);
+    }
+  }
+}
+
 TEST(ConflictSet, GainedRangeCountsAsWrittenAtTheHandover) {
   ConflictSet conflicts(100, 1000, 16);
   conflicts.begin_batch(110, make_absolute_range(1, "m", "p"));
