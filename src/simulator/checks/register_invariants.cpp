@@ -33,6 +33,7 @@ RegisterInvariants::RegisterInvariants(MessageTap& tap, Violations& violations)
   tap.subscribe(TapPoint::reply_sent, this, &RegisterInvariants::check_vote);
   tap.subscribe(TapPoint::reply_sent, this, &RegisterInvariants::check_confirmation);
   tap.subscribe(TapPoint::reply_sent, this, &RegisterInvariants::check_view);
+  tap.subscribe(TapPoint::request_sent, this, &RegisterInvariants::check_abandonment);
 }
 
 void RegisterInvariants::record_identity(const TappedCall<ReadRegisterRequest>& call) {
@@ -62,6 +63,9 @@ void RegisterInvariants::check_request(const TappedCall<VoteRequest>& call) {
   if (claimed_sets.has_value() && *claimed_sets != request.value->get_voter_sets()) {
     violations_.add("register: {} writes under ballot {}, which it claimed from other coordinators",
                     call.process.get_name(), request.ballot.number);
+  }
+  for (const Generation& generation : request.value->state.generations) {
+    written_generations_.insert(generation.id);
   }
   check_membership_change(call.process, request);
 }
@@ -159,6 +163,16 @@ void RegisterInvariants::check_confirmation(const TappedCall<ConfirmBootRequest>
   if (call.decode_reply().is_ok() && voters_.get_state(call.process).boot_id != boot_id) {
     violations_.add("register: {} confirms a vote from before its restart",
                     call.process.get_name());
+  }
+}
+
+// A write that has timed out may still win.
+void RegisterInvariants::check_abandonment(const TappedCall<RecruitLogRequest>& call) {
+  const RecruitLogRequest request = call.decode_request();
+  for (const GenerationId generation : request.abandoned_generations) {
+    if (!written_generations_.contains(generation)) continue;
+    violations_.add("register: {} has the logs of generation {} deleted, which it tried to publish",
+                    call.process.get_name(), generation);
   }
 }
 

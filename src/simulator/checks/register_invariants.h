@@ -5,6 +5,7 @@
 
 #include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
+#include "protocol/log_messages.h"
 #include "simulator/cluster/message_tap.h"
 #include "workloads/violations.h"
 
@@ -44,6 +45,7 @@ class RegisterInvariants {
   void check_durability(Process& process, const VoteRequest& request);
   void record_acceptance(const VoteRequest& request);
   void check_confirmation(const TappedCall<ConfirmBootRequest>& call);
+  void check_abandonment(const TappedCall<RecruitLogRequest>& call);
   void check_view(const TappedCall<RegisterNodeRequest>& call);
 
   Term& get_term(const Ballot& ballot) { return terms_[{ballot.number, ballot.claimant}]; }
@@ -57,6 +59,7 @@ class RegisterInvariants {
   // Each change of the coordinators, as the number of the new membership and its members.
   std::set<std::pair<uint64_t, VoterSet>> proposed_changes_;
   std::set<std::pair<uint64_t, VoterSet>> chosen_changes_;
+  std::set<GenerationId> written_generations_;
   std::set<std::vector<GenerationId>> chosen_generation_lists_;
   ViewId checked_view_id_;
 };

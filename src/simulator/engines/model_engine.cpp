@@ -1,7 +1,8 @@
 #include "simulator/engines/model_engine.h"
 
+#include <absl/container/btree_map.h>
+
 #include <filesystem>
-#include <map>
 
 #include "base/checksum.h"
 #include "runtime/checked_file.h"
@@ -91,7 +92,7 @@ class ModelEngine final : public Engine {
   }
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode /*mode*/) override {
-    const auto row = rows_.find(key);
+    const auto row = rows_.find(to_key(key));
     if (row == rows_.end()) return std::nullopt;
     return row->second;
   }
@@ -99,8 +100,8 @@ class ModelEngine final : public Engine {
   Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode /*mode*/,
               RowVisitor visit) override {
     if (begin >= end) return {};
-    auto first = rows_.lower_bound(begin);
-    auto last = rows_.lower_bound(end);
+    auto first = rows_.lower_bound(to_key(begin));
+    auto last = rows_.lower_bound(to_key(end));
     while (first != last) {
       const auto row = is_reverse ? --last : first++;
       if (!visit(row->first, row->second)) break;
@@ -135,7 +136,13 @@ class ModelEngine final : public Engine {
   }
 
   uint64_t estimate_bytes(const KeyRange& range) override {
-    return count_bytes_by_scan(*this, range);
+    uint64_t byte_count = 0;
+    if (range.is_empty()) return byte_count;
+    const auto end = rows_.lower_bound(range.end);
+    for (auto row = rows_.lower_bound(range.begin); row != end; ++row) {
+      byte_count += row->first.size() + row->second.size();
+    }
+    return byte_count;
   }
 
   std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
@@ -143,6 +150,8 @@ class ModelEngine final : public Engine {
   }
 
  private:
+  static absl::string_view to_key(BytesView key) { return {key.data(), key.size()}; }
+
   // Includes the encoding's overhead.
   static uint64_t compute_row_bytes(BytesView key, BytesView value) {
     return key.size() + value.size() + 4;
@@ -150,7 +159,12 @@ class ModelEngine final : public Engine {
 
   void apply_batch(const MutationList& batch) {
     for (const MutationView& mutation : batch) {
-      auto row = rows_.lower_bound(mutation.key);
+      auto row = rows_.lower_bound(to_key(mutation.key));
+      if (mutation.type == MutationType::set && row != rows_.end() && row->first == mutation.key) {
+        row_bytes_ += mutation.value.size() - row->second.size();
+        row->second = mutation.value;
+        continue;
+      }
       const bool is_range = mutation.type == MutationType::clear_range;
       while (row != rows_.end() &&
              (is_range ? row->first < mutation.value : row->first == mutation.key)) {
@@ -181,7 +195,7 @@ class ModelEngine final : public Engine {
   FileSystem& file_system_;
   std::string directory_;
   JournalHead head_;
-  std::map<Bytes, Bytes, std::less<>> rows_;
+  absl::btree_map<Bytes, Bytes> rows_;
   uint64_t row_bytes_ = 0;
 };
 

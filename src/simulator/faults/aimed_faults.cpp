@@ -37,6 +37,19 @@ bool delay_register_write(FaultContext& context, Process& /*target*/) {
   return true;
 }
 
+// The write times out, and yet takes effect.
+bool stall_register_write(FaultContext& context, Process& /*target*/) {
+  context.aim_fault(ProtocolStep::write_sent, kAimTimeout, [&context](Process& /*writer*/) {
+    const Duration duration = context.random.draw_duration(1500ms, 3s);
+    for (Process* node : context.find_roles(RoleKind::coordinator)) {
+      node->stall_disk(duration);
+      context.end_fault_after(duration, [node] { node->stall_disk({}); });
+    }
+  });
+  context.provoke_recovery();
+  return true;
+}
+
 // Crashes all logs with a write under way, which may stay in the page cache without a sync.
 bool crash_logs_in_write(FaultContext& context, Process& /*target*/) {
   const ProcessList logs = context.find_roles(RoleKind::log);
@@ -57,6 +70,7 @@ bool crash_logs_in_write(FaultContext& context, Process& /*target*/) {
 constexpr auto kFaults = std::to_array<FaultKind>({
     {"voter_restart", FaultLevel::transient, restart_voter},
     {"late_register_write", FaultLevel::transient, delay_register_write},
+    {"stalled_register_write", FaultLevel::transient, stall_register_write},
     {"log_crash_in_write", FaultLevel::transient, crash_logs_in_write},
 });
 

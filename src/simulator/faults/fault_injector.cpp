@@ -77,6 +77,10 @@ void FaultInjector::wait_for_repair() {
 
 void FaultInjector::stop() {
   is_stopped_ = true;
+  end_faults();
+}
+
+void FaultInjector::end_faults() {
   context_.end_all_faults();
   context_.world.log("faults_ended", {});
   context_.world.run_for(kSettlingTime);
@@ -137,7 +141,7 @@ bool FaultInjector::try_run_script(const FaultScript& script, Violations& violat
   context_.world.log("fault_script_drawn", script.name);
   if (!script.run(context_, violations)) return false;
   ++fault_count_;
-  if (violations.get_count() == 0) stop();
+  if (violations.get_count() == 0) end_faults();
   return true;
 }
 

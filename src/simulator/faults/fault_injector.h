@@ -35,7 +35,7 @@ class FaultInjector {
   void stop();
 
   // Runs `script`, ends its faults and returns true, unless it does not apply to the cluster.
-  // Requires: stop() has been called.
+  // Call it before the first step or after stop().
   bool try_run_script(const FaultScript& script, Violations& violations);
 
   // Makes as many machines fail for good as the cluster tolerates, or fewer. Requires: the
@@ -53,6 +53,7 @@ class FaultInjector {
   void handle_step(Process& node, ProtocolStep step);
   void try_trigger_fault(Process& node, std::string_view cause);
   void inject_fault(Process& target, std::string_view cause);
+  void end_faults();
   void wait_for_repair();
   Process& draw_target();
   bool fail_machine(const Machine& machine);

@@ -16,7 +16,7 @@ void SlabAllocator::enable() {
 }
 
 void* SlabAllocator::allocate_from_slab(size_t size_class) {
-  const size_t block_bytes = (size_class + 1) * kAlignment;
+  const size_t block_bytes = get_class_bytes(size_class);
   UnusedSpan& span = unused_spans_[size_class];
   if (span.offset + block_bytes > span.end_offset) {
     if (used_bytes_ == kRegionBytes) return std::malloc(block_bytes);

@@ -18,10 +18,11 @@ class SlabAllocator {
 
   void* allocate(size_t size) {
     if (size > kMaxBlockBytes || !is_enabled_) return std::malloc(size);
-    const size_t size_class = (size == 0 ? 0 : size - 1) / kAlignment;
+    const size_t size_class = find_size_class(size);
     FreeBlock* block = free_lists_[size_class];
     if (block == nullptr) return allocate_from_slab(size_class);
     free_lists_[size_class] = block->next;
+    __builtin_prefetch(block->next);
     return block;
   }
 
@@ -39,7 +40,7 @@ class SlabAllocator {
 
   // Requires: owns_block(pointer).
   size_t get_block_size(const void* pointer) const {
-    return (get_size_class(pointer) + 1) * kAlignment;
+    return get_class_bytes(get_size_class(pointer));
   }
 
  private:
@@ -53,11 +54,26 @@ class SlabAllocator {
     size_t end_offset = 0;
   };
 
-  static constexpr size_t kAlignment = 16;
-  static constexpr size_t kMaxBlockBytes = 2048;
-  static constexpr size_t kSizeClassCount = kMaxBlockBytes / kAlignment;
+  // Sizes are rounded up to the fine step, and above kFineClassCount such steps to the coarse one.
+  static constexpr size_t kFineStepBytes = 16;
+  static constexpr size_t kFineClassCount = 128;
+  static constexpr size_t kCoarseStepBytes = 256;
+  static constexpr size_t kMaxBlockBytes = size_t{1} << 15;
+  static constexpr size_t kSizeClassCount = kFineClassCount + kMaxBlockBytes / kCoarseStepBytes;
   static constexpr size_t kSlabBytes = size_t{1} << 16;
   static constexpr size_t kRegionBytes = size_t{1} << 36;
+
+  static size_t find_size_class(size_t size) {
+    const size_t last_offset = size == 0 ? 0 : size - 1;
+    return last_offset < kFineClassCount * kFineStepBytes
+               ? last_offset / kFineStepBytes
+               : kFineClassCount + last_offset / kCoarseStepBytes;
+  }
+
+  static size_t get_class_bytes(size_t size_class) {
+    return size_class < kFineClassCount ? (size_class + 1) * kFineStepBytes
+                                        : (size_class - kFineClassCount + 1) * kCoarseStepBytes;
+  }
 
   void* allocate_from_slab(size_t size_class);
 

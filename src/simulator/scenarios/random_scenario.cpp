@@ -27,6 +27,8 @@ struct RunPlan {
   FaultMix faults;
   Duration fault_phase_duration{};
   std::optional<FaultScript> script;
+  // An early script meets no damaged disk, and a late one a cluster with more history.
+  bool is_script_early = false;
   bool has_permanent_failures = false;
 };
 
@@ -48,6 +50,7 @@ RunPlan draw_plan(const RunRequest& request) {
   } while (plan.script.has_value() && !plan.script->is_suitable(plan.cluster));
   plan.cluster.engine = request.engine.value_or(plan.cluster.engine);
   plan.cluster.world.printed_severity = request.printed_severity;
+  plan.is_script_early = random.draw_boolean();
   plan.client_count = random.draw_between(1, 3);
   plan.fault_phase_duration = random.draw_duration(5s, 40s);
   plan.has_permanent_failures = random.draw_boolean(0.7) && request.fault_level == FaultLevel::all;
@@ -94,9 +97,9 @@ class RandomRun {
   ~RandomRun() { world_.shut_down(); }
 
   RunResult run() {
-    for (const auto phase :
-         {&RandomRun::inject_faults, &RandomRun::wait_for_recovery, &RandomRun::run_fault_script,
-          &RandomRun::fail_permanently, &RandomRun::finish_workloads}) {
+    for (const auto phase : {&RandomRun::run_early_script, &RandomRun::inject_faults,
+                             &RandomRun::wait_for_recovery, &RandomRun::run_late_script,
+                             &RandomRun::fail_permanently, &RandomRun::finish_workloads}) {
       if (!has_failed()) (this->*phase)();
     }
     std::vector<std::string> violations = workloads_.get_violations();
@@ -127,7 +130,8 @@ class RandomRun {
   }
 
   void inject_faults() {
-    while (world_.get_time() < plan_.fault_phase_duration && !has_failed()) injector_.run_step();
+    const Duration end_time = world_.get_time() + plan_.fault_phase_duration;
+    while (world_.get_time() < end_time && !has_failed()) injector_.run_step();
     if (!has_failed()) injector_.stop();
   }
 
@@ -140,10 +144,20 @@ class RandomRun {
     wait_for_repair("the faults have ended");
   }
 
-  void run_fault_script() {
-    if (plan_.script.has_value() && injector_.try_run_script(*plan_.script, violations_)) {
-      wait_for_recovery();
-    }
+  void run_early_script() {
+    if (!plan_.script.has_value() || !plan_.is_script_early) return;
+    // The workloads load their data.
+    world_.run_for(2s);
+    wait_for_recovery();
+    if (!has_failed()) run_script();
+  }
+
+  void run_late_script() {
+    if (plan_.script.has_value() && !plan_.is_script_early) run_script();
+  }
+
+  void run_script() {
+    if (injector_.try_run_script(*plan_.script, violations_)) wait_for_recovery();
   }
 
   void wait_for_repair(std::string_view occasion) {

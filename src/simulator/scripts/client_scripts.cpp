@@ -142,6 +142,12 @@ bool is_small_and_redundant(const ClusterOptions& options) {
          options.machines.front().size() <= 2;
 }
 
+// The replicas then answer that they lag before the client gives up on them.
+bool has_short_version_wait(const ClusterOptions& options) {
+  return has_storage_only_nodes(options) && options.roles.storage.version_wait_timeout <= 150ms &&
+         options.roles.distributor.failure_timeout <= 8s;
+}
+
 bool has_short_retention(const ClusterOptions& options) {
   return options.limits.outcome_retention <= 10 * kVersionsPerSecond;
 }
@@ -154,7 +160,7 @@ bool has_separate_proxies(const ClusterOptions& options) {
 
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"all_machines_replaced", replace_all_machines, is_small_and_redundant},
-    {"known_replicas_lag", lag_known_replicas, has_storage_only_nodes},
+    {"known_replicas_lag", lag_known_replicas, has_short_version_wait},
     {"forgotten_outcome", outlast_outcome_retention, has_short_retention},
     {"reboot_under_idle_client", reboot_under_idle_client, has_separate_proxies},
     {"tenant_flood", flood_from_one_tenant, has_small_queues},

@@ -5,9 +5,9 @@ namespace {
 
 constexpr const char* kCounterKey = "script/counter";
 
-Task<Status> set_rows(Transaction& transaction, size_t row_count, Bytes value) {
+Task<Status> set_rows(Transaction& transaction, size_t first_index, size_t row_count, Bytes value) {
   for (size_t index = 0; index < row_count; ++index) {
-    transaction.set(ScriptClient::make_row_key(index), value);
+    transaction.set(ScriptClient::make_row_key(first_index + index), value);
   }
   co_return Status();
 }
@@ -26,7 +26,7 @@ Task<Result<Watch>> create_watch(Transaction& transaction) {
 std::vector<FaultScript> list_fault_scripts() {
   std::vector<FaultScript> scripts;
   for (const auto catalog : {get_coordinator_scripts(), get_recovery_scripts(),
-                             get_storage_scripts(), get_client_scripts()}) {
+                             get_storage_scripts(), get_cache_scripts(), get_client_scripts()}) {
     scripts.insert(scripts.end(), catalog.begin(), catalog.end());
   }
   return scripts;
@@ -34,6 +34,11 @@ std::vector<FaultScript> list_fault_scripts() {
 
 bool has_storage_only_nodes(const ClusterOptions& options) {
   return options.coordinator_count == 5 && options.machines.front().back() == kStorageOnly;
+}
+
+bool has_short_read_window(const ClusterOptions& options) {
+  return options.limits.read_window <= kVersionsPerSecond &&
+         options.roles.storage.persist_interval <= 1s;
 }
 
 bool is_storage_only(const FaultContext& context, const Process& node) {
@@ -132,10 +137,9 @@ Result<Future<Status>> ScriptClient::start_watch() {
   return cluster_.get_world().start(process_, watch->wait_for_change());
 }
 
-Status ScriptClient::write_rows(size_t row_count, size_t value_bytes) {
-  const Bytes value = cluster_.get_world().get_random().draw_bytes(value_bytes);
+Status ScriptClient::write_rows(size_t first_index, size_t row_count, const Bytes& value) {
   return run_with_retries(
-      [&](Transaction& current) { return set_rows(current, row_count, value); });
+      [&](Transaction& current) { return set_rows(current, first_index, row_count, value); });
 }
 
 }  // namespace cirrus::simulator

@@ -23,6 +23,7 @@ struct FaultScript {
 std::span<const FaultScript> get_coordinator_scripts();
 std::span<const FaultScript> get_recovery_scripts();
 std::span<const FaultScript> get_storage_scripts();
+std::span<const FaultScript> get_cache_scripts();
 std::span<const FaultScript> get_client_scripts();
 std::vector<FaultScript> list_fault_scripts();
 
@@ -36,6 +37,9 @@ inline constexpr Duration kTransactionTimeout = 20s;
 
 // Three replicas, five coordinators, and nodes that are only for storage.
 bool has_storage_only_nodes(const ClusterOptions& options);
+
+// Writes reach the engine within about a second.
+bool has_short_read_window(const ClusterOptions& options);
 
 // Whether the failure of `node` affects nothing but its storage replica.
 bool is_storage_only(const FaultContext& context, const Process& node);
@@ -78,8 +82,8 @@ class ScriptClient {
   Result<ProcessList> find_replicas();
   Result<Future<Status>> start_watch();
 
-  // Sets the keys make_row_key(index) for each index below `row_count`.
-  Status write_rows(size_t row_count, size_t value_bytes);
+  // Sets the keys make_row_key(index) for `row_count` indexes from `first_index`.
+  Status write_rows(size_t first_index, size_t row_count, const Bytes& value);
   static Bytes make_row_key(size_t index) { return "script/row/" + encode_big_endian(index); }
 
   template <typename Body>

@@ -6,19 +6,19 @@ namespace {
 // Two old disks exceed the budget, but the running controller has heard from storage nodes which
 // versions are committed, and so must wait for the third log.
 bool roll_back_two_logs(FaultContext& context, Violations& /*violations*/) {
+  const GenerationId generation = get_generation_id(context);
   ProcessList logs = context.find_roles(RoleKind::log);
-  if (context.budget.has_damage()) return false;
   logs.resize(3);
+  context.random.shuffle(logs);
   const auto has_other_state = [&](const Process* log) {
     return has_any_role(context, *log,
                         {RoleKind::coordinator, RoleKind::controller, RoleKind::storage});
   };
-  if (std::ranges::any_of(logs, has_other_state)) return false;
-  const ViewId view_id = context.snapshot.view->id;
+  if (context.budget.has_damage() || std::ranges::any_of(logs, has_other_state)) return false;
   const std::array old_disks = {logs[0]->snapshot_disk(), logs[1]->snapshot_disk()};
-  context.world.run_for(context.random.draw_duration(800ms, 1200ms));
+  context.world.run_for(context.random.draw_duration(700ms, 900ms));
   context.snapshot = context.cluster.inspect();
-  if (context.snapshot.view->id != view_id || std::ranges::any_of(logs, has_other_state)) {
+  if (get_generation_id(context) != generation || std::ranges::any_of(logs, has_other_state)) {
     return true;
   }
   logs[2]->pause();
@@ -78,44 +78,9 @@ bool advance_controller_clock(FaultContext& context, Violations& violations) {
   return true;
 }
 
-// A storage node must find the one live log of an ended generation, although each of the following
-// generations is shorter than that search.
-bool repeat_recoveries(FaultContext& context, Violations& violations) {
-  constexpr int kRecoveryCount = 16;
-  const ProcessList storage_nodes = context.find_roles(RoleKind::storage);
-  Process& reader = *context.random.draw_element(storage_nodes);
-  if (!is_storage_only(context, reader) || context.budget.has_damage()) return false;
-  const NodeId reader_id = get_node_ids(context, {&reader}).at(0);
-  const TeamId team = context.snapshot.reports.at(reader_id).storage->team;
-  const Generation generation = context.snapshot.view->get_generation();
-  std::vector<RoleInstance> logs = generation.log_groups[generation.get_group_index(team)].replicas;
-  context.random.shuffle(logs);
-  reader.pause();
-  context.world.run_for(400ms);
-  for (const RoleInstance& log : std::span(logs).first(2)) {
-    Process& node = context.cluster.get_process(log.node.address);
-    node.pause();
-    context.end_fault_after(kScriptTimeout, [&node] { node.resume(); });
-  }
-  poll_snapshot(context, [&] { return get_generation_id(context) > generation.id; }, 10s);
-  const Version end_version = context.snapshot.view->get_generation().begin_version;
-  reader.resume();
-  for (int count = 0; count < kRecoveryCount; ++count) {
-    context.provoke_recovery();
-    context.world.run_for(500ms);
-    context.snapshot = context.cluster.inspect();
-    const auto report = context.snapshot.reports.find(reader_id);
-    if (report == context.snapshot.reports.end()) return true;
-    const StorageProgress progress = report->second.storage.value_or(StorageProgress{});
-    if (!progress.has_complete_copy || progress.applied_version >= end_version) return true;
-  }
-  violations.add("liveness: {} does not finish reading generation {} during {} recoveries",
-                 reader.get_name(), generation.id, kRecoveryCount);
-  return true;
-}
-
 bool has_separate_logs(const ClusterOptions& options) {
-  return options.configuration.replica_count == 3 && options.machines.front().size() == 3;
+  return options.configuration.replica_count == 3 && options.machines.front().size() == 3 &&
+         options.limits.read_window > kVersionsPerSecond;
 }
 
 bool has_logs_without_storage(const ClusterOptions& options) {
@@ -126,7 +91,6 @@ constexpr auto kScripts = std::to_array<FaultScript>({
     {"two_old_logs", roll_back_two_logs, has_separate_logs},
     {"low_log_space", fill_log_disk, has_logs_without_storage},
     {"controller_clock_jump", advance_controller_clock},
-    {"repeated_recoveries", repeat_recoveries, has_storage_only_nodes},
 });
 
 }  // namespace

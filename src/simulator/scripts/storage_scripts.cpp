@@ -128,7 +128,8 @@ bool pause_two_members(FaultContext& context, Violations& /*violations*/) {
 bool lose_checkpoint_receiver(FaultContext& context, Violations& violations) {
   if (context.budget.has_damage()) return false;
   ScriptClient client(context, "writer", {});
-  violations.add_if_error("a write", client.write_rows(40, 4 * kKibibyte));
+  violations.add_if_error("a write",
+                          client.write_rows(0, 40, context.random.draw_bytes(4 * kKibibyte)));
   const Result<ProcessList> replicas = client.find_replicas();
   if (!replicas.is_ok()) return true;
   context.world.run_for(2s);
@@ -149,81 +150,6 @@ bool lose_checkpoint_receiver(FaultContext& context, Violations& violations) {
   return true;
 }
 
-void restart_storage_nodes(FaultContext& context) {
-  for (Process* node : context.find_roles(RoleKind::storage)) node->restart();
-}
-
-// Reads wait for the disk while large writes shrink the read window and evict rows.
-bool delay_cold_reads(FaultContext& context, Violations& violations) {
-  constexpr int kRoundCount = 30;
-  if (context.budget.has_damage()) return false;
-  ScriptClient client(context, "writer", {});
-  restart_storage_nodes(context);
-  const Duration max_delay = context.random.draw_duration(100ms, 1s);
-  for (Process* node : context.find_roles(RoleKind::storage)) {
-    node->get_device().read_delay = {0.5, max_delay};
-    context.end_fault_after(kScriptTimeout, [node] { node->get_device().read_delay = {}; });
-  }
-  for (int count = 0; count < kRoundCount; ++count) {
-    violations.add_if_error("a write", client.write_rows(16, 4 * kKibibyte));
-    context.world.run_for(100ms);
-  }
-  return true;
-}
-
-Task<Status> clear_rows(Transaction& transaction, std::vector<KeyRange> ranges) {
-  for (const KeyRange& range : ranges) transaction.clear_range(range.begin, range.end);
-  co_return Status();
-}
-
-// The point read brings the first block into the engine's cache, and not the one after the range.
-Task<Result<size_t>> count_rows(Transaction& transaction, KeyRange range) {
-  const Result<std::optional<Bytes>> first_value = co_await transaction.get(range.begin);
-  CIRRUS_CO_RETURN_IF_ERROR(first_value);
-  const Result<RangeResult> result = co_await transaction.get_range(range);
-  CIRRUS_CO_RETURN_IF_ERROR(result);
-  co_return result->rows.size();
-}
-
-// Scans across cleared ranges that have reached the engine, while its cache is cold.
-bool scan_across_clears(FaultContext& context, Violations& violations) {
-  constexpr size_t kRowCount = 1200;
-  constexpr size_t kPeriod = 200;
-  constexpr size_t kMargin = 3;
-  if (context.budget.has_damage()) return false;
-  ScriptClient client(context, "scanner", {});
-  const auto persist_and_restart = [&] {
-    context.world.run_for(1500ms);
-    restart_storage_nodes(context);
-    violations.add_if_error("a restart",
-                            context.cluster.wait_until_fully_replicated(kScriptTimeout));
-  };
-  const auto list_ranges = [](size_t margin) {
-    std::vector<KeyRange> ranges;
-    for (size_t index = kMargin; index < kRowCount; index += kPeriod) {
-      ranges.push_back({ScriptClient::make_row_key(index - margin),
-                        ScriptClient::make_row_key(index + kPeriod / 2 + margin)});
-    }
-    return ranges;
-  };
-  violations.add_if_error("a write", client.write_rows(kRowCount, 200));
-  persist_and_restart();
-  violations.add_if_error("a clear", client.run_with_retries([&](Transaction& transaction) {
-    return clear_rows(transaction, list_ranges(0));
-  }));
-  persist_and_restart();
-  for (const KeyRange& range : list_ranges(kMargin)) {
-    const Result<size_t> row_count = client.run_with_retries(
-        [&](Transaction& transaction) { return count_rows(transaction, range); });
-    violations.add_if_error("a scan", row_count.to_status());
-    if (row_count.is_ok() && *row_count != 2 * kMargin) {
-      violations.add("a scan of {} returns {} rows; expected {}", range.to_string(), *row_count,
-                     2 * kMargin);
-    }
-  }
-  return true;
-}
-
 bool has_two_teams(const ClusterOptions& options) {
   const ClusterConfiguration& configuration = options.configuration;
   return configuration.replica_count == 3 &&
@@ -235,23 +161,10 @@ bool has_short_trim_hold(const ClusterOptions& options) {
   return has_storage_only_nodes(options) && options.roles.controller.trim_hold_timeout <= 5s;
 }
 
-bool has_short_read_window(const ClusterOptions& options) {
-  return options.limits.read_window <= kVersionsPerSecond &&
-         options.roles.storage.persist_interval <= 1s;
-}
-
 bool has_small_stream_window(const ClusterOptions& options) {
   return options.coordinator_count == 5 && has_short_read_window(options) &&
          options.transport.stream_window_bytes <= 64 * kKibibyte &&
          options.roles.storage.checkpoint_chunk_bytes <= 64 * kKibibyte;
-}
-
-bool has_little_memory(const ClusterOptions& options) {
-  return options.roles.storage.memory_bytes <= 256 * kKibibyte;
-}
-
-bool has_rocksdb(const ClusterOptions& options) {
-  return options.engine == EngineKind::rocksdb && has_short_read_window(options);
 }
 
 constexpr auto kScripts = std::to_array<FaultScript>({
@@ -259,8 +172,6 @@ constexpr auto kScripts = std::to_array<FaultScript>({
     {"old_disk_after_move", roll_back_destination, has_two_teams},
     {"two_members_paused", pause_two_members, has_short_trim_hold},
     {"lost_checkpoint_receiver", lose_checkpoint_receiver, has_small_stream_window},
-    {"delayed_cold_reads", delay_cold_reads, has_little_memory},
-    {"scan_across_clears", scan_across_clears, has_rocksdb},
 });
 
 }  // namespace

@@ -7,8 +7,8 @@ const char* const kFloodTenant = "flood";
 constexpr Duration kMaxVictimLatency = 1s;
 constexpr Duration kFloodDuration = 1500ms;
 
-// Between the starts of one loop's attempts. It bounds the simulator's own work.
-constexpr Duration kMinAttemptInterval = 20ms;
+// Between the attempts of one loop. It bounds the simulator's own work.
+constexpr Duration kMaxThinkTime = 30ms;
 
 struct Flood {
   int64_t key_count = 0;
@@ -21,7 +21,6 @@ Task<> send_attempts(Database& database, Flood& flood) {
   Random& random = database.get_runtime().get_random();
   const Bytes value(flood.value_bytes, 'f');
   for (;; ++flood.attempt_count) {
-    const Instant start_time = database.get_runtime().get_time();
     Transaction transaction(database, database.open_tenant(kFloodTenant));
     for (int64_t count = 0; count < flood.read_count; ++count) {
       static_cast<void>(
@@ -30,7 +29,7 @@ Task<> send_attempts(Database& database, Flood& flood) {
     if (!value.empty())
       transaction.set(encode_big_endian(random.draw_below(flood.key_count)), value);
     static_cast<void>(co_await transaction.commit());
-    co_await sleep_for(start_time + kMinAttemptInterval - database.get_runtime().get_time());
+    co_await sleep_for(random.draw_duration({}, kMaxThinkTime));
   }
 }
 
@@ -58,7 +57,7 @@ Duration measure_victim(World& world, ScriptClient& victim, Duration duration) {
 
 bool has_small_queues(const ClusterOptions& options) {
   const CommitProxyOptions& proxy = options.roles.commit_proxy;
-  return proxy.max_queued_bytes <= 64 * kKibibyte || proxy.max_batch_transactions <= 8;
+  return proxy.max_queued_bytes <= 64 * kKibibyte && proxy.max_batch_transactions <= 8;
 }
 
 bool flood_from_one_tenant(FaultContext& context, Violations& violations) {
@@ -71,6 +70,12 @@ bool flood_from_one_tenant(FaultContext& context, Violations& violations) {
   ScriptClient flooder(context, "flooder", {});
   for (int64_t count = context.random.draw_between(100, 400); count > 0; --count) {
     flooder.get_process().spawn(send_attempts(flooder.get_database(), flood));
+  }
+  // Slow disks let so few clients exceed the capacity of the cluster.
+  for (Process* node : context.find_roles(RoleKind::log)) {
+    node->get_device().slowdown =
+        std::max<int64_t>(1, 10ms / context.world.get_options().disk.max_sync_latency / 2);
+    context.end_fault_after(kScriptTimeout, [node] { node->get_device().slowdown = 1; });
   }
   const Duration latency = measure_victim(context.world, victim, kFloodDuration);
   context.world.log(

@@ -21,6 +21,8 @@ bool EventQueue::run_next(Duration deadline) {
   now_ = heap_.front().time;
   Event& event = *heap_.front().event;
   remove(event);
+  // In a fleet, the next event's object has long left the cache.
+  if (!heap_.empty()) __builtin_prefetch(heap_.front().event);
   event.callback_();
   return true;
 }

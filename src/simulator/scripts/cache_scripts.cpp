@@ -1,0 +1,153 @@
+#include "simulator/scripts/fault_script.h"
+
+namespace cirrus::simulator {
+namespace {
+
+void restart_storage_nodes(FaultContext& context) {
+  for (Process* node : context.find_roles(RoleKind::storage)) node->restart();
+}
+
+// Each row's value begins with the number of the round that wrote it.
+struct RewrittenRows {
+  static constexpr size_t kRowCount = 48;
+  static constexpr size_t kRowsPerRound = 8;
+
+  std::array<uint64_t, kRowCount> acknowledged_rounds{};
+  uint64_t started_round = 0;
+};
+
+Task<Result<uint64_t>> read_round(Transaction& transaction, size_t index, bool should_scan) {
+  const Bytes key = ScriptClient::make_row_key(index);
+  if (should_scan) {
+    const Result<RangeResult> result = co_await transaction.get_range({key, key + "~"});
+    CIRRUS_CO_RETURN_IF_ERROR(result);
+    co_return result->rows.empty() ? 0 : decode_big_endian(result->rows.begin()->value);
+  }
+  const Result<std::optional<Bytes>> value = co_await transaction.get(key);
+  CIRRUS_CO_RETURN_IF_ERROR(value);
+  co_return decode_big_endian(value->value_or(""));
+}
+
+// A point read soon leaves its load to the next one. A scan waits for its own.
+Task<> check_rewritten_rows(Database& database, const RewrittenRows& rows, bool should_scan,
+                            Violations& violations) {
+  Random& random = database.get_runtime().get_random();
+  while (true) {
+    co_await sleep_for(10ms);
+    const size_t index = random.draw_below(RewrittenRows::kRowCount);
+    const uint64_t min_round = rows.acknowledged_rounds.at(index);
+    Transaction transaction(database);
+    transaction.get_options().timeout = should_scan ? 2s : 40ms;
+    const Result<Version> read_version = co_await transaction.get_read_version();
+    if (!read_version.is_ok()) continue;
+    const uint64_t max_round = rows.started_round;
+    const Result<uint64_t> round = co_await read_round(transaction, index, should_scan);
+    if (!round.is_ok() || (min_round <= *round && *round <= max_round)) continue;
+    violations.add("wrong read: row {} is of round {} at read version {}; expected {} to {}", index,
+                   *round, *read_version, min_round, max_round);
+  }
+}
+
+// Reads wait for the disk while large writes shrink the read window, and overwrite and evict rows.
+bool delay_cold_reads(FaultContext& context, Violations& violations) {
+  constexpr uint64_t kRoundCount = 60;
+  constexpr int kReaderCount = 8;
+  if (context.budget.has_damage()) return false;
+  RewrittenRows rows;
+  ScriptClient client(context, "rewriter", {});
+  restart_storage_nodes(context);
+  const Duration max_delay = context.random.draw_duration(100ms, 1s);
+  for (Process* node : context.find_roles(RoleKind::storage)) {
+    node->get_device().read_delay = {0.5, max_delay};
+    context.end_fault_after(kScriptTimeout, [node] { node->get_device().read_delay = {}; });
+  }
+  for (int count = 0; count < kReaderCount; ++count) {
+    client.get_process().spawn(
+        check_rewritten_rows(client.get_database(), rows, count % 2 == 0, violations));
+  }
+  const Bytes padding = context.random.draw_bytes(6 * kKibibyte);
+  for (uint64_t round = 1; round <= kRoundCount && violations.get_count() == 0; ++round) {
+    constexpr size_t kCount = RewrittenRows::kRowsPerRound;
+    rows.started_round = round;
+    const size_t first_index = round * kCount % RewrittenRows::kRowCount;
+    const Status status =
+        client.write_rows(first_index, kCount, encode_big_endian(round) + padding);
+    violations.add_if_error("a write", status);
+    std::ranges::fill(std::span(rows.acknowledged_rounds).subspan(first_index, kCount), round);
+    context.world.run_for(50ms);
+  }
+  return true;
+}
+
+Task<Status> clear_rows(Transaction& transaction, std::vector<KeyRange> ranges) {
+  for (const KeyRange& range : ranges) transaction.clear_range(range.begin, range.end);
+  co_return Status();
+}
+
+// The point read brings the first block into the engine's cache, and not the one after the range.
+Task<Result<size_t>> count_rows(Transaction& transaction, KeyRange range) {
+  const Result<std::optional<Bytes>> first_value = co_await transaction.get(range.begin);
+  CIRRUS_CO_RETURN_IF_ERROR(first_value);
+  const Result<RangeResult> result = co_await transaction.get_range(range);
+  CIRRUS_CO_RETURN_IF_ERROR(result);
+  co_return result->rows.size();
+}
+
+// Scans across cleared ranges that have reached the engine, while its cache is cold.
+bool scan_across_clears(FaultContext& context, Violations& violations) {
+  constexpr size_t kRowCount = 1200;
+  constexpr size_t kPeriod = 200;
+  constexpr size_t kMargin = 3;
+  if (context.budget.has_damage()) return false;
+  ScriptClient client(context, "scanner", {});
+  const auto persist_and_restart = [&] {
+    context.world.run_for(1500ms);
+    restart_storage_nodes(context);
+    violations.add_if_error("a restart",
+                            context.cluster.wait_until_fully_replicated(kScriptTimeout));
+  };
+  const auto list_ranges = [](size_t margin) {
+    std::vector<KeyRange> ranges;
+    for (size_t index = kMargin; index < kRowCount; index += kPeriod) {
+      ranges.push_back({ScriptClient::make_row_key(index - margin),
+                        ScriptClient::make_row_key(index + kPeriod / 2 + margin)});
+    }
+    return ranges;
+  };
+  violations.add_if_error("a write",
+                          client.write_rows(0, kRowCount, context.random.draw_bytes(200)));
+  persist_and_restart();
+  violations.add_if_error("a clear", client.run_with_retries([&](Transaction& transaction) {
+    return clear_rows(transaction, list_ranges(0));
+  }));
+  persist_and_restart();
+  for (const KeyRange& range : list_ranges(kMargin)) {
+    const Result<size_t> row_count = client.run_with_retries(
+        [&](Transaction& transaction) { return count_rows(transaction, range); });
+    violations.add_if_error("a scan", row_count.to_status());
+    if (row_count.is_ok() && *row_count != 2 * kMargin) {
+      violations.add("a scan of {} returns {} rows; expected {}", range.to_string(), *row_count,
+                     2 * kMargin);
+    }
+  }
+  return true;
+}
+
+bool has_little_memory(const ClusterOptions& options) {
+  return options.roles.storage.memory_bytes <= 256 * kKibibyte;
+}
+
+bool has_rocksdb(const ClusterOptions& options) {
+  return options.engine == EngineKind::rocksdb && has_short_read_window(options);
+}
+
+constexpr auto kScripts = std::to_array<FaultScript>({
+    {"delayed_cold_reads", delay_cold_reads, has_little_memory},
+    {"scan_across_clears", scan_across_clears, has_rocksdb},
+});
+
+}  // namespace
+
+std::span<const FaultScript> get_cache_scripts() { return kScripts; }
+
+}  // namespace cirrus::simulator
