@@ -27,3 +27,14 @@ zone of its own. Test: `Operations.MemberThatCannotFollowTheLogsIsNoReplica`.
 Also from the audit. The emptiness check covered the reserved keys, and clients cannot clear `\xff/metadataVersion`. The check now
 covers user keys only, and the proxy that writes the removal clears the rest, as an ordinary mutation so that moves replay it.
 Test: `Operations.MetadataVersionIsRemovedWithItsTenant`.
+
+## An accepted data loss did not proceed
+
+From the audit. If the only log of a group was older than a storage node, `cirruskv recover --accept-data-loss` still waited
+for a better log, so the cluster could never start again.
+
+The first fix ended the generation at that log's last version. With two groups and a restart of every node, nothing
+committed: the other group had trimmed past that version, so its metadata snapshot lay outside the generation's range. It
+also discarded intact commits. Now the generation ends at the known committed version, and only the short group's readers
+skip. Test: `RecoveryScenario.OperatorProceedsWithALogThatIsOlderThanStorage`. Metadata changes within the lost versions
+are neither reconciled nor tested.

@@ -40,3 +40,28 @@
 - **Root cause.** The command ended with the register's first write, before the first recovery and the first team.
 - **Fix.** It waits for availability, up to its timeout, and otherwise prints what is missing.
 - **Regression test.** The same test, unchanged.
+
+## A coordinator that missed a change could never vote
+
+- **Symptom.** Nothing commits again. Seeds 5113840, 5131475, 5180921 and 5227227 at 4bebc6d; 4095198 and 4185605 at bf5d94e.
+- **Root cause.** Adoption was per set. A member was partitioned while the set changed. Then two of five members, or one
+  of three, were lost, which left it too few peers. It had never restarted, but the error said "is new to this set or has
+  restarted", so 4095198 had been filed as a third failure beyond the budget.
+- **Fix.** A node catches up once per start, for every later set; see `coordinators.md`. Non-members do so too, and a
+  node that has just drawn its id has nothing to catch up on. The independent audit checked the argument, and added that
+  a damaged node must be no source until it is caught up.
+- **Regression tests.** `MissedChange.*`, and for safety `Register.AdoptionFromAnEarlierSetAllowsNoVoteInALaterOne`.
+
+## An empty node could not join during a change of the coordinators
+
+- **Symptom.** Seed 4094684 at bf5d94e: on three machines, a wiped node never registered, and the recovery waited for logs
+  in three zones. The first guess, a stale cluster file, was wrong.
+- **Root cause.** A deadlock. A node joined only on a confirmed membership, and a joint value confirms none. The next write
+  would finish the change, but that write is the recovery's publication, which needed the node.
+- **Fix.** Joining needs only the instance id from a majority.
+- **Regression test.** `Register.EmptyNodeJoinsDuringAnUnfinishedChange`.
+
+## An older view lifted a revocation
+
+Found by the independent audit. A node replaced its list of revoked credentials with that of each view, and the first view
+after a restart may come from a deposed controller. The node now keeps the union.

@@ -54,3 +54,32 @@ when a coordinator crashed.
 
 **Fix.** When a node's current session closes, the controller also ends the node's other streams, and the node registers
 again. The seed passes with this change alone.
+
+## A new node never loaded the metadata (fixed)
+
+**Symptom.** Seed 5227044 at 4bebc6d: most generations committed nothing, for 130 s.
+
+**Root cause.** Two of the three logs of an old generation were lost, and the third had trimmed the start of the metadata
+stream. A new node's follower gave the dead logs three rounds before it accepted the trim, which took more than 2 s. The
+node held a commit proxy, which waits for the metadata, so the generation ended after 2 s without a commit. Each new
+generation reset the follower's count of rounds.
+
+**Fix.** A reader of an ended generation keeps its subscription and its failover state when another generation begins. The
+metadata follower also loads a snapshot at the first trimmed answer. Tests:
+`LogReader.LearnsOfATrimAlthoughGenerationsChangeFasterThanItsFailover` and
+`MetadataFollowing.BootstrapsWithinTheCommitStallTimeoutWhileTwoLogsAreSilent`.
+
+## A checkpoint transfer held the logs for ever (fixed)
+
+**Symptom.** Seed 5162836 at 4bebc6d: nine old generations were not retired.
+
+**Root cause.** The receiver of a checkpoint lost power, which closes no connection. Only the calling side of a connection
+monitors silence, so the sender waited for credit for ever, and kept reporting the checkpoint's version as retained. On a
+real network TCP keepalive would end that wait, but not for a receiver with a hung disk.
+
+**Fix.** The sender gives up after 10 s without credit. Test:
+`StorageRepair.ReceiverThatLosesPowerDoesNotHoldTheTrimVersion`.
+
+The same seed replaced the dead member only after 82 s instead of 30 s. It had died before the controller was elected, so
+no list named it, and each new distributor started its timeout again. The controller now lists such members with the time
+since its own start. Test: `RecoveryScenario.RepeatedRecoveriesDoNotPostponeARepair`.

@@ -25,6 +25,15 @@ majority. See the first entry of `bugs-coordination.md`. A writer could instead 
 once more on the old set, and then declare them current. That would allow a change to a set with a bare majority, for a
 second kind of adoption. It was not built, because the controller can leave dead nodes out of the new set.
 
+That was the wrong conclusion. Six of the failing seeds of two long runs had a node that had never restarted, missed a
+change behind a partition, and then lacked the peers to adopt in the new set (`bugs-coordination.md`).
+
+| Option | Assessment |
+|---|---|
+| Change the set only when every member has adopted | One partitioned member would block the replacement of a dead one. |
+| The writer certifies boot ids, as above | Helps only the members that the writer reaches, and the failing ones were cut off. |
+| A node catches up once per start, for all later sets | Chosen. It needs no message beyond one adoption by each non-member, and is decided from local state. |
+
 ## Membership
 
 A value that only names the new set is ambiguous: a claimant cannot tell whether the old set has agreed. The value

@@ -65,3 +65,18 @@ A heartbeat carries the age of the oldest running disk job. A moving average of 
 1 s would outweigh a disk that takes 200 ms for every sync. The controller instead keeps a balance of time with and
 without a stall, and acts at 2.5 s. A recovery follows only if a fitter node exists, so a cluster whose disks are all
 slow does not flap.
+
+## A second recovery when a failed machine returns
+
+On the real fleet, 13 of 15 faults were followed by a second recovery (`fleet.md`). The first one had put two logs on one
+node, and the controller separated them as soon as it could, although no log was near saturation.
+
+| Option | Assessment |
+|---|---|
+| A longer penalty | Only delays the same recovery. |
+| Move roles only off measurably busy nodes | A cluster whose nodes start one after another would keep its logs on storage nodes, which costs latency at any load. |
+| Nodes that were dead or penalized at the start of the generation justify a move only if a node with a role is busy | Chosen. New machines still take roles after 3 s. |
+
+A new controller has never seen the dead nodes, so it takes them from the last view of its own node. The threshold of half a
+core is a guess, and the change was checked in simulation only: `RecoveryScenario.ReturningMachineCausesNoSecondRecovery`.
+The gray-failure tests had watched for flapping for 20 s, less than one penalty. They now watch for 140 s.

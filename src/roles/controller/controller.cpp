@@ -157,8 +157,16 @@ class Controller final : public Role {
     co_await publisher_.serve_client(writer);
   }
 
+  // Without its absent members, each new distributor would start their failure timeout again.
   Result<ListNodesReply> handle_list_nodes(ListNodesRequest /*request*/) {
-    return ListNodesReply{registry_.list_nodes()};
+    ListNodesReply reply{registry_.list_nodes()};
+    for (const auto& [id, team] : context_.metadata.get_metadata().get_teams()) {
+      for (const TeamMember& member : team.members) {
+        if (registry_.find_node(member.node.id) != nullptr) continue;
+        reply.nodes.push_back({.report = {.node = member.node}, .silence = registry_.get_clock()});
+      }
+    }
+    return reply;
   }
 
   Result<ListShardsReply> handle_list_shards(const ListShardsRequest& request) {

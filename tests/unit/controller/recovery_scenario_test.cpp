@@ -369,6 +369,25 @@ TEST_F(RecoveryScenario, TwoOldLogsDoNotOutvoteWhatStorageKnowsToBeCommitted) {
   check_acknowledged_commits();
 }
 
+// The storage node dies with the controller, so the next controller never hears from it.
+TEST_F(RecoveryScenario, RepeatedRecoveriesDoNotPostponeARepair) {
+  start_cluster();
+  cluster->add_machine({kStorageOnly});
+  Process& storage = cluster->find_role(RoleKind::storage);
+  const NodeId storage_id = get_node_id(storage);
+  storage.crash();
+  cluster->find_role(RoleKind::controller).restart();
+  for (int count = 0; count < 4; ++count) {
+    run_transactions(10s);
+    find_worker(RoleKind::log).restart();
+  }
+  const ClusterStatus status = fetch_status();
+  ASSERT_FALSE(status.controller->teams.empty());
+  for (const TeamStatus& entry : status.controller->teams) {
+    EXPECT_EQ(entry.team.find_member(storage_id), nullptr);
+  }
+}
+
 TEST_F(RecoveryScenario, HundredthRecoveryWithAStorageNodeDownIsAsFastAsTheFirst) {
   ClusterOptions options;
   options.roles.controller.trim_hold_timeout = 1000s;

@@ -223,6 +223,33 @@ TEST_F(Scope, CredentialDoesNotPassToANewTenantOfTheSameName) {
   }
 }
 
+TEST_F(Scope, ViewFromAnOlderRegisterLiftsNoRevocation) {
+  connect_as({Access::administrator});
+  ProcessList added_nodes = cluster_.add_machine({kStorageOnly, kStorageOnly}).nodes;
+  cluster_.get_world().run_for(10s);
+  view_ = *cluster_.inspect().view;
+  std::map<std::string, DiskImage> old_disks;
+  const ProcessList coordinators = cluster_.find_roles(RoleKind::coordinator);
+  for (const Process* node : coordinators)
+    old_disks.emplace(node->get_name(), node->snapshot_disk());
+  auto revocation = cluster_.get_transport().call(
+      {view_.controller, kControllerService},
+      ConfigureRequest{.credentials_to_revoke = {tls_->get_credential().id}});
+  ASSERT_TRUE(cluster_.run(make_task<Result<ClusterConfiguration>>(std::move(revocation))).is_ok());
+  cluster_.get_world().run_for(100ms);
+
+  for (Process* node : coordinators) {
+    node->crash();
+    node->restore_disk(old_disks.at(node->get_name()));
+    std::erase(added_nodes, node);
+  }
+  for (Process* node : coordinators) node->restart();
+  cluster_.get_world().run_for(3s);
+  ASSERT_TRUE(cluster_.inspect().view->state.configuration.revoked_credentials.empty());
+  EXPECT_TRUE(call({added_nodes.at(0)->get_address(), kNodeService}, DescribeNodeRequest{})
+                  .has_error(kDenied));
+}
+
 TEST_F(Scope, RestartedNodeRefusesARevokedCredentialBeforeItHasAView) {
   connect_as({Access::administrator});
   const rpc::Endpoint node{storage_.address, kNodeService};
