@@ -1,4 +1,3 @@
-#include <mimalloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -8,18 +7,16 @@
 
 #include "cli/command.h"
 #include "cli/connection.h"
+#include "cli/heap_control.h"
 #include "node/node.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/tcp_network.h"
 
-// Null in a build without mimalloc, such as one with sanitizers.
-#pragma weak mi_option_enable
-
 namespace cirrus::cli {
 namespace {
 
-constexpr size_t kMinMemoryBytes = 64 * kMebibyte;
+constexpr size_t kMinMemoryBytes = 256 * kMebibyte;
 
 // Applies if the node has not finished its start, for example on a hung disk.
 constexpr Duration kMaxShutdownDuration = 5s;
@@ -131,15 +128,13 @@ Status run_server(const ServerOptions& options) {
   RealRuntime::block_termination_signals();
   std::signal(SIGPIPE, SIG_IGN);
   raise_open_file_limit();
-  // Huge pages nearly halve the cost of a lookup among the cached rows, for about 45 MB of memory.
-  if (node->capabilities.storage && &mi_option_enable != nullptr) {
-    mi_option_enable(mi_option_large_os_pages);
-  }
+  HeapControl heap(options.memory_bytes, node->capabilities.storage);
 
   RealRuntime runtime;
   runtime.set_minimum_severity(options.log_level);
   CIRRUS_RETURN_IF_ERROR(runtime.open_data_directory(options.data_directory));
   TaskGroup tasks(runtime.get_scheduler());
+  tasks.spawn(heap.follow_resident_size(runtime));
   tasks.spawn(exit_on_signal(runtime, node->shutdown));
   node->on_cluster_file_change = [&](const ClusterFile& cluster_file) {
     tasks.spawn(rewrite_cluster_file(runtime, options.connection.cluster_file_path, cluster_file));
@@ -167,7 +162,9 @@ void add_server_command(CommandSet& commands) {
   command.add_option("--roles", options->roles, "The kinds of work to accept; by default all")
       ->delimiter(',')
       ->check(CLI::IsMember({"stateless", "log", "storage"}));
-  command.add_option("--memory", options->memory_bytes, "Memory for storage; by default 2GiB")
+  command
+      .add_option("--memory", options->memory_bytes,
+                  "The limit of the resident size; by default 2GiB")
       ->transform(CLI::AsSizeValue(true).description(""))
       ->type_name("SIZE");
   const std::map<std::string, Severity> levels{{"debug", Severity::debug},

@@ -52,14 +52,14 @@ TEST(TurnScheduler, HeavyTenantGetsOneBudgetPerTurnAndDelaysNoOther) {
   EXPECT_TRUE(turns.can_run('h'));
 }
 
-TEST(MemoryBudget, LimitsHalveAsTheResidentSizeReachesTheMemory) {
+TEST(MemoryBudget, LimitsFallAsTheResidentSizeReachesTheMemory) {
   MemoryBudget budget(100'000);
-  budget.adapt_to_resident_bytes(90'000);
-  EXPECT_EQ(budget.get_row_table_bytes(), 80'000);
-  budget.adapt_to_resident_bytes(95'000);
-  EXPECT_EQ(budget.get_row_table_bytes(), 60'000);
+  budget.adapt_to_resident_bytes(87'000);
+  EXPECT_EQ(budget.get_row_table_bytes(), 60'800);
+  budget.adapt_to_resident_bytes(92'500);
+  EXPECT_NEAR(budget.get_row_table_bytes(), 30'400, 100);
   budget.adapt_to_resident_bytes(500'000);
-  EXPECT_EQ(budget.get_row_table_bytes(), 40'000);
+  EXPECT_EQ(budget.get_row_table_bytes(), 7'600);
 }
 
 }  // namespace
