@@ -10,6 +10,7 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -36,14 +37,17 @@ class Cluster:
     def start(self) -> None:
         layout = ["--stateless-nodes", 4, "--log-nodes", 3, "--storage-nodes", 4]
         location = ["--directory", self.options.directory, "--base-port", self.options.base_port]
-        self.run("local", "start", *location, *layout)
+        self.run("local", "start", *location, *layout, "--", "--memory", self.options.memory)
 
     def stop(self) -> None:
         self.run("local", "stop", "--directory", self.options.directory)
 
-    def list_members(self) -> list[Any]:
+    def list_nodes(self) -> list[Any]:
         status = json.loads(self.run("status", "-C", self.cluster_file, "--json"))
-        return [node for node in status["nodes"] if node["alive"] and "storage" in node["roles"]]
+        return [node for node in status["nodes"] if node["alive"]]
+
+    def list_members(self) -> list[Any]:
+        return [node for node in self.list_nodes() if "storage" in node["roles"]]
 
     def load_ballast(self) -> None:
         stored_bytes = min(node["storage"]["stored_bytes"] for node in self.list_members())
@@ -69,10 +73,14 @@ class Cluster:
 
 
 def read_report(process: subprocess.Popen[str]) -> Any:
-    output = process.communicate()[0]
+    """Adds the read-only and the writing p99 of each second to the report."""
+    assert process.stdout is not None
+    output = process.stdout.read()
+    process.wait()
     if process.returncode != 0:
         raise SystemExit(f"cirruskv bench failed:\n{output}")
-    return json.loads(output.splitlines()[-1])
+    seconds = re.findall(r"p99 +([\d.]+) ms read-only +([\d.]+) ms writing", output)
+    return json.loads(output.splitlines()[-1]) | {"p99_by_second": seconds}
 
 
 def wait_until_refused(address: str) -> None:
@@ -112,10 +120,23 @@ def print_latency(label: str, report: Any) -> None:
         f"p99 {report['latency_ms']['read_only']['p99']:.1f} ms read-only, "
         f"{report['latency_ms']['writing']['p99']:.1f} ms writing"
     )
+    pairs = (f"{float(read):.0f}/{float(write):.0f}" for read, write in report["p99_by_second"])
+    print("  each second:", *pairs, flush=True)
+
+
+def print_peak_memory(cluster: Cluster) -> None:
+    peaks: dict[str, int] = {}
+    for node in cluster.list_nodes():
+        status = Path(f"/proc/{node['pid']}/status").read_text()
+        kind = node["zone"].split("-")[0]
+        peaks[kind] = max(peaks.get(kind, 0), int(status.split("VmHWM:")[1].split()[0]) // 1024)
+    print("peak resident MiB:", *(f"{kind} {size}" for kind, size in sorted(peaks.items())))
 
 
 def run_benchmark(cluster: Cluster) -> None:
+    start_time = time.monotonic()
     cluster.load_ballast()
+    print(f"loaded in {time.monotonic() - start_time:.0f} s")
     peak = read_report(cluster.start_mix("--duration", 5))
     print_latency("closed loop", peak)
     half_load = ["--rate", peak["commits_per_second"] / 2, "--duration", cluster.options.duration]
@@ -125,16 +146,18 @@ def run_benchmark(cluster: Cluster) -> None:
     print_latency("half load with rebuild", read_report(mix))
     megabytes = byte_count / 1e6
     print(f"rebuilt {megabytes:.0f} MB in {seconds:.1f} s: {megabytes / seconds:.0f} MB/s")
+    print_peak_memory(cluster)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--directory", type=Path, required=True, help="needs 7 times --gigabytes")
+    parser.add_argument("--directory", type=Path, required=True, help="needs 6 times --gigabytes")
     parser.add_argument("--cirruskv", default=Path(__file__).parents[1] / "build/bin/cirruskv")
     parser.add_argument("--base-port", type=int, default=4500)
     parser.add_argument("--gigabytes", type=float, default=10, help="stored on each member")
     parser.add_argument("--keys", type=int, default=1_000_000, help="of tenant-mix")
-    parser.add_argument("--duration", type=float, default=30, help="seconds of each half-load run")
+    parser.add_argument("--duration", type=float, default=45, help="seconds of each half-load run")
+    parser.add_argument("--memory", default="2GiB", help="of each node")
     cluster = Cluster(parser.parse_args())
     cluster.start()
     try:
