@@ -41,6 +41,10 @@ struct StorageProgress {
   uint64_t stored_bytes = 0;
   // Memory held by mutations that have not reached the engine.
   uint64_t queued_bytes = 0;
+  // Disk space that the node needs beyond what it uses: for the changes in its memory, and for the
+  // output of one compaction.
+  uint64_t unpersisted_bytes = 0;
+  uint64_t compaction_bytes = 0;
 };
 
 struct NodeReport {

@@ -40,6 +40,8 @@ enum class OpenMode : uint8_t {
 struct DiskSpace {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
+  // Equal for the directories of one host that share this space.
+  uint64_t device_id = 0;
 };
 
 // Blocking, thread-safe access to one node's data directory; call it from a Disk job. Paths are

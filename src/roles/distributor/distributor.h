@@ -33,7 +33,7 @@ struct DistributorOptions {
   uint64_t max_moving_bytes_per_team = 1 * kGibibyte;
 
   // A team refuses growth while a member has less free space than this, or than 10% of its disk
-  // if that is smaller. The reserve leaves room for compaction.
+  // if that is smaller, beyond the working space that the disk's storage nodes report.
   uint64_t reserved_disk_bytes = 2 * kGibibyte;
 };
 

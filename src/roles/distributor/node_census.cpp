@@ -10,6 +10,7 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
   configuration_ = configuration;
   if (!first_update_time_.has_value()) first_update_time_ = now;
   live_addresses_.clear();
+  working_spaces_.clear();
   for (auto& [id, entry] : nodes_) entry.status.is_alive = false;
   for (const NodeStatus& status : nodes) {
     const auto [position, is_new] =
@@ -20,6 +21,10 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
     if (!status.is_alive) continue;
     live_addresses_.insert(status.report.node.address);
     if (!status.is_suspect) entry.last_healthy_time = now;
+    const StorageProgress progress = status.report.storage.value_or(StorageProgress());
+    WorkingSpace& space = working_spaces_[get_disk_id(status.report)];
+    space.unpersisted_bytes += progress.unpersisted_bytes;
+    space.compaction_bytes = std::max(space.compaction_bytes, progress.compaction_bytes);
   }
 }
 
@@ -77,7 +82,9 @@ int64_t NodeCensus::get_reserved_bytes(const NodeReport& report) const {
 }
 
 int64_t NodeCensus::get_usable_bytes(const NodeReport& report) const {
-  return static_cast<int64_t>(report.disk_space.available_bytes) - get_reserved_bytes(report);
+  const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
+  return static_cast<int64_t>(report.disk_space.available_bytes) - get_reserved_bytes(report) -
+         static_cast<int64_t>(space.unpersisted_bytes + space.compaction_bytes);
 }
 
 }  // namespace cirrus::distributor

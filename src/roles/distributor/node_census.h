@@ -36,7 +36,8 @@ class NodeCensus {
   // Healthy storage nodes that are in no team and not drained.
   std::vector<const NodeReport*> get_spares(const Metadata& metadata) const;
 
-  // The free space above the node's reserve; negative once the node is into its reserve.
+  // The free space above the node's reserve and the working space of the storage nodes on its
+  // disk; negative once there is less. Requires: the node is alive.
   int64_t get_usable_bytes(const NodeReport& report) const;
   int64_t get_reserved_bytes(const NodeReport& report) const;
 
@@ -51,9 +52,21 @@ class NodeCensus {
     Instant last_healthy_time;
   };
 
+  // Nodes that share a disk persist their changes together, but take turns to compact.
+  struct WorkingSpace {
+    uint64_t unpersisted_bytes = 0;
+    uint64_t compaction_bytes = 0;
+  };
+  using DiskId = std::pair<std::string, uint64_t>;
+
+  static DiskId get_disk_id(const NodeReport& report) {
+    return {report.node.address.host, report.disk_space.device_id};
+  }
+
   const DistributorOptions& options_;
   std::map<NodeId, Entry> nodes_;
   std::set<Address> live_addresses_;
+  std::map<DiskId, WorkingSpace> working_spaces_;
   ClusterConfiguration configuration_;
   std::optional<Instant> first_update_time_;
   Instant last_registration_time_;

@@ -81,11 +81,12 @@ class TeamPlanner {
   void add_replacements(Team& team) {
     if (census_.count_members(team, {serving, leaving}) == 0) return;  // Nobody to copy from.
     std::set<std::string> zones = get_staying_zones(team, census_);
-    int64_t stored_bytes = 0;
+    uint64_t needed_bytes = 0;
     for (const TeamMember& member : team.members) {
       const NodeReport* report = census_.find_live_node(member.node.id);
       if (report == nullptr) continue;
-      stored_bytes = std::max(stored_bytes, static_cast<int64_t>(report->storage->stored_bytes));
+      const StorageProgress& progress = *report->storage;
+      needed_bytes = std::max(needed_bytes, progress.stored_bytes + progress.compaction_bytes);
       const auto is_successor = [&](const TeamMember& other) {
         return other.node.zone == member.node.zone && !is_full(team, other) &&
                census_.get_member_state(team.id, other) == copying;
@@ -95,7 +96,7 @@ class TeamPlanner {
       }
     }
     while (zones.size() < replica_count_) {
-      const NodeReport* spare = take_spare(zones, stored_bytes);
+      const NodeReport* spare = take_spare(zones, static_cast<int64_t>(needed_bytes));
       if (spare == nullptr) return;
       CIRRUS_PROBE("a spare joins a team");
       zones.insert(spare->node.zone);

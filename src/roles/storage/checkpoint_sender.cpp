@@ -71,7 +71,7 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory, Writer& wr
                                  });
   const Result<std::vector<std::string>>& names = co_await creation;
   if (!names.is_ok()) {
-    state_.fail(names.get_error());
+    if (!names.has_error(ErrorCode::disk_full)) state_.fail(names.get_error());
     co_return names.get_error();
   }
   for (const std::string& name : *names) {

@@ -41,6 +41,7 @@ class Engine {
   // Applies `batch` atomically; it is durable on return. Waits while compaction is far behind.
   // Requires: `clear_range` mutations come first, sorted and disjoint; `set` and `clear` mutations
   // follow, with strictly increasing keys, and take precedence. Else fails with invalid_argument.
+  // After disk_full, and no other error, the call may be repeated with the same batch.
   virtual Status write(MutationSpan batch) = 0;
 
   // Paces write(), so that it leaves the disk to the logs. It never blocks, and
@@ -76,6 +77,10 @@ class BatchOrderChecker {
 uint64_t count_bytes_by_scan(Engine& engine, const KeyRange& range);
 std::vector<Bytes> find_split_keys_by_scan(Engine& engine, const KeyRange& range,
                                            size_t part_count);
+
+// While compaction keeps up, one compaction writes at most this many times `write_buffer_bytes`
+// before it frees its input.
+inline constexpr uint64_t kCompactionBatchCount = 8;
 
 struct EngineOptions {
   std::string directory;  // Relative to the data directory.

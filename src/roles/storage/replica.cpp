@@ -24,6 +24,8 @@ StorageProgress Replica::get_progress() const {
   // A full read window is no backlog, because the node can shrink it at any time.
   const uint64_t window_bytes = state_.rows.get_window_bytes();
   const uint64_t max_window_bytes = state_.budget.get_max_window_bytes();
+  const uint64_t max_compaction_bytes =
+      kCompactionBatchCount * MemoryBudget(state_.options.memory_bytes).get_batch_bytes();
   return {.team = state_.team,
           .has_complete_copy = state_.has_complete_durable_copy &&
                                state_.shards.get_latest().is_owned_data_complete(),
@@ -32,7 +34,9 @@ StorageProgress Replica::get_progress() const {
           .durable_version = durable_version,
           .retained_version = std::min(durable_version, checkpoint_sender_.get_retained_version()),
           .stored_bytes = state_.stored_bytes,
-          .queued_bytes = window_bytes - std::min(window_bytes, max_window_bytes)};
+          .queued_bytes = window_bytes - std::min(window_bytes, max_window_bytes),
+          .unpersisted_bytes = state_.rows.get_unpersisted_bytes(),
+          .compaction_bytes = std::min(state_.stored_bytes, max_compaction_bytes)};
 }
 
 std::vector<Metric> Replica::get_metrics() const {

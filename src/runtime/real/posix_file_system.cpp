@@ -205,7 +205,9 @@ Result<DiskSpace> PosixFileSystem::get_space() {
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(root_path_, error);
   CIRRUS_RETURN_IF_ERROR(check_result(error, "measure", root_path_));
-  return DiskSpace{space.capacity, space.available};
+  struct stat status{};
+  if (stat(root_path_.c_str(), &status) != 0) return make_file_error("stat", root_path_);
+  return DiskSpace{space.capacity, space.available, status.st_dev};
 }
 
 Result<std::unique_ptr<File>> open_posix_file_for_reading(const std::string& path) {

@@ -187,6 +187,9 @@ class ModelEngine final : public Engine {
     const uint64_t old_number = head_.journal_number;
     const Result<JournalHead> head =
         append_batch(file_system_, directory_, {.journal_number = old_number + 1}, encode_rows());
+    if (head.has_error(ErrorCode::disk_full)) {
+      return file_system_.remove_recursively(get_journal_path(directory_, old_number + 1));
+    }
     CIRRUS_RETURN_IF_ERROR(head);
     head_ = *head;
     return file_system_.remove_recursively(get_journal_path(directory_, old_number));

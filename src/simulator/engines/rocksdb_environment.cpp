@@ -6,11 +6,11 @@
 namespace cirrus::simulator {
 namespace {
 
-// A full disk is a plain I/O error here, because NoSpace makes RocksDB start a recovery thread.
 template <typename Outcome>
 rocksdb::Status to_rocksdb_status(const Outcome& outcome) {
   if (outcome.is_ok()) return {};
   const std::string message = outcome.get_error().to_string();
+  if (outcome.has_error(ErrorCode::disk_full)) return rocksdb::Status::NoSpace(message);
   return outcome.has_error(ErrorCode::file_not_found) ? rocksdb::Status::PathNotFound(message)
                                                       : rocksdb::Status::IOError(message);
 }
@@ -44,12 +44,15 @@ class FileInput final : public rocksdb::SequentialFile, public rocksdb::RandomAc
 
 class FileOutput final : public rocksdb::WritableFile {
  public:
-  explicit FileOutput(std::unique_ptr<File> file) : file_(std::move(file)) {}
+  FileOutput(std::unique_ptr<File> file, std::string path)
+      : file_(std::move(file)), path_(std::move(path)) {}
 
   using WritableFile::Append;
   rocksdb::Status Append(const rocksdb::Slice& bytes) override {
     const uint64_t offset = std::exchange(size_, size_ + bytes.size());
-    return to_rocksdb_status(file_->write(offset, {bytes.data(), bytes.size()}));
+    const Status status = file_->write(offset, {bytes.data(), bytes.size()});
+    return status.has_error(ErrorCode::disk_full) ? rocksdb::Status::NoSpace(path_)
+                                                  : to_rocksdb_status(status);
   }
   rocksdb::Status Sync() override { return to_rocksdb_status(file_->sync()); }
   rocksdb::Status Flush() override { return {}; }
@@ -58,6 +61,7 @@ class FileOutput final : public rocksdb::WritableFile {
 
  private:
   std::unique_ptr<File> file_;
+  std::string path_;
   uint64_t size_ = 0;
 };
 
@@ -75,9 +79,10 @@ class DirectoryHandle final : public rocksdb::Directory {
 };
 
 template <typename Adapter, typename Interface>
-rocksdb::Status adapt_file(Result<std::unique_ptr<File>> file, std::unique_ptr<Interface>* result) {
+rocksdb::Status adapt_file(Result<std::unique_ptr<File>> file, std::unique_ptr<Interface>* result,
+                           const auto&... arguments) {
   if (!file.is_ok()) return to_rocksdb_status(file);
-  *result = std::make_unique<Adapter>(*std::move(file));
+  *result = std::make_unique<Adapter>(*std::move(file), arguments...);
   return {};
 }
 
@@ -110,7 +115,7 @@ rocksdb::Status RocksDbEnvironment::NewWritableFile(const std::string& path,
                                                     std::unique_ptr<rocksdb::WritableFile>* result,
                                                     const rocksdb::EnvOptions& /*options*/) {
   return adapt_file<FileOutput>(files_.open_file(make_relative_path(path), OpenMode::truncate),
-                                result);
+                                result, path);
 }
 
 rocksdb::Status RocksDbEnvironment::NewDirectory(const std::string& path,
@@ -190,10 +195,12 @@ int RocksDbEnvironment::UnSchedule(void* tag, Priority priority) {
 }
 
 void RocksDbEnvironment::run_background_jobs() {
-  // A failed job sleeps before it returns, which must not start another one inside it.
+  // A failed job sleeps before it returns. That ends the run, because the job may have scheduled
+  // itself again.
+  has_job_failed_ = is_running_jobs_;
   if (is_running_jobs_) return;
   is_running_jobs_ = true;
-  while (!jobs_.empty()) {
+  while (!jobs_.empty() && !has_job_failed_) {
     const Job job = jobs_.front();
     jobs_.pop_front();
     job.function(job.argument);

@@ -114,6 +114,7 @@ class RocksDbEnvironment final : public rocksdb::EnvWrapper {
   rocksdb::FileLock lock_;
   std::deque<Job> jobs_;
   bool is_running_jobs_ = false;
+  bool has_job_failed_ = false;
 };
 
 }  // namespace cirrus::simulator

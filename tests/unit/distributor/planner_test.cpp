@@ -178,6 +178,18 @@ TEST_F(PlannerTest, AnAddedNodeEndsAFullDisk) {
   EXPECT_EQ(get_first_team().members.size(), 3);
 }
 
+TEST_F(PlannerTest, NodesOnOneDiskReserveAllUnpersistedBytesButOneCompaction) {
+  add_nodes(3);
+  for (NodeStatus& node : nodes) {
+    node.report.disk_space.available_bytes = 20 * kGibibyte;
+    node.report.storage = {.unpersisted_bytes = kGibibyte, .compaction_bytes = 4 * kGibibyte};
+  }
+  nodes[2].report.disk_space.device_id = 1;
+  census.update(nodes, configuration, now);
+  EXPECT_EQ(census.get_usable_bytes(nodes[0].report), (20 - 2 - 2 - 4) * kGibibyte);
+  EXPECT_EQ(census.get_usable_bytes(nodes[2].report), (20 - 2 - 1 - 4) * kGibibyte);
+}
+
 TEST_F(PlannerTest, AddedTeamsTakeTheirShareOfOneTenantAndShardsMergeAfterAClear) {
   add_nodes(3);
   for (uint64_t index = 0; index < 2000; ++index) {

@@ -66,6 +66,39 @@ TEST_F(RocksDbCompaction, LightTrafficDoesNotRewriteTheBaseLevel) {
   EXPECT_LT(file_system_.take_work().byte_count, 2 * loaded_bytes);
 }
 
+TEST_F(RocksDbCompaction, OverwritesOfHotRowsDoNotRewriteColdRows) {
+  load_rows();
+  const auto loaded_bytes = static_cast<int64_t>(device_.image.get_used_bytes());
+  for (int index = 0; index < 48; ++index) {
+    file_system_.take_work();
+    write_rows(0, 2000, 1, MutationType::set);
+    if (index >= 16) ASSERT_LT(file_system_.take_work().byte_count, loaded_bytes);
+  }
+}
+
+TEST_F(RocksDbCompaction, FullDiskDelaysBatchesAndCompactionsButKeepsTheRows) {
+  load_rows();
+  device_.capacity_bytes = device_.image.get_used_bytes() + 3 * kMebibyte / 2;
+  MutationList batch;
+  Status status;
+  uint64_t row_count = 50'000;
+  for (; status.is_ok(); row_count += 2000) {
+    batch.clear();
+    batch.push_back({MutationType::set, make_key(0), "first"});
+    for (uint64_t index = 0; index < 2000; ++index) {
+      batch.push_back({MutationType::set, make_key(row_count + index), random_.draw_bytes(100)});
+    }
+    status = write_list(*engine_, batch);
+    environment_->run_background_jobs();
+  }
+  ASSERT_TRUE(status.has_error(ErrorCode::disk_full)) << status.get_error().to_string();
+  EXPECT_EQ(read_all_rows(*engine_)->size(), row_count - 2000 + 1);
+
+  device_.capacity_bytes = DiskDevice::kDefaultCapacityBytes;
+  write_batch(std::move(batch));
+  EXPECT_EQ(read_all_rows(*engine_)->size(), row_count + 1);
+}
+
 // A memory_only scan fails once it has stepped over 1,000 tombstones.
 TEST_F(RocksDbCompaction, QueueHeadIsFoundWithoutSteppingOverDequeuedItems) {
   load_rows();
@@ -86,7 +119,7 @@ TEST_F(RocksDbCompaction, QueueHeadIsFoundWithoutSteppingOverDequeuedItems) {
 TEST(CompactionPolicy, TriggerFallsWithReadsTombstonesAndSpace) {
   using namespace rocksdb_engine;
   constexpr uint64_t kBatchBytes = 1000;
-  TreeShape shape{{{"1", kBatchBytes}}, 1'000'000, 100 * kBatchBytes};
+  TreeShape shape{{{"1", kBatchBytes}}, 1'000'000, kBatchBytes, 100 * kBatchBytes};
   EXPECT_EQ(choose_level0_trigger(shape, kBatchBytes, 0), kMaxLevel0Trigger);
   EXPECT_EQ(choose_level0_trigger(shape, kBatchBytes, 100'000), 6);
   shape.level0_files[0].deletion_count = 600'000;
@@ -95,15 +128,24 @@ TEST(CompactionPolicy, TriggerFallsWithReadsTombstonesAndSpace) {
   EXPECT_EQ(choose_level0_trigger(shape, kBatchBytes, 0), 3);
 }
 
-TEST(CompactionPolicy, RateDoublesWithEachBatchOfBacklog) {
+TEST(CompactionPolicy, TriggerRisesWithTheBytesOfLargeEntries) {
   using namespace rocksdb_engine;
-  TreeShape shape{std::vector<TableFile>(4)};
-  const int64_t base_rate = choose_compaction_rate(shape, 1000, 4);
-  EXPECT_EQ(choose_compaction_rate(shape, 1000, 16), base_rate);
-  shape.level0_files.resize(6);
-  EXPECT_EQ(choose_compaction_rate(shape, 1000, 4), 4 * base_rate);
-  shape.excess_base_level_bytes = kMaxLevel0Trigger * 1000;
-  EXPECT_EQ(choose_compaction_rate(shape, 1000, 4), 8 * base_rate);
+  const TreeShape shape{.base_level_entry_count = 10'000,
+                        .base_level_bytes = kGibibyte,
+                        .lower_level_bytes = kGibibyte};
+  EXPECT_EQ(choose_level0_trigger(shape, 1000, 100'000), 9);
+}
+
+TEST(CompactionPolicy, RateDoublesWithTheBacklog) {
+  using namespace rocksdb_engine;
+  TreeShape shape;
+  const int64_t base_rate = choose_compaction_rate(shape, 1000);
+  shape.level0_files.resize(kMaxLevel0Trigger);
+  EXPECT_EQ(choose_compaction_rate(shape, 1000), base_rate);
+  shape.level0_files.resize(kMaxLevel0Trigger + 8);
+  EXPECT_EQ(choose_compaction_rate(shape, 1000), 4 * base_rate);
+  shape.base_level_bytes = 5 * kBaseLevelBatchCount * 1000;
+  EXPECT_EQ(choose_compaction_rate(shape, 1000), 8 * base_rate);
 }
 
 void evict_from_page_cache(const std::string& directory) {
@@ -184,23 +226,19 @@ class NearlyFullFileSystem final : public rocksdb::FileSystemWrapper {
   std::atomic<bool> is_full = false;
 };
 
-TEST(RocksDbOnDisk, CompactionThatLacksSpaceIsNotReportedAsDamage) {
+TEST(RocksDbOnDisk, CompactionThatLacksSpaceFailsNoWrite) {
   const TemporaryDirectory directory;
   PosixFileSystem file_system(directory.get_path());
   const auto disk = std::make_shared<NearlyFullFileSystem>();
   const auto engine = *open_rocksdb_engine_in(rocksdb::NewCompositeEnv(disk), file_system,
                                               {"engine", true, kMebibyte, kMebibyte});
   disk->is_full = true;
-  size_t failure_count = 0;
   for (uint64_t number = 0; number < 20; ++number) {
     MutationList batch;
     batch.push_back({MutationType::set, "marker", make_key(number)});
     const Status status = write_list(*engine, batch);
-    if (status.is_ok()) continue;
-    ASSERT_EQ(status.get_error().code, ErrorCode::disk_full) << status.get_error().to_string();
-    ++failure_count;
+    ASSERT_TRUE(status.is_ok()) << status.get_error().to_string();
   }
-  EXPECT_EQ(failure_count, 1);
   EXPECT_EQ(*read_all_rows(*engine), (Rows{{"marker", make_key(19)}}));
 }
 

@@ -158,6 +158,23 @@ TEST_P(StorageRepair, FailedWriteEndsTheProcess) {
   EXPECT_EQ(scan(0), "a=0");
 }
 
+TEST_P(StorageRepair, FullDiskDelaysPersistenceButNotReads) {
+  simulator::DiskDevice& device = nodes_[0].process->get_device();
+  device.capacity_bytes = device.image.get_used_bytes() + 10 * kKibibyte;
+  const Bytes value = Random(1).draw_bytes(50'000);
+  const Version version = set("b", value);
+  world_.run_for(3 * kPersistenceDelay);
+  ASSERT_FALSE(nodes_[0].process->get_exit_error().has_value());
+  EXPECT_LT(nodes_[0].role->get_progress().durable_version, version);
+  EXPECT_TRUE(get(0, "b") == value);
+
+  device.capacity_bytes = simulator::DiskDevice::kDefaultCapacityBytes;
+  world_.run_for(2s);
+  EXPECT_GE(nodes_[0].role->get_progress().durable_version, version);
+  empty_cache(0);
+  EXPECT_TRUE(get(0, "b") == value);
+}
+
 INSTANTIATE_TEST_SUITE_P(Engines, StorageRepair, testing::Bool());
 
 }  // namespace

@@ -119,7 +119,9 @@ Result<BatchFile> write_batch_file(rocksdb::DB& database, const rocksdb::Options
   if (!options.env->FileExists(path).IsNotFound()) {
     CIRRUS_RETURN_IF_ERROR(to_status(options.env->DeleteFile(path)));
   }
-  return BatchFileWriter(database, options).write(batch, path);
+  Result<BatchFile> file = BatchFileWriter(database, options).write(batch, path);
+  if (file.has_error(ErrorCode::disk_full)) options.env->DeleteFile(path).PermitUncheckedError();
+  return file;
 }
 
 }  // namespace cirrus::rocksdb_engine

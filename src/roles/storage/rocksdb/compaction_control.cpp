@@ -22,8 +22,9 @@ constexpr uint64_t kMinCompressedBatchCount = 40;
 constexpr size_t kMaxMeasuredRangeCount = 256;
 constexpr uint64_t kReclaimedFractionDivisor = 8;
 
-// One attempt follows each batch. It may come too early, while level 0 is being compacted.
-constexpr int kReclamationAttemptCount = 4;
+// One attempt follows each batch. It may come too early, while level 0 is being compacted or the
+// disk lacks space.
+constexpr int kReclamationAttemptCount = 16;
 
 }  // namespace
 
@@ -38,8 +39,7 @@ TreeShape CompactionControl::read_shape() const {
     if (level.level == 0) continue;
     if (shape.lower_level_bytes == 0) {
       for (const auto& file : level.files) shape.base_level_entry_count += file.num_entries;
-      shape.excess_base_level_bytes =
-          level.size - std::min(level.size, options_.max_bytes_for_level_base);
+      shape.base_level_bytes = level.size;
     }
     shape.lower_level_bytes += level.size;
   }
@@ -53,10 +53,11 @@ uint64_t CompactionControl::read_background_error_count() const {
 }
 
 // A failed compaction ends the wait, and the ingestion that follows reports the error. The
-// exception is ENOSPC: RocksDB then accepts the ingestion and resumes compactions by itself, but
+// exception is a lack of space: RocksDB then accepts the ingestion and repeats the compaction, but
 // never resets its error count.
 Status CompactionControl::prepare_batch(uint64_t read_count) {
   TreeShape shape = read_shape();
+  options_.rate_limiter->SetBytesPerSecond(choose_compaction_rate(shape, batch_bytes_));
   for (; shape.level0_files.size() >= kMaxLevel0FileCount; shape = read_shape()) {
     observed_error_count_ = read_background_error_count();
     if (observed_error_count_ > tolerated_error_count_) return {};
@@ -65,7 +66,6 @@ Status CompactionControl::prepare_batch(uint64_t read_count) {
   }
   CIRRUS_RETURN_IF_ERROR(compact_files(select_small_files(shape, batch_bytes_), 0));
   const int trigger = choose_level0_trigger(shape, batch_bytes_, read_count);
-  options_.rate_limiter->SetBytesPerSecond(choose_compaction_rate(shape, batch_bytes_, trigger));
   return set_options(trigger, shape.lower_level_bytes >= kMinCompressedBatchCount * batch_bytes_);
 }
 
@@ -82,13 +82,11 @@ Status CompactionControl::compact_files(const std::vector<std::string>& names, i
   if (names.empty()) return {};
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kDisableCompressionOption;  // As configured for the level.
-  if (output_level > 0) options.output_file_size_limit = 2 * batch_bytes_;
+  if (output_level > 0) options.output_file_size_limit = options_.target_file_size_base;
   const rocksdb::Status status = database_.CompactFiles(options, names, output_level);
-  // A background compaction may have taken the files meanwhile. After ENOSPC, RocksDB also refuses
-  // a compaction that exceeds the free space.
-  const bool is_refused =
-      status.IsAborted() || status.IsInvalidArgument() || status.IsCompactionTooLarge();
-  return is_refused ? Status() : to_status(status);
+  // A background compaction may have taken the files meanwhile.
+  const bool is_refused = status.IsAborted() || status.IsInvalidArgument();
+  return is_refused || is_table_out_of_space(status) ? Status() : to_status(status);
 }
 
 // RocksDB 7.8 ignores the bytes that a range tombstone covers when it schedules compactions. Its

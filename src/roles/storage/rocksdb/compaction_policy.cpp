@@ -17,6 +17,15 @@ constexpr uint64_t kMaxLevel0SizeRatio = 2;
 // Compacting one entry takes about as long as checking this many more files in a read.
 constexpr double kFileChecksPerCompactedEntry = 2;
 
+// A large entry counts once for each this many bytes.
+constexpr uint64_t kBytesPerCompactedEntry = 512;
+
+uint64_t sum_level0_bytes(const TreeShape& shape) {
+  uint64_t byte_count = 0;
+  for (const TableFile& file : shape.level0_files) byte_count += file.byte_count;
+  return byte_count;
+}
+
 }  // namespace
 
 std::vector<std::string> select_small_files(const TreeShape& shape, uint64_t batch_bytes) {
@@ -30,33 +39,38 @@ std::vector<std::string> select_small_files(const TreeShape& shape, uint64_t bat
 }
 
 int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t read_count) {
-  uint64_t level0_bytes = batch_bytes;
+  const uint64_t level0_bytes = sum_level0_bytes(shape) + batch_bytes;
   uint64_t deletion_count = 0;
-  for (const TableFile& file : shape.level0_files) {
-    level0_bytes += file.byte_count;
-    deletion_count += file.deletion_count;
-  }
+  for (const TableFile& file : shape.level0_files) deletion_count += file.deletion_count;
   // Tombstones are small, but slow down scans and keep dead rows on disk.
   const bool is_mostly_deleted = 2 * deletion_count > shape.base_level_entry_count;
   if (is_mostly_deleted || level0_bytes > kMaxLevel0SizeRatio * shape.lower_level_bytes) {
     return kMinLevel0Trigger;
   }
   // For each interval, a trigger of T costs compaction_cost / T and read_count * T / 2.
-  const double compaction_cost =
-      kFileChecksPerCompactedEntry * static_cast<double>(shape.base_level_entry_count);
+  const uint64_t entry_count =
+      std::max(shape.base_level_entry_count, shape.base_level_bytes / kBytesPerCompactedEntry);
+  const double compaction_cost = kFileChecksPerCompactedEntry * static_cast<double>(entry_count);
   const double best_trigger = std::sqrt(2 * compaction_cost / static_cast<double>(read_count + 1));
   return static_cast<int>(std::clamp<double>(best_trigger, kMinLevel0Trigger, kMaxLevel0Trigger));
 }
 
-// The rate doubles for each batch by which compaction is behind.
-int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes, int level0_trigger) {
+// The rate doubles for each base level's worth of bytes, and each four files, by which compaction
+// is behind. Files above a lowered trigger are no backlog: they cost only read time.
+int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes) {
   constexpr uint64_t kMinBytesPerSecond = 100 << 20;
-  constexpr int64_t kMaxDoublingCount = 6;
-  const int64_t backlog_batch_count =
-      std::max<int64_t>(std::ssize(shape.level0_files) - level0_trigger, 0) +
-      static_cast<int64_t>(shape.excess_base_level_bytes / (kMaxLevel0Trigger * batch_bytes));
-  const auto base_rate = static_cast<int64_t>(std::max(kMinBytesPerSecond, batch_bytes / 4));
-  return base_rate << std::min(backlog_batch_count, kMaxDoublingCount);
+  constexpr double kMaxDoublingCount = 6;
+  constexpr double kFilesPerDoubling = 4;
+  const double excess_size_ratio =
+      static_cast<double>(sum_level0_bytes(shape) + shape.base_level_bytes) /
+          static_cast<double>(kBaseLevelBatchCount * batch_bytes) -
+      2;
+  const auto excess_file_count =
+      static_cast<double>(std::ssize(shape.level0_files) - kMaxLevel0Trigger);
+  const double doubling_count = std::clamp(
+      std::max(excess_size_ratio, excess_file_count / kFilesPerDoubling), 0.0, kMaxDoublingCount);
+  const auto base_rate = static_cast<double>(std::max(kMinBytesPerSecond, batch_bytes / 4));
+  return static_cast<int64_t>(base_rate * std::exp2(doubling_count));
 }
 
 }  // namespace cirrus::rocksdb_engine

@@ -7,9 +7,14 @@
 #include <string>
 #include <vector>
 
+#include "roles/storage/engine.h"
+
 namespace cirrus::rocksdb_engine {
 
 inline constexpr int kMaxLevel0Trigger = 16;
+
+// The target size of the level into which level 0 compacts, and also the limit of level 0.
+inline constexpr uint64_t kBaseLevelBatchCount = kCompactionBatchCount / 2;
 
 struct TableFile {
   std::string name;
@@ -22,10 +27,9 @@ struct TreeShape {
   std::vector<TableFile> level0_files;  // Newest first.
   // Of the level into which level 0 compacts.
   uint64_t base_level_entry_count = 0;
+  uint64_t base_level_bytes = 0;
   // Of all levels below level 0.
   uint64_t lower_level_bytes = 0;
-  // How far the base level exceeds its target size.
-  uint64_t excess_base_level_bytes = 0;
 };
 
 // Returns the newest files if they are small enough to be merged within level 0. Otherwise light
@@ -39,6 +43,6 @@ int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t
 
 // Returns the limit on compaction output, in bytes a second. Bursts delay the syncs of a log on the
 // same disk, so the limit is low until compaction falls behind.
-int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes, int level0_trigger);
+int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes);
 
 }  // namespace cirrus::rocksdb_engine

@@ -8,6 +8,23 @@
 
 namespace cirrus::rocksdb_engine {
 
+inline constexpr std::string_view kTableFileExtension = ".sst";
+inline constexpr std::string_view kBatchFileExtension = ".ingest";
+
+inline bool is_table_path(std::string_view path) {
+  return path.ends_with(kTableFileExtension) || path.ends_with(kBatchFileExtension);
+}
+
+// Whether a new table file found no space. That leaves the database unchanged, whereas a failed
+// write to the MANIFEST must not be repeated.
+inline bool is_table_out_of_space(const rocksdb::Status& status) {
+  if (!status.IsNoSpace()) return false;
+  const std::string text = status.ToString();
+  const size_t name_offset = text.rfind('/');
+  return text.find(kTableFileExtension, name_offset) != std::string::npos ||
+         text.find(kBatchFileExtension, name_offset) != std::string::npos;
+}
+
 inline rocksdb::Slice to_slice(BytesView bytes) { return {bytes.data(), bytes.size()}; }
 inline BytesView to_view(const rocksdb::Slice& slice) { return {slice.data(), slice.size()}; }
 
@@ -25,7 +42,7 @@ inline Status to_status(const rocksdb::Status& status) {
   if (status.IsIncomplete() || status.IsTimedOut()) return Error{ErrorCode::would_block, {}};
   ErrorCode code = ErrorCode::data_corrupt;
   if (status.IsIOError() && !status.IsPathNotFound()) {
-    code = status.IsNoSpace() ? ErrorCode::disk_full : ErrorCode::io_error;
+    code = is_table_out_of_space(status) ? ErrorCode::disk_full : ErrorCode::io_error;
   }
   return make_error(code, "RocksDB: {}", describe_status(status));
 }

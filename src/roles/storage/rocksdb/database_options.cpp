@@ -3,18 +3,21 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/rate_limiter.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 
 #include <algorithm>
 
 #include "roles/storage/rocksdb/checked_scan.h"
 #include "roles/storage/rocksdb/compaction_policy.h"
+#include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/write_pacer.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
 
 constexpr size_t kMinBatchBytes = 4 * kKibibyte;
+constexpr size_t kMinTableFileBytes = 16 * kKibibyte;
 constexpr size_t kMinCacheShardBytes = 16 * kMebibyte;
 
 // Errors reach the caller as statuses, and the data directory gets no unbounded text file.
@@ -24,6 +27,22 @@ class DiscardingLogger final : public rocksdb::Logger {
 
   using Logger::Logv;
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+// RocksDB repeats a compaction whose error is cleared, a second later. Any other error stops the
+// database for good.
+class BackgroundErrorPolicy final : public rocksdb::EventListener {
+ public:
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && is_table_out_of_space(*error)) {
+      *error = rocksdb::Status::OK();
+    }
+  }
+
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* should_recover) override {
+    *should_recover = false;
+  }
 };
 
 rocksdb::BlockBasedTableOptions make_table_format() {
@@ -60,7 +79,7 @@ rocksdb::Options make_file_options(rocksdb::Env& environment) {
   files.writable_file_max_buffer_size = 256 * kKibibyte;
   files.compaction_readahead_size = 256 * kKibibyte;
   // Writeback in small steps keeps a log's syncs on the same disk short.
-  files.bytes_per_sync = 1 * kMebibyte;
+  files.bytes_per_sync = 256 * kKibibyte;
   return files;
 }
 
@@ -95,6 +114,7 @@ rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOp
 
   // A failed write ends the process, so RocksDB must not retry it.
   database.max_bgerror_resume_count = 0;
+  database.listeners.push_back(std::make_shared<BackgroundErrorPolicy>());
 
   // Batches are ingested as files, so the memtable stays empty. Its size still decides up to which
   // size a level-0 file has its index pinned.
@@ -105,14 +125,16 @@ rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOp
   database.level0_file_num_compaction_trigger = kMaxLevel0Trigger;
   database.level0_slowdown_writes_trigger = 4 * kMaxLevel0Trigger;
   database.level0_stop_writes_trigger = 4 * kMaxLevel0Trigger;
+
+  // Every batch spans the whole key space, so a compaction of level 0 rewrites the whole base
+  // level. A small base level bounds that work, and the space that it needs.
   database.level_compaction_dynamic_level_bytes = true;
-  database.max_bytes_for_level_base = 3 * kMaxLevel0Trigger * batch_bytes;
-  database.target_file_size_base = 2 * batch_bytes;
-  database.max_compaction_bytes = 2 * database.max_bytes_for_level_base;
+  database.max_bytes_for_level_base = kBaseLevelBatchCount * batch_bytes;
+  database.target_file_size_base = std::max(batch_bytes / 4, kMinTableFileBytes);
+  database.max_compaction_bytes = database.max_bytes_for_level_base;
   database.max_background_jobs = 3;
-  constexpr int64_t kRefillPeriodMicroseconds = 20'000;
-  database.rate_limiter.reset(rocksdb::NewGenericRateLimiter(
-      choose_compaction_rate({}, batch_bytes, kMaxLevel0Trigger), kRefillPeriodMicroseconds));
+  database.rate_limiter = std::make_shared<WritePacer>();
+  database.rate_limiter->SetBytesPerSecond(choose_compaction_rate({}, batch_bytes));
   database.ttl = 0;
   database.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
   return database;

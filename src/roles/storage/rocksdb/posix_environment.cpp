@@ -2,10 +2,15 @@
 
 #include <fcntl.h>
 #include <rocksdb/file_system.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <filesystem>
+#include <thread>
 
+#include "base/time.h"
+#include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/free_space_guard.h"
 #include "runtime/real/file_descriptor.h"
 
 namespace cirrus::rocksdb_engine {
@@ -33,6 +38,8 @@ class TableInput final : public rocksdb::FSRandomAccessFile {
           TEMP_FAILURE_RETRY(preadv2(descriptor_.get(), &span, 1, offset + filled, flags));
       // Some kernels return 0 for an uncached page, and some file systems refuse the flag.
       if (count <= 0 && flags != 0) return rocksdb::IOStatus::TimedOut();
+      if (count < 0 && errno == EIO)
+        return rocksdb::IOStatus::Corruption(path_, describe_errno(EIO));
       if (count < 0) return make_io_error(path_);
       if (count == 0) break;
       filled += count;
@@ -50,6 +57,19 @@ class TableInput final : public rocksdb::FSRandomAccessFile {
   std::string path_;
 };
 
+// Releasing a large file at once blocks the syncs of logs on the same disk, for 70 ms at a time on
+// a file system that discards freed blocks. A file that a checkpoint still links stays intact.
+void release_blocks_gradually(const FileDescriptor& file) {
+  constexpr off_t kStepBytes = 2 * kMebibyte;
+  constexpr Duration kStepInterval = 2ms;
+  struct stat status{};
+  if (fstat(file.get(), &status) != 0 || status.st_nlink != 0) return;
+  for (off_t size = status.st_size - kStepBytes; size > 0; size -= kStepBytes) {
+    if (ftruncate(file.get(), size) != 0) return;
+    std::this_thread::sleep_for(kStepInterval);
+  }
+}
+
 class AdaptedFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   AdaptedFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
@@ -66,6 +86,24 @@ class AdaptedFileSystem final : public rocksdb::FileSystemWrapper {
     return {};
   }
 
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* result,
+                                    rocksdb::IODebugContext* debug_context) override {
+    rocksdb::IOStatus status = target()->NewWritableFile(path, options, result, debug_context);
+    if (status.ok() && is_table_path(path)) {
+      *result = guard_table_output(std::move(*result), path, free_space_guard_);
+    }
+    return status;
+  }
+
+  rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
+                               rocksdb::IODebugContext* debug_context) override {
+    const FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_WRONLY | O_CLOEXEC)));
+    rocksdb::IOStatus status = target()->DeleteFile(path, options, debug_context);
+    if (file.is_valid() && is_table_path(path)) release_blocks_gradually(file);
+    return status;
+  }
+
   rocksdb::IOStatus RenameFile(const std::string& source, const std::string& destination,
                                const rocksdb::IOOptions& options,
                                rocksdb::IODebugContext* debug_context) override {
@@ -74,6 +112,9 @@ class AdaptedFileSystem final : public rocksdb::FileSystemWrapper {
     if (!directory.is_valid() || fsync(directory.get()) != 0) return make_io_error(path);
     return target()->RenameFile(source, destination, options, debug_context);
   }
+
+ private:
+  FreeSpaceGuard free_space_guard_;
 };
 
 }  // namespace

@@ -6,11 +6,14 @@
 
 namespace cirrus::rocksdb_engine {
 
-// The operating system's environment, with two changes:
+// The operating system's environment, with these changes:
 // - A table read with an I/O timeout is served from the page cache, or else fails at once with
 //   TimedOut. That lets the event loop make such reads.
 // - A rename first syncs its directory. RocksDB renames CURRENT to name a new MANIFEST without
 //   making that file's directory entry durable.
+// - An unreadable sector of a table is damage, so that the copy is replaced.
+// - Table files leave part of the disk free; see FreeSpaceGuard.
+// - A deleted table releases its blocks in small steps.
 std::unique_ptr<rocksdb::Env> make_posix_environment();
 
 }  // namespace cirrus::rocksdb_engine

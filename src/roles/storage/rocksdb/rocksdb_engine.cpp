@@ -1,7 +1,6 @@
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 
 #include <rocksdb/db.h>
-#include <rocksdb/rate_limiter.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <atomic>
@@ -16,6 +15,7 @@
 #include "roles/storage/rocksdb/manifest_repair.h"
 #include "roles/storage/rocksdb/posix_environment.h"
 #include "roles/storage/rocksdb/range_sizes.h"
+#include "roles/storage/rocksdb/write_pacer.h"
 
 namespace cirrus {
 namespace rocksdb_engine {
@@ -64,7 +64,7 @@ class RocksDbEngine final : public Engine {
 
   Status write(MutationSpan batch) override {
     const std::scoped_lock lock(write_mutex_);
-    const std::string path = database_->GetName() + "/batch.ingest";
+    const std::string path = fmt::format("{}/batch{}", database_->GetName(), kBatchFileExtension);
     const Result<BatchFile> file = write_batch_file(*database_, batch_file_options_, batch, path);
     CIRRUS_RETURN_IF_ERROR(file);
     if (!file->has_entries) return {};
@@ -92,7 +92,9 @@ class RocksDbEngine final : public Engine {
       return make_error(ErrorCode::invalid_argument, "checkpoint directory {} exists", path);
     }
     constexpr uint64_t kNeverFlush = std::numeric_limits<uint64_t>::max();
-    return to_status(checkpoint->CreateCheckpoint(path, kNeverFlush));
+    const rocksdb::Status status = checkpoint->CreateCheckpoint(path, kNeverFlush);
+    if (status.IsNoSpace()) return Error{ErrorCode::disk_full, describe_status(status)};
+    return to_status(status);
   }
 
   Status verify() override {
@@ -161,12 +163,9 @@ Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
                                                     const EngineOptions& options) {
   rocksdb::ReadOptions page_cache_reads;
   page_cache_reads.io_timeout = std::chrono::microseconds(1);
-  constexpr int64_t kUnlimitedBytesPerSecond = 64 * kGibibyte;
-  constexpr int64_t kRefillMicroseconds = 4000;
-  std::shared_ptr<rocksdb::RateLimiter> rate_limiter(
-      rocksdb::NewGenericRateLimiter(kUnlimitedBytesPerSecond, kRefillMicroseconds));
   return rocksdb_engine::open_engine(rocksdb_engine::make_posix_environment(), page_cache_reads,
-                                     std::move(rate_limiter), file_system, options);
+                                     std::make_shared<rocksdb_engine::WritePacer>(), file_system,
+                                     options);
 }
 
 Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::Env> environment,

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <rocksdb/rate_limiter.h>
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace cirrus::rocksdb_engine {
+
+// Spreads the writes of several threads evenly over time. It replaces RocksDB 7.8's own limiter,
+// which follows the wall clock and can leave the second of two writers waiting forever.
+class WritePacer final : public rocksdb::RateLimiter {
+ public:
+  void SetBytesPerSecond(int64_t bytes_per_second) override {
+    bytes_per_second_ = bytes_per_second;
+  }
+  int64_t GetBytesPerSecond() const override { return bytes_per_second_; }
+  int64_t GetSingleBurstBytes() const override { return 256 * kKibibyte; }
+
+  using RateLimiter::Request;
+  void Request(int64_t byte_count, rocksdb::Env::IOPriority /*priority*/,
+               rocksdb::Statistics* /*statistics*/) override {
+    std::this_thread::sleep_until(reserve_time(byte_count));
+  }
+
+  // Nothing reads these statistics.
+  int64_t GetTotalBytesThrough(rocksdb::Env::IOPriority /*priority*/) const override { return 0; }
+  int64_t GetTotalRequests(rocksdb::Env::IOPriority /*priority*/) const override { return 0; }
+
+ private:
+  // How far the writers may catch up after a delay.
+  static constexpr Duration kMaxBurst = 4ms;
+
+  Instant reserve_time(int64_t byte_count) {
+    const std::scoped_lock lock(mutex_);
+    covered_time_ =
+        std::max(covered_time_, std::chrono::steady_clock::now() - kMaxBurst) +
+        from_seconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second_));
+    return covered_time_;
+  }
+
+  std::atomic<int64_t> bytes_per_second_ = 64 * kGibibyte;
+  std::mutex mutex_;
+  Instant covered_time_;
+};
+
+}  // namespace cirrus::rocksdb_engine
