@@ -9,12 +9,14 @@ an earlier run is reused, which skips the loading.
 import argparse
 import contextlib
 import json
+import operator
 import os
 import re
 import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from pathlib import Path
 from typing import Any
@@ -53,7 +55,7 @@ class Cluster:
         stored_bytes = min(node["storage"]["stored_bytes"] for node in self.list_members())
         if stored_bytes >= self.options.gigabytes * 1e9:
             return
-        key_count = int(self.options.gigabytes * 1e9 / BALLAST_VALUE_BYTES / 0.8)
+        key_count = int(self.options.gigabytes * 1e9 / BALLAST_VALUE_BYTES)
         workload = ["--workload", "large-values", "--keys", key_count, "--duration", 1]
         self.run("bench", "-C", self.cluster_file, *workload, "--no-audit", "--quiet")
 
@@ -70,6 +72,36 @@ class Cluster:
             if line.split()[:2] == [str(WARMUP_SECONDS), "s"]:
                 break
         return process
+
+
+class DiskMonitor(threading.Thread):
+    """Samples the traffic of the directory's device, which a virtual machine may throttle."""
+
+    INTERVAL_SECONDS = 5
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(daemon=True)
+        device = directory.stat().st_dev
+        self.path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        self.samples: list[str] = []
+
+    def read_counters(self) -> list[int]:
+        """Returns the sectors read and written, the count of writes, and their milliseconds."""
+        fields = self.path.read_text().split()
+        return [int(fields[index]) for index in (2, 6, 4, 7)]
+
+    def run(self) -> None:
+        while self.path.exists():
+            previous = self.read_counters()
+            time.sleep(self.INTERVAL_SECONDS)
+            read, written, count, milliseconds = map(operator.sub, self.read_counters(), previous)
+            scale = 512 / 1e6 / self.INTERVAL_SECONDS
+            latency = milliseconds / max(count, 1)
+            self.samples.append(f"{read * scale:.0f}/{written * scale:.0f}/{latency:.1f}")
+
+    def print_last(self, seconds: float) -> None:
+        samples = self.samples[-int(seconds // self.INTERVAL_SECONDS) :]
+        print("  disk MB/s read, MB/s written, ms per write:", *samples, flush=True)
 
 
 def read_report(process: subprocess.Popen[str]) -> Any:
@@ -134,6 +166,8 @@ def print_peak_memory(cluster: Cluster) -> None:
 
 
 def run_benchmark(cluster: Cluster) -> None:
+    disk = DiskMonitor(cluster.options.directory)
+    disk.start()
     start_time = time.monotonic()
     cluster.load_ballast()
     print(f"loaded in {time.monotonic() - start_time:.0f} s")
@@ -141,9 +175,11 @@ def run_benchmark(cluster: Cluster) -> None:
     print_latency("closed loop", peak)
     half_load = ["--rate", peak["commits_per_second"] / 2, "--duration", cluster.options.duration]
     print_latency("half load", read_report(cluster.start_mix(*half_load)))
+    disk.print_last(cluster.options.duration)
     mix = cluster.start_mix(*half_load)
     byte_count, seconds = rebuild_member(cluster)
     print_latency("half load with rebuild", read_report(mix))
+    disk.print_last(cluster.options.duration)
     megabytes = byte_count / 1e6
     print(f"rebuilt {megabytes:.0f} MB in {seconds:.1f} s: {megabytes / seconds:.0f} MB/s")
     print_peak_memory(cluster)
@@ -156,7 +192,7 @@ def main() -> None:
     parser.add_argument("--base-port", type=int, default=4500)
     parser.add_argument("--gigabytes", type=float, default=10, help="stored on each member")
     parser.add_argument("--keys", type=int, default=1_000_000, help="of tenant-mix")
-    parser.add_argument("--duration", type=float, default=45, help="seconds of each half-load run")
+    parser.add_argument("--duration", type=float, default=50, help="seconds of each half-load run")
     parser.add_argument("--memory", default="2GiB", help="of each node")
     cluster = Cluster(parser.parse_args())
     cluster.start()

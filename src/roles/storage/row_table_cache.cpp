@@ -98,6 +98,7 @@ size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
   for (size_t count = 0; count < max_row_count && get_memory_bytes() > target_memory_bytes;
        ++count) {
     if (position == index_.end()) position = index_.begin();
+    if (count % RowPrefetcher::kCapacity == 0) gather_rows(position).prefetch_revisions();
     Row& row = *position;
     if (row.use_count == 0 && is_evictable(position)) {
       position = remove_row(position);

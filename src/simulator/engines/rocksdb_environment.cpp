@@ -195,14 +195,16 @@ int RocksDbEnvironment::UnSchedule(void* tag, Priority priority) {
 }
 
 void RocksDbEnvironment::run_background_jobs() {
-  // A failed job sleeps before it returns. That ends the run, because the job may have scheduled
-  // itself again.
+  // A failed job sleeps before it returns. No further compaction runs then, because that one may
+  // have scheduled itself again. File deletions do, because closing the database waits for them.
   has_job_failed_ = is_running_jobs_;
   if (is_running_jobs_) return;
   is_running_jobs_ = true;
-  while (!jobs_.empty() && !has_job_failed_) {
-    const Job job = jobs_.front();
-    jobs_.pop_front();
+  const auto can_run = [this](const Job& job) { return !has_job_failed_ || job.priority != LOW; };
+  while (std::ranges::any_of(jobs_, can_run)) {
+    const auto position = std::ranges::find_if(jobs_, can_run);
+    const Job job = *position;
+    jobs_.erase(position);
     job.function(job.argument);
   }
   is_running_jobs_ = false;

@@ -139,13 +139,15 @@ TEST(CompactionPolicy, TriggerRisesWithTheBytesOfLargeEntries) {
 TEST(CompactionPolicy, RateDoublesWithTheBacklog) {
   using namespace rocksdb_engine;
   TreeShape shape;
-  const int64_t base_rate = choose_compaction_rate(shape, 1000);
+  const int64_t base_rate = choose_compaction_rate(shape, 1000, 3e7);
   shape.level0_files.resize(kMaxLevel0Trigger);
-  EXPECT_EQ(choose_compaction_rate(shape, 1000), base_rate);
+  EXPECT_EQ(choose_compaction_rate(shape, 1000, 3e7), base_rate);
   shape.level0_files.resize(kMaxLevel0Trigger + 8);
-  EXPECT_EQ(choose_compaction_rate(shape, 1000), 4 * base_rate);
+  EXPECT_EQ(choose_compaction_rate(shape, 1000, 3e7), 4 * base_rate);
   shape.base_level_bytes = 5 * kBaseLevelBatchCount * 1000;
-  EXPECT_EQ(choose_compaction_rate(shape, 1000), 8 * base_rate);
+  EXPECT_EQ(choose_compaction_rate(shape, 1000, 1e8), 8 * base_rate);
+  shape.level0_files.clear();
+  EXPECT_EQ(choose_compaction_rate(shape, 1000, 1e6), base_rate);
 }
 
 void evict_from_page_cache(const std::string& directory) {

@@ -60,6 +60,7 @@ class BatchFileWriter {
     }
     CIRRUS_RETURN_IF_ERROR(write_cleared_keys());
     if (file_.has_entries) CIRRUS_RETURN_IF_ERROR(to_status(table_.Finish()));
+    file_.byte_count = table_.FileSize();
     return std::move(file_);
   }
 

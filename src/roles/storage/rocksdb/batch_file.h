@@ -12,6 +12,7 @@ namespace cirrus::rocksdb_engine {
 
 struct BatchFile {
   bool has_entries = false;
+  uint64_t byte_count = 0;
   std::vector<KeyRange> cleared_ranges;  // One for each range tombstone.
 };
 

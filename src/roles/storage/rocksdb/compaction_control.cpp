@@ -55,9 +55,9 @@ uint64_t CompactionControl::read_background_error_count() const {
 // A failed compaction ends the wait, and the ingestion that follows reports the error. The
 // exception is a lack of space: RocksDB then accepts the ingestion and repeats the compaction, but
 // never resets its error count.
-Status CompactionControl::prepare_batch(uint64_t read_count) {
+Status CompactionControl::prepare_batch(uint64_t file_bytes, uint64_t read_count) {
   TreeShape shape = read_shape();
-  options_.rate_limiter->SetBytesPerSecond(choose_compaction_rate(shape, batch_bytes_));
+  adapt_rate(shape, file_bytes);
   for (; shape.level0_files.size() >= kMaxLevel0FileCount; shape = read_shape()) {
     observed_error_count_ = read_background_error_count();
     if (observed_error_count_ > tolerated_error_count_) return {};
@@ -67,6 +67,14 @@ Status CompactionControl::prepare_batch(uint64_t read_count) {
   CIRRUS_RETURN_IF_ERROR(compact_files(select_small_files(shape, batch_bytes_), 0));
   const int trigger = choose_level0_trigger(shape, batch_bytes_, read_count);
   return set_options(trigger, shape.lower_level_bytes >= kMinCompressedBatchCount * batch_bytes_);
+}
+
+// The rate affects only real time, so a simulation replays although this reads the real clock.
+void CompactionControl::adapt_rate(const TreeShape& shape, uint64_t file_bytes) {
+  const Instant now = std::chrono::steady_clock::now();
+  const double seconds = to_seconds(now - std::exchange(previous_batch_time_, now) + 1ms);
+  options_.rate_limiter->SetBytesPerSecond(
+      choose_compaction_rate(shape, batch_bytes_, static_cast<double>(file_bytes) / seconds));
 }
 
 Status CompactionControl::set_options(int level0_trigger, bool is_compressing) {

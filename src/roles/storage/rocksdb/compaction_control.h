@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/time.h"
 #include "roles/storage/engine.h"
 #include "roles/storage/rocksdb/compaction_policy.h"
 
@@ -17,7 +18,7 @@ class CompactionControl {
 
   // Waits while level 0 is too large, merges its small files, and adapts the options.
   // `read_count` counts the reads since the previous call.
-  Status prepare_batch(uint64_t read_count);
+  Status prepare_batch(uint64_t file_bytes, uint64_t read_count);
 
   // Starts to reclaim the space of large cleared ranges. Call it after a batch is ingested.
   Status reclaim_cleared_ranges(const std::vector<KeyRange>& cleared_ranges);
@@ -31,6 +32,7 @@ class CompactionControl {
 
   TreeShape read_shape() const;
   uint64_t read_background_error_count() const;
+  void adapt_rate(const TreeShape& shape, uint64_t file_bytes);
   Status set_options(int level0_trigger, bool is_compressing);
   Status compact_files(const std::vector<std::string>& names, int output_level);
   Status continue_reclamations();
@@ -39,6 +41,7 @@ class CompactionControl {
   rocksdb::DB& database_;
   uint64_t batch_bytes_;
   rocksdb::Options options_;  // As the database was opened.
+  Instant previous_batch_time_;
   int level0_trigger_ = kMaxLevel0Trigger;
   bool is_compressing_ = false;
   // RocksDB's count of failed compactions: as last read, and as of the last successful ingestion.

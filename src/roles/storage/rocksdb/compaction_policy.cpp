@@ -55,22 +55,26 @@ int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t
   return static_cast<int>(std::clamp<double>(best_trigger, kMinLevel0Trigger, kMaxLevel0Trigger));
 }
 
-// The rate doubles for each base level's worth of bytes, and each four files, by which compaction
-// is behind. Files above a lowered trigger are no backlog: they cost only read time.
-int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes) {
-  constexpr uint64_t kMinBytesPerSecond = 100 << 20;
-  constexpr double kMaxDoublingCount = 6;
+// The rate doubles for each base level's worth of bytes by which compaction is behind, but only
+// while batches keep arriving: a backlog that does not grow can wait. It also doubles for each four
+// files by which level 0 approaches its limit. Files above a lowered trigger cost only read time.
+int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes,
+                               double incoming_bytes_per_second) {
+  constexpr double kBaseBytesPerSecond = 48 << 20;
+  constexpr double kMaxBytesPerSecond = 64 * kBaseBytesPerSecond;
+  constexpr double kMinWriteAmplification = 1.5;
+  constexpr double kMaxWriteAmplification = 10;
   constexpr double kFilesPerDoubling = 4;
-  const double excess_size_ratio =
-      static_cast<double>(sum_level0_bytes(shape) + shape.base_level_bytes) /
-          static_cast<double>(kBaseLevelBatchCount * batch_bytes) -
-      2;
+  const double size_ratio = static_cast<double>(sum_level0_bytes(shape) + shape.base_level_bytes) /
+                            static_cast<double>(kBaseLevelBatchCount * batch_bytes);
+  const double size_rate = std::clamp(kBaseBytesPerSecond * std::exp2(size_ratio - 2),
+                                      kMinWriteAmplification * incoming_bytes_per_second,
+                                      kMaxWriteAmplification * incoming_bytes_per_second);
   const auto excess_file_count =
       static_cast<double>(std::ssize(shape.level0_files) - kMaxLevel0Trigger);
-  const double doubling_count = std::clamp(
-      std::max(excess_size_ratio, excess_file_count / kFilesPerDoubling), 0.0, kMaxDoublingCount);
-  const auto base_rate = static_cast<double>(std::max(kMinBytesPerSecond, batch_bytes / 4));
-  return static_cast<int64_t>(base_rate * std::exp2(doubling_count));
+  const double file_rate = kBaseBytesPerSecond * std::exp2(excess_file_count / kFilesPerDoubling);
+  return static_cast<int64_t>(
+      std::clamp(std::max(size_rate, file_rate), kBaseBytesPerSecond, kMaxBytesPerSecond));
 }
 
 }  // namespace cirrus::rocksdb_engine

@@ -43,6 +43,7 @@ int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t
 
 // Returns the limit on compaction output, in bytes a second. Bursts delay the syncs of a log on the
 // same disk, so the limit is low until compaction falls behind.
-int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes);
+int64_t choose_compaction_rate(const TreeShape& shape, uint64_t batch_bytes,
+                               double incoming_bytes_per_second);
 
 }  // namespace cirrus::rocksdb_engine

@@ -59,7 +59,7 @@ rocksdb::BlockBasedTableOptions make_table_format() {
 rocksdb::BlockBasedTableOptions make_table_options(const EngineOptions& options) {
   rocksdb::BlockBasedTableOptions table = make_table_format();
   const int shard_bits = options.block_cache_bytes >= 8 * kMinCacheShardBytes ? 3 : 0;
-  table.block_cache = rocksdb::NewLRUCache(options.block_cache_bytes, shard_bits, false, 0.5,
+  table.block_cache = rocksdb::NewLRUCache(options.block_cache_bytes, shard_bits, false, 0.9,
                                            nullptr, false, rocksdb::kDontChargeCacheMetadata);
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
@@ -134,7 +134,7 @@ rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOp
   database.max_compaction_bytes = database.max_bytes_for_level_base;
   database.max_background_jobs = 3;
   database.rate_limiter = std::make_shared<WritePacer>();
-  database.rate_limiter->SetBytesPerSecond(choose_compaction_rate({}, batch_bytes));
+  database.rate_limiter->SetBytesPerSecond(choose_compaction_rate({}, batch_bytes, 0));
   database.ttl = 0;
   database.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
   return database;

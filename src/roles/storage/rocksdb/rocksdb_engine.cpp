@@ -69,7 +69,7 @@ class RocksDbEngine final : public Engine {
     CIRRUS_RETURN_IF_ERROR(file);
     if (!file->has_entries) return {};
 
-    CIRRUS_RETURN_IF_ERROR(compactions_.prepare_batch(read_count_.exchange(0)));
+    CIRRUS_RETURN_IF_ERROR(compactions_.prepare_batch(file->byte_count, read_count_.exchange(0)));
     rocksdb::IngestExternalFileOptions ingestion;
     ingestion.move_files = true;
     ingestion.write_global_seqno = false;
