@@ -11,3 +11,6 @@ passes. A fix can change a seed's schedule, so each bug also has a scripted test
 | Code review: one damaged bit in the manifest deleted an intact copy before it had a replacement. | Start-up removes all that the manifest does not name. | The manifest is stored twice. | `StorageRepair.LastCopySurvivesDamageToEitherManifestFile` |
 | Code review: a slow engine read could restore a cleared row. | A second, newer read of the range reset the gap's version, which let its bounding rows be evicted under the first read. | A known gap keeps its version. | `RowTable.StaleLoadDoesNotRestoreClearedRow` |
 | Real cluster: for 6 s after a bulk load, writes took seconds. | The node reported its whole read window as queued bytes, so the rate limiter throttled a healthy team. | Only bytes above the window's limit count. | None |
+| Real cluster: four nodes on one disk ended with `ENOSPC`, although their teams refused growth. | The 2 GiB reserve was fixed and shared, while one compaction needed as much space as the whole engine. Any `ENOSPC` ended the process. | Compactions are bounded, the reserve covers the working space of every node on the disk, and a table that finds no space is written again later. | `test_full_disk.py`, `StorageRepair.FullDiskDelaysPersistenceButNotReads`, `RocksDbCompaction.FullDiskDelaysBatchesAndCompactionsButKeepsTheRows` |
+| Code review: a compaction, or the batch that waits for it, could hang for ever. | RocksDB 7.8's rate limiter loses a wake-up between two writers. | `WritePacer` replaces it. | None |
+| Code review: an unreadable sector ended the process at each read, and the copy was never replaced. | `EIO` on a read was treated like a failed write. | It is reported as damage. | None |
