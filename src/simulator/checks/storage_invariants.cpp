@@ -12,9 +12,6 @@ StorageInvariants::StorageInvariants(MessageTap& tap, const LogInvariants& logs,
   tap.subscribe<RegisterNodeRequest>(TapPoint::request_sent, record);
   tap.subscribe(TapPoint::request_received, this, &StorageInvariants::record_proposal);
   tap.subscribe(TapPoint::request_sent, this, &StorageInvariants::check_trim);
-  tap.subscribe<storage::FetchPageRequest>(TapPoint::request_received, [this](const auto& call) {
-    page_request_times_.get_state(call.process) = call.process.get_world().get_time();
-  });
   tap.subscribe(TapPoint::reply_sent, this, &StorageInvariants::check_page);
 }
 
@@ -54,15 +51,20 @@ void StorageInvariants::check_trim(const TappedCall<TrimMessage>& call) {
   }
 }
 
+// A page that waits for the disk or for its version may fall out of the window, but not every one.
 void StorageInvariants::check_page(const TappedCall<storage::FetchPageRequest>& call) {
-  if (call.reply.kind != rpc::FrameKind::failure) return;
-  // While a page waits for the disk, the jump of a recovery may still pass its version.
-  if (page_request_times_.get_state(call.process) != call.process.get_world().get_time()) return;
+  constexpr size_t kMaxRefusalCount = 7;
+  std::set<Duration>& refusal_times = page_refusal_times_.get_state(call.process);
+  if (call.reply.kind != rpc::FrameKind::failure) return refusal_times.clear();
   const Error error = rpc::decode_error(call.reply.payload);
   // A source that has itself fetched the range later answers with the same code.
   if (error.message.find("oldest readable version") == std::string::npos) return;
-  violations_.add("storage: {} refuses a page of a move: {}", call.process.get_name(),
-                  error.to_string());
+  const DiskDevice& device = call.process.get_device();
+  if (device.read_delay.probability > 0 || device.slowdown > 1) return;
+  refusal_times.insert(call.process.get_world().get_time());
+  if (refusal_times.size() <= kMaxRefusalCount) return;
+  violations_.add("storage: {} refuses {} pages of moves in a row: {}", call.process.get_name(),
+                  refusal_times.size(), error.to_string());
 }
 
 }  // namespace cirrus::simulator

@@ -11,7 +11,7 @@
 namespace cirrus::simulator {
 
 // Checks that no log is trimmed past what a majority of each of its teams has made durable, and
-// that the source of a move never refuses a page because its read window has advanced.
+// that the source of a move does not keep refusing pages because its read window has advanced.
 class StorageInvariants {
  public:
   StorageInvariants(MessageTap& tap, const LogInvariants& logs, Violations& violations);
@@ -33,7 +33,7 @@ class StorageInvariants {
   const LogInvariants& logs_;
   Violations& violations_;
   std::map<TeamId, TeamHistory> teams_;
-  ProcessStates<Duration> page_request_times_;
+  ProcessStates<std::set<Duration>> page_refusal_times_;  // Since the last page that was served.
 };
 
 }  // namespace cirrus::simulator

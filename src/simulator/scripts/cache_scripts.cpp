@@ -12,6 +12,8 @@ struct RewrittenRows {
   static constexpr size_t kRowCount = 48;
   static constexpr size_t kRowsPerRound = 8;
 
+  static size_t get_first_index(uint64_t round) { return round * kRowsPerRound % kRowCount; }
+
   std::array<uint64_t, kRowCount> acknowledged_rounds{};
   uint64_t started_round = 0;
 };
@@ -28,13 +30,16 @@ Task<Result<uint64_t>> read_round(Transaction& transaction, size_t index, bool s
   co_return decode_big_endian(value->value_or(""));
 }
 
-// A point read soon leaves its load to the next one. A scan waits for its own.
+// A point read soon leaves its load to the next one. A scan waits for its own, of a row that is
+// about to change.
 Task<> check_rewritten_rows(Database& database, const RewrittenRows& rows, bool should_scan,
                             Violations& violations) {
   Random& random = database.get_runtime().get_random();
   while (true) {
     co_await sleep_for(10ms);
-    const size_t index = random.draw_below(RewrittenRows::kRowCount);
+    const size_t index = should_scan ? RewrittenRows::get_first_index(rows.started_round + 1) +
+                                           random.draw_below(RewrittenRows::kRowsPerRound)
+                                     : random.draw_below(RewrittenRows::kRowCount);
     const uint64_t min_round = rows.acknowledged_rounds.at(index);
     Transaction transaction(database);
     transaction.get_options().timeout = should_scan ? 2s : 40ms;
@@ -50,15 +55,15 @@ Task<> check_rewritten_rows(Database& database, const RewrittenRows& rows, bool 
 
 // Reads wait for the disk while large writes shrink the read window, and overwrite and evict rows.
 bool delay_cold_reads(FaultContext& context, Violations& violations) {
-  constexpr uint64_t kRoundCount = 60;
+  constexpr Duration kDuration = 4s;
   constexpr int kReaderCount = 8;
   if (context.budget.has_damage()) return false;
   RewrittenRows rows;
   ScriptClient client(context, "rewriter", {});
   restart_storage_nodes(context);
-  const Duration max_delay = context.random.draw_duration(100ms, 1s);
+  const Duration max_delay = context.random.draw_duration(100ms, 500ms);
   for (Process* node : context.find_roles(RoleKind::storage)) {
-    node->get_device().read_delay = {0.5, max_delay};
+    node->get_device().read_delay = {0.8, max_delay};
     context.end_fault_after(kScriptTimeout, [node] { node->get_device().read_delay = {}; });
   }
   for (int count = 0; count < kReaderCount; ++count) {
@@ -66,16 +71,22 @@ bool delay_cold_reads(FaultContext& context, Violations& violations) {
         check_rewritten_rows(client.get_database(), rows, count % 2 == 0, violations));
   }
   const Bytes padding = context.random.draw_bytes(6 * kKibibyte);
-  for (uint64_t round = 1; round <= kRoundCount && violations.get_count() == 0; ++round) {
+  const auto write_round = [&]() -> Status {
+    const uint64_t round = ++rows.started_round;
+    const size_t first_index = RewrittenRows::get_first_index(round);
     constexpr size_t kCount = RewrittenRows::kRowsPerRound;
-    rows.started_round = round;
-    const size_t first_index = round * kCount % RewrittenRows::kRowCount;
-    const Status status =
-        client.write_rows(first_index, kCount, encode_big_endian(round) + padding);
-    violations.add_if_error("a write", status);
+    CIRRUS_RETURN_IF_ERROR(
+        client.write_rows(first_index, kCount, encode_big_endian(round) + padding));
     std::ranges::fill(std::span(rows.acknowledged_rounds).subspan(first_index, kCount), round);
+    return Status();
+  };
+  // Backpressure may refuse a write for as long as the disks are slow, but no longer.
+  for (const Duration end_time = context.world.get_time() + kDuration;
+       context.world.get_time() < end_time && write_round().is_ok();) {
     context.world.run_for(50ms);
   }
+  context.end_all_faults();
+  violations.add_if_error("a write after the slow reads", write_round());
   return true;
 }
 

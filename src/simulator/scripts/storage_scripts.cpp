@@ -110,6 +110,27 @@ bool roll_back_destination(FaultContext& context, Violations& /*violations*/) {
   return true;
 }
 
+// Large writes shrink the sources' read windows below the delay of the destination's requests.
+bool move_without_memory(FaultContext& context, Violations& violations) {
+  constexpr int kWriteCount = 80;
+  const std::optional<Move> move = draw_move(context);
+  if (!move.has_value()) return false;
+  ScriptClient client(context, "writer", {});
+  const Bytes value = context.random.draw_bytes(6 * kKibibyte);
+  for (const Process* sender : get_members(context, move->destination)) {
+    for (const Process* receiver : get_members(context, move->source)) {
+      context.world.get_network().delay_traffic(*sender, *receiver, 100ms);
+    }
+  }
+  for (int count = 0; count < kWriteCount; ++count) {
+    if (count == 2) begin_move(context, *move);
+    violations.add_if_error("a write", client.write_rows(0, 12, value));
+    context.world.run_for(20ms);
+  }
+  context.world.get_network().heal();
+  return true;
+}
+
 // The logs must keep what two members of a team lack, for longer than they wait for one.
 bool pause_two_members(FaultContext& context, Violations& /*violations*/) {
   const auto& teams = context.snapshot.metadata->get_teams();
@@ -157,6 +178,11 @@ bool has_two_teams(const ClusterOptions& options) {
              2 * configuration.replica_count + configuration.spare_storage_count;
 }
 
+bool has_two_teams_with_little_memory(const ClusterOptions& options) {
+  return has_two_teams(options) && has_storage_only_nodes(options) &&
+         options.roles.storage.memory_bytes <= 256 * kKibibyte;
+}
+
 bool has_short_trim_hold(const ClusterOptions& options) {
   return has_storage_only_nodes(options) && options.roles.controller.trim_hold_timeout <= 5s;
 }
@@ -170,6 +196,7 @@ bool has_small_stream_window(const ClusterOptions& options) {
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"repeated_move", repeat_cancelled_move, has_two_teams},
     {"old_disk_after_move", roll_back_destination, has_two_teams},
+    {"move_without_memory", move_without_memory, has_two_teams_with_little_memory},
     {"two_members_paused", pause_two_members, has_short_trim_hold},
     {"lost_checkpoint_receiver", lose_checkpoint_receiver, has_small_stream_window},
 });
