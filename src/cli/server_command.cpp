@@ -12,6 +12,7 @@
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/tcp_network.h"
+#include "runtime/real/thread_priority.h"
 
 namespace cirrus::cli {
 namespace {
@@ -128,6 +129,7 @@ Status run_server(const ServerOptions& options) {
   RealRuntime::block_termination_signals();
   std::signal(SIGPIPE, SIG_IGN);
   raise_open_file_limit();
+  request_low_latency();
   HeapControl heap(options.memory_bytes, node->capabilities.storage);
 
   RealRuntime runtime;

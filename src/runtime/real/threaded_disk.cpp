@@ -7,20 +7,24 @@
 #include <deque>
 #include <thread>
 
+#include "runtime/real/thread_priority.h"
+
 namespace cirrus {
 namespace {
 
 struct LaneLayout {
   const char* thread_name;
   size_t thread_count;
+  // Also applies to RocksDB's compaction threads, which start from such a lane.
+  bool is_background = false;
 };
 
 constexpr std::array<LaneLayout, kDiskLaneCount> kLaneLayouts{{{"control", 1},
                                                                {"log_write", 1},
                                                                {"log_background", 1},
-                                                               {"storage_write", 1},
+                                                               {"storage_write", 1, true},
                                                                {"storage_read", 8},
-                                                               {"storage_backgr", 1}}};
+                                                               {"storage_backgr", 1, true}}};
 
 }  // namespace
 
@@ -29,7 +33,10 @@ class ThreadedDisk::Lane {
   Lane(const LaneLayout& layout, Mailbox& mailbox)
       : mailbox_(mailbox), job_start_times_(layout.thread_count, Instant::max()) {
     for (Instant& job_start_time : job_start_times_) {
-      threads_.emplace_back([this, &job_start_time] { run_jobs(job_start_time); });
+      threads_.emplace_back([this, &job_start_time, is_background = layout.is_background] {
+        if (is_background) request_background_priority();
+        run_jobs(job_start_time);
+      });
       pthread_setname_np(threads_.back().native_handle(), layout.thread_name);
     }
   }
