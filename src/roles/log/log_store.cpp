@@ -87,6 +87,7 @@ Task<> LogStore::write_groups() {
     const Result<FrameInfo>& frame = co_await written;
     if (!frame.is_ok()) co_await runtime_.terminate_process(frame.get_error());
     ++sync_count_;
+    ++segment_frame_count_;
     write_offset_ = frame->end_offset;
     index_.add_frame(active_segment_.number, *frame);
     durable_version_.advance_to(frame->directory.last_version);
@@ -104,10 +105,13 @@ void LogStore::select_segment() {
     if (std::optional<Segment> segment = segments_.take_segment()) {
       active_segment_ = *std::move(segment);
       write_offset_ = 0;
+      segment_frame_count_ = 0;
       return;
     }
   }
-  if (write_offset_ >= active_segment_.capacity_bytes / 2) segments_.request_segment();
+  if (write_offset_ >= active_segment_.capacity_bytes / 2) {
+    segments_.request_segment(end_offset / (segment_frame_count_ + 1));
+  }
 }
 
 Future<Result<FrameInfo>> LogStore::write_next_group() {

@@ -11,22 +11,26 @@ namespace {
 constexpr uint64_t kPreallocationStepBytes = 1 * kMebibyte;
 constexpr uint64_t kCapacityGrowthFactor = 4;
 
-// Spare segments take space only while the disk has room for this many segments.
-constexpr uint64_t kMinFreeSegmentCount = 8;
+// A spare segment takes space only while the disk has this many times the size of all spares free.
+constexpr uint64_t kFreeSpaceFactor = 8;
 
-// Renames the segment and returns its file, or deletes it and returns null if it is too small or
-// the disk is short of space.
-Result<std::shared_ptr<File>> recycle_segment(const LogDirectory& directory, uint64_t old_number,
-                                              uint64_t new_number, uint64_t capacity_bytes) {
+// Deleting many files at once can stall the syncs on their disk.
+constexpr Duration kExpiryInterval = 250ms;
+
+// Renames the segment and returns it, or deletes it and returns nothing if it is too small or the
+// disk has less than `min_free_bytes`.
+Result<std::optional<Segment>> recycle_segment(const LogDirectory& directory, uint64_t old_number,
+                                               uint64_t new_number, uint64_t capacity_bytes,
+                                               uint64_t min_free_bytes) {
   Result<std::unique_ptr<File>> file = directory.open_segment(old_number);
   const Result<uint64_t> size = file.is_ok() ? (*file)->get_size() : file.get_error();
-  if (size.is_ok() && *size >= capacity_bytes &&
-      directory.has_free_space(kMinFreeSegmentCount * capacity_bytes)) {
+  // A segment that had no zeros ends short of its capacity by less than a frame.
+  if (size.is_ok() && *size > capacity_bytes / 4 * 3 && directory.has_free_space(min_free_bytes)) {
     CIRRUS_RETURN_IF_ERROR(directory.rename_segment(old_number, new_number));
-    return std::shared_ptr<File>(*std::move(file));
+    return Segment{new_number, *std::move(file), std::min(*size, capacity_bytes)};
   }
   CIRRUS_RETURN_IF_ERROR(directory.remove_segment(old_number));
-  return std::shared_ptr<File>();
+  return std::nullopt;
 }
 
 }  // namespace
@@ -40,15 +44,16 @@ SegmentPool::SegmentPool(Runtime& runtime, LogDirectory directory, const LogOpti
   tasks_.spawn(maintain_segments());
 }
 
-void SegmentPool::request_segment() {
+void SegmentPool::request_segment(uint64_t frame_bytes) {
   if (!spare_segments_.empty()) return;
+  should_preallocate_ = frame_bytes <= options_.max_preallocated_frame_bytes;
   is_segment_requested_ = true;
   has_work_.notify_all();
 }
 
 std::optional<Segment> SegmentPool::take_segment() {
   if (spare_segments_.empty()) return std::nullopt;
-  Segment segment = std::move(spare_segments_.front());
+  Segment segment = std::move(spare_segments_.front().segment);
   spare_segments_.pop_front();
   is_segment_requested_ = false;
   return segment;
@@ -74,11 +79,26 @@ Task<> SegmentPool::maintain_segments() {
       release_segment(take_segment()->number);
     } else if (!is_closed_ && is_segment_requested_ && spare_segments_.empty()) {
       status = co_await allocate_segment();
+    } else if (get_time_until_expiry() <= 0s) {
+      CIRRUS_PROBE("log deletes an unused spare segment");
+      next_expiry_time_ = runtime_.get_time() + kExpiryInterval;
+      const uint64_t number = take_segment()->number;
+      status = co_await remove_segment(number);
     } else {
-      co_await has_work_.wait();
+      co_await has_work_.wait(get_time_until_expiry());
     }
     if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
   }
+}
+
+Duration SegmentPool::get_time_until_expiry() const {
+  if (spare_segments_.size() <= 1) return kNoTimeout;
+  return std::max(spare_segments_.front().expiry_time, next_expiry_time_) - runtime_.get_time();
+}
+
+void SegmentPool::add_spare(Segment segment) {
+  spare_segments_.push_back(
+      {std::move(segment), runtime_.get_time() + options_.spare_segment_lifetime});
 }
 
 Task<Status> SegmentPool::allocate_segment() {
@@ -94,9 +114,10 @@ Task<Status> SegmentPool::allocate_segment() {
   // A nearly full disk still needs new segments, because trimming frees only finished ones.
   const bool has_space =
       co_await disk.run(DiskLane::log_background, [directory = directory_, capacity_bytes] {
-        return directory.has_free_space(kMinFreeSegmentCount * capacity_bytes);
+        return directory.has_free_space(kFreeSpaceFactor * capacity_bytes);
       });
-  for (uint64_t offset = 0; has_space && offset < capacity_bytes && !is_closed_;
+  for (uint64_t offset = 0;
+       has_space && should_preallocate_ && offset < capacity_bytes && !is_closed_;
        offset += kPreallocationStepBytes) {
     const size_t size = std::min(kPreallocationStepBytes, capacity_bytes - offset);
     const Status status = co_await disk.run(DiskLane::log_background, [file = *file, offset, size] {
@@ -104,29 +125,34 @@ Task<Status> SegmentPool::allocate_segment() {
     });
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
-  spare_segments_.push_back({number, *file, capacity_bytes});
+  add_spare({number, *file, capacity_bytes});
   co_return Status();
 }
 
 Task<Status> SegmentPool::dispose_segment(uint64_t number) {
-  Disk& disk = runtime_.get_disk();
   if (is_closed_ || spare_segments_.size() >= options_.max_spare_segment_count) {
-    co_return co_await disk.run(DiskLane::log_background, [directory = directory_, number] {
-      return directory.remove_segment(number);
-    });
+    co_return co_await remove_segment(number);
   }
   const uint64_t capacity_bytes = options_.segment_bytes;
-  const Result<std::shared_ptr<File>> file = co_await disk.run(
+  const uint64_t min_free_bytes = kFreeSpaceFactor * (spare_segments_.size() + 1) * capacity_bytes;
+  const Result<std::optional<Segment>> segment = co_await runtime_.get_disk().run(
       DiskLane::log_background,
-      [directory = directory_, number, new_number = next_number_, capacity_bytes] {
-        return recycle_segment(directory, number, new_number, capacity_bytes);
+      [directory = directory_, number, new_number = next_number_, capacity_bytes, min_free_bytes] {
+        return recycle_segment(directory, number, new_number, capacity_bytes, min_free_bytes);
       });
-  CIRRUS_CO_RETURN_IF_ERROR(file);
-  if (*file != nullptr) {
+  CIRRUS_CO_RETURN_IF_ERROR(segment);
+  if (segment->has_value()) {
     CIRRUS_PROBE("log reuses a trimmed segment");
-    spare_segments_.push_back({next_number_++, *file, capacity_bytes});
+    ++next_number_;
+    add_spare(**segment);
   }
   co_return Status();
+}
+
+Task<Status> SegmentPool::remove_segment(uint64_t number) {
+  co_return co_await runtime_.get_disk().run(
+      DiskLane::log_background,
+      [directory = directory_, number] { return directory.remove_segment(number); });
 }
 
 }  // namespace cirrus::log_role

@@ -25,8 +25,8 @@ class SegmentPool {
   // The caller creates segment 0.
   SegmentPool(Runtime& runtime, LogDirectory directory, const LogOptions& options);
 
-  // Has a segment prepared, unless one is ready.
-  void request_segment();
+  // Has a segment prepared for frames of this mean size, unless one is ready.
+  void request_segment(uint64_t frame_bytes);
 
   // Returns the segment that follows the previously taken one, if it is ready.
   std::optional<Segment> take_segment();
@@ -39,9 +39,17 @@ class SegmentPool {
   void close();
 
  private:
+  struct SpareSegment {
+    Segment segment;
+    Instant expiry_time;
+  };
+
   Task<> maintain_segments();
+  Duration get_time_until_expiry() const;
+  void add_spare(Segment segment);
   Task<Status> allocate_segment();
   Task<Status> dispose_segment(uint64_t number);
+  Task<Status> remove_segment(uint64_t number);
 
   Runtime& runtime_;
   LogDirectory directory_;
@@ -49,8 +57,10 @@ class SegmentPool {
   uint64_t next_number_ = 1;
   uint64_t next_capacity_bytes_;
   bool is_segment_requested_ = false;
+  bool should_preallocate_ = true;
   bool is_closed_ = false;
-  std::deque<Segment> spare_segments_;
+  Instant next_expiry_time_;
+  std::deque<SpareSegment> spare_segments_;
   std::deque<uint64_t> released_numbers_;
   Condition has_work_;
   TaskGroup tasks_;

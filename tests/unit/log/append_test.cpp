@@ -113,6 +113,40 @@ TEST_F(LogAppend, TrimmingBoundsTheFilesAndKeepsLaterVersions) {
   expect_complete_stream(start_reader(kStream, trim_version), kStream);
 }
 
+TEST_F(LogAppend, TrimmedSegmentsAreReusedAndExpireWhenUnused) {
+  options_.cache_bytes = 0;
+  options_.max_spare_segment_count = 128;
+  options_.spare_segment_lifetime = 10s;
+  start_first_generation();
+  commit_records(1000);
+  const size_t peak_file_count = nodes_[0].list_files("segment").size();
+  ASSERT_GT(peak_file_count, 20);
+  const Version trim_version = last_version_;
+  trim_logs(trim_version);
+  commit_records(200);
+  EXPECT_NEAR(nodes_[0].list_files("segment").size(), peak_file_count, 3);
+
+  world_.run_for(60s);
+  EXPECT_LT(nodes_[0].list_files("segment").size(), peak_file_count / 2);
+  commit_records(200);
+  for (size_t index = 0; index < 3; ++index) nodes_[index].restart();
+  std::erase_if(sent_entries_[kStream], [&](const auto& row) { return row.first <= trim_version; });
+  expect_complete_stream(start_reader(kStream, trim_version), kStream);
+}
+
+TEST_F(LogAppend, SegmentsForLargeFramesGetNoZeros) {
+  options_.max_preallocated_frame_bytes = 0;
+  start_first_generation();
+  commit_records(300);
+  const std::vector<std::string> paths = nodes_[0].list_files("segment");
+  ASSERT_GT(paths.size(), 5);
+  FileSystem& file_system = nodes_[0].process.get_runtime().get_disk().get_file_system();
+  EXPECT_LT(*(*file_system.open_file(paths.back(), OpenMode::existing))->get_size(),
+            options_.segment_bytes);
+  for (size_t index = 0; index < 3; ++index) nodes_[index].restart();
+  expect_complete_stream(start_reader(kStream, 0), kStream);
+}
+
 TEST_F(LogAppend, TrimmingKeepsTheTailAboveTheKnownCommittedVersion) {
   start_first_generation();
   const Version known_committed_version = committed_version_;
