@@ -9,11 +9,13 @@ import argparse
 import fnmatch
 import json
 import os
+import queue
 import shutil
 import subprocess
 import sys
 import tomllib
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -146,13 +148,45 @@ def judge_by_seeds(workspace: Workspace, mutation: Mutation, seed_count: int) ->
     return Verdict(False, f"no failure in {seed_count} seeds")
 
 
+def judge_mutation(
+    workspace: Workspace, mutation: Mutation, arguments: argparse.Namespace
+) -> Verdict:
+    try:
+        if mutation.test is None or arguments.by_seeds:
+            return judge_by_seeds(workspace, mutation, arguments.seeds)
+        return judge_by_test(workspace, mutation, mutation.test)
+    except RuntimeError as error:
+        return Verdict(False, f"build error: {error}")
+
+
+def count_caught(mutations: list[Mutation], arguments: argparse.Namespace) -> int:
+    """Prints each verdict as soon as it is known."""
+    idle_workspaces: queue.SimpleQueue[Workspace] = queue.SimpleQueue()
+    for index in range(arguments.workspaces):
+        idle_workspaces.put(Workspace(arguments.directory.resolve() / str(index), arguments.jobs))
+
+    def is_caught(mutation: Mutation) -> bool:
+        workspace = idle_workspaces.get()
+        try:
+            verdict = judge_mutation(workspace, mutation, arguments)
+        finally:
+            idle_workspaces.put(workspace)
+        label = "caught" if verdict.is_caught else "MISSED"
+        print(f"{label} {mutation.name}: {verdict.detail}\n", end="", flush=True)
+        return verdict.is_caught
+
+    with ThreadPoolExecutor(arguments.workspaces) as executor:
+        return sum(executor.map(is_caught, mutations))
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="mutation names, with wildcards")
     parser.add_argument("--check", action="store_true", help="only verify that the snippets match")
     parser.add_argument("--by-seeds", action="store_true", help="ignore the named tests")
     parser.add_argument("--seeds", type=int, default=2000, help="the most seeds for each mutation")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="for each workspace")
+    parser.add_argument("--workspaces", type=int, default=1, help="mutations to judge at once")
     parser.add_argument("--directory", type=Path, default=REPOSITORY / "build/mutations")
     return parser.parse_args()
 
@@ -170,19 +204,7 @@ def main() -> int:
         print(f"{len(mutations)} mutations match the source")
         return 0
 
-    workspace = Workspace(arguments.directory.resolve(), arguments.jobs)
-    caught_count = 0
-    for mutation in mutations:
-        try:
-            if mutation.test is None or arguments.by_seeds:
-                verdict = judge_by_seeds(workspace, mutation, arguments.seeds)
-            else:
-                verdict = judge_by_test(workspace, mutation, mutation.test)
-        except RuntimeError as error:
-            verdict = Verdict(False, str(error))
-        caught_count += verdict.is_caught
-        label = "caught" if verdict.is_caught else "MISSED"
-        print(f"{label} {mutation.name}: {verdict.detail}", flush=True)
+    caught_count = count_caught(mutations, arguments)
     print(f"{caught_count} of {len(mutations)} mutations caught")
     return 0 if caught_count == len(mutations) else 1
 

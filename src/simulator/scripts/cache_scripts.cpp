@@ -81,10 +81,12 @@ bool delay_cold_reads(FaultContext& context, Violations& violations) {
     return Status();
   };
   // Backpressure may refuse a write for as long as the disks are slow, but no longer.
+  Status status;
   for (const Duration end_time = context.world.get_time() + kDuration;
-       context.world.get_time() < end_time && write_round().is_ok();) {
-    context.world.run_for(50ms);
+       context.world.get_time() < end_time && status.is_ok(); context.world.run_for(50ms)) {
+    status = write_round();
   }
+  if (!status.has_error(ErrorCode::timed_out)) violations.add_if_error("a write", status);
   context.end_all_faults();
   violations.add_if_error("a write after the slow reads", write_round());
   return true;

@@ -22,8 +22,12 @@ bool replace_coordinator(FaultContext& context, Violations& violations, Process&
   return is_in_time;
 }
 
+const Machine& add_machine(FaultContext& context) {
+  return context.cluster.add_machine(context.cluster.get_machines().front().layout);
+}
+
 void add_spare_machine(FaultContext& context) {
-  context.cluster.add_machine(context.cluster.get_machines().front().layout);
+  add_machine(context);
   context.world.run_for(500ms);
 }
 
@@ -46,6 +50,36 @@ bool interrupt_change(FaultContext& context, Violations& violations) {
     });
   });
   replace_coordinator(context, violations, *coordinators.front(), 5s);
+  return true;
+}
+
+// The recovery that would finish a change may need a new node.
+bool join_during_change(FaultContext& context, Violations& violations) {
+  constexpr Duration kStall = 1s;
+  const ProcessList coordinators = shuffle_coordinators(context);
+  add_spare_machine(context);
+  const auto is_stalled = std::make_shared<bool>(false);
+  context.aim_fault(ProtocolStep::joint_write_sent, kScriptTimeout, [=](Process& /*writer*/) {
+    for (Process* node : coordinators) node->stall_disk(kStall);
+    *is_stalled = true;
+  });
+  const std::vector<NodeId> ids = get_node_ids(context, {coordinators.front()});
+  // The reply would come only after the change.
+  context.world.start(context.cluster.get_client(),
+                      send_configuration(context.cluster, {.nodes_to_drain = ids}));
+  if (context.world.run_until([&] { return *is_stalled; }, 3s)) {
+    context.world.run_for(50ms);
+    const ProcessList new_nodes = add_machine(context).nodes;
+    const auto has_joined = [&] {
+      return std::ranges::any_of(get_node_ids(context, new_nodes), [&](NodeId id) {
+        return context.snapshot.reports.at(id).instance_id != 0;
+      });
+    };
+    if (!poll_snapshot(context, has_joined, kStall - 200ms, 20ms)) {
+      violations.add("liveness: a new node does not join during a change of the coordinators");
+    }
+  }
+  configure_cluster(context, violations, {.nodes_to_undrain = ids});
   return true;
 }
 
@@ -170,6 +204,7 @@ bool has_five_coordinators(const ClusterOptions& options) { return options.coord
 
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"interrupted_change", interrupt_change, has_five_coordinators},
+    {"join_during_change", join_during_change, has_five_coordinators},
     {"missed_change", miss_change, has_five_coordinators},
     {"old_register", roll_back_register},
     {"old_coordinator", roll_back_coordinator, has_five_coordinators},

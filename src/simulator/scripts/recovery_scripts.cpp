@@ -78,6 +78,42 @@ bool advance_controller_clock(FaultContext& context, Violations& violations) {
   return true;
 }
 
+// A storage node must find the one live log of an ended generation, although each of the following
+// generations is shorter than that search.
+bool repeat_recoveries(FaultContext& context, Violations& violations) {
+  constexpr int kRecoveryCount = 50;
+  const ProcessList storage_nodes = context.find_roles(RoleKind::storage);
+  Process& reader = *context.random.draw_element(storage_nodes);
+  if (!is_storage_only(context, reader) || context.budget.has_damage()) return false;
+  const NodeId reader_id = get_node_ids(context, {&reader}).at(0);
+  const TeamId team = context.snapshot.reports.at(reader_id).storage->team;
+  const Generation generation = context.snapshot.view->get_generation();
+  std::vector<RoleInstance> logs = generation.log_groups[generation.get_group_index(team)].replicas;
+  context.random.shuffle(logs);
+  reader.pause();
+  context.world.run_for(400ms);
+  for (const RoleInstance& log : std::span(logs).first(2)) {
+    Process& node = context.cluster.get_process(log.node.address);
+    node.pause();
+    context.end_fault_after(kScriptTimeout, [&node] { node.resume(); });
+  }
+  poll_snapshot(context, [&] { return get_generation_id(context) > generation.id; }, 10s);
+  const Version end_version = context.snapshot.view->get_generation().begin_version;
+  reader.resume();
+  for (int count = 0; count < kRecoveryCount; ++count) {
+    context.provoke_recovery();
+    context.world.run_for(80ms);
+    context.snapshot = context.cluster.inspect();
+    const auto report = context.snapshot.reports.find(reader_id);
+    if (report == context.snapshot.reports.end()) return true;
+    const StorageProgress progress = report->second.storage.value_or(StorageProgress{});
+    if (!progress.has_complete_copy || progress.applied_version >= end_version) return true;
+  }
+  violations.add("liveness: {} does not finish reading generation {} during {} recoveries",
+                 reader.get_name(), generation.id, kRecoveryCount);
+  return true;
+}
+
 bool has_separate_logs(const ClusterOptions& options) {
   return options.configuration.replica_count == 3 && options.machines.front().size() == 3 &&
          options.limits.read_window > kVersionsPerSecond;
@@ -90,6 +126,7 @@ bool has_logs_without_storage(const ClusterOptions& options) {
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"two_old_logs", roll_back_two_logs, has_separate_logs},
     {"low_log_space", fill_log_disk, has_logs_without_storage},
+    {"repeated_recoveries", repeat_recoveries, has_storage_only_nodes},
     {"controller_clock_jump", advance_controller_clock},
 });
 
