@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <cstdio>
+#include <cstdlib>
 
 #include "cli/command.h"
 
@@ -11,6 +13,19 @@ std::string format_usage_error(const CLI::App* application, const CLI::Error& er
 }
 
 }  // namespace
+
+#if !__has_feature(address_sanitizer)
+// mimalloc links its free blocks through their first word, so an allocation waits for a load from
+// a block that has usually left the CPU cache. The new block still holds that link, which lets this
+// prefetch the next one. With another allocator the prefetch is useless, but harmless.
+// NOLINTNEXTLINE(misc-new-delete-overloads): the default operator delete calls free().
+[[gnu::noinline]] void* operator new(size_t size) {
+  void* block = std::malloc(std::max(size, sizeof(void*)));
+  if (block == nullptr) std::abort();
+  __builtin_prefetch(*static_cast<void* const volatile*>(block));
+  return block;
+}
+#endif
 
 int main(int argument_count, char** arguments) {
   CLI::App application("A multi-tenant, strictly serializable, ordered key-value store.",

@@ -25,6 +25,11 @@ class TenantMeter {
     return meter.allowance == 0 ? Status() : charge_quota(tenant, meter);
   }
 
+  void prefetch(TenantId tenant) const {
+    if (const auto meter = meters_.find(tenant); meter != meters_.end())
+      __builtin_prefetch(&meter->second.allowance);
+  }
+
   // Counts an admitted operation that the role then refuses for overload.
   void count_shed_operation(TenantId tenant) {
     if (const auto meter = meters_.find(tenant); meter != meters_.end()) ++meter->second.shed_count;

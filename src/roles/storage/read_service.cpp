@@ -88,12 +88,21 @@ Task<> ReadService::serve_incomplete_groups() {
   }
 }
 
+// In a short loop, the processor overlaps the lookups' cache misses.
+void ReadService::prefetch_tenants(const auto& reads) const {
+  for (const auto& [request, responder] : reads) {
+    meter_.prefetch(request.context.tenant);
+    state_.tenants.prefetch(request.context.tenant);
+  }
+}
+
 void ReadService::serve_value_reads() {
   KeyPrefetcher prefetcher = state_.rows.make_key_prefetcher();
   for (const auto& [request, responder] : value_reads_) {
     assign_absolute_key(key_buffer_, request.context.tenant, request.key);
     prefetcher.add_key(key_buffer_);
   }
+  prefetch_tenants(value_reads_);
   prefetcher.prefetch_rows().prefetch_values();
   for (auto& [request, responder] : value_reads_) serve_value_read(request, responder);
   value_reads_.clear();
@@ -106,6 +115,7 @@ void ReadService::serve_range_reads() {
                         request.is_reverse ? request.range.end : request.range.begin);
     prefetcher.add_key(key_buffer_);
   }
+  prefetch_tenants(range_reads_);
   const RowPrefetcher first_rows = prefetcher.prefetch_rows();
   for (const Row* row : first_rows.get_rows()) row->leaf->prefetch_rows();
   for (auto& [request, responder] : range_reads_) serve_range_read(request, responder);
@@ -226,7 +236,8 @@ Task<> ReadService::handle_find_outcome(FindOutcomeRequest request,
   const std::optional<Slot> slot = acquire_read_slot(tenant, responder);
   if (!slot.has_value()) co_return;
   const std::shared_ptr<const ClusterView> view = state_.context.views.get();
-  if (view == nullptr) co_return responder.fail({ErrorCode::process_behind, "the node has no cluster view yet"});
+  if (view == nullptr)
+    co_return responder.fail({ErrorCode::process_behind, "the node has no cluster view yet"});
   // A proxy admits a commit at most this long before its expiry, which bounds the search.
   const Version max_span = view->state.limits.max_commit_expiry;
   request.after_version =

@@ -36,6 +36,7 @@ class ReadService {
   void handle_get_value(GetValueRequest request, ValueResponder responder);
   void handle_get_range(GetRangeRequest request, RangeResponder responder);
   Task<> serve_incomplete_groups();
+  void prefetch_tenants(const auto& reads) const;
   void serve_value_reads();
   void serve_range_reads();
 

@@ -27,6 +27,11 @@ class TenantSet {
     return position != removal_versions_.end() && version < position->second;
   }
 
+  void prefetch(TenantId tenant) const {
+    const auto position = removal_versions_.find(tenant);
+    if (position != removal_versions_.end()) __builtin_prefetch(&position->second);
+  }
+
   void add(TenantId tenant, Version version) {
     if (removal_versions_.emplace(tenant, kNever).second) changes_.push_back({version, tenant});
   }
