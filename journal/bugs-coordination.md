@@ -65,3 +65,19 @@
 
 Found by the independent audit. A node replaced its list of revoked credentials with that of each view, and the first view
 after a restart may come from a deposed controller. The node now keeps the union.
+
+## A biased search for further outages
+
+A temporary fault mix drew mostly wipes, machine replacements and partitions, aimed half of them at coordinators, triggered
+on changes of the set, and ran without workloads in 85% of the seeds. A first, milder mix found nothing in 1,000 seeds, probably
+because restarts used up the budget for two lost zones; the second left restarts out of 60% of the seeds.
+
+| Code | Seeds | Permanent outages |
+|---|---|---|
+| Before the fixes (fda2d46) | Stopped after seed 404 | 3 |
+| After them (981f217) | 7,633 | 0 |
+| b4b4cfc, with drains added to the mix | 4,705 | 1 |
+
+In that one, a drain removed a coordinator while its replacement was cut off, and two of the remaining four were lost. That
+is the documented limit of draining without a replacement. Ten more seeds of the last run failed the count of coordinators; in
+the seven that were examined, the check had counted drained zones.

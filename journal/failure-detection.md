@@ -77,6 +77,13 @@ node, and the controller separated them as soon as it could, although no log was
 | Move roles only off measurably busy nodes | A cluster whose nodes start one after another would keep its logs on storage nodes, which costs latency at any load. |
 | Nodes that were dead or penalized at the start of the generation justify a move only if a node with a role is busy | Chosen. New machines still take roles after 3 s. |
 
+The first version gave all those nodes one equal penalty, and took any busy node with a role as a reason. A fleet run with a
+fault every 11 s still had five such recoveries. Its cause was not isolated, but both rules were too loose: overlapping penalties
+differ and expire one by one, and a busy node with a single role gains nothing from a move. The comparison now uses each node's
+penalty from the start of the generation, and only shared nodes count as busy. A simulated series of 12 faults
+(`RecoveryScenario.SeriesOfMachineFaultsCausesOneRecoveryEach`) has no second recovery with either version, so it does not
+reproduce that run.
+
 A new controller has never seen the dead nodes, so it takes them from the last view of its own node. The threshold of half a
-core is a guess, and the change was checked in simulation only: `RecoveryScenario.ReturningMachineCausesNoSecondRecovery`.
+core is a guess, and the final rule was checked in simulation only: `RecoveryScenario.ReturningMachineCausesNoSecondRecovery`.
 The gray-failure tests had watched for flapping for 20 s, less than one penalty. They now watch for 140 s.

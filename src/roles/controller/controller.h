@@ -50,7 +50,7 @@ struct ControllerOptions {
   Duration maintenance_interval = 250ms;
   // A placement that is better, but not needed, must stay available this long to cause a recovery.
   Duration placement_improvement_delay = 3s;
-  // A node that returns after a fault gets roles back only if a node with a role has used this
+  // A node that returns after a fault gets roles back only if a node with several has used this
   // many cores for `cpu_sample_period`. Otherwise it waits for the next recovery.
   double busy_core_count = 0.5;
   Duration cpu_sample_period = 3s;

@@ -25,7 +25,8 @@ Result<RecoveryPoint> LogFence::choose_point(const RecoveryConditions& condition
     }
   }
   Result<RecoveryPoint> point = choose_recovery_point(responsive_groups, conditions);
-  if (point.is_ok() || !conditions.has_restart_wait_ended) return point;
+  const bool is_lossless = point.is_ok() && point->last_surviving_versions.empty();
+  if (is_lossless || !conditions.has_restart_wait_ended) return point;
   return choose_recovery_point(groups_, conditions);
 }
 

@@ -151,10 +151,16 @@ Result<LogGroup> Placement::place_log_group(Random& random) {
   return group;
 }
 
-void Placement::penalize_nodes(const std::set<Address>& addresses) {
+void Placement::raise_penalties(const std::map<Address, uint32_t>& penalties) {
   for (auto& [id, candidate] : candidates_) {
-    if (addresses.contains(candidate.record->report.node.address)) ++candidate.penalty;
+    const auto entry = penalties.find(candidate.record->report.node.address);
+    if (entry != penalties.end()) candidate.penalty = std::max(candidate.penalty, entry->second);
   }
+}
+
+bool Placement::is_shared(NodeId node) const {
+  const auto entry = candidates_.find(node);
+  return entry != candidates_.end() && entry->second.load > kBusyRoleLoad;
 }
 
 void Placement::add_role(const PlacedRole& role) {

@@ -2,7 +2,6 @@
 
 #include <compare>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -59,13 +58,16 @@ class Placement {
   Result<GenerationRoles> place_generation(Random& random);
   Result<RoleInstance> place_stateless_role(RoleKind kind, Random& random);
 
-  // Ranks the nodes at `addresses` as if they had had one more recent fault.
-  void penalize_nodes(const std::set<Address>& addresses);
+  // Gives the node at each address at least that penalty.
+  void raise_penalties(const std::map<Address, uint32_t>& penalties);
 
   // Accounts for a role that is running already.
   void add_role(const PlacedRole& role);
 
   bool is_fit(RoleKind kind, NodeId node) const;
+
+  // Whether the node has more work than one role of the generation.
+  bool is_shared(NodeId node) const;
 
   // Of the roles placed or added so far.
   const PlacementCost& get_cost() const { return cost_; }

@@ -8,6 +8,9 @@
 namespace cirrus::controller {
 namespace {
 
+// Above that of any history of faults.
+constexpr uint32_t kDeadNodePenalty = 1'000'000;
+
 std::vector<RoleInstance> list_replaceable_roles(const ClusterView& view) {
   std::vector<RoleInstance> instances = view.read_version_proxies;
   if (view.distributor) instances.push_back(*view.distributor);
@@ -125,34 +128,34 @@ Result<GenerationRoles> PlacementReview::propose_roles(const ClusterView& view) 
 
 void PlacementReview::record_failed_nodes(const ClusterView* previous_view) {
   if (previous_view != nullptr) {
-    failed_addresses_.insert(previous_view->controller);
+    initial_penalties_[previous_view->controller] = kDeadNodePenalty;
     for (const NodeDuty& duty : list_duties(*previous_view)) {
-      failed_addresses_.insert(duty.node.address);
+      initial_penalties_[duty.node.address] = kDeadNodePenalty;
     }
   }
   for (const auto& [id, record] : registry_.get_records()) {
-    if (registry_.is_alive(record)) failed_addresses_.erase(record.report.node.address);
+    initial_penalties_[record.report.node.address] = kDeadNodePenalty;
   }
   for (const auto& [id, record] : registry_.get_records()) {
-    if (registry_.is_alive(record) && registry_.get_penalty(record) == 0) continue;
-    failed_addresses_.insert(record.report.node.address);
+    if (!registry_.is_alive(record) || registry_.has_hung_disk(id)) continue;
+    initial_penalties_[record.report.node.address] = registry_.get_penalty(record);
   }
 }
 
 // A recovery interrupts the commits, and a node that has failed may fail again. Its return
 // therefore moves roles only if they lack CPU time where they are.
 bool PlacementReview::is_move_justified(const ClusterView& view, const Placement& current) {
-  const bool has_busy_node =
-      std::ranges::any_of(list_roles(view.get_generation().log_groups, view.transaction_roles),
-                          [this](const PlacedRole& role) {
-                            const NodeRecord* record = registry_.find_node(role.instance.node.id);
-                            return record != nullptr && record->is_busy;
-                          });
+  const bool has_busy_node = std::ranges::any_of(
+      list_roles(view.get_generation().log_groups, view.transaction_roles),
+      [&](const PlacedRole& role) {
+        const NodeRecord* record = registry_.find_node(role.instance.node.id);
+        return record != nullptr && record->is_busy && current.is_shared(role.instance.node.id);
+      });
   if (has_busy_node) return true;
-  Placement without_failed_nodes(registry_, view.state.configuration, controller_);
-  without_failed_nodes.penalize_nodes(failed_addresses_);
-  return without_failed_nodes.place_generation(random_).is_ok() &&
-         without_failed_nodes.get_cost().contention < current.get_cost().contention;
+  Placement as_at_start(registry_, view.state.configuration, controller_);
+  as_at_start.raise_penalties(initial_penalties_);
+  return as_at_start.place_generation(random_).is_ok() &&
+         as_at_start.get_cost().contention < current.get_cost().contention;
 }
 
 std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& view) {

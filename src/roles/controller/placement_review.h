@@ -49,8 +49,8 @@ class PlacementReview {
   std::map<rpc::ServiceId, Duration> accusation_start_times_;
   // For each suspected node, the nodes of the proxies that were replaced for suspecting it.
   std::map<NodeId, std::set<NodeId>> accusers_;
-  // The nodes that were dead or under a penalty when the generation began.
-  std::set<Address> failed_addresses_;
+  // Of each known node when the generation began. That of a dead or hung node is the highest.
+  std::map<Address, uint32_t> initial_penalties_;
   std::optional<Duration> improvement_start_time_;
 };
 

@@ -120,15 +120,16 @@ TEST_F(PlacementTest, ReturningNodeCausesARecoveryOnlyIfARoleLacksCpuTime) {
   disconnect_node(6);
   start_generation();
   registry.open_session(reports[6]);
-  const auto is_recovery_proposed_at = [this](Duration cpu_time_per_second) {
+  const auto is_recovery_proposed_at = [this](Duration cpu_time_per_second, NodeId node) {
     for (int second = 0; second < 60; ++second) {
-      reports[4].cpu_time += cpu_time_per_second;
+      reports[node].cpu_time += cpu_time_per_second;
       if (is_recovery_proposed_within(1s)) return true;
     }
     return false;
   };
-  EXPECT_FALSE(is_recovery_proposed_at(300ms));
-  EXPECT_TRUE(is_recovery_proposed_at(700ms));
+  EXPECT_FALSE(is_recovery_proposed_at(300ms, 4));
+  EXPECT_FALSE(is_recovery_proposed_at(700ms, 5));
+  EXPECT_TRUE(is_recovery_proposed_at(700ms, 4));
 }
 
 TEST_F(PlacementTest, ConfiguredCountsApply) {

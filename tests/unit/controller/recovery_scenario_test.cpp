@@ -70,6 +70,22 @@ TEST_F(RecoveryScenario, ReturningMachineCausesNoSecondRecovery) {
   }
 }
 
+// The penalties overlap, differ and expire one after another.
+TEST_F(RecoveryScenario, SeriesOfMachineFaultsCausesOneRecoveryEach) {
+  start_cluster({.configuration = {.commit_proxy_count = 2, .log_group_count = 2}});
+  constexpr size_t kFaultCount = 12;
+  for (size_t index = 0; index < kFaultCount; ++index) {
+    const ProcessList logs = cluster->find_roles(RoleKind::log);
+    const ProcessList nodes = cluster->get_machine(*logs[index % logs.size()]).nodes;
+    cut_power(nodes);
+    EXPECT_LT(run_transactions(4s), 5s);
+    restart_nodes(nodes);
+    get_world().run_for(7s);
+  }
+  get_world().run_for(300s);
+  EXPECT_EQ(recovery_count, kFaultCount);
+}
+
 TEST_F(RecoveryScenario, ShortPauseOfTheControllerCausesNoRecovery) {
   ClusterOptions options;
   options.roles.controller.node_silence_timeout = 400ms;
