@@ -171,13 +171,17 @@ Task<Status> RowReader::scan(RangeScan& scan, RowVisitor visit) {
 }
 
 void RowReader::consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, RowVisitor visit) {
+  const size_t row_limit = scan.limits.row_count;
   scan.is_stopped = state_.rows.scan_loaded(loaded, scan.point.version, apply_limits(scan, visit));
   if (scan.is_reverse) {
     scan.range.end = loaded.range.begin;
   } else {
     scan.range.begin = loaded.range.end;
   }
-  if (loaded.rows.size() > state_.options.max_cached_load_row_count) return;
+  // Loaded rows that the scan has skipped are deleted in memory. Caching them adds no row, and lets
+  // the next read of a queue's head skip them without the engine.
+  const size_t new_row_count = scan.is_stopped ? loaded.rows.size() : std::min(loaded.rows.size(), row_limit - scan.limits.row_count);
+  if (new_row_count > state_.options.max_cached_load_row_count) return;
   state_.rows.cache_range(loaded);
   state_.notify_if_over_budget();
 }

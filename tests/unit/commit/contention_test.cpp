@@ -132,5 +132,56 @@ TEST_F(HeldReplies, ReservationAbortsFirstAttemptsButNotBlindWrites) {
   EXPECT_TRUE(first_attempt.get_value().has_error(ErrorCode::not_committed));
 }
 
+TEST_F(HeldReplies, RangeConflictsWaitForEachOther) {
+  const auto make_dequeue = [&](BytesView head) {
+    CommitRequest request = make_commit({}, {Bytes(head)});
+    request.read_ranges.push_back({"queue/", get_key_after(head)});
+    return request;
+  };
+  const CommitRequest first = make_dequeue("queue/1");
+  const CommitRequest second = make_dequeue("queue/2");
+  ASSERT_TRUE(commit(make_dequeue("queue/1")).is_ok());
+  ASSERT_TRUE(commit(first).has_error(ErrorCode::not_committed));
+  waiter_ = start_call(*commit_proxies[1], second);
+  world.run_for(100ms);
+  EXPECT_FALSE(waiter_.is_ready());
+  ASSERT_TRUE(commit(make_dequeue("queue/2")).is_ok());
+  world.run_for(20ms);
+  EXPECT_TRUE(waiter_.is_ready());
+}
+
+TEST_F(HeldReplies, EarlyConflictNamesAVersionThatCommitsLater) {
+  std::vector<CommitRequest> requests(12);
+  for (CommitRequest& request : requests) {
+    request = make_commit({"hot"}, {"hot"});
+    request.accepts_early_conflict = true;
+  }
+  std::vector<Future<Result<CommitReply>>> replies;
+  replies.reserve(requests.size());
+  for (const auto& request : requests) replies.push_back(start_call(*commit_proxies[0], request));
+  world.run_for(50ms);
+  std::erase_if(replies, [](const auto& reply) { return reply.is_ready(); });
+  ASSERT_EQ(replies.size(), 10);
+
+  const CommitRequest retry = make_commit({"hot"}, {"hot"});
+  world.get_network().delay_traffic(logs[0]->process, sequencer->process, 100ms);
+  const auto retry_reply = start_call(*commit_proxies[1], retry);
+  world.run_for(50ms);
+  const auto released = std::ranges::find_if(replies, &Future<Result<CommitReply>>::is_ready);
+  ASSERT_NE(released, replies.end());
+  const CommitReply conflict = *released->get_value();
+  EXPECT_TRUE(conflict.is_early_conflict);
+  EXPECT_LT(get_read_version(), conflict.version);
+
+  EXPECT_GE(call(*commit_proxies[0], AwaitCommitRequest{conflict.version})->version, conflict.version);
+  world.run_for(10ms);
+  EXPECT_LE(retry_reply.get_value()->version, conflict.version);
+}
+
+TEST_F(HeldReplies, AwaitingAnUngrantedVersionReturnsACommittedOne) {
+  const Version version = call(*commit_proxies[0], AwaitCommitRequest{INT64_MAX})->version;
+  EXPECT_LE(version, get_read_version());
+}
+
 }  // namespace
 }  // namespace cirrus

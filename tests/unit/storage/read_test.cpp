@@ -196,6 +196,25 @@ TEST_F(StorageReads, RangeRepliesAreSmallerBesideAnotherTenant) {
   EXPECT_LE(reply->rows.size(), options_.max_shared_reply_bytes / kKibibyte);
 }
 
+TEST_F(StorageReads, ScanSkipsDequeuedRowsWithoutTheEngine) {
+  constexpr size_t kBatchCount = 10;
+  const size_t row_count = 2 * options_.max_cached_load_row_count;
+  for (size_t index = 0; index < kBatchCount * row_count; ++index) set(encode_big_endian(index), "job");
+  empty_cache(0);
+  for (size_t batch = 0; batch < kBatchCount; ++batch) {
+    GetRangeRequest request = make_scan(log_.get_version());
+    request.row_limit = row_count;
+    const Result<GetRangeReply> head = call(0, request);
+    ASSERT_EQ(head->rows.begin()->key, encode_big_endian(batch * row_count));
+    for (const KeyValueView& row : head->rows) write(MutationType::clear, row.key);
+  }
+  const double engine_read_count = get_metric(0, "engine_reads_total");
+  GetRangeRequest request = make_scan(log_.get_version());
+  request.range.end = encode_big_endian((kBatchCount - 2) * row_count);
+  EXPECT_TRUE(call(0, request)->rows.empty());
+  EXPECT_EQ(get_metric(0, "engine_reads_total"), engine_read_count);
+}
+
 TEST_F(StorageReads, WatchFiresOnlyForCommittedChange) {
   const Version committed = set("a", "1");
   const auto watch = start_watch(0, "a", "1");
