@@ -45,11 +45,11 @@ Task<Status> dequeue_batch(Transaction& transaction, uint64_t expected_index) {
 Task<Status> cycle_items(Database& database, uint64_t item_count) {
   const Tenant tenant = database.get_default_tenant();
   uint64_t end_index = 0;
-  for (uint64_t count = 0; count < item_count || end_index == kBatchItemCount;
-       count += kBatchItemCount) {
+  for (uint64_t count = 0; count < item_count;) {
     const Result<uint64_t> first = co_await run_transaction(database, tenant, enqueue_batch);
     CIRRUS_CO_RETURN_IF_ERROR(first);
     end_index = *first + kBatchItemCount;
+    if (*first > 0) count += kBatchItemCount;
   }
   for (uint64_t count = item_count; count > 0; count -= kBatchItemCount) {
     const Status status = co_await run_transaction(database, tenant, [&](Transaction& current) {
@@ -74,16 +74,19 @@ Task<Result<Duration>> time_head_read(Transaction& transaction) {
 Task<Status> run_benchmark(Database& database, uint64_t item_count) {
   const Status status = co_await cycle_items(database, item_count);
   CIRRUS_CO_RETURN_IF_ERROR(status);
+  const Instant start_time = std::chrono::steady_clock::now();
+  Duration first_duration{};
   std::vector<int64_t> microseconds;
   while (microseconds.size() < kTimedReadCount) {
     const Result<Duration> time =
         co_await run_transaction(database, database.get_default_tenant(), time_head_read);
     CIRRUS_CO_RETURN_IF_ERROR(time);
+    if (microseconds.empty()) first_duration = std::chrono::steady_clock::now() - start_time;
     microseconds.push_back(*time / 1us);
   }
   std::ranges::sort(microseconds);
-  fmt::print("head read p50 {} us, p99 {} us, max {} us\n", microseconds[kTimedReadCount / 2],
-             microseconds[kTimedReadCount * 99 / 100], microseconds.back());
+  fmt::print("head read p50 {} us, p99 {} us, first transaction {} ms\n", microseconds[kTimedReadCount / 2],
+             microseconds[kTimedReadCount * 99 / 100], first_duration / 1ms);
   co_return Status();
 }
 

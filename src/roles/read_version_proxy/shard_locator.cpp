@@ -3,6 +3,23 @@
 #include <algorithm>
 
 namespace cirrus::read_version_proxy {
+namespace {
+
+// A read then needs one request for a run of shards of one team, such as those that a queue has
+// emptied.
+std::vector<ShardLocation> join_adjacent(std::vector<ShardLocation> locations) {
+  std::vector<ShardLocation> joined;
+  for (ShardLocation& location : locations) {
+    if (!joined.empty() && joined.back().replicas == location.replicas) {
+      joined.back().range.end = std::move(location.range.end);
+    } else {
+      joined.push_back(std::move(location));
+    }
+  }
+  return joined;
+}
+
+}  // namespace
 
 Result<std::vector<ShardLocation>> locate_shards(const Metadata& metadata,
                                                  const LocateRequest& request,
@@ -26,7 +43,7 @@ Result<std::vector<ShardLocation>> locate_shards(const Metadata& metadata,
     request.is_reverse ? remaining.end = range.begin : remaining.begin = range.end;
   }
   if (request.is_reverse) std::ranges::reverse(locations);
-  return locations;
+  return join_adjacent(std::move(locations));
 }
 
 }  // namespace cirrus::read_version_proxy

@@ -284,6 +284,18 @@ TEST(CommitMaintenance, WritesSnapshotsAndTrimsEveryOutcomeBucket) {
   EXPECT_EQ(trimmed_buckets.size(), kOutcomeBucketCount);
 }
 
+TEST_F(CommitPath, LocatesAdjacentShardsOfOneTeamTogether) {
+  const KeyRange middle = make_absolute_range(tenant.id, "c", "e");
+  const LocateRequest request{tenant.id, {"", "z"}};
+  apply_delta({AssignShard{middle, {kFirstTeam}}});
+  world.run_for(1s);
+  EXPECT_EQ(call(*read_version_proxy, request)->shards.size(), 1);
+  apply_delta({AssignShard{middle, {kFirstTeam, kSecondTeam}}});
+  apply_delta({AssignShard{middle, {kSecondTeam}}});
+  world.run_for(1s);
+  EXPECT_EQ(call(*read_version_proxy, request)->shards.size(), 3);
+}
+
 TEST(ResolverHandover, ConflictSurvivesABoundaryMove) {
   RoleOptions options;
   options.sequencer.min_balanced_transactions_per_second = 1;
