@@ -8,11 +8,7 @@ namespace cirrus::client {
 
 ProxyCaller::ProxyCaller(rpc::Transport& transport, ViewFollower& follower,
                          const DatabaseOptions& options, RoleKind role)
-    : transport_(transport),
-      follower_(follower),
-      options_(options),
-      role_(role),
-      rotation_(static_cast<uint32_t>(transport.get_runtime().get_random().draw_bits())) {}
+    : transport_(transport), follower_(follower), options_(options), role_(role) {}
 
 std::optional<size_t> ProxyCaller::choose_instance() {
   const std::span<const rpc::Endpoint> instances = get_instances();
@@ -21,19 +17,33 @@ std::optional<size_t> ProxyCaller::choose_instance() {
 
   // A few busy clients must spread their commits over the proxies, but many quiet ones must each
   // keep to one connection. The other roles see few requests.
-  constexpr uint32_t kTurnsPerRotation = 256;
+  constexpr uint32_t kTurnsPerChoice = 256;
   const bool is_new_turn = std::exchange(choice_time_, now) != now;
-  if (role_ == RoleKind::commit_proxy && is_new_turn && ++turn_count_ % kTurnsPerRotation == 0)
-    ++rotation_;
+  const bool is_expired =
+      role_ == RoleKind::commit_proxy && is_new_turn && ++turn_count_ % kTurnsPerChoice == 0;
 
   if (!avoided_until_.empty()) {
     erase_if(avoided_until_, [now](const auto& entry) { return entry.second <= now; });
-    for (size_t skipped_count = 0; skipped_count < instances.size(); ++skipped_count) {
-      if (!avoided_until_.contains(instances[rotation_ % instances.size()].service)) break;
-      ++rotation_;
-    }
   }
-  return rotation_ % instances.size();
+  if (is_expired || index_ >= instances.size() || instances[index_].service != service_ ||
+      avoided_until_.contains(service_)) {
+    index_ = draw_instance();
+    service_ = instances[index_].service;
+  }
+  return index_;
+}
+
+// No choice depends on the previous one. In an outage all clients end up at the instance that
+// hangs, and would otherwise stay together afterwards.
+size_t ProxyCaller::draw_instance() const {
+  const std::span<const rpc::Endpoint> instances = get_instances();
+  std::vector<size_t> candidates;
+  for (size_t index = 0; index < instances.size(); ++index) {
+    if (!avoided_until_.contains(instances[index].service)) candidates.push_back(index);
+  }
+  Random& random = transport_.get_runtime().get_random();
+  if (candidates.empty()) return random.draw_below(instances.size());
+  return candidates[random.draw_below(candidates.size())];
 }
 
 bool ProxyCaller::is_connection_checked(size_t index) const {

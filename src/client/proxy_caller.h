@@ -64,6 +64,7 @@ class ProxyCaller {
 
  private:
   std::span<const rpc::Endpoint> get_instances() const;
+  size_t draw_instance() const;
   bool is_listed(rpc::ServiceId service) const;
   void record_failure(rpc::ServiceId service, const Error& error);
 
@@ -71,7 +72,9 @@ class ProxyCaller {
   ViewFollower& follower_;
   const DatabaseOptions& options_;
   RoleKind role_;
-  size_t rotation_;
+  // The chosen instance.
+  size_t index_ = 0;
+  rpc::ServiceId service_ = 0;
   Instant choice_time_;
   uint32_t turn_count_ = 0;
   // The instances that failed recently, with the time until which others are preferred.

@@ -1,0 +1,80 @@
+#include <gtest/gtest.h>
+
+#include "protocol/proxy_messages.h"
+#include "simulator/cluster/message_tap.h"
+#include "simulator/simulated_cluster.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr uint32_t kProxyCount = 6;
+constexpr int kClientCount = 60;
+constexpr double kMaxShare = 2.0 / kProxyCount;
+
+Task<Status> rewrite_key(Transaction& transaction, Bytes key) {
+  const auto value = co_await transaction.get(key);
+  CIRRUS_CO_RETURN_IF_ERROR(value);
+  transaction.set(key, "value");
+  co_return Status();
+}
+
+Task<> run_client(Database& database, Bytes key) {
+  const auto body = [&](Transaction& transaction) { return rewrite_key(transaction, key); };
+  while (true) {
+    const Status status = co_await run_transaction(database, database.get_default_tenant(), body);
+    EXPECT_TRUE(status.is_ok());
+    co_await sleep_for(database.get_runtime().get_random().draw_duration(0ms, 200ms));
+  }
+}
+
+// Drives all clients to one proxy of `role`, and then ends the generation. Returns the share of the
+// requests that the busiest new proxy gets.
+template <typename Request>
+double measure_largest_share(RoleKind role) {
+  MessageTap tap;
+  std::map<rpc::ServiceId, int> request_counts;
+  tap.subscribe<Request>(TapPoint::request_received,
+                         [&](const auto& call) { ++request_counts[call.service]; });
+  ClusterOptions options{
+      .configuration = {.commit_proxy_count = kProxyCount, .read_version_proxy_count = kProxyCount},
+      .tap = &tap};
+  options.machines.insert(options.machines.end(), 2 * kProxyCount, {kStatelessOnly});
+  SimulatedCluster cluster(1, std::move(options));
+  World& world = cluster.get_world();
+  EXPECT_TRUE(cluster.wait_until_fully_replicated().is_ok());
+  ProcessList clients;
+  for (int index = 0; index < kClientCount; ++index) {
+    Process& process = world.add_process(fmt::format("client{}", index));
+    clients.push_back(&process);
+    process.spawn(run_client(cluster.open_database(process), process.get_name()));
+  }
+  ProcessList proxies = cluster.find_roles(role);
+  proxies.pop_back();
+  world.run_for(500ms);
+  world.get_network().partition(clients, proxies);
+  world.run_for(10s);
+  world.get_network().heal();
+  cluster.find_role(RoleKind::sequencer).crash();
+  world.run_for(2s);
+  request_counts.clear();
+  world.run_for(500ms);
+
+  int max_count = 0;
+  double total_count = 0;
+  for (const auto& [service, count] : request_counts) {
+    max_count = std::max(max_count, count);
+    total_count += count;
+  }
+  return max_count / total_count;
+}
+
+TEST(ProxyBalance, CommitsSpreadEvenlyInTheNextGeneration) {
+  EXPECT_LT(measure_largest_share<CommitRequest>(RoleKind::commit_proxy), kMaxShare);
+}
+
+TEST(ProxyBalance, ReadVersionsSpreadEvenlyInTheNextGeneration) {
+  EXPECT_LT(measure_largest_share<ReadVersionRequest>(RoleKind::read_version_proxy), kMaxShare);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
