@@ -8,22 +8,15 @@
 namespace cirrus::storage {
 namespace {
 
-// Free blocks may take this fraction of the memory in use.
-constexpr size_t kRetainedBytesDivisor = 32;
-
-}  // namespace
-
 // Allocates `header` followed by a copy of `bytes`.
 template <typename Header>
-Header* RowIndex::allocate_with_bytes(const Header& header, BytesView bytes) {
-  auto* object = new (blocks_.allocate(sizeof(Header) + bytes.size())) Header(header);
+Header* allocate_with_bytes(const Header& header, BytesView bytes) {
+  auto* object = new (::operator new(sizeof(Header) + bytes.size())) Header(header);
   bytes.copy(reinterpret_cast<char*>(object + 1), bytes.size());
   return object;
 }
 
-void RowIndex::release_block(void* block, size_t size) {
-  blocks_.release(block, size, memory_bytes_ / kRetainedBytesDivisor);
-}
+}  // namespace
 
 RowIndex::RowIndex() {
   push_revision(insert(ordered_.end(), {})->newest, kBaseVersion, std::nullopt);
@@ -69,9 +62,8 @@ void RowIndex::push_revision(Revision*& chain, Version version, OptionalValue va
 }
 
 void RowIndex::pop_revision(Revision*& chain) {
-  Revision* revision = std::exchange(chain, chain->older);
-  memory_bytes_ -= get_revision_memory_bytes(revision->value_size);
-  release_block(revision, sizeof(Revision) + revision->value_size);
+  memory_bytes_ -= get_revision_memory_bytes(chain->value_size);
+  ::operator delete(std::exchange(chain, chain->older));
 }
 
 void RowIndex::clear_revisions(Revision*& chain) {
@@ -81,7 +73,7 @@ void RowIndex::clear_revisions(Revision*& chain) {
 void RowIndex::destroy_row(Row* row) {
   clear_revisions(row->newest);
   memory_bytes_ -= get_row_memory_bytes(row->key_size);
-  release_block(row, sizeof(Row) + row->key_size);
+  ::operator delete(row);
 }
 
 }  // namespace cirrus::storage

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "roles/storage/block_pool.h"
 #include "roles/storage/hashed_rows.h"
 #include "roles/storage/ordered_rows.h"
 
@@ -50,12 +49,8 @@ class RowIndex {
   }
 
  private:
-  template <typename Header>
-  Header* allocate_with_bytes(const Header& header, BytesView bytes);
-  void release_block(void* block, size_t size);
   void destroy_row(Row* row);
 
-  BlockPool blocks_;
   HashedRows hashed_;
   OrderedRows ordered_;
   size_t row_count_ = 0;
