@@ -2,7 +2,7 @@
 
 Usage: python3 tests/cluster/data_directory_fixture.py tests/fixtures/disk-format-N.tar.xz
 
-Archives are never rewritten, so the statements of an existing function must not change.
+Released archives are never rewritten, so the statements of an existing function must not change.
 """
 
 import hashlib
