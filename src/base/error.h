@@ -92,8 +92,11 @@ class [[nodiscard]] Result {
 
  private:
   static auto* get_value(auto& result) {
-    CIRRUS_ASSERT(result.is_ok(), "{}", result.get_error().to_string());
+    if (!result.is_ok()) result.fail_value_access();
     return std::get_if<0>(&result.state_);
+  }
+  [[noreturn, gnu::noinline]] void fail_value_access() const {
+    fail_assertion(__FILE__, __LINE__, "is_ok()", get_error().to_string());
   }
 
   std::variant<Value, Error> state_;

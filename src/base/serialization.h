@@ -105,6 +105,8 @@ class Reader {
 
   uint64_t read_varint() {
     uint64_t value = 0;
+    // Unrolled, the loop is too large to inline.
+#pragma nounroll
     for (int shift = 0; shift < 64 && !input_.empty(); shift += 7) {
       const auto byte = static_cast<uint8_t>(input_.front());
       input_.remove_prefix(1);

@@ -30,7 +30,7 @@ struct ResultAwaiter : ReadyAwaiter<State> {
 // discards the reply; the server may still act on the request.
 template <typename Reply>
 class [[nodiscard]] Call {
-  struct State final : PendingCall {
+  struct State final : PendingCall, CacheAllocated {
     bool handle_reply(BytesView payload) override {
       complete(deserialize<Reply>(payload));
       return true;

@@ -18,6 +18,7 @@ class BlockCache {
     FreeBlock* block = size_class.first_block;
     if (block == nullptr) return ::operator new((index + 1) * kStepBytes);
     size_class.first_block = block->next_block;
+    __builtin_prefetch(block->next_block);
     --size_class.block_count;
     return block;
   }

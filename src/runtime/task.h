@@ -5,12 +5,13 @@
 #include <optional>
 #include <utility>
 
+#include "runtime/block_cache.h"
 #include "runtime/scheduler.h"
 
 namespace cirrus {
 
 // The part of a coroutine's promise that awaitables use.
-struct PromiseBase {
+struct PromiseBase : CacheAllocated {
   Scheduler* scheduler = nullptr;
 
   static std::suspend_always initial_suspend() noexcept { return {}; }
