@@ -56,12 +56,6 @@ fdb_error_t open_database(Result<ClusterFile> cluster_file, std::string path,
   return 0;
 }
 
-void destroy_handle(Handle* handle) {
-  get_network_thread().post(Urgency::immediate, [handle](BytesView, BytesView) {
-    handle->release_application_reference();
-  });
-}
-
 Task<Bytes> describe_client(FDBDatabase& handle) {
   const Status status = co_await handle.database->wait_until_connected(Duration::zero());
   nlohmann::json description{{"Healthy", status.is_ok()},
@@ -92,7 +86,9 @@ fdb_error_t fdb_create_database_from_connection_string(const char* connection_st
                        {}, database);
 }
 
-void fdb_database_destroy(FDBDatabase* database) { destroy_handle(database); }
+void fdb_database_destroy(FDBDatabase* database) {
+  get_network_thread().post_destruction(Urgency::immediate, *database);
+}
 
 fdb_error_t fdb_database_set_option(FDBDatabase* database, FDBDatabaseOption option,
                                     const uint8_t* value, int value_length) {
@@ -139,7 +135,9 @@ FDBFuture* fdb_tenant_get_id(FDBTenant* tenant) {
       [tenant](BytesView, BytesView) { return find_tenant_number(*tenant); });
 }
 
-void fdb_tenant_destroy(FDBTenant* tenant) { destroy_handle(tenant); }
+void fdb_tenant_destroy(FDBTenant* tenant) {
+  get_network_thread().post_destruction(Urgency::immediate, *tenant);
+}
 
 // The futures of the cluster functions hold the path, and their getters create the objects.
 

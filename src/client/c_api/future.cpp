@@ -16,10 +16,12 @@ void FDB_future::store(const Status& status) {
 }
 
 void FDB_future::store(std::optional<Bytes> value) {
+  is_value_large_ = value.has_value() && value->size() > kMaxSmallValueBytes;
   value_.emplace<std::optional<Bytes>>(std::move(value));
 }
 
 void FDB_future::store(RangeResult result) {
+  is_value_large_ = result.rows.get_byte_size() > kMaxSmallValueBytes;
   RowArray& array = value_.emplace<RowArray>(RowArray{std::move(result)});
   array.rows.reserve(array.result.rows.size());
   for (const auto& [key, value] : array.result.rows) {
@@ -29,6 +31,7 @@ void FDB_future::store(RangeResult result) {
 }
 
 void FDB_future::store(std::vector<Bytes> keys) {
+  is_value_large_ = true;
   KeyArray& array = value_.emplace<KeyArray>(KeyArray{std::move(keys)});
   for (const Bytes& key : array.owned_keys) {
     array.keys.push_back({to_pointer(key), static_cast<int>(key.size())});
@@ -45,7 +48,6 @@ void FDB_future::publish() {
   const int flags = flags_.fetch_or(kReady, std::memory_order_acq_rel);
   if ((flags & kHasWaiter) != 0) syscall(SYS_futex, &flags_, FUTEX_WAKE_PRIVATE, INT_MAX);
   if ((flags & kHasCallback) != 0) callback_(this, callback_parameter_);
-  release_reference();
 }
 
 // std::atomic::wait yields the processor several times before it sleeps, which costs more CPU
@@ -71,15 +73,26 @@ fdb_error_t FDB_future::set_callback(FDBCallback callback, void* parameter) {
 
 void FDB_future::cancel() {
   if (is_ready()) return;
-  ++reference_count_;
-  get_network_thread().post(Urgency::immediate, [this](BytesView, BytesView) {
-    if (!is_ready()) {
-      operation_.destroy();
-      store(Error{ErrorCode::operation_cancelled, {}});
-      publish();
-    }
-    release_reference();
-  });
+  get_network_thread().post(Urgency::immediate,
+                            [this](BytesView, BytesView) { cancel_operation(); });
+}
+
+void FDB_future::cancel_operation() {
+  if (is_ready()) return;
+  operation_.destroy();
+  store(Error{ErrorCode::operation_cancelled, {}});
+  publish();
+}
+
+void FDB_future::release() {
+  if (is_local_) return delete this;
+  const bool can_wait = is_ready() && !is_value_large_;
+  get_network_thread().post_destruction(can_wait ? Urgency::deferred : Urgency::immediate, *this);
+}
+
+void FDB_future::destroy() {
+  cancel_operation();
+  get_network_thread().recycle_object(this);
 }
 
 fdb_error_t FDB_future::acquire_value() {
@@ -95,14 +108,12 @@ void FDB_future::release_memory() {
   int64_t count = value_use_count_;
   while (!value_use_count_.compare_exchange_weak(count, count > 1 ? count - 1 : kReleased)) {
   }
-  if (count == 0 || count == 1) value_ = std::monostate();
-}
-
-void FDB_future::release_reference() {
-  if (reference_count_.fetch_sub(1, std::memory_order_acq_rel) == 1) delete this;
+  if (is_value_large_ && (count == 0 || count == 1)) value_ = std::monostate();
 }
 
 fdb_error_t FDB_future::get_error() const {
+  // A getter follows, which writes to the cache line that the network thread has just written.
+  prefetch_object(this);
   if (!is_ready()) return to_number(ErrorCode::future_not_set);
   return value_use_count_ == kReleased ? to_number(ErrorCode::future_released) : error_;
 }
@@ -111,10 +122,7 @@ void fdb_future_cancel(FDBFuture* future) { future->cancel(); }
 
 void fdb_future_release_memory(FDBFuture* future) { future->release_memory(); }
 
-void fdb_future_destroy(FDBFuture* future) {
-  future->cancel();
-  future->release_reference();
-}
+void fdb_future_destroy(FDBFuture* future) { future->release(); }
 
 fdb_error_t fdb_future_block_until_ready(FDBFuture* future) {
   if (future->is_ready()) return 0;

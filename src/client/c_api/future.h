@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "client/c_api/command_buffer.h"
 #include "client/c_api/conversions.h"
 #include "client/read_options.h"
 #include "runtime/address.h"
@@ -27,20 +28,22 @@ struct StringArray {
 
 }  // namespace cirrus::c_api
 
-// Shared by the application and one operation. Only the network thread completes it, apart from a
-// future that is created ready.
-struct FDB_future {  // NOLINT(readability-identifier-naming)
+// Shared by the application and one operation. Only the network thread completes and destroys it,
+// apart from a future that is created ready.
+// NOLINTNEXTLINE(readability-identifier-naming)
+struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
  public:
-  // Returns a ready future that only the application owns.
+  // Returns a ready future that the network thread never sees, so that it need not exist.
   template <typename Outcome>
   static FDBFuture* make_ready(Outcome outcome) {
     auto* future = new FDBFuture;
+    future->is_local_ = true;
     future->store(std::move(outcome));
     future->publish();
     return future;
   }
 
-  // The operation's side: store() once, then publish(), which gives up its reference.
+  // The operation's side: store() once, then publish().
   template <typename Value>
   void store(cirrus::Result<Value> result) {
     result.is_ok() ? store(*std::move(result)) : store(result.get_error());
@@ -59,13 +62,16 @@ struct FDB_future {  // NOLINT(readability-identifier-naming)
   // The coroutine that a cancellation destroys.
   void set_operation(std::coroutine_handle<> operation) { operation_ = operation; }
 
+  // Cancels the operation if it is running, and recycles this object.
+  void destroy();
+
   // The application's side.
   bool is_ready() const { return (flags_.load(std::memory_order_acquire) & kReady) != 0; }
   void block_until_ready();
   fdb_error_t set_callback(FDBCallback callback, void* parameter);
   void cancel();
   void release_memory();
-  void release_reference();
+  void release();
   fdb_error_t get_error() const;
 
   // Passes the value to `read` if the future has succeeded with that type.
@@ -84,15 +90,19 @@ struct FDB_future {  // NOLINT(readability-identifier-naming)
   static constexpr int kHasCallback = 2;
   static constexpr int kHasWaiter = 4;
   static constexpr int64_t kReleased = -1;
+  static constexpr size_t kMaxSmallValueBytes = 16 * cirrus::kKibibyte;
 
   // Keeps the value alive until a matching release_memory().
   fdb_error_t acquire_value();
+  void cancel_operation();
 
   std::atomic<int> flags_ = 0;
-  std::atomic<int> reference_count_ = 2;
+  fdb_error_t error_ = 0;
   // The getter calls that release_memory() has not matched yet, or kReleased.
   std::atomic<int64_t> value_use_count_ = 0;
-  fdb_error_t error_ = 0;
+  bool is_local_ = false;
+  // A small value is freed later, by the thread that allocated it.
+  bool is_value_large_ = false;
   FDBCallback callback_ = nullptr;
   void* callback_parameter_ = nullptr;
   std::coroutine_handle<> operation_;

@@ -1,45 +1,58 @@
 #pragma once
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
-#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
 #include "client/c_api/future.h"
 #include "client/c_api/library.h"
 
 namespace cirrus::c_api {
 
-// A database, tenant or transaction of the C ABI. An application thread allocates it; from then
-// on the network thread alone uses its state and counts its references.
-class Handle : public boost::intrusive_ref_counter<Handle, boost::thread_unsafe_counter> {
+enum class OperationKind : uint8_t {
+  request,  // It ends after a few round trips.
+  watch,
+};
+
+// A database, tenant or transaction of the C ABI. An application thread obtains it; from then on
+// the network thread alone uses its state and counts its references.
+class Handle {
  public:
-  // Starts with the application's reference.
-  Handle() { intrusive_ptr_add_ref(this); }
+  Handle() = default;
+  Handle(const Handle&) = delete;
+  Handle& operator=(const Handle&) = delete;
   virtual ~Handle() = default;
 
-  // Whether a command can affect a future, so that it must not be deferred.
-  Urgency get_urgency() const { return has_operations() ? Urgency::immediate : Urgency::deferred; }
+  // A command that can affect a future must not be deferred. The first test saves a cache miss.
+  Urgency get_urgency() const {
+    const bool is_immediate = get_network_thread().is_wake_pending() || has_operations();
+    return is_immediate ? Urgency::immediate : Urgency::deferred;
+  }
   bool has_operations() const { return operation_count_.load() > 0; }
 
-  void release_application_reference() { intrusive_ptr_release(this); }
+  // Releases the application's reference.
+  virtual void destroy() { intrusive_ptr_release(this); }
 
   // Returns the future of the Task that `start(first, second)` creates on the network thread. The
   // Task runs up to its first suspension before the next command.
-  template <typename Start>
+  template <OperationKind kKind = OperationKind::request, typename Start>
   FDBFuture* start_operation(const Start& start, BytesView first = {}, BytesView second = {}) {
-    auto* future = new FDBFuture;
     ++operation_count_;
-    get_network_thread().post(
+    return get_network_thread().post_creation<FDBFuture>(
         Urgency::immediate,
-        [this, future, start](BytesView first_copy, BytesView second_copy) {
-          run_operation(*future, *this, start(first_copy, second_copy));
+        [this, start](FDBFuture& future, BytesView first_copy, BytesView second_copy) {
+          run_operation(future, *this, kKind, start(first_copy, second_copy));
         },
         first, second);
-    return future;
+  }
+
+  friend void intrusive_ptr_add_ref(Handle* handle) { ++handle->reference_count_; }
+  friend void intrusive_ptr_release(Handle* handle) {
+    if (--handle->reference_count_ == 0) handle->free_memory();
   }
 
  protected:
   // Runs after each operation, before its future is ready.
   virtual void finish_operation() {}
+  virtual void free_memory() { delete this; }
 
  private:
   // A coroutine that starts at once, destroys itself on completion, and registers with its future.
@@ -57,25 +70,37 @@ class Handle : public boost::intrusive_ref_counter<Handle, boost::thread_unsafe_
   };
 
   struct OperationScope {
+    OperationScope(Handle& owner, OperationKind kind)
+        : handle(&owner), request_count(kind == OperationKind::request ? 1 : 0) {
+      get_network_thread().add_request_count(request_count);
+    }
+    OperationScope(const OperationScope&) = delete;
+    OperationScope& operator=(const OperationScope&) = delete;
     ~OperationScope() {
+      get_network_thread().add_request_count(-request_count);
       handle->finish_operation();
       --handle->operation_count_;
     }
 
     boost::intrusive_ptr<Handle> handle;
+    int request_count;
   };
 
   template <typename Outcome>
-  static Operation run_operation(FDBFuture& future, Handle& handle, Task<Outcome> task) {
+  static Operation run_operation(FDBFuture& future, Handle& handle, OperationKind kind,
+                                 Task<Outcome> task) {
     {
-      const OperationScope scope{&handle};
+      const OperationScope scope(handle, kind);
       Task<Outcome> scoped_task = std::move(task);
       future.store(co_await scoped_task);
     }
     future.publish();
   }
 
-  std::atomic<uint32_t> operation_count_ = 0;
+  // Starts with the application's reference.
+  uint32_t reference_count_ = 1;
+  // The members that application threads use begin here, and continue in a derived class.
+  alignas(kCacheLineBytes) std::atomic<uint32_t> operation_count_ = 0;
 };
 
 }  // namespace cirrus::c_api

@@ -35,6 +35,15 @@ double NetworkThread::measure_busyness() {
   return cpu_sample_.busyness;
 }
 
+void NetworkThread::finish_post(Urgency urgency, std::unique_lock<std::mutex>& lock) {
+  constexpr size_t kMaxDeferredBytes = 64 * kKibibyte;
+  const bool is_due = urgency == Urgency::immediate || queued_.get_byte_size() > kMaxDeferredBytes;
+  if (!is_due || is_wake_pending()) return;
+  is_wake_pending_.store(true, std::memory_order_relaxed);
+  lock.unlock();
+  wake_loop();
+}
+
 void NetworkThread::wake_loop() {
   const auto wake = [this] {
     is_woken_ = true;
@@ -45,22 +54,34 @@ void NetworkThread::wake_loop() {
   runtime_.post(wake);
 }
 
+// A wake-up and the small messages that follow it cost more CPU than a whole read. With many
+// requests in flight, commands therefore wait for a timer. A request takes this thread several
+// microseconds, so the interval is a small part of the time that it needs to serve them all.
+Duration NetworkThread::compute_batch_interval() const {
+  constexpr int kMinRequestCount = 32;
+  constexpr Duration kIntervalPerRequest = 1us;
+  constexpr Duration kMaxInterval = 250us;
+  if (request_count_ < kMinRequestCount) return Duration::zero();
+  return std::min(request_count_ * kIntervalPerRequest, kMaxInterval);
+}
+
 Task<> NetworkThread::run_commands() {
-  constexpr size_t kMaxRetainedBytes = 4 * kMebibyte;
-  Bytes running;
-  while (!is_stopped_) {
-    // Other threads wake the loop through its poll, so their commands cannot starve the sockets.
-    while (!std::exchange(is_woken_, false)) co_await woken_.wait();
+  CommandBuffer running;
+  for (Duration interval{}; !is_stopped_;) {
+    if (interval > Duration::zero()) {
+      co_await sleep_for(interval);
+    } else {
+      // Other threads wake the loop through its poll, so their commands cannot starve the sockets.
+      while (!std::exchange(is_woken_, false)) co_await woken_.wait();
+    }
     {
       const std::lock_guard lock(mutex_);
       running.swap(queued_);
-      is_wake_pending_ = false;
+      interval = running.get_byte_size() == 0 ? Duration::zero() : compute_batch_interval();
+      is_wake_pending_.store(interval > Duration::zero(), std::memory_order_relaxed);
+      std::apply([](auto&... pools) { (pools.publish_objects(), ...); }, pools_);
     }
-    for (Reader reader(running); !reader.is_at_end();) {
-      reader.read_fixed<CommandHeader>().decode_and_run(reader);
-    }
-    running.clear();
-    if (running.capacity() > kMaxRetainedBytes) running.shrink_to_fit();
+    running.run_commands();
   }
 }
 

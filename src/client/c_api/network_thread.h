@@ -1,10 +1,13 @@
 #pragma once
 
+#include <foundationdb/fdb_c.h>
+
 #include <atomic>
 #include <mutex>
 #include <thread>
+#include <tuple>
 
-#include "base/serialization.h"
+#include "client/c_api/object_pool.h"
 #include "runtime/real/real_runtime.h"
 
 namespace cirrus::c_api {
@@ -21,21 +24,38 @@ class NetworkThread {
   NetworkThread();
 
   // Runs `command(first, second)` on the network thread, after all earlier commands. The command
-  // and both byte strings are copied into one shared buffer, so posting does not allocate.
+  // and both byte strings are copied.
   template <typename Command>
-    requires std::is_trivially_copyable_v<Command>
   void post(Urgency urgency, const Command& command, BytesView first = {}, BytesView second = {}) {
     std::unique_lock lock(mutex_);
-    Writer writer(queued_);
-    writer.write_fixed(CommandHeader{&decode_and_run<Command>});
-    writer.write_fixed(command);
-    writer.write_bytes(first);
-    writer.write_bytes(second);
-    const bool is_due = urgency == Urgency::immediate || queued_.size() > kMaxDeferredBytes;
-    if (!is_due || std::exchange(is_wake_pending_, true)) return;
-    lock.unlock();
-    wake_loop();
+    queued_.add_command(command, nullptr, first, second);
+    finish_post(urgency, lock);
   }
+
+  // As post(), but runs `command(object, first, second)` on a new future or transaction, and
+  // returns that. It ends with recycle_object().
+  template <typename Object, typename Command>
+  Object* post_creation(Urgency urgency, const Command& command, BytesView first = {},
+                        BytesView second = {}) {
+    std::unique_lock lock(mutex_);
+    Object* object = std::get<ObjectPool<Object>>(pools_).take_object();
+    queued_.add_command([=](BytesView first_copy,
+                            BytesView second_copy) { command(*object, first_copy, second_copy); },
+                        object, first, second);
+    finish_post(urgency, lock);
+    return object;
+  }
+
+  // Runs `object.destroy()` on the network thread, after all earlier commands.
+  template <typename Object>
+  void post_destruction(Urgency urgency, Object& object) {
+    std::unique_lock lock(mutex_);
+    queued_.add_command([&object](BytesView, BytesView) { object.destroy(); }, &object, {}, {});
+    finish_post(urgency, lock);
+  }
+
+  // Whether an immediate command would probably cost no wake-up.
+  bool is_wake_pending() const { return is_wake_pending_.load(std::memory_order_relaxed); }
 
   // Runs the loop on the calling thread, until the commands that precede stop() have run.
   void run();
@@ -46,42 +66,42 @@ class NetworkThread {
   // The thread's CPU time as a fraction of a recent interval. Any thread may call it.
   double measure_busyness();
 
-  // For the network thread only.
+  // The rest is for the network thread only.
+
   Runtime& get_runtime() { return runtime_; }
 
- private:
-  struct CommandHeader {
-    void (*decode_and_run)(Reader&);
-  };
-
-  static constexpr size_t kMaxDeferredBytes = 64 * kKibibyte;
-
-  template <typename Command>
-  static void decode_and_run(Reader& reader) {
-    const auto command =
-        std::bit_cast<Command>(reader.read_fixed<std::array<char, sizeof(Command)>>());
-    const BytesView first = reader.read_bytes();
-    command(first, reader.read_bytes());
+  template <typename Object>
+  void recycle_object(Object* object) {
+    std::get<ObjectPool<Object>>(pools_).recycle_object(object);
   }
 
-  void wake_loop();
-  Task<> run_commands();
+  // Counts the operations that wait for a server's reply.
+  void add_request_count(int increment) { request_count_ += increment; }
 
+ private:
   struct CpuSample {
     Instant time;
     Duration cpu_time{};
     double busyness = 0;
   };
 
+  void finish_post(Urgency urgency, std::unique_lock<std::mutex>& lock);
+  void wake_loop();
+  Duration compute_batch_interval() const;
+  Task<> run_commands();
+
   RealRuntime runtime_;
   std::atomic<std::thread::id> thread_id_;
   Condition woken_;
   bool is_woken_ = false;
   bool is_stopped_ = false;
+  int request_count_ = 0;
 
-  std::mutex mutex_;
-  Bytes queued_;
-  bool is_wake_pending_ = false;
+  alignas(kCacheLineBytes) std::mutex mutex_;
+  CommandBuffer queued_;
+  // Whether the loop will take the queued commands without another wake-up.
+  std::atomic<bool> is_wake_pending_ = false;
+  std::tuple<ObjectPool<FDBFuture>, ObjectPool<FDBTransaction>> pools_;
   std::optional<clockid_t> cpu_clock_;
   CpuSample cpu_sample_;
 };

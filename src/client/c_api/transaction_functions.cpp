@@ -68,26 +68,23 @@ Task<Result<uint64_t>> get_approximate_size(Transaction& transaction) {
 }  // namespace
 
 fdb_error_t fdb_database_create_transaction(FDBDatabase* database, FDBTransaction** transaction) {
-  auto* handle = *transaction = new FDBTransaction;
-  get_network_thread().post(Urgency::deferred, [=, now = read_clock()](BytesView, BytesView) {
-    handle->open(*database, database->database->get_default_tenant(), now);
-  });
+  *transaction = get_network_thread().post_creation<FDBTransaction>(
+      Urgency::deferred, [=, now = read_clock()](FDBTransaction& handle, BytesView, BytesView) {
+        handle.open(*database, database->database->get_default_tenant(), now);
+      });
   return 0;
 }
 
 fdb_error_t fdb_tenant_create_transaction(FDBTenant* tenant, FDBTransaction** transaction) {
-  auto* handle = *transaction = new FDBTransaction;
-  get_network_thread().post(Urgency::deferred, [=, now = read_clock()](BytesView, BytesView) {
-    handle->open(*tenant->database, *tenant->tenant, now);
-  });
+  *transaction = get_network_thread().post_creation<FDBTransaction>(
+      Urgency::deferred, [=, now = read_clock()](FDBTransaction& handle, BytesView, BytesView) {
+        handle.open(*tenant->database, *tenant->tenant, now);
+      });
   return 0;
 }
 
 void fdb_transaction_destroy(FDBTransaction* transaction) {
-  get_network_thread().post(transaction->get_urgency(), [=](BytesView, BytesView) {
-    transaction->get_transaction().cancel();
-    transaction->release_application_reference();
-  });
+  get_network_thread().post_destruction(transaction->get_urgency(), *transaction);
 }
 
 void fdb_transaction_cancel(FDBTransaction* transaction) {
@@ -246,7 +243,7 @@ fdb_error_t fdb_transaction_add_conflict_range(FDBTransaction* transaction,
 }
 
 FDBFuture* fdb_transaction_watch(FDBTransaction* transaction, const uint8_t* key, int key_length) {
-  return transaction->start_operation(
+  return transaction->start_operation<OperationKind::watch>(
       [=](BytesView copy, BytesView) {
         return transaction->get_transaction().watch(Bytes(copy)).wait_for_change();
       },
@@ -260,10 +257,12 @@ FDBFuture* fdb_transaction_get_approximate_size(FDBTransaction* transaction) {
 
 FDBFuture* fdb_transaction_commit(FDBTransaction* transaction) {
   if (transaction->claim_local_commit()) {
-    get_network_thread().post(Urgency::deferred, [=](BytesView, BytesView) {
-      transaction->get_transaction().try_commit_locally();
-    });
-    return FDBFuture::make_ready(Status());
+    auto* future = get_network_thread().post_creation<FDBFuture>(
+        Urgency::deferred, [=](FDBFuture&, BytesView, BytesView) {
+          transaction->get_transaction().try_commit_locally();
+        });
+    future->publish();
+    return future;
   }
   return transaction->start_operation([=](BytesView, BytesView) { return transaction->commit(); });
 }

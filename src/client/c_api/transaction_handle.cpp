@@ -43,7 +43,12 @@ void FDB_transaction::open(FDBDatabase& database, Tenant tenant, Instant start_t
   start_time_ = start_time;
   transaction_.emplace(*database.database, std::move(tenant));
   transaction_->set_timeout(transaction_->get_options().timeout, start_time);
-  begin_attempt();
+  add_snapshot_disable_count(database.snapshot_read_your_writes_disable_count);
+}
+
+void FDB_transaction::destroy() {
+  transaction_->cancel();
+  Handle::destroy();
 }
 
 void FDB_transaction::reset(Instant start_time) {

@@ -4,7 +4,7 @@
 
 // Adds to a native Transaction what only the C ABI has: numbered options, special keys and old
 // API versions.
-struct FDB_transaction : cirrus::c_api::Handle {  // NOLINT(readability-identifier-naming)
+struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-identifier-naming)
  public:
   // For any thread.
   int64_t get_committed_version() const { return committed_version_; }
@@ -25,6 +25,7 @@ struct FDB_transaction : cirrus::c_api::Handle {  // NOLINT(readability-identifi
   // `start_time` is that of the application's call, from which the timeout counts.
   void open(FDBDatabase& database, cirrus::Tenant tenant, cirrus::Instant start_time);
   void reset(cirrus::Instant start_time);
+  void destroy() override;
   void set_option(FDBTransactionOption option, cirrus::BytesView value);
   void add_mutation(const cirrus::MutationView& mutation);
   void apply_atomic(FDBMutationType type, cirrus::BytesView key, cirrus::BytesView operand);
@@ -52,17 +53,19 @@ struct FDB_transaction : cirrus::c_api::Handle {  // NOLINT(readability-identifi
   };
 
   void finish_operation() override;
+  void free_memory() override { cirrus::c_api::get_network_thread().recycle_object(this); }
   void begin_attempt();
   void add_snapshot_disable_count(int increment);
 
   // The system keys hold no data, so a permitted selector among them stops at their begin.
   void limit_to_user_keys(cirrus::KeySelector& selector) const;
 
-  boost::intrusive_ptr<FDBDatabase> database_;
-  std::optional<cirrus::Transaction> transaction_;
-  cirrus::Instant start_time_;
-  AttemptState attempt_;
   std::atomic<int64_t> committed_version_ = kNoVersion;
   std::atomic<bool> is_modified_ = false;
   std::atomic<cirrus::Instant> local_commit_deadline_{cirrus::Instant::min()};
+
+  alignas(cirrus::c_api::kCacheLineBytes) boost::intrusive_ptr<FDBDatabase> database_;
+  std::optional<cirrus::Transaction> transaction_;
+  cirrus::Instant start_time_;
+  AttemptState attempt_;
 };

@@ -4,6 +4,7 @@
 #define FDB_API_VERSION 730
 #include <foundationdb/fdb_c.h>
 #include <pthread.h>
+#include <sched.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -16,6 +17,7 @@
   }
 
 enum { kThreadCount = 8, kRoundCount = 1000, kFutureReleased = 1102 };
+enum { kBurstInterval = 100, kBurstReadCount = 200, kOperationCancelled = 1101 };
 
 static const uint8_t kCounterKey[] = "counter";
 static atomic_long pending_callback_count;
@@ -91,12 +93,58 @@ static void increment_counter(FDBTransaction* transaction) {
   ++increment_count;
 }
 
+typedef struct {
+  FDBTransaction* transaction;
+  atomic_bool is_started;
+} ChainedRead;
+
+/* Starts a second read from the network thread. */
+static void chain_read(FDBFuture* future, void* parameter) {
+  ChainedRead* chain = parameter;
+  fdb_future_destroy(future);
+  CHECK(fdb_future_set_callback(read_counter(chain->transaction), count_callback, chain) == 0);
+  chain->is_started = 1;
+}
+
+/* Keeps so many reads in flight that the library takes its commands in timed batches. Each read
+ * must return its own value, although futures are reused. */
+static void read_in_burst(FDBTransaction* transaction, unsigned* seed) {
+  FDBFuture* stored_reads[kBurstReadCount];
+  FDBFuture* own_reads[kBurstReadCount];
+  for (int index = 0; index < kBurstReadCount; ++index) {
+    const uint8_t* key = (const uint8_t*)&index;
+    stored_reads[index] = read_counter(transaction);
+    fdb_transaction_set(transaction, key, sizeof(index), key, sizeof(index));
+    own_reads[index] = fdb_transaction_get(transaction, key, sizeof(index), 0);
+    if (rand_r(seed) % 4 == 0) fdb_future_cancel(own_reads[rand_r(seed) % (index + 1)]);
+  }
+  ChainedRead chain = {transaction, 0};
+  ++pending_callback_count;
+  CHECK(fdb_future_set_callback(read_counter(transaction), chain_read, &chain) == 0);
+  for (int index = 0; index < kBurstReadCount; ++index) {
+    fdb_bool_t is_present = 0;
+    const uint8_t* value = NULL;
+    int length = 0;
+    if (rand_r(seed) % 4 == 0) fdb_future_cancel(stored_reads[index]);
+    const fdb_error_t error = wait_and_destroy(stored_reads[index]);
+    CHECK(error == 0 || error == kOperationCancelled ||
+          fdb_error_predicate(FDB_ERROR_PREDICATE_RETRYABLE, error));
+    CHECK(fdb_future_block_until_ready(own_reads[index]) == 0);
+    CHECK(fdb_future_get_value(own_reads[index], &is_present, &value, &length) == 0);
+    CHECK(is_present && length == sizeof(index) && memcmp(value, &index, length) == 0);
+    fdb_future_destroy(own_reads[index]);
+  }
+  while (!chain.is_started) sched_yield();
+  fdb_transaction_reset(transaction);
+}
+
 static void* run_rounds(void* database) {
   static atomic_uint next_seed;
   unsigned seed = ++next_seed;
   for (int round = 0; round < kRoundCount; ++round) {
     FDBTransaction* transaction = NULL;
     CHECK(fdb_database_create_transaction(database, &transaction) == 0);
+    if (round % kBurstInterval == 0) read_in_burst(transaction, &seed);
     abandon_operations(transaction, &seed);
     if (rand_r(&seed) % 4 == 0) increment_counter(transaction);
     fdb_transaction_destroy(transaction);
