@@ -20,6 +20,8 @@ Each of the first six tests was seen to fail without its fix, or before it.
 | OpenSSL | Every alert rejects the credential. | `internal_error` and `bad_record_mac` do not. They became the permanent `permission_denied`, and in an outcome lookup `commit_unknown_result`. | Only certificate alerts are permanent. | The same |
 | RocksDB | After a failed compaction, the next ingestion fails. | `ENOSPC` is a soft error, and the error count is cumulative. One such error lifted the limit of 32 level-0 files until a restart. | Only errors since the last ingestion end the wait. | None |
 | Linux | An existing data directory is durable. | Its entry is durable only after a sync of the parent, which `mkdir` does not do. | The node syncs the parent if it can read it. | None |
+| RocksDB | Its rate limiter serves every waiting writer. | In 7.8.3 the second of two writers can wait for a wake-up that never comes (fixed in 8.7), and the refill follows the wall clock. A compaction, and each batch behind it, could hang. Found by reading; not reproduced. | `WritePacer` replaces it. | None |
+| Linux | `EIO` on a read is transient, like the failed write that a restart clears. | An unreadable sector stays unreadable. The node ended at each read of it, and its copy was never rebuilt. | It is reported as damage. | None |
 
 The reading missed the `SSL_want_read` defect, and had judged that line correct. The test for the alerts exposed it.
 
@@ -27,7 +29,9 @@ The reading missed the `SSL_want_read` defect, and had judged that line correct.
 
 | Default | Risk | Change |
 |---|---|---|
-| `run_transaction` retried `commit_unknown_result`. | A second application after an outage longer than the outcome retention. | It returns the error (`RetryLoopDoesNotRepeatAForgottenCommit`). |
+| The retry loops, those of the bindings included, retried `commit_unknown_result`. | A second application after an outage longer than the outcome retention. | An expired outcome is `commit_unknown_result_fatal`, which no loop retries (`ShortRetention.OnErrorDoesNotRetryAForgottenCommit`). |
+| `fully replicated` counted every member that had a copy. | It was true with a member 130 s behind the trimmed logs, a hung disk, or two members in one zone. An operator could then wipe a node too many. | Only current copies in distinct zones count (`Operations.MemberThatCannotFollowTheLogsIsNoReplica`). |
+| The steps after an accepted data loss said to wipe every node that was down. | One of them could hold a team's last copy. | They wait for a replica of every team. |
 | Storage had one manifest, and deleted all that it did not name. | One flipped bit deleted an intact copy before a replacement existed. | The manifest is stored twice. |
 | Two workloads of `cirruskv bench` cleared the tenant named by `--dataset`. | They erased an application's tenant of that name. | Their tenant names have a prefix. |
 
@@ -35,7 +39,7 @@ These stay, with the reason:
 
 | Default | Reason |
 |---|---|
-| `fdb_transaction_on_error` retries `commit_unknown_result`. | The C API defines it as retryable, and applications test for it. |
+| No tenant has a quota. | No value suits every application. Queues are served fairly without one, but one tenant can fill a team's disks. |
 | No TLS on loopback, so every local user has full access. | It is for development. Any other address needs a credential or `--insecure`, and the packaged service always has a credential. |
 | The zone is the host name, which differs between containers on one machine. | A process cannot see its physical machine; the operator passes `--zone`. |
 | `tls_verify_peers` is ignored. | The client always requires a node certificate of the cluster's authority. |
@@ -65,3 +69,8 @@ These stay, with the reason:
 - An ingestion reads blocks while it holds RocksDB's mutex. A read on the event loop that needs the mutex then waits for
   the disk. This costs latency only, and was not measured.
 - Each opening leaves one more empty write-ahead log file in the engine's directory.
+- In 7.8.3 a concurrent version change can undo `SetOptions` (fixed in 9.11). The engine changes only a trigger and the
+  compression with it, so this costs disk bandwidth or space, and no data.
+- If both storage manifests are unreadable, start-up deletes the engine, and the node copies from a teammate.
+- The row index of a storage node hashes keys with an unseeded XXH3 and probes linearly. A tenant that chooses colliding
+  keys can slow the node for other tenants. This was not measured.
