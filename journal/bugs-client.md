@@ -13,6 +13,7 @@
 | A credential that ended during a commit gave `commit_unknown_result`, which `on_error` retries, while the commit could still apply. | A denied outcome lookup shared the code of an outcome past its retention. | The permanent error `commit_outcome_denied`. | `RevokedCommit.DeniedOutcomeLookupIsNotRetried` |
 | Simulator, 5 of about 30,000 seeds: a commit took over 5 s after a failure that the cluster had survived within 2 s. | The resend went out on a connection whose peer had rebooted, so it was lost too, and the client waited for its expiry. That margin had doubled, because a lost request counted as an expired one, and a resend could use the whole `max_commit_expiry`. | Only a commit that the proxy refuses as expired gets a larger margin; others use at most half the limit. | `LostRequestDoesNotLengthenTheNextExpiry` (6.2 s without the fix) |
 | Simulator: a commit took just over 5 s with one storage node paused and the disk of another hung. | The cached location also listed a former member, whose failure did not shorten the wait for the silent two. That wait of 1.5 s began again when the paused node's connection timed out. | After a replica turns out to be gone, relocate after 375 ms of silence. | `ReadRelocatesSoonAfterAReplicaRefusesItsConnection` |
+| A binding's retry loop could apply a transaction twice after its client was cut off for longer than the outcome retention. | An expired outcome gave `commit_unknown_result`, which `on_error` must retry. FoundationDB 7.3 has a second code for exactly this case of its automatic idempotency, which no loop retries. | The permanent `commit_unknown_result_fatal` (1022). A power loss or pause of the whole cluster for 12 times the retention was found not to consume it. | `ShortRetention.OnErrorDoesNotRetryAForgottenCommit` |
 
 ## A livelock across two resolvers
 
@@ -28,4 +29,3 @@ attempts, so they are not affected. Retracting the writes of aborted transaction
 before the retraction arrives, so it would not guarantee progress.
 
 **Test.** `ResolverLivelock.TransactionsThatSpanResolversKeepCommitting`. Without the fix it commits nothing after its first second.
-| A binding's retry loop could apply a transaction twice after its client was cut off for longer than the outcome retention. | An expired outcome gave `commit_unknown_result`, which `on_error` must retry. FoundationDB 7.3 has a second code for exactly this case of its automatic idempotency, which no loop retries. | The permanent `commit_unknown_result_fatal` (1022). A power loss or pause of the whole cluster for 12 times the retention was found not to consume it. | `ShortRetention.OnErrorDoesNotRetryAForgottenCommit` |

@@ -87,3 +87,54 @@ per client core, with `--keys 100000 --tenants 500 --clients 500 --processes 1 -
 
 The difference is within the noise, and all figures miss the goal of 90,000. In `tenant-mix` the allocator is the largest entry
 (11 to 15%); a pool of coroutine frames was not tried. In `range-read` it is the workload's checksum of each value (15%).
+
+## Closing the gap to the native client
+
+On a 32-core machine that ran nothing else, `tenant-mix --keys 200000 --processes 1` cost these µs of client CPU per transaction
+(one 2 s run each):
+
+| Clients | Native | C ABI | C ABI, `--threads 4` |
+|---|---|---|---|
+| 64 | 10.1 | 19.7 | |
+| 500 | 5.6 | 11.1 | 13.0 |
+| 2,000 | 6.7 | 8.8 | |
+
+With 500 clients, the network thread had 60% of the samples. The library had 41% in all, the generator 19%, the kernel 18% and the
+allocator 13%. A transaction made 23 allocations of 5.5 KB in all, a third of them coroutine frames. Apart from the allocator and
+the wake-up of other processes, no function exceeded 4.2%.
+
+The following runs took 1.2 to 1.5 s, alternately, with 500 clients. That machine's speed varied by 15% between runs.
+
+| Change | µs per transaction | Kept |
+|---|---|---|
+| Before | 9.8, 12.8, 10.4 | |
+| A cache of coroutine frames, inlined `Result` access and varint decoding, no atomic reference counts, pools of futures and transactions, prefetching in the command loop | 9.5, 11.2, 11.7 | Yes |
+| And a timer of up to 250 µs in place of wake-ups, while many requests are in flight | 8.7, 10.0, 9.6 | Yes |
+| The timer at up to 500 µs | 8.7, 8.8, 10.5 | No gain |
+| The 250 µs timer, with ThinLTO | 9.4, 8.1, 9.8 | No gain |
+
+The second row is within the noise there. I therefore ran old and new at the same time on the same two cores of a machine at
+load 90, so that both met the same interference. Its changes were not measured one by one.
+
+| Second row against the first | Before | After |
+|---|---|---|
+| Native | 15.7, 15.4, 12.6, 15.6 | 11.8, 13.9, 11.7, 14.3 |
+| C ABI with mimalloc | 27.4, 32.5, 26.4, 31.5 | 28.6, 29.8, 25.4, 23.9 |
+| C ABI with glibc's allocator | 28.3, 24.5, 28.5, 32.3 | 28.3, 26.3, 28.1, 21.6 |
+
+The native client gains 7 to 25%. The C ABI's gain is small and uncertain, although the allocator fell from 13% to 5% of its
+profile: most of those samples were the first miss on a block, which its user now takes. I had expected 20% from ending
+cross-thread frees. The pools stay because they also remove the futures' reference count.
+
+Three more guesses were wrong. Six alternating runs each, on the otherwise idle machine:
+
+| Guess | One application thread | Four |
+|---|---|---|
+| None (the code that was kept) | 8.8, 10.2, 10.5, 9.1, 8.5, 9.9 | 15.7, 17.1, 14.4, 13.1, 13.6, 13.1 |
+| Application threads fall asleep between completions, so publish futures together at the end of a turn | 9.5, 10.6, 10.8, 9.2, 10.6, 10.2 | 13.5, 16.7, 13.5, 14.5, 14.3, 12.8 |
+| And sleep without polling the sockets, so that replies are batched too; it lost 15% of the throughput | 9.1, 10.0, 12.1, 9.5, 9.9, 8.9 | 12.0, 15.5, 14.7, 13.3, 14.3, 12.6 |
+| And prefetch 8 lines of each frame in the next coroutine's call chain | 9.5, 11.3, 10.9, 9.9, 8.7, 9.4 | |
+
+The prefetch did not help the native client either (5.7, 6.4, 8.5, 5.8, 6.1, 6.4 without; 6.1, 6.5, 7.2, 6.4, 5.9, 5.4 with).
+What remains of the gap is spread over every function. By count, some 45 cache lines of commands, futures and values change cores
+in each transaction, which would explain 3 µs; this machine has no performance counters to confirm it.
