@@ -25,7 +25,7 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parents[1]
 TENANT_MIX = "--keys 300000"
 # The time that a run needs to adopt its data.
-PREPARATION_SECONDS = 4
+PREPARATION_SECONDS = 8
 FLOOD = "--workload read-modify-write --tenants 1 --keys 300000 --clients 2000 --processes 2"
 NEIGHBORS = {
     "hot-range": "--workload hot-range --keys-per-write 1 --processes 2",
@@ -72,7 +72,7 @@ class Cluster:
     def make_bench_command(self, options: str, cores: list[int]) -> list[str]:
         defaults = {"--warmup": "1", "--duration": str(self.arguments.duration)}
         defaults["--cluster-file"] = self.connection[1]
-        defaults["--processes"] = str(min(len(cores), 8))
+        defaults["--processes"] = str(len(cores))
         words = shlex.split(options)
         for name, value in defaults.items():
             words += [] if name in words else [name, value]
@@ -129,7 +129,7 @@ def measure_hot_range(cluster: Cluster) -> None:
     arguments = cluster.arguments
     print_report("unloaded", cluster.run_bench("--workload latency --processes 1 --duration 1"))
     for key_count in (1, 2):
-        options = f"--workload hot-range --keys-per-write {key_count}"
+        options = f"--workload hot-range --keys-per-write {key_count} --processes 3"
         print_report(f"hot-range {key_count}", cluster.run_bench(options))
         if arguments.fdb_cluster_file:
             options += f" --cluster-file {arguments.fdb_cluster_file} --key-mode prefixes"
@@ -140,7 +140,7 @@ def measure_hot_range(cluster: Cluster) -> None:
 def measure_client_counts(cluster: Cluster) -> None:
     for flag in ("", " --retry-immediately"):
         for client_count in (50, 200, 2000, 10_000):
-            options = f"--workload hot-range --keys-per-write 1 --clients {client_count}{flag}"
+            options = f"--workload hot-range --keys-per-write 1 --processes 3 --clients {client_count}{flag}"
             print_report(f"{client_count} clients{flag}", cluster.run_bench(options))
 
 
@@ -158,9 +158,9 @@ def get_max_resident_bytes(process_ids: list[int]) -> int:
 
 def run_overload(cluster: Cluster, label: str, options: str, peak: Any) -> None:
     """Also prints the largest resident size of a node without and with storage, in MiB, and the
-    latency of a light load before the overload and in the second second after it."""
-    probe = f"{TENANT_MIX} --dataset probe --rate 10000 --processes 1 --duration 1 --no-audit"
-    print_report("  before", cluster.run_bench(f"{probe} --warmup 2"))
+    latency of a light load before the overload and from 2 s after it."""
+    probe = f"{TENANT_MIX} --dataset probe --rate 10000 --processes 1 --warmup 2 --duration 1 --no-audit"
+    print_report("  before", cluster.run_bench(probe))
     status = cluster.get_status()
     groups = [
         [node["pid"] for node in status["nodes"] if ("storage" in node["roles"]) == is_storage]
@@ -203,7 +203,7 @@ def measure_large_commits(cluster: Cluster) -> None:
 
 def measure_queue(cluster: Cluster) -> None:
     for client_count in (20, 2000):
-        options = f"--workload queue --clients {client_count}"
+        options = f"--workload queue --processes 3 --clients {client_count}"
         print_report(f"queue {client_count} clients", cluster.run_bench(options))
 
 

@@ -6,6 +6,9 @@
 
 namespace cirrus::commit_proxy {
 
+// Beside other tenants, bytes stay in a window for this multiple of the time that they took.
+inline constexpr int kBulkPauseFactor = 3;
+
 // Sizes the window of bulk bytes that each tenant may have in flight.
 class BulkWindow {
  public:
@@ -26,7 +29,7 @@ class BulkWindow {
  private:
   static constexpr Duration kLatencyStep = 15ms;
   // A window is reused after a commit, its application and a pause: about this many latencies.
-  static constexpr int kCycleLatencyCount = 4;
+  static constexpr int kCycleLatencyCount = 2 * (1 + kBulkPauseFactor);
 
   size_t min_bytes_;
   size_t max_bytes_;

@@ -11,6 +11,7 @@ namespace cirrus::commit_proxy {
 namespace {
 
 constexpr Duration kMaxBulkPause = 100ms;
+constexpr Duration kMaxRefusalDelay = 2s;
 
 Error make_delay_error(Duration delay) {
   CIRRUS_PROBE("a standing commit queue sheds load");
@@ -128,7 +129,26 @@ void CommitQueue::shed_transaction(Transaction& transaction, Duration delay) {
 
 void CommitQueue::refuse_transaction(Transaction& transaction, const Error& error) {
   meter_.count_shed_operation(transaction.request.tenant);
-  transaction.responder.fail(error);
+  const size_t byte_count = transaction.summary.byte_count;
+  if (byte_count < options_.min_bulk_bytes || close_error_.has_value() ||
+      tasks_.size() >= options_.max_held_replies) {
+    return transaction.responder.fail(error);
+  }
+  // Each retry transfers the whole transaction again, so it is invited only once it would fit.
+  CIRRUS_PROBE("the refusal of a bulk commit is held");
+  const int64_t max_wait_end =
+      dequeued_bytes_.get() + static_cast<int64_t>(4 * options_.max_queued_bytes);
+  awaited_dequeued_bytes_ =
+      std::clamp(awaited_dequeued_bytes_, dequeued_bytes_.get(), max_wait_end) +
+      static_cast<int64_t>(byte_count);
+  tasks_.spawn(
+      refuse_after_dequeue(std::move(transaction.responder), error, awaited_dequeued_bytes_));
+}
+
+Task<> CommitQueue::refuse_after_dequeue(rpc::Responder<CommitReply> responder, Error error,
+                                         int64_t dequeued_bytes) {
+  co_await dequeued_bytes_.wait_until_at_least(dequeued_bytes, kMaxRefusalDelay);
+  responder.fail(error);
 }
 
 std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
@@ -137,6 +157,9 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
   while (queue_.can_pop() && charges.byte_count < options_.max_batch_bytes &&
          batch.size() < options_.max_batch_transactions) {
     TransactionPointer transaction = queue_.pop();
+    const size_t byte_count = transaction->summary.byte_count;
+    if (transaction->is_bulk)
+      dequeued_bytes_.advance_to(dequeued_bytes_.get() + static_cast<int64_t>(byte_count));
     // A burst can enter before the queue has aged enough to refuse it.
     const Duration delay = charges.start_time - transaction->queue_time;
     if (delay > 2 * get_max_delay(transaction->request)) {
@@ -144,7 +167,6 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
       continue;
     }
     batch.push_back(std::move(transaction));
-    const size_t byte_count = batch.back()->summary.byte_count;
     if (batch.back()->is_bulk) charges.charges.push_back(make_charge(*batch.back()));
     charges.byte_count += byte_count;
   }
@@ -179,11 +201,12 @@ void CommitQueue::release_batch(const BatchCharges& charges, Version version) {
   }
 }
 
-// Beside other tenants, a full window keeps the logs and the team busy only half of the time.
+// Beside other tenants, a full window keeps the logs and the team busy only a quarter of the time.
 Task<> CommitQueue::release_when_applied(BatchCharges charges, Version version) {
   co_await wait_until_applied(context_, charges.charges.front().team, version);
   const Instant now = context_.runtime.get_time();
-  if (is_shared()) co_await sleep_for(std::min(now - charges.start_time, kMaxBulkPause));
+  if (is_shared())
+    co_await sleep_for(std::min(kBulkPauseFactor * (now - charges.start_time), kMaxBulkPause));
   release_charges(charges.charges);
 }
 
@@ -194,6 +217,7 @@ void CommitQueue::release_charges(const std::vector<WindowCharge>& charges) {
 
 void CommitQueue::close(const Error& error) {
   close_error_ = error;
+  dequeued_bytes_.advance_to(awaited_dequeued_bytes_);
   queue_.set_window_bytes(SIZE_MAX);
   while (queue_.can_pop()) queue_.pop()->responder.fail(error);
 }

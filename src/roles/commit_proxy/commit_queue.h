@@ -2,14 +2,15 @@
 
 #include <optional>
 
-#include "cluster/sharing_detector.h"
 #include "cluster/tenant_meter.h"
 #include "roles/commit_proxy/bulk_window.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/commit_proxy/dominant_tenant.h"
 #include "roles/commit_proxy/fair_queue.h"
+#include "roles/commit_proxy/sharing_detector.h"
 #include "roles/commit_proxy/transaction.h"
 #include "roles/commit_proxy/write_pacer.h"
+#include "runtime/monotonic_value.h"
 
 namespace cirrus::commit_proxy {
 
@@ -60,6 +61,8 @@ class CommitQueue {
   Duration get_max_delay(const CommitRequest& request) const;
   void shed_transaction(Transaction& transaction, Duration delay);
   void refuse_transaction(Transaction& transaction, const Error& error);
+  Task<> refuse_after_dequeue(rpc::Responder<CommitReply> responder, Error error,
+                              int64_t dequeued_bytes);
   WindowCharge make_charge(const Transaction& transaction) const;
   Task<> release_when_applied(BatchCharges charges, Version version);
   void release_charges(const std::vector<WindowCharge>& charges);
@@ -74,6 +77,10 @@ class CommitQueue {
   BulkWindow window_;
   DominantTenant dominant_;
   size_t delayed_bytes_ = 0;
+  // The running total of bulk bytes that have left the queue, and the total that the last held
+  // refusal waits for.
+  MonotonicValue dequeued_bytes_{0};
+  int64_t awaited_dequeued_bytes_ = 0;
   std::optional<Error> close_error_;
   TaskGroup tasks_;
 };

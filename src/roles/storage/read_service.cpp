@@ -174,7 +174,7 @@ void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponde
   assign_absolute_key(scan_.range.begin, context.tenant, request.range.begin);
   assign_absolute_key(scan_.range.end, context.tenant, request.range.end);
   scan_.point = get_read_point(context);
-  scan_.limits = {.byte_count = get_max_reply_bytes()};
+  scan_.limits = {.byte_count = state_.options.max_reply_bytes};
   if (request.row_limit != 0) scan_.limits.row_count = request.row_limit;
   if (request.byte_limit != 0) {
     scan_.limits.byte_count = std::min<size_t>(scan_.limits.byte_count, request.byte_limit);
@@ -196,12 +196,6 @@ void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponde
     tasks_.spawn(
         finish_get_range(context, scan_, range_reply_, std::move(responder), *std::move(slot)));
   }
-}
-
-size_t ReadService::get_max_reply_bytes() const {
-  const StorageOptions& options = state_.options;
-  if (!sharing_.is_shared(state_.get_runtime().get_time())) return options.max_reply_bytes;
-  return std::min(options.max_reply_bytes, options.max_shared_reply_bytes);
 }
 
 Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
@@ -348,11 +342,8 @@ std::optional<ReadService::Slot> ReadService::acquire_read_slot(TenantId tenant,
 
 void ReadService::record_read(BytesView key, size_t byte_count) {
   ++state_.counters.read_count;
-  const TenantId tenant = get_tenant_of_key(key);
-  const Instant now = state_.get_runtime().get_time();
-  turns_.charge_read(tenant, byte_count);
-  sharing_.record_request(tenant, now);
-  state_.traffic.record(key, byte_count, false, now);
+  turns_.charge_read(get_tenant_of_key(key), byte_count);
+  state_.traffic.record(key, byte_count, false, state_.get_runtime().get_time());
 }
 
 }  // namespace cirrus::storage

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "cluster/sharing_detector.h"
 #include "cluster/tenant_meter.h"
 #include "cluster/tenant_slots.h"
 #include "protocol/storage_messages.h"
@@ -47,7 +46,6 @@ class ReadService {
   void serve_range_read(const GetRangeRequest& request, RangeResponder& responder);
   Task<> finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
                           RangeResponder responder, Slot slot);
-  size_t get_max_reply_bytes() const;
   void scan_in_memory(TenantId tenant, RangeScan& scan, GetRangeReply& reply);
   void send_rows(const RangeScan& scan, GetRangeReply& reply, RangeResponder& responder);
 
@@ -68,7 +66,6 @@ class ReadService {
   ReplicaState& state_;
   RowReader& reader_;
   TenantMeter meter_;
-  SharingDetector sharing_;
   TurnScheduler turns_;
   TenantSlots read_slots_;
   TenantSlots watch_slots_;

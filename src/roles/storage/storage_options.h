@@ -28,9 +28,7 @@ struct StorageOptions {
   // A node this far behind the committed version fails such reads at once, with process_behind.
   Version max_lag_versions = kVersionsPerSecond / 4;
 
-  // The second limit applies beside other tenants, whose reads wait while a reply is built.
   size_t max_reply_bytes = 256 * kKibibyte;
-  size_t max_shared_reply_bytes = 32 * kKibibyte;
   // Reads that wait for a version, the disk or their turn. One tenant may hold half of them.
   size_t max_pending_read_count = 50'000;
   size_t max_concurrent_load_count = 16;

@@ -17,7 +17,6 @@ void randomize_options(Random& random, StorageOptions& options) {
   randomize_size(random, options.memory_bytes, 17, 23);
   randomize_size(random, options.slice_row_count, 0, 6);
   randomize_size(random, options.max_reply_bytes, 6, 14);
-  randomize_size(random, options.max_shared_reply_bytes, 6, 12);
   randomize_size(random, options.max_pending_read_count, 5, 10);
   randomize_size(random, options.max_concurrent_load_count, 0, 3);
   randomize_size(random, options.tenant_turn_budget, 0, 4);

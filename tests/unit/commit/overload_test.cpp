@@ -170,7 +170,7 @@ TEST_F(RateLimits, BulkWriterAdvancesAtTheSpeedOfItsStorageTeam) {
   }
   client->process.spawn(commit_repeatedly(other_tenant.id, 10, 0, 18ms));
   measure_commits();
-  // A window of two transactions takes 100 ms to apply, and pauses for as long again.
+  // A window of two transactions takes 100 ms to apply, and pauses for the maximum of 100 ms.
   EXPECT_NEAR(commit_counts_[tenant.id], 10, 2);
   EXPECT_GE(commit_counts_[other_tenant.id], 45);
 }
@@ -188,6 +188,24 @@ TEST_F(RateLimits, FloodOfSmallCommitsHasAWindowOnlyBesideAnotherTenant) {
   // A window holds 16 transactions.
   EXPECT_NEAR(commit_counts_[tenant.id], 80, 20);
   EXPECT_GE(commit_counts_[other_tenant.id], 45);
+}
+
+TEST(BulkBurst, RefusalIsHeldUntilTheRetryWouldFit) {
+  Pipeline pipeline(
+      {.commit_proxy = {
+           .max_batches_in_flight = 1, .max_batch_bytes = 1, .max_queued_bytes = 250'000}});
+  pipeline.world.get_network().delay_traffic(pipeline.logs[0]->process, pipeline.sequencer->process,
+                                             50ms);
+  CommitRequest request = pipeline.make_commit({}, {});
+  request.mutations.push_back({MutationType::set, "key", Bytes(100'000, 'v')});
+  std::vector<Future<Result<CommitReply>>> replies;
+  while (replies.size() < 5)
+    replies.push_back(pipeline.start_call(*pipeline.commit_proxies[0], request));
+  pipeline.world.run_for(30ms);
+  EXPECT_FALSE(replies.back().is_ready());
+  pipeline.world.run_for(2100ms);
+  EXPECT_TRUE(replies.front().get_value().is_ok());
+  EXPECT_TRUE(replies.back().get_value().has_error(ErrorCode::server_overloaded));
 }
 
 TEST_F(RateLimits, DescribesTheHottestRange) {

@@ -181,25 +181,11 @@ TEST_F(StorageReads, OutcomeSearchCoversOnlyTheVersionsThatTheExpiryAdmits) {
   EXPECT_EQ(find_outcome(latest_expiry + 1), FindOutcomeReply::Outcome::absent);
 }
 
-TEST_F(StorageReads, RangeRepliesAreSmallerBesideAnotherTenant) {
-  for (int index = 0; index < 100; ++index) set(std::to_string(index), Bytes(kKibibyte, 'v'));
-  // The first read counts as a change of tenant.
-  ASSERT_TRUE(call(0, make_scan(log_.get_version())).is_ok());
-  world_.run_for(1100ms);
-  EXPECT_FALSE(call(0, make_scan(log_.get_version()))->has_more);
-
-  const TenantId other_tenant = make_tenant_id(kOutcomeBucketCount + 1);
-  const Version version = log_.append_delta({PutTenant{{other_tenant, "other"}}});
-  ASSERT_TRUE(call(0, GetValueRequest{{other_tenant, version}, "key"}).is_ok());
-  const Result<GetRangeReply> reply = call(0, make_scan(version));
-  EXPECT_TRUE(reply->has_more);
-  EXPECT_LE(reply->rows.size(), options_.max_shared_reply_bytes / kKibibyte);
-}
-
 TEST_F(StorageReads, ScanSkipsDequeuedRowsWithoutTheEngine) {
   constexpr size_t kBatchCount = 10;
   const size_t row_count = 2 * options_.max_cached_load_row_count;
-  for (size_t index = 0; index < kBatchCount * row_count; ++index) set(encode_big_endian(index), "job");
+  for (size_t index = 0; index < kBatchCount * row_count; ++index)
+    set(encode_big_endian(index), "job");
   empty_cache(0);
   for (size_t batch = 0; batch < kBatchCount; ++batch) {
     GetRangeRequest request = make_scan(log_.get_version());

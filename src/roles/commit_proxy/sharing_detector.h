@@ -5,9 +5,9 @@
 #include "base/time.h"
 #include "protocol/identifiers.h"
 
-namespace cirrus {
+namespace cirrus::commit_proxy {
 
-// Tells whether several tenants have recently used a role. A sole tenant needs no limits that only
+// Tells whether several tenants have recently committed. A sole tenant needs no limits that only
 // protect the latency of others.
 class SharingDetector {
  public:
@@ -24,4 +24,4 @@ class SharingDetector {
   Instant sharing_end_;
 };
 
-}  // namespace cirrus
+}  // namespace cirrus::commit_proxy
