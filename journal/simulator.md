@@ -48,6 +48,49 @@ These are single samples, and only the third is a clear gain. "Doubtfully" marks
 violation that a mutation may have exposed without causing it. Three mutations still survive 400
 seeds, and rest on their scripted tests.
 
+## Invariants on messages, and fault scripts
+
+A first pass of the 40 mutations that had never run against seeds caught only 11 within 80 seeds each. The misses were of
+two kinds.
+
+**A rule whose removal loses data only after further faults.** A vote before its sync needs a power loss of a majority
+within a millisecond, and then a second controller. Stronger faults had made such cases likelier, but not likely.
+
+| Option | Verdict |
+|---|---|
+| Assertions in the roles | They trust the state that the mutation corrupts, and see one process. Not built. |
+| Parse the logged events | The text is no interface. Not built. |
+| Parse the bytes on the simulated network | It misses messages between roles of one process, so no check could rely on a message's absence. Not built. |
+| An observer on each RPC channel, and a copy of the disk without its unsynced changes | Chosen. It costs production one null check for each frame. |
+
+| Mutation | First failing seed before | With the invariants and aimed faults |
+|---|---|---|
+| `coordinator_votes_before_sync` | 202, doubtfully | 1 |
+| `log_fence_skips_sync` | 127, doubtfully | 1 |
+| `trim_to_the_fastest_member` | None of 400 | 1 |
+| `log_trims_uncommitted_tail` | None of 400 | 2 |
+| `trust_one_restarted_log` | None of 400 | 22 |
+
+An invariant shows that a rule is broken, not that data would have been lost in that seed. `log_fence_skips_sync`, for one,
+probably loses nothing: the log still reports only what is durable, and a fenced log tells the sequencer nothing more.
+
+**A rule that only a long sequence exercises**, such as the replacement of every machine under an idle client. Those
+became scripts. At first a script ran only if the seed's cluster happened to suit it; `two_old_logs` then applied to 6 of 40
+seeds. Redrawing the cluster until it suits fixed that. Damaged disks, which stay in the fault budget, still ruled out many
+scripts, so half of the seeds run theirs before the random faults.
+
+Wrong first versions:
+
+| Check or script | What was wrong |
+|---|---|
+| The tenant flood | With default queues and fast disks, no affordable load saturates the cluster, and the victim's 0.1 s proved nothing: removing the fair share was caught in 0 of 24 seeds. With small queues and slowed logs it is caught in 2 of 20. |
+| A refused page | One refusal was a violation, but a page that waits for its version may fall out of the window. Only a run of refusals is the bug. |
+| `delayed_cold_reads` | It demanded commits while the disks were slow, when backpressure may refuse them. |
+| `delayed_reads` on one node | The client's hedge to another replica discards the late and wrong answer. |
+| `controller_clock_jump` of 1.5 s | It caught nothing in 60 seeds, probably because the jump outlasts the election lease. A jump of 0.4 s catches its mutation in 4 of 4. |
+
+The first seeds with these faults also met a crash: an outcome lookup read the view of a restarted storage node that had none yet.
+
 ## Bugs in the simulator
 
 | Symptom | Root cause | Fix |
