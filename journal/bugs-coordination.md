@@ -77,7 +77,9 @@ because restarts used up the budget for two lost zones; the second left restarts
 | Before the fixes (fda2d46) | Stopped after seed 404 | 3 |
 | After them (981f217) | 7,633 | 0 |
 | b4b4cfc, with drains added to the mix | 4,705 | 1 |
+| 64fb843, without drains | 4,020 | 0 |
 
-In that one, a drain removed a coordinator while its replacement was cut off, and two of the remaining four were lost. That
-is the documented limit of draining without a replacement. Ten more seeds of the last run failed the count of coordinators; in
-the seven that were examined, the check had counted drained zones.
+In the one outage, a drain removed a coordinator while its replacement was cut off, and two of the remaining four were lost. That
+is the documented limit of draining without a replacement. Ten more seeds of that run failed the count of coordinators; in
+the seven that were examined, the check had counted drained zones. Four seeds of these runs failed checks of shard moves: three
+for a refused page, which that check now tolerates, and one whose large writes timed out.

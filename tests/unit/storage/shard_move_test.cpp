@@ -107,18 +107,21 @@ TEST_F(ShardMoves, RefetchesIncompleteRangeAfterCheckpointCopy) {
   EXPECT_EQ(scan(4), "a=0 b=0 c=0");
 }
 
-// The former owner deletes the rows while the reads wait for its disk.
-TEST_F(ShardMoves, ReadRechecksTheOwnershipAfterDiskWait) {
+// Ownership is by version, so the former owner keeps the rows while the read's version is readable.
+TEST_F(ShardMoves, ReadThatWaitsForTheDiskDuringASwitchOfOwnerMissesNoRow) {
   wait_until_durable(2, begin_move());
-  empty_cache(0);
+  for (const size_t index : {0, 1}) empty_cache(index);
   const Version version = log_.get_version();
   nodes_[0].process->stall_disk(1s);
-  const auto rows = start_call(0, make_scan(version));
-  const auto value = start_call(0, GetValueRequest{{tenant_, version}, "a"});
+  nodes_[1].process->stall_disk(8s);
+  const auto short_wait = start_call(0, make_scan(version));
+  const auto long_wait = start_call(1, make_scan(version));
   world_.run_for(50ms);
   switch_owner();
-  EXPECT_EQ(describe(wait_for_result(rows)), "wrong_shard");
-  EXPECT_EQ(describe(wait_for_result(value)), "wrong_shard");
+  EXPECT_EQ(describe(wait_for_result(short_wait)), "a=0 b=0 c=0");
+  EXPECT_EQ(scan(0), "wrong_shard");
+  const std::string result = describe(wait_for_result(long_wait));
+  EXPECT_TRUE(result == "transaction_too_old" || result == "process_behind") << result;
 }
 
 TEST_F(ShardMoves, RollbackUndoesPagesAndOwnership) {
