@@ -146,7 +146,7 @@ def measure_client_counts(cluster: Cluster) -> None:
 
 def measure_neighbor(cluster: Cluster, name: str) -> None:
     options = f"{TENANT_MIX} --rate {cluster.arguments.quiet_rate} --no-audit"
-    print_report("alone", cluster.run_bench(f"{options} --warmup 3", cluster.quiet_cores))
+    print_report("alone", cluster.run_bench(f"{options} --warmup 3 --duration 4", cluster.quiet_cores))
     report, neighbor = cluster.run_beside(options, NEIGHBORS[name])
     print_report(f"beside {name}", report, f"neighbor {neighbor['commits_per_second']:.0f}/s")
 
@@ -173,7 +173,7 @@ def run_overload(cluster: Cluster, label: str, options: str, peak: Any) -> None:
         overload = executor.submit(cluster.run_bench, f"{options} --start-at {start_time}")
         later_probe = executor.submit(cluster.run_bench, f"{probe} --start-at {end_time}")
         while not overload.done():
-            sizes = [max(size, get_max_resident_bytes(pids)) for size, pids in zip(sizes, groups)]
+            sizes = [max(size, get_max_resident_bytes(pids)) for size, pids in zip(sizes, groups, strict=True)]
             time.sleep(0.1)
     report = overload.result()
     has_recovered = cluster.get_status()["generation"] != status["generation"]

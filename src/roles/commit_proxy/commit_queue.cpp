@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kMaxBulkPause = 100ms;
 constexpr Duration kMaxRefusalDelay = 2s;
+constexpr size_t kMaxTenantsBeyondCapacity = 8192;
 
 Error make_delay_error(Duration delay) {
   CIRRUS_PROBE("a standing commit queue sheds load");
@@ -103,15 +104,20 @@ bool CommitQueue::is_dominant(TenantId tenant) const {
 Status CommitQueue::check_capacity(const Transaction& transaction) const {
   if (close_error_.has_value()) return *close_error_;
   const CommitRequest& request = transaction.request;
-  if (!queue_.has_capacity(request.tenant, transaction.summary.byte_count)) {
+  const size_t byte_count = transaction.summary.byte_count;
+  const TransactionPointer* oldest = queue_.find_oldest(request.tenant);
+  const bool is_large = byte_count >= options_.min_bulk_bytes;
+  // A few large commits can fill even the reserve of the queue, so each tenant has room for one
+  // small commit beyond it.
+  if (oldest == nullptr && !is_large && queue_.get_tenant_count() < kMaxTenantsBeyondCapacity)
+    return {};
+  if (!queue_.has_capacity(request.tenant, byte_count)) {
     CIRRUS_PROBE("the commit queue is full");
     return make_error(ErrorCode::server_overloaded, "{} bytes of commits are queued",
                       queue_.get_queued_bytes());
   }
-  const TransactionPointer* oldest = queue_.find_oldest(request.tenant);
   // Refusing a blind bulk commit saves no conflict, and wastes its transfer.
-  const bool is_blind_bulk =
-      request.read_ranges.empty() && transaction.summary.byte_count >= options_.min_bulk_bytes;
+  const bool is_blind_bulk = request.read_ranges.empty() && is_large;
   if (oldest == nullptr || is_blind_bulk) return {};
   const Duration delay = transaction.queue_time - (*oldest)->queue_time;
   return delay <= get_max_delay(request) ? Status() : make_delay_error(delay);

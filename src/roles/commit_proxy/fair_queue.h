@@ -79,6 +79,7 @@ class FairQueue {
            flow->second.queued_bytes + flow->second.in_flight_bytes > window_bytes_;
   }
 
+  size_t get_tenant_count() const { return flows_.size(); }
   size_t get_queued_bytes() const { return queued_bytes_; }
 
  private:

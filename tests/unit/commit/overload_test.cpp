@@ -208,6 +208,21 @@ TEST(BulkBurst, RefusalIsHeldUntilTheRetryWouldFit) {
   EXPECT_TRUE(replies.back().get_value().has_error(ErrorCode::server_overloaded));
 }
 
+TEST(BulkBurst, OversizedCommitLeavesRoomForASmallOneOfAnotherTenant) {
+  Pipeline pipeline({.commit_proxy = {.max_batches_in_flight = 1, .max_queued_bytes = 10'000}});
+  pipeline.world.get_network().delay_traffic(pipeline.logs[0]->process, pipeline.sequencer->process,
+                                             50ms);
+  CommitRequest small_request = pipeline.make_commit({}, {"key"});
+  CommitRequest large_request = pipeline.make_commit({}, {});
+  large_request.mutations.push_back({MutationType::set, "key", Bytes(100'000, 'v')});
+  for (const CommitRequest& request : {small_request, large_request}) {
+    pipeline.start_call(*pipeline.commit_proxies[0], request);
+    pipeline.world.run_for(10ms);
+  }
+  small_request.tenant = pipeline.other_tenant.id;
+  EXPECT_TRUE(pipeline.commit(small_request).is_ok());
+}
+
 TEST_F(RateLimits, DescribesTheHottestRange) {
   const CommitRequest stale = make_commit({"hot"}, {});
   ASSERT_TRUE(commit(make_commit({}, {"hot"})).is_ok());
