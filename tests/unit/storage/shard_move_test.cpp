@@ -115,10 +115,12 @@ TEST_F(ShardMoves, ReadThatWaitsForTheDiskDuringASwitchOfOwnerMissesNoRow) {
   nodes_[0].process->stall_disk(1s);
   nodes_[1].process->stall_disk(8s);
   const auto short_wait = start_call(0, make_scan(version));
+  const auto value = start_call(0, GetValueRequest{{tenant_, version}, "a"});
   const auto long_wait = start_call(1, make_scan(version));
   world_.run_for(50ms);
   switch_owner();
   EXPECT_EQ(describe(wait_for_result(short_wait)), "a=0 b=0 c=0");
+  EXPECT_EQ(describe(wait_for_result(value)), "0");
   EXPECT_EQ(scan(0), "wrong_shard");
   const std::string result = describe(wait_for_result(long_wait));
   EXPECT_TRUE(result == "transaction_too_old" || result == "process_behind") << result;
