@@ -112,7 +112,7 @@ bool roll_back_destination(FaultContext& context, Violations& /*violations*/) {
 
 // Large writes shrink the sources' read windows below the delay of the destination's requests.
 bool move_without_memory(FaultContext& context, Violations& violations) {
-  constexpr int kWriteCount = 80;
+  constexpr Duration kDuration = 3s;
   const std::optional<Move> move = draw_move(context);
   if (!move.has_value()) return false;
   ScriptClient client(context, "writer", {});
@@ -122,12 +122,11 @@ bool move_without_memory(FaultContext& context, Violations& violations) {
       context.world.get_network().delay_traffic(*sender, *receiver, 100ms);
     }
   }
-  for (int count = 0; count < kWriteCount; ++count) {
-    if (count == 2) begin_move(context, *move);
-    violations.add_if_error("a write", client.write_rows(0, 12, value));
-    context.world.run_for(20ms);
-  }
+  const auto write_rows = [&] { return client.write_rows(0, 12, value); };
+  begin_move(context, *move);
+  repeat_write(context, violations, write_rows, kDuration, 20ms);
   context.world.get_network().heal();
+  violations.add_if_error("a write after the delays", write_rows());
   return true;
 }
 
