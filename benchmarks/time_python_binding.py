@@ -68,7 +68,8 @@ def pipeline_range_reads(transaction: Transaction, count: int) -> None:
     for index in range(count):
         transaction[make_key(index)] = b""
         results.append(transaction.get_range(make_key(index), END_KEY, limit=2))
-    assert all([row.value for row in rows] == [b"", VALUE] for rows in results)
+    for index, rows in enumerate(results):
+        assert [row.key for row in rows] == [make_key(index), make_key(index + 1)]
 
 
 def clear_ranges(transaction: Transaction, count: int) -> None:

@@ -100,7 +100,7 @@ On a 32-core machine that ran nothing else, `tenant-mix --keys 200000 --processe
 | 2,000 | 6.7 | 8.8 | |
 
 With 500 clients, the network thread had 60% of the samples. The library had 41% in all, the generator 19%, the kernel 18% and the
-allocator 13%. A transaction made 23 allocations of 5.5 KB in all, a third of them coroutine frames. Apart from the allocator and
+allocator 13%. A transaction made 23 allocations of 5.5 KB in all, over a third of them coroutine frames. Apart from the allocator and
 the wake-up of other processes, no function exceeded 4.2%.
 
 The following runs took 1.2 to 1.5 s, alternately, with 500 clients. That machine's speed varied by 15% between runs.
