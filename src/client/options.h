@@ -45,6 +45,9 @@ struct DatabaseOptions {
   // Bounds of the jittered, exponential delay after a failed request.
   Duration min_backoff = 2ms;
   Duration max_backoff = 200ms;
+  // The first delay after server_overloaded. An earlier retry would meet the same queue, and the
+  // refusals of a backlog would take the server's capacity.
+  Duration min_overload_backoff = 200ms;
 
   // A read goes to a second replica after this delay, or after several times the usual latency.
   Duration min_hedge_delay = 20ms;

@@ -331,6 +331,10 @@ Duration Transaction::draw_retry_delay(ErrorCode code) {
     return draw_backoff(random, identity_.conflict_count - kImmediateRetryCount,
                         context_.options.min_backoff, options_.max_retry_delay);
   }
+  if (code == ErrorCode::server_overloaded) {
+    return draw_backoff(random, retry_count_, context_.options.min_overload_backoff,
+                        options_.max_retry_delay);
+  }
   constexpr Duration kMaxVersionErrorDelay = 10ms;
   const bool is_version_error =
       code == ErrorCode::transaction_too_old || code == ErrorCode::future_version;
