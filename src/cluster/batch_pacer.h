@@ -9,8 +9,8 @@
 namespace cirrus {
 
 struct PacingOptions {
-  // All proxies of one kind together start at most one batch in this interval, or in twice that
-  // with several log groups. A small cluster starts four under contention.
+  // All proxies of one kind together start at most one batch in this interval, times the log
+  // group count up to four. A small cluster starts four under contention.
   Duration min_interval{};
   // The interval of each proxy at the full rate, or twice that with four or more proxies.
   Duration max_interval{};
@@ -24,10 +24,10 @@ class BatchPacer {
   BatchPacer(const PacingOptions& options, size_t proxy_count, size_t log_group_count)
       : full_rate_(options.full_transactions_per_second / static_cast<double>(proxy_count)),
         min_interval_(options.min_interval * static_cast<int64_t>(proxy_count) *
-                      limit_scale(log_group_count)),
+                      limit_scale(log_group_count, 4)),
         contended_interval_(log_group_count == 1 && proxy_count <= 2 ? min_interval_ / 4
                                                                      : min_interval_),
-        max_interval_(options.max_interval * limit_scale(proxy_count / 2)),
+        max_interval_(options.max_interval * limit_scale(proxy_count / 2, 2)),
         interval_(min_interval_) {}
 
   void count_transactions(size_t count) { transaction_count_ += count; }
@@ -51,7 +51,7 @@ class BatchPacer {
   static constexpr Duration kMeasurementPeriod = 50ms;
 
   // Bounds the latency that the size of the cluster adds.
-  static int64_t limit_scale(size_t scale) { return std::clamp<int64_t>(scale, 1, 2); }
+  static int64_t limit_scale(size_t scale, int64_t limit) { return std::clamp<int64_t>(scale, 1, limit); }
 
   double full_rate_;
   Duration min_interval_;

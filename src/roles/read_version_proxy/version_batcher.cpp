@@ -6,6 +6,12 @@
 #include "protocol/log_messages.h"
 
 namespace cirrus::read_version_proxy {
+namespace {
+
+// A batch visits one log group. It yields to the logs' reports at the sequencer, but no further.
+constexpr size_t kMaxPacedLogGroupCount = 2;
+
+}  // namespace
 
 VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOptions& options,
                                HealthReporter& health)
@@ -14,7 +20,7 @@ VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOption
       health_(health),
       view_(context.views.get()),
       pacer_(options.pacing, view_->read_version_proxies.size(),
-             view_->get_generation().log_groups.size()),
+             std::min(view_->get_generation().log_groups.size(), kMaxPacedLogGroupCount)),
       slots_(options.max_queued_requests),
       batch_tasks_(context.runtime.get_scheduler()),
       tasks_(context.runtime.get_scheduler()) {

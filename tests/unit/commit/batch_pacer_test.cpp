@@ -27,10 +27,10 @@ TEST(BatchPacer, IntervalFollowsTheLoadExceptUnderContention) {
   EXPECT_EQ(measure_interval({kOptions, 1, 1}, 5000, true), 25us);
 }
 
-TEST(BatchPacer, LargeClusterAtMostDoublesBothIntervals) {
-  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 1, false), 1200us);
+TEST(BatchPacer, IntervalGrowsWithTheCluster) {
+  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 1, false), 1800us);
   EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, false), 4ms);
-  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, true), 1200us);
+  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, true), 1800us);
 }
 
 }  // namespace
