@@ -20,6 +20,7 @@ constinit SlabAllocator allocator;
 const std::map<std::string, Scenario> kScenarios = {
     {"random", run_random_scenario},
     {"calibration", run_calibration_scenario},
+    {"calibration-peak", run_peak_calibration_scenario},
     {"fleet", run_fleet_scenario},
     {"fleet-large", run_large_fleet_scenario},
     {"fleet-unbatched", run_unbatched_fleet_scenario}};

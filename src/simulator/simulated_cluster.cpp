@@ -81,6 +81,7 @@ const Machine& SimulatedCluster::add_machine(const MachineLayout& layout) {
   for (const NodeCapabilities& capabilities : layout) {
     Process& process = world_.add_process(make_node_name(machine_index, machine.nodes.size()));
     machine.nodes.push_back(&process);
+    process.share_network_interface(*machine.nodes.front());
     nodes_[process.get_name()] = {&machine, capabilities, cluster_file_};
     process.set_main(
         [this, &process](Runtime& runtime) { return run_node_process(runtime, process); });

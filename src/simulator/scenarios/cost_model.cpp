@@ -25,10 +25,10 @@ CpuModel make_calibrated_cpu_model() {
       {rpc::kMessageType<ReadVersionRequest>, 2us},
       {rpc::kMessageType<FindTenantRequest>, 2us},
       {rpc::kMessageType<CommitRequest>, 6us},
-      {rpc::kMessageType<ResolveRequest>, 120us},  // A batch of about 64 commits.
+      {rpc::kMessageType<ResolveRequest>, 70us},  // A batch of about 64 commits.
       {rpc::kMessageType<AppendMessage>, 3us},
-      {rpc::kMessageType<HeartbeatMessage>, 20us},
-      {rpc::kMessageType<ReportUsageRequest>, 25us},
+      {rpc::kMessageType<HeartbeatMessage>, 10us},
+      {rpc::kMessageType<ReportUsageRequest>, 45us},
   };
   return model;
 }

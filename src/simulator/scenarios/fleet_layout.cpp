@@ -12,10 +12,10 @@ constexpr size_t kExtraStatelessNodeCount = 11;
 
 FleetLayout make_measured_layout() {
   return {.storage_machine_count = 60,
-          .configuration = {.commit_proxy_count = 16,
-                            .read_version_proxy_count = 32,
+          .configuration = {.commit_proxy_count = 6,
+                            .read_version_proxy_count = 16,
                             .resolver_count = 1,
-                            .log_group_count = 4},
+                            .log_group_count = 3},
           .load = {.key_count = 200'000, .client_count = 2000, .transactions_per_second = 250'000}};
 }
 

@@ -19,8 +19,8 @@ constexpr double kRateTolerance = 0.03;
 FleetLayout make_large_layout() {
   return {
       .storage_machine_count = 200,
-      .configuration = {.commit_proxy_count = 32,
-                        .read_version_proxy_count = 64,
+      .configuration = {.commit_proxy_count = 16,
+                        .read_version_proxy_count = 32,
                         .resolver_count = 4,
                         .log_group_count = 8},
       .load = {.key_count = 400'000, .client_count = 2000, .transactions_per_second = 1'000'000}};
@@ -134,7 +134,11 @@ RunResult run_large_fleet_scenario(const RunRequest& request) {
 }
 
 RunResult run_unbatched_fleet_scenario(const RunRequest& request) {
-  const FleetLayout layout = make_measured_layout();
+  FleetLayout layout = make_measured_layout();
+  layout.configuration = {.commit_proxy_count = 16,
+                          .read_version_proxy_count = 32,
+                          .resolver_count = 1,
+                          .log_group_count = 4};
   ClusterOptions options = make_fleet_options(layout);
   // No request waits for a batch; those that arrive in one turn still share one.
   options.roles.read_version_proxy.pacing = {};

@@ -8,8 +8,7 @@
 namespace cirrus::simulator {
 namespace {
 
-// Each client can keep this much of its arrivals in flight.
-constexpr Duration kMaxConcurrentArrivals = 100ms;
+constexpr size_t kClientsPerMachine = 25;
 
 // For loading and auditing. An idle fleet takes seconds of wall time for each simulated second.
 constexpr size_t kConcurrentChunkCount = 256;
@@ -29,7 +28,7 @@ traffic::TrafficOptions make_traffic_options(uint64_t seed, const LoadShape& sha
 traffic::LoadOptions make_load_options(uint64_t seed, const LoadShape& shape) {
   const double rate = shape.transactions_per_second / shape.client_count;
   traffic::LoadOptions options{
-      seed, static_cast<uint32_t>(rate * to_seconds(kMaxConcurrentArrivals)), rate};
+      seed, static_cast<uint32_t>(rate * to_seconds(shape.concurrent_arrivals)), rate};
   options.tenant_slice.count = shape.client_count;
   return options;
 }
@@ -65,8 +64,11 @@ void LoadRun::wait_for_replication() {
 void LoadRun::start_clients() {
   start_time_ = world_.get_time();
   cluster_.get_client().spawn(log_progress());
+  const Process* first_on_machine = nullptr;
   for (; active_client_count_ < shape_.client_count; ++active_client_count_) {
     Process& process = world_.add_process(fmt::format("client{}", active_client_count_));
+    if (active_client_count_ % kClientsPerMachine == 0) first_on_machine = &process;
+    process.share_network_interface(*first_on_machine);
     process.spawn(run_client(cluster_.open_database(process)));
   }
 }

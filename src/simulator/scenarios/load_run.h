@@ -10,6 +10,8 @@ struct LoadShape {
   uint64_t key_count = 0;
   uint32_t client_count = 0;  // Processes. Each serves a slice of the tenants.
   double transactions_per_second = 0;
+  // Each client can keep this much of its arrivals in flight.
+  Duration concurrent_arrivals = 100ms;
 };
 
 // A cluster under open-loop `tenant-mix` and the CPU cost model.

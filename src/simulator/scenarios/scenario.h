@@ -48,4 +48,7 @@ RunResult run_unbatched_fleet_scenario(const RunRequest& request);
 // Checks that the cost model reproduces a real fleet's throughput and cores by role within 25%.
 RunResult run_calibration_scenario(const RunRequest& request);
 
+// The same for the throughput alone, with 1,000,000 transactions/s offered.
+RunResult run_peak_calibration_scenario(const RunRequest& request);
+
 }  // namespace cirrus::simulator

@@ -77,6 +77,8 @@ void Pipe::send_segment(BytesView bytes) {
   World& world = sender_.process.get_world();
   const Duration latency = world.get_network().draw_latency(sender_.process, receiver_.process);
   Duration arrival_time = sender_.process.get_busy_until() + latency;
+  arrival_time += sender_.process.queue_packet();
+  arrival_time += receiver_.process.queue_packet();
   if (!in_flight_.empty()) arrival_time = std::max(arrival_time, in_flight_.back().arrival_time);
   arrival_time += Duration(1s) * std::ssize(bytes) / world.get_options().network.bytes_per_second;
   in_flight_.push_back({arrival_time, Bytes(bytes)});

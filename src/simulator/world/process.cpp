@@ -199,6 +199,13 @@ void Process::charge_cpu(Duration cost) {
 
 Duration Process::get_busy_until() const { return std::max(busy_until_, world_.get_time()); }
 
+Duration Process::queue_packet() {
+  const Duration now = world_.get_time();
+  Duration& busy_until = *interface_busy_until_;
+  busy_until = std::max(busy_until, now) + world_.get_options().network.packet_cost;
+  return busy_until - now;
+}
+
 void Process::wake() {
   if (!is_running_ || is_paused_ || is_in_turn_) return;
   const std::optional<Instant> deadline = get_runtime().get_scheduler().get_next_deadline();

@@ -110,6 +110,12 @@ class Process {
   Duration get_cpu_time() const { return cpu_time_; }
   Duration get_busy_until() const;
 
+  // Returns how long the network interface takes to handle its queue and one more packet.
+  Duration queue_packet();
+  void share_network_interface(const Process& other) {
+    interface_busy_until_ = other.interface_busy_until_;
+  }
+
   // Schedules the next turn. Call it after making a coroutine of this process runnable.
   void wake();
 
@@ -143,6 +149,7 @@ class Process {
 
   Duration cpu_time_{};
   Duration busy_until_{};
+  std::shared_ptr<Duration> interface_busy_until_ = std::make_shared<Duration>();
   Event turn_;
 
   // Earlier runtimes are kept, so that a test's objects may outlive a crash.

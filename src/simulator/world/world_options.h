@@ -19,6 +19,8 @@ struct NetworkModel {
   // For each direction of each connection.
   int64_t bytes_per_second = 1000 * kMebibyte;
   size_t socket_buffer_bytes = 1 * kMebibyte;
+  // A network interface handles the writes that it sends or receives one at a time, at this cost.
+  Duration packet_cost{};
 };
 
 struct DiskModel {
