@@ -86,22 +86,23 @@ class DiskMonitor(threading.Thread):
         self.samples: list[str] = []
 
     def read_counters(self) -> list[int]:
-        """Returns the sectors read and written, the count of writes, and their milliseconds."""
+        """Returns the sectors read, written and discarded, the count of writes, and their milliseconds."""
         fields = self.path.read_text().split()
-        return [int(fields[index]) for index in (2, 6, 4, 7)]
+        return [int(fields[index]) for index in (2, 6, 13, 4, 7)]
 
     def run(self) -> None:
         while self.path.exists():
             previous = self.read_counters()
             time.sleep(self.INTERVAL_SECONDS)
-            read, written, count, milliseconds = map(operator.sub, self.read_counters(), previous)
+            *sectors, count, milliseconds = map(operator.sub, self.read_counters(), previous)
             scale = 512 / 1e6 / self.INTERVAL_SECONDS
             latency = milliseconds / max(count, 1)
-            self.samples.append(f"{read * scale:.0f}/{written * scale:.0f}/{latency:.1f}")
+            rates = "/".join(f"{sector_count * scale:.0f}" for sector_count in sectors)
+            self.samples.append(f"{rates}/{latency:.1f}")
 
     def print_last(self, seconds: float) -> None:
         samples = self.samples[-int(seconds // self.INTERVAL_SECONDS) :]
-        print("  disk MB/s read, MB/s written, ms per write:", *samples, flush=True)
+        print("  disk MB/s read/written/discarded, ms per write:", *samples, flush=True)
 
 
 def read_report(process: subprocess.Popen[str]) -> Any:

@@ -50,15 +50,26 @@ Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, W
   --transfer_count_;
   writer.fail(status.is_ok() ? Error{ErrorCode::end_of_stream} : status.get_error());
 
-  const auto removal =
-      runtime.get_disk().run(DiskLane::storage_background,
-                             [&file_system = runtime.get_disk().get_file_system(), directory] {
-                               return file_system.remove_recursively(directory);
-                             });
-  const Status& removed = co_await removal;
+  const Status removed = co_await remove_checkpoint(directory);
   if (!removed.is_ok()) state_.fail(removed.get_error());
   if (status.is_ok()) co_await sleep_for(kRetentionHandover);
   retained_versions_.erase(retention);
+}
+
+// Each file has a job of its own, so that another transfer proceeds meanwhile.
+Task<Status> CheckpointSender::remove_checkpoint(std::string directory) {
+  Disk& disk = state_.get_runtime().get_disk();
+  while (true) {
+    const auto removal = disk.run(DiskLane::storage_background,
+                                  [&file_system = disk.get_file_system(), engine = state_.engine,
+                                   directory]() -> std::optional<Status> {
+                                    if (engine->remove_checkpoint_file(directory))
+                                      return std::nullopt;
+                                    return file_system.remove_recursively(directory);
+                                  });
+    const std::optional<Status>& status = co_await removal;
+    if (status.has_value()) co_return *status;
+  }
 }
 
 Task<Status> CheckpointSender::send_checkpoint(std::string directory, Writer& writer) {

@@ -25,6 +25,7 @@ class CheckpointSender {
   using Writer = rpc::StreamWriter<CheckpointChunk>;
 
   Task<> handle_copy_checkpoint(CopyCheckpointRequest request, Writer writer);
+  Task<Status> remove_checkpoint(std::string directory);
   Task<Status> send_checkpoint(std::string directory, Writer& writer);
   Task<Status> send_file(std::string directory, std::string name, Writer& writer);
 

@@ -52,6 +52,10 @@ class Engine {
   // engine.
   virtual Status create_checkpoint(const std::string& directory) = 0;
 
+  // Removes one file of a checkpoint at a pace that leaves the disk to the logs. Returns false if
+  // the caller should remove the rest itself.
+  virtual bool remove_checkpoint_file(const std::string& /*directory*/) { return false; }
+
   // Checks the checksums of all files.
   virtual Status verify() = 0;
 

@@ -50,7 +50,7 @@ struct StorageOptions {
   // A new member of a team older than this copies a checkpoint instead of replaying the stream.
   Version max_replay_versions = 10 * kVersionsPerSecond;
   size_t checkpoint_chunk_bytes = 256 * kKibibyte;
-  size_t checkpoint_bytes_per_second = 256 * kMebibyte;
+  size_t checkpoint_bytes_per_second = 300 * kMebibyte;
 
   // The mean time between verifications of all checksums in the engine.
   Duration scrub_interval = 24h;

@@ -186,6 +186,19 @@ TEST(RocksDbOnDisk, UncachedReadsFailOrMatchAndCheckpointsOpen) {
             rows);
 }
 
+TEST(RocksDbOnDisk, RemovingACheckpointLeavesTheSharedTablesIntact) {
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system(directory.get_path());
+  const auto engine = *open_rocksdb_engine(file_system, make_engine_options("engine", true));
+  MutationList batch;
+  batch.push_back({MutationType::set, "key", Random(1).draw_bytes(5 * kMebibyte)});
+  ASSERT_TRUE(write_list(*engine, batch).is_ok());
+  ASSERT_TRUE(engine->create_checkpoint("copy").is_ok());
+  EXPECT_TRUE(engine->remove_checkpoint_file("copy"));
+  EXPECT_FALSE(engine->remove_checkpoint_file("copy"));
+  EXPECT_TRUE(engine->verify().is_ok());
+}
+
 // A crash between an ingestion and the removal of its input leaves two links to one table.
 TEST(RocksDbOnDisk, LeftoverBatchFileIsNotOverwritten) {
   const TemporaryDirectory directory;

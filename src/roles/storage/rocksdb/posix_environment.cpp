@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <thread>
 
@@ -58,15 +59,19 @@ class TableInput final : public rocksdb::FSRandomAccessFile {
 };
 
 // Releasing a large file at once blocks the syncs of logs on the same disk, for 70 ms at a time on
-// a file system that discards freed blocks. A file that a checkpoint still links stays intact.
+// a file system that discards freed blocks. The pauses leave most of the time to other requests,
+// however slow the disk's discards are. A file that a checkpoint still links stays intact.
 void release_blocks_gradually(const FileDescriptor& file) {
   constexpr off_t kStepBytes = 2 * kMebibyte;
-  constexpr Duration kStepInterval = 2ms;
+  constexpr int kPauseFactor = 6;
+  constexpr Duration kMaxPause = 200ms;
   struct stat status{};
   if (fstat(file.get(), &status) != 0 || status.st_nlink != 0) return;
   for (off_t size = status.st_size - kStepBytes; size > 0; size -= kStepBytes) {
+    const Instant start_time = std::chrono::steady_clock::now();
     if (ftruncate(file.get(), size) != 0) return;
-    std::this_thread::sleep_for(kStepInterval);
+    const Duration step_duration = std::chrono::steady_clock::now() - start_time;
+    std::this_thread::sleep_for(std::min(kPauseFactor * step_duration, kMaxPause));
   }
 }
 

@@ -97,6 +97,14 @@ class RocksDbEngine final : public Engine {
     return to_status(status);
   }
 
+  bool remove_checkpoint_file(const std::string& directory) override {
+    const std::string path = root_path_ + "/" + directory;
+    std::vector<std::string> names;
+    environment_->GetChildren(path, &names).PermitUncheckedError();
+    const auto name = std::ranges::find_if(names, is_table_path);
+    return name != names.end() && environment_->DeleteFile(path + "/" + *name).ok();
+  }
+
   Status verify() override {
     rocksdb::ReadOptions options;
     options.fill_cache = false;
