@@ -146,7 +146,9 @@ def measure_client_counts(cluster: Cluster) -> None:
 
 def measure_neighbor(cluster: Cluster, name: str) -> None:
     options = f"{TENANT_MIX} --rate {cluster.arguments.quiet_rate} --no-audit"
-    print_report("alone", cluster.run_bench(f"{options} --warmup 3 --duration 4", cluster.quiet_cores))
+    print_report(
+        "alone", cluster.run_bench(f"{options} --warmup 3 --duration 4", cluster.quiet_cores)
+    )
     report, neighbor = cluster.run_beside(options, NEIGHBORS[name])
     print_report(f"beside {name}", report, f"neighbor {neighbor['commits_per_second']:.0f}/s")
 
@@ -173,7 +175,10 @@ def run_overload(cluster: Cluster, label: str, options: str, peak: Any) -> None:
         overload = executor.submit(cluster.run_bench, f"{options} --start-at {start_time}")
         later_probe = executor.submit(cluster.run_bench, f"{probe} --start-at {end_time}")
         while not overload.done():
-            sizes = [max(size, get_max_resident_bytes(pids)) for size, pids in zip(sizes, groups, strict=True)]
+            sizes = [
+                max(size, get_max_resident_bytes(pids))
+                for size, pids in zip(sizes, groups, strict=True)
+            ]
             time.sleep(0.1)
     report = overload.result()
     has_recovered = cluster.get_status()["generation"] != status["generation"]
@@ -186,7 +191,11 @@ def run_overload(cluster: Cluster, label: str, options: str, peak: Any) -> None:
 
 
 def measure_overload(cluster: Cluster) -> None:
-    peak = cluster.run_bench(f"{TENANT_MIX} --clients 4000 --no-audit")
+    reports = [
+        cluster.run_bench(f"{TENANT_MIX} --clients {client_count} --no-audit")
+        for client_count in (4000, 12_000)
+    ]
+    peak = max(reports, key=lambda report: report["commits_per_second"])
     print_report("peak", peak)
     rate = peak["commits_per_second"]
     options = f"{TENANT_MIX} --rate {3 * rate:.0f} --clients 30000 --no-audit"

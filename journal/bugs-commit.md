@@ -8,3 +8,8 @@
 | A tenant limited to 3 commits/s made 69. | A proxy whose only commits were delayed counted no traffic, dropped its limits and let a burst through. The first guess, noise that made the lag look shrinking, changed nothing. | Limits are refreshed for as long as they exist. | `RateLimits.LaggingTeamSlowsOnlyItsHeavyTenantUntilItCatchesUp` |
 | A fleet of 300 storage nodes fell from 250,000 to 40,000 transactions/s after a latency spike, and stayed there. | Every commit counted against a fixed tenant window. At 250 ms of latency the busiest tenant exceeded it, its queue grew to 5 s, and each commit then aborted and returned to the queue. The absolute threshold for contention also switched pacing off. | Only bulk commits count, the window grows with latency, an old queue sheds load, and contention needs an abort rate of 20%. | `OpenLoop.RecoversFromALatencySpike` |
 | With shedding on arrival only, commits still expired in the queue at three times the capacity. | Whenever the head of the queue was young, the whole backlog of retries entered at once. | Old commits are also shed when they leave the queue. | `SlowOpenLoop.ShedsAtThreeTimesTheCapacityInsteadOfAging` |
+| The slowest of 10,000 clients that retry without `on_error` made 1 commit in 10 s. | Each retry was a new transaction, so one that a first attempt overtook went to the end of its key's queue again. | The next transaction inherits the id and conflict count of one discarded after a conflict. | `BlindRetry.NewTransactionInheritsThePriorityOfTheDiscardedOne` |
+| Simulator: transactions that span two resolvers aborted each other without end. | Each resolver recorded writes that the other had rejected, and the two released different waiters. | A conflict waits at each of its resolvers in order, for all its writes. | `ScheduledResolvers.TransactionsThatSpanResolversRetryOneAtATime` |
+| Found by reading: one outcome lookup could scan ten minutes of records, and neither lookups nor watches had a budget. | Both bypassed the turn scheduler. | The search covers only the versions that the expiry admits, and both are charged. | `StorageReads.OutcomeSearchCoversOnlyTheVersionsThatTheExpiryAdmits` |
+| Simulator: 6% of the seeds crashed after that fix. | The bound read the cluster view, which a restarted storage node does not have yet. The crashes were first taken for an unrelated allocator bug. | The lookup fails with `process_behind` until there is a view. | Random seeds. |
+| Simulator: during a flood, a tenant with nothing queued could not commit for over 1 s. | One oversized commit that waited for its window filled the queue's reserve. | A tenant can always queue one small commit. | `BulkBurst.OversizedCommitLeavesRoomForASmallOneOfAnotherTenant` |
