@@ -140,7 +140,8 @@ def measure_hot_range(cluster: Cluster) -> None:
 def measure_client_counts(cluster: Cluster) -> None:
     for flag in ("", " --retry-immediately"):
         for client_count in (50, 200, 2000, 10_000):
-            options = f"--workload hot-range --keys-per-write 1 --processes 3 --clients {client_count}{flag}"
+            options = f"--workload hot-range --keys-per-write 1 --processes 3{flag}"
+            options += f" --clients {client_count}"
             print_report(f"{client_count} clients{flag}", cluster.run_bench(options))
 
 
@@ -161,7 +162,8 @@ def get_max_resident_bytes(process_ids: list[int]) -> int:
 def run_overload(cluster: Cluster, label: str, options: str, peak: Any) -> None:
     """Also prints the largest resident size of a node without and with storage, in MiB, and the
     latency of a light load before the overload and from 2 s after it."""
-    probe = f"{TENANT_MIX} --dataset probe --rate 10000 --processes 1 --warmup 2 --duration 1 --no-audit"
+    probe = f"{TENANT_MIX} --dataset probe --rate 10000 --processes 1 --no-audit"
+    probe += " --warmup 2 --duration 1"
     print_report("  before", cluster.run_bench(probe))
     status = cluster.get_status()
     groups = [

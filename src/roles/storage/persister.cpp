@@ -167,7 +167,13 @@ uint64_t Persister::choose_write_rate() const {
 Task<> Persister::adapt_budget() {
   while (true) {
     const uint64_t resident_bytes = state_.get_runtime().get_usage().resident_bytes;
+    const size_t previous_limit = state_.budget.get_max_unpersisted_bytes();
     state_.budget.adapt_to_resident_bytes(resident_bytes);
+    if (state_.budget.get_max_unpersisted_bytes() != previous_limit) {
+      // A paused stream and idle persistence otherwise wait for each other.
+      state_.memory_freed.notify_all();
+      state_.persistence_needed.notify_all();
+    }
     state_.engine->set_write_rate(choose_write_rate());
     state_.notify_if_over_budget();
     const bool is_half_full = resident_bytes > state_.options.memory_bytes / 2;
