@@ -2,7 +2,8 @@
 
 The reference is a real run of commit ff282d9: 300 storage nodes, 2,000 client processes and 250,000 `tenant-mix`
 transactions/s. The fleet scenario first had 12 read version proxies, 8 commit proxies, 4 resolvers and round trips
-below 1 ms. It now has the real run's 32, 16 and 1, and its round trips of 2 to 4 ms.
+below 1 ms. It then got the real run's 32, 16 and 1, and its round trips of 2 to 4 ms. The section on the second fleet
+has the present layout.
 
 ## What the first model missed
 
@@ -45,14 +46,32 @@ The real run with 30 nodes used an earlier commit, and its simulation assumes on
 and commit proxies used less CPU than at 250,000/s, which no constant of this model can reproduce. The last row is a
 miss: the real limit was the tunnel on the client machines, and the model has no machines and no tunnel.
 
+## The second fleet, and a packet limit
+
+Commit 27708f1 ran with 16 read version proxies, 6 commit proxies and 3 log groups. With the old constants, the model had
+storage 6% high, the proxies 14% and 18% low, and the logs 10% low. The resolver, controller and rate limiter were off by 32% to
+43%, so their three constants were fitted again.
+
+Each machine's interface now handles one write in 19.5 µs. That comes from an echo benchmark (64,000 packets/s) and from the
+clients' packet counts at 250,000/s (1.25 for each write), not from the runs at higher rates.
+
+| Offered 1,000,000/s | Real | Simulated |
+|---|---|---|
+| One resolver (simulated before the real run) | About 500,000/s | 998,721/s |
+| Four resolvers | 998,659/s | 998,305/s |
+
+The first row is a miss: the model charges the resolver by the batch, while its real cost grows with the age of the read versions.
+The second only shows that neither system saturated. The packet limit did reproduce the real collapse after outages (`fleet.md`).
+
 ## 1,000 storage nodes
 
 `fleet-large` held 1,000,000/s and recovered from the loss of a log in 1.11 s and 1.01 s, in runs before and after the
-last change to its set-up. It showed two limits of the product, neither of them fixed:
+last change to its set-up. It showed two limits of the product:
 
 1. **The batch interval grows with the proxy count**, even at no load: 12.8 ms for each of 32 read version proxies,
    and 25.6 ms for each of 64. The read-only p50 is 18 ms and 40 ms, against 10 ms without batching. Capping
    `min_interval_` at `max_interval_` in `BatchPacer` would bound it, at the price of more batches at the sequencer.
+   With half the proxies and a smaller scale factor, the read-only p50 at 1,000 nodes is now 18 ms.
 2. **A log copies each metadata delta for every node.** The first set-up created 212,000 shards in one delta. No
    transaction committed in the first second after it, and the simulator grew to 29 GB with the logs' send buffers.
    A bound on the size of a delta, or one shared buffer for all subscribers, would prevent it.

@@ -51,7 +51,8 @@ were measured together only.
 
 Commit ff282d9 has the three fixes: small commits bypass the tenant window and a standing queue is shed, contention is
 relative to a proxy's traffic, and clients keep their proxy and search for the controller only after silence.
-`docs/performance.md` has its figures. It held 250,000/s for ten minutes, and 500,000/s for 30 s.
+With 32 read version proxies, 16 commit proxies and 2.3 GB of data, it held 250,000/s for ten minutes (read-only p50 and p99
+23 and 67 ms, writing 61 and 150 ms), and 500,000/s for 30 s. Commits resumed 1.13 to 2.94 s after 15 log faults.
 
 - **More proxies did not lower the latency.** With 32 read version proxies instead of 16, the read version's p50 went from
   20.5 to 22.8 ms. The minimum batch interval grows with the proxy count, to 12.8 ms for each of 32, so it took back what
@@ -64,6 +65,82 @@ relative to a proxy's traffic, and clients keep their proxy and search for the c
   and stopped commits for up to 0.6 s each time.
 - **The controller trial was scheduled too late.** It began one second before the load ended, so it has a recovery time
   (1.4 s after the election) and no client-side gap.
+
+## Fewer proxies on larger machines
+
+An echo server, with requests from 40 machines, measured the network alone:
+
+| Requests/s | 4 cores: p50 (ms), cores used | 8 cores |
+|---|---|---|
+| 5,000 | 1.4 to 2.1, 1.2 | 1.4 to 1.9, 1.6 |
+| 16,000 | 1.5 to 2.9, 1.7 | 1.9 to 2.5, 2.3 |
+| 32,000 | 3.5 to 6.5, 1.9 | 4.1 to 5.1, 2.6 |
+| 64,000 | 12 to 14, 2.2 | 30 to 106, 2.6 |
+
+Eight cores carry no more packets than four, and two carry fewer (3.3 to 4.4 ms at 8,000/s). So every role got a 4-core
+machine, and the proxies were cut to 16 and 6. That alone shortens the batch intervals, which also scale less now.
+
+The intervals were then varied on the full set of proxies and logs, at 25,000/s for 9 s each, in this order:
+
+| Read version, commit, log interval (ms) | Delayed ACKs and shared answers | Read-only p50, p99 | Writing p50, p99 |
+|---|---|---|---|
+| By the load, 4 | No | 18.7, 49.7 | 52.2, 96.3 |
+| 1.6, 3, 4 | Yes | 17.7, 54.3 | 51.2, 111.6 |
+| 2.4, 4.5, 4 | No | 16.0, 39.4 | 51.7, 102.4 |
+| 2.4, 4.5, 4 | Yes | 14.6, 36.9 | 49.2, 86.0 |
+| 3.2, 4.5, 4 | Yes | 12.8, 31.0 | 38.9, 64.5 |
+| 2.4, 3, 4, and log reports 1.5 ms apart | Yes | 11.4, 28.9 | 41.0, 78.8 |
+| 3.2, 6, 4 | Yes | 13.2, 30.0 | 41.0, 71.7 |
+| 2.4, 4.5, 2 | Yes | 12.8, 35.3 | 38.4, 63.0 |
+
+The table mostly shows drift: the plain read's p50 moved between 2.0 and 4.4 ms meanwhile. It rules out a gain from the shortest
+intervals, and no more. The cause was CPU steal. One commit proxy's machine had more steal than busy time and round trips of
+7 ms, and every version waited for it. Later runs placed the commit path on the machines with the least steal.
+
+Two changes have a measured mechanism, but no latency gain that stands out from that noise:
+
+- *Delayed ACKs.* Linux acknowledged each of 400 one-way messages, and 200 of them with `TCP_QUICKACK` off. Appends, durable
+  reports and stream batches are one-way.
+- *Shared answers.* A confirmed read version batch answers the earlier ones, so one slow log no longer delays its whole batch.
+
+In simulation the new layout and intervals cut the p50 from 18 to 13 ms read-only and from 39 to 31 ms writing. On the fleet
+(`docs/fleet.md`) they went from 23 to 17 ms and from 61 to 51 ms, while the p99 rose because of one starved client machine.
+Capping the commit interval's growth at two log groups was taken back: with eight, it would double the sequencer's reports.
+
+Rejected on paper: sending the first read together with the read version request. Storage would answer from before the version
+that the sequencer names a hop later, so nearly every read would be repeated.
+
+## One resolver was the limit, not the network
+
+Offered 1,000,000/s, the fleet again completed about 500,000/s. This time the role table showed the resolver at 0.96 cores, with
+61 open batches. Four resolvers gave 998,659/s.
+The earlier fleet had stopped at the same rate with no process above 0.36 cores, which remains unexplained.
+
+## A collapse after outages
+
+Every fault of commit 27708f1 was repaired within 2.1 s, but from the fifth on the fleet oscillated between 30,000 and 520,000/s,
+with 1.4 attempts for each commit. Each commit proxy's machine swung between 5,000 and 100,000 packets/s every 20 s.
+
+1. *First guess: a convoy.* A client that skips a failed proxy took the next index, kept it in later generations, and moved on
+   by one every 256 turns. That is real: read version proxies ended up with 400,000 to 1,550,000 transactions each. Clients now
+   draw at random. On 38 machines at 20,000 commits/s, after four faults, the busiest read version proxy had 2.6 times the load of
+   the idlest before the change and 1.4 times after it. Neither run collapsed. `ProxyBalance.*` fails without the change.
+2. *The cause: retries of refused commits.* With the packet limit in the cost model, the simulated fleet collapsed too, with and
+   without that change: 150,000/s, with three commit requests for each arrival. A proxy refuses commits once its queue is 150 ms
+   old, and the clients came back after 2 ms. The refusals filled the machine's packet queue, the grants waited behind them, and
+   the commit queue stayed old. The first backoff after `server_overloaded` is now 100 to 200 ms.
+
+Simulated thousands of commits in each second after the loss of a log, with the `calibration` layout, 64 transactions in flight
+for each client, and only the backoff varied:
+
+| First backoff | Log lost after 1 s | Log lost 6 s after a commit proxy |
+|---|---|---|
+| 2 ms | 32, 398, 192, 146, 125, 97, 91, 110, 114 | 32, 399, 175 (stopped there) |
+| 200 ms | 32, 462, 254, 250, 249, 249, 250, 250, 250 | 32, 467, 249, 250, 249, 249 |
+
+The collapse needs a large enough backlog: a run of an earlier commit recovered with 2 ms too (426, 291, 250), and so did a
+sixth of the fleet with one commit proxy. A queue limit of 500 ms instead of 150 ms added nothing to the longer backoff. The real
+fleet has not been run with the fix.
 
 ## Machine replacement and the soak
 
