@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "base/bytes.h"
-#include "runtime/wait.h"
+#include "runtime/ticks.h"
 
 // Null in a build without mimalloc, such as one with sanitizers.
 #pragma weak mi_collect
@@ -65,7 +65,7 @@ Task<> HeapControl::follow_resident_size(Runtime& runtime) {
     set_release_delay(is_releasing ? 0ms : lazy_delay);
     if (is_releasing && !was_releasing) mi_collect(true);
     was_releasing = is_releasing;
-    co_await sleep_for(load > kMaxHugePageLoad ? 20ms : 200ms);
+    co_await sleep_until_tick(runtime, load > kMaxHugePageLoad ? 20ms : 200ms);
   }
 }
 
