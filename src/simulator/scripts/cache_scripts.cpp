@@ -80,7 +80,13 @@ bool delay_cold_reads(FaultContext& context, Violations& violations) {
     std::ranges::fill(std::span(rows.acknowledged_rounds).subspan(first_index, kCount), round);
     return Status();
   };
-  repeat_write(context, violations, write_round, kDuration, 50ms);
+  // Backpressure may refuse a write for as long as the disks are slow, but no longer.
+  Status status;
+  for (const Duration end_time = context.world.get_time() + kDuration;
+       context.world.get_time() < end_time && status.is_ok(); context.world.run_for(50ms)) {
+    status = write_round();
+  }
+  if (!status.has_error(ErrorCode::timed_out)) violations.add_if_error("a write", status);
   context.end_all_faults();
   violations.add_if_error("a write after the slow reads", write_round());
   return true;

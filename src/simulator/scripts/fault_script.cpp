@@ -79,16 +79,6 @@ bool poll_snapshot(FaultContext& context, absl::FunctionRef<bool()> is_done, Dur
   return false;
 }
 
-void repeat_write(FaultContext& context, Violations& violations, absl::FunctionRef<Status()> write,
-                  Duration duration, Duration interval) {
-  Status status;
-  for (const Duration end_time = context.world.get_time() + duration;
-       context.world.get_time() < end_time && status.is_ok(); context.world.run_for(interval)) {
-    status = write();
-  }
-  if (!status.has_error(ErrorCode::timed_out)) violations.add_if_error("a write", status);
-}
-
 Task<Status> send_configuration(SimulatedCluster& cluster, ConfigureRequest request) {
   rpc::Transport& transport = cluster.get_transport();
   ControllerDiscovery discovery(transport, cluster.get_cluster_file());

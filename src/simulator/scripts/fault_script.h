@@ -56,11 +56,6 @@ std::vector<NodeId> get_node_ids(const FaultContext& context, const ProcessList&
 bool poll_snapshot(FaultContext& context, absl::FunctionRef<bool()> is_done, Duration timeout,
                    Duration interval = 250ms);
 
-// Calls `write` for `duration`. A timeout ends that and is no violation, because backpressure may
-// refuse writes for as long as a fault lasts.
-void repeat_write(FaultContext& context, Violations& violations, absl::FunctionRef<Status()> write,
-                  Duration duration, Duration interval);
-
 // Sends `request` to the controller once; an interrupted request may or may not take effect.
 Task<Status> send_configuration(SimulatedCluster& cluster, ConfigureRequest request);
 

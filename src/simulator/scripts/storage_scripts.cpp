@@ -112,9 +112,15 @@ bool roll_back_destination(FaultContext& context, Violations& /*violations*/) {
 
 // Large writes shrink the sources' read windows below the delay of the destination's requests.
 bool move_without_memory(FaultContext& context, Violations& violations) {
-  constexpr Duration kDuration = 3s;
+  constexpr int kWriteCount = 80;
   const std::optional<Move> move = draw_move(context);
   if (!move.has_value()) return false;
+  // The delays must not reach the commit path, which would shed the large writes.
+  const auto is_eligible = [&](const Process* node) { return is_storage_only(context, *node); };
+  if (!std::ranges::all_of(get_members(context, move->source), is_eligible) &&
+      !std::ranges::all_of(get_members(context, move->destination), is_eligible)) {
+    return false;
+  }
   ScriptClient client(context, "writer", {});
   const Bytes value = context.random.draw_bytes(6 * kKibibyte);
   for (const Process* sender : get_members(context, move->destination)) {
@@ -122,11 +128,12 @@ bool move_without_memory(FaultContext& context, Violations& violations) {
       context.world.get_network().delay_traffic(*sender, *receiver, 100ms);
     }
   }
-  const auto write_rows = [&] { return client.write_rows(0, 12, value); };
-  begin_move(context, *move);
-  repeat_write(context, violations, write_rows, kDuration, 20ms);
+  for (int count = 0; count < kWriteCount; ++count) {
+    if (count == 2) begin_move(context, *move);
+    violations.add_if_error("a write", client.write_rows(0, 12, value));
+    context.world.run_for(20ms);
+  }
   context.world.get_network().heal();
-  violations.add_if_error("a write after the delays", write_rows());
   return true;
 }
 
