@@ -39,11 +39,63 @@ measurement". Shorter batch intervals now apply while a proxy holds several repl
   transaction that reads one shared configuration key.
 - The verdict cannot wait for the keys, because later batches, the holder's retry included, wait for it.
 
+## Shortening the conflict window
+
+Each key commits once per window, so the rate is 50 keys divided by the window. A retry crossed 17 serial hops: the reply,
+four for its read version, two for its read, and ten to commit. Pacing was the first suspect, and was wrong: every hop
+costs about 1.5 times its unloaded time, and no setting changed that.
+
+`benchmarks/contention.py --scenario hot-range --duration 2` on a 32-core machine, with 20 cores for the servers. The first
+two rows alternated; each of the others is one run, on top of the second.
+
+| Variant | One key: commits/s | p99, ms | Two keys: commits/s | p99, ms |
+|---|---|---|---|---|
+| The reply waits for the conflicting commit | 19,337; 22,485; 21,857 | 287; 252; 307 | 9,036; 10,956; 10,598 | 467; 348; 373 |
+| Early reply, read version fetched meanwhile (chosen) | 23,699; 26,207; 25,550 | 215; 221; 250 | 12,027; 12,647; 12,499 | 307; 283; 311 |
+| No minimum batch interval | 25,432 | 199 | 12,562 | 295 |
+| 8 read version requests in flight for each client, not 2 | 26,179 | 203 | 12,661 | 291 |
+| Both of those | 24,014 | 320 | 11,915 | 299 |
+| All stateless roles in one process | 24,636 | 219 | 12,066 | 307 |
+
+The early reply gains 17-23% with one key and 15-33% with two. It keeps the read version current, because the retry still
+requests one after it begins; it only reads at the higher of that and the conflicting commit. The wait belongs to the
+tenant in the client, not to the transaction: a retry without `on_error` then honours it too, and other tenants of the
+process do not pay for it. It is used only under contention, since it also delays that tenant's read-only transactions.
+
+An earlier series of runs on a host with other load also tried one or two batches in flight, a longer interval and unpaced
+log streams. Its runs of one variant differed by more than the variants did (9,000 to 16,000/s), so it shows nothing.
+
+A profile showed a second cost. Every 200 ms, storage searched each changed row from its newest revision for the one that
+had expired: for a hot key, five seconds of revisions. It took 4.5% of eight cores, or 12% of each replica's event loop, in
+stalls that every tenant of the team shared. A change now points at its revision. Its gain alone was not separated from the
+noise of that machine.
+
+## Retries without `on_error`
+
+Such a retry is a new transaction, and lost its position whenever a first attempt overtook it. The resolver cannot recognize
+it: an overtaken holder and a first attempt from the same process look alike. The client can, since an application discards
+one transaction and starts the next. With the inherited identity, the slowest of 10,000 such clients made 4 commits in 2 s
+against a median of 5; before, it made 1 in 10 s.
+
+## Few clients
+
+Fifty clients cannot keep fifty keys busy. They choose keys at random, so even with no wasted attempt about half of the keys
+are idle (a closed network of N clients and K servers has a utilization of N / (N + K - 1)). They reach 80% of the best
+rate only if the window at 2,000 clients is at least 1.6 times theirs, so each gain at 2,000 clients lowers this ratio.
+
+## The head of a queue
+
+`--scenario queue-head` found three defects, none of them RocksDB's tombstones:
+
+| Finding | Cause | Change |
+|---|---|---|
+| Dequeues of 1,000 items slowed down with each one. | Loads above 128 rows bypass the cache, so each dequeue loaded and skipped all rows deleted since the last engine batch. | A load counts only the rows that the scan returns. |
+| After 10 million dequeues a head read took 3.2 ms, against 0.14 ms. | One request for each emptied shard; shards merge only after compaction. | Adjacent shards of one team are located as one. |
+| Two storage nodes stopped for good. | See `bugs-commit.md`. | |
+
 ## Not built
 
-- Sending the read version with the held reply saves the read version's four hops, but the retry could
+- Sending the read version with the held reply saves as much as the early reply, but the retry could
   then miss a commit acknowledged before it began.
-- Reading at a resolved version that is not yet durable takes the log sync out of the window, but shows
-  applications data that a recovery may discard.
-- Releasing a waiter before the sync, and holding its read version at the sequencer, gains nothing unless
-  the request names its version: it would wait for the newest batch instead.
+- Reading at the conflicting version before it is durable would take two more hops out of the window. The client would have
+  to withhold the result until that version commits and proves to be its read version.

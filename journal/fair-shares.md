@@ -46,3 +46,41 @@ it was page faults and their release, mostly in connection buffers that grow by 
 | The same with `--retry-immediately` | 13,278-13,849; 22,249-22,626; 22,890-23,467 | Without priority the p99 doubles; at 10,000 clients some had no commit in 3 s. |
 | `hot-range --redraw-keys` | 17,340-17,880 | 2.53 attempts per commit. |
 | `queue`, 1,000 producers and 1,000 consumers | 1,255-1,288 | 2.0 attempts per commit: one dequeue per conflict window. |
+
+## Floods, scans and the pause
+
+The tables above let the neighbor's clients share cores with everything else. From here on, `benchmarks/contention.py` gives
+the servers 20 cores, and each group of clients 6. Each row is one run: the quiet tenants' p99 for reads and writes in ms,
+first alone and then beside the neighbor. The rows marked * ran on a host with other load, one after another on one cluster.
+
+| Neighbor | Variant | Alone | Beside it | Its commits/s |
+|---|---|---|---|---|
+| Flood * | Fair queue only | 4.2, 8.8 | 40.4, 82.9 | 47,755 |
+| Flood * | A dominant tenant has a 256 KiB window, and does not raise pacing | 5.3, 11.9 | 4.8, 12.7 | 35,018 |
+| Flood * | The same with 64 KiB | 3.5, 8.6 | 4.0, 10.9 | 29,052 |
+| Flood | The same with 128 KiB | 1.5, 5.3 | 10.1, 12.9 | 29,034 |
+| `bulk-load` | 128 KiB, pause as long as the commit | 1.6, 6.1 | 9.7, 14.0 | 147 |
+| `bulk-load` | 128 KiB, pause three times as long (chosen) | 1.6, 4.4 | 2.5, 6.7 | 123 |
+| `reverse-scan` | Replies of 256 KiB (chosen) | 1.7, 4.9 | 2.3, 4.6 | 464 |
+| `reverse-scan` | Replies of 32 KiB beside other tenants | 1.6, 4.6 | 2.6, 6.1 | 236 |
+
+- The window for all commits had collapsed a busy but ordinary tenant. It now applies only to a tenant with more bytes than
+  all others together, and never limits it below their rate. A majority vote finds that tenant without a table lookup.
+- A throttled tenant's rate falls, so it first lost its dominance and burst through: 260 commits/s in a test that expected 80.
+  It now stays dominant while it has more than a window outstanding.
+- Smaller range replies were a wrong guess. The scanner had seemed harmful because it shared cores with the quiet clients,
+  and later because it ran while storage still persisted the previous neighbor's data. They halved the scanner and gained
+  nothing. They are in the commit "Protect quiet tenants from floods, scans and spanning retries".
+- A wide clear still blocks its team for each cached row. Applying it lazily was rejected on paper: expiry, persistence and
+  rollback all rely on changes being recorded in version order.
+
+## A burst of 10 MB commits
+
+Twenty-four writers overfill the 64 MiB queue. A refused commit came back after a few milliseconds, and the proxy spent its
+time receiving commits that it would refuse. Holding each refusal until as many bytes have left the queue changed this, on 8
+shared cores, one run each:
+
+| Variant | Goodput against 4 writers | Attempts per commit |
+|---|---|---|
+| Refuse at once | 48% (51% on 32 cores) | 15.7 (10.8) |
+| Hold the refusal (chosen) | 79% | 2.5 |
