@@ -66,4 +66,4 @@ until the new member has caught up.
 
 The rate exceeds 200 MB/s. The latency comparison shows nothing: the runs without a rebuild stalled for
 over 10 s. They reused the directory of the interrupted first run, with about 14 GB on each of three
-nodes and one disk, so compactions or lack of space are suspects. I did not find the cause.
+nodes and one disk, so compactions or lack of space are suspects. `large-engines.md` continues this.
