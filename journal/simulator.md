@@ -93,6 +93,10 @@ Wrong first versions:
 These seeds found one bug in the product: in 1 of 200 floods, a single large commit that waited for its window kept the
 commit queue above its hard limit, which then refused even a tenant that had nothing queued.
 
+Seed 1983 at 5e1b44e starved the victim of read versions. It had drawn a queue of 4 requests, of which one credential may
+hold 2. Simulated clients have no credential, so the flooder and the victim shared those 2, and the flooder kept both in use.
+With the default queue and nothing else changed, the victim took 55 ms.
+
 ## Bugs in the simulator
 
 | Symptom | Root cause | Fix |
@@ -126,6 +130,24 @@ of the samples (process timers included); the heap is 3%, and the timers still 5
 Two wrong guesses. A CPU limit does not end a deadlocked worker, and one RocksDB deadlock blocked a
 run for ten minutes; workers now also have an alarm. And `get_space()` walked the tree, which made a
 seed with thousands of 8 KB log segments quadratic (49% of its samples).
+
+### A second attempt at 100 times real time
+
+Each pair ran at once on one core, at load averages of 60 to 100, with equal seeds. Such figures compare, and no more.
+
+| Change | Result | Kept |
+|---|---|---|
+| A LIFO slab allocator on huge pages. One load of mimalloc's free list was 7% of all samples. | 28.3 to 23.7 CPU seconds | Yes |
+| ThinLTO, on top | 25.2 against 23.7 CPU seconds; an earlier run on separate cores had 12.9 against 15.0 | No: no clear gain |
+| Profile-guided optimization | 30.9 to 27.9 CPU seconds, with the same trace hash | No: it needs two full builds |
+| The program's text on huge pages | 18.4 to 18.9 CPU seconds | No |
+| A B-tree in the model engine, a branch-free heap comparison, prefetches | Not measured alone | Yes |
+
+There is little idle polling to cut. A seed makes about 120,000 socket writes, of which elections, heartbeats, trims and
+usage reports are 7%; the rest is the commit and read path. The invariants and scripts then added work, and scripts
+prefer larger clusters.
+
+The allocator's first version crashed RocksDB seeds, because RocksDB calls `malloc_usable_size` on blocks from `operator new`.
 
 ## Fleet
 
