@@ -84,3 +84,22 @@ shared cores, one run each:
 |---|---|---|
 | Refuse at once | 48% (51% on 32 cores) | 15.7 (10.8) |
 | Hold the refusal (chosen) | 79% | 2.5 |
+
+## A flood that bypassed the window
+
+Seed 11000398 at 5e1b44e, one of 26,514, kept the victim of `tenant_flood` waiting for over 2 s. The flood's client visited three
+proxies in bursts. Each proxy needed two periods of 20 ms to find it dominant, and forgot that after one quiet period, so 2.7 MB
+passed in 0.7 s. The seed's storage nodes applied only 0.7 MB/s, and the rate limiter reacts no sooner than 450 ms.
+
+To measure fixes, a temporary build drew only storage nodes with at most 256 KiB of memory, and only the flood of 1,000-byte writes.
+
+| Change, each added to the previous | Seeds whose victim took 1 s or more |
+|---|---|
+| None | 17 of 320 |
+| Dominance lasts 1 s | 14 of 320 |
+| The threshold follows `min_bulk_window_bytes`, and the simulator scales that option down with the storage memory | 5 of 1,500 |
+| A clear lead ends a period early | 2 of 1,500 |
+
+The second step changes no default. It is needed because the default window, 128 KiB, is the whole memory of such a node. The
+check's limit and workload are unchanged. The last two failures remain open. In three that were examined before the last step,
+slowed disks held storage near 170 KB/s, so the bytes admitted before any detection took over 1 s to apply.

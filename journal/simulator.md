@@ -187,3 +187,9 @@ These liveness failures are open. A seed replays only at its commit.
 | bf5d94e | 4095198 | Two coordinators were wiped and a third restarted, which leaves no quorum. This is the limit in `docs/guarantees.md`. |
 | bf5d94e | 4185605 | Nothing commits. Not analyzed. |
 | 233d334 | 3061042 | With tiny pages, a shard move is slower than the appends to the shard. |
+
+## A write that outlasts the outcome retention
+
+Seeds 10401358, 10602029 and 10702459 at 5e1b44e failed in `delayed_cold_reads`. The script slows the disks of all replicas and
+lets a write wait for 20 s, but those seeds retain outcomes for 10 s. The lookup of a lost reply was delayed past that, and
+`commit_unknown_result_fatal` is then the specified answer. The check now accepts that error only after the whole retention.

@@ -75,7 +75,7 @@ class CommitQueue {
   FairQueue<TransactionPointer> queue_;
   SharingDetector sharing_;
   BulkWindow window_;
-  DominantTenant dominant_;
+  DominantTenant dominant_{options_.min_bulk_window_bytes / 2};
   size_t delayed_bytes_ = 0;
   // The running total of bulk bytes that have left the queue, and the total that the last held
   // refusal waits for.

@@ -13,6 +13,9 @@ namespace cirrus::commit_proxy {
 // transaction. A majority vote in one period nominates a tenant, and the next period counts it.
 class DominantTenant {
  public:
+  // At a low rate any tenant has a majority by chance, so it must also exceed `min_period_bytes`.
+  explicit DominantTenant(size_t min_period_bytes) : min_period_bytes_(min_period_bytes) {}
+
   void record_arrival(TenantId tenant, size_t byte_count) {
     (tenant == nominee_ ? nominee_bytes_ : other_bytes_) += byte_count;
     if (tenant == leader_) {
@@ -25,13 +28,23 @@ class DominantTenant {
     }
   }
 
-  bool is_period_over(Instant now) const { return now - period_start_ >= kPeriod; }
+  // A clear lead ends a period early, which bounds the bytes that a new flood commits unnoticed.
+  bool is_period_over(Instant now) const {
+    return now - period_start_ >= kPeriod || (!is_dominant_ && lead_bytes_ > min_period_bytes_);
+  }
 
-  // A dominant tenant with a backlog stays dominant, because throttling has lowered its rate.
+  // A dominant tenant with a backlog stays dominant, because throttling has lowered its rate. So it
+  // does through quiet periods, because its clients may visit this proxy in bursts.
   void end_period(Instant now, bool has_backlog) {
-    other_bytes_per_second_ = static_cast<double>(other_bytes_) / to_seconds(now - period_start_);
-    is_dominant_ =
-        nominee_bytes_ > std::max(other_bytes_, kMinBytes) || (is_dominant_ && has_backlog);
+    other_bytes_per_second_ =
+        static_cast<double>(other_bytes_) / to_seconds(std::max(now - period_start_, kPeriod));
+    if (nominee_bytes_ > std::max(other_bytes_, min_period_bytes_) ||
+        (is_dominant_ && has_backlog)) {
+      dominance_end_ = now + kHoldDuration;
+    } else if (other_bytes_ > min_period_bytes_) {
+      dominance_end_ = now;
+    }
+    is_dominant_ = now < dominance_end_;
     if (!is_dominant_) nominee_ = leader_;
     nominee_bytes_ = other_bytes_ = lead_bytes_ = 0;
     period_start_ = now;
@@ -46,9 +59,9 @@ class DominantTenant {
 
  private:
   static constexpr Duration kPeriod = 20ms;
-  // At a low rate any tenant has a majority by chance.
-  static constexpr size_t kMinBytes = 64 * kKibibyte;
+  static constexpr Duration kHoldDuration = 1s;
 
+  size_t min_period_bytes_;
   TenantId leader_ = 0;
   size_t lead_bytes_ = 0;
   TenantId nominee_ = 0;
@@ -56,6 +69,7 @@ class DominantTenant {
   size_t other_bytes_ = 0;
   bool is_dominant_ = false;
   double other_bytes_per_second_ = 0;
+  Instant dominance_end_;
   Instant period_start_;
 };
 

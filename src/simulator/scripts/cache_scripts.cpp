@@ -82,11 +82,21 @@ bool delay_cold_reads(FaultContext& context, Violations& violations) {
   };
   // Backpressure may refuse a write for as long as the disks are slow, but no longer.
   Status status;
+  Duration write_start_time{};
   for (const Duration end_time = context.world.get_time() + kDuration;
        context.world.get_time() < end_time && status.is_ok(); context.world.run_for(50ms)) {
+    write_start_time = context.world.get_time();
     status = write_round();
   }
-  if (!status.has_error(ErrorCode::timed_out)) violations.add_if_error("a write", status);
+  // The lookup of an outcome is a read, so it may also be delayed beyond the retention.
+  const double write_seconds = to_seconds(context.world.get_time() - write_start_time);
+  const Version retention = context.cluster.get_options().limits.outcome_retention;
+  const bool has_outlasted_retention =
+      status.has_error(ErrorCode::commit_unknown_result_fatal) &&
+      write_seconds * kVersionsPerSecond >= static_cast<double>(retention);
+  if (!status.has_error(ErrorCode::timed_out) && !has_outlasted_retention) {
+    violations.add_if_error("a write", status);
+  }
   context.end_all_faults();
   violations.add_if_error("a write after the slow reads", write_round());
   return true;

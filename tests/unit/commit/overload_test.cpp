@@ -47,7 +47,7 @@ TEST(FairQueue, FullWindowStopsOnlyItsTenant) {
 }
 
 TEST(DominantTenant, NeedsAMajorityOfTheBytesAndKeepsItsStatusWhileItHasABacklog) {
-  commit_proxy::DominantTenant dominant;
+  commit_proxy::DominantTenant dominant(64 * kKibibyte);
   Instant now;
   const auto run_period = [&](size_t heavy_bytes, bool has_backlog) {
     for (TenantId tenant = 2; tenant < 102; ++tenant) {
@@ -63,6 +63,20 @@ TEST(DominantTenant, NeedsAMajorityOfTheBytesAndKeepsItsStatusWhileItHasABacklog
   EXPECT_EQ(dominant.get_other_bytes_per_second(), 100'000);
   EXPECT_EQ(run_period(50, true), 1);
   EXPECT_EQ(run_period(50, false), std::nullopt);
+}
+
+TEST(DominantTenant, IsFoundWithinABurstAndKeptThroughAQuietPeriod) {
+  commit_proxy::DominantTenant dominant(64 * kKibibyte);
+  const Instant now;
+  for (int count = 0; count < 140; ++count) {
+    if (dominant.is_period_over(now)) dominant.end_period(now, false);
+    dominant.record_arrival(1, kKibibyte);
+  }
+  EXPECT_EQ(dominant.get_tenant(), 1);
+  dominant.end_period(now + 500ms, false);
+  EXPECT_EQ(dominant.get_tenant(), 1);
+  dominant.end_period(now + 1s, false);
+  EXPECT_EQ(dominant.get_tenant(), std::nullopt);
 }
 
 // Two tenants commit in closed loops. The test acts as the controller and reports the first team.
