@@ -71,10 +71,11 @@ bool flood_from_one_tenant(FaultContext& context, Violations& violations) {
   for (int64_t count = context.random.draw_between(100, 400); count > 0; --count) {
     flooder.get_process().spawn(send_attempts(flooder.get_database(), flood));
   }
-  // Slow disks let so few clients exceed the capacity of the cluster.
+  // Disk jobs of about 5 ms let so few clients exceed the capacity of the cluster.
+  const DiskModel& disk = context.world.get_options().disk;
+  const Duration job_latency = std::max(disk.max_sync_latency, disk.max_start_latency);
   for (Process* node : context.find_roles(RoleKind::log)) {
-    node->get_device().slowdown =
-        std::max<int64_t>(1, 10ms / context.world.get_options().disk.max_sync_latency / 2);
+    node->get_device().slowdown = std::max<int64_t>(1, 5ms / job_latency);
     context.end_fault_after(kScriptTimeout, [node] { node->get_device().slowdown = 1; });
   }
   const Duration latency = measure_victim(context.world, victim, kFloodDuration);
