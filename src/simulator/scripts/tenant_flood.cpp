@@ -53,11 +53,18 @@ Duration measure_victim(World& world, ScriptClient& victim, Duration duration) {
   return max_latency;
 }
 
+// That queue is shared out by credential, and simulated clients have none.
+bool has_default_read_version_queue(const ClusterOptions& options) {
+  return options.roles.read_version_proxy.max_queued_requests ==
+         ReadVersionProxyOptions().max_queued_requests;
+}
+
 }  // namespace
 
 bool has_small_queues(const ClusterOptions& options) {
   const CommitProxyOptions& proxy = options.roles.commit_proxy;
-  return proxy.max_queued_bytes <= 64 * kKibibyte && proxy.max_batch_transactions <= 8;
+  return proxy.max_queued_bytes <= 64 * kKibibyte && proxy.max_batch_transactions <= 8 &&
+         has_default_read_version_queue(options);
 }
 
 bool flood_from_one_tenant(FaultContext& context, Violations& violations) {
