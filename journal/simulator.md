@@ -193,3 +193,9 @@ These liveness failures are open. A seed replays only at its commit.
 Seeds 10401358, 10602029 and 10702459 at 5e1b44e failed in `delayed_cold_reads`. The script slows the disks of all replicas and
 lets a write wait for 20 s, but those seeds retain outcomes for 10 s. The lookup of a lost reply was delayed past that, and
 `commit_unknown_result_fatal` is then the specified answer. The check now accepts that error only after the whole retention.
+
+## A flood check that measured the slowed disk
+
+Seed 20500799 at fa6cc52 failed `tenant_flood` although the flood committed only 80 KB. The script meant to slow disk jobs to
+about 5 ms, but derived the factor from the sync latency alone, and so multiplied a start latency of 3 ms by 25. With the flood
+removed, the victim still took 0.74 s. The factor now follows the larger latency; the flood and the limit of 1 s are unchanged.
