@@ -64,3 +64,43 @@ three causes, all within the documented limits:
 - Two nodes were cut off just after all had restarted, one of them on an old or empty disk. In the logs of one case, a
   group had one restarted log left, and the recovery waited for a second.
 - Two nodes were cut off while two others of six were drained, which had left four coordinators.
+
+## Review of the proxy fix
+
+The `sock_diag` version drops the same traffic as the first one, with one exception. A connection whose source was not
+identified at its start passed through every later partition. The proxy now identifies such connections again at each
+partition (f9a6c4b). All runs below include that.
+
+## Runs after the last changes to the servers and the C API
+
+The local runs shared four cores of a machine with a load average of about 60.
+
+| Commit | Machines | Seeds | Nodes | Seconds each | Operations | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 5e1b44e | One | 201 to 205 | 7, 6, 10, 7, 7 | 330 | 1,173,324 | 371 | 0 |
+| fa6cc52 | One | 206 | 7 | 70 | 74,643 | 17 | 0 |
+| fa6cc52 | Eight | | 7 | 250 | 229,062 | 17 | 0 |
+
+fa6cc52 differs from 5e1b44e only in how a commit proxy detects a flood. No node exited by itself, and all replicas agreed.
+In the local runs commits stopped for more than 5 s six times, for at most 15.7 s. Each time three nodes were paused or cut
+off at once, and the recovery was waiting for their logs.
+
+The run on separate machines used `histories record` with TLS. Each server was a virtual machine with one core, and the clients
+had another with two. The configuration had two each of log groups, resolvers and both proxies, and one spare storage node.
+
+| Fault | Count |
+|---|---|
+| Power loss of all servers; one during slow disks, one with an old disk, one with an empty disk | 4 |
+| Power loss of one or two servers; one during a slow disk, one with an old disk, one with an empty disk | 5 |
+| Pause of one or two servers, for 7 s | 2 |
+| Partition: a minority, in both directions and in one; the clients alone; the clients with a minority | 4 |
+| Slow disks: 20 operations a second on one server, 300 on all | 2 |
+
+| Situation | Longest time without a commit |
+|---|---|
+| One or two servers lost, paused or cut off | 1.1 s |
+| All servers without power for 2 s, and for 5 s | 3.7 s and 6.0 s |
+| Clients cut off for 6 s, and with a minority for 7 s | 6.3 s and 8.0 s |
+
+That power loss drops unsynced writes, but keeps `O_DIRECT` writes and tears no block. The logs write with `O_DIRECT` where
+they can, so this run cannot show a missing sync of a log; only the simulator checks that. It was one run with one schedule.
