@@ -173,20 +173,20 @@ code, so the engine only adds synthetic bytes to its size estimates, and a repai
 | 233d334 | 103,320 | 10. One lost data: the logs were trimmed while a single storage copy held the data (fixed by 405a846 and bf5d94e). |
 | bf5d94e | Stopped before its end | 4 seen. One lost data; see seed 4195914 in `bugs-controller.md`. |
 | 4bebc6d | 115,256 | 10, all of liveness and listed below. No safety check failed. |
+| 5e1b44e | 26,514, then stopped | 4: a flood that bypassed the bulk window (`fair-shares.md`), and three of a wrong check (below). |
+| fa6cc52 | Stopped after four minutes | 2, both of the flood check (below). |
 
-These liveness failures are open. A seed replays only at its commit.
+A seed replays only at its commit. The liveness failures of the first three runs had these causes:
 
-| Commit | Seed | What is known |
+| Seeds | Cause | Write-up |
 |---|---|---|
-| 4bebc6d | 5113840, 5131475, 5180921, 5227227 | Nothing commits after the faults end, and a coordinator is not running. Not analyzed. |
-| 4bebc6d | 5174208, 5194343, 5206112 | The cluster is fully replicated, but a queue client (the first two) or the check of `random-operations` does not finish. Not analyzed. |
-| 4bebc6d | 5162836 | Nine old generations are not retired. Not analyzed. |
-| 4bebc6d | 5173232 | A new team member has no copy after a permanent failure. Not analyzed. |
-| 4bebc6d | 5227044 | The current metadata cannot be read after the faults end. Not analyzed. |
-| bf5d94e | 4094684 | Three machines, and both nodes of one were wiped. One never rejoins, probably because its cluster file is stale, and the recovery waits for logs in three zones. |
-| bf5d94e | 4095198 | Two coordinators were wiped and a third restarted, which leaves no quorum. This is the limit in `docs/guarantees.md`. |
-| bf5d94e | 4185605 | Nothing commits. Not analyzed. |
-| 233d334 | 3061042 | With tiny pages, a shard move is slower than the appends to the shard. |
+| 5113840, 5131475, 5180921, 5227227, 4095198, 4185605 | A coordinator that missed a change of the set could never vote. Seed 4095198 had been wrongly put down to a restart. | `bugs-coordination.md` |
+| 4094684 | An empty node could not join during a change of coordinators. The first guess, a stale cluster file, was wrong. | `bugs-coordination.md` |
+| 5227044 | Each generation reset the failover of the metadata reader. | `bugs-liveness-outages.md` |
+| 5162836 | A checkpoint sender waited forever for a dead receiver. | `bugs-liveness-outages.md` |
+| 5174208, 5194343 | A livelock across two resolvers. | `bugs-client.md` |
+| 5173232, 3061042 | A shard move was slower than the appends to its shard. | `bugs-liveness-repair.md` |
+| 5206112 | The final read was longer than the read window. | `workload-checks.md` |
 
 ## A write that outlasts the outcome retention
 
@@ -199,3 +199,10 @@ lets a write wait for 20 s, but those seeds retain outcomes for 10 s. The lookup
 Seed 20500799 at fa6cc52 failed `tenant_flood` although the flood committed only 80 KB. The script meant to slow disk jobs to
 about 5 ms, but derived the factor from the sync latency alone, and so multiplied a start latency of 3 ms by 25. With the flood
 removed, the victim still took 0.74 s. The factor now follows the larger latency; the flood and the limit of 1 s are unchanged.
+
+## A comparison that chased the newest version
+
+Seed 30200950 at 87f455e did not finish comparing the replicas of 1,969 shards. A digest needs a version that the node knows to be
+committed, and an idle cluster tells it with the next empty batch: every 200 ms in that seed, whose nodes waited only 117 ms.
+`future_version` is the specified answer, but the check then paused and took a newer version, and advanced by about 15 shards a
+second. It now asks again for the same version. It compares the same digests, under the same deadline.

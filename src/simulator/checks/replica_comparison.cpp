@@ -6,6 +6,7 @@ namespace cirrus::simulator {
 namespace {
 
 constexpr Duration kRequestTimeout = 3s;
+constexpr int kMaxRepeatCount = 4;
 constexpr uint64_t kMaxDigestBytes = 4 * kMebibyte;
 
 struct Cursor {
@@ -21,17 +22,24 @@ Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, 
   const Result<Version> version = co_await transaction.get_read_version();
   CIRRUS_CO_RETURN_IF_ERROR(version);
 
-  std::vector<std::pair<std::string, rpc::Call<RangeDigestReply>>> calls;
+  const RangeDigestRequest request{range, *version, digest_bytes};
+  std::vector<std::pair<const NodeInfo*, rpc::Call<RangeDigestReply>>> calls;
   for (const TeamMember& member : team.members) {
     if (!member.is_ready) continue;
-    calls.emplace_back(
-        member.node.address.host,
-        cluster.get_transport().call(member.node.get_storage_endpoint(),
-                                     RangeDigestRequest{range, *version, digest_bytes}));
+    calls.emplace_back(&member.node,
+                       cluster.get_transport().call(member.node.get_storage_endpoint(), request));
   }
   std::optional<RangeDigestReply> first;
-  for (auto& [host, call] : calls) {
-    const Result<RangeDigestReply> reply = co_await call.get_result(kRequestTimeout);
+  for (auto& [node, call] : calls) {
+    const std::string& host = node->address.host;
+    Result<RangeDigestReply> reply = co_await call.get_result(kRequestTimeout);
+    // On an idle cluster a member learns that the version is committed only from the next empty
+    // batch, which may take longer than its own wait. A newer version would have the same problem.
+    for (int count = 0; count < kMaxRepeatCount && reply.has_error(ErrorCode::future_version);
+         ++count) {
+      call = cluster.get_transport().call(node->get_storage_endpoint(), request);
+      reply = co_await call.get_result(kRequestTimeout);
+    }
     if (!reply.is_ok()) {
       co_return make_error(reply.get_error().code, "no digest of {} from {}: {}", range.to_string(),
                            host, reply.get_error().message);
@@ -40,8 +48,8 @@ Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, 
     if (serialize(*reply) != serialize(*first)) {
       co_return make_error(ErrorCode::check_failed,
                            "replicas differ in {} at version {}: {} has {} rows, {} has {} rows",
-                           range.to_string(), *version, calls.front().first, first->row_count, host,
-                           reply->row_count);
+                           range.to_string(), *version, calls.front().first->address.host,
+                           first->row_count, host, reply->row_count);
     }
   }
   if (first.has_value()) co_return first->end_key;
