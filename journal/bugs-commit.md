@@ -14,3 +14,14 @@
 | Simulator: 6% of the seeds crashed after that fix. | The bound read the cluster view, which a restarted storage node does not have yet. The crashes were first taken for an unrelated allocator bug. | The lookup fails with `process_behind` until there is a view. | Random seeds. |
 | Simulator: during a flood, a tenant with nothing queued could not commit for over 1 s. | One oversized commit that waited for its window filled the queue's reserve. | A tenant can always queue one small commit. | `BulkBurst.OversizedCommitLeavesRoomForASmallOneOfAnotherTenant` |
 | `queue-head` with `--memory 256MiB`: two storage nodes stopped applying their stream for good, while idle. | The resident size lowered the memory budget, and the stream paused. When the budget rose again, nothing woke the stream or persistence. The simulator has no resident size. | A change of the budget wakes both. | None; the benchmark showed it in one run. |
+
+## A large commit starved at a saturated proxy
+
+**Symptom.** Seed 40300584 at 0040224: a blind commit of 260 KB failed with `server_overloaded` six times in 20 s.
+
+**Root cause.** The fair queue gives a commit its turn after the other tenants have sent as many bytes. At that seed's saturated
+proxy this took 1.6 s. The proxy then shed the commit for having waited over 0.9 s, and each retry waited as long.
+
+**Fix.** A commit of `min_bulk_bytes` or more is no longer shed when its turn comes. Its expiry and the read window still bound its age.
+
+**Test.** `SlowOpenLoop.LargeCommitIsNotShedForWaitingItsTurn`.

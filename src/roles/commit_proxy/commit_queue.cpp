@@ -166,9 +166,10 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
     const size_t byte_count = transaction->summary.byte_count;
     if (transaction->is_bulk)
       dequeued_bytes_.advance_to(dequeued_bytes_.get() + static_cast<int64_t>(byte_count));
-    // A burst can enter before the queue has aged enough to refuse it.
+    // A burst can enter before the queue has aged enough to refuse it. A large commit is exempt:
+    // its turn comes only after as many bytes of other tenants, so every retry would be as late.
     const Duration delay = charges.start_time - transaction->queue_time;
-    if (delay > 2 * get_max_delay(transaction->request)) {
+    if (byte_count < options_.min_bulk_bytes && delay > 2 * get_max_delay(transaction->request)) {
       shed_transaction(*transaction, delay);
       continue;
     }

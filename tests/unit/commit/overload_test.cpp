@@ -327,5 +327,21 @@ TEST_F(SlowOpenLoop, ShedsAtThreeTimesTheCapacityInsteadOfAging) {
                   .starts_with("tenant \"first\" exceeds its fair share"));
 }
 
+// The large commit's turn comes after the busy tenant has committed as many bytes.
+TEST_F(SlowOpenLoop, LargeCommitIsNotShedForWaitingItsTurn) {
+  client->process.spawn(start_transactions());
+  set_log_delay(13ms);
+  world.run_for(3s);
+  const Version version = call(*read_version_proxy, ReadVersionRequest{})->version;
+  CommitRequest request{other_tenant.id};
+  request.expiry_version = version + 4 * kVersionsPerSecond;
+  for (int index = 0; index < 20; ++index) {
+    request.mutations.push_back({MutationType::set, encode_big_endian(index), Bytes(100'000, 'v')});
+  }
+  const Duration start_time = world.get_time();
+  EXPECT_TRUE(call(*commit_proxies[0], request).is_ok());
+  EXPECT_GT(world.get_time() - start_time, 1s);
+}
+
 }  // namespace
 }  // namespace cirrus
