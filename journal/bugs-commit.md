@@ -22,6 +22,8 @@
 **Root cause.** The fair queue gives a commit its turn after the other tenants have sent as many bytes. At that seed's saturated
 proxy this took 1.6 s. The proxy then shed the commit for having waited over 0.9 s, and each retry waited as long.
 
-**Fix.** A commit of `min_bulk_bytes` or more is no longer shed when its turn comes. Its expiry and the read window still bound its age.
+**Fix.** For a commit of `min_bulk_bytes` or more, only the wait behind its own tenant's commits counts toward shedding. A first fix
+(7d39b37) never shed such commits. An independent review showed that a backlog longer than the expiry would then keep expiring
+while it used up the tenant's window.
 
-**Test.** `SlowOpenLoop.LargeCommitIsNotShedForWaitingItsTurn`.
+**Test.** `SaturatedProxy.ShedsALargeCommitOnlyForWaitingBehindItsOwnTenant`.

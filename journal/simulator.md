@@ -205,4 +205,5 @@ removed, the victim still took 0.74 s. The factor now follows the larger latency
 Seed 30200950 at 87f455e did not finish comparing the replicas of 1,969 shards. A digest needs a version that the node knows to be
 committed, and an idle cluster tells it with the next empty batch: every 200 ms in that seed, whose nodes waited only 117 ms.
 `future_version` is the specified answer, but the check then paused and took a newer version, and advanced by about 15 shards a
-second. It now asks again for the same version. It compares the same digests, under the same deadline.
+second. It now asks again for the same version, until the same deadline. An independent review found that a first version, with
+four repeats for each request, hid the errors that the deadline applies to.

@@ -166,10 +166,15 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
     const size_t byte_count = transaction->summary.byte_count;
     if (transaction->is_bulk)
       dequeued_bytes_.advance_to(dequeued_bytes_.get() + static_cast<int64_t>(byte_count));
-    // A burst can enter before the queue has aged enough to refuse it. A large commit is exempt:
-    // its turn comes only after as many bytes of other tenants, so every retry would be as late.
-    const Duration delay = charges.start_time - transaction->queue_time;
-    if (byte_count < options_.min_bulk_bytes && delay > 2 * get_max_delay(transaction->request)) {
+    if (const TransactionPointer* next = queue_.find_oldest(transaction->request.tenant)) {
+      (*next)->backlog_delay = charges.start_time - (*next)->queue_time;
+    }
+    // A burst can enter before the queue has aged enough to refuse it. A large commit also waits
+    // for as many bytes of other tenants. That does not count, as every retry would be as late.
+    const Duration delay = byte_count >= options_.min_bulk_bytes
+                               ? transaction->backlog_delay
+                               : charges.start_time - transaction->queue_time;
+    if (delay > 2 * get_max_delay(transaction->request)) {
       shed_transaction(*transaction, delay);
       continue;
     }

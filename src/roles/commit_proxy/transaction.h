@@ -35,6 +35,8 @@ struct Transaction {
   RequestSummary summary;
   rpc::Responder<CommitReply> responder;
   Instant queue_time;
+  // The time spent queued behind commits of the same tenant.
+  Duration backlog_delay{};
   bool is_bulk = false;  // Whether it counts against its tenant's window.
 };
 

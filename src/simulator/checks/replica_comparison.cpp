@@ -6,7 +6,6 @@ namespace cirrus::simulator {
 namespace {
 
 constexpr Duration kRequestTimeout = 3s;
-constexpr int kMaxRepeatCount = 4;
 constexpr uint64_t kMaxDigestBytes = 4 * kMebibyte;
 
 struct Cursor {
@@ -16,7 +15,7 @@ struct Cursor {
 
 // Compares a prefix of `range`, and returns its end.
 Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, KeyRange range,
-                                   uint64_t digest_bytes) {
+                                   uint64_t digest_bytes, Duration deadline) {
   Transaction transaction(cluster.get_database());
   transaction.get_options().timeout = kRequestTimeout;
   const Result<Version> version = co_await transaction.get_read_version();
@@ -35,8 +34,8 @@ Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, 
     Result<RangeDigestReply> reply = co_await call.get_result(kRequestTimeout);
     // On an idle cluster a member learns that the version is committed only from the next empty
     // batch, which may take longer than its own wait. A newer version would have the same problem.
-    for (int count = 0; count < kMaxRepeatCount && reply.has_error(ErrorCode::future_version);
-         ++count) {
+    while (reply.has_error(ErrorCode::future_version) &&
+           cluster.get_world().get_time() < deadline) {
       call = cluster.get_transport().call(node->get_storage_endpoint(), request);
       reply = co_await call.get_result(kRequestTimeout);
     }
@@ -57,13 +56,14 @@ Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, 
 }
 
 // Advances `cursor` over the keys that it has compared.
-Task<Status> compare_shards(SimulatedCluster& cluster, const Metadata& metadata, Cursor& cursor) {
+Task<Status> compare_shards(SimulatedCluster& cluster, const Metadata& metadata, Cursor& cursor,
+                            Duration deadline) {
   while (cursor.key < kAbsoluteKeyEnd) {
     const auto shard = metadata.get_shards().find(cursor.key);
     const Team* team = metadata.find_team(shard.value.owner);
     if (team == nullptr) co_return make_error(ErrorCode::unavailable, "a shard has no team");
-    const Result<Bytes> end_key =
-        co_await compare_prefix(cluster, *team, {cursor.key, shard.end}, cursor.digest_bytes);
+    const Result<Bytes> end_key = co_await compare_prefix(cluster, *team, {cursor.key, shard.end},
+                                                          cursor.digest_bytes, deadline);
     CIRRUS_CO_RETURN_IF_ERROR(end_key);
     cursor.key = *end_key;
   }
@@ -80,7 +80,7 @@ Status compare_replicas(SimulatedCluster& cluster, Duration timeout) {
     const ClusterSnapshot snapshot = cluster.inspect_with_metadata();
     Status status = make_error(ErrorCode::unavailable, "the current metadata cannot be read");
     if (snapshot.metadata.has_value()) {
-      status = cluster.run(compare_shards(cluster, *snapshot.metadata, cursor), 1h);
+      status = cluster.run(compare_shards(cluster, *snapshot.metadata, cursor, deadline), 1h);
     }
     if (status.is_ok() || status.has_error(ErrorCode::check_failed)) return status;
     if (world.get_time() >= deadline) return status;

@@ -327,20 +327,41 @@ TEST_F(SlowOpenLoop, ShedsAtThreeTimesTheCapacityInsteadOfAging) {
                   .starts_with("tenant \"first\" exceeds its fair share"));
 }
 
-// The large commit's turn comes after the busy tenant has committed as many bytes.
-TEST_F(SlowOpenLoop, LargeCommitIsNotShedForWaitingItsTurn) {
-  client->process.spawn(start_transactions());
-  set_log_delay(13ms);
-  world.run_for(3s);
-  const Version version = call(*read_version_proxy, ReadVersionRequest{})->version;
-  CommitRequest request{other_tenant.id};
-  request.expiry_version = version + 4 * kVersionsPerSecond;
-  for (int index = 0; index < 20; ++index) {
-    request.mutations.push_back({MutationType::set, encode_big_endian(index), Bytes(100'000, 'v')});
+// One commit of 10 ms at a time, and a closed loop of small commits that keeps the queue filled.
+class SaturatedProxy : public testing::Test, public Pipeline {
+ protected:
+  SaturatedProxy()
+      : Pipeline({.commit_proxy = {.max_batches_in_flight = 1, .max_batch_transactions = 1}}) {
+    world.get_network().delay_traffic(logs[0]->process, sequencer->process, 10ms);
+    for (int count = 0; count < 4; ++count) client->process.spawn(commit_small_writes());
+    world.run_for(200ms);
   }
+  ~SaturatedProxy() override { world.shut_down(); }
+
+  Task<Result<CommitReply>> commit_write(TenantId id, size_t value_bytes) {
+    const Result<ReadVersionReply> version =
+        co_await client->transport.call(read_version_proxy->get_endpoint(), ReadVersionRequest{});
+    CommitRequest request{id};
+    request.expiry_version = version->version + 4 * kVersionsPerSecond;
+    request.mutations.push_back({MutationType::set, "key", Bytes(value_bytes, 'v')});
+    co_return co_await client->transport.call(commit_proxies[0]->get_endpoint(), request);
+  }
+
+  Task<> commit_small_writes() {
+    while (true) static_cast<void>(co_await commit_write(tenant.id, 100));
+  }
+};
+
+// A large commit's turn comes after the other tenant has committed as many bytes.
+TEST_F(SaturatedProxy, ShedsALargeCommitOnlyForWaitingBehindItsOwnTenant) {
   const Duration start_time = world.get_time();
-  EXPECT_TRUE(call(*commit_proxies[0], request).is_ok());
+  const auto first = world.start(client->process, commit_write(other_tenant.id, 50'000));
+  const auto second = world.start(client->process, commit_write(other_tenant.id, 50'000));
+  ASSERT_TRUE(world.run_until([&] { return first.is_ready(); }));
+  EXPECT_TRUE(first.get_value().is_ok());
   EXPECT_GT(world.get_time() - start_time, 1s);
+  ASSERT_TRUE(world.run_until([&] { return second.is_ready(); }));
+  EXPECT_TRUE(second.get_value().has_error(ErrorCode::server_overloaded));
 }
 
 }  // namespace
