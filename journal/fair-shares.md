@@ -103,3 +103,14 @@ To measure fixes, a temporary build drew only storage nodes with at most 256 KiB
 The second step changes no default. It is needed because the default window, 128 KiB, is the whole memory of such a node. The
 check's limit and workload are unchanged. The last two failures remain open. In three that were examined before the last step,
 slowed disks held storage near 170 KB/s, so the bytes admitted before any detection took over 1 s to apply.
+
+## What remains
+
+`docs/contention.md` has the final runs. They leave three questions open:
+
+- Beside a flood or a loader, some runs have a quiet p99 near 8 ms while the p50 moves by a fifth or less. That points to a few stalls,
+  not to queueing, and their source has not been found. The scanner's two bad runs coincided with other load on the host.
+- The longer pause cost the hot range more than estimated: 19,621/s beside other tenants before it, and 13,365/s after. Its aborted attempts
+  count against its window. Exempting them was not tried.
+- The first overload runs used 8 client processes, which were probably the bottleneck, and gave 84% and 96%. With 12 processes and a
+  smaller cluster, goodput exceeds the closed-loop peak, presumably because batches grow.
