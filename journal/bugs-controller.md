@@ -38,3 +38,20 @@ committed: the other group had trimmed past that version, so its metadata snapsh
 also discarded intact commits. Now the generation ends at the known committed version, and only the short group's readers
 skip. Test: `RecoveryScenario.OperatorProceedsWithALogThatIsOlderThanStorage`. Metadata changes within the lost versions
 are neither reconciled nor tested.
+
+## A surplus copy was deleted while two members had theirs only in memory
+
+**Symptom.** Seed 60401412 at 2e91f2f **lost a team's data** after one machine was replaced and two others restarted.
+
+**Root cause.** Two members were paused beyond the trim hold. A spare copied from the third, and the logs were trimmed to those two
+copies. The paused members then resumed, and their streams continued without a gap, so they reported complete copies. The distributor
+deleted the spare's copy as surplus. But the members' disks were still behind the trim. When the third machine was lost and they
+restarted, no log could bring them forward.
+
+**Fix.** The controller remembers each stream's trim version. It lists a node whose durable version is below it as suspect and without a
+complete copy, so neither the distributor nor `status` counts it. In that seed the spare now stays until both have persisted.
+
+**Still open.** A new controller does not know the trims of its predecessor. The gap needs a change of controller between such a trim
+and the returning member's next flush. Closing it needs the logs to report their trim version, or a durable mark on the member.
+
+**Test.** `TrimPlanTest.MemberThatReturnsBehindTheTrimHasNoCopyUntilItHasPersisted`.

@@ -166,7 +166,9 @@ TrimPlan GenerationSupervisor::make_trim_plan() const {
   // Trimming invalidates the copies of the disregarded members, so a majority must remain, even
   // if the logs then fill their disks.
   const size_t min_copy_count = view_.state.configuration.replica_count / 2 + 1;
-  return {committed, context_.registry, hold_timeout, min_copy_count};
+  TrimPlan plan(committed, context_.registry, hold_timeout, min_copy_count);
+  plan.record_trims(context_.registry);
+  return plan;
 }
 
 void GenerationSupervisor::trim_logs() {

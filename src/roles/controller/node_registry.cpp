@@ -169,6 +169,16 @@ std::string NodeRegistry::describe_node(NodeId node) const {
   return record == nullptr ? fmt::format("{:016x}", node) : record->report.node.address.to_string();
 }
 
+void NodeRegistry::record_trim(StreamId stream, Version version) {
+  Version& trim_version = trim_versions_[stream];
+  trim_version = std::max(trim_version, version);
+}
+
+bool NodeRegistry::is_behind_trim(const StorageProgress& progress) const {
+  const auto trim = trim_versions_.find(progress.team);
+  return trim != trim_versions_.end() && progress.durable_version < trim->second;
+}
+
 std::vector<NodeStatus> NodeRegistry::list_nodes() const {
   std::vector<NodeStatus> nodes;
   nodes.reserve(records_.size());
@@ -177,6 +187,12 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
                      .is_alive = is_alive(record),
                      .is_suspect = is_alive(record) && is_suspect(record),
                      .silence = clock_ - record.last_report_time});
+    NodeStatus& node = nodes.back();
+    std::optional<StorageProgress>& progress = node.report.storage;
+    if (progress && progress->has_complete_copy && is_behind_trim(*progress)) {
+      progress->has_complete_copy = false;
+      node.is_suspect = node.is_alive;
+    }
   }
   return nodes;
 }

@@ -56,6 +56,10 @@ std::vector<Version> TrimPlan::get_trim_versions(const Generation& generation) c
   return versions;
 }
 
+void TrimPlan::record_trims(NodeRegistry& registry) const {
+  for (const StreamTrim& trim : streams_) registry.record_trim(trim.stream, trim.version);
+}
+
 void TrimPlan::retire_generations(ClusterState& state) const {
   std::vector<Generation>& generations = state.generations;
   const Version trim_version = std::ranges::min(get_trim_versions(generations.back()));

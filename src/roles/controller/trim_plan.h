@@ -28,6 +28,8 @@ class TrimPlan {
   // Removes the oldest generations, up to the first one that a reader still needs.
   void retire_generations(ClusterState& state) const;
 
+  void record_trims(NodeRegistry& registry) const;
+
  private:
   struct StreamTrim {
     StreamId stream = 0;

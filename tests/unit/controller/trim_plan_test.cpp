@@ -59,6 +59,26 @@ TEST_F(TrimPlanTest, EachGroupIsHeldByItsOwnStreamsAndByUnknownTeams) {
   EXPECT_EQ(get_trim_versions(4), (std::vector<Version>{1000, 899, 899, 500}));
 }
 
+// The distributor deletes a surplus copy once enough members are listed with complete ones.
+TEST_F(TrimPlanTest, MemberThatReturnsBehindTheTrimHasNoCopyUntilItHasPersisted) {
+  const auto get_listed_node = [&] { return registry.list_nodes().at(2); };
+  report_all(200);
+  disconnect_node(3);
+  report_all(500);
+  run_for(kHoldTimeout);
+  make_plan().record_trims(registry);
+
+  reports[3].storage->durable_version = 499;
+  const SessionId session = registry.open_session(reports[3]);
+  EXPECT_FALSE(get_listed_node().report.storage->has_complete_copy);
+  EXPECT_TRUE(get_listed_node().is_suspect);
+
+  registry.close_session(3, session);
+  reports[3].storage->durable_version = 500;
+  registry.open_session(reports[3]);
+  EXPECT_TRUE(get_listed_node().report.storage->has_complete_copy);
+}
+
 TEST_F(TrimPlanTest, DeadMemberHoldsItsLastReportUntilTheTimeout) {
   report_all(200);
   disconnect_node(3);
