@@ -72,3 +72,14 @@ Closed loops with 16,000 clients, 7-8 s after a warm-up of 6 s, so before most e
 With all cores busy a transaction costs 27-28 µs, half of it in the client, so 32 cores bound the rate at 1.15 million.
 Filling new segments with zeros took a third of the disk's traffic, so a log now skips that when its frames average over
 192 KiB. That saved 0.3 µs and about 280 MB/s, but did not raise the rate.
+
+At fa6cc52, four teams and huge pages in the clients reached 1,084,111/s for 6 s, and three teams with 20 client processes
+1,042,645/s. Longer runs collapsed to under 100,000/s after 17-25 s, with writes waiting for seconds while the disk wrote
+700-880 MB/s on average. I suspect that the logs' syncs queue behind twelve engines on one throttled disk, but did not trace it.
+
+## The final comparison
+
+I expected 220,000/s beside FoundationDB, as on the idle machine. The machine that had FoundationDB was 30-80% slower even
+when nothing else ran on it, so its 8 cores were three quarters busy at 200,000/s and the limit was 115,000-140,000/s.
+FoundationDB's memory engine stalled while loading until it got `--storage-memory 4GiB`; the default of 1 GiB is too small
+for 2 million keys.
