@@ -114,3 +114,7 @@ slowed disks held storage near 170 KB/s, so the bytes admitted before any detect
   count against its window. Exempting them was not tried.
 - The first overload runs used 8 client processes, which were probably the bottleneck, and gave 84% and 96%. With 12 processes and a
   smaller cluster, goodput exceeds the closed-loop peak, presumably because batches grow.
+
+Two of three bursts of 10 MB commits on the default layout triggered a recovery, and their logs were not kept. One later run on 8 cores, with
+three storage nodes in place of six, had none, and kept 11 of 11 commits/s. An untested guess is the slow-disk rule: nine nodes share the disk,
+and a log whose writes take 40 ms or more for 2.5 s is replaced, whatever their size.
