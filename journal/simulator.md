@@ -145,7 +145,8 @@ Each pair ran at once on one core, at load averages of 60 to 100, with equal see
 
 There is little idle polling to cut. A seed makes about 120,000 socket writes, of which elections, heartbeats, trims and
 usage reports are 7%; the rest is the commit and read path. The invariants and scripts then added work, and scripts
-prefer larger clusters.
+prefer larger clusters. The net effect is nil: side by side on seeds 1 to 200, three times, the medians were 75, 66 and 81 before
+(fda2d46), and 70, 64 and 84 after (5e1b44e). The mean seed now costs 24% to 42% more CPU time.
 
 The allocator's first version crashed RocksDB seeds, because RocksDB calls `malloc_usable_size` on blocks from `operator new`.
 
