@@ -176,6 +176,15 @@ code, so the engine only adds synthetic bytes to its size estimates, and a repai
 | 4bebc6d | 115,256 | 10, all of liveness and listed below. No safety check failed. |
 | 5e1b44e | 26,514, then stopped | 4: a flood that bypassed the bulk window (`fair-shares.md`), and three of a wrong check (below). |
 | fa6cc52 | Stopped after four minutes | 2, both of the flood check (below). |
+| 87f455e | Stopped after five minutes | 1, of the replica comparison (below). |
+| 0040224 | Stopped after four minutes | 1: a large commit starved (`bugs-commit.md`). |
+| 2e91f2f | 113,484 | 6. Seed 60401412 lost data (`bugs-controller.md`, fixed in 409b6c6). The other five are open. |
+
+| Open seed at 2e91f2f | What is known |
+|---|---|
+| 60605032, 60800156, 60807383 | A script's large write does not commit within 20 s. In the first the proxy is saturated. The first two allow a commit expiry of only 1 s and 0.5 s, so the wait for a fair turn may outlast it; that is a guess. |
+| 61000778 | A team is still being evacuated after 120 s and 1,306 moves of tiny shards. |
+| 60803960 | After `known_replicas_lag`, a source refuses eight pages in a row as too old. Not analyzed. |
 
 A seed replays only at its commit. The liveness failures of the first three runs had these causes:
 
