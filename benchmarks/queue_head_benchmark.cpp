@@ -85,8 +85,9 @@ Task<Status> run_benchmark(Database& database, uint64_t item_count) {
     microseconds.push_back(*time / 1us);
   }
   std::ranges::sort(microseconds);
-  fmt::print("head read p50 {} us, p99 {} us, first transaction {} ms\n", microseconds[kTimedReadCount / 2],
-             microseconds[kTimedReadCount * 99 / 100], first_duration / 1ms);
+  fmt::print("head read p50 {} us, p99 {} us, first transaction {} ms\n",
+             microseconds[kTimedReadCount / 2], microseconds[kTimedReadCount * 99 / 100],
+             first_duration / 1ms);
   co_return Status();
 }
 

@@ -35,8 +35,10 @@ Task<Status> Attempt::prepare_reads() {
   if (tenant_ == nullptr) tenant_status = co_await bind_tenant();
   if (!read_version_.has_value()) {
     if (!requested_version_.has_value()) {
-      requested_version_ = tenant_ == nullptr ? context_.read_versions.request_read_version()
-          : context_.read_versions.request_read_version(tenant_->conflicting_commit);
+      requested_version_ =
+          tenant_ == nullptr
+              ? context_.read_versions.request_read_version()
+              : context_.read_versions.request_read_version(tenant_->conflicting_commit);
     }
     const Result<Version>& version = co_await *requested_version_;
     CIRRUS_CO_RETURN_IF_ERROR(version);

@@ -20,14 +20,17 @@ Future<Result<Version>> ReadVersionBatcher::request_read_version() {
   return *unsent_batch_;
 }
 
-Future<Result<Version>> ReadVersionBatcher::request_read_version(const std::optional<Future<Version>>& min_version) {
+Future<Result<Version>> ReadVersionBatcher::request_read_version(
+    const std::optional<Future<Version>>& min_version) {
   if (!min_version.has_value() || min_version->is_ready()) return request_read_version();
   const Future<Result<Version>> result;
   tasks_.spawn(raise_version(request_read_version(), *min_version, result));
   return result;
 }
 
-Task<> ReadVersionBatcher::raise_version(Future<Result<Version>> read_version, Future<Version> min_version, Future<Result<Version>> result) {
+Task<> ReadVersionBatcher::raise_version(Future<Result<Version>> read_version,
+                                         Future<Version> min_version,
+                                         Future<Result<Version>> result) {
   const Result<Version>& version = co_await read_version;
   if (!version.is_ok()) co_return result.set_value(version);
   const Version committed_version = co_await min_version;

@@ -32,7 +32,8 @@ class ReadVersionBatcher {
   Future<Result<Version>> request_read_version(const std::optional<Future<Version>>& min_version);
 
  private:
-  Task<> raise_version(Future<Result<Version>> read_version, Future<Version> min_version, Future<Result<Version>> result);
+  Task<> raise_version(Future<Result<Version>> read_version, Future<Version> min_version,
+                       Future<Result<Version>> result);
   Task<> send_batch();
 
   Runtime& runtime_;

@@ -51,7 +51,9 @@ class BatchPacer {
   static constexpr Duration kMeasurementPeriod = 50ms;
 
   // Bounds the latency that the size of the cluster adds.
-  static int64_t limit_scale(size_t scale, int64_t limit) { return std::clamp<int64_t>(scale, 1, limit); }
+  static int64_t limit_scale(size_t scale, int64_t limit) {
+    return std::clamp<int64_t>(scale, 1, limit);
+  }
 
   double full_rate_;
   Duration min_interval_;

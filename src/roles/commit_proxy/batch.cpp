@@ -37,9 +37,9 @@ std::vector<Conflict> Batch::apply_verdicts(size_t resolver_index, const Resolve
     if (transaction == nullptr) continue;
     ++rejected_count_;
     if (rejection.verdict == Verdict::conflict) {
-      conflicts.push_back(
-          {std::move(transaction->responder),
-           resolve_requests_.make_retry_waits(transaction->request, resolver_index), transaction->request.accepts_early_conflict});
+      conflicts.push_back({std::move(transaction->responder),
+                           resolve_requests_.make_retry_waits(transaction->request, resolver_index),
+                           transaction->request.accepts_early_conflict});
     } else {
       transaction->responder.fail(make_error(
           ErrorCode::transaction_too_old,

@@ -66,7 +66,8 @@ class CommitProxy final : public Role {
     queue_.add_request(std::move(request), std::move(responder));
   }
 
-  void handle_await_commit(const AwaitCommitRequest& request, rpc::Responder<ReadVersionReply> responder) {
+  void handle_await_commit(const AwaitCommitRequest& request,
+                           rpc::Responder<ReadVersionReply> responder) {
     holder_.await_commit(request.version, std::move(responder));
   }
 

@@ -22,11 +22,13 @@ void ReplyHolder::hold_reply(Conflict conflict) {
     CIRRUS_PROBE("too many replies are held");
     return;
   }
-  tasks_.spawn(reply_on_release(std::move(reply), std::move(conflict.waits), conflict.accepts_early_reply));
+  tasks_.spawn(
+      reply_on_release(std::move(reply), std::move(conflict.waits), conflict.accepts_early_reply));
 }
 
 // All transactions pass the resolvers in the same order, so they cannot wait for each other.
-Task<> ReplyHolder::reply_on_release(HeldReply reply, std::vector<RetryWait> waits, bool accepts_early_reply) {
+Task<> ReplyHolder::reply_on_release(HeldReply reply, std::vector<RetryWait> waits,
+                                     bool accepts_early_reply) {
   Version version = 0;
   for (const RetryWait& wait : waits) {
     const Result<AwaitRetryReply> release = co_await transport_.call(

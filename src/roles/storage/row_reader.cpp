@@ -180,7 +180,9 @@ void RowReader::consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, R
   }
   // Loaded rows that the scan has skipped are deleted in memory. Caching them adds no row, and lets
   // the next read of a queue's head skip them without the engine.
-  const size_t new_row_count = scan.is_stopped ? loaded.rows.size() : std::min(loaded.rows.size(), row_limit - scan.limits.row_count);
+  const size_t new_row_count =
+      scan.is_stopped ? loaded.rows.size()
+                      : std::min(loaded.rows.size(), row_limit - scan.limits.row_count);
   if (new_row_count > state_.options.max_cached_load_row_count) return;
   state_.rows.cache_range(loaded);
   state_.notify_if_over_budget();

@@ -173,7 +173,8 @@ TEST_F(HeldReplies, EarlyConflictNamesAVersionThatCommitsLater) {
   EXPECT_TRUE(conflict.is_early_conflict);
   EXPECT_LT(get_read_version(), conflict.version);
 
-  EXPECT_GE(call(*commit_proxies[0], AwaitCommitRequest{conflict.version})->version, conflict.version);
+  EXPECT_GE(call(*commit_proxies[0], AwaitCommitRequest{conflict.version})->version,
+            conflict.version);
   world.run_for(10ms);
   EXPECT_LE(retry_reply.get_value()->version, conflict.version);
 }
