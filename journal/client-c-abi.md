@@ -138,3 +138,7 @@ Three more guesses were wrong. Six alternating runs each, on the otherwise idle 
 The prefetch did not help the native client either (5.7, 6.4, 8.5, 5.8, 6.1, 6.4 without; 6.1, 6.5, 7.2, 6.4, 5.9, 5.4 with).
 What remains of the gap is spread over every function. By count, some 45 cache lines of commands, futures and values change cores
 in each transaction, which would explain 3 µs; this machine has no performance counters to confirm it.
+
+Beside FoundationDB, the C ABI went from 3.3-3.4 times its transactions per client core to 3.5-4.6 times, on different machines. The
+goal of 5 is still missed. Not tried: profile-guided optimization, one timer for all reads of a turn (2.5% of the profile), and a
+point read without its four nested coroutine frames.

@@ -42,3 +42,7 @@ the same shape at both sizes, and their growth varied from 10 to 20 times; a 3 M
 
 A storage node copies a value for each `append_if_fits`, so n appends to one key are quadratic until the value reaches its limit of
 100,000 bytes. 300 and 3,000 appends of 10 bytes took 5 and 52 ms.
+
+The final runs left four factors above 10: the client's 16 to 18 for long scans, 12 to 14 for 10 MB commits through the C ABI,
+up to 13 for those commits on the servers, and 12 for native read-your-writes. I did not profile the second. The last is probably the
+logarithm of the index and of the workload's own model.
