@@ -12,7 +12,7 @@
 | Simulator: transactions that span two resolvers aborted each other without end. | Each resolver recorded writes that the other had rejected, and the two released different waiters. | A conflict waits at each of its resolvers in order, for all its writes. | `ScheduledResolvers.TransactionsThatSpanResolversRetryOneAtATime` |
 | Found by reading: one outcome lookup could scan ten minutes of records, and neither lookups nor watches had a budget. | Both bypassed the turn scheduler. | The search covers only the versions that the expiry admits, and both are charged. | `StorageReads.OutcomeSearchCoversOnlyTheVersionsThatTheExpiryAdmits` |
 | Simulator: 6% of the seeds crashed after that fix. | The bound read the cluster view, which a restarted storage node does not have yet. The crashes were first taken for an unrelated allocator bug. | The lookup fails with `process_behind` until there is a view. | Random seeds. |
-| Simulator: during a flood, a tenant with nothing queued could not commit for over 1 s. | One oversized commit that waited for its window filled the queue's reserve. | A tenant can always queue one small commit. | `BulkBurst.OversizedCommitLeavesRoomForASmallOneOfAnotherTenant` |
+| Simulator: during a flood, a tenant with nothing queued could not commit for over 1 s. | One oversized commit that waited for its window filled the queue's reserve. | A tenant can always queue one small commit. | `BulkBurst.OversizedCommitLeavesRoomForSmallOnesOfAnotherTenant` |
 | `queue-head` with `--memory 256MiB`: two storage nodes stopped applying their stream for good, while idle. | The resident size lowered the memory budget, and the stream paused. When the budget rose again, nothing woke the stream or persistence. The simulator has no resident size. | A change of the budget wakes both. | None; the benchmark showed it in one run. |
 
 ## A large commit starved at a saturated proxy
@@ -27,3 +27,10 @@ proxy this took 1.6 s. The proxy then shed the commit for having waited over 0.9
 while it used up the tenant's window.
 
 **Test.** `SaturatedProxy.ShedsALargeCommitOnlyForWaitingBehindItsOwnTenant`.
+
+## A quiet tenant's second commit was refused during a flood
+
+Seed 1583 at 409b6c6 kept the victim of `tenant_flood` waiting for 1 s. The flood had filled the queue and its reserve, and the
+allowance beyond them was one commit for each tenant. Another client of the victim's tenant held it three times in a row, and each
+refusal cost a backoff of 100 ms or more. The allowance is now `min_bulk_bytes` in any number of commits, which has the same memory
+bound. Test: `BulkBurst.OversizedCommitLeavesRoomForSmallOnesOfAnotherTenant`.

@@ -107,11 +107,11 @@ Status CommitQueue::check_capacity(const Transaction& transaction) const {
   const size_t byte_count = transaction.summary.byte_count;
   const TransactionPointer* oldest = queue_.find_oldest(request.tenant);
   const bool is_large = byte_count >= options_.min_bulk_bytes;
-  // A few large commits can fill even the reserve of the queue, so each tenant has room for one
-  // small commit beyond it.
-  if (oldest == nullptr && !is_large && queue_.get_tenant_count() < kMaxTenantsBeyondCapacity)
-    return {};
-  if (!queue_.has_capacity(request.tenant, byte_count)) {
+  // Other tenants can fill even the reserve of the queue, so each has a small allowance beyond it.
+  const bool is_within_allowance =
+      queue_.get_queued_bytes(request.tenant) + byte_count < options_.min_bulk_bytes &&
+      queue_.get_tenant_count() < kMaxTenantsBeyondCapacity;
+  if (!is_within_allowance && !queue_.has_capacity(request.tenant, byte_count)) {
     CIRRUS_PROBE("the commit queue is full");
     return make_error(ErrorCode::server_overloaded, "{} bytes of commits are queued",
                       queue_.get_queued_bytes());

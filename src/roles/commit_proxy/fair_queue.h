@@ -22,9 +22,8 @@ class FairQueue {
   // Past `max_bytes`, only a tenant within an equal share may add, up to twice that size.
   bool has_capacity(TenantId tenant, size_t byte_count) const {
     if (queued_bytes_ == 0 || queued_bytes_ + byte_count <= max_bytes_) return true;
-    const auto flow = flows_.find(tenant);
-    const size_t tenant_bytes = flow == flows_.end() ? 0 : flow->second.queued_bytes;
-    return queued_bytes_ < 2 * max_bytes_ && tenant_bytes < max_bytes_ / (flows_.size() + 1);
+    return queued_bytes_ < 2 * max_bytes_ &&
+           get_queued_bytes(tenant) < max_bytes_ / (flows_.size() + 1);
   }
 
   void push(TenantId tenant, size_t byte_count, Item item, bool is_bulk = false) {
@@ -81,6 +80,10 @@ class FairQueue {
 
   size_t get_tenant_count() const { return flows_.size(); }
   size_t get_queued_bytes() const { return queued_bytes_; }
+  size_t get_queued_bytes(TenantId tenant) const {
+    const auto flow = flows_.find(tenant);
+    return flow == flows_.end() ? 0 : flow->second.queued_bytes;
+  }
 
  private:
   struct Entry {

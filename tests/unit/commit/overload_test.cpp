@@ -222,7 +222,7 @@ TEST(BulkBurst, RefusalIsHeldUntilTheRetryWouldFit) {
   EXPECT_TRUE(replies.back().get_value().has_error(ErrorCode::server_overloaded));
 }
 
-TEST(BulkBurst, OversizedCommitLeavesRoomForASmallOneOfAnotherTenant) {
+TEST(BulkBurst, OversizedCommitLeavesRoomForSmallOnesOfAnotherTenant) {
   Pipeline pipeline({.commit_proxy = {.max_batches_in_flight = 1, .max_queued_bytes = 10'000}});
   pipeline.world.get_network().delay_traffic(pipeline.logs[0]->process, pipeline.sequencer->process,
                                              50ms);
@@ -234,7 +234,10 @@ TEST(BulkBurst, OversizedCommitLeavesRoomForASmallOneOfAnotherTenant) {
     pipeline.world.run_for(10ms);
   }
   small_request.tenant = pipeline.other_tenant.id;
+  const auto first_reply = pipeline.start_call(*pipeline.commit_proxies[0], small_request);
   EXPECT_TRUE(pipeline.commit(small_request).is_ok());
+  ASSERT_TRUE(pipeline.world.run_until([&] { return first_reply.is_ready(); }));
+  EXPECT_TRUE(first_reply.get_value().is_ok());
 }
 
 TEST_F(RateLimits, DescribesTheHottestRange) {
