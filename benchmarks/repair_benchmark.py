@@ -86,7 +86,7 @@ class DiskMonitor(threading.Thread):
         self.samples: list[str] = []
 
     def read_counters(self) -> list[int]:
-        """Returns the sectors read, written and discarded, the count of writes, and their milliseconds."""
+        """Returns sectors read, written and discarded, and the count and milliseconds of writes."""
         fields = self.path.read_text().split()
         return [int(fields[index]) for index in (2, 6, 13, 4, 7)]
 

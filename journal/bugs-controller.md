@@ -51,7 +51,7 @@ restarted, no log could bring them forward.
 **Fix.** The controller remembers each stream's trim version. It lists a node whose durable version is below it as suspect and without a
 complete copy, so neither the distributor nor `status` counts it. In that seed the spare now stays until both have persisted.
 
-**Still open.** A new controller does not know the trims of its predecessor. The gap needs a change of controller between such a trim
-and the returning member's next flush. Closing it needs the logs to report their trim version, or a durable mark on the member.
+The first fix (409b6c6) left a gap: a new controller did not know the trims of its predecessor. Logs now report their trimmed version in
+each heartbeat, and the oldest generation in the register bounds the rest.
 
-**Test.** `TrimPlanTest.MemberThatReturnsBehindTheTrimHasNoCopyUntilItHasPersisted`.
+**Tests.** `TrimPlanTest.NewControllerLearnsOfEarlierTrimsFromTheLogsAndTheRegister` and `TrimPlanTest.MemberThatReturnsBehindTheTrimHasNoCopyUntilItHasPersisted`.

@@ -25,6 +25,8 @@ struct RoleHealth {
   std::optional<Error> failure;
   // Peers that this role currently fails to reach or waits too long for.
   std::vector<NodeId> suspected_nodes;
+  // A log no longer has the versions up to this one.
+  Version trimmed_version = 0;
 };
 
 struct StorageProgress {

@@ -157,9 +157,14 @@ class Controller final : public Role {
     co_await publisher_.serve_client(writer);
   }
 
+  std::vector<NodeStatus> list_nodes() const {
+    const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
+    return view == nullptr ? registry_.list_nodes() : registry_.list_nodes(view->state.generations);
+  }
+
   // Without its absent members, each new distributor would start their failure timeout again.
   Result<ListNodesReply> handle_list_nodes(ListNodesRequest /*request*/) {
-    ListNodesReply reply{registry_.list_nodes()};
+    ListNodesReply reply{list_nodes()};
     for (const auto& [id, team] : context_.metadata.get_metadata().get_teams()) {
       for (const TeamMember& member : team.members) {
         if (registry_.find_node(member.node.id) != nullptr) continue;
@@ -189,7 +194,7 @@ class Controller final : public Role {
     const Metadata& metadata = context_.metadata.get_metadata();
     ControllerStatus status{.address = context_.node.address,
                             .recovery = recovery_status_,
-                            .nodes = registry_.list_nodes(),
+                            .nodes = list_nodes(),
                             .metadata_position = context_.metadata.get_position(),
                             .teams = summarize_teams(metadata),
                             .tenant_count = metadata.get_tenant_names().size()};

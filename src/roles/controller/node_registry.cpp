@@ -174,12 +174,26 @@ void NodeRegistry::record_trim(StreamId stream, Version version) {
   trim_version = std::max(trim_version, version);
 }
 
-bool NodeRegistry::is_behind_trim(const StorageProgress& progress) const {
-  const auto trim = trim_versions_.find(progress.team);
-  return trim != trim_versions_.end() && progress.durable_version < trim->second;
+// The generations and their logs tell of the trims of earlier controllers.
+Version NodeRegistry::find_trim_version(StreamId stream,
+                                        std::span<const Generation> generations) const {
+  const auto own_trim = trim_versions_.find(stream);
+  Version version = own_trim == trim_versions_.end() ? 0 : own_trim->second;
+  if (!generations.empty()) version = std::max(version, generations.front().begin_version);
+  for (const Generation& generation : generations) {
+    const LogGroup& group = generation.log_groups[generation.get_group_index(stream)];
+    for (const RoleInstance& log : group.replicas) {
+      const NodeRecord* record = find_node(log.node.id);
+      const RoleHealth* role = record == nullptr ? nullptr : record->find_role(log.service);
+      if (role != nullptr && role->trimmed_version > generation.begin_version) {
+        version = std::max(version, role->trimmed_version);
+      }
+    }
+  }
+  return version;
 }
 
-std::vector<NodeStatus> NodeRegistry::list_nodes() const {
+std::vector<NodeStatus> NodeRegistry::list_nodes(std::span<const Generation> generations) const {
   std::vector<NodeStatus> nodes;
   nodes.reserve(records_.size());
   for (const auto& [id, record] : records_) {
@@ -189,7 +203,8 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
                      .silence = clock_ - record.last_report_time});
     NodeStatus& node = nodes.back();
     std::optional<StorageProgress>& progress = node.report.storage;
-    if (progress && progress->has_complete_copy && is_behind_trim(*progress)) {
+    if (progress && progress->has_complete_copy &&
+        progress->durable_version < find_trim_version(progress->team, generations)) {
       progress->has_complete_copy = false;
       node.is_suspect = node.is_alive;
     }

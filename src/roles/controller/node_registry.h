@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "protocol/controller_messages.h"
@@ -87,10 +88,10 @@ class NodeRegistry {
 
   // A storage node whose disk is behind the trim of its stream is listed as suspect and without a
   // complete copy. It may have the missing versions in memory, but would lose them in a restart.
-  std::vector<NodeStatus> list_nodes() const;
+  std::vector<NodeStatus> list_nodes(std::span<const Generation> generations = {}) const;
 
  private:
-  bool is_behind_trim(const StorageProgress& progress) const;
+  Version find_trim_version(StreamId stream, std::span<const Generation> generations) const;
   void apply_report(NodeRecord& record, NodeReport report);
   void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const;
   void update_disk_speed(NodeRecord& record, Duration interval) const;

@@ -79,6 +79,23 @@ TEST_F(TrimPlanTest, MemberThatReturnsBehindTheTrimHasNoCopyUntilItHasPersisted)
   EXPECT_TRUE(get_listed_node().report.storage->has_complete_copy);
 }
 
+TEST_F(TrimPlanTest, NewControllerLearnsOfEarlierTrimsFromTheLogsAndTheRegister) {
+  const RoleInstance log{reports[1].node, 77};
+  std::vector<Generation> generations{{.begin_version = 300, .log_groups = {{{log}}}}};
+  const auto has_copy = [&](Version durable_version, Version log_trimmed_version) {
+    reports[1].roles = {
+        {.kind = RoleKind::log, .service = 77, .trimmed_version = log_trimmed_version}};
+    reports[3].storage = {
+        .team = kFirstTeamId, .has_complete_copy = true, .durable_version = durable_version};
+    run_for(options.tick_interval);
+    return registry.list_nodes(generations).at(2).report.storage->has_complete_copy;
+  };
+  EXPECT_FALSE(has_copy(299, 300));
+  EXPECT_TRUE(has_copy(300, 300));
+  EXPECT_FALSE(has_copy(499, 500));
+  EXPECT_TRUE(has_copy(500, 500));
+}
+
 TEST_F(TrimPlanTest, DeadMemberHoldsItsLastReportUntilTheTimeout) {
   report_all(200);
   disconnect_node(3);
