@@ -52,6 +52,8 @@ restarted, no log could bring them forward.
 complete copy, so neither the distributor nor `status` counts it. In that seed the spare now stays until both have persisted.
 
 The first fix (409b6c6) left a gap: a new controller did not know the trims of its predecessor. Logs now report their trimmed version in
-each heartbeat, and the oldest generation in the register bounds the rest.
+each heartbeat, and the oldest generation in the register bounds the rest. An independent review found two more gaps. A controller listed nodes
+before its first view; it now refuses, which has no test of its own. **Still open:** a log that does not report counts as untrimmed, so a
+member can count as complete while only one log retains its stream. Writing each trim past a member to the register first would close it.
 
 **Tests.** `TrimPlanTest.NewControllerLearnsOfEarlierTrimsFromTheLogsAndTheRegister` and `TrimPlanTest.MemberThatReturnsBehindTheTrimHasNoCopyUntilItHasPersisted`.

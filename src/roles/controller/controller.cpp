@@ -164,6 +164,10 @@ class Controller final : public Role {
 
   // Without its absent members, each new distributor would start their failure timeout again.
   Result<ListNodesReply> handle_list_nodes(ListNodesRequest /*request*/) {
+    // Without the generations, a copy behind an earlier trim would be listed as complete.
+    if (publisher_.get_view() == nullptr) {
+      return make_error(ErrorCode::unavailable, "the controller has not completed a recovery");
+    }
     ListNodesReply reply{list_nodes()};
     for (const auto& [id, team] : context_.metadata.get_metadata().get_teams()) {
       for (const TeamMember& member : team.members) {
