@@ -77,3 +77,14 @@ level's filters would save up to 6%, but each read of an absent key would then l
 
 They still trail by up to 35 s under continuous writes. Forcing a batch for each request is simple, but a client that polls
 would then shrink every batch.
+
+## A full-disk test that could begin on a disk with room
+
+`test_full_disk_refuses_only_growth_and_a_clear_ends_it` once found growth accepted right after its load had stalled for 10 s. In six
+traced runs the team's full flag ended for a moment 6.3 to 8.6 s after it was set, and the load then filled the disk again. If that
+moment falls after the load's timeout, nothing refills it; the failing run itself was not traced. The fixture now requires 20 s of
+refusal. The assertions are unchanged.
+
+**Open.** In one of six runs of the new fixture, three at a time on a busy machine, the load filled the 3 GB tmpfs completely, and nodes
+exited on ENOSPC, one while writing its coordinator file. The reserve there is 300 MB, which such a load can probably write before the
+refusal arrives. That is a fault of the product, so the test still checks for it.

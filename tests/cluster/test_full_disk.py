@@ -10,6 +10,9 @@ NODE_COUNTS = ("--stateless-nodes", 1, "--log-nodes", 3)
 MEMORY = ("--", "--memory", "256MiB")
 # 2 GB on each of three replicas, written as fast as the cluster accepts them.
 LOAD = ("bench", "--workload", "large-values", "--keys", 25_000, "--load-only")
+# Up to about 10 s after the last write, enough space can return to admit growth again. The load
+# must outlast that, and use the space.
+REFUSAL_SECONDS = 20
 RECOVERY_TIMEOUT_SECONDS = 180
 
 
@@ -25,7 +28,7 @@ def full_cluster(tmp_path):
     try:
         cluster.start(*NODE_COUNTS, "--storage-nodes", 3, *MEMORY)
         cluster.run("shell", "--execute", "set kept value; set cleared value")
-        assert cluster.run(*LOAD, "--stall-timeout", 10, check=False).returncode != 0
+        assert cluster.run(*LOAD, "--stall-timeout", REFUSAL_SECONDS, check=False).returncode != 0
         yield cluster
         for name in cluster.get_node_names():
             assert is_process_running(cluster.get_process_id(name)), cluster.read_events(name)[-1]
