@@ -40,6 +40,7 @@ void CommitQueue::add_request(CommitRequest request, rpc::Responder<CommitReply>
 
   auto transaction =
       std::make_unique<Transaction>(std::move(request), *summary, std::move(responder));
+  transaction->is_large = is_large(summary->byte_count);
   if (!meter_.get_team_limits().empty()) return pace_transaction(std::move(transaction));
   pacer_.reset();
   push_transaction(std::move(transaction));
@@ -78,7 +79,7 @@ void CommitQueue::push_transaction(TransactionPointer transaction) {
   const size_t byte_count = transaction->summary.byte_count;
   if (!queue_.can_pop()) is_filled_.notify_all();
   record_arrival(*transaction);
-  const bool is_bulk = byte_count >= options_.min_bulk_bytes || is_dominant(tenant);
+  const bool is_bulk = transaction->is_large || is_dominant(tenant);
   transaction->is_bulk = is_bulk;
   if (is_bulk) {
     queue_.set_window_bytes(
@@ -106,10 +107,9 @@ Status CommitQueue::check_capacity(const Transaction& transaction) const {
   const CommitRequest& request = transaction.request;
   const size_t byte_count = transaction.summary.byte_count;
   const TransactionPointer* oldest = queue_.find_oldest(request.tenant);
-  const bool is_large = byte_count >= options_.min_bulk_bytes;
   // Other tenants can fill even the reserve of the queue, so each has a small allowance beyond it.
   const bool is_within_allowance =
-      queue_.get_queued_bytes(request.tenant) + byte_count < options_.min_bulk_bytes &&
+      !is_large(queue_.get_queued_bytes(request.tenant) + byte_count) &&
       queue_.get_tenant_count() < kMaxTenantsBeyondCapacity;
   if (!is_within_allowance && !queue_.has_capacity(request.tenant, byte_count)) {
     CIRRUS_PROBE("the commit queue is full");
@@ -117,7 +117,7 @@ Status CommitQueue::check_capacity(const Transaction& transaction) const {
                       queue_.get_queued_bytes());
   }
   // Refusing a blind bulk commit saves no conflict, and wastes its transfer.
-  const bool is_blind_bulk = request.read_ranges.empty() && is_large;
+  const bool is_blind_bulk = request.read_ranges.empty() && transaction.is_large;
   if (oldest == nullptr || is_blind_bulk) return {};
   const Duration delay = transaction.queue_time - (*oldest)->queue_time;
   return delay <= get_max_delay(request) ? Status() : make_delay_error(delay);
@@ -136,7 +136,7 @@ void CommitQueue::shed_transaction(Transaction& transaction, Duration delay) {
 void CommitQueue::refuse_transaction(Transaction& transaction, const Error& error) {
   meter_.count_shed_operation(transaction.request.tenant);
   const size_t byte_count = transaction.summary.byte_count;
-  if (byte_count < options_.min_bulk_bytes || close_error_.has_value() ||
+  if (!transaction.is_large || close_error_.has_value() ||
       tasks_.size() >= options_.max_held_replies) {
     return transaction.responder.fail(error);
   }
@@ -162,18 +162,15 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
   std::vector<TransactionPointer> batch;
   while (queue_.can_pop() && charges.byte_count < options_.max_batch_bytes &&
          batch.size() < options_.max_batch_transactions) {
-    TransactionPointer transaction = queue_.pop();
+    auto [transaction, next] = queue_.pop_with_next();
     const size_t byte_count = transaction->summary.byte_count;
     if (transaction->is_bulk)
       dequeued_bytes_.advance_to(dequeued_bytes_.get() + static_cast<int64_t>(byte_count));
-    if (const TransactionPointer* next = queue_.find_oldest(transaction->request.tenant)) {
-      (*next)->backlog_delay = charges.start_time - (*next)->queue_time;
-    }
+    if (next != nullptr) (*next)->backlog_delay = charges.start_time - (*next)->queue_time;
     // A burst can enter before the queue has aged enough to refuse it. A large commit also waits
     // for as many bytes of other tenants. That does not count, as every retry would be as late.
-    const Duration delay = byte_count >= options_.min_bulk_bytes
-                               ? transaction->backlog_delay
-                               : charges.start_time - transaction->queue_time;
+    const Duration delay = transaction->is_large ? transaction->backlog_delay
+                                                 : charges.start_time - transaction->queue_time;
     if (delay > 2 * get_max_delay(transaction->request)) {
       shed_transaction(*transaction, delay);
       continue;

@@ -55,6 +55,7 @@ class CommitQueue {
   void pace_transaction(TransactionPointer transaction);
   Task<> push_after_delay(TransactionPointer transaction, Duration delay);
   void push_transaction(TransactionPointer transaction);
+  bool is_large(size_t byte_count) const { return byte_count >= options_.min_bulk_bytes; }
   bool is_shared() const { return sharing_.is_shared(context_.runtime.get_time()); }
   void record_arrival(const Transaction& transaction);
   Status check_capacity(const Transaction& transaction) const;

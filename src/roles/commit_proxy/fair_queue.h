@@ -37,7 +37,10 @@ class FairQueue {
   bool can_pop() const { return !schedule_.empty(); }
 
   // Requires: can_pop().
-  Item pop() {
+  Item pop() { return pop_with_next().first; }
+
+  // Also returns the same tenant's next queued item, or null. Requires: can_pop().
+  std::pair<Item, Item*> pop_with_next() {
     const auto [finish_tag, tenant] = schedule_.top();
     schedule_.pop();
     current_tag_ = finish_tag;
@@ -49,8 +52,9 @@ class FairQueue {
     flow.queued_bytes -= entry.byte_count;
     if (entry.is_bulk) flow.in_flight_bytes += entry.byte_count;
     flow.is_scheduled = false;
+    Item* const next = flow.entries.empty() ? nullptr : &flow.entries.front().item;
     update_flow(position);
-    return std::move(entry.item);
+    return {std::move(entry.item), next};
   }
 
   void release(TenantId tenant, size_t byte_count) {

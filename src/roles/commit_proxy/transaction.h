@@ -37,7 +37,8 @@ struct Transaction {
   Instant queue_time;
   // The time spent queued behind commits of the same tenant.
   Duration backlog_delay{};
-  bool is_bulk = false;  // Whether it counts against its tenant's window.
+  bool is_large = false;  // Whether it has at least min_bulk_bytes.
+  bool is_bulk = false;   // Whether it counts against its tenant's window.
 };
 
 using TransactionPointer = std::unique_ptr<Transaction>;

@@ -1,3 +1,5 @@
+#include <functional>
+
 #include "unit/transactions/transaction_fixture.h"
 
 namespace cirrus::simulator {
@@ -24,14 +26,27 @@ Task<Status> rewrite_both_ends(Transaction& transaction, BytesView read_key) {
   co_return Status();
 }
 
+Task<Status> run_after_delay(Task<Status> task, Duration delay) {
+  co_await sleep_for(delay);
+  co_return co_await std::move(task);
+}
+
 class ResolverLivelock : public TransactionFixture {
  protected:
   // By default the resolvers schedule no retries.
   explicit ResolverLivelock(size_t max_waiter_count = 0)
       : TransactionFixture(make_divided_tenant_options(max_waiter_count)) {}
 
-  Task<Status> run_client(BytesView read_key, Duration start_delay) {
-    co_await sleep_for(start_delay);
+  // Divides the tenant, and then starts 32 staggered clients, half for each end.
+  void start_clients(const std::function<Task<Status>(BytesView)>& make_client) {
+    for (int index = 0; index < 8; ++index) start_task(write_middle_key(fmt::format("m{}", index)));
+    world_.run_for(2s);
+    for (int index = 0; index < 32; ++index) {
+      start_task(run_after_delay(make_client(index % 2 == 0 ? "a" : "z"), index * 1300us));
+    }
+  }
+
+  Task<Status> run_client(BytesView read_key) {
     while (true) {
       Transaction transaction(database_);
       const Status status = co_await run_transaction(
@@ -56,11 +71,7 @@ class ResolverLivelock : public TransactionFixture {
 
 // Each resolver accepts the transactions that read the other one's key, and records their writes.
 TEST_F(ResolverLivelock, TransactionsThatSpanResolversKeepCommitting) {
-  for (int index = 0; index < 8; ++index) start_task(write_middle_key(fmt::format("m{}", index)));
-  world_.run_for(2s);
-  for (int index = 0; index < 32; ++index) {
-    start_task(run_client(index % 2 == 0 ? "a" : "z", index * 1300us));
-  }
+  start_clients([this](BytesView read_key) { return run_client(read_key); });
   for (int second = 0; second < 5; ++second) {
     commit_count_ = 0;
     world_.run_for(1s);
@@ -72,8 +83,7 @@ class ScheduledResolvers : public ResolverLivelock {
  protected:
   ScheduledResolvers() : ResolverLivelock(ResolverOptions().max_waiter_count) {}
 
-  Task<Status> run_client_without_backoff(BytesView read_key, Duration start_delay) {
-    co_await sleep_for(start_delay);
+  Task<Status> run_client_without_backoff(BytesView read_key) {
     while (true) {
       Transaction transaction(database_);
       Status status = co_await rewrite_both_ends(transaction, read_key);
@@ -87,11 +97,7 @@ class ScheduledResolvers : public ResolverLivelock {
 };
 
 TEST_F(ScheduledResolvers, TransactionsThatSpanResolversRetryOneAtATime) {
-  for (int index = 0; index < 8; ++index) start_task(write_middle_key(fmt::format("m{}", index)));
-  world_.run_for(2s);
-  for (int index = 0; index < 32; ++index) {
-    start_task(run_client_without_backoff(index % 2 == 0 ? "a" : "z", index * 1300us));
-  }
+  start_clients([this](BytesView read_key) { return run_client_without_backoff(read_key); });
   world_.run_for(5s);
   // An attempt takes over 20 ms, and all of them conflict.
   EXPECT_GT(commit_count_, 5s / 20ms / 2);
