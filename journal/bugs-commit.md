@@ -28,6 +28,20 @@ while it used up the tenant's window.
 
 **Test.** `SaturatedProxy.ShedsALargeCommitOnlyForWaitingBehindItsOwnTenant`.
 
+## A large commit expired in every attempt
+
+**Symptom.** Seeds 60605032, 60800156 and 60807383 at 2e91f2f: a blind commit of 170 KB or 431 KB found no commit within 20 s.
+
+**Root cause.** The fix above stopped the shedding but kept the wait. These seeds have batches of one transaction or of 320 bytes, so
+the other tenants took 7.5 to 10.2 s to send as many bytes, and the commit had expired at each of its turns. The queue shared out
+bytes, while the scarce resource was batches, of which the large commit needs one.
+
+**Fix.** A commit is charged for its share of a batch: at least `max_batch_bytes / max_batch_transactions`, and at most
+`max_batch_bytes`. Its turn then comes after at most one batch of each other tenant. Two other options were not built. Charging after
+the turn only moves the wait to the tenant's next commit, and a deadline for each turn favors large commits once all tenants are overdue.
+
+**Test.** `SaturatedProxy.LargeCommitWaitsForAtMostOneBatchOfAnotherTenant`.
+
 ## A quiet tenant's second commit was refused during a flood
 
 Seed 1583 at 409b6c6 kept the victim of `tenant_flood` waiting for 1 s. The flood had filled the queue and its reserve, and the

@@ -28,7 +28,8 @@ CommitQueue::CommitQueue(RoleContext context, const CommitProxyOptions& options,
       options_(options),
       is_filled_(is_filled),
       meter_(context, OperationKind::commit),
-      queue_(options.max_queued_bytes, options.min_bulk_window_bytes),
+      queue_(options.max_queued_bytes, options.min_bulk_window_bytes,
+             {options.max_batch_bytes / options.max_batch_transactions, options.max_batch_bytes}),
       window_(options),
       tasks_(context.runtime.get_scheduler()) {}
 
@@ -168,7 +169,7 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
       dequeued_bytes_.advance_to(dequeued_bytes_.get() + static_cast<int64_t>(byte_count));
     if (next != nullptr) (*next)->backlog_delay = charges.start_time - (*next)->queue_time;
     // A burst can enter before the queue has aged enough to refuse it. A large commit also waits
-    // for as many bytes of other tenants. That does not count, as every retry would be as late.
+    // for up to a batch of each other tenant. That does not count, as every retry would be as late.
     const Duration delay = transaction->is_large ? transaction->backlog_delay
                                                  : charges.start_time - transaction->queue_time;
     if (delay > 2 * get_max_delay(transaction->request)) {

@@ -10,14 +10,20 @@
 
 namespace cirrus::commit_proxy {
 
-// A bounded queue that serves the waiting tenants at equal byte rates, and each tenant's items in
-// order. The bytes of a popped bulk item stay in flight until they are released, and a tenant's
-// next bulk item waits while a full window is in flight.
+// An item is charged for its share of a batch: for at least one slot, and at most the whole batch.
+struct TurnCharge {
+  size_t min_bytes = 0;
+  size_t max_bytes = SIZE_MAX;
+};
+
+// A bounded queue that serves the waiting tenants at equal rates of charged bytes, and each
+// tenant's items in order. The bytes of a popped bulk item stay in flight until they are released,
+// and a tenant's next bulk item waits while a full window is in flight.
 template <typename Item>
 class FairQueue {
  public:
-  FairQueue(size_t max_bytes, size_t window_bytes)
-      : max_bytes_(max_bytes), window_bytes_(window_bytes) {}
+  FairQueue(size_t max_bytes, size_t window_bytes, TurnCharge charge = {})
+      : max_bytes_(max_bytes), window_bytes_(window_bytes), charge_(charge) {}
 
   // Past `max_bytes`, only a tenant within an equal share may add, up to twice that size.
   bool has_capacity(TenantId tenant, size_t byte_count) const {
@@ -105,12 +111,14 @@ class FairQueue {
 
   using Turn = std::pair<uint64_t, TenantId>;
 
-  // Self-clocked fair queueing: a turn comes after the other tenants have sent as many bytes.
+  // Self-clocked fair queueing: a turn comes after the other tenants are charged as much.
   void schedule_flow(TenantId tenant, Flow& flow) {
     if (flow.is_scheduled || flow.entries.empty()) return;
     if (flow.in_flight_bytes >= window_bytes_ && flow.entries.front().is_bulk) return;
     flow.is_scheduled = true;
-    schedule_.emplace(current_tag_ + flow.entries.front().byte_count, tenant);
+    const size_t charged_bytes =
+        std::clamp(flow.entries.front().byte_count, charge_.min_bytes, charge_.max_bytes);
+    schedule_.emplace(current_tag_ + charged_bytes, tenant);
   }
 
   void update_flow(typename HashMap<TenantId, Flow>::iterator position) {
@@ -121,6 +129,7 @@ class FairQueue {
 
   size_t max_bytes_;
   size_t window_bytes_;
+  TurnCharge charge_;
   size_t queued_bytes_ = 0;
   uint64_t current_tag_ = 0;
   HashMap<TenantId, Flow> flows_;

@@ -334,12 +334,14 @@ TEST_F(SlowOpenLoop, ShedsAtThreeTimesTheCapacityInsteadOfAging) {
 class SaturatedProxy : public testing::Test, public Pipeline {
  protected:
   SaturatedProxy()
-      : Pipeline({.commit_proxy = {.max_batches_in_flight = 1, .max_batch_transactions = 1}}) {
-    world.get_network().delay_traffic(logs[0]->process, sequencer->process, 10ms);
+      : Pipeline({.commit_proxy = {.max_batches_in_flight = 1, .max_batch_transactions = 1}}) {}
+  ~SaturatedProxy() override { world.shut_down(); }
+
+  void saturate_proxy(Duration batch_latency) {
+    world.get_network().delay_traffic(logs[0]->process, sequencer->process, batch_latency);
     for (int count = 0; count < 4; ++count) client->process.spawn(commit_small_writes());
     world.run_for(200ms);
   }
-  ~SaturatedProxy() override { world.shut_down(); }
 
   Task<Result<CommitReply>> commit_write(TenantId id, size_t value_bytes) {
     const Result<ReadVersionReply> version =
@@ -355,14 +357,24 @@ class SaturatedProxy : public testing::Test, public Pipeline {
   }
 };
 
-// A large commit's turn comes after the other tenant has committed as many bytes.
+// After as many bytes of the other tenant, every attempt would have expired.
+TEST_F(SaturatedProxy, LargeCommitWaitsForAtMostOneBatchOfAnotherTenant) {
+  saturate_proxy(10ms);
+  const Duration start_time = world.get_time();
+  const Result<CommitReply> reply =
+      world.run(client->process, commit_write(other_tenant.id, 99'000));
+  EXPECT_TRUE(reply.is_ok());
+  EXPECT_LT(world.get_time() - start_time, 100ms);
+}
+
 TEST_F(SaturatedProxy, ShedsALargeCommitOnlyForWaitingBehindItsOwnTenant) {
+  saturate_proxy(1300ms);
   const Duration start_time = world.get_time();
   const auto first = world.start(client->process, commit_write(other_tenant.id, 50'000));
   const auto second = world.start(client->process, commit_write(other_tenant.id, 50'000));
   ASSERT_TRUE(world.run_until([&] { return first.is_ready(); }));
   EXPECT_TRUE(first.get_value().is_ok());
-  EXPECT_GT(world.get_time() - start_time, 1s);
+  EXPECT_GT(world.get_time() - start_time, 1300ms + 1s);
   ASSERT_TRUE(world.run_until([&] { return second.is_ready(); }));
   EXPECT_TRUE(second.get_value().has_error(ErrorCode::server_overloaded));
 }
