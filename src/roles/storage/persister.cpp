@@ -28,9 +28,7 @@ void Persister::schedule_batch() {
 
 Task<> Persister::persist_batches() {
   while (true) {
-    const auto& held = state_.held_versions;
-    const Version version =
-        std::min(choose_expiry_version(), held.empty() ? kNever : *held.begin());
+    const Version version = std::min(choose_expiry_version(), state_.get_oldest_held_version());
     const bool can_expire = version > state_.rows.get_oldest_version();
     if (can_expire) co_await expire_through(version);
     if (is_batch_due()) {

@@ -35,6 +35,10 @@ struct ReplicaState {
     return std::max(window_start, rows.get_oldest_version());
   }
 
+  Version get_oldest_held_version() const {
+    return held_versions.empty() ? kNever : *held_versions.begin();
+  }
+
   // Checks that the node holds all of [begin, end) at `version`, and that it is still readable.
   // Requires: version <= applied.
   Status check_readable(BytesView begin, BytesView end, Version version) const;
@@ -79,7 +83,8 @@ struct ReplicaState {
   bool is_following_stream = false;
   bool is_lagging = false;
 
-  // Expiry stops at these versions, at which pages are being read for shard moves.
+  // The read window and expiry stop at these versions, at which pages are being read for shard
+  // moves.
   std::multiset<Version> held_versions;
   std::set<Version> requested_durable_versions;
   Condition persistence_needed;

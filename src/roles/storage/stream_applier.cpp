@@ -75,7 +75,8 @@ void StreamApplier::advance_versions(Version applied_version, Version log_commit
   const ClusterState& cluster = state_.context.views.get()->state;
   const Version window_start =
       cluster.subtract_service_versions(log_committed_version, cluster.limits.read_window);
-  state_.window_start = std::max(state_.window_start, std::min(window_start, committed));
+  state_.window_start = std::max(
+      state_.window_start, std::min({window_start, committed, state_.get_oldest_held_version()}));
   state_.is_lagging = applied < cluster.subtract_service_versions(log_committed_version,
                                                                   state_.options.max_lag_versions);
   if (!std::exchange(state_.is_following_stream, true)) state_.context.health_changed.notify_all();

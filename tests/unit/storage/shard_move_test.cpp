@@ -1,3 +1,4 @@
+#include "roles/storage/transfer_messages.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace cirrus::storage {
@@ -151,6 +152,20 @@ TEST_F(ShardMoves, DiscardsPageOfCancelledMove) {
   for (const size_t index : {0, 1}) nodes_[index].process->resume();
   wait_until_durable(2, move_version);
   EXPECT_EQ(scan(2), "a=1 b=0 c=0");
+}
+
+using ShardMovesFromALaggingSource = StorageFixture;
+
+TEST_F(ShardMovesFromALaggingSource, ServesAPageWhoseVersionLeavesTheWindowDuringItsWait) {
+  options_.version_wait_timeout = 10s;
+  start_cluster();
+  log_.pause_stream(kTeam, set("a", "0"));
+  const auto page = start_call(0, FetchPageRequest{get_tenant_range(tenant_), set("a", "1"), 100});
+  world_.run_for(6s);
+  log_.resume_stream(kTeam);
+  const Result<FetchPageReply> reply = wait_for_result(page);
+  ASSERT_TRUE(reply.is_ok()) << reply.get_error().to_string();
+  EXPECT_EQ(reply->rows.size(), 1);
 }
 
 using ShardMovesWithoutMemory = StorageFixture;
