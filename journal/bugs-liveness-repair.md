@@ -67,3 +67,27 @@ rate limit. The fetch then gains on the tail at its configured rate, whatever th
 in the simulator would have hidden the bug instead.
 
 **Test.** `ShardMoves.OvertakesAppendsThatAreFasterThanItsPages`, which fails without the fix.
+
+## An evacuation of 1,300 tiny shards
+
+**Symptom.** Seed 61000778 at 2e91f2f: a team was still being evacuated 120 s after a permanent failure.
+
+**Root cause.** A move took about 1.5 s however small it was, and the seed allowed 17 at a time: 11 shards a second.
+
+**Fix.** While an evacuated team has more shards than `max_moves_per_team`, each move takes up to 32 adjacent shards, within that move's
+share of `max_moving_bytes_per_team`. They split again at the destination. A higher limit on moves would have helped less, because a
+destination fetches its ranges one after another.
+
+**Test.** `PlannerTest.EvacuatesManySmallShardsInFewMoves`.
+
+## A source that refused the pages it had waited for
+
+**Symptom.** Seed 60803960 at 2e91f2f: a source refused eight pages in a row as too old.
+
+**Root cause.** The source had been cut off from the logs. The requests waited for their versions, and it then caught up by more than
+its read window. A page held its version against expiry, so the rows were still there, but the start of the read window passed it
+all the same. The same could happen during a page's disk read.
+
+**Fix.** The read window stops at held versions too. A page is no longer refused for its age, so the check stays as it was.
+
+**Test.** `ShardMovesFromALaggingSource.ServesAPageWhoseVersionLeavesTheWindowDuringItsWait`.

@@ -16,6 +16,9 @@ constexpr double kTrafficTolerance = 0.4;
 // A shard below this fraction of both limits is not worth a boundary of its own.
 constexpr double kTinyShardFraction = 1.0 / 64;
 
+// Bounds the imbalance that one move of adjacent shards causes among the destinations.
+constexpr size_t kMaxShardsPerMove = 32;
+
 struct TeamLoad {
   TeamId id = kNoTeam;
   Load load;  // As it will be after the running moves.
@@ -85,10 +88,6 @@ class MovePlanner {
     return result;
   }
 
-  static double get_stored_bytes(const PlacedShard& shard) {
-    return shard.measurement == nullptr ? 0 : static_cast<double>(shard.measurement->stored_bytes);
-  }
-
   double get_weight_tolerance() const {
     return std::max(kWeightTolerance * layout_.team_mean.weight, layout_.shard_limit.weight);
   }
@@ -97,10 +96,10 @@ class MovePlanner {
     TeamLoad& source = teams_.at(shard.placement.owner);
     source.load -= shard.load;
     destination.load += shard.load;
-    destination.usable_bytes -= get_stored_bytes(shard);
+    destination.usable_bytes -= shard.stored_bytes;
     for (TeamLoad* team : {&source, &destination}) {
       ++team->move_count;
-      team->moving_bytes += get_stored_bytes(shard);
+      team->moving_bytes += shard.stored_bytes;
     }
   }
 
@@ -138,14 +137,40 @@ class MovePlanner {
 
   void unload_team(TeamLoad& source) {
     while (can_send(source)) {
-      const PlacedShard& shard = **std::ranges::max_element(
-          source.idle_shards, {}, [](const PlacedShard* each) { return get_stored_bytes(*each); });
-      if (!source.is_evacuating && get_stored_bytes(shard) == 0) return;
-      TeamLoad* destination =
-          find_lightest_destination(source, &Load::weight, get_stored_bytes(shard));
+      const PlacedShard& shard =
+          **std::ranges::max_element(source.idle_shards, {}, &PlacedShard::stored_bytes);
+      if (!source.is_evacuating && shard.stored_bytes == 0) return;
+      TeamLoad* destination = find_lightest_destination(source, &Load::weight, shard.stored_bytes);
       if (destination == nullptr) return;
-      start_move(shard, *destination);
+      if (source.is_evacuating && source.idle_shards.size() > options_.max_moves_per_team) {
+        start_move(merge_with_neighbors(shard, source, *destination), *destination);
+      } else {
+        start_move(shard, *destination);
+      }
     }
+  }
+
+  // A move takes seconds however small it is, so many small shards leave as few larger ones.
+  // Removes the merged shards from `source.idle_shards`.
+  PlacedShard merge_with_neighbors(const PlacedShard& shard, TeamLoad& source,
+                                   const TeamLoad& destination) {
+    const double max_bytes =
+        std::min(destination.usable_bytes, static_cast<double>(options_.max_moving_bytes_per_team) /
+                                               static_cast<double>(options_.max_moves_per_team));
+    PlacedShard merged = shard;
+    std::erase(source.idle_shards, &shard);
+    for (size_t count = 1; count < kMaxShardsPerMove && shard.measurement != nullptr; ++count) {
+      const auto neighbor = std::ranges::find_if(source.idle_shards, [&](const PlacedShard* each) {
+        return (each->range.begin == merged.range.end || each->range.end == merged.range.begin) &&
+               each->measurement != nullptr &&
+               merged.stored_bytes + each->stored_bytes <= max_bytes;
+      });
+      if (neighbor == source.idle_shards.end()) break;
+      CIRRUS_PROBE("adjacent shards are evacuated in one move");
+      merged.add_neighbor(**neighbor);
+      source.idle_shards.erase(neighbor);
+    }
+    return merged;
   }
 
   void balance(double Load::* quantity, double tolerance) {
@@ -179,7 +204,7 @@ class MovePlanner {
     for (const PlacedShard* shard : source.idle_shards) {
       if (quantity == &Load::weight && shard->load.traffic > traffic_headroom) continue;
       const double gain = std::min(shard->load.*quantity, gap - shard->load.*quantity);
-      if (gain <= best_gain || !can_move(source, destination, get_stored_bytes(*shard))) continue;
+      if (gain <= best_gain || !can_move(source, destination, shard->stored_bytes)) continue;
       best = shard;
       best_gain = gain;
     }
@@ -195,7 +220,7 @@ class MovePlanner {
       if (!is_tiny || shard.is_moving() || neighbor.is_moving()) continue;
       const TeamLoad& source = teams_.at(shard.placement.owner);
       TeamLoad& destination = teams_.at(neighbor.placement.owner);
-      if (can_send(source) && can_move(source, destination, get_stored_bytes(shard))) {
+      if (can_send(source) && can_move(source, destination, shard.stored_bytes)) {
         CIRRUS_PROBE("a tiny shard moves to its neighbor's team");
         start_move(shard, destination);
         ++index;

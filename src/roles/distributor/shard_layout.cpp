@@ -23,6 +23,12 @@ Load to_load(const ShardLoad& measurement) {
 
 }  // namespace
 
+void PlacedShard::add_neighbor(const PlacedShard& neighbor) {
+  range = {std::min(range.begin, neighbor.range.begin), std::max(range.end, neighbor.range.end)};
+  load += neighbor.load;
+  stored_bytes += neighbor.stored_bytes;
+}
+
 ShardLayout::ShardLayout(const Metadata& metadata,
                          const std::map<KeyRange, ShardLoad>& measurements,
                          const DistributorOptions& options) {
@@ -41,6 +47,7 @@ ShardLayout::ShardLayout(const Metadata& metadata,
     if (const auto found = measurements.find(shard.range); found != measurements.end()) {
       const ShardLoad& measurement = found->second;
       shard.measurement = &measurement;
+      shard.stored_bytes = static_cast<double>(measurement.stored_bytes);
       shard.load += to_load(measurement);
     } else {
       is_fully_measured = false;

@@ -29,6 +29,10 @@ struct PlacedShard {
   Shard placement;
   const ShardLoad* measurement = nullptr;
   Load load;
+  double stored_bytes = 0;  // 0 without a measurement.
+
+  // Requires: `neighbor` is adjacent. `measurement` then covers only a part of `range`.
+  void add_neighbor(const PlacedShard& neighbor);
 
   bool is_moving() const { return placement.destination != kNoTeam; }
   bool is_measured_and_idle() const { return measurement != nullptr && !is_moving(); }

@@ -22,8 +22,7 @@ std::optional<Bytes> find_split_key(const PlacedShard& shard, const ShardLayout&
                                     bool has_several_teams) {
   const ShardLoad& measurement = *shard.measurement;
   if (shard.load.weight > layout.shard_limit.weight) {
-    const bool is_mostly_data =
-        static_cast<double>(measurement.stored_bytes) > shard.load.weight / 2;
+    const bool is_mostly_data = shard.stored_bytes > shard.load.weight / 2;
     const Bytes middle_prefix = encode_big_endian(
         std::midpoint(get_tenant_of_key(shard.range.begin), get_tenant_of_key(shard.range.end)));
     const Bytes& key = is_mostly_data ? measurement.size_split_key : middle_prefix;

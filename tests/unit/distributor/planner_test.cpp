@@ -166,6 +166,26 @@ TEST_F(PlannerTest, EvacuatesATeamWhenThereIsNoSpare) {
   }
 }
 
+TEST_F(PlannerTest, EvacuatesManySmallShardsInFewMoves) {
+  options.min_split_bytes = options.max_split_bytes = 1000;
+  options.max_moves_per_team = 8;
+  options.failure_timeout = 1s;
+  add_nodes(3);
+  for (int index = 0; index < 1500; ++index) {
+    rows[make_absolute_key(tenant, encode_big_endian(index))] = {.byte_count = 600};
+  }
+  run_rounds(30);
+  ASSERT_GE(metadata.get_shards().size(), 1500);
+  const TeamId old_team = get_first_team().id;
+  add_nodes(3);
+  run_rounds(3);
+  ASSERT_EQ(metadata.get_teams().size(), 2);
+  get_first_member().is_alive = false;
+  // One shard in each move would take over 180 rounds.
+  run_rounds(20);
+  EXPECT_EQ(metadata.find_team(old_team), nullptr);
+}
+
 TEST_F(PlannerTest, AnAddedNodeEndsAFullDisk) {
   add_nodes(3);
   run_rounds(3);
