@@ -69,6 +69,12 @@ class Cluster:
     def get_status(self) -> Any:
         return json.loads(run_command([self.program, "status", "--json", *self.connection]))
 
+    def list_recovery_reasons(self) -> list[str]:
+        texts = (path.read_text() for path in self.directory.glob("*.log"))
+        lines = (line for text in texts for line in text.splitlines())
+        starts = sorted(line for line in lines if '"event":"recovery_started"' in line)
+        return [json.loads(line)["message"] for line in starts]
+
     def make_bench_command(self, options: str, cores: list[int]) -> list[str]:
         defaults = {"--warmup": "1", "--duration": str(self.arguments.duration)}
         defaults["--cluster-file"] = self.connection[1]
@@ -166,6 +172,7 @@ def run_overload(cluster: Cluster, label: str, options: str, peak: Any) -> None:
     probe += " --warmup 2 --duration 1"
     print_report("  before", cluster.run_bench(probe))
     status = cluster.get_status()
+    recovery_count = len(cluster.list_recovery_reasons())
     groups = [
         [node["pid"] for node in status["nodes"] if ("storage" in node["roles"]) == is_storage]
         for is_storage in (False, True)
@@ -183,9 +190,9 @@ def run_overload(cluster: Cluster, label: str, options: str, peak: Any) -> None:
             ]
             time.sleep(0.1)
     report = overload.result()
-    has_recovered = cluster.get_status()["generation"] != status["generation"]
+    recovery_reasons = cluster.list_recovery_reasons()[recovery_count:]
     suffix = f"{report['write_commits_per_second'] / peak['write_commits_per_second']:.0%} of peak"
-    suffix += f" MiB {sizes[0] >> 20},{sizes[1] >> 20} recovery {has_recovered}"
+    suffix += f" MiB {sizes[0] >> 20},{sizes[1] >> 20} recoveries {recovery_reasons}"
     print_report(label, report, suffix)
     after = later_probe.result()
     delay = after["start_unix_time"] - report["start_unix_time"] - report["duration_seconds"]

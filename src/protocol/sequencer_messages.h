@@ -59,12 +59,13 @@ struct WatchCommitMessage {
   Version version = 0;
 };
 
-// One-way, from a log after each sync.
+// One-way, from a log after each sync, and periodically while nothing commits.
 struct DurableVersionMessage {
   static constexpr rpc::MessageSpec kSpec{"sequencer.report_durable_version"};
 
   rpc::ServiceId log = 0;
   Version durable_version = 0;
+  bool is_writing = false;  // Whether later versions wait for the disk.
 };
 
 struct ProposeDeltaReply {

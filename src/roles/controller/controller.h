@@ -11,7 +11,8 @@ struct ControllerOptions {
   Duration tick_interval = 50ms;
   Duration node_silence_timeout = 1s;
   // A disk is slow once heartbeats with a stall of `slow_disk_stall` or more have outweighed the
-  // others by `slow_disk_period`.
+  // others by `slow_disk_period`. A log moves only if its disk is also slower than another
+  // replica's.
   Duration slow_disk_stall = 40ms;
   Duration slow_disk_period = 2500ms;
   // A recovery avoids a disk with a stall of this length at once, as a recruit and as a source.

@@ -1,5 +1,7 @@
 #include "roles/controller/fault_detector.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 #include "roles/controller/link_check.h"
 
@@ -8,7 +10,8 @@ namespace cirrus::controller {
 FaultDetector::FaultDetector(const NodeRegistry& registry, const ClusterView& first_view,
                              std::map<NodeId, BootId> boot_ids, Duration commit_stall_timeout)
     : registry_(registry),
-      roles_(list_roles(first_view.get_generation().log_groups, first_view.transaction_roles)),
+      log_groups_(first_view.get_generation().log_groups),
+      roles_(list_roles(log_groups_, first_view.transaction_roles)),
       boot_ids_(std::move(boot_ids)),
       first_view_id_(first_view.id),
       commit_stall_timeout_(commit_stall_timeout),
@@ -19,6 +22,15 @@ FaultDetector::FaultDetector(const NodeRegistry& registry, const ClusterView& fi
 void FaultDetector::record_committed_version(Version version) {
   committed_version_ = version;
   last_progress_time_ = registry_.get_clock();
+}
+
+void FaultDetector::discount_disk_wait() {
+  const auto is_hung = [&](const RoleInstance& log) {
+    return registry_.has_hung_disk(log.node.id);
+  };
+  for (const LogGroup& group : log_groups_) {
+    if (std::ranges::all_of(group.replicas, is_hung)) last_progress_time_ = registry_.get_clock();
+  }
 }
 
 std::optional<Fault> FaultDetector::find_fault() const {

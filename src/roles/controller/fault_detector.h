@@ -30,6 +30,10 @@ class FaultDetector {
   Version get_committed_version() const { return committed_version_; }
   bool has_committed() const { return committed_version_ > start_version_; }
 
+  // Restarts the commit stall timeout if the disks of all replicas of a log group hang. A recovery
+  // would have to wait for the same writes.
+  void discount_disk_wait();
+
   std::optional<Fault> find_fault() const;
 
  private:
@@ -38,6 +42,7 @@ class FaultDetector {
   std::set<NodeId> find_suspects() const;
 
   const NodeRegistry& registry_;
+  std::vector<LogGroup> log_groups_;
   std::vector<PlacedRole> roles_;
   std::map<NodeId, BootId> boot_ids_;
   ViewId first_view_id_;

@@ -27,6 +27,7 @@ const ClusterView& GenerationSupervisor::publish_first_view(TransactionRoles rol
   view_.controller = context_.node.address;
   view_.transaction_roles = std::move(roles);
   view_.is_log_space_low = is_log_space_low();
+  context_.registry.set_log_groups(view_.get_generation().log_groups);
   review_.record_failed_nodes(context_.views.get().get());
   review_.update_replaceable_roles(view_);
   publish_view();
@@ -65,6 +66,7 @@ Task<> GenerationSupervisor::probe_commits() {
     co_await sleep_until_tick(context_.runtime, context_.options.commit_probe_interval);
     const Result<CommittedVersionReply> reply = co_await context_.transport.call(
         view_.transaction_roles.sequencer.get_endpoint(), CommittedVersionRequest{});
+    detector_.discount_disk_wait();
     if (!reply.is_ok() || reply->committed_version <= detector_.get_committed_version()) continue;
     detector_.record_committed_version(reply->committed_version);
     context_.registry.record_commit_progress();

@@ -69,18 +69,30 @@ void NodeRegistry::update_storage_stall(NodeRecord& record, const NodeReport& re
 }
 
 void NodeRegistry::update_disk_speed(NodeRecord& record, Duration interval) const {
-  // A heartbeat also samples the start of a slow job and the gap between two, so a stall counts
-  // for the next heartbeat too.
-  const bool has_stall = record.report.disk_stall >= options_.slow_disk_stall;
-  const bool is_stalled = std::exchange(record.had_disk_stall, has_stall) || has_stall;
-  record.slow_disk_balance =
-      std::clamp(record.slow_disk_balance + (is_stalled ? interval : -interval), Duration(),
-                 options_.slow_disk_period);
-  if (record.slow_disk_balance == options_.slow_disk_period) {
-    if (!record.is_disk_slow) CIRRUS_PROBE("the controller detects a slow disk");
-    record.is_disk_slow = true;
-  } else if (record.is_disk_slow && record.slow_disk_balance == Duration()) {
-    record.is_disk_slow = false;
+  const bool was_slow = record.disk_speed.is_slow();
+  record.disk_speed.record_stall(record.report.disk_stall,
+                                 find_log_peer_stall(record.report.node.id), interval, options_);
+  if (!was_slow && record.disk_speed.is_slow()) CIRRUS_PROBE("the controller detects a slow disk");
+}
+
+Duration NodeRegistry::find_log_peer_stall(NodeId node) const {
+  std::optional<Duration> least_stall;
+  for (auto [entry, end] = log_peers_.equal_range(node); entry != end; ++entry) {
+    if (!is_alive(entry->second)) continue;
+    const Duration stall = find_node(entry->second)->disk_speed.get_recent_stall();
+    least_stall = std::min(least_stall.value_or(stall), stall);
+  }
+  return least_stall.value_or(Duration());
+}
+
+void NodeRegistry::set_log_groups(std::span<const LogGroup> groups) {
+  log_peers_.clear();
+  for (const LogGroup& group : groups) {
+    for (const RoleInstance& log : group.replicas) {
+      for (const RoleInstance& peer : group.replicas) {
+        if (peer.node.id != log.node.id) log_peers_.emplace(log.node.id, peer.node.id);
+      }
+    }
   }
 }
 
@@ -146,7 +158,7 @@ bool NodeRegistry::is_alive(NodeId node) const {
 }
 
 bool NodeRegistry::is_suspect(const NodeRecord& record) const {
-  return record.is_disk_slow || record.storage_stall >= options_.storage_stall_timeout;
+  return record.disk_speed.is_slow() || record.storage_stall >= options_.storage_stall_timeout;
 }
 
 bool NodeRegistry::has_hung_disk(NodeId node) const {

@@ -6,6 +6,7 @@
 
 #include "protocol/controller_messages.h"
 #include "roles/controller/controller.h"
+#include "roles/controller/disk_speed.h"
 
 namespace cirrus::controller {
 
@@ -18,9 +19,7 @@ struct NodeRecord {
   Duration last_report_time{};
   Duration last_healthy_time{};
 
-  Duration slow_disk_balance{};
-  bool had_disk_stall = false;  // In the last report.
-  bool is_disk_slow = false;
+  DiskSpeed disk_speed;
   bool is_space_low = false;
   bool is_busy = false;  // In the last cpu_sample_period.
   Duration cpu_sample_time{};
@@ -60,6 +59,9 @@ class NodeRegistry {
   void record_fault(NodeId node);
   uint32_t get_penalty(const NodeRecord& record) const;
 
+  // The replicas of each group are the reference for each other's disk speed.
+  void set_log_groups(std::span<const LogGroup> groups);
+
   void record_commit_progress() { last_commit_time_ = clock_; }
 
   // The logs may no longer have `stream` up to `version`.
@@ -95,11 +97,13 @@ class NodeRegistry {
   void apply_report(NodeRecord& record, NodeReport report);
   void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const;
   void update_disk_speed(NodeRecord& record, Duration interval) const;
+  Duration find_log_peer_stall(NodeId node) const;
   void update_disk_space(NodeRecord& record) const;
   void update_cpu_usage(NodeRecord& record) const;
 
   const ControllerOptions& options_;
   std::map<NodeId, NodeRecord> records_;
+  std::multimap<NodeId, NodeId> log_peers_;
   std::map<StreamId, Version> trim_versions_;
   Duration clock_{};
   Duration last_registration_time_{};

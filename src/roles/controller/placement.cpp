@@ -188,10 +188,10 @@ PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate)
   if (record.report.is_stopping) cost.unfitness += kStoppingUnfitness;
   if (kind == RoleKind::log) {
     if (record.is_space_low) cost.unfitness += kLowSpaceUnfitness;
-    if (record.is_disk_slow) cost.unfitness += kSlowDiskUnfitness;
+    if (record.disk_speed.is_slower_than_peers()) cost.unfitness += kSlowDiskUnfitness;
     if (candidate.has_hung_disk) cost.penalty += kHungDiskPenalty;
   } else {
-    if (record.is_disk_slow) ++cost.penalty;
+    if (record.disk_speed.is_slow()) ++cost.penalty;
     // A node that could hold a log is kept free for one.
     if (record.report.capabilities.log) cost.contention += kLightRoleLoad;
   }

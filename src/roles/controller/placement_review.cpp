@@ -176,7 +176,7 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
     Fault fault{"a role is on a node that is drained, stopping, slow or low on space"};
     // An idle disk shows no stall, so only a penalty keeps the next generations off it.
     for (const auto& [id, record] : registry_.get_records()) {
-      if (record.is_disk_slow) fault.blamed_nodes.insert(id);
+      if (record.disk_speed.is_slower_than_peers()) fault.blamed_nodes.insert(id);
     }
     return fault;
   }

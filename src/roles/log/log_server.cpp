@@ -90,6 +90,10 @@ Task<Result<EntryPage>> LogServer::handle_read_tail(ReadTailRequest request) {
     co_return make_error(ErrorCode::unavailable, "end_version {} is above durable_version {}",
                          request.query.end_version, store_->get_durable_version());
   }
+  // The disk may be saturated, and every new replica asks for the same tail.
+  std::optional<EntryPage> page =
+      store_->get_cache().read_page(request.query, options_.max_batch_bytes);
+  if (page.has_value()) co_return *std::move(page);
   co_return co_await store_->read_from_disk(request.query);
 }
 
@@ -99,8 +103,9 @@ Error LogServer::make_fenced_error() const {
 }
 
 void LogServer::send_durable_version(const rpc::Endpoint& sequencer) {
-  context_.transport.send(sequencer,
-                          DurableVersionMessage{id_.service, store_->get_durable_version()});
+  const Version version = store_->get_durable_version();
+  context_.transport.send(
+      sequencer, DurableVersionMessage{id_.service, version, store_->get_last_version() > version});
 }
 
 Task<> LogServer::report_durable_versions(rpc::Endpoint sequencer) {

@@ -66,6 +66,30 @@ StreamBatch StreamCache::read(StreamId stream, Version position, Version end_ver
   return batch;
 }
 
+std::optional<EntryPage> StreamCache::read_page(const EntryQuery& query, size_t max_bytes) const {
+  if (query.position < begin_version_) return std::nullopt;
+  std::map<std::pair<Version, StreamId>, const StreamEntry*> selection;
+  for (const auto& [stream, queue] : queues_) {
+    if (!query.streams.matches(stream)) continue;
+    if (query.position < queue.evicted_version) return std::nullopt;
+    for (auto entry = find_entry_after(queue.entries, query.position);
+         entry != queue.entries.end() && entry->version <= query.end_version; ++entry) {
+      selection[{entry->version, stream}] = &*entry;
+    }
+  }
+  EntryPage page{.end_version = query.end_version};
+  size_t page_bytes = 0;
+  for (const auto& [key, entry] : selection) {
+    if (page_bytes >= max_bytes && entry->version > page.entries.back().version) {
+      page.end_version = page.entries.back().version;
+      break;
+    }
+    page.entries.push_back({key.second, entry->version, entry->payload});
+    page_bytes += compute_entry_bytes(*entry);
+  }
+  return page;
+}
+
 std::optional<Version> StreamCache::find_next_version(StreamId stream, Version position) const {
   const auto queue = queues_.find(stream);
   if (queue == queues_.end()) return std::nullopt;

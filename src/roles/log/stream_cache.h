@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/log_messages.h"
+#include "roles/log/log_entries.h"
 #include "runtime/wait.h"
 
 namespace cirrus::log_role {
@@ -26,6 +27,10 @@ class StreamCache {
   // Returns the entries in (position, end_version], stopping after the one that reaches
   // `max_bytes`. Requires: covers(stream, position).
   StreamBatch read(StreamId stream, Version position, Version end_version, size_t max_bytes) const;
+
+  // Returns the query's entries through the version that reaches `max_bytes`, or nothing if the
+  // cache lacks one of them.
+  std::optional<EntryPage> read_page(const EntryQuery& query, size_t max_bytes) const;
 
   // Returns the version of the first cached entry after `position`.
   std::optional<Version> find_next_version(StreamId stream, Version position) const;

@@ -99,6 +99,8 @@ class Sequencer final : public Role {
   // Starts the empty batches, and detects a lost message of the commit chain.
   Task<> run_timers() {
     while (true) {
+      // A recovery would have to wait for the same writes.
+      if (chain_.is_waiting_for_disks()) progress_time_ = get_time();
       const bool has_open_batches = !chain_.get_open_batches().empty();
       if (has_open_batches && get_time() - progress_time_ >= options_.stall_timeout) {
         report_stall();
@@ -243,7 +245,7 @@ class Sequencer final : public Role {
 
   void handle_durable_version(const DurableVersionMessage& message) {
     const std::vector<OpenBatch> batches =
-        chain_.record_durable_version(message.log, message.durable_version);
+        chain_.record_durable_version(message.log, message.durable_version, message.is_writing);
     if (batches.empty()) return;
     progress_time_ = get_time();
     for (uint32_t index = 0; index < sessions_.size(); ++index) {

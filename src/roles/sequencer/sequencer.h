@@ -12,7 +12,8 @@ struct SequencerOptions {
   // An empty batch follows a commit after this delay unless another batch does, so that the logs
   // and their readers learn the committed version.
   Duration follow_up_delay = 3ms;
-  // The generation fails if granted versions make no progress for this long.
+  // The generation fails if granted versions make no progress for this long, not counting the time
+  // in which all replicas of a log group wait for their disks.
   Duration stall_timeout = 2s;
   // The generation fails if a commit proxy opens no session this long after publication.
   Duration start_timeout = 3s;

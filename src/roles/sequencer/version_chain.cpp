@@ -14,14 +14,15 @@ constexpr Duration kVersionDuration = Duration(1s) / kVersionsPerSecond;
 
 VersionChain::VersionChain(const Generation& generation, Version max_versions_in_flight,
                            Instant now)
-    : max_versions_in_flight_(max_versions_in_flight),
+    : log_group_count_(generation.log_groups.size()),
+      max_versions_in_flight_(max_versions_in_flight),
       granted_version_(generation.start_version),
       committed_version_(generation.start_version),
       last_delta_version_(generation.start_version),
       granted_time_(now) {
-  for (const LogGroup& group : generation.log_groups) {
-    for (const RoleInstance& log : group.replicas) {
-      logs_[log.service] = {log.node.id, generation.start_version};
+  for (size_t index = 0; index < log_group_count_; ++index) {
+    for (const RoleInstance& log : generation.log_groups[index].replicas) {
+      logs_[log.service] = {log.node.id, index, generation.start_version};
     }
   }
 }
@@ -40,10 +41,12 @@ VersionGrant VersionChain::grant_version(uint32_t proxy_index, BatchKind kind, I
   return {previous_version, granted_version_, kind == BatchKind::transactions};
 }
 
-std::vector<OpenBatch> VersionChain::record_durable_version(rpc::ServiceId log, Version version) {
+std::vector<OpenBatch> VersionChain::record_durable_version(rpc::ServiceId log, Version version,
+                                                            bool is_writing) {
   const auto reporter = logs_.find(log);
   if (reporter == logs_.end()) return {};
   reporter->second.durable_version = std::max(reporter->second.durable_version, version);
+  reporter->second.is_writing = is_writing;
 
   Version durable_version = granted_version_;
   for (const auto& [service, progress] : logs_) {
@@ -66,6 +69,16 @@ std::vector<NodeId> VersionChain::find_lagging_logs() const {
   }
   if (nodes.size() == logs_.size()) nodes.clear();
   return nodes;
+}
+
+bool VersionChain::is_waiting_for_disks() const {
+  std::vector<bool> is_group_waiting(log_group_count_, true);
+  for (const auto& [service, progress] : logs_) {
+    if (!progress.is_writing || progress.durable_version > committed_version_) {
+      is_group_waiting[progress.group_index] = false;
+    }
+  }
+  return std::ranges::count(is_group_waiting, true) > 0;
 }
 
 }  // namespace cirrus::sequencer

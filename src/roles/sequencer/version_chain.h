@@ -29,7 +29,8 @@ class VersionChain {
   VersionGrant grant_version(uint32_t proxy_index, BatchKind kind, Instant now);
 
   // Returns the batches that this report commits. An unknown log is ignored.
-  std::vector<OpenBatch> record_durable_version(rpc::ServiceId log, Version version);
+  std::vector<OpenBatch> record_durable_version(rpc::ServiceId log, Version version,
+                                                bool is_writing = false);
 
   Version get_granted_version() const { return granted_version_; }
   Version get_committed_version() const { return committed_version_; }
@@ -39,14 +40,20 @@ class VersionChain {
   // The nodes of the logs that lack the oldest open batch, unless all logs lack it.
   std::vector<NodeId> find_lagging_logs() const;
 
+  // Whether all replicas of a log group are writing the oldest open batch.
+  bool is_waiting_for_disks() const;
+
  private:
   struct LogProgress {
     NodeId node = 0;
+    size_t group_index = 0;
     Version durable_version = 0;
+    bool is_writing = false;
   };
 
   Version get_version_limit() const { return committed_version_ + max_versions_in_flight_; }
 
+  size_t log_group_count_;
   Version max_versions_in_flight_;
   Version granted_version_;
   Version committed_version_;

@@ -59,18 +59,18 @@ TEST_F(NodeRegistryTest, OnlyASustainedStallMakesADiskSlow) {
   for (int stall_index = 0; stall_index < 5; ++stall_index) {
     reports[1].disk_stall = 500ms;
     run_for(1s);
-    EXPECT_FALSE(get_record(1).is_disk_slow);
+    EXPECT_FALSE(get_record(1).disk_speed.is_slow());
     reports[1].disk_stall = 1ms;
     run_for(1s);
   }
   reports[1].disk_stall = 100ms;
   run_for(3s);
-  EXPECT_TRUE(get_record(1).is_disk_slow);
+  EXPECT_TRUE(get_record(1).disk_speed.is_slow());
   reports[1].disk_stall = 1ms;
   run_for(1s);
-  EXPECT_TRUE(get_record(1).is_disk_slow);
+  EXPECT_TRUE(get_record(1).disk_speed.is_slow());
   run_for(2s);
-  EXPECT_FALSE(get_record(1).is_disk_slow);
+  EXPECT_FALSE(get_record(1).disk_speed.is_slow());
 }
 
 TEST_F(NodeRegistryTest, LowSpaceHasHysteresis) {
