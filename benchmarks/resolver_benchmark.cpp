@@ -46,7 +46,7 @@ EncodedBatch encode_batch(const Traffic& traffic, int64_t transaction_count, Ran
                             {reads.get_encoded()},
                             {writes.get_encoded()}});
   }
-  return {transactions.get_encoded(), offsets};
+  return {serialize(transactions), offsets};
 }
 
 // Sets the read versions in place. Each follows the tenant id in a transaction's encoding.
@@ -75,7 +75,7 @@ void resolve_batches(benchmark::State& state) {
     ResolveRequest request{version,
                            version + kVersionsPerBatch,
                            {{}, Bytes(kAbsoluteKeyEnd)},
-                           *PackedList<ConflictRanges>::from_encoded(batch.bytes)};
+                           *deserialize<PackedList<ConflictRanges>>(batch.bytes)};
     set_read_versions(request, batch.offsets, std::max<Version>(0, version - traffic.read_age));
     rejection_count += resolver.resolve_batch(request).rejections.size();
   }

@@ -24,7 +24,6 @@ CIRRUS_ERROR(client_invalid_operation, 2000, permanent, "The API call is invalid
 CIRRUS_ERROR(key_outside_legal_range, 2004, permanent, "The key is outside the legal range")
 CIRRUS_ERROR(inverted_range, 2005, permanent, "The range's begin key is greater than its end key")
 CIRRUS_ERROR(invalid_option_value, 2006, permanent, "The option's value is invalid")
-CIRRUS_ERROR(invalid_option, 2007, permanent, "The option is invalid in this context")
 CIRRUS_ERROR(read_version_already_set, 2010, permanent, "The transaction has a read version")
 CIRRUS_ERROR(version_invalid, 2011, permanent, "The version is invalid")
 CIRRUS_ERROR(range_limits_invalid, 2012, permanent, "The range limits are invalid")

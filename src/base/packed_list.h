@@ -36,16 +36,6 @@ class PackedList {
     bool is_at_end_ = false;
   };
 
-  // Validates and adopts the result of get_encoded(), or a concatenation of such results.
-  static Result<PackedList> from_encoded(Bytes encoded) {
-    PackedList list;
-    list.encoded_ = std::move(encoded);
-    if (!list.count_elements()) {
-      return make_error(ErrorCode::malformed_message, "list element {} is invalid", list.size_);
-    }
-    return list;
-  }
-
   Iterator begin() const { return Iterator(encoded_); }
   std::default_sentinel_t end() const { return {}; }
   size_t size() const { return size_; }

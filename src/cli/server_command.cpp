@@ -42,11 +42,23 @@ std::string get_host_name() {
 }
 
 // A node has a connection for each client process, and the storage engine has many open files.
-void raise_open_file_limit() {
+// Returns the new limit.
+size_t raise_open_file_limit() {
   rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+rpc::ClientLimits compute_client_limits(size_t memory_bytes, size_t open_file_limit) {
+  // Enough for the buffer and the decoded form of the largest client frame.
+  constexpr size_t kMinClientMemoryBytes = 128 * kMebibyte;
+  rpc::ClientLimits limits{.max_memory_bytes = std::max(kMinClientMemoryBytes, memory_bytes / 4)};
+  // The listener keeps the top quarter of the descriptors for files. This leaves an eighth to
+  // nodes.
+  limits.max_connection_count = std::min(limits.max_connection_count, open_file_limit / 8 * 5);
+  return limits;
 }
 
 Status set_addresses(const ServerOptions& options, NodeOptions& node) {
@@ -128,7 +140,8 @@ Status run_server(const ServerOptions& options) {
   CIRRUS_RETURN_IF_ERROR(node);
   RealRuntime::block_termination_signals();
   std::signal(SIGPIPE, SIG_IGN);
-  raise_open_file_limit();
+  node->transport.client_limits =
+      compute_client_limits(options.memory_bytes, raise_open_file_limit());
   request_low_latency();
   HeapControl heap(options.memory_bytes, node->capabilities.storage);
 

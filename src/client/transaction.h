@@ -126,7 +126,6 @@ class Transaction {
   // If `error` is retryable, waits for a backoff delay and starts a new attempt. Otherwise, or
   // after the retry limit, returns it.
   Task<Status> on_error(Error error);
-  uint32_t get_retry_count() const { return retry_count_; }
 
   // Running operations, and all later ones until reset(), fail with transaction_cancelled.
   void cancel();

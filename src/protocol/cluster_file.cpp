@@ -1,13 +1,10 @@
 #include "protocol/cluster_file.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
-#include <filesystem>
 
-#include "runtime/checked_file.h"
 #include "runtime/real/posix_file_system.h"
+#include "runtime/real/shared_file.h"
 
 namespace cirrus {
 namespace {
@@ -91,12 +88,7 @@ Result<ClusterFile> read_cluster_file(const std::string& path) {
 }
 
 Status write_cluster_file(const std::string& path, const ClusterFile& cluster_file) {
-  const std::filesystem::path absolute_path = std::filesystem::absolute(path);
-  PosixFileSystem file_system(absolute_path.parent_path());
-  // Several processes and threads may share one cluster file.
-  const std::string temporary_suffix = fmt::format(".{}.tmp", gettid());
-  return replace_file(file_system, absolute_path.filename(), cluster_file.to_string() + "\n",
-                      temporary_suffix);
+  return replace_shared_file(path, cluster_file.to_string() + "\n");
 }
 
 }  // namespace cirrus

@@ -25,7 +25,7 @@ Result<ClusterFile> parse_cluster_file(std::string_view text);
 // Blocking access to the operating system's files, for process entry points.
 Result<ClusterFile> read_cluster_file(const std::string& path);
 
-// Replaces the file atomically.
+// Replaces the content atomically, and keeps the permissions and any symbolic link.
 Status write_cluster_file(const std::string& path, const ClusterFile& cluster_file);
 
 }  // namespace cirrus

@@ -17,6 +17,10 @@ struct Metric {
   double value = 0;
 };
 
+Metric make_metric(std::string name, auto value) {
+  return {std::move(name), static_cast<double>(value)};
+}
+
 // What the controller needs to judge a role. It travels in every heartbeat.
 struct RoleHealth {
   RoleKind kind = RoleKind::storage;

@@ -24,10 +24,10 @@ Duration get_idle_timeout(size_t buffer_bytes) {
   return buffer_bytes > kMaxRetainedBufferBytes ? kLargeBufferLifetime : kNoTimeout;
 }
 
-Bytes encode_hello_frame(const std::string& cluster_id) {
+Bytes encode_hello_frame(const Hello& hello) {
   Bytes frame;
   const size_t frame_offset = begin_frame(frame);
-  Writer(frame).write(Hello{.cluster_id = cluster_id});
+  Writer(frame).write(hello);
   end_frame(frame, frame_offset, FrameKind::hello, 0);
   return frame;
 }
@@ -52,14 +52,37 @@ Task<> Channel::wait_until_closed() {
 
 size_t Channel::finish_frame(size_t frame_offset, FrameKind kind, uint32_t call_id) {
   end_frame(output_, frame_offset, kind, call_id);
+  report_buffer_growth();
   has_output_.notify_all();
   const BytesView payload = BytesView(output_).substr(frame_offset + sizeof(FrameHeader));
   if (observer_ != nullptr) observer_->observe_sent({kind, call_id, payload});
   return payload.size();
 }
 
-Task<Status> Channel::exchange_hellos(Connection& connection) {
-  const Status sent = co_await write_all(connection, encode_hello_frame(options_.cluster_id));
+void Channel::report_buffer_growth() {
+  const size_t previous_bytes = std::exchange(reported_buffer_bytes_, get_buffer_bytes());
+  if (reported_buffer_bytes_ > previous_bytes) {
+    handle_buffer_growth(reported_buffer_bytes_ - previous_bytes);
+  }
+}
+
+void Channel::release_empty_buffers() {
+  if (input_size_ == 0) Bytes().swap(input_);
+  if (output_.empty()) Bytes().swap(output_);
+  reported_buffer_bytes_ = get_buffer_bytes();
+}
+
+void Channel::discard_buffers() {
+  input_size_ = 0;
+  sent_byte_count_ = 0;
+  output_.clear();
+  release_empty_buffers();
+}
+
+Task<Result<Hello>> Channel::exchange_hellos(Connection& connection, bool is_node) {
+  const Bytes own_frame =
+      encode_hello_frame({.cluster_id = options_.cluster_id, .is_node = is_node});
+  const Status sent = co_await write_all(connection, own_frame);
   CIRRUS_CO_RETURN_IF_ERROR(sent);
   while (true) {
     const Result<size_t> received = read_input(connection);
@@ -70,19 +93,19 @@ Task<Status> Channel::exchange_hellos(Connection& connection) {
       co_return frame.get_error();
     }
     if (frame->has_value()) {
-      const Status status = check_hello(**frame, connection.get_peer_address());
+      Result<Hello> hello = decode_hello(**frame, connection.get_peer_address());
       consume_input((*frame)->get_encoded_size());
-      co_return status;
+      co_return hello;
     }
     if (*received == 0) co_await connection.readable.wait();
   }
 }
 
-Status Channel::check_hello(const Frame& frame, const Address& peer_address) const {
+Result<Hello> Channel::decode_hello(const Frame& frame, const Address& peer_address) const {
   if (frame.kind == FrameKind::refusal) return decode_error(frame.payload);
   // A later wire version may append fields, so trailing bytes are allowed.
   Reader reader(frame.payload);
-  const auto hello = reader.read<Hello>();
+  auto hello = reader.read<Hello>();
   if (frame.kind != FrameKind::hello || reader.has_failed()) {
     return make_error(ErrorCode::malformed_message, "{} did not begin with a hello frame",
                       peer_address.to_string());
@@ -101,7 +124,7 @@ Status Channel::check_hello(const Frame& frame, const Address& peer_address) con
         "{} has cluster id '{}', but the cluster file has '{}'; check the cluster file",
         peer_address.to_string(), escape_bytes(hello.cluster_id), options_.cluster_id);
   }
-  return {};
+  return hello;
 }
 
 Task<> Channel::transfer(const PeerConnection& peer, Authenticator& authenticator) {
@@ -146,12 +169,14 @@ Task<> Channel::read_frames(Connection& connection) {
     is_socket_empty = input_size_ < input_.size();
     if (!is_socket_empty && input_.size() < kMaxRetainedBufferBytes) {
       input_.resize(2 * input_.size());
+      report_buffer_growth();
     }
   }
 }
 
 Result<size_t> Channel::read_input(Connection& connection) {
   if (input_size_ == input_.size()) input_.resize(std::max(kInitialBufferBytes, 2 * input_size_));
+  report_buffer_growth();
   Result<size_t> received = connection.read_some(std::span(input_).subspan(input_size_));
   if (received.is_ok() && *received > 0) {
     input_size_ += *received;
@@ -192,7 +217,8 @@ void Channel::refuse_input(Connection& connection, const Error& error) {
   runtime_.log(Severity::warning, "connection_refused", "peer {}: {}",
                connection.get_peer_address().to_string(), error.to_string());
   send_frame(FrameKind::refusal, 0, error);
-  static_cast<void>(connection.write_some(BytesView(output_).substr(sent_byte_count_)));
+  const Result<size_t> written = connection.write_some(BytesView(output_).substr(sent_byte_count_));
+  if (written.is_ok()) sent_byte_count_ += *written;
   close(error);
 }
 

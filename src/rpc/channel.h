@@ -21,6 +21,23 @@ class FrameObserver {
   virtual void observe_received(const Frame& frame) = 0;
 };
 
+// Bounds what peers other than nodes can make a server hold.
+struct ClientLimits {
+  // Connections that have not finished their TLS handshake and hello.
+  size_t max_handshake_count = 8192;
+  size_t max_connection_count = 32'768;
+
+  // The unanswered requests and open streams of one connection. Each counts with its size plus
+  // kRequestOverheadBytes.
+  size_t max_pending_request_bytes = 64 * kMebibyte;
+
+  // The pending requests and the buffers of all connections.
+  size_t max_memory_bytes = 512 * kMebibyte;
+};
+
+// An estimate of the handler's state for one pending request.
+inline constexpr size_t kRequestOverheadBytes = kKibibyte;
+
 struct TransportOptions {
   std::string cluster_id;
 
@@ -37,6 +54,8 @@ struct TransportOptions {
 
   // A stream's writer may be this many bytes, plus one item, ahead of its reader.
   size_t stream_window_bytes = 2 * kMebibyte;
+
+  ClientLimits client_limits;
 
   // If set, every connection uses mutual TLS. Otherwise every peer has node access.
   std::shared_ptr<TlsContext> tls;
@@ -70,9 +89,12 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   void close(const Error& error);
   Task<> wait_until_closed();
 
+  // Requires: no frame is being dispatched.
+  void release_empty_buffers();
+
  protected:
-  // Exchanges hello frames. On success the channel is open for transfer().
-  Task<Status> exchange_hellos(Connection& connection);
+  // Returns the peer's hello. On success the channel is open for transfer().
+  Task<Result<Hello>> exchange_hellos(Connection& connection, bool is_node);
 
   // Reads and writes frames until the connection fails or the peer's credential becomes invalid.
   Task<> transfer(const PeerConnection& peer, Authenticator& authenticator);
@@ -88,7 +110,12 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   virtual void handle_close(const Error& error) = 0;
   virtual size_t get_max_input_frame_bytes() const { return options_.max_frame_bytes; }
   virtual bool should_pause_input() const { return false; }
+  virtual void handle_buffer_growth(size_t /*byte_count*/) {}
 
+  // Frees the buffers of a closed channel, which its ReplyHandles may keep alive.
+  void discard_buffers();
+
+  size_t get_buffer_bytes() const { return input_.size() + output_.capacity(); }
   size_t get_unsent_byte_count() const { return output_.size() - sent_byte_count_; }
 
   Runtime& runtime_;
@@ -107,9 +134,10 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   Task<> write_frames(Connection& connection);
   Result<size_t> read_input(Connection& connection);
   Result<size_t> dispatch_frames(BytesView input);
-  Status check_hello(const Frame& frame, const Address& peer_address) const;
+  Result<Hello> decode_hello(const Frame& frame, const Address& peer_address) const;
   void consume_input(size_t byte_count);
   void shrink_input();
+  void report_buffer_growth();
   Task<> close_when_invalid(const PeerConnection& peer, Authenticator& authenticator);
 
   std::unique_ptr<FrameObserver> observer_;
@@ -118,6 +146,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   Instant last_large_input_time_;
   Bytes output_;
   size_t sent_byte_count_ = 0;
+  size_t reported_buffer_bytes_ = 0;
   std::optional<Error> close_error_;
   Condition has_output_;
   Condition output_drained_;

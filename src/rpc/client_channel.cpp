@@ -56,8 +56,8 @@ Task<> ClientChannel::connect_and_transfer(Address address, Authenticator& authe
   PeerConnection peer{*std::move(socket)};
   const Status authenticated = co_await authenticator.authenticate_server(peer);
   if (!authenticated.is_ok()) co_return close(authenticated.get_error());
-  const Status greeted = co_await exchange_hellos(peer.get());
-  if (!greeted.is_ok()) co_return close(greeted.get_error());
+  const Result<Hello> hello = co_await exchange_hellos(peer.get(), is_node_);
+  if (!hello.is_ok()) co_return close(hello.get_error());
   is_established_ = true;
   co_await transfer(peer, authenticator);
 }

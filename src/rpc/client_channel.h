@@ -35,7 +35,9 @@ class PendingCall {
 // The connection on which this process sends requests to one address.
 class ClientChannel final : public Channel {
  public:
-  using Channel::Channel;
+  // `is_node` says whether this process is a node.
+  ClientChannel(Runtime& runtime, const TransportOptions& options, bool is_node)
+      : Channel(runtime, options), is_node_(is_node) {}
 
   // Returns the call id to put in the request frame.
   uint32_t register_call(PendingCall& call, bool is_monitored);
@@ -51,6 +53,7 @@ class ClientChannel final : public Channel {
   Status handle_frame(const Frame& frame) override;
   void handle_close(const Error& error) override;
 
+  bool is_node_;
   HashMap<uint32_t, PendingCall*> calls_;
   uint32_t last_call_id_ = 0;
   size_t monitored_call_count_ = 0;

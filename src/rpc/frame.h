@@ -43,6 +43,8 @@ struct Hello {
   uint32_t oldest_wire_version = kOldestWireVersion;
   uint32_t newest_wire_version = kNewestWireVersion;
   std::string cluster_id;
+  // Set by a node that opens the connection. It counts only together with node access.
+  bool is_node = false;
 };
 
 struct Frame {

@@ -10,16 +10,21 @@ namespace cirrus::rpc {
 // The right to end one call. If it is destroyed unused, the caller receives request_dropped.
 class ReplyHandle {
  public:
-  ReplyHandle(ServerChannel& channel, uint32_t call_id) : channel_(&channel), call_id_(call_id) {}
+  ReplyHandle(ServerChannel& channel, uint32_t call_id)
+      : channel_(&channel), call_id_(call_id), request_bytes_(channel.begin_request()) {}
   ReplyHandle(ReplyHandle&& other) noexcept
-      : channel_(std::move(other.channel_)), call_id_(std::exchange(other.call_id_, 0)) {}
+      : channel_(std::move(other.channel_)),
+        call_id_(std::exchange(other.call_id_, 0)),
+        request_bytes_(other.request_bytes_) {}
   ReplyHandle& operator=(ReplyHandle&& other) noexcept {
     channel_.swap(other.channel_);
     std::swap(call_id_, other.call_id_);
+    std::swap(request_bytes_, other.request_bytes_);
     return *this;
   }
   ~ReplyHandle() {
     if (call_id_ != 0) fail(Error{ErrorCode::request_dropped, {}});
+    if (channel_ != nullptr) channel_->end_request(request_bytes_);
   }
 
   const Principal& get_principal() const { return channel_->get_principal(); }
@@ -37,6 +42,9 @@ class ReplyHandle {
 
   boost::intrusive_ptr<ServerChannel> channel_;
   uint32_t call_id_;
+
+ private:
+  uint32_t request_bytes_;
 };
 
 template <typename Reply>

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "rpc/connection_limiter.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
@@ -29,6 +30,13 @@ void ServerChannel::register_stream(uint32_t call_id, StreamWindow& window) {
 
 Task<> ServerChannel::run(std::unique_ptr<Connection> socket, Authenticator& authenticator) {
   PeerConnection peer{std::move(socket)};
+  connection_id_ = limiter_.begin_handshake(*this);
+  co_await race(serve_peer(peer, authenticator), close_when_evicted(peer));
+  limiter_.remove_connection(connection_id_, principal_);
+  discard_buffers();
+}
+
+Task<> ServerChannel::serve_peer(PeerConnection& peer, Authenticator& authenticator) {
   const std::optional<Status> admitted =
       co_await run_with_timeout(admit_peer(peer, authenticator), 4 * options_.silence_timeout);
   if (!admitted.has_value() || !admitted->is_ok()) co_return;
@@ -36,14 +44,34 @@ Task<> ServerChannel::run(std::unique_ptr<Connection> socket, Authenticator& aut
 }
 
 Task<Status> ServerChannel::admit_peer(PeerConnection& peer, Authenticator& authenticator) {
-  const Status status = co_await authenticator.authenticate_client(peer);
-  if (!status.is_ok()) {
-    refuse_input(peer.get(), status.get_error());
-    co_await discard_input(*peer.socket);
-    co_return status;
-  }
+  const Status authenticated = co_await authenticator.authenticate_client(peer);
+  if (!authenticated.is_ok()) co_return co_await refuse_peer(peer, authenticated.get_error());
   if (peer.credential.has_value()) principal_ = peer.credential->principal;
-  co_return co_await exchange_hellos(peer.get());
+  const Result<Hello> hello = co_await exchange_hellos(peer.get(), false);
+  CIRRUS_CO_RETURN_IF_ERROR(hello);
+  if (eviction_.is_ready()) co_return eviction_.get_value();
+  if (hello->is_node && principal_.access == Access::node) {
+    limiter_.remove_connection(connection_id_, principal_);
+    co_return Status();
+  }
+  const Status admitted = limiter_.admit_client(connection_id_, *this);
+  if (!admitted.is_ok()) co_return co_await refuse_peer(peer, admitted.get_error());
+  is_client_ = true;
+  limiter_.record_allocation(get_buffer_bytes());
+  co_return Status();
+}
+
+Task<Error> ServerChannel::refuse_peer(PeerConnection& peer, Error error) {
+  refuse_input(peer.get(), error);
+  co_await discard_input(*peer.socket);
+  co_return error;
+}
+
+Task<> ServerChannel::close_when_evicted(const PeerConnection& peer) {
+  const Error error = co_await eviction_;
+  // A peer in the middle of its handshake could not decode a refusal.
+  if (is_client_) refuse_input(peer.get(), error);
+  close(error);
 }
 
 Task<> ServerChannel::run_locally(Channel& client) {
@@ -94,7 +122,25 @@ Status ServerChannel::deliver_request(const Frame& frame) {
     return make_error(ErrorCode::permission_denied, "the credential may not send message {:x}",
                       message_type);
   }
+  if (is_client_) CIRRUS_RETURN_IF_ERROR(admit_client_request(frame.payload.size()));
   return handler->second.deliver(*this, frame.call_id, reader.get_remaining());
+}
+
+Status ServerChannel::admit_client_request(size_t payload_size) {
+  const size_t max_bytes = options_.client_limits.max_pending_request_bytes;
+  if (pending_request_bytes_ >= max_bytes) {
+    return make_error(ErrorCode::server_overloaded,
+                      "the pending requests and open streams of this connection have reached the "
+                      "limit of {} bytes; send fewer at a time",
+                      max_bytes);
+  }
+  delivered_request_bytes_ = static_cast<uint32_t>(payload_size + kRequestOverheadBytes);
+  limiter_.record_allocation(delivered_request_bytes_);
+  return {};
+}
+
+void ServerChannel::handle_buffer_growth(size_t byte_count) {
+  if (is_client_) limiter_.record_allocation(byte_count);
 }
 
 Status ServerChannel::update_stream_window(const Frame& frame) {

@@ -4,9 +4,11 @@
 #include <memory>
 
 #include "rpc/channel.h"
+#include "runtime/future.h"
 
 namespace cirrus::rpc {
 
+class ConnectionLimiter;
 class ServerChannel;
 
 struct Handler {
@@ -29,29 +31,53 @@ struct StreamWindow {
 // An accepted connection: delivers requests to services and carries their replies.
 class ServerChannel final : public Channel {
  public:
-  ServerChannel(Runtime& runtime, const TransportOptions& options, const ServiceTable& services)
-      : Channel(runtime, options), services_(services) {}
+  ServerChannel(Runtime& runtime, const TransportOptions& options, const ServiceTable& services,
+                ConnectionLimiter& limiter)
+      : Channel(runtime, options), services_(services), limiter_(limiter) {}
 
   const Principal& get_principal() const { return principal_; }
 
   void register_stream(uint32_t call_id, StreamWindow& window);
   void unregister_stream(uint32_t call_id) { streams_.erase(call_id); }
 
+  // Counts the request that is being delivered as pending, and returns its size for end_request().
+  uint32_t begin_request() {
+    pending_request_bytes_ += delivered_request_bytes_;
+    return delivered_request_bytes_;
+  }
+  void end_request(uint32_t byte_count) { pending_request_bytes_ -= byte_count; }
+
+  size_t get_memory_bytes() const { return get_buffer_bytes() + pending_request_bytes_; }
+
+  // Closes the connection later in this turn. Call it at most once.
+  void evict(const Error& error) { eviction_.set_value(error); }
+
   // Both return when the channel closes.
   Task<> run(std::unique_ptr<Connection> socket, Authenticator& authenticator);
   Task<> run_locally(Channel& client);
 
  private:
+  Task<> serve_peer(PeerConnection& peer, Authenticator& authenticator);
   Task<Status> admit_peer(PeerConnection& peer, Authenticator& authenticator);
+  Task<Error> refuse_peer(PeerConnection& peer, Error error);
+  Task<> close_when_evicted(const PeerConnection& peer);
   Status handle_frame(const Frame& frame) override;
   void handle_close(const Error& error) override;
   size_t get_max_input_frame_bytes() const override;
   bool should_pause_input() const override;
+  void handle_buffer_growth(size_t byte_count) override;
   Status deliver_request(const Frame& frame);
+  Status admit_client_request(size_t payload_size);
   Status update_stream_window(const Frame& frame);
 
   const ServiceTable& services_;
+  ConnectionLimiter& limiter_;
+  uint64_t connection_id_ = 0;
   Principal principal_;
+  bool is_client_ = false;  // Set after the hellos, unless the peer is a node.
+  uint32_t delivered_request_bytes_ = 0;
+  size_t pending_request_bytes_ = 0;
+  Future<Error> eviction_;
   HashMap<uint32_t, StreamWindow*> streams_;
 };
 

@@ -1,5 +1,6 @@
 #include "rpc/transport.h"
 
+#include "rpc/connection_limiter.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
@@ -22,6 +23,7 @@ Status Transport::listen(const Address& address, const Address& public_address) 
   Result<std::unique_ptr<Listener>> listener = runtime_.get_network().listen(address);
   CIRRUS_RETURN_IF_ERROR(listener);
   local_address_ = public_address;
+  limiter_ = std::make_unique<ConnectionLimiter>(runtime_, options_.client_limits);
   tasks_.spawn(accept_connections(*std::move(listener)));
   return {};
 }
@@ -29,7 +31,7 @@ Status Transport::listen(const Address& address, const Address& public_address) 
 ClientChannel& Transport::get_channel(const Address& address) {
   boost::intrusive_ptr<ClientChannel>& channel = client_channels_[address];
   if (channel == nullptr || channel->is_closed()) {
-    channel = new ClientChannel(runtime_, options_);
+    channel = new ClientChannel(runtime_, options_, local_address_.has_value());
     tasks_.spawn(run_client_channel(channel, address));
   }
   return *channel;
@@ -37,7 +39,7 @@ ClientChannel& Transport::get_channel(const Address& address) {
 
 Task<> Transport::run_client_channel(boost::intrusive_ptr<ClientChannel> channel, Address address) {
   if (address == local_address_) {
-    const boost::intrusive_ptr server(new ServerChannel(runtime_, options_, services_));
+    const boost::intrusive_ptr server(new ServerChannel(runtime_, options_, services_, *limiter_));
     co_await race(channel->run_locally(*server), server->run_locally(*channel));
     const Error error = make_error(ErrorCode::connection_failed, "the local channel closed");
     server->close(error);
@@ -52,7 +54,7 @@ Task<> Transport::run_client_channel(boost::intrusive_ptr<ClientChannel> channel
 }
 
 Task<> Transport::run_server_channel(std::unique_ptr<Connection> connection) {
-  const boost::intrusive_ptr channel(new ServerChannel(runtime_, options_, services_));
+  const boost::intrusive_ptr channel(new ServerChannel(runtime_, options_, services_, *limiter_));
   co_await channel->run(std::move(connection), authenticator_);
 }
 

@@ -19,6 +19,7 @@ class Transport {
   Transport(Runtime& runtime, TransportOptions options);
   ~Transport();
 
+  // Makes this process a node, which the ClientLimits of its peers do not apply to. Call it once.
   // `public_address` is the one that peers use, if it differs from the bound `address`.
   Status listen(const Address& address);
   Status listen(const Address& address, const Address& public_address);
@@ -73,6 +74,7 @@ class Transport {
   Authenticator authenticator_;
   std::optional<Address> local_address_;
   ServiceTable services_;
+  std::unique_ptr<ConnectionLimiter> limiter_;  // Null until listen().
   HashMap<Address, boost::intrusive_ptr<ClientChannel>> client_channels_;
   TaskGroup tasks_;
 };

@@ -187,9 +187,6 @@ RoleHealth LogServer::get_health() const {
 }
 
 std::vector<Metric> LogServer::get_metrics() const {
-  const auto make_metric = [](const char* name, auto value) {
-    return Metric{name, static_cast<double>(value)};
-  };
   return {make_metric("generation", id_.generation),
           make_metric("trimmed_version", store_->get_trimmed_version()),
           make_metric("durable_version", store_->get_durable_version()),

@@ -41,9 +41,6 @@ StorageProgress Replica::get_progress() const {
 
 std::vector<Metric> Replica::get_metrics() const {
   const ReplicaCounters& counters = state_.counters;
-  const auto make_metric = [](const char* name, auto value) {
-    return Metric{name, static_cast<double>(value)};
-  };
   return {make_metric("reads_total", counters.read_count),
           make_metric("engine_reads_total", counters.engine_read_count),
           make_metric("disk_reads_total", counters.disk_read_count),

@@ -73,7 +73,7 @@ TEST(PackedList, RoundTripsSingleKeysAndRanges) {
 }
 
 TEST(PackedList, RejectsATruncatedElement) {
-  EXPECT_FALSE(KeyValueList::from_encoded("\x01k\x05v").is_ok());
+  EXPECT_FALSE(deserialize<KeyValueList>(serialize(Bytes("\x01k\x05v"))).is_ok());
 }
 
 }  // namespace

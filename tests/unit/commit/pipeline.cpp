@@ -128,7 +128,7 @@ std::vector<LoggedMutation> Pipeline::read_mutations(TeamId team,
                                                      std::optional<TenantId> selected_tenant) {
   std::vector<LoggedMutation> mutations;
   for (const StreamEntry& entry : read_stream(team)) {
-    const Result<MutationList> list = MutationList::from_encoded(entry.payload);
+    const Result<MutationList> list = deserialize<MutationList>(serialize(entry.payload));
     for (const MutationView& mutation : *list) {
       if (mutation.type == MutationType::control) continue;
       const TenantId id = get_tenant_of_key(mutation.key);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <filesystem>
+
 #include "support/temporary_directory.h"
 
 namespace cirrus {
@@ -37,6 +39,28 @@ TEST(ClusterFile, RoundTripsThroughAFile) {
   EXPECT_NE(read_cluster_file(path).get_error().message.find(path), std::string::npos);
   ASSERT_TRUE(write_cluster_file(path, kExpected).is_ok());
   EXPECT_EQ(*read_cluster_file(path), kExpected);
+}
+
+TEST(ClusterFile, RewriteKeepsTheMode) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() + "/cirruskv.cluster";
+  ASSERT_TRUE(write_cluster_file(path, kExpected).is_ok());
+  for (const int mode : {0600, 0664, 0440}) {
+    std::filesystem::permissions(path, std::filesystem::perms(mode));
+    ASSERT_TRUE(write_cluster_file(path, kExpected).is_ok());
+    EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms(mode));
+  }
+}
+
+TEST(ClusterFile, RewriteFollowsASymbolicLink) {
+  const TemporaryDirectory directory;
+  const std::string target_path = directory.get_path() + "/target.cluster";
+  const std::string link_path = directory.get_path() + "/link.cluster";
+  ASSERT_TRUE(write_cluster_file(target_path, {"old", {{"host", 1}}}).is_ok());
+  std::filesystem::create_symlink(target_path, link_path);
+  ASSERT_TRUE(write_cluster_file(link_path, kExpected).is_ok());
+  EXPECT_TRUE(std::filesystem::is_symlink(link_path));
+  EXPECT_EQ(*read_cluster_file(target_path), kExpected);
 }
 
 TEST(ClusterFile, RefusesAnEndlessFile) {

@@ -1,0 +1,114 @@
+#include "rpc/connection_limiter.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "rpc/server_channel.h"
+
+namespace cirrus::rpc {
+
+ConnectionLimiter::ConnectionLimiter(Runtime& runtime, const ClientLimits& limits)
+    : limits_(limits), tasks_(runtime.get_scheduler()) {
+  tasks_.spawn(enforce_memory_limit());
+}
+
+// Refusing the newest instead would let silent connections exclude the nodes.
+uint64_t ConnectionLimiter::begin_handshake(ServerChannel& channel) {
+  handshakes_.emplace(++last_connection_id_, &channel);
+  if (handshakes_.size() > limits_.max_handshake_count) {
+    evict_connection(*handshakes_.begin(), {ErrorCode::server_overloaded, "too many handshakes"});
+  }
+  return last_connection_id_;
+}
+
+Status ConnectionLimiter::admit_client(uint64_t connection_id, ServerChannel& channel) {
+  const GroupId group_id = get_group_id(channel.get_principal());
+  if (client_count_ >= limits_.max_connection_count) {
+    const Error error = make_error(ErrorCode::server_overloaded,
+                                   "the node has reached its limit of {} client connections",
+                                   limits_.max_connection_count);
+    const auto get_size = [](const auto& group) { return group.second.size(); };
+    const auto own_group = groups_.find(group_id);
+    const size_t own_count = own_group == groups_.end() ? 0 : get_size(*own_group);
+    const auto largest_group = std::ranges::max_element(groups_, {}, get_size);
+    if (get_size(*largest_group) <= own_count + 1) return error;
+    evict_connection(*largest_group->second.rbegin(), error);
+  }
+  handshakes_.erase(connection_id);
+  groups_[group_id].emplace(connection_id, &channel);
+  ++client_count_;
+  return {};
+}
+
+void ConnectionLimiter::remove_connection(uint64_t connection_id, const Principal& principal) {
+  handshakes_.erase(connection_id);
+  const auto group = groups_.find(get_group_id(principal));
+  if (group == groups_.end()) return;
+  client_count_ -= group->second.erase(connection_id);
+  if (group->second.empty()) groups_.erase(group);
+}
+
+ConnectionLimiter::GroupId ConnectionLimiter::get_group_id(const Principal& principal) {
+  return {principal.access, principal.tenant};
+}
+
+void ConnectionLimiter::evict_connection(Connections::value_type connection, const Error& error) {
+  const auto [connection_id, channel] = connection;
+  remove_connection(connection_id, channel->get_principal());
+  channel->evict(error);
+}
+
+// Runs as a task of its own, because no channel is then in the middle of using its buffers.
+Task<> ConnectionLimiter::enforce_memory_limit() {
+  // The margin below the limit spaces the measurements.
+  const size_t target_bytes = limits_.max_memory_bytes / 4 * 3;
+  while (true) {
+    while (estimated_bytes_ <= limits_.max_memory_bytes) co_await memory_exceeded_.wait();
+    if (measure_total_memory() > target_bytes) release_empty_buffers();
+    while ((estimated_bytes_ = measure_total_memory()) > target_bytes) {
+      shrink_largest_group(estimated_bytes_ - target_bytes);
+    }
+  }
+}
+
+size_t ConnectionLimiter::measure_memory(const Connections& connections) {
+  size_t byte_count = 0;
+  for (const auto& [id, channel] : connections) byte_count += channel->get_memory_bytes();
+  return byte_count;
+}
+
+size_t ConnectionLimiter::measure_total_memory() const {
+  size_t byte_count = 0;
+  for (const auto& [id, connections] : groups_) byte_count += measure_memory(connections);
+  return byte_count;
+}
+
+void ConnectionLimiter::release_empty_buffers() {
+  for (const auto& [group_id, connections] : groups_) {
+    for (const auto& [id, channel] : connections) channel->release_empty_buffers();
+  }
+}
+
+// Evicts the group's largest connections. It stops after a quarter of the group's memory, because
+// another group may be the largest by then.
+void ConnectionLimiter::shrink_largest_group(size_t excess_bytes) {
+  const Connections& group = std::ranges::max_element(groups_, {}, [](const auto& entry) {
+                               return measure_memory(entry.second);
+                             })->second;
+  const size_t required_bytes = std::min(excess_bytes, measure_memory(group) / 4);
+  std::vector<std::pair<uint64_t, ServerChannel*>> candidates(group.begin(), group.end());
+  std::ranges::stable_sort(candidates, std::greater(),
+                           [](const auto& entry) { return entry.second->get_memory_bytes(); });
+  size_t released_bytes = 0;
+  for (const auto& [id, channel] : candidates) {
+    released_bytes += channel->get_memory_bytes();
+    evict_connection({id, channel},
+                     make_error(ErrorCode::server_overloaded,
+                                "the node's clients exceed their memory limit of {} bytes, and "
+                                "this connection holds {} bytes of requests and replies",
+                                limits_.max_memory_bytes, channel->get_memory_bytes()));
+    if (released_bytes >= required_bytes) return;
+  }
+}
+
+}  // namespace cirrus::rpc

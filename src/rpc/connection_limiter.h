@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+
+#include "rpc/channel.h"
+#include "runtime/task_group.h"
+
+namespace cirrus::rpc {
+
+class ServerChannel;
+
+// Enforces the ClientLimits that span connections. The clients of one tenant form a group, and so
+// do the administrators. At a limit the largest group loses connections, so no group can exclude
+// another. A node's connection counts only during its handshake.
+class ConnectionLimiter {
+ public:
+  ConnectionLimiter(Runtime& runtime, const ClientLimits& limits);
+
+  // Returns the id of the new connection. At the limit, evicts the oldest handshake.
+  uint64_t begin_handshake(ServerChannel& channel);
+
+  // Ends the handshake of a client. Fails with server_overloaded if no connection is available.
+  Status admit_client(uint64_t connection_id, ServerChannel& channel);
+
+  // Has no effect on a connection that is not counted.
+  void remove_connection(uint64_t connection_id, const Principal& principal);
+
+  // Reports that a client's memory has grown. Releases need no report, because the limiter
+  // measures all clients whenever the sum of the reports reaches the limit.
+  void record_allocation(size_t byte_count) {
+    estimated_bytes_ += byte_count;
+    if (estimated_bytes_ > limits_.max_memory_bytes) memory_exceeded_.notify_all();
+  }
+
+ private:
+  using GroupId = std::pair<Access, uint64_t>;
+  using Connections = std::map<uint64_t, ServerChannel*>;  // By id, so the oldest is first.
+
+  static GroupId get_group_id(const Principal& principal);
+  static size_t measure_memory(const Connections& connections);
+  void evict_connection(Connections::value_type connection, const Error& error);
+  Task<> enforce_memory_limit();
+  size_t measure_total_memory() const;
+  void release_empty_buffers();
+  void shrink_largest_group(size_t excess_bytes);
+
+  const ClientLimits& limits_;
+  uint64_t last_connection_id_ = 0;
+  Connections handshakes_;
+  std::map<GroupId, Connections> groups_;  // No group is empty.
+  size_t client_count_ = 0;
+  size_t estimated_bytes_ = 0;  // An upper bound of the clients' memory.
+  Condition memory_exceeded_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::rpc

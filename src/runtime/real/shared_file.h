@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace cirrus {
+
+// Creates or atomically replaces a file that an operator manages and several processes may write.
+// Follows symbolic links, and keeps the file's mode, and its owner and group where permitted.
+Status replace_shared_file(const std::string& path, BytesView content);
+
+}  // namespace cirrus
