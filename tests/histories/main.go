@@ -41,6 +41,7 @@ func parseOptions(arguments []string) (options, error) {
 	flags.StringVar(&o.cluster.Executable, "cirruskv", "build/bin/cirruskv", "run: the server executable")
 	flags.IntVar(&o.cluster.NodeCount, "nodes", 7, "run: the number of nodes")
 	flags.StringVar(&o.cluster.PortRange, "ports", "20000-29999", "run: the loopback ports to choose from, as FIRST-LAST")
+	flags.BoolVar(&o.cluster.HasExtendedFaults, "extended-faults", false, "run: also wipe two disks at once, and pause nodes past the trim hold")
 	if err := flags.Parse(arguments); err != nil {
 		return o, err
 	}

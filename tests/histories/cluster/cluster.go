@@ -28,6 +28,8 @@ type Options struct {
 	PortRange string
 	// Timeout bounds each wait for the cluster.
 	Timeout time.Duration
+	// HasExtendedFaults adds extendedFaults to each round.
+	HasExtendedFaults bool
 }
 
 type node struct {

@@ -36,6 +36,11 @@ var (
 		{"old-disk", (*injector).restoreOldDisk},
 		{"empty-disk", (*injector).wipeDisk},
 	}
+	// These use the whole budget of two zones, and can take minutes.
+	extendedFaults = []fault{
+		{"two-empty-disks", (*injector).wipeTwoDisks},
+		{"long-pause", (*injector).pausePastTrimHold},
+	}
 	targetRoles = []string{"log", "log", "storage", "sequencer", "commit_proxy", "resolver", "controller", "coordinator", "read_version_proxy"}
 )
 
@@ -56,6 +61,9 @@ func (c *Cluster) InjectFaults(clients []*process.Process, seed int64, duration 
 		c.network.setProcessID(len(c.nodes)+index, client.GetID())
 	}
 	faults := append(append([]fault(nil), transientFaults...), exclusiveFaults...)
+	if c.options.HasExtendedFaults {
+		faults = append(faults, extendedFaults...)
+	}
 	deadline := time.Now().Add(duration)
 	for round := 0; ; round++ {
 		for _, index := range i.random.Perm(len(faults)) {
