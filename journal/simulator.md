@@ -97,6 +97,24 @@ Seed 1983 at 5e1b44e starved the victim of read versions. It had drawn a queue o
 hold 2. Simulated clients have no credential, so the flooder and the victim shared those 2, and the flooder kept both in use.
 With the default queue and nothing else changed, the victim took 55 ms.
 
+## The last five mutations
+
+Two needed a sequence of faults, and three only cost time. A limit on that time would depend on the seed's options, and one false
+alarm in 50,000 seeds spoils a long run. Each check therefore counts the wasted step itself.
+
+| Mutation | Check | Seeds of its script that catch it |
+|---|---|---|
+| `new_coordinator_adopts` | `isolated_new_coordinator` | 30 of 30 |
+| `metadata_follower_waits_for_dead_logs` | `bootstrap_with_silent_logs` | 9 of 30 |
+| `returning_node_causes_recovery` | `returning_node` | 25 of 30 |
+| `blind-retry-loses-priority` | `blind_retry` | 30 of 30 |
+| `spanning-retry-locks-only-what-it-rewrites` | An invariant | 4 of 63 random seeds |
+
+The last two show that the rule is followed, not what it gains; their named tests measure that.
+
+`isolated_new_coordinator` first cut the new node off from three coordinators at its start. It then never joined (0 of 30). Cutting it
+off once it had found the controller was mostly too late, because its adoption takes one round trip (6 of 30). Its requests are now delayed until then.
+
 ## Bugs in the simulator
 
 | Symptom | Root cause | Fix |

@@ -3,6 +3,7 @@
 #include "simulator/checks/commit_prober.h"
 #include "simulator/checks/register_invariants.h"
 #include "simulator/checks/replica_comparison.h"
+#include "simulator/checks/retry_invariants.h"
 #include "simulator/checks/storage_invariants.h"
 #include "simulator/faults/fault_injector.h"
 #include "simulator/scenarios/random_options.h"
@@ -50,7 +51,8 @@ RunPlan draw_plan(const RunRequest& request) {
   } while (plan.script.has_value() && !plan.script->is_suitable(plan.cluster));
   plan.cluster.engine = request.engine.value_or(plan.cluster.engine);
   plan.cluster.world.printed_severity = request.printed_severity;
-  plan.is_script_early = random.draw_boolean();
+  plan.is_script_early =
+      random.draw_boolean() || (plan.script.has_value() && plan.script->must_run_early);
   plan.client_count = random.draw_between(1, 3);
   plan.fault_phase_duration = random.draw_duration(5s, 40s);
   plan.has_permanent_failures = random.draw_boolean(0.7) && request.fault_level == FaultLevel::all;
@@ -212,6 +214,7 @@ class RandomRun {
   RegisterInvariants register_invariants_{tap_, violations_};
   LogInvariants log_invariants_{tap_, violations_};
   StorageInvariants storage_invariants_{tap_, log_invariants_, violations_};
+  RetryInvariants retry_invariants_{tap_, violations_};
   SimulatedCluster cluster_;
   World& world_;
   CommitProber prober_;

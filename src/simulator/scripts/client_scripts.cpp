@@ -108,11 +108,7 @@ bool reboot_under_idle_client(FaultContext& context, Violations& violations) {
   MessageTap tap;
   int lookup_count = 0;
   tap.subscribe<FindOutcomeRequest>(TapPoint::request_sent, [&](const auto&) { ++lookup_count; });
-  DatabaseOptions options;
-  options.transport.make_frame_observer = [&] {
-    return tap.attach(*context.world.find_process("idle"), {}).make_frame_observer();
-  };
-  ScriptClient client(context, "idle", options);
+  ScriptClient client(context, "idle", {}, &tap);
   const auto commit_to_all_proxies = [&] {
     for (int count = 0; count < kCommitCount; ++count) {
       violations.add_if_error("a commit", client.increment_counter());

@@ -31,6 +31,16 @@ void add_spare_machine(FaultContext& context) {
   context.world.run_for(500ms);
 }
 
+// Returns whether one of `nodes` joins the cluster before `timeout`.
+bool wait_until_joined(FaultContext& context, const ProcessList& nodes, Duration timeout) {
+  const auto has_joined = [&] {
+    return std::ranges::any_of(get_node_ids(context, nodes), [&](NodeId id) {
+      return context.snapshot.reports.at(id).instance_id != 0;
+    });
+  };
+  return poll_snapshot(context, has_joined, timeout, 20ms);
+}
+
 // Lets a write of a change of the coordinators reach only one remote node.
 bool interrupt_change(FaultContext& context, Violations& violations) {
   const ProcessList coordinators = shuffle_coordinators(context);
@@ -70,17 +80,22 @@ bool join_during_change(FaultContext& context, Violations& violations) {
   if (context.world.run_until([&] { return *is_stalled; }, 3s)) {
     context.world.run_for(50ms);
     const ProcessList new_nodes = add_machine(context).nodes;
-    const auto has_joined = [&] {
-      return std::ranges::any_of(get_node_ids(context, new_nodes), [&](NodeId id) {
-        return context.snapshot.reports.at(id).instance_id != 0;
-      });
-    };
-    if (!poll_snapshot(context, has_joined, kStall - 200ms, 20ms)) {
+    if (!wait_until_joined(context, new_nodes, kStall - 200ms)) {
       violations.add("liveness: a new node does not join during a change of the coordinators");
     }
   }
   configure_cluster(context, violations, {.nodes_to_undrain = ids});
   return true;
+}
+
+// The register must stay writable while two of five coordinators are paused.
+void write_without_coordinators(FaultContext& context, Violations& violations,
+                                const ProcessList& paused_nodes) {
+  for (Process* node : paused_nodes) {
+    node->pause();
+    context.end_fault_after(2 * kScriptTimeout, [node] { node->resume(); });
+  }
+  configure_cluster(context, violations, {});
 }
 
 // A coordinator that has restarted earlier misses a change. Its vote is then needed.
@@ -98,11 +113,28 @@ bool miss_change(FaultContext& context, Violations& violations) {
   network.reset_connections(absent);
   network.heal();
   if (!is_replaced || context.find_roles(RoleKind::coordinator).size() != 5) return true;
-  for (Process* node : {coordinators[2], coordinators[3]}) {
-    node->pause();
-    context.end_fault_after(2 * kScriptTimeout, [node] { node->resume(); });
-  }
-  configure_cluster(context, violations, {});
+  write_without_coordinators(context, violations, {coordinators[2], coordinators[3]});
+  return true;
+}
+
+// A new node becomes a coordinator while it reaches too few peers to adopt their state. Its vote is
+// then needed.
+bool add_isolated_coordinator(FaultContext& context, Violations& violations) {
+  ProcessList coordinators = shuffle_coordinators(context);
+  if (coordinators.size() != 5 || context.budget.has_damage()) return false;
+  std::erase(coordinators, &context.cluster.get_process(context.snapshot.view->controller));
+  Process* const new_node = add_machine(context).nodes.front();
+  SimulatedNetwork& network = context.world.get_network();
+  // The node needs a majority to join. The partition begins before its next round trip ends.
+  const ProcessList peers(coordinators.begin(), coordinators.begin() + 3);
+  for (const Process* peer : peers) network.delay_traffic(*new_node, *peer, 100ms);
+  wait_until_joined(context, {new_node}, 2s);
+  network.partition({new_node}, peers);
+  context.world.run_for(100ms);
+  const bool is_replaced = replace_coordinator(context, violations, *coordinators[0], 1s);
+  network.heal();
+  if (!is_replaced || context.find_roles(RoleKind::coordinator).size() != 5) return true;
+  write_without_coordinators(context, violations, {coordinators[1], coordinators[2]});
   return true;
 }
 
@@ -202,10 +234,16 @@ bool damage_coordinator(FaultContext& context, Violations& /*violations*/) {
 
 bool has_five_coordinators(const ClusterOptions& options) { return options.coordinator_count == 5; }
 
+bool has_no_spare_coordinator(const ClusterOptions& options) {
+  return has_five_coordinators(options) && options.machines.size() == 5 &&
+         options.machines.front().size() == 1;
+}
+
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"interrupted_change", interrupt_change, has_five_coordinators},
     {"join_during_change", join_during_change, has_five_coordinators},
     {"missed_change", miss_change, has_five_coordinators},
+    {"isolated_new_coordinator", add_isolated_coordinator, has_no_spare_coordinator},
     {"old_register", roll_back_register},
     {"old_coordinator", roll_back_coordinator, has_five_coordinators},
     {"damaged_coordinator", damage_coordinator, has_five_coordinators},

@@ -3,7 +3,10 @@
 namespace cirrus::simulator {
 namespace {
 
-constexpr const char* kCounterKey = "script/counter";
+DatabaseOptions attach_tap(MessageTap* tap, Process& process, DatabaseOptions options) {
+  if (tap != nullptr) options.transport = tap->attach(process, options.transport);
+  return options;
+}
 
 Task<Status> set_rows(Transaction& transaction, size_t first_index, size_t row_count, Bytes value) {
   for (size_t index = 0; index < row_count; ++index) {
@@ -13,20 +16,21 @@ Task<Status> set_rows(Transaction& transaction, size_t first_index, size_t row_c
 }
 
 Task<Status> add_one(Transaction& transaction) {
-  transaction.apply_atomic(MutationType::add, kCounterKey, "\x01");
+  transaction.apply_atomic(MutationType::add, ScriptClient::kCounterKey, "\x01");
   co_return Status();
 }
 
 Task<Result<Watch>> create_watch(Transaction& transaction) {
-  co_return transaction.watch(kCounterKey);
+  co_return transaction.watch(ScriptClient::kCounterKey);
 }
 
 }  // namespace
 
 std::vector<FaultScript> list_fault_scripts() {
   std::vector<FaultScript> scripts;
-  for (const auto catalog : {get_coordinator_scripts(), get_recovery_scripts(),
-                             get_storage_scripts(), get_cache_scripts(), get_client_scripts()}) {
+  for (const auto catalog :
+       {get_coordinator_scripts(), get_recovery_scripts(), get_storage_scripts(),
+        get_cache_scripts(), get_client_scripts(), get_cost_scripts()}) {
     scripts.insert(scripts.end(), catalog.begin(), catalog.end());
   }
   return scripts;
@@ -100,11 +104,12 @@ void configure_cluster(FaultContext& context, Violations& violations,
   violations.add_if_error("a configuration change", status);
 }
 
-ScriptClient::ScriptClient(FaultContext& context, const std::string& name, DatabaseOptions options)
+ScriptClient::ScriptClient(FaultContext& context, const std::string& name, DatabaseOptions options,
+                           MessageTap* tap)
     : cluster_(context.cluster),
       process_(context.world.add_process(name)),
       database_(process_.emplace<Database>(process_.get_runtime(), cluster_.get_cluster_file(),
-                                           std::move(options))) {}
+                                           attach_tap(tap, process_, std::move(options)))) {}
 
 Future<Status> ScriptClient::start_increment() {
   return cluster_.get_world().start(

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "protocol/controller_messages.h"
+#include "simulator/cluster/message_tap.h"
 #include "simulator/faults/fault_context.h"
 #include "workloads/violations.h"
 
@@ -18,6 +19,9 @@ struct FaultScript {
 
   // A seed with this script draws its cluster again until this holds.
   bool (*is_suitable)(const ClusterOptions& options) = [](const ClusterOptions&) { return true; };
+
+  // Whether its check holds only on a cluster that has had no fault.
+  bool must_run_early = false;
 };
 
 std::span<const FaultScript> get_coordinator_scripts();
@@ -25,6 +29,7 @@ std::span<const FaultScript> get_recovery_scripts();
 std::span<const FaultScript> get_storage_scripts();
 std::span<const FaultScript> get_cache_scripts();
 std::span<const FaultScript> get_client_scripts();
+std::span<const FaultScript> get_cost_scripts();
 std::vector<FaultScript> list_fault_scripts();
 
 // What the scripts share. Those that take a mutable context run the world.
@@ -66,10 +71,14 @@ void configure_cluster(FaultContext& context, Violations& violations,
 // A client process without a workload. No fault outside its script affects it.
 class ScriptClient {
  public:
-  ScriptClient(FaultContext& context, const std::string& name, DatabaseOptions options);
+  // A `tap` sees the client's messages.
+  ScriptClient(FaultContext& context, const std::string& name, DatabaseOptions options,
+               MessageTap* tap = nullptr);
   ScriptClient(const ScriptClient&) = delete;
   ScriptClient& operator=(const ScriptClient&) = delete;
   ~ScriptClient() { process_.crash(); }
+
+  static constexpr const char* kCounterKey = "script/counter";
 
   Process& get_process() { return process_; }
   Database& get_database() { return database_; }
