@@ -48,12 +48,31 @@ copies. The paused members then resumed, and their streams continued without a g
 deleted the spare's copy as surplus. But the members' disks were still behind the trim. When the third machine was lost and they
 restarted, no log could bring them forward.
 
-**Fix.** The controller remembers each stream's trim version. It lists a node whose durable version is below it as suspect and without a
-complete copy, so neither the distributor nor `status` counts it. In that seed the spare now stays until both have persisted.
+**Three attempts in the controller.** In 409b6c6 the controller remembered each stream's trim version, and listed a node whose durable
+version was below it as having no copy. A new controller did not know the trims of its predecessor, so in 8aecf7c the logs reported theirs,
+and in 9abd12f the controller listed no nodes before its first view. A log that did not report still counted as untrimmed. An independent
+review also found a race: one completed joiner could allow both a trim past two suspects and the deletion of a drained member, since
+two roles decided from the same reports.
 
-The first fix (409b6c6) left a gap: a new controller did not know the trims of its predecessor. Logs now report their trimmed version in
-each heartbeat, and the oldest generation in the register bounds the rest. An independent review found two more gaps. A controller listed nodes
-before its first view; it now refuses, which has no test of its own. **Still open:** a log that does not report counts as untrimmed, so a
-member can count as complete while only one log retains its stream. Writing each trim past a member to the register first would close it.
+**Options.** Writing each such trim to the register would survive a change of controller. It costs a write and a view for all nodes four
+times a second while a member is dead, and leaves the race. Treating everything before a new controller's first generation as trimmed
+needs no state, and leaves the race too.
 
-**Tests.** `TrimPlanTest.NewControllerLearnsOfEarlierTrimsFromTheLogsAndTheRegister` and `TrimPlanTest.MemberThatReturnsBehindTheTrimHasNoCopyUntilItHasPersisted`.
+**Fix.** The decision moved to the distributor and into the metadata, where a stale delta is refused. A release and a deletion can then
+not both rest on the same state. The controller lost its three sources of trim versions, and its plan is a plain minimum again.
+The price is that a release needs a commit; trims already needed a working generation.
+
+The review of that change found five more ways to count a copy that the logs cannot complete. All are closed:
+
+| Case | Rule |
+|---|---|
+| A member restarts on an old disk, behind an ordinary trim, and is cut off from the logs | A new boot id restarts its retention. |
+| A member is removed and added again before it learns of either | Reports carry the joined version. |
+| A released destination has confirmed a move | The move waits for a recoverable copy, and a long-suspect released member does not count as surviving. |
+| The majority for a release had a dead member, or two in one zone | It counts zones of healthy members. |
+| A log of a retained generation restarts on an old disk | Status counts no restarted log as a replica. |
+
+It also found that a joiner that could not follow the logs was never suspect, and so held them for ever.
+
+**Tests.** `PlannerTest.KeepsASurplusCopyUntilReturningMembersHavePersisted`, `KeepsADrainedCopyUntilARestartedMemberHasPersisted`, and a
+simulator invariant on every committed deletion of a copy. The seeded bug `count_a_copy_behind_the_trim` restores the fault.

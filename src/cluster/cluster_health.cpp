@@ -79,7 +79,8 @@ class HealthAssessment {
     if (report == nullptr) return "is down";
     const auto role = std::ranges::find(report->roles, log.service, &RoleHealth::service);
     if (role == report->roles.end()) return "does not report the log";
-    return role->failure && role->failure->code == ErrorCode::data_corrupt ? "is damaged" : "";
+    if (role->failure && role->failure->code == ErrorCode::data_corrupt) return "is damaged";
+    return role->has_restarted ? "has restarted" : "";
   }
 
   void check_logs(const Generation& generation) {
@@ -138,6 +139,10 @@ class HealthAssessment {
       is_readable |= defect.empty();
       // A suspect node serves from memory, but the logs are not retained until it has flushed.
       if (defect.empty() && live_nodes_.at(member.node.id)->is_suspect) defect = "is suspect";
+      if (defect.empty() &&
+          !has_recoverable_copy(team.team.id, member, *find_live_report(member.node.id))) {
+        defect = "has not persisted since its return";
+      }
       if (defect.empty()) defect = claim_zone(member.node.id, zones);
       if (!defect.empty()) append_address(missing, member.node, defect);
     }

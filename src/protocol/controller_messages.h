@@ -33,7 +33,17 @@ struct NodeStatus {
   // Alive, but with a stalled disk or unreachable for its peers.
   bool is_suspect = false;
   Duration silence{};
+  Duration unhealthy_duration{};  // For how long it has been dead or suspect.
 };
+
+// Whether the member's disk and the logs together hold all data of `team`. A trim before its
+// retention version may have passed its disk, even if it has the versions between in memory.
+inline bool has_recoverable_copy(TeamId team, const TeamMember& member, const NodeReport& report) {
+  const std::optional<StorageProgress>& progress = report.storage;
+  return progress && progress->team == team && progress->joined_version == member.joined_version &&
+         progress->has_complete_copy && report.boot_id == member.boot_id &&
+         progress->durable_version >= member.retention_version;
+}
 
 struct ListNodesReply {
   std::vector<NodeStatus> nodes;

@@ -36,6 +36,7 @@ class Metadata::Update {
     if (team.created_version == 0) team.created_version = commit_version_;
     for (TeamMember& member : team.members) {
       if (member.joined_version == 0) member.joined_version = commit_version_;
+      if (member.retention_version == 0) member.retention_version = commit_version_;
     }
     if (!metadata_.teams_.insert_or_assign(change.team.id, std::move(team)).second) return;
     CIRRUS_ASSERT(change.team.id == metadata_.next_team_id_);

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <limits>
 #include <map>
 #include <variant>
 #include <vector>
@@ -35,11 +36,20 @@ struct TenantInfo {
 };
 
 struct TeamMember {
+  static constexpr Version kReleased = std::numeric_limits<Version>::max();
+
   NodeInfo node;
   // The commit version that added the member. Metadata::apply() replaces 0 with that version.
   Version joined_version = 0;
   // Whether the member has made a full copy durable. Clients read from ready members only.
   bool is_ready = false;
+  // The commit version since which the logs retain the stream for the member, or kReleased while
+  // they do not. Metadata::apply() replaces 0 with that version.
+  Version retention_version = 0;
+  // The process that ran at retention_version. A later one may have started on an older disk.
+  BootId boot_id = 0;
+
+  bool is_released() const { return retention_version == kReleased; }
 };
 
 // Storage nodes in distinct zones that follow one stream and hold the same shards. During a

@@ -29,13 +29,14 @@ struct RoleHealth {
   std::optional<Error> failure;
   // Peers that this role currently fails to reach or waits too long for.
   std::vector<NodeId> suspected_nodes;
-  // A log no longer has the versions up to this one.
-  Version trimmed_version = 0;
+  // Set for a log that was found at a restart, and so may be on an older disk.
+  bool has_restarted = false;
 };
 
 struct StorageProgress {
   // The team whose data the node holds or is copying; kNoTeam for a spare.
   TeamId team = kNoTeam;
+  Version joined_version = 0;
   // Whether the node has a durable copy of all that the team owns at durable_version.
   bool has_complete_copy = false;
   Version applied_version = 0;

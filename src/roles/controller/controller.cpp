@@ -157,22 +157,15 @@ class Controller final : public Role {
     co_await publisher_.serve_client(writer);
   }
 
-  std::vector<NodeStatus> list_nodes() const {
-    const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
-    return view == nullptr ? registry_.list_nodes() : registry_.list_nodes(view->state.generations);
-  }
-
   // Without its absent members, each new distributor would start their failure timeout again.
   Result<ListNodesReply> handle_list_nodes(ListNodesRequest /*request*/) {
-    // Without the generations, a copy behind an earlier trim would be listed as complete.
-    if (publisher_.get_view() == nullptr) {
-      return make_error(ErrorCode::unavailable, "the controller has not completed a recovery");
-    }
-    ListNodesReply reply{list_nodes()};
+    ListNodesReply reply{registry_.list_nodes()};
     for (const auto& [id, team] : context_.metadata.get_metadata().get_teams()) {
       for (const TeamMember& member : team.members) {
         if (registry_.find_node(member.node.id) != nullptr) continue;
-        reply.nodes.push_back({.report = {.node = member.node}, .silence = registry_.get_clock()});
+        reply.nodes.push_back({.report = {.node = member.node},
+                               .silence = registry_.get_clock(),
+                               .unhealthy_duration = registry_.get_clock()});
       }
     }
     return reply;
@@ -198,7 +191,7 @@ class Controller final : public Role {
     const Metadata& metadata = context_.metadata.get_metadata();
     ControllerStatus status{.address = context_.node.address,
                             .recovery = recovery_status_,
-                            .nodes = list_nodes(),
+                            .nodes = registry_.list_nodes(),
                             .metadata_position = context_.metadata.get_position(),
                             .teams = summarize_teams(metadata),
                             .tenant_count = metadata.get_tenant_names().size()};

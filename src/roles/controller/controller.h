@@ -55,9 +55,6 @@ struct ControllerOptions {
   // many cores for `cpu_sample_period`. Otherwise it waits for the next recovery.
   double busy_core_count = 0.5;
   Duration cpu_sample_period = 3s;
-  // A storage node that is dead or suspect for this long stops holding the trim version.
-  Duration trim_hold_timeout = 60s;
-  Duration low_space_trim_hold_timeout = 5s;
   Duration coordinator_replacement_timeout = 10s;
   Duration coordinator_removal_timeout = 30s;  // If no replacement exists.
   // Space is low below the smaller of these two.

@@ -160,17 +160,8 @@ Task<Status> GenerationSupervisor::update_register() {
 
 TrimPlan GenerationSupervisor::make_trim_plan() const {
   const MetadataFollower& follower = context_.metadata;
-  const ControllerOptions& options = context_.options;
-  const MetadataPosition committed{follower.get_metadata(), follower.get_position(),
-                                   follower.get_snapshot_version()};
-  const Duration hold_timeout =
-      view_.is_log_space_low ? options.low_space_trim_hold_timeout : options.trim_hold_timeout;
-  // Trimming invalidates the copies of the disregarded members, so a majority must remain, even
-  // if the logs then fill their disks.
-  const size_t min_copy_count = view_.state.configuration.replica_count / 2 + 1;
-  TrimPlan plan(committed, context_.registry, hold_timeout, min_copy_count);
-  plan.record_trims(context_.registry);
-  return plan;
+  return {{follower.get_metadata(), follower.get_position(), follower.get_snapshot_version()},
+          context_.registry};
 }
 
 void GenerationSupervisor::trim_logs() {

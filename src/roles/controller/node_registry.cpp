@@ -59,7 +59,8 @@ void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
 void NodeRegistry::update_storage_stall(NodeRecord& record, const NodeReport& report,
                                         Duration interval) const {
   const std::optional<StorageProgress>& previous = record.report.storage;
-  const bool is_standing_still = previous && report.storage && report.storage->has_complete_copy &&
+  const bool is_standing_still = previous && report.storage &&
+                                 report.storage->applied_version != 0 &&
                                  report.storage->applied_version == previous->applied_version;
   if (!is_standing_still) {
     record.storage_stall = {};
@@ -181,45 +182,15 @@ std::string NodeRegistry::describe_node(NodeId node) const {
   return record == nullptr ? fmt::format("{:016x}", node) : record->report.node.address.to_string();
 }
 
-void NodeRegistry::record_trim(StreamId stream, Version version) {
-  Version& trim_version = trim_versions_[stream];
-  trim_version = std::max(trim_version, version);
-}
-
-// The generations and their logs tell of the trims of earlier controllers.
-Version NodeRegistry::find_trim_version(StreamId stream,
-                                        std::span<const Generation> generations) const {
-  const auto own_trim = trim_versions_.find(stream);
-  Version version = own_trim == trim_versions_.end() ? 0 : own_trim->second;
-  if (!generations.empty()) version = std::max(version, generations.front().begin_version);
-  for (const Generation& generation : generations) {
-    const LogGroup& group = generation.log_groups[generation.get_group_index(stream)];
-    for (const RoleInstance& log : group.replicas) {
-      const NodeRecord* record = find_node(log.node.id);
-      const RoleHealth* role = record == nullptr ? nullptr : record->find_role(log.service);
-      if (role != nullptr && role->trimmed_version > generation.begin_version) {
-        version = std::max(version, role->trimmed_version);
-      }
-    }
-  }
-  return version;
-}
-
-std::vector<NodeStatus> NodeRegistry::list_nodes(std::span<const Generation> generations) const {
+std::vector<NodeStatus> NodeRegistry::list_nodes() const {
   std::vector<NodeStatus> nodes;
   nodes.reserve(records_.size());
   for (const auto& [id, record] : records_) {
     nodes.push_back({.report = record.report,
                      .is_alive = is_alive(record),
                      .is_suspect = is_alive(record) && is_suspect(record),
-                     .silence = clock_ - record.last_report_time});
-    NodeStatus& node = nodes.back();
-    std::optional<StorageProgress>& progress = node.report.storage;
-    if (progress && progress->has_complete_copy &&
-        progress->durable_version < find_trim_version(progress->team, generations)) {
-      progress->has_complete_copy = false;
-      node.is_suspect = node.is_alive;
-    }
+                     .silence = clock_ - record.last_report_time,
+                     .unhealthy_duration = get_unhealthy_duration(id)});
   }
   return nodes;
 }

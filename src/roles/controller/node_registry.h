@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 #include <vector>
 
 #include "protocol/controller_messages.h"
@@ -64,9 +63,6 @@ class NodeRegistry {
 
   void record_commit_progress() { last_commit_time_ = clock_; }
 
-  // The logs may no longer have `stream` up to `version`.
-  void record_trim(StreamId stream, Version version);
-
   // Forgets the nodes that have long been disconnected, or whose address has a new node.
   void remove_expired_nodes();
 
@@ -88,12 +84,9 @@ class NodeRegistry {
   // Returns the address of `node`, or its id if it is unknown.
   std::string describe_node(NodeId node) const;
 
-  // A storage node whose disk is behind the trim of its stream is listed as suspect and without a
-  // complete copy. It may have the missing versions in memory, but would lose them in a restart.
-  std::vector<NodeStatus> list_nodes(std::span<const Generation> generations = {}) const;
+  std::vector<NodeStatus> list_nodes() const;
 
  private:
-  Version find_trim_version(StreamId stream, std::span<const Generation> generations) const;
   void apply_report(NodeRecord& record, NodeReport report);
   void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const;
   void update_disk_speed(NodeRecord& record, Duration interval) const;
@@ -104,7 +97,6 @@ class NodeRegistry {
   const ControllerOptions& options_;
   std::map<NodeId, NodeRecord> records_;
   std::multimap<NodeId, NodeId> log_peers_;
-  std::map<StreamId, Version> trim_versions_;
   Duration clock_{};
   Duration last_registration_time_{};
   Duration last_commit_time_{};

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "base/probe.h"
-
 namespace cirrus::controller {
 namespace {
 
@@ -15,35 +13,25 @@ const StorageProgress* find_progress(const NodeRegistry& registry, NodeId node, 
   return progress && progress->team == team ? &*progress : nullptr;
 }
 
-Version compute_team_trim_version(const Team& team, const NodeRegistry& registry,
-                                  Duration hold_timeout, size_t min_copy_count) {
-  Version all_minimum = std::numeric_limits<Version>::max();
-  Version holding_minimum = all_minimum;
-  size_t copy_count = 0;
+Version compute_team_trim_version(const Team& team, const NodeRegistry& registry) {
+  Version trim_version = std::numeric_limits<Version>::max();
   for (const TeamMember& member : team.members) {
+    if (member.is_released()) continue;
     const StorageProgress* progress = find_progress(registry, member.node.id, team.id);
     const Version version = progress ? progress->retained_version : team.created_version - 1;
-    all_minimum = std::min(all_minimum, version);
-    if (registry.get_unhealthy_duration(member.node.id) >= hold_timeout) {
-      CIRRUS_PROBE("a storage node exceeds trim_hold_timeout");
-      continue;
-    }
-    holding_minimum = std::min(holding_minimum, version);
-    if (progress != nullptr && progress->has_complete_copy) ++copy_count;
+    trim_version = std::min(trim_version, version);
   }
-  return copy_count >= min_copy_count ? holding_minimum : all_minimum;
+  return trim_version;
 }
 
 }  // namespace
 
-TrimPlan::TrimPlan(const MetadataPosition& committed, const NodeRegistry& registry,
-                   Duration hold_timeout, size_t min_copy_count)
+TrimPlan::TrimPlan(const MetadataPosition& committed, const NodeRegistry& registry)
     : metadata_position_(committed.position) {
   streams_.push_back({kMetadataDeltaStream, committed.snapshot_version - 1});
   streams_.push_back({kMetadataSnapshotStream, committed.snapshot_version - 1});
   for (const auto& [id, team] : committed.metadata.get_teams()) {
-    streams_.push_back(
-        {id, compute_team_trim_version(team, registry, hold_timeout, min_copy_count)});
+    streams_.push_back({id, compute_team_trim_version(team, registry)});
   }
 }
 
@@ -54,10 +42,6 @@ std::vector<Version> TrimPlan::get_trim_versions(const Generation& generation) c
     version = std::min(version, trim.version);
   }
   return versions;
-}
-
-void TrimPlan::record_trims(NodeRegistry& registry) const {
-  for (const StreamTrim& trim : streams_) registry.record_trim(trim.stream, trim.version);
 }
 
 void TrimPlan::retire_generations(ClusterState& state) const {

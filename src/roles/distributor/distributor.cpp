@@ -1,5 +1,6 @@
 #include "roles/distributor/distributor.h"
 
+#include "roles/distributor/retention_planner.h"
 #include "roles/distributor/shard_mover.h"
 #include "roles/distributor/shard_planner.h"
 #include "roles/distributor/storage_queries.h"
@@ -49,6 +50,11 @@ class Distributor final : public Role {
     return std::max<Duration>(minimum, per_shard * get_metadata().get_shards().size());
   }
 
+  Duration get_trim_hold_timeout() const {
+    return context_.views.get()->is_log_space_low ? options_.low_space_trim_hold_timeout
+                                                  : options_.trim_hold_timeout;
+  }
+
   Task<> plan_periodically() {
     co_await editor_.synchronize();
     while (true) {
@@ -61,6 +67,9 @@ class Distributor final : public Role {
                        context_.runtime.get_time());
         co_await commit_plan([this](const Metadata& metadata) {
           return plan_team_changes(metadata, census_, context_.runtime.get_random());
+        });
+        co_await commit_plan([this](const Metadata& metadata) {
+          return plan_retention_changes(metadata, census_, get_trim_hold_timeout());
         });
         co_await commit_plan(
             [this](const Metadata& metadata) { return shard_planner_.plan(metadata, census_); });
@@ -84,6 +93,7 @@ class Distributor final : public Role {
       std::string members;
       for (const TeamMember& member : put->team.members) {
         members += " " + member.node.address.to_string() + (member.is_ready ? "" : " (copying)");
+        if (member.is_released()) members += " (released)";
       }
       runtime.log(Severity::info, "team_changed", "team {}{}:{}", put->team.id,
                   put->team.is_full ? " (full)" : "", members);

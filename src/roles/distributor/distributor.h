@@ -16,6 +16,10 @@ struct DistributorOptions {
   // A storage node that is dead or suspect for this long is replaced. A reboot should fit.
   Duration failure_timeout = 30s;
 
+  // The logs stop retaining the stream for a storage node that is dead or suspect for this long.
+  Duration trim_hold_timeout = 60s;
+  Duration low_space_trim_hold_timeout = 5s;
+
   // Teams form once no storage node has appeared for this long, so that nodes which start
   // together are placed together.
   Duration registration_quiet_period = 500ms;

@@ -27,7 +27,7 @@ struct TeamLoad {
   double moving_bytes = 0;
   double usable_bytes = std::numeric_limits<double>::infinity();
   size_t live_count = 0;
-  size_t surviving_count = 0;  // The members that are not lost.
+  size_t surviving_count = 0;
   bool is_evacuating = false;
   bool is_full = false;
   bool can_receive = false;
@@ -76,7 +76,7 @@ class MovePlanner {
     using enum MemberState;
     TeamLoad result{.id = team.id, .is_evacuating = is_evacuating, .is_full = team.is_full};
     result.live_count = census.count_members(team, {serving, copying, leaving});
-    result.surviving_count = team.members.size() - census.count_members(team, {lost});
+    result.surviving_count = census.count_surviving_members(team);
     result.can_receive = !is_evacuating && can_receive_shards(team, census) &&
                          result.live_count == result.surviving_count;
     for (const TeamMember& member : team.members) {

@@ -14,7 +14,7 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
   for (auto& [id, entry] : nodes_) entry.status.is_alive = false;
   for (const NodeStatus& status : nodes) {
     const auto [position, is_new] =
-        nodes_.try_emplace(status.report.node.id, Entry{{}, now - status.silence});
+        nodes_.try_emplace(status.report.node.id, Entry{{}, now - status.unhealthy_duration});
     Entry& entry = position->second;
     if (is_new) last_registration_time_ = now;
     entry.status = status;
@@ -28,23 +28,31 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
   }
 }
 
-MemberState NodeCensus::get_member_state(TeamId team, const TeamMember& member) const {
+bool NodeCensus::is_healthy(NodeId id) const {
+  return find_live_node(id) != nullptr && !nodes_.at(id).status.is_suspect;
+}
+
+Duration NodeCensus::get_unhealthy_duration(NodeId id) const {
+  const auto entry = nodes_.find(id);
+  return now_ - (entry == nodes_.end() ? first_update_time_.value_or(now_)
+                                       : entry->second.last_healthy_time);
+}
+
+bool NodeCensus::has_copy(TeamId team, const TeamMember& member) const {
   const auto entry = nodes_.find(member.node.id);
-  const Instant last_healthy_time =
-      entry == nodes_.end() ? first_update_time_.value_or(now_) : entry->second.last_healthy_time;
-  const bool has_timed_out = now_ - last_healthy_time > options_.failure_timeout;
+  return entry != nodes_.end() && has_recoverable_copy(team, member, entry->second.status.report);
+}
+
+MemberState NodeCensus::get_member_state(TeamId team, const TeamMember& member) const {
+  const bool has_timed_out = get_unhealthy_duration(member.node.id) > options_.failure_timeout;
   const bool is_drained = std::ranges::count(configuration_.drained_nodes, member.node.id) > 0;
 
-  const NodeReport* report = find_live_node(member.node.id);
-  if (report == nullptr) {
+  if (find_live_node(member.node.id) == nullptr) {
     const bool is_superseded = live_addresses_.contains(member.node.address);
     return has_timed_out || is_superseded || is_drained ? MemberState::lost : MemberState::down;
   }
   if (has_timed_out || is_drained) return MemberState::leaving;
-  const StorageProgress& progress = *report->storage;
-  const bool has_copy = progress.team == team && progress.has_complete_copy &&
-                        progress.durable_version >= member.joined_version;
-  return has_copy ? MemberState::serving : MemberState::copying;
+  return has_copy(team, member) ? MemberState::serving : MemberState::copying;
 }
 
 size_t NodeCensus::count_members(const Team& team,
@@ -52,6 +60,16 @@ size_t NodeCensus::count_members(const Team& team,
   return std::ranges::count_if(team.members, [&](const TeamMember& member) {
     return std::ranges::count(states, get_member_state(team.id, member)) > 0;
   });
+}
+
+bool NodeCensus::is_surviving(TeamId team, const TeamMember& member) const {
+  const MemberState state = get_member_state(team, member);
+  return state != MemberState::lost && !(state == MemberState::leaving && member.is_released());
+}
+
+size_t NodeCensus::count_surviving_members(const Team& team) const {
+  return std::ranges::count_if(
+      team.members, [&](const TeamMember& member) { return is_surviving(team.id, member); });
 }
 
 const NodeReport* NodeCensus::find_live_node(NodeId id) const {
@@ -69,9 +87,7 @@ std::vector<const NodeReport*> NodeCensus::get_spares(const Metadata& metadata) 
   }
   std::vector<const NodeReport*> spares;
   for (const auto& [id, entry] : nodes_) {
-    const NodeReport* report = find_live_node(id);
-    if (report == nullptr || entry.status.is_suspect || unavailable.contains(id)) continue;
-    spares.push_back(report);
+    if (is_healthy(id) && !unavailable.contains(id)) spares.push_back(&entry.status.report);
   }
   return spares;
 }

@@ -12,7 +12,7 @@ namespace cirrus::distributor {
 
 // A team member, as the distributor judges it.
 enum class MemberState : uint8_t {
-  serving,  // Alive, with a complete and durable copy.
+  serving,  // Alive, with a recoverable copy.
   copying,  // Alive, without one.
   down,     // Dead, but it may yet return.
   leaving,  // Alive, but drained or long suspect: it must be replaced.
@@ -27,8 +27,19 @@ class NodeCensus {
   void update(const std::vector<NodeStatus>& nodes, const ClusterConfiguration& configuration,
               Instant now);
 
+  // Whether the node is alive and not suspect, and for how long it has not been.
+  bool is_healthy(NodeId id) const;
+  Duration get_unhealthy_duration(NodeId id) const;
+
+  // Judges by the member's last report, also if it is dead.
+  bool has_copy(TeamId team, const TeamMember& member) const;
+
   MemberState get_member_state(TeamId team, const TeamMember& member) const;
   size_t count_members(const Team& team, std::initializer_list<MemberState> states) const;
+
+  // Whether the member has a copy or can be expected to regain one.
+  bool is_surviving(TeamId team, const TeamMember& member) const;
+  size_t count_surviving_members(const Team& team) const;
 
   // Null unless the node is alive and runs the storage role.
   const NodeReport* find_live_node(NodeId id) const;

@@ -74,12 +74,10 @@ Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRan
 
   const Team& source = *metadata.find_team(shard.owner);
   const Team& destination = *metadata.find_team(shard.destination);
-  const auto count_surviving = [this](const Team& team) {
-    return team.members.size() - census_.count_members(team, {MemberState::lost});
-  };
-  const size_t required_count =
-      std::clamp<size_t>(count_surviving(source), 1, census_.get_configuration().replica_count);
-  if (!can_receive_shards(destination, census_) || count_surviving(destination) < required_count) {
+  const size_t required_count = std::clamp<size_t>(census_.count_surviving_members(source), 1,
+                                                   census_.get_configuration().replica_count);
+  if (!can_receive_shards(destination, census_) ||
+      census_.count_surviving_members(destination) < required_count) {
     CIRRUS_PROBE("a shard move is cancelled");
     return Changes{AssignShard{range, {shard.owner}}};
   }
@@ -90,8 +88,9 @@ Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRan
                     .move_version = context_.metadata.get_position()};
   }
   const bool is_durable = std::ranges::all_of(destination.members, [&](const TeamMember& member) {
-    return confirmation.nodes.contains(member.node.id) ||
-           census_.get_member_state(destination.id, member) == MemberState::lost;
+    return !census_.is_surviving(destination.id, member) ||
+           (confirmation.nodes.contains(member.node.id) &&
+            census_.has_copy(destination.id, member));
   });
   if (!is_durable) return Error{ErrorCode::unavailable, {}};
   return Changes{AssignShard{range, {shard.destination}}};

@@ -19,6 +19,15 @@ std::set<std::string> get_staying_zones(const Team& team, const NodeCensus& cens
   return zones;
 }
 
+// Counts the members that a spare could copy now. Their copies need not be recoverable.
+size_t count_sources(const Team& team, const NodeCensus& census) {
+  return std::ranges::count_if(team.members, [&](const TeamMember& member) {
+    const NodeReport* report = census.find_live_node(member.node.id);
+    return report != nullptr && report->storage->team == team.id &&
+           report->storage->has_complete_copy;
+  });
+}
+
 class TeamPlanner {
  public:
   TeamPlanner(const Metadata& metadata, const NodeCensus& census, Random& random)
@@ -73,13 +82,14 @@ class TeamPlanner {
     std::erase_if(team.members, [&](const TeamMember& member) {
       const MemberState state = census_.get_member_state(team.id, member);
       const bool is_failed_joiner = !member.is_ready && (state == leaving || state == lost);
+      const bool is_joining = !member.is_ready && state == copying;
       if (!is_replicated) return is_failed_joiner && !kept_nodes.empty();
-      return !kept_nodes.contains(member.node.id) && !(has_full_member && state == copying);
+      return !kept_nodes.contains(member.node.id) && !(has_full_member && is_joining);
     });
   }
 
   void add_replacements(Team& team) {
-    if (census_.count_members(team, {serving, leaving}) == 0) return;  // Nobody to copy from.
+    if (count_sources(team, census_) == 0) return;
     std::set<std::string> zones = get_staying_zones(team, census_);
     uint64_t needed_bytes = 0;
     for (const TeamMember& member : team.members) {
@@ -100,7 +110,7 @@ class TeamPlanner {
       if (spare == nullptr) return;
       CIRRUS_PROBE("a spare joins a team");
       zones.insert(spare->node.zone);
-      team.members.push_back({.node = spare->node});
+      team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
     }
   }
 
@@ -146,7 +156,7 @@ class TeamPlanner {
         const NodeReport* spare = take_spare(zones, 0);
         if (spare == nullptr) break;
         zones.insert(spare->node.zone);
-        team.members.push_back({.node = spare->node, .is_ready = true});
+        team.members.push_back({.node = spare->node, .is_ready = true, .boot_id = spare->boot_id});
       }
       if (zones.size() < replica_count_) break;
       new_teams.push_back(team.id);
@@ -188,8 +198,8 @@ std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCens
     if (get_staying_zones(team, census).size() >= census.get_configuration().replica_count)
       continue;
     teams.insert(id);
-    best_team = std::max(best_team, {can_receive_shards(team, census),
-                                     census.count_members(team, {serving, leaving}), id});
+    best_team =
+        std::max(best_team, {can_receive_shards(team, census), count_sources(team, census), id});
   }
   if (teams.size() == metadata.get_teams().size()) teams.erase(std::get<TeamId>(best_team));
   return teams;

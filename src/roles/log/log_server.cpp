@@ -170,9 +170,7 @@ void LogServer::set_failure(std::optional<Error>& slot, std::optional<Error> fai
 }
 
 RoleHealth LogServer::get_health() const {
-  RoleHealth health{.kind = RoleKind::log,
-                    .service = id_.service,
-                    .trimmed_version = store_->get_trimmed_version()};
+  RoleHealth health{.kind = RoleKind::log, .service = id_.service, .has_restarted = has_restarted_};
   if (store_->get_damage().has_value()) {
     health.failure = store_->get_damage();
   } else if (chain_failure_.has_value()) {

@@ -51,6 +51,7 @@ class StorageNode final : public StorageRole {
   StorageProgress get_progress() const override {
     StorageProgress progress{.team = membership_.team, .retained_version = retained_version_};
     if (replica_ != nullptr) progress = replica_->get_progress();
+    progress.joined_version = membership_.joined_version;
     progress.has_complete_copy &= progress.applied_version >= membership_.joined_version;
     return progress;
   }
@@ -84,7 +85,18 @@ class StorageNode final : public StorageRole {
   // make the node delete its copy.
   Task<> wait_for_membership_change() {
     co_await context_.metadata.wait_for_position(membership_.joined_version);
-    while (find_membership() == membership_) co_await context_.metadata.wait_for_change();
+    while (find_membership() == membership_) {
+      request_recoverable_copy();
+      co_await context_.metadata.wait_for_change();
+    }
+  }
+
+  // The distributor counts the copy once the member's retention version is durable.
+  void request_recoverable_copy() {
+    const Team* team = context_.metadata.get_metadata().find_team(membership_.team);
+    const TeamMember* member = team == nullptr ? nullptr : team->find_member(context_.node.id);
+    if (replica_ == nullptr || member == nullptr || member->is_released()) return;
+    replica_->request_durability(member->retention_version);
   }
 
   Task<> keep_replica_open() {
@@ -151,8 +163,7 @@ class StorageNode final : public StorageRole {
                          stored.marker.team, stored.marker.version);
     refusing_service_.reset();
     replica_ = std::make_unique<Replica>(context_, options_, stored);
-    // The distributor marks the member ready once this version is durable.
-    replica_->request_durability(membership_.joined_version);
+    request_recoverable_copy();
     context_.health_changed.notify_all();
   }
 

@@ -11,6 +11,7 @@ StorageInvariants::StorageInvariants(MessageTap& tap, const LogInvariants& logs,
   tap.subscribe<HeartbeatMessage>(TapPoint::request_sent, record);
   tap.subscribe<RegisterNodeRequest>(TapPoint::request_sent, record);
   tap.subscribe(TapPoint::request_received, this, &StorageInvariants::record_proposal);
+  tap.subscribe(TapPoint::reply_sent, this, &StorageInvariants::check_committed_proposal);
   tap.subscribe(TapPoint::request_sent, this, &StorageInvariants::check_trim);
   tap.subscribe(TapPoint::reply_sent, this, &StorageInvariants::check_page);
 }
@@ -21,17 +22,47 @@ void StorageInvariants::record_proposal(const TappedCall<ProposeDeltaRequest>& c
     if (const auto* removal = std::get_if<RemoveTeam>(&change)) {
       teams_[removal->team].min_member_count = 0;
     } else if (const auto* update = std::get_if<PutTeam>(&change)) {
-      size_t& member_count = teams_[update->team.id].min_member_count;
-      member_count = std::min(member_count, update->team.members.size());
+      TeamHistory& team = teams_[update->team.id];
+      team.min_member_count = std::min(team.min_member_count, update->team.members.size());
+      team.proposal_violation = find_early_deletion(team, update->team);
+      team.proposal = call.request;
+      team.proposed_members = update->team.members;
+      team.is_proposal_committed = false;
     }
+  }
+}
+
+std::string StorageInvariants::find_early_deletion(const TeamHistory& history, const Team& team) {
+  const bool deletes_copy =
+      history.is_proposal_committed &&
+      std::ranges::any_of(history.proposed_members, [&](const TeamMember& member) {
+        return member.is_ready && team.find_member(member.node.id) == nullptr;
+      });
+  const size_t copy_count =
+      std::ranges::count_if(history.max_durable_versions, [&](const auto& entry) {
+        return team.find_member(entry.first) != nullptr && entry.second >= history.max_trim_version;
+      });
+  if (!deletes_copy || copy_count >= history.replica_count) return {};
+  return fmt::format("team {} loses a member while {} others are durable at trim version {}",
+                     team.id, copy_count, history.max_trim_version);
+}
+
+void StorageInvariants::check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call) {
+  if (!call.decode_reply().is_ok()) return;
+  for (auto& [id, team] : teams_) {
+    if (team.proposal != call.request) continue;
+    team.is_proposal_committed = true;
+    if (!team.proposal_violation.empty()) violations_.add("storage: {}", team.proposal_violation);
   }
 }
 
 void StorageInvariants::record_report(const NodeReport& report) {
   if (!report.storage.has_value() || report.storage->team == kNoTeam) return;
   const Version version = report.storage->retained_version;
-  if (version == 0) return;
   TeamHistory& team = teams_[report.storage->team];
+  Version& max_durable_version = team.max_durable_versions[report.node.id];
+  max_durable_version = std::max(max_durable_version, report.storage->durable_version);
+  if (version == 0) return;
   team.first_version = std::min(team.first_version, version);
   Version& max_version = team.max_retained_versions[report.node.id];
   max_version = std::max(max_version, version);
@@ -40,8 +71,10 @@ void StorageInvariants::record_report(const NodeReport& report) {
 void StorageInvariants::check_trim(const TappedCall<TrimMessage>& call) {
   const Version version = call.decode_request().version;
   const LogInvariants::Placement& log = logs_.get_placement(call.service);
-  for (const auto& [id, team] : teams_) {
+  for (auto& [id, team] : teams_) {
     if (id % log.group_count != log.group_index || version <= team.first_version) continue;
+    team.max_trim_version = std::max(team.max_trim_version, version);
+    team.replica_count = log.group.replicas.size();
     const size_t copy_count = std::ranges::count_if(
         team.max_retained_versions, [&](const auto& entry) { return entry.second >= version; });
     if (copy_count < std::min(log.group.replicas.size() / 2 + 1, team.min_member_count)) {

@@ -10,8 +10,9 @@
 
 namespace cirrus::simulator {
 
-// Checks that no log is trimmed past what a majority of each of its teams has made durable, and
-// that the source of a move does not keep refusing pages because its read window has advanced.
+// Checks that no log is trimmed past what a majority of each of its teams has made durable, that
+// a copy is deleted only while `replica_count` others are durable beyond every trim, and that the
+// source of a move does not keep refusing pages because its read window has advanced.
 class StorageInvariants {
  public:
   StorageInvariants(MessageTap& tap, const LogInvariants& logs, Violations& violations);
@@ -23,9 +24,21 @@ class StorageInvariants {
     // The lowest retained version that a member has reported. The team existed by the next one.
     Version first_version = std::numeric_limits<Version>::max();
     std::map<NodeId, Version> max_retained_versions;
+    std::map<NodeId, Version> max_durable_versions;
+    Version max_trim_version = 0;
+    size_t replica_count = 0;  // Known from the first trim.
+
+    // The last proposal that changes the team, and the violation that it is if it commits.
+    Bytes proposal;
+    std::vector<TeamMember> proposed_members;
+    bool is_proposal_committed = false;
+    std::string proposal_violation;
   };
 
+  static std::string find_early_deletion(const TeamHistory& history, const Team& team);
+
   void record_proposal(const TappedCall<ProposeDeltaRequest>& call);
+  void check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call);
   void record_report(const NodeReport& report);
   void check_trim(const TappedCall<TrimMessage>& call);
   void check_page(const TappedCall<storage::FetchPageRequest>& call);

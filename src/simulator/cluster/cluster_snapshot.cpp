@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/metadata_follower.h"
+#include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "runtime/combinators.h"
 
@@ -92,14 +93,16 @@ Status check_team(const ClusterSnapshot& snapshot, const Team& team, Version min
     const StorageProgress progress = report == snapshot.reports.end()
                                          ? StorageProgress{}
                                          : report->second.storage.value_or(StorageProgress{});
-    if (!member.is_ready || progress.team != team.id || !progress.has_complete_copy ||
+    if (!member.is_ready || report == snapshot.reports.end() ||
+        !has_recoverable_copy(team.id, member, report->second) ||
         progress.applied_version < minimum_version) {
-      return make_error(ErrorCode::unavailable,
-                        "member {} of team {} has no current copy: is_reachable {}, is_ready {}, "
-                        "team {}, has_complete_copy {}, applied_version {} of {}",
-                        member.node.address.host, team.id, report != snapshot.reports.end(),
-                        member.is_ready, progress.team, progress.has_complete_copy,
-                        progress.applied_version, minimum_version);
+      return make_error(
+          ErrorCode::unavailable,
+          "member {} of team {} has no current copy: is_reachable {}, is_ready {}, "
+          "team {}, has_complete_copy {}, applied_version {} of {}, durable_version {} of {}",
+          member.node.address.host, team.id, report != snapshot.reports.end(), member.is_ready,
+          progress.team, progress.has_complete_copy, progress.applied_version, minimum_version,
+          progress.durable_version, member.retention_version);
     }
     zones.insert(member.node.zone);
   }

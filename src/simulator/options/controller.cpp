@@ -13,7 +13,6 @@ void randomize_options(Random& random, ControllerOptions& options) {
   options.restarted_log_wait = random.draw_duration(0ms, 1s);
   options.maintenance_interval = random.draw_duration(20ms, 400ms);
   options.placement_improvement_delay = random.draw_duration(500ms, 5s);
-  options.trim_hold_timeout = random.draw_boolean() ? 60s : random.draw_duration(2s, 10s);
   options.coordinator_replacement_timeout = random.draw_duration(2s, 10s);
   options.max_listed_shard_count = random.draw_boolean() ? 1000 : 2;
 }

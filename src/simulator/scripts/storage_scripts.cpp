@@ -147,7 +147,7 @@ bool pause_two_members(FaultContext& context, Violations& /*violations*/) {
     node->pause();
     context.end_fault_after(kScriptTimeout, [node] { node->resume(); });
   }
-  context.world.run_for(context.cluster.get_options().roles.controller.trim_hold_timeout + 2s);
+  context.world.run_for(context.cluster.get_options().roles.distributor.trim_hold_timeout + 2s);
   return true;
 }
 
@@ -190,7 +190,7 @@ bool has_two_teams_with_little_memory(const ClusterOptions& options) {
 }
 
 bool has_short_trim_hold(const ClusterOptions& options) {
-  return has_storage_only_nodes(options) && options.roles.controller.trim_hold_timeout <= 5s;
+  return has_storage_only_nodes(options) && options.roles.distributor.trim_hold_timeout <= 5s;
 }
 
 bool has_small_stream_window(const ClusterOptions& options) {

@@ -15,7 +15,7 @@ class LaggingStorage : public ClusterFixture {
     options.machines.assign(5, {kStatelessOnly, kLogOnly});
     options.machines.insert(options.machines.end(), 3, {kStorageOnly});
     options.roles.log.cache_bytes = kLogCacheBytes;
-    options.roles.controller.trim_hold_timeout = 1h;
+    options.roles.distributor.trim_hold_timeout = 1h;
     start_cluster(options);
     member = &cluster->find_role(RoleKind::storage);
     endpoint = NodeInfo{get_node_id(*member), member->get_address()}.get_storage_endpoint();

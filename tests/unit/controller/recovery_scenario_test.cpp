@@ -343,7 +343,7 @@ TEST_F(RecoveryScenario, FindsLogsAtNewAddresses) {
 
 TEST_F(RecoveryScenario, TwoReturningMembersCatchUpAfterTheThirdIsLost) {
   ClusterOptions options;
-  options.roles.controller.trim_hold_timeout = 2s;
+  options.roles.distributor.trim_hold_timeout = 2s;
   options.roles.distributor.failure_timeout = 1000s;
   start_cluster(options);
   const ClusterStatus status = fetch_status();
@@ -406,7 +406,7 @@ TEST_F(RecoveryScenario, RepeatedRecoveriesDoNotPostponeARepair) {
 
 TEST_F(RecoveryScenario, HundredthRecoveryWithAStorageNodeDownIsAsFastAsTheFirst) {
   ClusterOptions options;
-  options.roles.controller.trim_hold_timeout = 1000s;
+  options.roles.distributor.trim_hold_timeout = 1000s;
   options.roles.distributor.failure_timeout = 1000s;
   start_cluster(options);
   Process& storage = cluster->find_role(RoleKind::storage);

@@ -5,8 +5,6 @@
 namespace cirrus::controller {
 namespace {
 
-constexpr Duration kHoldTimeout = 5s;
-
 // Team 3 has nodes 1 to 3, and was created at version 100.
 class TrimPlanTest : public RegistryFixture {
  protected:
@@ -16,10 +14,8 @@ class TrimPlanTest : public RegistryFixture {
     metadata.apply({.base_version = 0, .changes = {PutTeam{team}}}, 100);
   }
 
-  void report_progress(NodeId node, Version retained_version, bool has_complete_copy = true) {
-    reports[node].storage = {.team = kFirstTeamId,
-                             .has_complete_copy = has_complete_copy,
-                             .retained_version = retained_version};
+  void report_progress(NodeId node, Version retained_version) {
+    reports[node].storage = {.team = kFirstTeamId, .retained_version = retained_version};
     run_for(options.tick_interval);
   }
 
@@ -27,15 +23,12 @@ class TrimPlanTest : public RegistryFixture {
     for (const NodeId node : {1, 2, 3}) report_progress(node, retained_version);
   }
 
-  TrimPlan make_plan() const {
-    return {{metadata, position, snapshot_version}, registry, kHoldTimeout, min_copy_count};
-  }
+  TrimPlan make_plan() const { return {{metadata, position, snapshot_version}, registry}; }
 
   std::vector<Version> get_trim_versions(size_t group_count = 1) const {
     return make_plan().get_trim_versions({.log_groups = std::vector<LogGroup>(group_count)});
   }
 
-  size_t min_copy_count = 1;
   Metadata metadata;
   Version position = 1000;
   Version snapshot_version = 900;
@@ -59,72 +52,17 @@ TEST_F(TrimPlanTest, EachGroupIsHeldByItsOwnStreamsAndByUnknownTeams) {
   EXPECT_EQ(get_trim_versions(4), (std::vector<Version>{1000, 899, 899, 500}));
 }
 
-// The distributor deletes a surplus copy once enough members are listed with complete ones.
-TEST_F(TrimPlanTest, MemberThatReturnsBehindTheTrimHasNoCopyUntilItHasPersisted) {
-  const auto get_listed_node = [&] { return registry.list_nodes().at(2); };
+TEST_F(TrimPlanTest, DeadMemberHoldsItsLastReportUntilItIsReleased) {
   report_all(200);
   disconnect_node(3);
   report_all(500);
-  run_for(kHoldTimeout);
-  make_plan().record_trims(registry);
-
-  reports[3].storage->durable_version = 499;
-  const SessionId session = registry.open_session(reports[3]);
-  EXPECT_FALSE(get_listed_node().report.storage->has_complete_copy);
-  EXPECT_TRUE(get_listed_node().is_suspect);
-
-  registry.close_session(3, session);
-  reports[3].storage->durable_version = 500;
-  registry.open_session(reports[3]);
-  EXPECT_TRUE(get_listed_node().report.storage->has_complete_copy);
-}
-
-TEST_F(TrimPlanTest, NewControllerLearnsOfEarlierTrimsFromTheLogsAndTheRegister) {
-  const RoleInstance log{reports[1].node, 77};
-  std::vector<Generation> generations{{.begin_version = 300, .log_groups = {{{log}}}}};
-  const auto has_copy = [&](Version durable_version, Version log_trimmed_version) {
-    reports[1].roles = {
-        {.kind = RoleKind::log, .service = 77, .trimmed_version = log_trimmed_version}};
-    reports[3].storage = {
-        .team = kFirstTeamId, .has_complete_copy = true, .durable_version = durable_version};
-    run_for(options.tick_interval);
-    return registry.list_nodes(generations).at(2).report.storage->has_complete_copy;
-  };
-  EXPECT_FALSE(has_copy(299, 300));
-  EXPECT_TRUE(has_copy(300, 300));
-  EXPECT_FALSE(has_copy(499, 500));
-  EXPECT_TRUE(has_copy(500, 500));
-}
-
-TEST_F(TrimPlanTest, DeadMemberHoldsItsLastReportUntilTheTimeout) {
-  report_all(200);
-  disconnect_node(3);
-  report_all(500);
+  run_for(100s);
   EXPECT_EQ(get_trim_versions()[0], 200);
-  run_for(kHoldTimeout);
+
+  Team team = *metadata.find_team(kFirstTeamId);
+  team.members[2].retention_version = TeamMember::kReleased;
+  metadata.apply({.base_version = 1, .changes = {PutTeam{team}}}, 600);
   EXPECT_EQ(get_trim_versions()[0], 500);
-}
-
-TEST_F(TrimPlanTest, DeadMembersHoldWhileNoLiveOneHasACopy) {
-  report_all(200);
-  disconnect_node(2);
-  disconnect_node(3);
-  report_progress(1, 500, false);
-  run_for(2 * kHoldTimeout);
-  EXPECT_EQ(get_trim_versions()[0], 200);
-}
-
-TEST_F(TrimPlanTest, DeadMembersHoldWhileFewerThanMinCopyCountRemain) {
-  min_copy_count = 2;
-  report_all(200);
-  disconnect_node(2);
-  disconnect_node(3);
-  report_progress(1, 500);
-  run_for(2 * kHoldTimeout);
-  EXPECT_EQ(get_trim_versions()[0], 200);
-  registry.open_session(reports[2]);
-  report_progress(2, 400);
-  EXPECT_EQ(get_trim_versions()[0], 400);
 }
 
 TEST_F(TrimPlanTest, GenerationRetiresOnceItsEndIsTrimmed) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "roles/distributor/retention_planner.h"
 #include "roles/distributor/shard_planner.h"
 #include "roles/distributor/team_planner.h"
 #include "roles/distributor/tenant_changes.h"
@@ -55,13 +56,18 @@ class PlannerTest : public testing::Test {
     for (int round = 0; round < round_count; ++round) {
       now += 1s;
       for (NodeStatus& node : nodes) {
+        if (!node.is_alive || stalled_disks.contains(node.report.node.id)) continue;
         const Team* team = metadata.find_team_of_node(node.report.node.id);
-        node.report.storage = {.team = team == nullptr ? kNoTeam : team->id,
-                               .has_complete_copy = can_finish_copies || is_ready(node),
-                               .durable_version = version};
+        node.report.storage = {
+            .team = team == nullptr ? kNoTeam : team->id,
+            .joined_version =
+                team == nullptr ? 0 : team->find_member(node.report.node.id)->joined_version,
+            .has_complete_copy = can_finish_copies || is_ready(node),
+            .durable_version = version};
       }
       census.update(nodes, configuration, now);
       apply(plan_team_changes(metadata, census, random));
+      apply(plan_retention_changes(metadata, census, options.trim_hold_timeout));
       std::vector<ShardLoad> loads;
       for (const auto entry : metadata.get_shards()) loads.push_back(measure(entry.get_range()));
       shard_planner.set_loads(std::move(loads));
@@ -106,7 +112,13 @@ class PlannerTest : public testing::Test {
   }
 
   const Team& get_first_team() const { return metadata.get_teams().begin()->second; }
-  NodeStatus& get_first_member() { return nodes[get_first_team().members[0].node.id - 1]; }
+  NodeStatus& get_member(size_t index) {
+    return nodes[get_first_team().members[index].node.id - 1];
+  }
+
+  size_t count_released_members() const {
+    return std::ranges::count_if(get_first_team().members, &TeamMember::is_released);
+  }
 
   const TenantId tenant = make_tenant_id(100);
   DistributorOptions options;
@@ -114,6 +126,7 @@ class PlannerTest : public testing::Test {
   std::vector<NodeStatus> nodes;
   std::map<Bytes, Row> rows;
   bool can_finish_copies = true;
+  std::set<NodeId> stalled_disks;
   Metadata metadata;
   NodeCensus census{options};
   ShardPlanner shard_planner{options};
@@ -137,11 +150,72 @@ TEST_F(PlannerTest, FormsTeamsInDistinctZonesAndKeepsSpares) {
   expect_no_further_changes();
 }
 
+TEST_F(PlannerTest, ReleasesADeadMemberAfterTheHoldTimeoutAndRetainsItWhenItReturns) {
+  add_nodes(3);
+  run_rounds(3);
+  get_member(0).is_alive = false;
+  run_rounds(59);
+  EXPECT_EQ(count_released_members(), 0);
+  run_rounds(1);
+  EXPECT_EQ(count_released_members(), 1);
+  expect_no_further_changes();
+
+  const Version release_end_version = version;
+  get_member(0).is_alive = true;
+  run_rounds(1);
+  EXPECT_EQ(count_released_members(), 0);
+  EXPECT_GT(get_first_team().members[0].retention_version, release_end_version);
+}
+
+TEST_F(PlannerTest, ReleasesNoMemberUnlessAMajorityOfCopiesRemains) {
+  add_nodes(3);
+  run_rounds(3);
+  get_member(0).is_alive = get_member(1).is_alive = false;
+  run_rounds(200);
+  EXPECT_EQ(count_released_members(), 0);
+  get_member(1).is_alive = true;
+  run_rounds(1);
+  EXPECT_TRUE(get_first_team().members[0].is_released());
+  EXPECT_EQ(count_released_members(), 1);
+}
+
+// The two members resume after a pause, so they have the trimmed versions in memory only.
+TEST_F(PlannerTest, KeepsASurplusCopyUntilReturningMembersHavePersisted) {
+  add_nodes(4);
+  run_rounds(3);
+  get_member(0).is_alive = get_member(1).is_alive = false;
+  run_rounds(70);
+  ASSERT_EQ(count_released_members(), 2);
+
+  stalled_disks = {get_member(0).report.node.id, get_member(1).report.node.id};
+  get_member(0).is_alive = get_member(1).is_alive = true;
+  run_rounds(10);
+  EXPECT_EQ(count_released_members(), 0);
+  EXPECT_EQ(get_first_team().members.size(), 4);
+  stalled_disks.clear();
+  run_rounds(1);
+  EXPECT_EQ(get_first_team().members.size(), 3);
+}
+
+TEST_F(PlannerTest, KeepsADrainedCopyUntilARestartedMemberHasPersisted) {
+  add_nodes(4);
+  run_rounds(3);
+  NodeReport& restarted_node = get_member(0).report;
+  ++restarted_node.boot_id;
+  stalled_disks = {restarted_node.node.id};
+  configuration.drained_nodes = {get_member(1).report.node.id};
+  run_rounds(10);
+  EXPECT_EQ(get_first_team().members.size(), 4);
+  stalled_disks.clear();
+  run_rounds(1);
+  EXPECT_EQ(get_first_team().members.size(), 3);
+}
+
 TEST_F(PlannerTest, RemovesADeadMemberOnlyAfterItsReplacementIsDurable) {
   add_nodes(4);
   run_rounds(3);
   can_finish_copies = false;
-  NodeStatus& dead_node = get_first_member();
+  NodeStatus& dead_node = get_member(0);
   dead_node.is_alive = false;
   run_rounds(20);
   EXPECT_EQ(get_first_team().members.size(), 3);
@@ -180,7 +254,7 @@ TEST_F(PlannerTest, EvacuatesManySmallShardsInFewMoves) {
   add_nodes(3);
   run_rounds(3);
   ASSERT_EQ(metadata.get_teams().size(), 2);
-  get_first_member().is_alive = false;
+  get_member(0).is_alive = false;
   // One shard in each move would take over 180 rounds.
   run_rounds(20);
   EXPECT_EQ(metadata.find_team(old_team), nullptr);
@@ -189,7 +263,7 @@ TEST_F(PlannerTest, EvacuatesManySmallShardsInFewMoves) {
 TEST_F(PlannerTest, AnAddedNodeEndsAFullDisk) {
   add_nodes(3);
   run_rounds(3);
-  get_first_member().report.disk_space.available_bytes = kMebibyte;
+  get_member(0).report.disk_space.available_bytes = kMebibyte;
   run_rounds(3);
   EXPECT_TRUE(get_first_team().is_full);
   add_nodes(1);
