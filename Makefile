@@ -9,8 +9,10 @@ REPLAY_SEEDS ?= 1..40
 SANITIZER_SEEDS ?= 1..100
 
 # How long `make test-histories` injects faults into real processes, and the seed that draws them.
+# HISTORY_OPTIONS=-extended-faults adds the faults that take minutes.
 HISTORY_SECONDS ?= 30
 HISTORY_SEED ?= 1
+HISTORY_OPTIONS ?=
 CIRRUSKV_TEST_PORTS ?= 20000-29999
 
 # How long each fuzzer runs.
@@ -55,7 +57,7 @@ test-histories: build
 	scripts/build-histories.sh
 	rm -rf build/histories
 	build/bin/histories run -output-directory build/histories -duration $(HISTORY_SECONDS)s \
-	  -seed $(HISTORY_SEED) -ports $(CIRRUSKV_TEST_PORTS)
+	  -seed $(HISTORY_SEED) -ports $(CIRRUSKV_TEST_PORTS) $(HISTORY_OPTIONS)
 
 fuzz: packages
 	test -f build/fuzz/build.ninja || cmake --preset fuzz
