@@ -76,6 +76,7 @@ int TlsConnection::read_ciphertext(BIO* bio, char* data, size_t size, size_t* re
 
 bool TlsConnection::fill_input() {
   if (!unread_input_.empty()) return true;
+  if (is_input_paused_) return false;
   if (was_input_full_ && input_.size() < kMaxInputBytes) input_.resize(2 * input_.size());
   const Result<size_t> received = socket_.read_some(input_);
   if (!received.is_ok()) error_ = received.get_error();
@@ -85,7 +86,17 @@ bool TlsConnection::fill_input() {
     is_peer_plaintext_ = input_[0] != SSL3_RT_HANDSHAKE && input_[0] != SSL3_RT_ALERT;
   }
   unread_input_ = {input_.data(), *received};
+  // OpenSSL reads on until it has plaintext, so a peer that kept the socket full of key updates or
+  // padding would otherwise never let the turn end.
+  is_input_paused_ = *received == kMaxInputBytes;
+  if (is_input_paused_) tasks_.spawn(resume_input_in_next_turn());
   return true;
+}
+
+Task<> TlsConnection::resume_input_in_next_turn() {
+  co_await wait_for_phase(TurnPhase::next_turn);
+  is_input_paused_ = false;
+  readable.notify_all();
 }
 
 int TlsConnection::queue_ciphertext(BIO* bio, const char* data, size_t size, size_t* written_size) {

@@ -38,6 +38,7 @@ class TlsConnection final : public Connection {
 
   // Reads from the socket if all earlier ciphertext is consumed. Returns whether there is any.
   bool fill_input();
+  Task<> resume_input_in_next_turn();
   void flush_ciphertext();
   Task<> forward_readability();
   Task<> flush_when_writable();
@@ -47,6 +48,7 @@ class TlsConnection final : public Connection {
   Bytes input_;
   BytesView unread_input_;
   bool was_input_full_ = false;
+  bool is_input_paused_ = false;
   Bytes ciphertext_;
   size_t sent_byte_count_ = 0;
   uint64_t byte_count_since_key_update_ = 0;

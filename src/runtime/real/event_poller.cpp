@@ -36,21 +36,21 @@ void Mailbox::run_posted_functions() {
 
 EventPoller::EventPoller() : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
   CIRRUS_ASSERT(epoll_descriptor_.is_valid(), "epoll_create1: {}", describe_errno());
-  add_descriptor(mailbox_->get_descriptor(), EPOLLIN, nullptr);
+  const bool is_added = add_descriptor(mailbox_->get_descriptor(), EPOLLIN, nullptr);
+  CIRRUS_ASSERT(is_added, "epoll_ctl: {}", describe_errno());
 }
 
-void EventPoller::watch(int descriptor, Watcher& watcher) {
-  add_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP, &watcher);
+bool EventPoller::watch(int descriptor, Watcher& watcher) {
+  return add_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP, &watcher);
 }
 
 void EventPoller::unwatch(int descriptor) {
   epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
-void EventPoller::add_descriptor(int descriptor, uint32_t events, Watcher* watcher) {
+bool EventPoller::add_descriptor(int descriptor, uint32_t events, Watcher* watcher) {
   epoll_event event{.events = events | EPOLLET, .data = {.ptr = watcher}};
-  const int result = epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event);
-  CIRRUS_ASSERT(result == 0, "epoll_ctl: {}", describe_errno());
+  return epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
 bool EventPoller::poll(std::optional<Duration> timeout) {

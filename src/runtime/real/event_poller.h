@@ -42,8 +42,9 @@ class EventPoller {
 
   EventPoller();
 
-  // Watches for input and output readiness until unwatch().
-  void watch(int descriptor, Watcher& watcher);
+  // Watches for input and output readiness until unwatch(). Returns false if the kernel lacks the
+  // memory or the user's quota of watches.
+  [[nodiscard]] bool watch(int descriptor, Watcher& watcher);
   void unwatch(int descriptor);
 
   // Waits for events for at most `timeout`, if given, and delivers them to their watchers. Returns
@@ -53,7 +54,7 @@ class EventPoller {
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
 
  private:
-  void add_descriptor(int descriptor, uint32_t events, Watcher* watcher);
+  bool add_descriptor(int descriptor, uint32_t events, Watcher* watcher);
 
   FileDescriptor epoll_descriptor_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();

@@ -137,6 +137,8 @@ Status sync_posix_directory(const std::string& path) {
 // Creates the missing directories of the absolute `path`, and makes each one durable.
 Status create_durable_directories(const std::filesystem::path& path, mode_t mode) {
   if (access(path.c_str(), F_OK) == 0) return {};
+  const bool has_trailing_slash = !path.has_filename();
+  if (has_trailing_slash) return create_durable_directories(path.parent_path(), mode);
   CIRRUS_RETURN_IF_ERROR(create_durable_directories(path.parent_path(), 0755));
   if (mkdir(path.c_str(), mode) != 0 && errno != EEXIST) return make_file_error("create", path);
   return sync_posix_directory(path.parent_path());

@@ -36,7 +36,8 @@ class SignalWatcher final : EventPoller::Watcher {
  public:
   SignalWatcher(EventPoller& poller, const sigset_t& signals)
       : poller_(poller), descriptor_(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK)) {
-    poller_.watch(descriptor_.get(), *this);
+    const bool is_watched = poller_.watch(descriptor_.get(), *this);
+    CIRRUS_ASSERT(is_watched, "epoll_ctl: {}", describe_errno());
   }
   SignalWatcher(const SignalWatcher&) = delete;
   SignalWatcher& operator=(const SignalWatcher&) = delete;

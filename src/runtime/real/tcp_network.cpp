@@ -51,7 +51,10 @@ class TcpConnection final : public Connection, EventPoller::Watcher {
     set_socket_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
-    poller_.watch(socket_.get(), *this);
+    if (poller_.watch(socket_.get(), *this)) return;
+    // No event will ever arrive, so the connection fails as if the peer had closed it.
+    shutdown(socket_.get(), SHUT_RDWR);
+    handle_events(EPOLLHUP);
   }
   TcpConnection(const TcpConnection&) = delete;
   TcpConnection& operator=(const TcpConnection&) = delete;
@@ -119,7 +122,8 @@ class TcpListener final : public Listener, EventPoller::Watcher {
  public:
   TcpListener(EventPoller& poller, FileDescriptor socket)
       : poller_(poller), socket_(std::move(socket)) {
-    poller_.watch(socket_.get(), *this);
+    const bool is_watched = poller_.watch(socket_.get(), *this);
+    CIRRUS_ASSERT(is_watched, "epoll_ctl: {}", describe_errno());
   }
   TcpListener(const TcpListener&) = delete;
   TcpListener& operator=(const TcpListener&) = delete;

@@ -42,6 +42,14 @@ TEST(RealDisk, KeepsSubdirectoriesPrivateInAPublicDataDirectory) {
             perms::owner_all);
 }
 
+TEST(RealDisk, CreatesAPrivateDataDirectoryFromAPathWithATrailingSlash) {
+  using std::filesystem::perms;
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() + "/data/";
+  ASSERT_TRUE(PosixFileSystem(path).create_and_lock_root().is_ok());
+  EXPECT_EQ(std::filesystem::status(path).permissions() & perms::all, perms::owner_all);
+}
+
 TEST(CheckedFile, DistinguishesAbsenceDamageAndANewerFormat) {
   const TemporaryDirectory directory;
   PosixFileSystem files(directory.get_path());
