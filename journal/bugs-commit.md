@@ -42,6 +42,17 @@ the turn only moves the wait to the tenant's next commit, and a deadline for eac
 
 **Test.** `SaturatedProxy.LargeCommitWaitsForAtMostOneBatchOfAnotherTenant`.
 
+## Small commits kept a large one out of the queue
+
+**Symptom.** With the options of the seeds above forced on 240 seeds, one still found no commit for 431 KB within 20 s.
+
+**Root cause.** Its queue held about 2 KB. Small commits within their tenants' allowances kept it above twice that size, where it
+refused every large commit.
+
+**Fix.** The queue admits a large commit whenever it holds no other, which raises its memory bound by one transaction.
+
+**Test.** `SaturatedProxyWithAFullQueue.AdmitsOneLargeCommitBesideTheSmallOnes`.
+
 ## A quiet tenant's second commit was refused during a flood
 
 Seed 1583 at 409b6c6 kept the victim of `tenant_flood` waiting for 1 s. The flood had filled the queue and its reserve, and the

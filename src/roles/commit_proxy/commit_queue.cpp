@@ -86,6 +86,7 @@ void CommitQueue::push_transaction(TransactionPointer transaction) {
     queue_.set_window_bytes(
         window_.get_byte_size(is_shared(), dominant_.get_other_bytes_per_second()));
   }
+  if (transaction->is_large) ++queued_large_count_;
   queue_.push(tenant, byte_count, std::move(transaction), is_bulk);
 }
 
@@ -108,11 +109,7 @@ Status CommitQueue::check_capacity(const Transaction& transaction) const {
   const CommitRequest& request = transaction.request;
   const size_t byte_count = transaction.summary.byte_count;
   const TransactionPointer* oldest = queue_.find_oldest(request.tenant);
-  // Other tenants can fill even the reserve of the queue, so each has a small allowance beyond it.
-  const bool is_within_allowance =
-      !is_large(queue_.get_queued_bytes(request.tenant) + byte_count) &&
-      queue_.get_tenant_count() < kMaxTenantsBeyondCapacity;
-  if (!is_within_allowance && !queue_.has_capacity(request.tenant, byte_count)) {
+  if (!is_within_allowance(transaction) && !queue_.has_capacity(request.tenant, byte_count)) {
     CIRRUS_PROBE("the commit queue is full");
     return make_error(ErrorCode::server_overloaded, "{} bytes of commits are queued",
                       queue_.get_queued_bytes());
@@ -122,6 +119,15 @@ Status CommitQueue::check_capacity(const Transaction& transaction) const {
   if (oldest == nullptr || is_blind_bulk) return {};
   const Duration delay = transaction.queue_time - (*oldest)->queue_time;
   return delay <= get_max_delay(request) ? Status() : make_delay_error(delay);
+}
+
+// Other tenants can fill even the reserve of the queue, so each has a small allowance beyond it.
+// Those allowances can in turn keep the queue full, so one large commit is admitted beside them.
+bool CommitQueue::is_within_allowance(const Transaction& transaction) const {
+  const size_t queued_bytes = queue_.get_queued_bytes(transaction.request.tenant);
+  if (transaction.is_large) return queued_large_count_ == 0 && !is_large(queued_bytes);
+  return !is_large(queued_bytes + transaction.summary.byte_count) &&
+         queue_.get_tenant_count() < kMaxTenantsBeyondCapacity;
 }
 
 Duration CommitQueue::get_max_delay(const CommitRequest& request) const {
@@ -165,6 +171,7 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
          batch.size() < options_.max_batch_transactions) {
     auto [transaction, next] = queue_.pop_with_next();
     const size_t byte_count = transaction->summary.byte_count;
+    if (transaction->is_large) --queued_large_count_;
     if (transaction->is_bulk)
       dequeued_bytes_.advance_to(dequeued_bytes_.get() + static_cast<int64_t>(byte_count));
     if (next != nullptr) (*next)->backlog_delay = charges.start_time - (*next)->queue_time;

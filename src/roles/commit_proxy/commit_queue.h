@@ -59,6 +59,7 @@ class CommitQueue {
   bool is_shared() const { return sharing_.is_shared(context_.runtime.get_time()); }
   void record_arrival(const Transaction& transaction);
   Status check_capacity(const Transaction& transaction) const;
+  bool is_within_allowance(const Transaction& transaction) const;
   Duration get_max_delay(const CommitRequest& request) const;
   void shed_transaction(Transaction& transaction, Duration delay);
   void refuse_transaction(Transaction& transaction, const Error& error);
@@ -78,6 +79,7 @@ class CommitQueue {
   BulkWindow window_;
   DominantTenant dominant_{options_.min_bulk_window_bytes / 2};
   size_t delayed_bytes_ = 0;
+  size_t queued_large_count_ = 0;
   // The running total of bulk bytes that have left the queue, and the total that the last held
   // refusal waits for.
   MonotonicValue dequeued_bytes_{0};

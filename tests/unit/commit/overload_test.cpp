@@ -333,8 +333,10 @@ TEST_F(SlowOpenLoop, ShedsAtThreeTimesTheCapacityInsteadOfAging) {
 // One commit of 10 ms at a time, and a closed loop of small commits that keeps the queue filled.
 class SaturatedProxy : public testing::Test, public Pipeline {
  protected:
-  SaturatedProxy()
-      : Pipeline({.commit_proxy = {.max_batches_in_flight = 1, .max_batch_transactions = 1}}) {}
+  explicit SaturatedProxy(size_t max_queued_bytes = CommitProxyOptions().max_queued_bytes)
+      : Pipeline({.commit_proxy = {.max_batches_in_flight = 1,
+                                   .max_batch_transactions = 1,
+                                   .max_queued_bytes = max_queued_bytes}}) {}
   ~SaturatedProxy() override { world.shut_down(); }
 
   void saturate_proxy(Duration batch_latency) {
@@ -376,6 +378,20 @@ TEST_F(SaturatedProxy, ShedsALargeCommitOnlyForWaitingBehindItsOwnTenant) {
   EXPECT_TRUE(first.get_value().is_ok());
   EXPECT_GT(world.get_time() - start_time, 1300ms + 1s);
   ASSERT_TRUE(world.run_until([&] { return second.is_ready(); }));
+  EXPECT_TRUE(second.get_value().has_error(ErrorCode::server_overloaded));
+}
+
+class SaturatedProxyWithAFullQueue : public SaturatedProxy {
+ protected:
+  SaturatedProxyWithAFullQueue() : SaturatedProxy(100) {}
+};
+
+TEST_F(SaturatedProxyWithAFullQueue, AdmitsOneLargeCommitBesideTheSmallOnes) {
+  saturate_proxy(10ms);
+  const auto first = world.start(client->process, commit_write(other_tenant.id, 50'000));
+  const auto second = world.start(client->process, commit_write(other_tenant.id, 50'000));
+  ASSERT_TRUE(world.run_until([&] { return first.is_ready() && second.is_ready(); }));
+  EXPECT_TRUE(first.get_value().is_ok());
   EXPECT_TRUE(second.get_value().has_error(ErrorCode::server_overloaded));
 }
 
