@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints this machine's CPU, packet rates, memory and disk use, one JSON line per interval."""
+"""Prints this machine's CPU, network rates, memory and disk use, one JSON line per interval."""
 
 import argparse
 import json
@@ -7,6 +7,11 @@ import os
 import shutil
 import time
 from pathlib import Path
+
+# The layout of /proc/net/dev.
+BYTES_COLUMN = 1
+PACKETS_COLUMN = 2
+TRANSMIT_COLUMN_OFFSET = 8
 
 
 def read_busy_seconds() -> float:
@@ -16,13 +21,21 @@ def read_busy_seconds() -> float:
     return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
 
 
-def read_packet_counts() -> dict[str, int]:
-    """Returns the packets received and sent, by interface."""
+def read_interface_counters(column: int) -> dict[str, int]:
+    """Returns the sum of the receive and the transmit counter in `column`, by interface."""
     rows = (
         line.replace(":", " ").split()
         for line in Path("/proc/net/dev").read_text().splitlines()[2:]
     )
-    return {row[0]: int(row[2]) + int(row[10]) for row in rows}
+    return {row[0]: int(row[column]) + int(row[column + TRANSMIT_COLUMN_OFFSET]) for row in rows}
+
+
+def compute_rates(column: int, start_counts: dict[str, int], seconds: float) -> dict[str, int]:
+    return {
+        interface: round((count - start_counts.get(interface, 0)) / seconds)
+        for interface, count in read_interface_counters(column).items()
+        if count > 0
+    }
 
 
 def read_anonymous_bytes() -> int:
@@ -37,17 +50,15 @@ def main() -> None:
     arguments = parser.parse_args()
     while True:
         start_time, start_busy_seconds = time.monotonic(), read_busy_seconds()
-        start_packet_counts = read_packet_counts()
+        start_packets = read_interface_counters(PACKETS_COLUMN)
+        start_bytes = read_interface_counters(BYTES_COLUMN)
         time.sleep(arguments.interval)
         elapsed_seconds = time.monotonic() - start_time
         sample = {
             "unix_time": round(time.time()),
             "busy_cores": round((read_busy_seconds() - start_busy_seconds) / elapsed_seconds, 2),
-            "packets_per_second": {
-                interface: round((count - start_packet_counts.get(interface, 0)) / elapsed_seconds)
-                for interface, count in read_packet_counts().items()
-                if count > 0
-            },
+            "packets_per_second": compute_rates(PACKETS_COLUMN, start_packets, elapsed_seconds),
+            "bytes_per_second": compute_rates(BYTES_COLUMN, start_bytes, elapsed_seconds),
             "memory_bytes": read_anonymous_bytes(),
             "disk_bytes": shutil.disk_usage(arguments.data_directory).used,
         }
