@@ -41,12 +41,9 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
   request.accepts_early_conflict = true;
   for (uint32_t failure_count = 0;; ++failure_count) {
     if (!expiry.has_value()) {
-      const Future<Result<Version>> read_version = read_versions_.request_read_version();
-      const Result<Version>& version = co_await read_version;
-      CIRRUS_CO_RETURN_IF_ERROR(version);
-      const Version max_span = follower_.get_view()->limits.max_commit_expiry;
-      expiry = observation_.version +
-               std::min(to_versions(margin), has_arrived_late ? max_span : max_span / 2);
+      const Result<Version> fetched_expiry = co_await fetch_expiry(margin, has_arrived_late);
+      CIRRUS_CO_RETURN_IF_ERROR(fetched_expiry);
+      expiry = *fetched_expiry;
     }
     request.expiry_version = *std::exchange(expiry, std::nullopt);
     std::optional<size_t> proxy_index = proxies_.choose_instance();
@@ -112,6 +109,15 @@ std::optional<Version> Committer::estimate_expiry(Duration margin) const {
                        std::min(to_versions(margin), max_span / 2);
   if (span > max_span) return std::nullopt;
   return observation_.version + span;
+}
+
+Task<Result<Version>> Committer::fetch_expiry(Duration margin, bool has_arrived_late) {
+  const Future<Result<Version>> read_version = read_versions_.request_read_version();
+  const Result<Version>& version = co_await read_version;
+  CIRRUS_CO_RETURN_IF_ERROR(version);
+  const Version max_span = follower_.get_view()->limits.max_commit_expiry;
+  co_return observation_.version +
+      std::min(to_versions(margin), has_arrived_late ? max_span : max_span / 2);
 }
 
 Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcomeRequest request) {

@@ -23,6 +23,9 @@ class Committer {
   // Returns nothing if the observed version is too old for an expiry `margin` in the future.
   std::optional<Version> estimate_expiry(Duration margin) const;
 
+  // Observes a new read version, and returns an expiry `margin` after it.
+  Task<Result<Version>> fetch_expiry(Duration margin, bool has_arrived_late);
+
   // Returns the commit's position, commit_unknown_result_fatal, commit_outcome_denied, or
   // commit_expired if it never applies.
   Task<Result<CommitReply>> find_outcome(size_t proxy_index, FindOutcomeRequest request);

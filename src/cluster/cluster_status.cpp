@@ -20,7 +20,7 @@ class StatusCollector {
         options_(std::move(options)) {}
 
   Task<ClusterStatus> collect_status() {
-    const Status controller_status = co_await ask_controller();
+    const Status controller_status = co_await query_controller();
     if (controller_status.has_error(ErrorCode::permission_denied)) {
       status_.refusal = controller_status.get_error();
     }
@@ -55,7 +55,7 @@ class StatusCollector {
     }
   }
 
-  Task<Status> ask_controller() {
+  Task<Status> query_controller() {
     Result<Address> address = co_await discovery_.find_controller();
     // The first failure may only have discarded stale connections.
     if (!address.is_ok()) address = co_await discovery_.find_controller();

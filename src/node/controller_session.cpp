@@ -38,7 +38,8 @@ Task<> ControllerSession::follow_controllers() {
       continue;
     }
     context_.runtime.log(Severity::info, "controller_found", "{}", controller->address.to_string());
-    co_await race(stay_registered(controller->address), wait_for_other_controller(controller->id));
+    co_await race(maintain_registration(controller->address),
+                  wait_for_other_controller(controller->id));
     is_registered_ = false;
   }
 }
@@ -48,7 +49,7 @@ Task<> ControllerSession::wait_for_other_controller(uint64_t term_id) {
   while (controller.has_value() && controller->id == term_id) co_await elector_.wait_for_change();
 }
 
-Task<> ControllerSession::stay_registered(Address controller) {
+Task<> ControllerSession::maintain_registration(Address controller) {
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     co_await race(receive_views(controller, delay), send_heartbeats(controller));
     is_registered_ = false;

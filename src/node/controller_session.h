@@ -18,7 +18,7 @@ class ControllerSession {
  private:
   Task<> follow_controllers();
   Task<> wait_for_other_controller(uint64_t term_id);
-  Task<> stay_registered(Address controller);
+  Task<> maintain_registration(Address controller);
   Task<> receive_views(Address controller, Duration& retry_delay);
   Task<> send_heartbeats(Address controller);
 

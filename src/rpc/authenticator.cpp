@@ -36,7 +36,7 @@ Task<Status> Authenticator::authenticate(PeerConnection& peer, bool is_server) {
   if (tls_ == nullptr) co_return Status();
   auto connection =
       std::make_unique<TlsConnection>(runtime_.get_scheduler(), *peer.socket, *tls_, is_server);
-  Result<Credential> credential = co_await connection->shake_hands();
+  Result<Credential> credential = co_await connection->run_handshake();
   if (!connection->is_peer_plaintext()) {
     peer.encrypted = std::move(connection);
   } else if (is_server) {

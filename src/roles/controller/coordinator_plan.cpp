@@ -27,7 +27,7 @@ const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
   return best;
 }
 
-// A wiped node returns as a stranger at its old address. The member is then gone for good, and
+// A wiped node returns with a new id at its old address. The member is then gone for good, and
 // until it is replaced, a restarted coordinator has one peer fewer to adopt from.
 bool has_successor(const NodeInfo& member, const NodeRegistry& registry) {
   return !registry.is_alive(member.id) &&
@@ -43,6 +43,34 @@ bool can_take_over(const std::vector<NodeInfo>& members, const NodeRegistry& reg
     return registry.is_alive(member.id) && !registry.has_hung_disk(member.id);
   });
   return working_count >= std::min(members.size(), members.size() / 2 + 2);
+}
+
+// Fills the vacancies in `members` from `unsound_members`. A member that may yet return is better
+// than none. Next come drained members, which can vote.
+void keep_unsound_members(const ClusterState& state, const NodeRegistry& registry,
+                          const ControllerOptions& options, std::vector<NodeInfo> unsound_members,
+                          std::vector<NodeInfo>& members) {
+  const ClusterConfiguration& configuration = state.configuration;
+  const size_t current_count = state.coordinators.size();
+  const auto may_return = [&](const NodeInfo& member) {
+    const bool is_failing_now = !registry.is_alive(member.id) || registry.has_hung_disk(member.id);
+    return !configuration.is_drained(member.id) &&
+           (!is_failing_now ||
+            registry.get_unhealthy_duration(member.id) < options.coordinator_removal_timeout);
+  };
+  std::ranges::sort(unsound_members, {}, [&](const NodeInfo& member) {
+    return std::tuple(!may_return(member), !registry.is_alive(member.id), member.id);
+  });
+  const size_t min_count = std::min<size_t>(configuration.replica_count, current_count);
+  for (const NodeInfo& member : unsound_members) {
+    const bool is_superseded = std::ranges::any_of(members, [&](const NodeInfo& other) {
+      return other.address == member.address ||
+             (other.zone == member.zone &&
+              std::ranges::count(state.coordinators, other.id, &NodeInfo::id) == 0);
+    });
+    if (!is_superseded && members.size() < (may_return(member) ? current_count : min_count))
+      members.push_back(member);
+  }
 }
 
 }  // namespace
@@ -67,26 +95,8 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
     members.push_back(record->report.node);
   }
 
-  // A member that may yet return is better than none. Next come drained members, which can vote.
-  const auto may_return = [&](const NodeInfo& member) {
-    const bool is_failing_now = !registry.is_alive(member.id) || registry.has_hung_disk(member.id);
-    return !configuration.is_drained(member.id) &&
-           (!is_failing_now ||
-            registry.get_unhealthy_duration(member.id) < options.coordinator_removal_timeout);
-  };
-  std::ranges::sort(unsound_members, {}, [&](const NodeInfo& member) {
-    return std::tuple(!may_return(member), !registry.is_alive(member.id), member.id);
-  });
-  const size_t min_count = std::min<size_t>(configuration.replica_count, current_count);
-  for (const NodeInfo& member : unsound_members) {
-    const bool is_superseded = std::ranges::any_of(members, [&](const NodeInfo& other) {
-      return other.address == member.address ||
-             (other.zone == member.zone &&
-              std::ranges::count(state.coordinators, other.id, &NodeInfo::id) == 0);
-    });
-    if (!is_superseded && members.size() < (may_return(member) ? current_count : min_count))
-      members.push_back(member);
-  }
+  keep_unsound_members(state, registry, options, std::move(unsound_members), members);
+
   const bool has_same_nodes =
       std::ranges::is_permutation(members, state.coordinators, {}, &NodeInfo::id, &NodeInfo::id);
   if (!has_same_nodes && !can_take_over(members, registry)) return state.coordinators;

@@ -105,7 +105,7 @@ int TlsConnection::queue_ciphertext(BIO* bio, const char* data, size_t size, siz
   return 1;
 }
 
-Task<Result<Credential>> TlsConnection::shake_hands() {
+Task<Result<Credential>> TlsConnection::run_handshake() {
   while (true) {
     ERR_clear_error();
     const int result = SSL_do_handshake(session_.get());

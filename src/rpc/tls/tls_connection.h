@@ -18,7 +18,7 @@ class TlsConnection final : public Connection {
 
   // Returns the peer's verified credential. A client learns that the server has rejected it only
   // from its first read, which then fails with permission_denied.
-  Task<Result<Credential>> shake_hands();
+  Task<Result<Credential>> run_handshake();
 
   // Whether the peer's first byte was not that of a TLS record.
   bool is_peer_plaintext() const { return is_peer_plaintext_.value_or(false); }

@@ -44,10 +44,10 @@ TEST_F(CoordinatorPlanTest, ReplacesADeadMemberAfterTheTimeoutAndADrainedOneAtOn
 TEST_F(CoordinatorPlanTest, ReplacesAWipedMemberAtOnce) {
   add_coordinators(3);
   disconnect_node(1);
-  const NodeId stranger = add_node({}, reports[1].node.zone);
-  reports[stranger].node.address = reports[1].node.address;
+  const NodeId new_node = add_node({}, reports[1].node.zone);
+  reports[new_node].node.address = reports[1].node.address;
   run_for(100ms);
-  EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, stranger}));
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, new_node}));
 }
 
 TEST_F(CoordinatorPlanTest, NeverShrinksBelowTheReplicaCount) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "rpc/service.h"
+#include "rpc/socket_writes.h"
 #include "runtime/real/real_runtime.h"
 
 namespace cirrus::rpc {
@@ -76,6 +77,15 @@ class TransportTest : public testing::Test {
     return runtime.run(make_task<Outcome>(transport.call(endpoint, request)));
   }
 
+  // Points `endpoint` at the new listener.
+  std::unique_ptr<Listener> listen_on_another_port() {
+    while (true) {
+      ++endpoint.address.port;
+      auto listener = runtime.get_network().listen(endpoint.address);
+      if (listener.is_ok()) return *std::move(listener);
+    }
+  }
+
   RealRuntime runtime;
   const TransportOptions options{
       .cluster_id = "test", .silence_timeout = 60s, .max_frame_bytes = 8 * kMebibyte};
@@ -106,8 +116,64 @@ TEST_F(TransportTest, ReportsRequestsThatNoHandlerAnswers) {
 }
 
 TEST_F(TransportTest, RefusesAnotherCluster) {
-  Transport stranger(runtime, {.cluster_id = "other", .silence_timeout = 60s});
-  EXPECT_TRUE(call(stranger, EchoRequest{}).has_error(ErrorCode::wrong_cluster));
+  Transport foreign_client(runtime, {.cluster_id = "other", .silence_timeout = 60s});
+  EXPECT_TRUE(call(foreign_client, EchoRequest{}).has_error(ErrorCode::wrong_cluster));
+}
+
+// Sends `hello_payload` and a ping, and returns the kind of the frame after the server's hello.
+Task<Result<FrameKind>> ping_after_hello(Runtime& runtime, Address address, Bytes hello_payload) {
+  Bytes output;
+  for (const auto& [kind, payload] :
+       {std::pair{FrameKind::hello, hello_payload}, {FrameKind::ping, Bytes()}}) {
+    const size_t frame_offset = begin_frame(output);
+    output += payload;
+    end_frame(output, frame_offset, kind, 0);
+  }
+  const auto socket = co_await runtime.get_network().connect(address);
+  CIRRUS_CO_RETURN_IF_ERROR(socket);
+  const Status sent = co_await write_all(**socket, output);
+  CIRRUS_CO_RETURN_IF_ERROR(sent);
+  std::array<char, kKibibyte> input{};
+  for (size_t input_size = 0;;) {
+    const Result<size_t> size = (*socket)->read_some(std::span(input).subspan(input_size));
+    CIRRUS_CO_RETURN_IF_ERROR(size);
+    input_size += *size;
+    BytesView unread(input.data(), input_size);
+    while (const std::optional<Frame> frame = *parse_frame(unread, input.size())) {
+      if (frame->kind != FrameKind::hello) co_return frame->kind;
+      unread.remove_prefix(frame->get_encoded_size());
+    }
+    if (*size == 0) co_await (*socket)->readable.wait();
+  }
+}
+
+TEST_F(TransportTest, AcceptsALaterHelloWithMoreFields) {
+  const Hello hello{.newest_wire_version = kNewestWireVersion + 1, .cluster_id = "test"};
+  const Result<FrameKind> kind =
+      runtime.run(ping_after_hello(runtime, endpoint.address, serialize(hello) + "later field"));
+  ASSERT_TRUE(kind.is_ok()) << kind.get_error().to_string();
+  EXPECT_EQ(*kind, FrameKind::pong);
+}
+
+Task<> answer_with_hello(std::unique_ptr<Listener> listener, Hello hello) {
+  Bytes frame;
+  const size_t frame_offset = begin_frame(frame);
+  Writer(frame).write(hello);
+  end_frame(frame, frame_offset, FrameKind::hello, 0);
+  const std::unique_ptr<Connection> connection = co_await listener->accept();
+  static_cast<void>(co_await write_all(*connection, frame));
+  co_await sleep_forever();
+}
+
+TEST_F(TransportTest, RefusesAPeerWithoutACommonWireVersion) {
+  TaskGroup tasks(runtime.get_scheduler());
+  tasks.spawn(answer_with_hello(listen_on_another_port(), {98, 99, "test"}));
+  const Result<Bytes> reply = call(client, EchoRequest{});
+  ASSERT_TRUE(reply.has_error(ErrorCode::incompatible_protocol));
+  EXPECT_PRED_FORMAT2(
+      testing::IsSubstring,
+      fmt::format("98 to 99, and this process {} to {}", kOldestWireVersion, kNewestWireVersion),
+      reply.get_error().message);
 }
 
 TEST_F(TransportTest, SurvivesAnOversizedFrame) {
@@ -116,11 +182,7 @@ TEST_F(TransportTest, SurvivesAnOversizedFrame) {
 }
 
 TEST_F(TransportTest, TimesOutOnASilentPeer) {
-  Result<std::unique_ptr<Listener>> silent_listener = Error{};
-  while (!silent_listener.is_ok()) {
-    ++endpoint.address.port;
-    silent_listener = runtime.get_network().listen(endpoint.address);
-  }
+  const std::unique_ptr<Listener> silent_listener = listen_on_another_port();
   Transport short_timeout_client(runtime, {.cluster_id = "test", .silence_timeout = 20ms});
   EXPECT_TRUE(call(short_timeout_client, EchoRequest{}).has_error(ErrorCode::request_not_sent));
 }

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "rpc/service.h"
 #include "rpc/socket_writes.h"
 #include "runtime/combinators.h"
 #include "simulator/world.h"
+#include "unit/security/echo_server.h"
 #include "unit/security/test_authority.h"
 
 namespace cirrus::rpc {
@@ -11,53 +11,8 @@ namespace {
 
 using simulator::Process;
 
-constexpr ServiceId kTestService = 7;
 constexpr Principal kFirstTenant{Access::tenant, 1};
 constexpr Principal kSecondTenant{Access::tenant, 2};
-
-struct EchoRequest {
-  static constexpr MessageSpec kSpec{"test.echo", Access::tenant};
-  using Reply = Bytes;
-
-  Bytes text;
-};
-
-// The server keeps this request pending.
-struct HoldRequest {
-  static constexpr MessageSpec kSpec{"test.hold", Access::tenant, false};
-  using Reply = Empty;
-
-  Bytes padding;
-};
-
-struct OpenStreamRequest {
-  static constexpr MessageSpec kSpec{"test.open_stream", Access::tenant, false};
-  using Item = Empty;
-};
-
-class TestServer {
- public:
-  explicit TestServer(Transport& transport) : service_(transport, kTestService) {
-    service_.add_handler(this, &TestServer::handle_echo);
-    service_.add_handler(this, &TestServer::handle_hold);
-    service_.add_handler(this, &TestServer::handle_open_stream);
-  }
-
-  std::vector<Responder<Empty>> held_responders;
-
- private:
-  Result<Bytes> handle_echo(const EchoRequest& request) { return request.text; }
-
-  void handle_hold(const HoldRequest& /*request*/, Responder<Empty> responder) {
-    held_responders.push_back(std::move(responder));
-  }
-
-  Task<> handle_open_stream(OpenStreamRequest /*request*/, StreamWriter<Empty> writer) {
-    co_await writer.wait_until_closed();
-  }
-
-  Service service_;
-};
 
 // Every client runs in one simulated process. Without a principal, there is no TLS.
 class ClientLimitsTest : public testing::Test {
@@ -72,7 +27,7 @@ class ClientLimitsTest : public testing::Test {
   void start_server(const ClientLimits& limits, std::optional<Principal> principal = {}) {
     Transport& transport = add_transport(server_process_, principal, limits);
     ASSERT_TRUE(transport.listen(endpoint_.address).is_ok());
-    server_ = &server_process_.emplace<TestServer>(transport);
+    server_ = &server_process_.emplace<EchoServer>(transport);
   }
 
   Transport& add_client(std::optional<Principal> principal = {}) {
@@ -122,8 +77,8 @@ class ClientLimitsTest : public testing::Test {
   simulator::World world_{1};
   Process& server_process_ = world_.add_process("server");
   Process& client_process_ = world_.add_process("client");
-  Endpoint endpoint_{server_process_.get_address(), kTestService};
-  TestServer* server_ = nullptr;
+  Endpoint endpoint_{server_process_.get_address(), kEchoService};
+  EchoServer* server_ = nullptr;
 };
 
 TEST_F(ClientLimitsTest, RefusesAClientAtTheConnectionLimitButAdmitsANode) {

@@ -31,8 +31,8 @@ class MemoryConnection final : public Connection {
 
 Task<> complete_handshakes(TlsConnection& client, TlsConnection& server) {
   std::vector<Task<Result<Credential>>> handshakes;
-  handshakes.push_back(client.shake_hands());
-  handshakes.push_back(server.shake_hands());
+  handshakes.push_back(client.run_handshake());
+  handshakes.push_back(server.run_handshake());
   const std::vector<Result<Credential>> credentials = co_await run_all(std::move(handshakes));
   for (const Result<Credential>& credential : credentials) EXPECT_TRUE(credential.is_ok());
 }

@@ -2,9 +2,9 @@
 
 #include <thread>
 
-#include "rpc/service.h"
 #include "rpc/socket_writes.h"
 #include "simulator/world.h"
+#include "unit/security/echo_server.h"
 #include "unit/security/test_authority.h"
 
 namespace cirrus::rpc {
@@ -12,42 +12,6 @@ namespace {
 
 using simulator::Process;
 using simulator::World;
-
-constexpr ServiceId kEchoService = 7;
-
-struct EchoRequest {
-  static constexpr MessageSpec kSpec{"test.echo", Access::tenant};
-  using Reply = Bytes;
-
-  Bytes text;
-};
-
-struct HoldRequest {
-  static constexpr MessageSpec kSpec{"test.hold", Access::tenant, false};
-  using Item = Empty;
-};
-
-class EchoServer {
- public:
-  explicit EchoServer(Transport& transport) : service_(transport, kEchoService) {
-    service_.add_handler(this, &EchoServer::handle_echo);
-    service_.add_handler(this, &EchoServer::handle_hold);
-  }
-
-  std::optional<Principal> last_principal;
-
- private:
-  void handle_echo(const EchoRequest& request, Responder<Bytes> responder) {
-    last_principal = responder.get_principal();
-    responder.reply(request.text);
-  }
-
-  Task<> handle_hold(HoldRequest /*request*/, StreamWriter<Empty> writer) {
-    co_await writer.wait_until_closed();
-  }
-
-  Service service_;
-};
 
 // Small buffers and frequent short writes split the records at arbitrary bytes.
 simulator::WorldOptions make_fragmenting_options() {
@@ -161,8 +125,8 @@ TEST_F(Tls, RevocationEndsOpenStreamsAndSparesOtherCredentials) {
   const std::shared_ptr<TlsContext> tls = authority_.issue({Access::tenant});
   Transport& revoked = add_client(tls);
   Transport& other = add_client(authority_.issue({Access::tenant}));
-  Stream<Empty> revoked_stream = revoked.open_stream(endpoint_, HoldRequest{});
-  Stream<Empty> other_stream = other.open_stream(endpoint_, HoldRequest{});
+  Stream<Empty> revoked_stream = revoked.open_stream(endpoint_, OpenStreamRequest{});
+  Stream<Empty> other_stream = other.open_stream(endpoint_, OpenStreamRequest{});
   ASSERT_TRUE(echo(revoked).is_ok());
 
   server_transport_->set_revoked_credentials({tls->get_credential().id});
@@ -185,7 +149,7 @@ TEST_F(Tls, ExpiryEndsOpenStreams) {
   start_server(authority_.issue({Access::node}));
   const std::shared_ptr<TlsContext> tls = authority_.issue({Access::tenant}, 3s);
   Transport& client = add_client(tls);
-  Stream<Empty> stream = client.open_stream(endpoint_, HoldRequest{});
+  Stream<Empty> stream = client.open_stream(endpoint_, OpenStreamRequest{});
   ASSERT_TRUE(echo(client).is_ok());
 
   std::this_thread::sleep_until(tls->get_credential().expiry_time + 1s);
