@@ -196,13 +196,16 @@ code, so the engine only adds synthetic bytes to its size estimates, and a repai
 | fa6cc52 | Stopped after four minutes | 2, both of the flood check (below). |
 | 87f455e | Stopped after five minutes | 1, of the replica comparison (below). |
 | 0040224 | Stopped after four minutes | 1: a large commit starved (`bugs-commit.md`). |
-| 2e91f2f | 113,484 | 6. Seed 60401412 lost data (`bugs-controller.md`, fixed in 409b6c6). The other five are open. |
+| 2e91f2f | 113,484 | 6. Seed 60401412 lost data (`bugs-controller.md`, fixed in 409b6c6). The other five are below. |
 
-| Open seed at 2e91f2f | What is known |
-|---|---|
-| 60605032, 60800156, 60807383 | A script's large write does not commit within 20 s. In the first the proxy is saturated. The first two allow a commit expiry of only 1 s and 0.5 s, so the wait for a fair turn may outlast it; that is a guess. |
-| 61000778 | A team is still being evacuated after 120 s and 1,306 moves of tiny shards. |
-| 60803960 | After `known_replicas_lag`, a source refuses eight pages in a row as too old. Not analyzed. |
+| Seeds at 2e91f2f | Cause | Write-up | Under forced options, before and after the fix |
+|---|---|---|---|
+| 60605032, 60800156, 60807383 | A large commit expired while it waited for its fair turn. | `bugs-commit.md` | 30 of 80 seeds, and 0 of 320 |
+| 61000778 | An evacuation moved 1,300 tiny shards one by one. | `bugs-liveness-repair.md` | 1 of 40, and 0 of 40 |
+| 60803960 | The read window passed the version of a waiting page. | `bugs-liveness-repair.md` | Not forced |
+
+Forcing the options found two further failures: small commits that kept a large one out of the queue (`bugs-commit.md`), and a slow
+replica comparison (below).
 
 A seed replays only at its commit. The liveness failures of the first three runs had these causes:
 
@@ -235,3 +238,6 @@ committed, and an idle cluster tells it with the next empty batch: every 200 ms 
 `future_version` is the specified answer, but the check then paused and took a newer version, and advanced by about 15 shards a
 second. It now asks again for the same version, until the same deadline. An independent review found that a first version, with
 four repeats for each request, hid the errors that the deadline applies to.
+
+With 500-byte shards forced, the comparison still took over 120 s, one shard at a time, and then failed on a shard that had
+moved meanwhile. One digest now covers all adjacent shards of a team. The keys, the members and the deadline are unchanged.

@@ -55,15 +55,26 @@ Task<Result<Bytes>> compare_prefix(SimulatedCluster& cluster, const Team& team, 
   co_return make_error(ErrorCode::unavailable, "team {} has no ready member", team.id);
 }
 
+// Returns the end of the adjacent shards that have the same owner as the shard of `key`.
+Bytes find_end_of_owner(const Metadata& metadata, Bytes key) {
+  const TeamId owner = metadata.get_shards().find(key).value.owner;
+  while (key < kAbsoluteKeyEnd) {
+    const auto shard = metadata.get_shards().find(key);
+    if (shard.value.owner != owner) break;
+    key = shard.end;
+  }
+  return key;
+}
+
 // Advances `cursor` over the keys that it has compared.
 Task<Status> compare_shards(SimulatedCluster& cluster, const Metadata& metadata, Cursor& cursor,
                             Duration deadline) {
   while (cursor.key < kAbsoluteKeyEnd) {
-    const auto shard = metadata.get_shards().find(cursor.key);
-    const Team* team = metadata.find_team(shard.value.owner);
+    const Team* team = metadata.find_team(metadata.get_shards().find(cursor.key).value.owner);
     if (team == nullptr) co_return make_error(ErrorCode::unavailable, "a shard has no team");
-    const Result<Bytes> end_key = co_await compare_prefix(cluster, *team, {cursor.key, shard.end},
-                                                          cursor.digest_bytes, deadline);
+    const KeyRange range{cursor.key, find_end_of_owner(metadata, cursor.key)};
+    const Result<Bytes> end_key =
+        co_await compare_prefix(cluster, *team, range, cursor.digest_bytes, deadline);
     CIRRUS_CO_RETURN_IF_ERROR(end_key);
     cursor.key = *end_key;
   }
