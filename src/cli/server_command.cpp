@@ -41,6 +41,12 @@ std::string get_host_name() {
   return name.data();
 }
 
+// The markers of Docker, Podman and Kubernetes.
+bool is_in_container() {
+  return access("/.dockerenv", F_OK) == 0 || access("/run/.containerenv", F_OK) == 0 ||
+         std::getenv("KUBERNETES_SERVICE_HOST") != nullptr;
+}
+
 // A node has a connection for each client process, and the storage engine has many open files.
 // Returns the new limit.
 size_t raise_open_file_limit() {
@@ -147,6 +153,12 @@ Status run_server(const ServerOptions& options) {
 
   RealRuntime runtime;
   runtime.set_minimum_severity(options.log_level);
+  if (options.zone.empty() && is_in_container()) {
+    runtime.log(Severity::warning, "zone_is_container_name",
+                "zone {} is the container's host name, so containers on one machine may hold every "
+                "replica; pass the machine's name as --zone",
+                node->zone);
+  }
   CIRRUS_RETURN_IF_ERROR(runtime.open_data_directory(options.data_directory));
   TaskGroup tasks(runtime.get_scheduler());
   tasks.spawn(heap.follow_resident_size(runtime));

@@ -15,7 +15,7 @@ namespace {
 
 struct ShellOptions {
   ConnectionOptions connection;
-  std::string tenant_name{kDefaultTenantName};
+  std::string tenant_name;
   std::optional<std::string> script;
   double timeout_seconds = 15;
 };
@@ -61,8 +61,14 @@ class Shell {
 
   // Stops at the first error.
   Status run_script(std::istream& input) {
-    for (std::string line; !interpreter_.has_exited() && std::getline(input, line);) {
-      CIRRUS_RETURN_IF_ERROR(run_line(line));
+    std::string line;
+    for (size_t number = 1; !interpreter_.has_exited() && std::getline(input, line); ++number) {
+      const Status status = run_line(line);
+      if (status.is_ok()) continue;
+      const Error& error = status.get_error();
+      const std::string cause =
+          error.message.empty() ? get_error_definition(error.code).description : error.message;
+      return make_error(error.code, "line {}: {}", number, cause);
     }
     if (!interpreter_.is_in_transaction()) return {};
     return make_error(ErrorCode::invalid_argument,
@@ -109,10 +115,11 @@ Status run_shell(const ShellOptions& options) {
   CIRRUS_RETURN_IF_ERROR(settings);
   RealRuntime runtime;
   runtime.set_minimum_severity(Severity::error);
-  Database database(runtime, settings->cluster_file, {.transport = settings->transport});
+  Database database(runtime, settings->cluster_file,
+                    {.transport = settings->transport, .default_tenant_name = options.tenant_name});
   const Duration timeout = from_seconds(options.timeout_seconds);
   CIRRUS_RETURN_IF_ERROR(runtime.run(database.wait_until_connected(timeout)));
-  Interpreter interpreter(database, options.tenant_name, timeout);
+  Interpreter interpreter(database, timeout);
   return Shell(runtime, interpreter).run(options);
 }
 
@@ -123,9 +130,10 @@ void add_shell_command(CommandSet& commands) {
   CLI::App& command =
       commands.add("shell", "Read and write keys", [options] { return run_shell(*options); });
   add_connection_options(command, options->connection);
-  command.add_option("--tenant", options->tenant_name, "The tenant to start in")
-      ->envname("CIRRUSKV_TENANT")
-      ->capture_default_str();
+  command
+      .add_option("--tenant", options->tenant_name,
+                  "The tenant to start in; by default the credential's, or else `default`")
+      ->envname("CIRRUSKV_TENANT");
   command.add_option("-e,--execute", options->script, "Run these statements and exit");
   command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for each statement")
       ->check(CLI::Range(0.001, 1e6).description(""))

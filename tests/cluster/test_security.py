@@ -178,3 +178,10 @@ def test_authority_is_replaced_as_the_documentation_describes(secure_cluster, tm
     replace_node_credential(node_file.read_text().removesuffix(old_certificate))
     secure_cluster.run("tenant", "create", "after", *new_administrator)
     assert "permission_denied" in get_refusal(secure_cluster, old_administrator, "tenant", "list")
+
+
+def test_shell_starts_in_the_tenant_of_its_credential(secure_cluster):
+    credential = issue_credential(secure_cluster, "shop.pem", "--tenant", "shop")
+    secure_cluster.run("shell", "--credential", credential, "--execute", "set seat alice")
+    result = secure_cluster.run("shell", "--tenant", "shop", "--execute", "get seat")
+    assert result.stdout == "alice\n"

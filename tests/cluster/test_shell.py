@@ -27,6 +27,11 @@ def test_binary_keys_round_trip(small_cluster):
     assert run_statements(small_cluster, copy_script, "--tenant", "copy") == rows
 
 
+def test_comment_ends_at_every_kind_of_line_end(small_cluster):
+    script = "# one\rset a 1\rset b \\'2 # two\r\n# three\ngetrange"
+    assert run_statements(small_cluster, script) == ["a 1", 'b "\'2"']
+
+
 def test_ranges_and_atomic_addition(small_cluster):
     run_statements(small_cluster, "set a1 1; set a2 2; set b 3; add n 258; add n -1")
     assert run_statements(small_cluster, "getreverse a") == ["a2 2", "a1 1"]
@@ -55,6 +60,8 @@ def test_errors_name_their_cause(small_cluster):
         ("set a", "usage: set KEY VALUE"),
         (r"get \xZZ", "invalid escape"),
         ('get "a', "closing quote"),
+        ("set 'a b'", "use double quotes"),
+        ("get a\nfetch a", "line 2: unknown command"),
         ("getrange b a", "inverted_range"),
         ("add a one", "one is not a valid number"),
         ("use absent", "tenant_not_found"),

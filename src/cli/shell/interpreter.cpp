@@ -38,8 +38,8 @@ Task<std::vector<Bytes>> find_keys(Database& database, Tenant tenant, Bytes pref
 
 }  // namespace
 
-Interpreter::Interpreter(Database& database, BytesView tenant_name, Duration timeout)
-    : database_(database), tenant_(database.open_tenant(tenant_name)), timeout_(timeout) {}
+Interpreter::Interpreter(Database& database, Duration timeout)
+    : database_(database), tenant_(database.get_default_tenant()), timeout_(timeout) {}
 
 std::span<const Interpreter::Command> Interpreter::get_commands() {
   // clang-format off

@@ -14,7 +14,7 @@ namespace cirrus::cli {
 class Interpreter {
  public:
   // `timeout` bounds each statement.
-  Interpreter(Database& database, BytesView tenant_name, Duration timeout);
+  Interpreter(Database& database, Duration timeout);
 
   // Returns the statement's output. After an error of the database, an open transaction accepts
   // only `rollback`, so that the statements meant for it cannot apply on their own.

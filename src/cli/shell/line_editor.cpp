@@ -9,16 +9,6 @@ namespace {
 
 constexpr int kHistorySize = 1000;
 
-// Unlike quote_bytes(), the result can be appended to an unfinished word.
-std::string escape_suffix(BytesView bytes) {
-  std::string text;
-  for (const char character : escape_bytes(bytes, bytes.size())) {
-    if (std::string_view("\";# ").find(character) != std::string_view::npos) text.push_back('\\');
-    text.push_back(character);
-  }
-  return text;
-}
-
 BytesView find_common_prefix(const std::vector<Bytes>& words) {
   BytesView prefix = words.front();
   for (const Bytes& word : words) {
@@ -89,7 +79,7 @@ unsigned char LineEditor::complete_word() {
   words.pop_back();
   const std::vector<Bytes> candidates = completer_(words, prefix);
   if (candidates.empty()) return CC_ERROR;
-  std::string suffix = escape_suffix(find_common_prefix(candidates).substr(prefix.size()));
+  std::string suffix = escape_word_suffix(find_common_prefix(candidates).substr(prefix.size()));
   if (candidates.size() == 1) suffix.push_back(' ');
   if (!suffix.empty()) return el_insertstr(editor_, suffix.c_str()) == 0 ? CC_REFRESH : CC_ERROR;
   fmt::print("\n");

@@ -5,12 +5,18 @@
 namespace cirrus::cli {
 namespace {
 
-constexpr std::string_view kSpaces = " \t\r\n";
-constexpr std::string_view kSpecialCharacters = "\\\";# ";
+constexpr std::string_view kSpaces = " \t";
+constexpr std::string_view kLineEnds = "\r\n";
+constexpr std::string_view kStatementEnds = ";\r\n";
+constexpr std::string_view kSyntaxCharacters = "\"';# ";
+
+bool is_one_of(char character, std::string_view characters) {
+  return characters.find(character) != std::string_view::npos;
+}
 
 // `text` follows a backslash. Removes the rest of the escape sequence from it.
 Result<char> consume_escape(std::string_view& text) {
-  if (!text.empty() && kSpecialCharacters.find(text.front()) != std::string_view::npos) {
+  if (!text.empty() && (text.front() == '\\' || is_one_of(text.front(), kSyntaxCharacters))) {
     return std::exchange(text, text.substr(1)).front();
   }
   uint8_t byte = 0;
@@ -25,11 +31,16 @@ Result<char> consume_escape(std::string_view& text) {
 }
 
 Result<Bytes> consume_word(std::string_view& text) {
+  // `set 'a b'` would otherwise write the key 'a, with its quote.
+  if (text.starts_with('\'')) {
+    return make_error(ErrorCode::invalid_argument,
+                      "single quotes do not quote; use double quotes, or \\' for the character");
+  }
   Bytes word;
   bool is_quoted = false;
   while (!text.empty()) {
     const char character = text.front();
-    if (!is_quoted && (character == ';' || kSpaces.find(character) != std::string_view::npos))
+    if (!is_quoted && (is_one_of(character, kStatementEnds) || is_one_of(character, kSpaces)))
       break;
     text.remove_prefix(1);
     if (character == '"') {
@@ -50,23 +61,37 @@ Result<Bytes> consume_word(std::string_view& text) {
 
 Result<std::vector<Statement>> parse_statements(std::string_view line) {
   std::vector<Statement> statements(1);
-  while (!line.empty() && line.front() != '#') {
-    if (line.front() == ';') statements.emplace_back();
-    if (line.front() == ';' || kSpaces.find(line.front()) != std::string_view::npos) {
+  while (!line.empty()) {
+    if (line.front() == '#') {
+      line.remove_prefix(std::min(line.size(), line.find_first_of(kLineEnds)));
+    } else if (is_one_of(line.front(), kStatementEnds)) {
+      statements.emplace_back();
       line.remove_prefix(1);
-      continue;
+    } else if (is_one_of(line.front(), kSpaces)) {
+      line.remove_prefix(1);
+    } else {
+      Result<Bytes> word = consume_word(line);
+      CIRRUS_RETURN_IF_ERROR(word);
+      statements.back().push_back(*std::move(word));
     }
-    Result<Bytes> word = consume_word(line);
-    CIRRUS_RETURN_IF_ERROR(word);
-    statements.back().push_back(*std::move(word));
   }
   std::erase(statements, Statement());
   return statements;
 }
 
+std::string escape_word_suffix(BytesView bytes) {
+  std::string text;
+  for (const char character : escape_bytes(bytes, bytes.size())) {
+    if (is_one_of(character, kSyntaxCharacters)) text.push_back('\\');
+    text.push_back(character);
+  }
+  return text;
+}
+
 std::string quote_bytes(BytesView bytes) {
   std::string escaped = escape_bytes(bytes, bytes.size());
-  if (!escaped.empty() && escaped.find_first_of("\";# ") == std::string::npos) return escaped;
+  if (!escaped.empty() && escaped.find_first_of(kSyntaxCharacters) == std::string::npos)
+    return escaped;
   std::string quoted = "\"";
   for (const char character : escaped) {
     if (character == '"') quoted.push_back('\\');

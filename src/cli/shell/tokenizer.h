@@ -12,12 +12,16 @@ namespace cirrus::cli {
 // A command's name and its arguments.
 using Statement = std::vector<Bytes>;
 
-// Splits a line into statements at semicolons, and those into words at white space. Double quotes
-// protect both. \xNN is any byte, and a backslash before a backslash, quote, semicolon, # or space
-// is that character. A word that begins with # begins a comment.
+// Splits a line into statements at semicolons and line ends, and those into words at white space.
+// Double quotes protect both. \xNN is any byte, and a backslash before a backslash, quote,
+// semicolon, # or space is that character. A word that begins with # begins a comment, and one that
+// begins with a single quote is an error.
 Result<std::vector<Statement>> parse_statements(std::string_view line);
 
 // Returns one word that parse_statements() reads as `bytes`.
 std::string quote_bytes(BytesView bytes);
+
+// Unlike that of quote_bytes(), the result can be appended to an unfinished word.
+std::string escape_word_suffix(BytesView bytes);
 
 }  // namespace cirrus::cli

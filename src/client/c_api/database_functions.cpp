@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "client/c_api/database_handle.h"
@@ -39,11 +40,14 @@ fdb_error_t open_database(Result<ClusterFile> cluster_file, std::string path,
   auto* handle = new FDBDatabase;
   handle->cluster_file_path = std::move(path);
   handle->cluster_file = *std::move(cluster_file);
-  options->on_cluster_file_change = [handle](const ClusterFile& changed) {
+  // The application may change its working directory later.
+  std::error_code error;
+  const std::string absolute_path = std::filesystem::absolute(handle->cluster_file_path, error);
+  options->on_cluster_file_change = [handle, absolute_path](const ClusterFile& changed) {
     handle->cluster_file = changed;
     // A file that cannot be written stays as it is; this process follows the change regardless.
-    if (access(handle->cluster_file_path.c_str(), W_OK) == 0) {
-      static_cast<void>(write_cluster_file(handle->cluster_file_path, changed));
+    if (access(absolute_path.c_str(), W_OK) == 0) {
+      static_cast<void>(write_cluster_file(absolute_path, changed));
     }
   };
   auto* posted_options = new DatabaseOptions(*std::move(options));
