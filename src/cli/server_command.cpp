@@ -10,6 +10,7 @@
 #include "cli/heap_control.h"
 #include "node/node.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
+#include "runtime/disk_space.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/tcp_network.h"
 #include "runtime/real/thread_priority.h"
@@ -121,9 +122,10 @@ Result<NodeOptions> make_node_options(const ServerOptions& options) {
 
 // The write leaves the event loop. If it fails, the node still follows the coordinators in memory.
 Task<> rewrite_cluster_file(Runtime& runtime, std::string path, ClusterFile cluster_file) {
-  const Future<Status> write = runtime.get_disk().run(
-      DiskLane::control, [path, cluster_file] { return write_cluster_file(path, cluster_file); });
-  const Status status = co_await write;
+  Task<Status> write = run_when_space_permits(runtime, DiskLane::control, [path, cluster_file] {
+    return write_cluster_file(path, cluster_file);
+  });
+  const Status status = co_await std::move(write);
   if (status.is_ok()) co_return;
   runtime.log(Severity::warning, "cluster_file_not_written", "{}; its content should now be {}",
               status.get_error().message, cluster_file.to_string());
@@ -163,8 +165,11 @@ Status run_server(const ServerOptions& options) {
   TaskGroup tasks(runtime.get_scheduler());
   tasks.spawn(heap.follow_resident_size(runtime));
   tasks.spawn(exit_on_signal(runtime, node->shutdown));
+  TaskGroup file_writer(runtime.get_scheduler());
   node->on_cluster_file_change = [&](const ClusterFile& cluster_file) {
-    tasks.spawn(rewrite_cluster_file(runtime, options.connection.cluster_file_path, cluster_file));
+    file_writer.cancel_all();  // An earlier write may still wait for disk space.
+    file_writer.spawn(
+        rewrite_cluster_file(runtime, options.connection.cluster_file_path, cluster_file));
   };
   return runtime.run(run_node(runtime, *std::move(node)));
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/disk_space.h"
+
 namespace cirrus::node {
 namespace {
 
@@ -124,11 +126,11 @@ Task<> ClusterMembership::record_views() {
 
 Task<> ClusterMembership::store(NodeIdentity identity) {
   Disk& disk = context_.runtime.get_disk();
-  const Future<Status> write =
-      disk.run(DiskLane::control, [&file_system = disk.get_file_system(), identity] {
-        return store_identity(file_system, identity);
-      });
-  const Status status = co_await write;
+  Task<Status> write = run_when_space_permits(context_.runtime, DiskLane::control,
+                                              [&file_system = disk.get_file_system(), identity] {
+                                                return store_identity(file_system, identity);
+                                              });
+  const Status status = co_await std::move(write);
   if (!status.is_ok()) co_await context_.runtime.terminate_process(status.get_error());
 }
 

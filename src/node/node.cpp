@@ -10,6 +10,7 @@
 #include "node/role_host.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus {
 namespace node {
@@ -193,11 +194,11 @@ struct OpenedDisk {
   DiskSpace space;
 };
 
-Future<Result<OpenedDisk>> open_disk(Runtime& runtime, const std::string& cluster_id) {
+Task<Result<OpenedDisk>> open_disk(Runtime& runtime, const std::string& cluster_id) {
   Disk& disk = runtime.get_disk();
   const NodeId unused_node_id = draw_identifier(runtime.get_random());
-  return disk.run(
-      DiskLane::control,
+  return run_when_space_permits(
+      runtime, DiskLane::control,
       [&file_system = disk.get_file_system(), cluster_id, unused_node_id]() -> Result<OpenedDisk> {
         auto loaded = load_identity(file_system, cluster_id, unused_node_id);
         CIRRUS_RETURN_IF_ERROR(loaded);
@@ -216,8 +217,8 @@ Task<Error> run_node(Runtime& runtime, NodeOptions options) {
   rpc::Transport transport(runtime, options.transport);
   CIRRUS_CO_RETURN_IF_ERROR(transport.listen(options.listen_address, options.public_address));
 
-  const auto opening = node::open_disk(runtime, options.cluster_file.cluster_id);
-  const Result<node::OpenedDisk>& disk = co_await opening;
+  const Result<node::OpenedDisk> disk =
+      co_await node::open_disk(runtime, options.cluster_file.cluster_id);
   CIRRUS_CO_RETURN_IF_ERROR(disk);
   const auto& [identity, quarantine_directory, is_new] = disk->loaded;
   if (!quarantine_directory.empty()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/disk_space.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::node {
@@ -41,8 +42,12 @@ Task<> ResourceMonitor::sample_periodically() {
     co_await sleep_until_tick(runtime_, kSampleInterval);
     sample_usage();
     const Future<Result<DiskSpace>> measurement =
-        disk.run(DiskLane::control,
-                 [&file_system = disk.get_file_system()] { return file_system.get_space(); });
+        disk.run(DiskLane::control, [&file_system = disk.get_file_system()] {
+          Result<DiskSpace> space = file_system.get_space();
+          // The node works without the ballast, and the next sample tries again.
+          if (space.is_ok()) static_cast<void>(restore_ballast(file_system, *space));
+          return space;
+        });
     const Result<DiskSpace>& space = co_await measurement;
     if (space.is_ok()) space_ = *space;
   }

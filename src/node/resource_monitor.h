@@ -7,6 +7,7 @@
 namespace cirrus::node {
 
 // Samples the free disk space and the process's usage, which are too costly for each heartbeat.
+// It also maintains the ballast file.
 class ResourceMonitor {
  public:
   ResourceMonitor(Runtime& runtime, DiskSpace initial_space);

@@ -31,6 +31,10 @@ struct RoleHealth {
   std::vector<NodeId> suspected_nodes;
   // Set for a log that was found at a restart, and so may be on an older disk.
   bool has_restarted = false;
+  // Of an open log: the disk space that trimming can free, and whether it has failed to free
+  // enough.
+  uint64_t reclaimable_bytes = 0;
+  bool is_space_low = false;
 };
 
 struct StorageProgress {
@@ -48,8 +52,8 @@ struct StorageProgress {
   uint64_t stored_bytes = 0;
   // Memory held by mutations that have not reached the engine.
   uint64_t queued_bytes = 0;
-  // Disk space that the node needs beyond what it uses: for the changes in its memory, and for the
-  // output of one compaction.
+  // Disk space that the node needs beyond what it uses: for the changes in its memory and those
+  // that arrive before a refusal of growth could take effect, and for the output of one compaction.
   uint64_t unpersisted_bytes = 0;
   uint64_t compaction_bytes = 0;
 };

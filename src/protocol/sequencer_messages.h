@@ -15,6 +15,8 @@ struct VersionGrant {
   Version version = 0;
   // False for a batch that the sequencer starts by itself, which takes no transactions.
   bool is_requested = false;
+  // A log is short of disk space, so the batch takes no transaction that can grow the database.
+  bool is_growth_paused = false;
 };
 
 struct BoundDelta {
@@ -66,6 +68,7 @@ struct DurableVersionMessage {
   rpc::ServiceId log = 0;
   Version durable_version = 0;
   bool is_writing = false;  // Whether later versions wait for the disk.
+  bool has_space_shortage = false;
 };
 
 struct ProposeDeltaReply {

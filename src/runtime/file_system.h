@@ -26,7 +26,7 @@ class File {
     return sync();
   }
 
-  // Truncates the file, or extends it with zeros.
+  // Truncates the file, or extends it with zeros for which it allocates space.
   virtual Status resize(uint64_t size) = 0;
   virtual Status sync() = 0;
   virtual Result<uint64_t> get_size() = 0;

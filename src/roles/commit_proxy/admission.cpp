@@ -4,8 +4,11 @@
 
 namespace cirrus::commit_proxy {
 
-Admission::Admission(const Metadata& metadata, const ClusterView& view, Version version)
-    : metadata_(metadata), view_(view), version_(version) {
+Admission::Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant)
+    : metadata_(metadata),
+      view_(view),
+      version_(grant.version),
+      is_growth_paused_(grant.is_growth_paused) {
   for (const auto& [id, team] : metadata.get_teams()) has_full_team_ |= team.is_full;
 }
 
@@ -52,7 +55,14 @@ Status Admission::check_growth(const CommitRequest& request, const TenantInfo& t
   if (view_.is_log_space_low) {
     return make_error(ErrorCode::disk_full, "a log's disk is almost full; add a machine");
   }
-  if (!has_full_team_) return {};
+  if (has_full_team_) CIRRUS_RETURN_IF_ERROR(check_teams(request, tenant));
+  if (!is_growth_paused_) return {};
+  CIRRUS_PROBE("growth waits for the trimming of a log");
+  return make_error(ErrorCode::server_overloaded,
+                    "a log's disk is short of space until storage has persisted recent writes");
+}
+
+Status Admission::check_teams(const CommitRequest& request, const TenantInfo& tenant) const {
   for (const MutationView& mutation : request.mutations) {
     if (!can_grow(mutation.type)) continue;
     const Bytes key = make_absolute_key(tenant.id, mutation.key);

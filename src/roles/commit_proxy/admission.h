@@ -2,6 +2,7 @@
 
 #include "protocol/cluster_state.h"
 #include "protocol/metadata.h"
+#include "protocol/sequencer_messages.h"
 #include "roles/commit_proxy/transaction.h"
 
 namespace cirrus::commit_proxy {
@@ -9,18 +10,20 @@ namespace cirrus::commit_proxy {
 // Decides which valid transactions may join the batch of one version.
 class Admission {
  public:
-  // `metadata` is that of `version`.
-  Admission(const Metadata& metadata, const ClusterView& view, Version version);
+  // `metadata` is that of the granted version.
+  Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant);
 
   Status check_transaction(const CommitRequest& request, const RequestSummary& summary) const;
 
  private:
   Status check_versions(const CommitRequest& request) const;
   Status check_growth(const CommitRequest& request, const TenantInfo& tenant) const;
+  Status check_teams(const CommitRequest& request, const TenantInfo& tenant) const;
 
   const Metadata& metadata_;
   const ClusterView& view_;
   Version version_;
+  bool is_growth_paused_;
   bool has_full_team_ = false;
 };
 

@@ -103,7 +103,8 @@ void NodeRegistry::update_disk_space(NodeRecord& record) const {
       std::min(static_cast<double>(space.total_bytes) * options_.low_space_fraction,
                static_cast<double>(options_.low_space_bytes));
   const double hysteresis = record.is_space_low ? 1.5 : 1;
-  record.is_space_low = static_cast<double>(space.available_bytes) < threshold * hysteresis;
+  record.is_space_low = static_cast<double>(space.available_bytes) < threshold * hysteresis ||
+                        std::ranges::any_of(record.report.roles, &RoleHealth::is_space_low);
 }
 
 void NodeRegistry::update_cpu_usage(NodeRecord& record) const {

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "cluster/call_set.h"
 #include "runtime/checked_file.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus::coordinator {
 namespace {
@@ -123,11 +124,12 @@ Task<> RegisterServer::persist_changes() {
       co_await state_changed_.wait();
     }
     const int64_t change_count = replica_.get_change_count();
-    const Future<Status> write = disk.run(
-        DiskLane::control, [&file_system = disk.get_file_system(), state = replica_.get_state()] {
+    Task<Status> write = run_when_space_permits(
+        context_.runtime, DiskLane::control,
+        [&file_system = disk.get_file_system(), state = replica_.get_state()] {
           return write_register_state(file_system, state);
         });
-    const Status status = co_await write;
+    const Status status = co_await std::move(write);
     if (!status.is_ok()) co_await context_.runtime.terminate_process(status.get_error());
     durable_change_count_.advance_to(change_count);
   }

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace cirrus::distributor {
+namespace {
+
+constexpr Duration kFullDiskHysteresisDuration = 5min;
+
+}  // namespace
 
 void NodeCensus::update(const std::vector<NodeStatus>& nodes,
                         const ClusterConfiguration& configuration, Instant now) {
@@ -25,6 +30,13 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
     WorkingSpace& space = working_spaces_[get_disk_id(status.report)];
     space.unpersisted_bytes += progress.unpersisted_bytes;
     space.compaction_bytes = std::max(space.compaction_bytes, progress.compaction_bytes);
+    space.total_compaction_bytes += progress.compaction_bytes;
+    for (const RoleHealth& role : status.report.roles) space.log_bytes += role.reclaimable_bytes;
+  }
+  for (auto& [id, entry] : nodes_) {
+    if (entry.status.is_alive && get_growth_bytes(entry.status.report) < 0) {
+      entry.hysteresis_end_time = now + kFullDiskHysteresisDuration;
+    }
   }
 }
 
@@ -101,6 +113,21 @@ int64_t NodeCensus::get_usable_bytes(const NodeReport& report) const {
   const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
   return static_cast<int64_t>(report.disk_space.available_bytes) - get_reserved_bytes(report) -
          static_cast<int64_t>(space.unpersisted_bytes + space.compaction_bytes);
+}
+
+int64_t NodeCensus::get_growth_bytes(const NodeReport& report) const {
+  const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
+  return get_usable_bytes(report) + static_cast<int64_t>(space.log_bytes);
+}
+
+// The end of running compactions returns their space, which must not end the condition.
+bool NodeCensus::is_disk_full(const NodeReport& report, bool was_full) const {
+  if (!was_full) return get_growth_bytes(report) < 0;
+  const bool is_recent = now_ < nodes_.at(report.node.id).hysteresis_end_time;
+  const uint64_t compaction_bytes =
+      is_recent ? working_spaces_.at(get_disk_id(report)).total_compaction_bytes : 0;
+  return get_growth_bytes(report) <
+         get_reserved_bytes(report) / 2 + static_cast<int64_t>(compaction_bytes);
 }
 
 }  // namespace cirrus::distributor

@@ -52,6 +52,10 @@ class NodeCensus {
   int64_t get_usable_bytes(const NodeReport& report) const;
   int64_t get_reserved_bytes(const NodeReport& report) const;
 
+  // Whether the node's disk has no room for growth, even after its logs have been trimmed. The
+  // threshold is higher if it `was_full`, so that the verdict does not flap.
+  bool is_disk_full(const NodeReport& report, bool was_full) const;
+
   bool have_registrations_settled() const {
     return now_ - last_registration_time_ >= options_.registration_quiet_period;
   }
@@ -61,18 +65,25 @@ class NodeCensus {
   struct Entry {
     NodeStatus status;
     Instant last_healthy_time;
+    Instant hysteresis_end_time = Instant::min();
   };
 
   // Nodes that share a disk persist their changes together, but take turns to compact.
   struct WorkingSpace {
     uint64_t unpersisted_bytes = 0;
     uint64_t compaction_bytes = 0;
+    uint64_t total_compaction_bytes = 0;
+    uint64_t log_bytes = 0;
   };
   using DiskId = std::pair<std::string, uint64_t>;
 
   static DiskId get_disk_id(const NodeReport& report) {
     return {report.node.address.host, report.disk_space.device_id};
   }
+
+  // The usable bytes once the logs on the disk are trimmed. Unlike the free space, it stays the
+  // same while recent writes move from the logs to the engines.
+  int64_t get_growth_bytes(const NodeReport& report) const;
 
   const DistributorOptions& options_;
   std::map<NodeId, Entry> nodes_;

@@ -114,12 +114,9 @@ class TeamPlanner {
     }
   }
 
-  // A full node stays full until it has half of its reserve again, so the flag does not flap.
   bool is_full(const Team& team, const TeamMember& member) const {
     const NodeReport* report = census_.find_live_node(member.node.id);
-    if (report == nullptr) return false;
-    return census_.get_usable_bytes(*report) <
-           (team.is_full ? census_.get_reserved_bytes(*report) / 2 : 0);
+    return report != nullptr && census_.is_disk_full(*report, team.is_full);
   }
 
   void update_fullness(Team& team) const {

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "roles/log/log_server.h"
 #include "roles/log/tail_copy.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus {
 namespace log_role {
@@ -51,8 +52,8 @@ class DiskLogHost final : public LogHost {
 
   Task<Status> open() {
     Disk& disk = runtime_.get_disk();
-    const Result<std::vector<LogId>> ids = co_await disk.run(
-        DiskLane::log_background,
+    const Result<std::vector<LogId>> ids = co_await run_when_space_permits(
+        runtime_, DiskLane::log_background,
         [&file_system = disk.get_file_system()] { return LogDirectory::list_logs(file_system); });
     CIRRUS_CO_RETURN_IF_ERROR(ids);
     for (const LogId& id : *ids) {
@@ -132,10 +133,9 @@ class DiskLogHost final : public LogHost {
         co_await fetch_initial_records(context_.transport, options_, request);
     CIRRUS_CO_RETURN_IF_ERROR(records);
 
-    Disk& disk = runtime_.get_disk();
     const LogDirectory directory = get_directory(id);
-    const Result<std::shared_ptr<File>> first_segment =
-        co_await disk.run(DiskLane::log_write, [directory]() -> Result<std::shared_ptr<File>> {
+    const Result<std::shared_ptr<File>> first_segment = co_await run_when_space_permits(
+        runtime_, DiskLane::log_write, [directory]() -> Result<std::shared_ptr<File>> {
           CIRRUS_RETURN_IF_ERROR(directory.create());
           return directory.create_segment(0);
         });
@@ -147,8 +147,9 @@ class DiskLogHost final : public LogHost {
                                             *first_segment);
     for (LogRecord& record : *records) store->append(std::move(record));
     co_await store->wait_until_durable(manifest.start_version);
-    const Status status = co_await disk.run(
-        DiskLane::log_write, [directory, manifest] { return directory.write_manifest(manifest); });
+    const Status status = co_await run_when_space_permits(
+        runtime_, DiskLane::log_write,
+        [directory, manifest] { return directory.write_manifest(manifest); });
     if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
 
     runtime_.log(Severity::info, "log_recruited",
@@ -197,8 +198,9 @@ class DiskLogHost final : public LogHost {
   }
 
   Task<> remove_files(LogId id) {
-    const Status status = co_await runtime_.get_disk().run(
-        DiskLane::log_background, [directory = get_directory(id)] { return directory.remove(); });
+    const Status status = co_await run_when_space_permits(
+        runtime_, DiskLane::log_background,
+        [directory = get_directory(id)] { return directory.remove(); });
     if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
     runtime_.log(Severity::info, "log_deleted", "generation {}, log {:x}", id.generation,
                  id.service);

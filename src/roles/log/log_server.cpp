@@ -105,7 +105,8 @@ Error LogServer::make_fenced_error() const {
 void LogServer::send_durable_version(const rpc::Endpoint& sequencer) {
   const Version version = store_->get_durable_version();
   context_.transport.send(
-      sequencer, DurableVersionMessage{id_.service, version, store_->get_last_version() > version});
+      sequencer, DurableVersionMessage{id_.service, version, store_->get_last_version() > version,
+                                       store_->get_space_gauge().has_shortage()});
 }
 
 Task<> LogServer::report_durable_versions(rpc::Endpoint sequencer) {
@@ -171,6 +172,11 @@ void LogServer::set_failure(std::optional<Error>& slot, std::optional<Error> fai
 
 RoleHealth LogServer::get_health() const {
   RoleHealth health{.kind = RoleKind::log, .service = id_.service, .has_restarted = has_restarted_};
+  if (!store_->is_closed()) {
+    health.reclaimable_bytes = store_->get_disk_byte_count() + store_->get_spare_byte_count();
+    health.is_space_low =
+        store_->get_space_gauge().has_persistent_shortage(context_.runtime.get_time());
+  }
   if (store_->get_damage().has_value()) {
     health.failure = store_->get_damage();
   } else if (chain_failure_.has_value()) {

@@ -83,15 +83,9 @@ Task<> LogStore::write_groups() {
       continue;
     }
     select_segment();
-    const Future<Result<FrameInfo>> written = write_next_group();
-    const Result<FrameInfo>& frame = co_await written;
+    const Result<WrittenFrame> frame = co_await write_next_group();
     if (!frame.is_ok()) co_await runtime_.terminate_process(frame.get_error());
-    ++sync_count_;
-    ++segment_frame_count_;
-    write_offset_ = frame->end_offset;
-    index_.add_frame(active_segment_.number, *frame);
-    durable_version_.advance_to(frame->directory.last_version);
-    cache_.evict(options_.cache_bytes, durable_version_.get());
+    record_frame(*frame);
   }
   active_segment_ = {};
   segments_.close();
@@ -99,9 +93,23 @@ Task<> LogStore::write_groups() {
   cache_.evict(0, durable_version_.get());
 }
 
+void LogStore::record_frame(const WrittenFrame& frame) {
+  ++sync_count_;
+  ++segment_frame_count_;
+  write_offset_ = frame.info.end_offset;
+  index_.add_frame(active_segment_.number, frame.info);
+  if (frame.space.has_value()) {
+    space_gauge_.record_space(*frame.space, index_.get_byte_count(), runtime_.get_time());
+    segments_.set_space_shortage(space_gauge_.has_shortage());
+  }
+  durable_version_.advance_to(frame.info.directory.last_version);
+  cache_.evict(options_.cache_bytes, durable_version_.get());
+}
+
 void LogStore::select_segment() {
+  const uint64_t capacity_bytes = segments_.get_capacity_bytes(active_segment_);
   const uint64_t end_offset = write_offset_ + unwritten_groups_.front().get_byte_count();
-  if (write_offset_ > 0 && end_offset > active_segment_.capacity_bytes) {
+  if (write_offset_ > 0 && end_offset > capacity_bytes) {
     if (std::optional<Segment> segment = segments_.take_segment()) {
       active_segment_ = *std::move(segment);
       write_offset_ = 0;
@@ -109,22 +117,29 @@ void LogStore::select_segment() {
       return;
     }
   }
-  if (write_offset_ >= active_segment_.capacity_bytes / 2) {
+  if (write_offset_ >= capacity_bytes / 2) {
     segments_.request_segment(end_offset / (segment_frame_count_ + 1));
   }
 }
 
-Future<Result<FrameInfo>> LogStore::write_next_group() {
-  auto write_frame = [group = std::move(unwritten_groups_.front()), file = active_segment_.file,
-                      segment_key = directory_.get_segment_key(active_segment_.number),
-                      offset = write_offset_,
-                      block_bytes = options_.block_bytes]() -> Result<FrameInfo> {
+Task<Result<LogStore::WrittenFrame>> LogStore::write_next_group() {
+  const bool should_measure_space =
+      space_gauge_.count_frame(unwritten_groups_.front().get_byte_count(), runtime_.get_time());
+  auto write_frame =
+      [group = std::move(unwritten_groups_.front()), file = active_segment_.file,
+       segment_key = directory_.get_segment_key(active_segment_.number), offset = write_offset_,
+       block_bytes = options_.block_bytes, should_measure_space,
+       &file_system = runtime_.get_disk().get_file_system()]() -> Result<WrittenFrame> {
     EncodedFrame frame = group.encode(segment_key, offset, block_bytes);
     CIRRUS_RETURN_IF_ERROR(file->write_durably(offset, frame.bytes));
-    return std::move(frame.info);
+    WrittenFrame written{std::move(frame.info)};
+    if (!should_measure_space) return written;
+    if (const Result<DiskSpace> space = file_system.get_space(); space.is_ok())
+      written.space = *space;
+    return written;
   };
   unwritten_groups_.pop_front();
-  return runtime_.get_disk().run(DiskLane::log_write, std::move(write_frame));
+  return run_when_space_permits(runtime_, DiskLane::log_write, std::move(write_frame));
 }
 
 // The read and any later disposal of its segments share a lane, so the read comes first.

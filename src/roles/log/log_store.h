@@ -5,12 +5,14 @@
 
 #include "roles/log/log_scan.h"
 #include "roles/log/segment_pool.h"
+#include "roles/log/space_gauge.h"
 #include "roles/log/stream_cache.h"
 #include "runtime/monotonic_value.h"
 
 namespace cirrus::log_role {
 
-// The records of one log, in memory and on disk. A failed write or sync ends the process.
+// The records of one log, in memory and on disk. A write waits for disk space; any other
+// failure ends the process.
 class LogStore {
  public:
   // An empty store that appends after `begin_version` to `first_segment`, which is segment 0.
@@ -43,6 +45,8 @@ class LogStore {
   Version get_durable_version() const { return durable_version_.get(); }
   Version get_known_committed_version() const { return known_committed_version_; }
   uint64_t get_disk_byte_count() const { return index_.get_byte_count(); }
+  uint64_t get_spare_byte_count() const { return segments_.get_spare_byte_count(); }
+  const SpaceGauge& get_space_gauge() const { return space_gauge_; }
   uint64_t get_sync_count() const { return sync_count_; }
   StreamCache& get_cache() { return cache_; }
   const StreamCache& get_cache() const { return cache_; }
@@ -55,8 +59,14 @@ class LogStore {
   Suspension wait_for_append(Duration timeout) { return appended_.wait(timeout); }
 
  private:
+  struct WrittenFrame {
+    FrameInfo info;
+    std::optional<DiskSpace> space;  // If it was measured after the write.
+  };
+
   Task<> write_groups();
-  Future<Result<FrameInfo>> write_next_group();
+  Task<Result<WrittenFrame>> write_next_group();
+  void record_frame(const WrittenFrame& frame);
   void select_segment();
 
   Runtime& runtime_;
@@ -77,6 +87,7 @@ class LogStore {
   uint64_t write_offset_ = 0;
   uint64_t segment_frame_count_ = 0;
   uint64_t sync_count_ = 0;
+  SpaceGauge space_gauge_;
   SegmentPool segments_;
   TaskGroup tasks_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus::log_role {
 namespace {
@@ -27,7 +28,7 @@ Result<std::optional<Segment>> recycle_segment(const LogDirectory& directory, ui
   // A segment that had no zeros ends short of its capacity by less than a frame.
   if (size.is_ok() && *size > capacity_bytes / 4 * 3 && directory.has_free_space(min_free_bytes)) {
     CIRRUS_RETURN_IF_ERROR(directory.rename_segment(old_number, new_number));
-    return Segment{new_number, *std::move(file), std::min(*size, capacity_bytes)};
+    return Segment{new_number, *std::move(file), std::min(*size, capacity_bytes), *size};
   }
   CIRRUS_RETURN_IF_ERROR(directory.remove_segment(old_number));
   return std::nullopt;
@@ -64,17 +65,33 @@ void SegmentPool::release_segment(uint64_t number) {
   has_work_.notify_all();
 }
 
+void SegmentPool::set_space_shortage(bool has_shortage) {
+  if (std::exchange(has_space_shortage_, has_shortage) != has_shortage) has_work_.notify_all();
+}
+
+uint64_t SegmentPool::get_capacity_bytes(const Segment& segment) const {
+  if (!has_space_shortage_) return segment.capacity_bytes;
+  return std::min(segment.capacity_bytes,
+                  std::max(segment.allocated_bytes, options_.initial_segment_bytes));
+}
+
+uint64_t SegmentPool::get_spare_byte_count() const {
+  uint64_t byte_count = 0;
+  for (const SpareSegment& spare : spare_segments_) byte_count += spare.segment.allocated_bytes;
+  return byte_count;
+}
+
 void SegmentPool::close() {
   is_closed_ = true;
   has_work_.notify_all();
 }
 
 Task<> SegmentPool::maintain_segments() {
-  while (true) {
+  for (SpaceWaiter waiter(runtime_);;) {
     Status status;
     if (!released_numbers_.empty()) {
       status = co_await dispose_segment(released_numbers_.front());
-      released_numbers_.pop_front();
+      if (status.is_ok()) released_numbers_.pop_front();
     } else if (is_closed_ && !spare_segments_.empty()) {
       release_segment(take_segment()->number);
     } else if (!is_closed_ && is_segment_requested_ && spare_segments_.empty()) {
@@ -87,12 +104,17 @@ Task<> SegmentPool::maintain_segments() {
     } else {
       co_await has_work_.wait(get_time_until_expiry());
     }
-    if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
+    if (status.has_error(ErrorCode::disk_full)) {
+      co_await waiter.wait_for_space(status.get_error());
+    } else if (!status.is_ok()) {
+      co_await runtime_.terminate_process(status.get_error());
+    }
   }
 }
 
 Duration SegmentPool::get_time_until_expiry() const {
   if (spare_segments_.size() <= 1) return kNoTimeout;
+  if (has_space_shortage_) return 0s;
   return std::max(spare_segments_.front().expiry_time, next_expiry_time_) - runtime_.get_time();
 }
 
@@ -103,34 +125,38 @@ void SegmentPool::add_spare(Segment segment) {
 
 Task<Status> SegmentPool::allocate_segment() {
   Disk& disk = runtime_.get_disk();
-  const uint64_t number = next_number_++;
-  const uint64_t capacity_bytes = next_capacity_bytes_;
-  next_capacity_bytes_ = std::min(options_.segment_bytes, capacity_bytes * kCapacityGrowthFactor);
+  const uint64_t number = next_number_;
   const Result<std::shared_ptr<File>> file = co_await disk.run(
       DiskLane::log_background,
       [directory = directory_, number] { return directory.create_segment(number); });
   CIRRUS_CO_RETURN_IF_ERROR(file);
+  ++next_number_;
+  const uint64_t capacity_bytes = next_capacity_bytes_;
+  next_capacity_bytes_ = std::min(options_.segment_bytes, capacity_bytes * kCapacityGrowthFactor);
 
   // A nearly full disk still needs new segments, because trimming frees only finished ones.
   const bool has_space =
       co_await disk.run(DiskLane::log_background, [directory = directory_, capacity_bytes] {
         return directory.has_free_space(kFreeSpaceFactor * capacity_bytes);
       });
-  for (uint64_t offset = 0;
-       has_space && should_preallocate_ && offset < capacity_bytes && !is_closed_;
-       offset += kPreallocationStepBytes) {
+  uint64_t offset = 0;
+  while (has_space && should_preallocate_ && offset < capacity_bytes && !is_closed_ &&
+         !has_space_shortage_) {
     const size_t size = std::min(kPreallocationStepBytes, capacity_bytes - offset);
     const Status status = co_await disk.run(DiskLane::log_background, [file = *file, offset, size] {
       return file->write_durably(offset, Bytes(size, '\0'));
     });
+    if (status.has_error(ErrorCode::disk_full)) break;
     CIRRUS_CO_RETURN_IF_ERROR(status);
+    offset += size;
   }
-  add_spare({number, *file, capacity_bytes});
+  add_spare({number, *file, capacity_bytes, offset});
   co_return Status();
 }
 
 Task<Status> SegmentPool::dispose_segment(uint64_t number) {
-  if (is_closed_ || spare_segments_.size() >= options_.max_spare_segment_count) {
+  if (is_closed_ || has_space_shortage_ ||
+      spare_segments_.size() >= options_.max_spare_segment_count) {
     co_return co_await remove_segment(number);
   }
   const uint64_t capacity_bytes = options_.segment_bytes;

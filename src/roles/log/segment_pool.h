@@ -16,6 +16,7 @@ struct Segment {
   std::shared_ptr<File> file;
   // The log moves to the next segment at this size if one is ready, and else extends this one.
   uint64_t capacity_bytes = 0;
+  uint64_t allocated_bytes = 0;  // Before the first frame.
 };
 
 // Prepares segment files in the background, so that a sync on the commit path allocates no block,
@@ -34,6 +35,13 @@ class SegmentPool {
   // Hands over a segment without needed frames. Release the oldest first, so that a crash leaves
   // no hole.
   void release_segment(uint64_t number);
+
+  // During a shortage the pool keeps one spare at most, and segments end early unless their space
+  // is allocated already, because trimming frees only finished ones.
+  void set_space_shortage(bool has_shortage);
+  uint64_t get_capacity_bytes(const Segment& segment) const;
+
+  uint64_t get_spare_byte_count() const;
 
   // Deletes the spare segments, and from now on the released ones.
   void close();
@@ -58,6 +66,7 @@ class SegmentPool {
   uint64_t next_capacity_bytes_;
   bool is_segment_requested_ = false;
   bool should_preallocate_ = true;
+  bool has_space_shortage_ = false;
   bool is_closed_ = false;
   Instant next_expiry_time_;
   std::deque<SpareSegment> spare_segments_;

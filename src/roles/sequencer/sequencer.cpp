@@ -224,7 +224,8 @@ class Sequencer final : public Role {
 
   void send_grant(uint32_t proxy_index, BatchKind kind, MetadataDelta delta = {}) {
     if (chain_.get_open_batches().empty()) progress_time_ = get_time();
-    const VersionGrant grant = chain_.grant_version(proxy_index, kind, get_time());
+    VersionGrant grant = chain_.grant_version(proxy_index, kind, get_time());
+    grant.is_growth_paused = !logs_short_of_space_.empty();
     ++batch_count_;
     empty_batch_time_ = get_time() + options_.idle_batch_interval;
 
@@ -244,6 +245,8 @@ class Sequencer final : public Role {
   }
 
   void handle_durable_version(const DurableVersionMessage& message) {
+    std::erase(logs_short_of_space_, message.log);
+    if (message.has_space_shortage) logs_short_of_space_.push_back(message.log);
     const std::vector<OpenBatch> batches =
         chain_.record_durable_version(message.log, message.durable_version, message.is_writing);
     if (batches.empty()) return;
@@ -289,6 +292,7 @@ class Sequencer final : public Role {
   std::vector<std::optional<Session>> sessions_;
   std::vector<Version> watched_versions_;  // By proxy index.
   std::deque<uint32_t> requesting_proxies_;
+  std::vector<rpc::ServiceId> logs_short_of_space_;
   std::deque<Proposal> proposals_;
   std::deque<UncommittedDelta> uncommitted_deltas_;
   std::optional<MetadataVersion> metadata_version_;

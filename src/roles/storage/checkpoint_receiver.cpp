@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "roles/storage/transfer_messages.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus::storage {
 namespace {
@@ -27,7 +28,9 @@ class CheckpointWriter {
     CIRRUS_RETURN_IF_ERROR(file_->write(offset_, chunk.data));
     const uint64_t previous_offset = std::exchange(offset_, offset_ + chunk.data.size());
     const bool is_sync_due = previous_offset / kSyncIntervalBytes != offset_ / kSyncIntervalBytes;
-    return is_sync_due ? file_->sync() : Status();
+    if (!is_sync_due) return {};
+    CIRRUS_RETURN_IF_ERROR(file_->sync());
+    return check_space();
   }
 
   Status finish() {
@@ -37,9 +40,19 @@ class CheckpointWriter {
   }
 
  private:
+  // Like a compaction, a copy leaves half of the reserve to the other writers on the disk.
+  Status check_space() {
+    const Result<DiskSpace> space = file_system_.get_space();
+    CIRRUS_RETURN_IF_ERROR(space);
+    if (space->available_bytes >= compute_disk_reserve(space->total_bytes) / 2) return {};
+    return make_error(ErrorCode::disk_full, "only {} bytes are free for the checkpoint",
+                      space->available_bytes);
+  }
+
   Status open_next_file(const std::string& name) {
     CIRRUS_RETURN_IF_ERROR(file_ == nullptr ? file_system_.create_directory(directory_)
                                             : file_->sync());
+    CIRRUS_RETURN_IF_ERROR(check_space());
     auto file = file_system_.open_file(directory_ + "/" + name, OpenMode::truncate);
     CIRRUS_RETURN_IF_ERROR(file);
     file_ = *std::move(file);
@@ -59,12 +72,15 @@ bool is_plain_file_name(const std::string& name) {
   return !name.empty() && name != "." && name != ".." && name.find('/') == std::string::npos;
 }
 
-// Returns once at most `write_count` writes are pending.
-Task<> wait_for_writes(Runtime& runtime, std::deque<Future<Status>>& writes, size_t write_count) {
+// Returns once at most `write_count` writes are pending. Fails with disk_full.
+Task<Status> wait_for_writes(Runtime& runtime, std::deque<Future<Status>>& writes,
+                             size_t write_count) {
   for (; writes.size() > write_count; writes.pop_front()) {
     const Status& status = co_await writes.front();
+    if (status.has_error(ErrorCode::disk_full)) co_return status;
     if (!status.is_ok()) co_await runtime.terminate_process(status.get_error());
   }
+  co_return Status();
 }
 
 }  // namespace
@@ -89,10 +105,12 @@ Task<Result<uint64_t>> receive_checkpoint(rpc::Transport& transport, NodeInfo so
     writes.push_back(disk.run(DiskLane::storage_background, [writer, chunk = *std::move(chunk)] {
       return writer->write_chunk(chunk);
     }));
-    co_await wait_for_writes(runtime, writes, kMaxPendingWriteCount);
+    const Status status = co_await wait_for_writes(runtime, writes, kMaxPendingWriteCount);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   writes.push_back(disk.run(DiskLane::storage_background, [writer] { return writer->finish(); }));
-  co_await wait_for_writes(runtime, writes, 0);
+  const Status status = co_await wait_for_writes(runtime, writes, 0);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return byte_count;
 }
 

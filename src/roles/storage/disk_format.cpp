@@ -58,8 +58,11 @@ Result<Manifest> read_manifest(FileSystem& file_system) {
 
 Status write_manifest(FileSystem& file_system, const Manifest& manifest) {
   CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
+  const Bytes payload = serialize(manifest);
   for (const std::string_view name : kManifestNames) {
-    CIRRUS_RETURN_IF_ERROR(write_checked_file(file_system, get_path(name), serialize(manifest)));
+    const Result<Bytes> stored = read_checked_file(file_system, get_path(name));
+    if (stored.is_ok() && *stored == payload) continue;
+    CIRRUS_RETURN_IF_ERROR(write_checked_file(file_system, get_path(name), payload));
   }
   return {};
 }

@@ -23,6 +23,10 @@ enum class ReadMode : uint8_t {
 // Receives one row, and returns whether the scan continues. The views last for the call only.
 using RowVisitor = absl::FunctionRef<bool(BytesView key, BytesView value)>;
 
+// The engine had no disk space for its own bookkeeping. Its files are intact, as after a crash, and
+// it accepts no write until it is opened again.
+inline constexpr ErrorCode kEngineStopped = ErrorCode::unavailable;
+
 using MutationSpan = std::span<const MutationView>;
 
 // A thread-safe, single-version, ordered store for large, sorted batches. Damaged data yields
@@ -95,7 +99,8 @@ struct EngineOptions {
   size_t write_buffer_bytes = 0;
 };
 
-// Blocking. The server passes RocksDB; the simulator also has a model.
+// Blocking. The server passes RocksDB; the simulator also has a model. After disk_full the call
+// may be repeated.
 using EngineOpener =
     std::function<Result<std::shared_ptr<Engine>>(FileSystem&, const EngineOptions&)>;
 

@@ -1,6 +1,7 @@
 #include "roles/storage/persister.h"
 
 #include "base/probe.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus::storage {
 namespace {
@@ -11,8 +12,6 @@ constexpr Duration kExpiryInterval = 200ms;
 // The second applies once the process has half of its memory.
 constexpr Duration kBudgetInterval = 100ms;
 constexpr Duration kShortBudgetInterval = 20ms;
-
-constexpr Duration kFullDiskRetryDelay = 1s;
 
 }  // namespace
 
@@ -93,9 +92,9 @@ bool Persister::is_durability_awaited() const {
 
 Task<Status> Persister::persist_batch() {
   const Version version = state_.rows.get_oldest_version();
-  const auto batch = std::make_shared<const EngineBatch>(co_await collect_batch(version));
-  const size_t row_count = batch->rows.size();
-  const Result<uint64_t> stored_bytes = co_await write_when_space_permits(batch);
+  EngineBatch batch = co_await collect_batch(version);
+  const size_t row_count = batch.rows.size();
+  const Result<uint64_t> stored_bytes = co_await write_to_engine(std::move(batch));
   CIRRUS_CO_RETURN_IF_ERROR(stored_bytes);
 
   state_.get_runtime().log(Severity::debug, "storage_persisted", "{} rows through version {}",
@@ -112,22 +111,13 @@ Task<Status> Persister::persist_batch() {
 }
 
 // Returns the engine's new size. The node keeps serving reads while it waits for space.
-Task<Result<uint64_t>> Persister::write_when_space_permits(
-    std::shared_ptr<const EngineBatch> batch) {
-  Runtime& runtime = state_.get_runtime();
-  for (bool is_first_attempt = true;; is_first_attempt = false) {
-    const auto job = runtime.get_disk().run(DiskLane::storage_write,
-                                            [engine = state_.engine, batch]() -> Result<uint64_t> {
-                                              CIRRUS_RETURN_IF_ERROR(write_batch(*engine, *batch));
-                                              return estimate_stored_bytes(*engine);
-                                            });
-    const Result<uint64_t>& stored_bytes = co_await job;
-    if (!stored_bytes.has_error(ErrorCode::disk_full)) co_return stored_bytes;
-    CIRRUS_PROBE("a storage batch waits for disk space");
-    runtime.log(is_first_attempt ? Severity::warning : Severity::debug, "storage_disk_full", "{}",
-                stored_bytes.get_error().to_string());
-    co_await sleep_for(kFullDiskRetryDelay);
-  }
+Task<Result<uint64_t>> Persister::write_to_engine(EngineBatch batch) {
+  return run_when_space_permits(
+      state_.get_runtime(), DiskLane::storage_write,
+      [engine = state_.engine, batch = std::move(batch)]() -> Result<uint64_t> {
+        CIRRUS_RETURN_IF_ERROR(write_batch(*engine, batch));
+        return estimate_stored_bytes(*engine);
+      });
 }
 
 Task<> Persister::remove_deleted_rows() {
@@ -175,7 +165,9 @@ Task<> Persister::adapt_budget() {
     state_.engine->set_write_rate(choose_write_rate());
     state_.notify_if_over_budget();
     const bool is_half_full = resident_bytes > state_.options.memory_bytes / 2;
-    co_await sleep_for(is_half_full ? kShortBudgetInterval : kBudgetInterval);
+    const Duration interval = is_half_full ? kShortBudgetInterval : kBudgetInterval;
+    state_.recent_stream_bytes *= 1 - to_seconds(interval);
+    co_await sleep_for(interval);
   }
 }
 

@@ -22,7 +22,7 @@ class Persister {
   bool is_durability_awaited() const;
   Task<Status> persist_batch();
   Task<EngineBatch> collect_batch(Version version);
-  Task<Result<uint64_t>> write_when_space_permits(std::shared_ptr<const EngineBatch> batch);
+  Task<Result<uint64_t>> write_to_engine(EngineBatch batch);
   Task<> remove_deleted_rows();
   void schedule_batch();
   uint64_t choose_write_rate() const;

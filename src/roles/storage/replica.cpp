@@ -35,7 +35,8 @@ StorageProgress Replica::get_progress() const {
           .retained_version = std::min(durable_version, checkpoint_sender_.get_retained_version()),
           .stored_bytes = state_.stored_bytes,
           .queued_bytes = window_bytes - std::min(window_bytes, max_window_bytes),
-          .unpersisted_bytes = state_.rows.get_unpersisted_bytes(),
+          .unpersisted_bytes = state_.rows.get_unpersisted_bytes() +
+                               static_cast<uint64_t>(state_.recent_stream_bytes),
           .compaction_bytes = std::min(state_.stored_bytes, max_compaction_bytes)};
 }
 

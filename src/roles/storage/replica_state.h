@@ -94,6 +94,8 @@ struct ReplicaState {
 
   bool has_complete_durable_copy;
   uint64_t stored_bytes;
+  // About what the stream has delivered in the last second.
+  double recent_stream_bytes = 0;
   ReplicaCounters counters;
   Future<Error> failure;
 };

@@ -7,8 +7,7 @@
 namespace cirrus::storage {
 
 Task<Status> ReplicaStore::initialize() {
-  const auto job = run_job(read_manifest);
-  const Result<Manifest>& manifest = co_await job;
+  const Result<Manifest> manifest = co_await run_job(read_manifest);
   if (manifest.is_ok()) {
     // Rewriting it repairs a damaged or outdated second file.
     co_await switch_to(*manifest);
@@ -31,7 +30,7 @@ Task<Result<StoredReplica>> ReplicaStore::open_copy() {
 
 Task<Result<StoredReplica>> ReplicaStore::open_directory(uint64_t engine_id, TeamId team,
                                                          bool should_verify) {
-  const auto job =
+  auto job =
       run_job([open_engine = open_engine_, options = make_engine_options(options_, engine_id), team,
                should_verify](FileSystem& file_system) -> Result<StoredReplica> {
         const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
@@ -39,7 +38,7 @@ Task<Result<StoredReplica>> ReplicaStore::open_directory(uint64_t engine_id, Tea
         if (should_verify) CIRRUS_RETURN_IF_ERROR((*engine)->verify());
         return load_replica(*engine, team);
       });
-  Result<StoredReplica> stored = std::move(co_await job);
+  Result<StoredReplica> stored = co_await std::move(job);
   if (stored.is_ok()) engine_ = stored->engine;
   co_return stored;
 }
@@ -48,17 +47,22 @@ Task<StoredReplica> ReplicaStore::create_empty_copy(Membership membership, Versi
   const Manifest manifest{membership, context_.runtime.get_random().draw_bits()};
   EngineOptions options = make_engine_options(options_, manifest.engine_id);
   options.create_if_missing = true;
-  const auto job = run_job([open_engine = open_engine_, options, team = membership.team,
-                            version](FileSystem& file_system) -> Result<StoredReplica> {
+  auto job = run_job([open_engine = open_engine_, options, team = membership.team,
+                      version](FileSystem& file_system) -> Result<StoredReplica> {
+    // An earlier attempt may have left some files.
+    CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(options.directory));
     const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
     CIRRUS_RETURN_IF_ERROR(engine);
     EngineBatch batch;
     add_version_marker(batch, {team, version});
     add_shard_map(batch, {});
-    CIRRUS_RETURN_IF_ERROR(write_batch(**engine, batch));
+    const Status status = write_batch(**engine, batch);
+    if (status.has_error(kEngineStopped))
+      return Error{ErrorCode::disk_full, status.get_error().message};
+    CIRRUS_RETURN_IF_ERROR(status);
     return StoredReplica{*engine, {team, version}};
   });
-  Result<StoredReplica> stored = std::move(co_await job);
+  Result<StoredReplica> stored = co_await std::move(job);
   if (!stored.is_ok()) co_await context_.runtime.terminate_process(stored.get_error());
   engine_ = stored->engine;
   co_await switch_to(manifest);
@@ -72,7 +76,10 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
   const Instant start_time = runtime.get_time();
   const Result<uint64_t> byte_count = co_await receive_checkpoint(
       context_.transport, source, membership.team, get_engine_directory(manifest.engine_id));
-  CIRRUS_CO_RETURN_IF_ERROR(byte_count);
+  if (!byte_count.is_ok()) {
+    co_await clean_directory();
+    co_return byte_count.get_error();
+  }
   runtime.log(Severity::info, "storage_checkpoint_received", "{} bytes from {} in {:.3f} s",
               *byte_count, source.address.to_string(), to_seconds(runtime.get_time() - start_time));
 
@@ -88,18 +95,18 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
 
 Task<> ReplicaStore::switch_to(Manifest manifest) {
   manifest_ = manifest;
-  const auto job = run_job(
+  auto job = run_job(
       [manifest](FileSystem& file_system) { return write_manifest(file_system, manifest); });
-  co_await require_success(job);
+  co_await require_success(std::move(job));
   co_await clean_directory();
 }
 
 // Disk jobs of a destroyed Replica may still hold the engine, and closing it blocks.
 Task<> ReplicaStore::close_copy() {
   while (engine_.use_count() > 1) co_await sleep_for(10ms);
-  const auto job =
+  auto job =
       run_job([engine = std::move(engine_)](FileSystem& /*file_system*/) { return Status(); });
-  co_await require_success(job);
+  co_await require_success(std::move(job));
 }
 
 Task<> ReplicaStore::delete_copy() {
@@ -114,8 +121,8 @@ Task<> ReplicaStore::clean_directory() {
   }));
 }
 
-Task<> ReplicaStore::require_success(Future<Status> job) {
-  const Status& status = co_await job;
+Task<> ReplicaStore::require_success(Task<Status> job) {
+  const Status status = co_await std::move(job);
   if (!status.is_ok()) co_await context_.runtime.terminate_process(status.get_error());
 }
 

@@ -2,11 +2,13 @@
 
 #include "cluster/role.h"
 #include "roles/storage/disk_format.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus::storage {
 
 // The storage directory of a node. It holds at most one complete copy, which the manifest names.
-// A failed write ends the process. One operation may run at a time.
+// A write waits for disk space; any other failure ends the process. One operation may run at a
+// time.
 class ReplicaStore {
  public:
   ReplicaStore(const RoleContext& context, const StorageOptions& options, EngineOpener open_engine)
@@ -35,17 +37,18 @@ class ReplicaStore {
   // Runs `function(file_system)` after the store's earlier jobs.
   template <typename Function>
   auto run_job(Function function) {
-    Disk& disk = context_.runtime.get_disk();
-    return disk.run(DiskLane::storage_background,
-                    [&file_system = disk.get_file_system(), function = std::move(function)] {
-                      return function(file_system);
-                    });
+    Runtime& runtime = context_.runtime;
+    return run_when_space_permits(
+        runtime, DiskLane::storage_background,
+        [&file_system = runtime.get_disk().get_file_system(), function = std::move(function)] {
+          return function(file_system);
+        });
   }
 
   Task<Result<StoredReplica>> open_directory(uint64_t engine_id, TeamId team, bool should_verify);
   Task<> switch_to(Manifest manifest);
   Task<> clean_directory();
-  Task<> require_success(Future<Status> job);
+  Task<> require_success(Task<Status> job);
 
   RoleContext context_;
   const StorageOptions& options_;

@@ -28,13 +28,9 @@ class StorageNode final : public StorageRole {
     CIRRUS_CO_RETURN_IF_ERROR(status);
     if (const std::optional<Membership> membership = store_.get_membership()) {
       membership_ = *membership;
-      const Result<StoredReplica> stored = co_await store_.open_copy();
-      if (stored.has_error(ErrorCode::unsupported_format)) co_return stored.get_error();
-      if (stored.is_ok()) {
-        open_replica(*stored);
-      } else {
-        co_await handle_failure(stored.get_error());
-      }
+      const Status opened = co_await open_stored_copy();
+      if (opened.has_error(ErrorCode::unsupported_format)) co_return opened;
+      if (!opened.is_ok()) co_await handle_failure(opened.get_error());
     }
     tasks_.spawn(follow_memberships());
     co_return Status();
@@ -105,9 +101,25 @@ class StorageNode final : public StorageRole {
       const Error error = co_await replica_->wait_for_failure();
       retained_version_ = replica_->get_progress().durable_version;
       close_replica();
-      co_await handle_failure(error);
+      const Status status = co_await reopen_if_stopped(error);
+      if (status.is_ok()) continue;
+      co_await handle_failure(status.get_error());
       co_await store_.close_copy();
     }
+  }
+
+  Task<Status> open_stored_copy() {
+    const Result<StoredReplica> stored = co_await store_.open_copy();
+    if (stored.is_ok()) open_replica(*stored);
+    co_return stored.to_status();
+  }
+
+  Task<Status> reopen_if_stopped(Error error) {
+    if (error.code != kEngineStopped) co_return error;
+    CIRRUS_PROBE("storage reopens an engine that had no disk space");
+    context_.runtime.log(Severity::warning, "storage_engine_stopped", "{}", error.message);
+    co_await store_.close_copy();
+    co_return co_await open_stored_copy();
   }
 
   // A trimmed position and damage call for a rebuild; any other error is a failed write.

@@ -90,6 +90,7 @@ void StreamApplier::advance_versions(Version applied_version, Version log_commit
 }
 
 Task<> StreamApplier::apply_mutations(BytesView encoded, Version version) {
+  state_.recent_stream_bytes += static_cast<double>(encoded.size());
   size_t count = 0;
   for (MutationList::Iterator position(encoded); position != std::default_sentinel; ++position) {
     if (count++ % RowPrefetcher::kCapacity == 0) prefetch_rows(state_.rows, position);

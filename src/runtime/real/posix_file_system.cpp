@@ -24,6 +24,11 @@ Error make_file_error(std::string_view operation, const std::string& path,
   return make_error(code, "cannot {} {}: {}", operation, path, describe_errno(error_number));
 }
 
+// After a failed sync the kernel may have dropped the data, so no cause permits a retry.
+Error make_sync_error(const std::string& path) {
+  return {ErrorCode::io_error, make_file_error("sync", path).message};
+}
+
 Status check_result(const std::error_code& error, std::string_view operation,
                     const std::string& path) {
   if (error) return make_file_error(operation, path, error.value());
@@ -81,13 +86,19 @@ class PosixFile final : public File {
   }
 
   Status resize(uint64_t size) override {
+    const Result<uint64_t> old_size = get_size();
+    CIRRUS_RETURN_IF_ERROR(old_size);
+    if (size > *old_size) {
+      const int error_number = posix_fallocate(descriptor_.get(), *old_size, size - *old_size);
+      return error_number == 0 ? Status() : make_file_error("extend", path_, error_number);
+    }
     if (TEMP_FAILURE_RETRY(ftruncate(descriptor_.get(), size)) == 0) return {};
     return make_file_error("resize", path_);
   }
 
   Status sync() override {
     if (fdatasync(descriptor_.get()) == 0) return {};
-    return make_file_error("sync", path_);
+    return make_sync_error(path_);
   }
 
   Result<uint64_t> get_size() override {
@@ -130,7 +141,7 @@ Result<std::unique_ptr<File>> open_posix_file(const std::string& path, int flags
 Status sync_posix_directory(const std::string& path) {
   const Result<FileDescriptor> descriptor = open_descriptor(path, O_RDONLY | O_DIRECTORY);
   CIRRUS_RETURN_IF_ERROR(descriptor);
-  if (fsync(descriptor->get()) != 0) return make_file_error("sync", path);
+  if (fsync(descriptor->get()) != 0) return make_sync_error(path);
   return {};
 }
 

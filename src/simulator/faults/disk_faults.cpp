@@ -1,4 +1,5 @@
 #include "roles/coordinator/coordinator.h"
+#include "runtime/disk_space.h"
 #include "simulator/faults/fault_catalog.h"
 
 namespace cirrus::simulator {
@@ -76,12 +77,20 @@ bool fail_write(FaultContext& context, Process& target) {
   return true;
 }
 
+// Fills one disk or all, sometimes with the space of the ballast. No node may exit over that.
 bool fill_disk(FaultContext& context, Process& target) {
-  if (!allow_exit(context, target)) return false;
-  DiskDevice& device = target.get_device();
-  device.capacity_bytes = device.image.get_used_bytes() + context.random.draw_below(64 * kKibibyte);
-  context.end_fault_after(context.draw_duration(),
-                          [&device] { device.capacity_bytes = DiskDevice::kDefaultCapacityBytes; });
+  const bool is_shared = context.random.draw_boolean(0.3);
+  const bool takes_ballast = context.random.draw_boolean();
+  const Duration duration = context.draw_duration();
+  for (Process* node : is_shared ? context.cluster.get_nodes() : ProcessList{&target}) {
+    DiskDevice& device = node->get_device();
+    if (takes_ballast) device.image.remove(kBallastFileName);
+    const uint64_t free_bytes = context.random.draw_below(64 * kKibibyte);
+    device.capacity_bytes =
+        device.image.get_used_bytes() + (context.random.draw_boolean() ? free_bytes : 0);
+    context.end_fault_after(
+        duration, [&device] { device.capacity_bytes = DiskDevice::kDefaultCapacityBytes; });
+  }
   return true;
 }
 

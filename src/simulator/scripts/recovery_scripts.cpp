@@ -39,16 +39,16 @@ bool fill_log_disk(FaultContext& context, Violations& violations) {
   Process& log = *context.random.draw_element(logs);
   context.cluster.add_machine(context.cluster.get_machine(log).layout);
   DiskDevice& device = log.get_device();
-  FileContent& ballast = (*device.image.create("ballast", false))->content;
-  ballast.resize(12 * kFreeBytes);
-  ballast.sync();
+  FileContent& filler = (*device.image.create("filler", false))->content;
+  filler.resize(12 * kFreeBytes);
+  filler.sync();
   device.capacity_bytes = device.image.get_used_bytes() + kFreeBytes;
   context.processes_with_disk_faults.insert(log.get_name());
   if (!poll_snapshot(context, [&] { return !has_any_role(context, log, {RoleKind::log}); }, 30s)) {
     violations.add("liveness: a log stays on {}, whose disk is low on space", log.get_name());
   }
   device.capacity_bytes = DiskDevice::kDefaultCapacityBytes;
-  device.image.remove("ballast");
+  device.image.remove("filler");
   return true;
 }
 

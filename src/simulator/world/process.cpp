@@ -1,5 +1,6 @@
 #include "simulator/world/process.h"
 
+#include "runtime/disk_space.h"
 #include "simulator/world.h"
 #include "simulator/world/simulated_disk.h"
 
@@ -178,7 +179,7 @@ void Process::restore_disk(const DiskImage& snapshot) {
 std::optional<std::string> Process::corrupt_disk(std::string_view path_prefix) {
   std::vector<std::string> paths = device_.image.list_files();
   std::erase_if(paths, [&](const std::string& path) {
-    return !path.starts_with(path_prefix) ||
+    return !path.starts_with(path_prefix) || path == kBallastFileName ||
            device_.image.find(path)->content.get_bytes().size() == 0;
   });
   if (paths.empty()) return std::nullopt;

@@ -1,5 +1,6 @@
 #include "cluster/cluster_health.h"
 #include "cluster/replica_verifier.h"
+#include "runtime/disk_space.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -122,6 +123,15 @@ class LowLogSpace : public Operations {
     return cluster->find_role(RoleKind::log);
   }
 
+  // The ballast file was sized for a larger disk.
+  static void add_foreign_file(Process& log) {
+    log.get_device().image.remove(kBallastFileName);
+    log.get_device().capacity_bytes = 40 * kMebibyte;
+    SimulatedFileSystem file_system(log.get_device());
+    ASSERT_TRUE(
+        (*file_system.open_file("filler", OpenMode::truncate))->resize(38 * kMebibyte).is_ok());
+  }
+
   void check_growth_is_refused_until_log_moves(Process& log) {
     get_world().run_for(3s);
     EXPECT_TRUE(has_problem("A log is low on space"));
@@ -138,28 +148,21 @@ class LowLogSpace : public Operations {
 // A foreign file takes 95% of the disk, so trimming cannot end the condition.
 TEST_F(LowLogSpace, LogMovesFromADiskWithAForeignFile) {
   Process& log = start_cluster_and_find_log();
-  log.get_device().capacity_bytes = 40 * kMebibyte;
-  SimulatedFileSystem file_system(log.get_device());
-  ASSERT_TRUE(
-      (*file_system.open_file("filler", OpenMode::truncate))->resize(38 * kMebibyte).is_ok());
+  add_foreign_file(log);
   check_growth_is_refused_until_log_moves(log);
 }
 
 // The node's own files take 95% of the disk, and the rest is smaller than any segment.
 TEST_F(LowLogSpace, LogMovesFromADiskWithoutSpaceForASegment) {
   Process& log = start_cluster_and_find_log();
+  log.get_device().image.remove(kBallastFileName);
   log.get_device().capacity_bytes = log.get_device().image.get_used_bytes() * 21 / 20;
   check_growth_is_refused_until_log_moves(log);
 }
 
 TEST_F(LowLogSpace, RecoveryReadsAndStatusWorkWhileEveryLogDiskIsLow) {
   start_cluster_and_find_log();
-  for (Process* log : cluster->find_roles(RoleKind::log)) {
-    log->get_device().capacity_bytes = 40 * kMebibyte;
-    SimulatedFileSystem file_system(log->get_device());
-    ASSERT_TRUE(
-        (*file_system.open_file("filler", OpenMode::truncate))->resize(38 * kMebibyte).is_ok());
-  }
+  for (Process* log : cluster->find_roles(RoleKind::log)) add_foreign_file(*log);
   get_world().run_for(3s);
   find_worker(RoleKind::log).restart();
   get_world().run_for(3s);

@@ -1,3 +1,4 @@
+#include "runtime/disk_space.h"
 #include "unit/distributor/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -94,6 +95,7 @@ TEST_F(HealingTest, WithoutASpareTheShardsMoveToAnotherTeam) {
 TEST_F(HealingTest, AnAddedMachineEndsAFullDisk) {
   start(3);
   DiskDevice& device = cluster->find_role(RoleKind::storage).get_device();
+  device.image.remove(kBallastFileName);
   device.capacity_bytes = device.image.get_used_bytes() * 100 / 93;
   cluster->get_world().run_for(5s);
   EXPECT_EQ(describe(last_status), "disk_full");

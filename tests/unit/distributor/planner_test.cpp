@@ -272,6 +272,26 @@ TEST_F(PlannerTest, AnAddedNodeEndsAFullDisk) {
   EXPECT_EQ(get_first_team().members.size(), 3);
 }
 
+TEST_F(PlannerTest, NeitherLogsNorTheEndOfCompactionsChangeWhetherADiskIsFull) {
+  add_nodes(3);
+  const auto is_full = [&](uint64_t available_gibibytes, uint64_t log_gibibytes, bool was_full) {
+    for (NodeStatus& node : nodes) {
+      node.report.disk_space.available_bytes = available_gibibytes * kGibibyte;
+      node.report.storage = {.compaction_bytes = 4 * kGibibyte};
+    }
+    nodes[1].report.roles = {{.reclaimable_bytes = log_gibibytes * kGibibyte}};
+    census.update(nodes, configuration, now);
+    return census.is_disk_full(nodes[0].report, was_full);
+  };
+  EXPECT_FALSE(is_full(5, 2, false));
+  EXPECT_TRUE(is_full(5, 0, false));
+  EXPECT_TRUE(is_full(5 + 3 * 4, 0, true));
+  EXPECT_FALSE(is_full(5 + 4 * 4, 0, true));
+  now += 5min;
+  EXPECT_TRUE(is_full(6, 0, true));
+  EXPECT_FALSE(is_full(7, 0, true));
+}
+
 TEST_F(PlannerTest, NodesOnOneDiskReserveAllUnpersistedBytesButOneCompaction) {
   add_nodes(3);
   for (NodeStatus& node : nodes) {

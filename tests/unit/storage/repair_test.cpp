@@ -175,6 +175,41 @@ TEST_P(StorageRepair, FullDiskDelaysPersistenceButNotReads) {
   EXPECT_TRUE(get(0, "b") == value);
 }
 
+// Each step lets the batch get a little further, so every file of the engine fails at some point.
+TEST_P(StorageRepair, NoFreeByteCountEndsTheProcess) {
+  simulator::DiskDevice& device = nodes_[0].process->get_device();
+  bool has_engine_stopped = false;
+  world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
+    has_engine_stopped |= event.name == "storage_engine_stopped";
+  });
+  device.capacity_bytes = device.image.get_used_bytes();
+  const Version version = set("b", "1");
+  while (nodes_[0].role->get_progress().durable_version < version) {
+    ASSERT_LT(device.get_available_bytes(), 100 * kKibibyte);
+    device.capacity_bytes += 64;
+    world_.run_for(1s);
+    ASSERT_FALSE(nodes_[0].process->get_exit_error().has_value());
+  }
+  EXPECT_EQ(has_engine_stopped, GetParam());
+  device.capacity_bytes = simulator::DiskDevice::kDefaultCapacityBytes;
+  empty_cache(0);
+  EXPECT_EQ(scan(0), "a=0 b=1");
+  EXPECT_EQ(get_metric(0, "rebuilds_total"), 0);
+}
+
+TEST_P(StorageRepair, CheckpointThatFindsNoSpaceIsCopiedLater) {
+  trim_logs();
+  simulator::DiskDevice& device = nodes_[4].process->get_device();
+  device.capacity_bytes = device.image.get_used_bytes() + 20;
+  assign_members(kTeam, {0, 1, 4});
+  world_.run_for(10s);
+  ASSERT_FALSE(nodes_[4].process->get_exit_error().has_value());
+  EXPECT_FALSE(nodes_[4].role->get_progress().has_complete_copy);
+  device.capacity_bytes = simulator::DiskDevice::kDefaultCapacityBytes;
+  world_.run_for(5s);
+  EXPECT_EQ(scan(4), "a=0");
+}
+
 INSTANTIATE_TEST_SUITE_P(Engines, StorageRepair, testing::Bool());
 
 }  // namespace

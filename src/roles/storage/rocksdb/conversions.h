@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "roles/storage/engine.h"
 
 namespace cirrus::rocksdb_engine {
 
@@ -41,10 +42,16 @@ inline Status to_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
   if (status.IsIncomplete() || status.IsTimedOut()) return Error{ErrorCode::would_block, {}};
   ErrorCode code = ErrorCode::data_corrupt;
-  if (status.IsIOError() && !status.IsPathNotFound()) {
-    code = is_table_out_of_space(status) ? ErrorCode::disk_full : ErrorCode::io_error;
-  }
+  if (status.IsIOError() && !status.IsPathNotFound()) code = ErrorCode::io_error;
+  if (status.IsNoSpace())
+    code = is_table_out_of_space(status) ? ErrorCode::disk_full : kEngineStopped;
   return make_error(code, "RocksDB: {}", describe_status(status));
+}
+
+// For an operation that leaves no open database damaged, whichever file finds no space.
+inline Status to_repeatable_status(const rocksdb::Status& status) {
+  if (!status.IsNoSpace()) return to_status(status);
+  return make_error(ErrorCode::disk_full, "RocksDB: {}", describe_status(status));
 }
 
 }  // namespace cirrus::rocksdb_engine

@@ -6,13 +6,10 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "roles/storage/rocksdb/conversions.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
-
-// The free space at which compactions stop: half of the reserve at which a team refuses growth.
-constexpr uint64_t kMaxFloorBytes = 1 * kGibibyte;
-constexpr uint64_t kFloorCapacityDivisor = 20;
 
 constexpr Duration kCompactionBackoff = 10s;
 constexpr uint64_t kCheckIntervalBytes = 1 * kMebibyte;
@@ -48,9 +45,8 @@ rocksdb::IOStatus FreeSpaceGuard::check_growth(const std::string& path) {
   if (!is_batch && now < compaction_resume_time_.load()) return rocksdb::IOStatus::NoSpace(path);
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(path, error);
-  const uint64_t floor_bytes =
-      std::min<uint64_t>(kMaxFloorBytes, space.capacity / kFloorCapacityDivisor);
-  if (error || space.available >= (is_batch ? floor_bytes / 2 : floor_bytes)) return {};
+  const uint64_t floor_bytes = compute_disk_reserve(space.capacity) / (is_batch ? 4 : 2);
+  if (error || space.available >= floor_bytes) return {};
   compaction_resume_time_ = now + kCompactionBackoff;
   return rocksdb::IOStatus::NoSpace(path);
 }

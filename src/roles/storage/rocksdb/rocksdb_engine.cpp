@@ -92,9 +92,7 @@ class RocksDbEngine final : public Engine {
       return make_error(ErrorCode::invalid_argument, "checkpoint directory {} exists", path);
     }
     constexpr uint64_t kNeverFlush = std::numeric_limits<uint64_t>::max();
-    const rocksdb::Status status = checkpoint->CreateCheckpoint(path, kNeverFlush);
-    if (status.IsNoSpace()) return Error{ErrorCode::disk_full, describe_status(status)};
-    return to_status(status);
+    return to_repeatable_status(checkpoint->CreateCheckpoint(path, kNeverFlush));
   }
 
   bool remove_checkpoint_file(const std::string& directory) override {
@@ -157,8 +155,8 @@ Result<std::shared_ptr<Engine>> open_engine(
   }
   CIRRUS_RETURN_IF_ERROR(truncate_torn_manifest(file_system, options.directory));
   rocksdb::DB* database = nullptr;
-  CIRRUS_RETURN_IF_ERROR(
-      to_status(rocksdb::DB::Open(make_database_options(*environment, options), path, &database)));
+  CIRRUS_RETURN_IF_ERROR(to_repeatable_status(
+      rocksdb::DB::Open(make_database_options(*environment, options), path, &database)));
   return std::make_shared<RocksDbEngine>(
       std::move(environment), std::unique_ptr<rocksdb::DB>(database), memory_read_options,
       std::move(batch_rate_limiter), file_system.get_root_path(), options);

@@ -1,0 +1,65 @@
+#include "runtime/disk_space.h"
+
+#include "base/probe.h"
+
+namespace cirrus {
+namespace {
+
+constexpr uint64_t kMaxBallastBytes = 32 * kMebibyte;
+constexpr uint64_t kBallastCapacityDivisor = 128;
+
+// A write that fails with this much free space is too large for the ballast.
+constexpr uint64_t kSmallWriteBytes = 2 * kMebibyte;
+
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+}  // namespace
+
+Status restore_ballast(FileSystem& file_system, const DiskSpace& space) {
+  const uint64_t full_size =
+      std::min(kMaxBallastBytes, space.total_bytes / kBallastCapacityDivisor);
+  if (space.available_bytes < compute_disk_reserve(space.total_bytes) + full_size) return {};
+  Result<std::unique_ptr<File>> file = file_system.open_file(kBallastFileName, OpenMode::existing);
+  if (file.has_error(ErrorCode::file_not_found)) {
+    file = file_system.open_file(kBallastFileName, OpenMode::truncate);
+  }
+  CIRRUS_RETURN_IF_ERROR(file);
+  const Result<uint64_t> size = (*file)->get_size();
+  CIRRUS_RETURN_IF_ERROR(size);
+  return *size < full_size ? (*file)->resize(full_size) : Status();
+}
+
+Result<uint64_t> release_ballast(FileSystem& file_system) {
+  const Result<DiskSpace> space = file_system.get_space();
+  CIRRUS_RETURN_IF_ERROR(space);
+  if (space->available_bytes >= kSmallWriteBytes) return uint64_t{0};
+  const auto file = file_system.open_file(kBallastFileName, OpenMode::existing);
+  CIRRUS_RETURN_IF_ERROR(file);
+  const Result<uint64_t> size = (*file)->get_size();
+  CIRRUS_RETURN_IF_ERROR(size);
+  const uint64_t freed_bytes = std::min(*size, kSmallWriteBytes);
+  CIRRUS_RETURN_IF_ERROR((*file)->resize(*size - freed_bytes));
+  return freed_bytes;
+}
+
+Task<> SpaceWaiter::wait_for_space(Error error) {
+  Disk& disk = runtime_.get_disk();
+  const Future<Result<uint64_t>> release =
+      disk.run(DiskLane::control,
+               [&file_system = disk.get_file_system()] { return release_ballast(file_system); });
+  const Result<uint64_t>& freed_bytes = co_await release;
+  if (freed_bytes.is_ok() && *freed_bytes > 0) {
+    CIRRUS_PROBE("a write uses the ballast");
+    runtime_.log(Severity::warning, "ballast_released", "{} bytes, after {}", *freed_bytes,
+                 error.to_string());
+    co_return;
+  }
+  CIRRUS_PROBE("a write waits for disk space");
+  runtime_.log(delay_ == Duration() ? Severity::warning : Severity::debug, "write_awaits_space",
+               "{}", error.to_string());
+  delay_ = std::clamp(2 * delay_, kMinRetryDelay, kMaxRetryDelay);
+  co_await sleep_for(delay_);
+}
+
+}  // namespace cirrus

@@ -1,0 +1,59 @@
+#pragma once
+
+// How a node writes to a disk that is nearly or completely full. docs/design/full-disks.md has the
+// whole policy.
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace cirrus {
+
+// The free space that client data may not use.
+inline uint64_t compute_disk_reserve(uint64_t total_bytes) {
+  return std::min<uint64_t>(2 * kGibibyte, total_bytes / 10);
+}
+
+// A file without content that holds space for the small writes which keep a node working.
+inline constexpr const char* kBallastFileName = "ballast";
+
+// Blocking. Extends the ballast file to its full size, unless that would use the reserve.
+Status restore_ballast(FileSystem& file_system, const DiskSpace& space);
+
+// Blocking. Shrinks the ballast file until a small write fits. Returns the freed byte count.
+Result<uint64_t> release_ballast(FileSystem& file_system);
+
+// Separates the attempts of one write that fails with disk_full.
+class SpaceWaiter {
+ public:
+  explicit SpaceWaiter(Runtime& runtime) : runtime_(runtime) {}
+
+  // Returns at once if the ballast file has freed space, and otherwise after a growing delay.
+  Task<> wait_for_space(Error error);
+
+ private:
+  Runtime& runtime_;
+  Duration delay_{};
+};
+
+// Disk::run(), repeated while `function` fails with disk_full. So the function must write all of
+// its data again in each call. A failed sync is never disk_full.
+template <typename Function, typename Value = std::invoke_result_t<Function&>>
+Task<Value> run_when_space_permits(Runtime& runtime, DiskLane lane, Function function) {
+  const auto work = std::make_shared<std::optional<Function>>(std::move(function));
+  for (SpaceWaiter waiter(runtime);;) {
+    const Future<Value> attempt = runtime.get_disk().run(lane, [work] {
+      Value value = (**work)();
+      if (!value.has_error(ErrorCode::disk_full)) work->reset();
+      return value;
+    });
+    Value& value = co_await attempt;
+    if (!value.has_error(ErrorCode::disk_full)) co_return std::move(value);
+    co_await waiter.wait_for_space(value.get_error());
+  }
+}
+
+}  // namespace cirrus

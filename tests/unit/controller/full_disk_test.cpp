@@ -1,0 +1,126 @@
+#include "runtime/disk_space.h"
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+Task<Status> clear_key(Database& database, Bytes key) {
+  Transaction transaction(database);
+  while (true) {
+    transaction.clear(key);
+    const Status status = co_await transaction.commit();
+    if (status.is_ok()) co_return status;
+    const Status retry = co_await transaction.on_error(status.get_error());
+    CIRRUS_CO_RETURN_IF_ERROR(retry);
+  }
+}
+
+// Commits new rows without a pause, whatever the errors, and counts those of disk_full.
+Task<> write_rows(Database& database, uint64_t seed, size_t& refusal_count) {
+  Random random(seed);
+  while (true) {
+    Transaction transaction(database);
+    const Bytes key = random.draw_bytes(8);
+    transaction.set(key, Bytes(90'000, 'v'));
+    const Status status = co_await transaction.commit();
+    if (status.has_error(ErrorCode::disk_full)) ++refusal_count;
+    if (!status.is_ok()) co_await sleep_for(200ms);
+  }
+}
+
+class FullDisk : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+         .coordinator_count = 3});
+    get_world().get_trace().add_observer([this](const TraceEvent& event) {
+      EXPECT_NE(event.name, Process::kExitEvent) << event.message;
+      if (event.name == "write_awaits_space") ++blocked_write_count;
+    });
+    run_transactions(2s);
+  }
+
+  void TearDown() override { cluster.reset(); }
+
+  void fill_disks() {
+    for (Process* node : cluster->get_nodes()) {
+      node->get_device().capacity_bytes = node->get_device().image.get_used_bytes();
+    }
+  }
+
+  void restart_nodes() {
+    for (Process* node : cluster->get_nodes()) node->crash();
+    for (Process* node : cluster->get_nodes()) node->restart();
+  }
+
+  void check_growth_resumes() {
+    for (Process* node : cluster->get_nodes()) {
+      node->get_device().capacity_bytes = DiskDevice::kDefaultCapacityBytes;
+    }
+    get_world().run_for(10s);
+    EXPECT_TRUE(cluster->set_value("growth", "value").is_ok());
+    check_acknowledged_commits();
+  }
+
+  size_t blocked_write_count = 0;
+  size_t refusal_count = 0;
+};
+
+TEST_F(FullDisk, ReadsClearsAndRecoveryWorkWithoutFreeBytes) {
+  ASSERT_TRUE(cluster->set_value("cleared", "value").is_ok());
+  fill_disks();
+  restart_nodes();
+  get_world().run_for(5s);
+  check_acknowledged_commits();
+  EXPECT_TRUE(cluster->run(clear_key(cluster->get_database(), "cleared")).is_ok());
+  EXPECT_EQ(*cluster->get_value("cleared"), std::nullopt);
+  EXPECT_TRUE(cluster->set_value("growth", "value").has_error(ErrorCode::disk_full));
+  EXPECT_TRUE(has_problem("low on space"));
+  EXPECT_EQ(blocked_write_count, 0);
+  check_growth_resumes();
+}
+
+// The empty batches of this hour are larger than the ballast.
+TEST_F(FullDisk, IdleClusterDoesNotExhaustItsBallast) {
+  fill_disks();
+  get_world().run_for(1h);
+  check_acknowledged_commits();
+  EXPECT_EQ(blocked_write_count, 0);
+}
+
+TEST_F(FullDisk, NodesWithoutBallastWaitForSpace) {
+  for (Process* node : cluster->get_nodes()) node->get_device().image.remove(kBallastFileName);
+  fill_disks();
+  find_worker(RoleKind::log).restart();
+  get_world().run_for(10s);
+  restart_nodes();
+  get_world().run_for(10s);
+  EXPECT_GT(blocked_write_count, 0);
+  check_growth_resumes();
+  for (Process* node : cluster->get_nodes()) {
+    EXPECT_NE(node->get_device().image.find(kBallastFileName), nullptr);
+  }
+}
+
+// The load fills these disks faster than a heartbeat could report it.
+TEST_F(FullDisk, FastWritesWaitForTrimmingInsteadOfFillingTheLogs) {
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  for (Process* log : logs) log->get_device().capacity_bytes = 100 * kMebibyte;
+  for (uint64_t seed = 0; seed < 64; ++seed) {
+    cluster->get_client().spawn(write_rows(cluster->get_database(), seed, refusal_count));
+  }
+  uint64_t min_available_bytes = UINT64_MAX;
+  for (int step = 0; step < 2000; ++step) {
+    get_world().run_for(10ms);
+    min_available_bytes =
+        std::min(min_available_bytes, logs[0]->get_device().get_available_bytes());
+  }
+  EXPECT_LT(min_available_bytes, 60 * kMebibyte);
+  EXPECT_GT(min_available_bytes, compute_disk_reserve(100 * kMebibyte));
+  EXPECT_EQ(refusal_count, 0);
+  EXPECT_EQ(recovery_count, 0);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
