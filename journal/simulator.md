@@ -86,7 +86,7 @@ Wrong first versions:
 | The tenant flood | With default queues and fast disks, no affordable load saturates the cluster, and the victim's 0.1 s proved nothing: removing the fair share was caught in 0 of 24 seeds. With small queues and slowed logs it is caught in 2 of 20. |
 | A refused page | One refusal was a violation, but a page that waits for its version may fall out of the window. Only a run of refusals is the bug. |
 | `delayed_cold_reads` | It demanded commits while the disks were slow, when backpressure may refuse them. |
-| `move_without_memory` | It delayed links between team members by 100 ms even if they hosted the sequencer, the proxy and the logs. In 1 of about 4,000 seeds, 10 of its 80 writes of 72 KB then found no commit within 20 s, while the proxy shed commits that had queued for 0.1 to 5 s. The script now needs one team of storage-only nodes. Whether a large commit should survive that shedding on so slow a commit path is open. |
+| `move_without_memory` | It delayed links between team members by 100 ms even if they hosted the sequencer, the proxy and the logs. In 1 of about 4,000 seeds, 10 of its 80 writes of 72 KB then found no commit within 20 s, while the proxy shed commits that had queued for 0.1 to 5 s. The script then skipped such clusters for a time, which hid a bug of the product: large commits starved at a slow proxy (`bugs-commit.md`). It runs on them again. |
 | `delayed_reads` on one node | The client's hedge to another replica discards the late and wrong answer. |
 | `controller_clock_jump` of 1.5 s | It caught nothing in 60 seeds, probably because the jump outlasts the election lease. A jump of 0.4 s catches its mutation in 4 of 4. |
 

@@ -115,12 +115,6 @@ bool move_without_memory(FaultContext& context, Violations& violations) {
   constexpr int kWriteCount = 80;
   const std::optional<Move> move = draw_move(context);
   if (!move.has_value()) return false;
-  // The delays must not reach the commit path, which would shed the large writes.
-  const auto is_eligible = [&](const Process* node) { return is_storage_only(context, *node); };
-  if (!std::ranges::all_of(get_members(context, move->source), is_eligible) &&
-      !std::ranges::all_of(get_members(context, move->destination), is_eligible)) {
-    return false;
-  }
   ScriptClient client(context, "writer", {});
   const Bytes value = context.random.draw_bytes(6 * kKibibyte);
   for (const Process* sender : get_members(context, move->destination)) {
