@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/range_union.h"
+
 namespace cirrus::resolver {
 
 namespace {
@@ -105,17 +107,7 @@ WriteHistory::Summary WriteHistory::build_summary(Block block) const {
   for (uint64_t offset = 0; offset < block.size; ++offset) {
     ranges.push_back(writes_[block.begin - first_sequence_ + offset].range.get_view());
   }
-  std::ranges::sort(ranges, {}, &KeyRangeView::begin);
-  Summary summary;
-  summary.reserve(ranges.size());
-  for (const KeyRangeView& range : ranges) {
-    if (summary.empty() || summary.back().end < range.begin) {
-      summary.push_back(range);
-    } else {
-      summary.back().end = std::max(summary.back().end, range.end);
-    }
-  }
-  return summary;
+  return merge_ranges(std::move(ranges));
 }
 
 void WriteHistory::discard_through(Version version) {

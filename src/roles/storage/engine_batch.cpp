@@ -3,26 +3,20 @@
 #include <algorithm>
 
 #include "roles/storage/key_prefix.h"
+#include "base/range_union.h"
 
 namespace cirrus::storage {
 namespace {
 
-std::vector<MutationView> merge_ranges(const std::vector<KeyRange>& ranges) {
-  std::vector<MutationView> sorted;
-  sorted.reserve(ranges.size());
-  for (const KeyRange& range : ranges) {
-    sorted.push_back({MutationType::clear_range, range.begin, range.end});
+std::vector<MutationView> make_range_clears(const std::vector<KeyRange>& ranges) {
+  std::vector<KeyRangeView> views;
+  views.reserve(ranges.size());
+  for (const KeyRange& range : ranges) views.push_back({range.begin, range.end});
+  std::vector<MutationView> clears;
+  for (const KeyRangeView& range : merge_ranges(std::move(views))) {
+    clears.push_back({MutationType::clear_range, range.begin, range.end});
   }
-  std::ranges::sort(sorted, {}, &MutationView::key);
-  std::vector<MutationView> merged;
-  for (const MutationView& range : sorted) {
-    if (merged.empty() || merged.back().value < range.key) {
-      merged.push_back(range);
-    } else {
-      merged.back().value = std::max(merged.back().value, range.value);
-    }
-  }
-  return merged;
+  return clears;
 }
 
 struct SortableRow {
@@ -52,7 +46,7 @@ std::vector<MutationView> EngineBatch::to_sorted_mutations() const {
   }
   std::sort(order.begin(), order.end());
 
-  std::vector<MutationView> sorted = merge_ranges(cleared_ranges);
+  std::vector<MutationView> sorted = make_range_clears(cleared_ranges);
   sorted.reserve(sorted.size() + rows.size());
   for (const SortableRow& row : order) sorted.push_back(*row.mutation);
   return sorted;

@@ -6,17 +6,18 @@
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 #include "simulator/engines/model_engine.h"
 #include "simulator/engines/rocksdb_environment.h"
+#include "simulator/engines/forwarding_engine.h"
 
 namespace cirrus::simulator {
 namespace {
 
 // Makes the seeded choices that a real engine leaves to its cache and its threads.
-class SeededEngine final : public Engine {
+class SeededEngine final : public ForwardingEngine {
  public:
   // `environment` is null for the model engine.
   SeededEngine(std::shared_ptr<Engine> engine, std::shared_ptr<RocksDbEnvironment> environment,
                uint64_t seed)
-      : environment_(std::move(environment)), engine_(std::move(engine)), random_(seed) {
+      : ForwardingEngine(std::move(engine)), environment_(std::move(environment)), random_(seed) {
     static constexpr std::array kMissProbabilities = {0.0, 0.05, 0.05, 0.3, 1.0};
     static constexpr std::array kCompactionProbabilities = {0.03, 0.5, 1.0};
     miss_probability_ = random_.draw_element(kMissProbabilities);
@@ -30,16 +31,16 @@ class SeededEngine final : public Engine {
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
     if (draw_miss(mode)) return Error{ErrorCode::would_block, {}};
-    return engine_->get(key, mode);
+    return ForwardingEngine::get(key, mode);
   }
 
   Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
               RowVisitor visit) override {
-    if (!draw_miss(mode)) return engine_->scan(begin, end, is_reverse, mode, visit);
+    if (!draw_miss(mode)) return ForwardingEngine::scan(begin, end, is_reverse, mode, visit);
     uint64_t remaining_row_count = random_.draw_below(4);
     bool is_stopped_by_visitor = false;
     CIRRUS_RETURN_IF_ERROR(
-        engine_->scan(begin, end, is_reverse, mode, [&](BytesView key, BytesView value) {
+        ForwardingEngine::scan(begin, end, is_reverse, mode, [&](BytesView key, BytesView value) {
           if (remaining_row_count == 0) return false;
           --remaining_row_count;
           is_stopped_by_visitor = !visit(key, value);
@@ -49,7 +50,7 @@ class SeededEngine final : public Engine {
   }
 
   Status write(MutationSpan batch) override {
-    Status status = engine_->write(batch);
+    Status status = ForwardingEngine::write(batch);
     if (environment_ != nullptr && random_.draw_boolean(compaction_probability_)) {
       environment_->run_background_jobs();
     }
@@ -59,12 +60,7 @@ class SeededEngine final : public Engine {
   // RocksDB waits for its queued file deletions before it lists the files of a checkpoint.
   Status create_checkpoint(const std::string& directory) override {
     if (environment_ != nullptr) environment_->run_background_jobs();
-    return engine_->create_checkpoint(directory);
-  }
-  Status verify() override { return engine_->verify(); }
-  uint64_t estimate_bytes(const KeyRange& range) override { return engine_->estimate_bytes(range); }
-  std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
-    return engine_->find_split_keys(range, part_count);
+    return ForwardingEngine::create_checkpoint(directory);
   }
 
  private:
@@ -73,7 +69,6 @@ class SeededEngine final : public Engine {
   }
 
   std::shared_ptr<RocksDbEnvironment> environment_;
-  std::shared_ptr<Engine> engine_;
   Random random_;
   double miss_probability_ = 0;
   double compaction_probability_ = 0;

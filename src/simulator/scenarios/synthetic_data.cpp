@@ -2,38 +2,23 @@
 
 #include <algorithm>
 
+#include "simulator/engines/forwarding_engine.h"
+
 namespace cirrus::simulator {
 namespace {
 
-class SyntheticDataEngine final : public Engine {
+class SyntheticDataEngine final : public ForwardingEngine {
  public:
   SyntheticDataEngine(std::shared_ptr<Engine> engine, const SyntheticData& data)
-      : engine_(std::move(engine)), data_(data) {}
-
-  Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
-    return engine_->get(key, mode);
-  }
-  Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
-              RowVisitor visit) override {
-    return engine_->scan(begin, end, is_reverse, mode, visit);
-  }
-  Status write(MutationSpan batch) override { return engine_->write(batch); }
-  Status create_checkpoint(const std::string& directory) override {
-    return engine_->create_checkpoint(directory);
-  }
-  Status verify() override { return engine_->verify(); }
-  std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
-    return engine_->find_split_keys(range, part_count);
-  }
+      : ForwardingEngine(std::move(engine)), data_(data) {}
 
   // The estimate of all keys is the node's own size, which must not include other teams' shards.
   uint64_t estimate_bytes(const KeyRange& range) override {
     const bool is_all_keys = range.begin.empty() && range.end == kAbsoluteKeyEnd;
-    return engine_->estimate_bytes(range) + (is_all_keys ? 0 : data_.count_bytes(range));
+    return ForwardingEngine::estimate_bytes(range) + (is_all_keys ? 0 : data_.count_bytes(range));
   }
 
  private:
-  std::shared_ptr<Engine> engine_;
   const SyntheticData& data_;
 };
 

@@ -1,36 +1,25 @@
 #include "unit/storage/storage_fixture.h"
 
 #include "simulator/engines/engine_openers.h"
+#include "simulator/engines/forwarding_engine.h"
 
 namespace cirrus::storage {
 namespace {
 
 // Answers no read from memory, so that each cache miss waits for the disk.
-class UncachedEngine final : public Engine {
+class UncachedEngine final : public simulator::ForwardingEngine {
  public:
-  explicit UncachedEngine(std::shared_ptr<Engine> engine) : engine_(std::move(engine)) {}
+  using ForwardingEngine::ForwardingEngine;
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
     if (mode == ReadMode::memory_only) return Error{ErrorCode::would_block};
-    return engine_->get(key, mode);
+    return ForwardingEngine::get(key, mode);
   }
   Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
               RowVisitor visit) override {
     if (mode == ReadMode::memory_only) return Error{ErrorCode::would_block};
-    return engine_->scan(begin, end, is_reverse, mode, visit);
+    return ForwardingEngine::scan(begin, end, is_reverse, mode, visit);
   }
-  Status write(MutationSpan batch) override { return engine_->write(batch); }
-  Status create_checkpoint(const std::string& directory) override {
-    return engine_->create_checkpoint(directory);
-  }
-  Status verify() override { return engine_->verify(); }
-  uint64_t estimate_bytes(const KeyRange& range) override { return engine_->estimate_bytes(range); }
-  std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
-    return engine_->find_split_keys(range, part_count);
-  }
-
- private:
-  std::shared_ptr<Engine> engine_;
 };
 
 rpc::Transport& add_transport(simulator::Process& process) {

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "roles/storage/engine.h"
+
+namespace cirrus::simulator {
+
+// Passes each call to another engine. A subclass overrides the calls that it changes.
+class ForwardingEngine : public Engine {
+ public:
+  explicit ForwardingEngine(std::shared_ptr<Engine> engine) : engine_(std::move(engine)) {}
+
+  Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
+    return engine_->get(key, mode);
+  }
+  Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
+              RowVisitor visit) override {
+    return engine_->scan(begin, end, is_reverse, mode, visit);
+  }
+  Status write(MutationSpan batch) override { return engine_->write(batch); }
+  Status create_checkpoint(const std::string& directory) override {
+    return engine_->create_checkpoint(directory);
+  }
+  Status verify() override { return engine_->verify(); }
+  uint64_t estimate_bytes(const KeyRange& range) override { return engine_->estimate_bytes(range); }
+  std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
+    return engine_->find_split_keys(range, part_count);
+  }
+
+ private:
+  std::shared_ptr<Engine> engine_;
+};
+
+}  // namespace cirrus::simulator
