@@ -111,6 +111,10 @@ Task<Status> CheckpointSender::send_file(std::string directory, std::string name
   Future<Result<Bytes>> next_read = start_read(0);
   for (uint64_t offset = chunk_bytes;; offset += chunk_bytes) {
     Result<Bytes> data = std::move(co_await next_read);
+    if (data.has_error(ErrorCode::io_error)) {
+      state_.context.transport.send(state_.context.node.get_storage_endpoint(),
+                                    SuspectDamageMessage{});
+    }
     CIRRUS_CO_RETURN_IF_ERROR(data);
     const bool is_last = data->size() < chunk_bytes;
     if (!is_last) next_read = start_read(offset);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 
 #include "roles/storage/memory_budget.h"
 #include "runtime/checked_file.h"
@@ -11,6 +12,8 @@ namespace {
 
 // The manifest is stored twice, so that damage to one small file cannot cost the whole copy.
 constexpr std::array<std::string_view, 2> kManifestNames{"manifest", "manifest.copy"};
+
+constexpr std::string_view kEnginePrefix = "engine-";
 
 std::string get_path(std::string_view name) {
   return fmt::format("{}/{}", kStorageDirectory, name);
@@ -36,10 +39,18 @@ Result<Value> read_private_value(Engine& engine, const Bytes& key, std::string_v
   return decode_stored<Value>(bytes->value_or(Bytes()), name);
 }
 
+Result<VersionMarker> verify_engine(FileSystem& file_system, const EngineOptions& options,
+                                    const EngineOpener& open_engine) {
+  const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
+  CIRRUS_RETURN_IF_ERROR(engine);
+  CIRRUS_RETURN_IF_ERROR((*engine)->verify());
+  return read_private_value<VersionMarker>(**engine, get_marker_key(), "marker");
+}
+
 }  // namespace
 
 std::string get_engine_directory(uint64_t engine_id) {
-  return get_path(fmt::format("engine-{:016x}", engine_id));
+  return get_path(fmt::format("{}{:016x}", kEnginePrefix, engine_id));
 }
 
 std::string get_checkpoint_directory(uint64_t checkpoint_id) {
@@ -65,6 +76,27 @@ Status write_manifest(FileSystem& file_system, const Manifest& manifest) {
     CIRRUS_RETURN_IF_ERROR(write_checked_file(file_system, get_path(name), payload));
   }
   return {};
+}
+
+Result<std::optional<Manifest>> find_intact_engine(FileSystem& file_system,
+                                                   const StorageOptions& options,
+                                                   const EngineOpener& open_engine) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(kStorageDirectory);
+  CIRRUS_RETURN_IF_ERROR(names);
+  std::optional<Manifest> newest;
+  for (const std::string_view name : *names) {
+    if (!name.starts_with(kEnginePrefix)) continue;
+    uint64_t engine_id = 0;
+    std::from_chars(name.begin() + kEnginePrefix.size(), name.end(), engine_id, 16);
+    if (get_path(name) != get_engine_directory(engine_id)) continue;
+    const Result<VersionMarker> marker =
+        verify_engine(file_system, make_engine_options(options, engine_id), open_engine);
+    if (marker.has_error(ErrorCode::data_corrupt)) continue;
+    CIRRUS_RETURN_IF_ERROR(marker);
+    if (newest.has_value() && newest->membership.joined_version >= marker->version) continue;
+    newest = {{marker->team, marker->version}, engine_id};
+  }
+  return newest;
 }
 
 Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest>& manifest) {

@@ -51,6 +51,12 @@ std::string get_checkpoint_directory(uint64_t checkpoint_id);
 Result<Manifest> read_manifest(FileSystem& file_system);
 Status write_manifest(FileSystem& file_system, const Manifest& manifest);
 
+// For a lost manifest: finds the newest engine that passes verification. Its membership has the
+// engine's own version in place of the unknown `joined_version`.
+Result<std::optional<Manifest>> find_intact_engine(FileSystem& file_system,
+                                                   const StorageOptions& options,
+                                                   const EngineOpener& open_engine);
+
 // Removes all that `manifest` does not name. Without a manifest, removes the manifest file first.
 Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest>& manifest);
 

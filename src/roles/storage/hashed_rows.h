@@ -12,7 +12,10 @@ namespace cirrus::storage {
 // needs one cache line, whose address the hash alone gives, and growth reads no row.
 class HashedRows {
  public:
-  static uint64_t compute_hash(BytesView key) { return compute_checksum(key); }
+  // A secret `seed` keeps a tenant from choosing keys that collide.
+  explicit HashedRows(uint64_t seed) : seed_(seed) {}
+
+  uint64_t compute_hash(BytesView key) const { return compute_checksum(key, seed_); }
 
   Row* find(BytesView key) const {
     return find_if(compute_hash(key), [key](const Row& row) { return row.get_key() == key; });
@@ -64,6 +67,7 @@ class HashedRows {
     }
   }
 
+  uint64_t seed_;
   std::array<Partition, kPartitionCount> partitions_;
 };
 
@@ -75,7 +79,7 @@ class KeyPrefetcher {
   bool is_full() const { return key_count_ == hashes_.size(); }
 
   void add_key(BytesView key) {
-    hashes_[key_count_] = HashedRows::compute_hash(key);
+    hashes_[key_count_] = rows_.compute_hash(key);
     rows_.prefetch_slot(hashes_[key_count_++]);
   }
 

@@ -17,15 +17,43 @@ Task<Status> ReplicaStore::initialize() {
     CIRRUS_PROBE("the storage manifest is damaged");
     context_.runtime.log(Severity::warning, "storage_damaged", "{}",
                          manifest.get_error().to_string());
-  } else if (!manifest.has_error(ErrorCode::file_not_found)) {
-    co_return manifest.get_error();
+    co_return co_await salvage_copy();
   }
+  if (!manifest.has_error(ErrorCode::file_not_found)) co_return manifest.get_error();
   co_await clean_directory();
   co_return Status();
 }
 
-Task<Result<StoredReplica>> ReplicaStore::open_copy() {
-  return open_directory(manifest_->engine_id, manifest_->membership.team, false);
+// The files may be the team's last copy, so even damaged ones are kept.
+Task<Status> ReplicaStore::salvage_copy() {
+  auto search = run_job([options = options_, open_engine = open_engine_](FileSystem& file_system) {
+    return find_intact_engine(file_system, options, open_engine);
+  });
+  const Result<std::optional<Manifest>> manifest = co_await std::move(search);
+  CIRRUS_CO_RETURN_IF_ERROR(manifest);
+  manifest_ = *manifest;
+  is_copy_salvaged_ = manifest_.has_value();
+  if (is_copy_salvaged_) co_return Status();
+
+  const std::string path =
+      fmt::format("quarantine-{:x}", context_.runtime.get_random().draw_bits());
+  auto move = run_job(
+      [path](FileSystem& file_system) { return file_system.rename(kStorageDirectory, path); });
+  co_await require_success(std::move(move));
+  context_.runtime.log(Severity::error, "storage_quarantined",
+                       "the manifests and the engine are damaged; the files are now in {}, and can "
+                       "be deleted once the cluster is fully replicated",
+                       path);
+  co_await clean_directory();
+  co_return Status();
+}
+
+Task<> ReplicaStore::confirm_membership(Membership membership) {
+  return switch_to({membership, manifest_->engine_id});
+}
+
+Task<Result<StoredReplica>> ReplicaStore::open_copy(bool should_verify) {
+  return open_directory(manifest_->engine_id, manifest_->membership.team, should_verify);
 }
 
 Task<Result<StoredReplica>> ReplicaStore::open_directory(uint64_t engine_id, TeamId team,

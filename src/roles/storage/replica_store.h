@@ -22,8 +22,13 @@ class ReplicaStore {
     return manifest_ ? std::optional(manifest_->membership) : std::nullopt;
   }
 
+  // Whether the manifest was lost and the copy was found by a search. The membership then has the
+  // copy's own version, until confirm_membership() stores the true one.
+  bool is_copy_salvaged() const { return is_copy_salvaged_; }
+  Task<> confirm_membership(Membership membership);
+
   // Requires: there is a copy. Fails if it is damaged.
-  Task<Result<StoredReplica>> open_copy();
+  Task<Result<StoredReplica>> open_copy(bool should_verify);
 
   // These two replace the copy, but only once the new one is complete and durable.
   Task<StoredReplica> create_empty_copy(Membership membership, Version version);
@@ -46,6 +51,7 @@ class ReplicaStore {
   }
 
   Task<Result<StoredReplica>> open_directory(uint64_t engine_id, TeamId team, bool should_verify);
+  Task<Status> salvage_copy();
   Task<> switch_to(Manifest manifest);
   Task<> clean_directory();
   Task<> require_success(Task<Status> job);
@@ -54,6 +60,7 @@ class ReplicaStore {
   const StorageOptions& options_;
   EngineOpener open_engine_;
   std::optional<Manifest> manifest_;
+  bool is_copy_salvaged_ = false;
   std::shared_ptr<Engine> engine_;
 };
 

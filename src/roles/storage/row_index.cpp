@@ -18,7 +18,7 @@ Header* allocate_with_bytes(const Header& header, BytesView bytes) {
 
 }  // namespace
 
-RowIndex::RowIndex() {
+RowIndex::RowIndex(uint64_t hash_seed) : hashed_(hash_seed) {
   push_revision(insert(ordered_.end(), {})->newest, kBaseVersion, std::nullopt);
 }
 

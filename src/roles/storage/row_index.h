@@ -12,7 +12,7 @@ class RowIndex {
   // Insertion and erasure invalidate iterators, but not rows.
   using Iterator = OrderedRows::Iterator;
 
-  RowIndex();
+  explicit RowIndex(uint64_t hash_seed);
   RowIndex(const RowIndex&) = delete;
   RowIndex& operator=(const RowIndex&) = delete;
   ~RowIndex();

@@ -48,8 +48,10 @@ class RowTable {
     std::multiset<Version>::iterator position_;
   };
 
-  explicit RowTable(Version engine_version)
-      : engine_version_(engine_version), oldest_version_(engine_version) {}
+  RowTable(Version engine_version, uint64_t hash_seed)
+      : shared_index_(std::make_shared<RowIndex>(hash_seed)),
+        engine_version_(engine_version),
+        oldest_version_(engine_version) {}
 
   // Writes. Versions never decrease, except by a rollback, and exceed get_oldest_version().
 
@@ -160,7 +162,7 @@ class RowTable {
   Iterator remove_row(Iterator position);
 
   // Shared with the batch in flight, which a disk job may read after the table is destroyed.
-  std::shared_ptr<RowIndex> shared_index_ = std::make_shared<RowIndex>();
+  std::shared_ptr<RowIndex> shared_index_;
   RowIndex& index_ = *shared_index_;
   EmptySpans empty_spans_;
 

@@ -26,8 +26,8 @@ class StorageNode final : public StorageRole {
   Task<Status> start() {
     const Status status = co_await store_.initialize();
     CIRRUS_CO_RETURN_IF_ERROR(status);
-    if (const std::optional<Membership> membership = store_.get_membership()) {
-      membership_ = *membership;
+    if (store_.get_membership().has_value() && !store_.is_copy_salvaged()) {
+      membership_ = *store_.get_membership();
       const Status opened = co_await open_stored_copy();
       if (opened.has_error(ErrorCode::unsupported_format)) co_return opened;
       if (!opened.is_ok()) co_await handle_failure(opened.get_error());
@@ -53,7 +53,21 @@ class StorageNode final : public StorageRole {
   }
 
  private:
+  // The copy is a valid prefix of its team's stream, so it serves any membership of that team.
+  Task<> adopt_salvaged_copy() {
+    const Membership salvaged = *store_.get_membership();
+    co_await context_.metadata.wait_for_position(salvaged.joined_version);
+    const Membership membership = find_membership();
+    if (membership.team != salvaged.team) co_return co_await store_.delete_copy();
+    CIRRUS_PROBE("storage adopts a copy without a manifest");
+    co_await store_.confirm_membership(membership);
+    membership_ = membership;
+    const Status status = co_await open_stored_copy();
+    if (!status.is_ok()) co_await handle_failure(status.get_error());
+  }
+
   Task<> follow_memberships() {
+    if (store_.is_copy_salvaged()) co_await adopt_salvaged_copy();
     while (true) {
       if (membership_.team != kNoTeam) {
         co_await race(keep_replica_open(), wait_for_membership_change());
@@ -108,8 +122,8 @@ class StorageNode final : public StorageRole {
     }
   }
 
-  Task<Status> open_stored_copy() {
-    const Result<StoredReplica> stored = co_await store_.open_copy();
+  Task<Status> open_stored_copy(bool should_verify = false) {
+    const Result<StoredReplica> stored = co_await store_.open_copy(should_verify);
     if (stored.is_ok()) open_replica(*stored);
     co_return stored.to_status();
   }
@@ -128,6 +142,7 @@ class StorageNode final : public StorageRole {
     if (!is_trimmed && error.code != ErrorCode::data_corrupt) {
       co_await context_.runtime.terminate_process(error);
     }
+    should_recheck_copy_ = !is_trimmed;
     context_.runtime.log(Severity::warning, is_trimmed ? "storage_trimmed" : "storage_damaged",
                          "{}", error.to_string());
   }
@@ -149,6 +164,10 @@ class StorageNode final : public StorageRole {
         const StoredReplica stored =
             co_await store_.create_empty_copy(membership_, team.created_version - 1);
         co_return open_replica(stored);
+      }
+      if (delay == kMaxRebuildDelay && std::exchange(should_recheck_copy_, false)) {
+        const Status status = co_await open_stored_copy(true);
+        if (status.is_ok()) co_return;
       }
       co_await sleep_for(delay);
     }
@@ -192,6 +211,9 @@ class StorageNode final : public StorageRole {
   // What the logs must keep while no replica is open.
   Version retained_version_ = 0;
   uint64_t rebuild_count_ = 0;
+  // A read error may have been transient. If no teammate helps, the node verifies its own copy
+  // once.
+  bool should_recheck_copy_ = false;
 
   // Exactly one of the two serves the node's storage endpoint.
   std::optional<RefusingService> refusing_service_;

@@ -29,7 +29,8 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
   SimulatedDisk& get_disk() override { return disk_; }
 
   ProcessUsage get_usage() const override {
-    return {static_cast<uint32_t>(process_.index_ + 1), process_.cpu_time_, 0};
+    return {static_cast<uint32_t>(process_.index_ + 1), process_.cpu_time_,
+            process_.resident_bytes_};
   }
 
  private:

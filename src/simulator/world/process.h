@@ -105,6 +105,8 @@ class Process {
   // file's path, or nothing if there is no such file with content.
   std::optional<std::string> corrupt_disk(std::string_view path_prefix = {});
 
+  void set_resident_bytes(uint64_t byte_count) { resident_bytes_ = byte_count; }
+
   // Makes the event loop busy for `cost`, which delays its output and its next turn.
   void charge_cpu(Duration cost);
   Duration get_cpu_time() const { return cpu_time_; }
@@ -147,6 +149,7 @@ class Process {
   Duration clock_origin_time_{};
   int64_t clock_drift_parts_per_million_ = 0;
 
+  uint64_t resident_bytes_ = 0;
   Duration cpu_time_{};
   Duration busy_until_{};
   std::shared_ptr<Duration> interface_busy_until_ = std::make_shared<Duration>();

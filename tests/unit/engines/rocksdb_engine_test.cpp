@@ -57,6 +57,17 @@ TEST_F(RocksDbCompaction, LargeClearFreesItsSpace) {
   EXPECT_EQ(read_all_rows(*engine_)->size(), 2001);
 }
 
+TEST_F(RocksDbCompaction, LargeClearFreesItsSpaceIfABatchOvertakesItsCompaction) {
+  load_rows();
+  const uint64_t loaded_bytes = device_.image.get_used_bytes();
+  MutationList batch;
+  batch.push_back({MutationType::clear_range, make_key(1000), make_key(49'000)});
+  batch.push_back({MutationType::set, "marker", "value"});
+  ASSERT_TRUE(write_list(*engine_, batch).is_ok());
+  for (int index = 0; index < 4; ++index) write_batch({});
+  EXPECT_LT(device_.image.get_used_bytes(), loaded_bytes / 5);
+}
+
 TEST_F(RocksDbCompaction, LightTrafficDoesNotRewriteTheBaseLevel) {
   load_rows();
   const auto loaded_bytes = static_cast<int64_t>(device_.image.get_used_bytes());

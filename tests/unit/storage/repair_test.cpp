@@ -1,4 +1,5 @@
 #include "simulator/engines/engine_openers.h"
+#include "simulator/engines/forwarding_engine.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace cirrus::storage {
@@ -16,6 +17,14 @@ class StorageRepair : public StorageFixture, public testing::WithParamInterface<
   }
 
   void trim_logs() { log_.trim_teams(nodes_[1].role->get_progress().retained_version); }
+
+  void damage_manifests(size_t index) {
+    nodes_[index].process->crash();
+    simulator::SimulatedFileSystem file_system(nodes_[index].process->get_device());
+    for (const char* path : {"storage/manifest", "storage/manifest.copy"}) {
+      ASSERT_TRUE((*file_system.open_file(path, OpenMode::existing))->write(20, "damage").is_ok());
+    }
+  }
 
   // Returns the file's path.
   std::string flip_stored_bit(size_t index, BytesView pattern) {
@@ -92,6 +101,43 @@ TEST_P(StorageRepair, LastCopySurvivesDamageToEitherManifestFile) {
     world_.run_for(1s);
     EXPECT_EQ(scan(0), "a=0");
   }
+}
+
+TEST_P(StorageRepair, LastCopySurvivesDamageToBothManifestFiles) {
+  trim_logs();
+  nodes_[1].process->crash();
+  damage_manifests(0);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    restart_node(0);
+    world_.run_for(1s);
+    EXPECT_EQ(scan(0), "a=0");
+    EXPECT_TRUE(nodes_[0].role->get_progress().has_complete_copy);
+  }
+}
+
+TEST_P(StorageRepair, CopyWithoutAManifestIsDeletedIfTheNodeHasLeftItsTeam) {
+  damage_manifests(0);
+  assign_members(kTeam, {1, 4});
+  restart_node(0);
+  world_.run_for(1s);
+  EXPECT_EQ(scan(0), "wrong_shard");
+  simulator::SimulatedFileSystem file_system(nodes_[0].process->get_device());
+  EXPECT_TRUE(file_system.list_directory("storage")->empty());
+}
+
+TEST_P(StorageRepair, DamagedCopyWithoutAManifestIsQuarantined) {
+  const Bytes value = Random(1).draw_bytes(20'000);
+  set("b", value);
+  world_.run_for(kPersistenceDelay);
+  damage_manifests(0);
+  ASSERT_NE(flip_stored_bit(0, BytesView(value).substr(10'000, 16)), "");
+  restart_node(0);
+  world_.run_for(3s);
+  EXPECT_TRUE(get(0, "b") == value);
+  EXPECT_TRUE(std::ranges::any_of(
+      nodes_[0].process->get_device().image.list_files(), [](const std::string& path) {
+        return path.starts_with("quarantine-") && path.find("/engine-") != std::string::npos;
+      }));
 }
 
 TEST_P(StorageRepair, InterruptedCopyStartsAgain) {
@@ -211,6 +257,62 @@ TEST_P(StorageRepair, CheckpointThatFindsNoSpaceIsCopiedLater) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Engines, StorageRepair, testing::Bool());
+
+class FailingEngine final : public simulator::ForwardingEngine {
+ public:
+  FailingEngine(std::shared_ptr<Engine> engine, std::shared_ptr<bool> should_fail)
+      : ForwardingEngine(std::move(engine)), should_fail_(std::move(should_fail)) {}
+
+  Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
+    if (mode == ReadMode::memory_only) return Error{ErrorCode::would_block};
+    if (std::exchange(*should_fail_, false)) return Error{ErrorCode::data_corrupt};
+    return ForwardingEngine::get(key, mode);
+  }
+
+ private:
+  std::shared_ptr<bool> should_fail_;
+};
+
+using StorageFaults = StorageFixture;
+
+TEST_F(StorageFaults, LastCopyReturnsAfterATransientReadError) {
+  const auto should_fail = std::make_shared<bool>(false);
+  open_engine_ = [should_fail, open_engine = open_engine_](
+                     FileSystem& file_system,
+                     const EngineOptions& options) -> Result<std::shared_ptr<Engine>> {
+    const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
+    CIRRUS_RETURN_IF_ERROR(engine);
+    return std::make_shared<FailingEngine>(*engine, should_fail);
+  };
+  start_cluster();
+  set("a", "0");
+  empty_cache(0);
+  nodes_[1].process->crash();
+  *should_fail = true;
+  EXPECT_NE(get(0, "a"), "0");
+  world_.run_for(10s);
+  EXPECT_EQ(get(0, "a"), "0");
+}
+
+// The disk stalls, so that no finished batch wakes the stream.
+TEST_F(StorageFaults, PausedStreamResumesWhenTheMemoryBudgetReturns) {
+  options_.memory_bytes = 4 * kMebibyte;
+  start_cluster();
+  simulator::Process& process = *nodes_[0].process;
+  world_.run_for(1s);
+  process.stall_disk(kPersistenceDelay);
+  process.set_resident_bytes(options_.memory_bytes);
+  for (int index = 0; index < 10; ++index) {
+    set(fmt::format("key-{}", index), Bytes(90'000, 'v'));
+    world_.run_for(200ms);
+  }
+  const Version version = set("a", "0");
+  world_.run_for(200ms);
+  ASSERT_LT(nodes_[0].role->get_progress().applied_version, version);
+  process.set_resident_bytes(0);
+  world_.run_for(1s);
+  EXPECT_GE(nodes_[0].role->get_progress().applied_version, version);
+}
 
 }  // namespace
 }  // namespace cirrus::storage

@@ -25,9 +25,22 @@ void check_iteration(const RowIndex& index, const std::set<Bytes>& keys) {
                          has_key));
 }
 
+TEST(HashedRows, KeysThatCollideUnderOneSeedSpreadUnderAnother) {
+  constexpr uint64_t kBucketCount = 256;
+  const HashedRows known(0);
+  const HashedRows secret(7);
+  std::set<uint64_t> buckets;
+  for (uint64_t index = 0; index < 100 * kBucketCount; ++index) {
+    const Bytes key = encode_big_endian(index);
+    if (known.compute_hash(key) % kBucketCount != 0) continue;
+    buckets.insert(secret.compute_hash(key) % kBucketCount);
+  }
+  EXPECT_GT(buckets.size(), 50);
+}
+
 TEST(RowIndex, MatchesOrderedSetWhileItGrowsAndShrinks) {
   Random random(1);
-  RowIndex index;
+  RowIndex index(7);
   std::set<Bytes> keys{""};
   for (int step = 0; step < 400'000; ++step) {
     const Bytes key = draw_key(random);

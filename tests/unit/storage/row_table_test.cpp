@@ -8,6 +8,8 @@
 namespace cirrus::storage {
 namespace {
 
+constexpr uint64_t kHashSeed = 7;
+
 using RowMap = std::map<Bytes, Bytes>;
 using Rows = std::vector<std::pair<Bytes, Bytes>>;
 
@@ -226,7 +228,7 @@ class RowTableModel {
   RowMap engine_;
   std::map<Version, RowMap> history_;
   Version committed_version_ = 1;
-  RowTable table_{1};
+  RowTable table_{1, kHashSeed};
   std::optional<EngineBatch> batch_;
   bool is_batch_written_ = false;
   bool is_expiring_ = false;
@@ -251,7 +253,7 @@ EngineBatch persist_through(RowTable& table, Version version) {
 }
 
 TEST(RowTable, BatchOmitsOverwrittenValuesAndShortLivedKeys) {
-  RowTable table(1);
+  RowTable table(1, kHashSeed);
   table.cache_range({{"queue/", "queue0"}});
   table.write("counter", "1", 2);
   table.write("queue/1", "item", 2);
@@ -267,7 +269,7 @@ TEST(RowTable, BatchOmitsOverwrittenValuesAndShortLivedKeys) {
 }
 
 TEST(RowTable, EvictionFreesAllPersistedRowsAndNoOthers) {
-  RowTable table(1);
+  RowTable table(1, kHashSeed);
   const size_t empty_bytes = table.get_memory_bytes();
   for (int index = 0; index < 100; ++index) table.write(std::to_string(index), "value", 2);
   EXPECT_EQ(table.evict(0, 1000), 0);
@@ -280,7 +282,7 @@ TEST(RowTable, EvictionFreesAllPersistedRowsAndNoOthers) {
 // The second load sees the clear in the engine. It must not lift the protection that the first,
 // stale load needs.
 TEST(RowTable, StaleLoadDoesNotRestoreClearedRow) {
-  RowTable table(1);
+  RowTable table(1, kHashSeed);
   const RowTable::Pin stale_pin(table);
   table.clear_range("a", "z", 2, 100);
   persist_through(table, 2);

@@ -65,7 +65,9 @@ Status CompactionControl::prepare_batch(uint64_t file_bytes, uint64_t read_count
     database_.GetEnv()->SleepForMicroseconds(kCompactionPollMicroseconds);
   }
   CIRRUS_RETURN_IF_ERROR(compact_files(select_small_files(shape, batch_bytes_), 0));
-  const int trigger = choose_level0_trigger(shape, batch_bytes_, read_count);
+  // A range tombstone must leave level 0, even if its first compaction failed or never started.
+  const int trigger =
+      reclamations_.empty() ? choose_level0_trigger(shape, batch_bytes_, read_count) : 1;
   return set_options(trigger, shape.lower_level_bytes >= kMinCompressedBatchCount * batch_bytes_);
 }
 

@@ -25,25 +25,26 @@ class WritePacer final : public rocksdb::RateLimiter {
   using RateLimiter::Request;
   void Request(int64_t byte_count, rocksdb::Env::IOPriority /*priority*/,
                rocksdb::Statistics* /*statistics*/) override {
-    std::this_thread::sleep_until(reserve_time(byte_count));
+    std::this_thread::sleep_until(reserve_time(byte_count, std::chrono::steady_clock::now()));
   }
 
   // Nothing reads these statistics.
   int64_t GetTotalBytesThrough(rocksdb::Env::IOPriority /*priority*/) const override { return 0; }
   int64_t GetTotalRequests(rocksdb::Env::IOPriority /*priority*/) const override { return 0; }
 
- private:
   // How far the writers may catch up after a delay.
   static constexpr Duration kMaxBurst = 4ms;
 
-  Instant reserve_time(int64_t byte_count) {
+  // Returns when a write of `byte_count` that is requested at `now` may proceed.
+  Instant reserve_time(int64_t byte_count, Instant now) {
     const std::scoped_lock lock(mutex_);
     covered_time_ =
-        std::max(covered_time_, std::chrono::steady_clock::now() - kMaxBurst) +
+        std::max(covered_time_, now - kMaxBurst) +
         from_seconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second_));
     return covered_time_;
   }
 
+ private:
   std::atomic<int64_t> bytes_per_second_ = 64 * kGibibyte;
   std::mutex mutex_;
   Instant covered_time_;
