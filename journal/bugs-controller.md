@@ -62,11 +62,12 @@ needs no state, and leaves the race too.
 not both rest on the same state. The controller lost its three sources of trim versions, and its plan is a plain minimum again.
 The price is that a release needs a commit; trims already needed a working generation.
 
-The review of that change found five more ways to count a copy that the logs cannot complete. All are closed:
+The review of that change found six more ways to count a copy that the logs cannot complete. All are closed:
 
 | Case | Rule |
 |---|---|
 | A member restarts on an old disk, behind an ordinary trim, and is cut off from the logs | A new boot id restarts its retention. |
+| A damaged member copies a checkpoint that precedes the trim | Its copy is incomplete until it is as durable as the one that it replaced. |
 | A member is removed and added again before it learns of either | Reports carry the joined version. |
 | A released destination has confirmed a move | The move waits for a recoverable copy, and a long-suspect released member does not count as surviving. |
 | The majority for a release had a dead member, or two in one zone | It counts zones of healthy members. |

@@ -141,7 +141,7 @@ class HealthAssessment {
       if (defect.empty() && live_nodes_.at(member.node.id)->is_suspect) defect = "is suspect";
       if (defect.empty() &&
           !has_recoverable_copy(team.team.id, member, *find_live_report(member.node.id))) {
-        defect = "has not persisted since its return";
+        defect = "awaits its next flush";
       }
       if (defect.empty()) defect = claim_zone(member.node.id, zones);
       if (!defect.empty()) append_address(missing, member.node, defect);

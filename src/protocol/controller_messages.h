@@ -42,7 +42,7 @@ inline bool has_recoverable_copy(TeamId team, const TeamMember& member, const No
   const std::optional<StorageProgress>& progress = report.storage;
   return progress && progress->team == team && progress->joined_version == member.joined_version &&
          progress->has_complete_copy && report.boot_id == member.boot_id &&
-         progress->durable_version >= member.retention_version;
+         progress->durable_version >= member.retention_version - 1;
 }
 
 struct ListNodesReply {

@@ -25,12 +25,12 @@ bool update_retention(Team& team, const NodeCensus& census, Duration hold_timeou
   bool has_changed = false;
   for (TeamMember& member : team.members) {
     const NodeId id = member.node.id;
-    if (census.is_healthy(id)) {
-      const BootId boot_id = census.find_live_node(id)->boot_id;
+    const NodeReport* report = census.find_live_node(id);
+    const bool has_restarted = report != nullptr && report->boot_id != member.boot_id;
+    if (member.is_released() ? census.is_healthy(id) : has_restarted) {
       if (member.is_released()) CIRRUS_PROBE("a released storage node returns");
-      if (!member.is_released() && member.boot_id == boot_id) continue;
       member.retention_version = 0;
-      member.boot_id = boot_id;
+      member.boot_id = report->boot_id;
       has_changed = true;
     } else if (can_release && !member.is_released() &&
                census.get_unhealthy_duration(id) >= hold_timeout) {

@@ -48,7 +48,8 @@ class StorageNode final : public StorageRole {
     StorageProgress progress{.team = membership_.team, .retained_version = retained_version_};
     if (replica_ != nullptr) progress = replica_->get_progress();
     progress.joined_version = membership_.joined_version;
-    progress.has_complete_copy &= progress.applied_version >= membership_.joined_version;
+    progress.has_complete_copy &= progress.applied_version >= membership_.joined_version &&
+                                  progress.durable_version >= replaced_durable_version_;
     return progress;
   }
 
@@ -75,6 +76,7 @@ class StorageNode final : public StorageRole {
         close_replica();
         membership_ = {};
         retained_version_ = 0;
+        replaced_durable_version_ = 0;
         co_await store_.delete_copy();
       }
       co_await wait_for_membership_change();
@@ -114,6 +116,7 @@ class StorageNode final : public StorageRole {
       if (replica_ == nullptr) co_await rebuild_replica();
       const Error error = co_await replica_->wait_for_failure();
       retained_version_ = replica_->get_progress().durable_version;
+      replaced_durable_version_ = std::max(replaced_durable_version_, retained_version_);
       close_replica();
       const Status status = co_await reopen_if_stopped(error);
       if (status.is_ok()) continue;
@@ -194,6 +197,7 @@ class StorageNode final : public StorageRole {
                          stored.marker.team, stored.marker.version);
     refusing_service_.reset();
     replica_ = std::make_unique<Replica>(context_, options_, stored);
+    replica_->request_durability(replaced_durable_version_);
     request_recoverable_copy();
     context_.health_changed.notify_all();
   }
@@ -210,6 +214,8 @@ class StorageNode final : public StorageRole {
   Membership membership_;
   // What the logs must keep while no replica is open.
   Version retained_version_ = 0;
+  // The logs may be trimmed to this version of a failed copy, which a checkpoint may precede.
+  Version replaced_durable_version_ = 0;
   uint64_t rebuild_count_ = 0;
   // A read error may have been transient. If no teammate helps, the node verifies its own copy
   // once.

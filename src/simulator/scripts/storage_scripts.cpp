@@ -131,17 +131,37 @@ bool move_without_memory(FaultContext& context, Violations& violations) {
   return true;
 }
 
-// The logs must keep what two members of a team lack, for longer than they wait for one.
-bool pause_two_members(FaultContext& context, Violations& /*violations*/) {
-  const auto& teams = context.snapshot.metadata->get_teams();
-  ProcessList members = get_members(context, context.random.draw_element(teams).second);
+// Pauses two members of a team until the script ends, and returns the team.
+std::optional<TeamId> try_pause_two_members(FaultContext& context) {
+  const auto& [id, team] = context.random.draw_element(context.snapshot.metadata->get_teams());
+  ProcessList members = get_members(context, team);
   std::erase_if(members, [&](const Process* node) { return !is_storage_only(context, *node); });
-  if (members.size() < 2) return false;
+  if (members.size() < 2) return std::nullopt;
   for (Process* node : std::span(members).first(2)) {
     node->pause();
     context.end_fault_after(kScriptTimeout, [node] { node->resume(); });
   }
+  return id;
+}
+
+// The logs must keep what two members of a team lack, for longer than they wait for one.
+bool pause_two_members(FaultContext& context, Violations& /*violations*/) {
+  if (!try_pause_two_members(context).has_value()) return false;
   context.world.run_for(context.cluster.get_options().roles.distributor.trim_hold_timeout + 2s);
+  return true;
+}
+
+// A spare lets the logs be trimmed past both members. They resume their streams without a gap, but
+// the spare's copy must stay until their disks have caught up.
+bool resume_released_members(FaultContext& context, Violations& /*violations*/) {
+  const std::optional<TeamId> team_id = try_pause_two_members(context);
+  if (!team_id.has_value()) return false;
+  const auto has_released_member = [&] {
+    const std::optional<Metadata> metadata = context.cluster.inspect_with_metadata().metadata;
+    const Team* team = metadata.has_value() ? metadata->find_team(*team_id) : nullptr;
+    return team != nullptr && std::ranges::any_of(team->members, &TeamMember::is_released);
+  };
+  if (poll_snapshot(context, has_released_member, 20s, 1s)) context.world.run_for(1s);
   return true;
 }
 
@@ -187,6 +207,10 @@ bool has_short_trim_hold(const ClusterOptions& options) {
   return has_storage_only_nodes(options) && options.roles.distributor.trim_hold_timeout <= 5s;
 }
 
+bool has_one_spare_and_short_trim_hold(const ClusterOptions& options) {
+  return has_short_trim_hold(options) && options.configuration.spare_storage_count == 1;
+}
+
 bool has_small_stream_window(const ClusterOptions& options) {
   return options.coordinator_count == 5 && has_short_read_window(options) &&
          options.transport.stream_window_bytes <= 64 * kKibibyte &&
@@ -198,6 +222,7 @@ constexpr auto kScripts = std::to_array<FaultScript>({
     {"old_disk_after_move", roll_back_destination, has_two_teams},
     {"move_without_memory", move_without_memory, has_two_teams_with_little_memory},
     {"two_members_paused", pause_two_members, has_short_trim_hold},
+    {"released_members_resume", resume_released_members, has_one_spare_and_short_trim_hold},
     {"lost_checkpoint_receiver", lose_checkpoint_receiver, has_small_stream_window},
 });
 
