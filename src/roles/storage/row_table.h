@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/packed_list.h"
+#include "roles/storage/deferred_clear.h"
 #include "roles/storage/empty_spans.h"
 #include "roles/storage/engine.h"
 #include "roles/storage/engine_batch.h"
@@ -59,8 +60,16 @@ class RowTable {
 
   // Clears a prefix of [begin, end) that has at most `max_row_count` rows in memory. Returns the
   // key at which to continue, or nothing if the whole range is cleared.
+  // Requires: !get_deferred_clear().intersects(begin, end).
   std::optional<Bytes> clear_range(BytesView begin, BytesView end, Version version,
                                    size_t max_row_count);
+
+  // Clears [begin, end) for all readers now, at a cost that does not depend on its row count. Call
+  // continue_deferred_clear() until it returns true; anything but the expiry of `version` may run
+  // between the calls. Requires: begin < end, and no deferred clear is pending.
+  void defer_clear(BytesView begin, BytesView end, Version version);
+  bool continue_deferred_clear(size_t max_row_count);
+  const DeferredClear& get_deferred_clear() const { return deferred_clear_; }
 
   // Discards the writes above `version`. Requires: version >= get_oldest_version().
   void roll_back(Version version);
@@ -86,6 +95,7 @@ class RowTable {
   // that no reader needs any more, and leaves the changed rows dirty.
 
   // Makes `version`, which must be committed, the oldest readable one.
+  // Requires: version < get_deferred_clear().version.
   void begin_expiry(Version version);
   bool expire_changes(size_t max_change_count);
 
@@ -109,7 +119,8 @@ class RowTable {
   Version get_oldest_version() const { return oldest_version_; }
   size_t get_row_count() const { return index_.get_row_count(); }
   size_t get_memory_bytes() const {
-    return index_.get_memory_bytes() + changes_.size() * sizeof(Change);
+    return index_.get_memory_bytes() +
+           (changes_.size() + deferred_changes_.size()) * sizeof(Change);
   }
   // The memory that cannot be evicted: first for the unexpired changes, then for the dirty rows.
   uint64_t get_window_bytes() const { return written_bytes_ - expired_bytes_; }
@@ -137,13 +148,24 @@ class RowTable {
     Kind kind = Kind::row;
   };
 
+  struct ClearedRange {
+    KeyRange range;
+    size_t deferred_change_count = 0;  // Its elements of deferred_changes_.
+  };
+
   Row& find_or_insert(BytesView key);
   Iterator insert_after(Iterator previous, BytesView key);
   void add_revision(Row& row, OptionalValue value, Version version, Change::Kind kind);
   void add_change(Version version, Row* row, size_t byte_count, Change::Kind kind);
+  size_t push_revision(Row& row, OptionalValue value, Version version);
+  void add_range_change(BytesView begin, BytesView end, Version version);
+  static size_t get_range_change_bytes(const KeyRange& range);
+  void apply_deferred_clear(Row& row);
+  void add_deferred_change(Row& row);
   void discard_above(Row& row, Version version);
   void set_base_value(Row& row, OptionalValue value);
-  void prefetch_changes() const;
+  static void prefetch_changes(const std::deque<Change>& all_changes);
+  bool expire_range_step(size_t step_index);
   void expire_row(const Change& change);
   void mark_dirty(Row& row, const Revision& revision);
   void collect_row(Row& row, EngineBatch& batch);
@@ -172,7 +194,12 @@ class RowTable {
 
   // The changes above oldest_version_, in version order.
   std::deque<Change> changes_;
-  std::deque<KeyRange> cleared_ranges_;
+  std::deque<ClearedRange> cleared_ranges_;
+  // The rows that deferred clears have deleted. They expire with their range, whose position in
+  // changes_ is before any later change of those rows.
+  std::deque<Change> deferred_changes_;
+  DeferredClear deferred_clear_;
+  ClearedRange* deferred_range_ = nullptr;  // Valid while deferred_clear_ is pending.
   uint64_t written_bytes_ = 0;
   uint64_t expired_bytes_ = 0;
   uint64_t persisted_bytes_ = 0;

@@ -52,7 +52,7 @@ bool RowTable::has_pending_clear(const Row& row) const {
 // A row is evictable once the engine has its last change and the clears of both adjacent gaps.
 bool RowTable::is_evictable(Iterator position) const {
   const Row& row = *position;
-  return position != index_.begin() &&
+  return position != index_.begin() && !deferred_clear_.is_bound(row.get_key()) &&
          (row.newest == nullptr || row.newest->version <= get_evictable_version()) &&
          !has_pending_clear(row) && !has_pending_clear(*std::prev(position));
 }
@@ -61,6 +61,7 @@ bool RowTable::is_evictable(Iterator position) const {
 bool RowTable::is_removable_deletion(Iterator position) const {
   const Row& row = *position;
   if (position == index_.begin() || !row.is_known_absent()) return false;
+  if (deferred_clear_.is_bound(row.get_key())) return false;
   const Version previous_gap = std::prev(position)->gap_empty_since;
   if (previous_gap == kNever && row.gap_empty_since == kNever) return is_evictable(position);
   const bool needs_engine_write = row.dirty_index != Row::kClean && row.may_be_stored;

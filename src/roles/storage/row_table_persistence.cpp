@@ -10,29 +10,44 @@
 namespace cirrus::storage {
 
 void RowTable::begin_expiry(Version version) {
-  CIRRUS_ASSERT(version > oldest_version_);
+  CIRRUS_ASSERT(version > oldest_version_ && version < deferred_clear_.version);
   oldest_version_ = version;
 }
 
 bool RowTable::expire_changes(size_t max_change_count) {
-  for (size_t count = 0; count < max_change_count; ++count, changes_.pop_front()) {
+  for (size_t count = 0; count < max_change_count; ++count) {
     if (changes_.empty() || changes_.front().version > oldest_version_) return true;
-    if (count % RowPrefetcher::kCapacity == 0) prefetch_changes();
     const Change& change = changes_.front();
-    if (change.kind == Change::Kind::range) {
-      dirty_ranges_.push_back(std::move(cleared_ranges_.front()));
-      cleared_ranges_.pop_front();
-      dirty_bytes_ += change.written_bytes - expired_bytes_;
-    } else {
+    if (change.kind != Change::Kind::range) {
+      if (count % RowPrefetcher::kCapacity == 0) prefetch_changes(changes_);
       expire_row(change);
+    } else if (!expire_range_step(count)) {
+      continue;
     }
     expired_bytes_ = change.written_bytes;
+    changes_.pop_front();
   }
   return false;
 }
 
-void RowTable::prefetch_changes() const {
-  const auto changes = changes_ | std::views::take(RowPrefetcher::kCapacity);
+// Expires one deferred change of the oldest cleared range, or else the range and returns true.
+bool RowTable::expire_range_step(size_t step_index) {
+  auto& [range, deferred_change_count] = cleared_ranges_.front();
+  if (deferred_change_count > 0) {
+    if (step_index % RowPrefetcher::kCapacity == 0) prefetch_changes(deferred_changes_);
+    expire_row(deferred_changes_.front());
+    deferred_changes_.pop_front();
+    --deferred_change_count;
+    return false;
+  }
+  dirty_bytes_ += get_range_change_bytes(range) + sizeof(Change);
+  dirty_ranges_.push_back(std::move(range));
+  cleared_ranges_.pop_front();
+  return true;
+}
+
+void RowTable::prefetch_changes(const std::deque<Change>& all_changes) {
+  const auto changes = all_changes | std::views::take(RowPrefetcher::kCapacity);
   for (const Change& change : changes) {
     __builtin_prefetch(change.row);
     __builtin_prefetch(change.revision);

@@ -8,8 +8,6 @@
 namespace cirrus::storage {
 namespace {
 
-constexpr Revision kAbsentRevision;
-
 // A scan looks for an empty span after stepping over this many consecutive deleted rows.
 constexpr size_t kDeletedRowsBeforeSkip = 16;
 
@@ -30,8 +28,10 @@ ScanResult make_incomplete_result(BytesView begin, BytesView end) {
 // function returns whether the scan continues.
 class LoadedRowMerger {
  public:
-  LoadedRowMerger(const LoadedRows& loaded, Version version, RowVisitor visit)
-      : next_(loaded.rows.begin()),
+  LoadedRowMerger(const LoadedRows& loaded, const DeferredClear& deferred_clear, Version version,
+                  RowVisitor visit)
+      : deferred_clear_(deferred_clear),
+        next_(loaded.rows.begin()),
         is_reverse_(loaded.is_reverse),
         version_(version),
         visit_(visit) {}
@@ -39,7 +39,8 @@ class LoadedRowMerger {
   // Visits the engine's rows before `limit` in scan order, which lie in the gap after `row`.
   bool visit_gap(const Row& row, BytesView limit) {
     for (; has_next() && (is_reverse_ ? next_->key > limit : next_->key < limit); ++next_) {
-      if (row.gap_empty_since > version_ && !visit_(next_->key, next_->value)) return false;
+      if (!deferred_clear_.is_gap_empty(row, version_) && !visit_(next_->key, next_->value))
+        return false;
     }
     return true;
   }
@@ -50,13 +51,15 @@ class LoadedRowMerger {
       value = next_->value;
       ++next_;
     }
-    if (const Revision* revision = row.find_revision(version_)) value = revision->get_value();
+    const Revision* revision = deferred_clear_.find_revision(row, version_);
+    if (revision != nullptr) value = revision->get_value();
     return !value.has_value() || visit_(row.get_key(), *value);
   }
 
  private:
   bool has_next() const { return next_ != std::default_sentinel; }
 
+  const DeferredClear& deferred_clear_;
   KeyValueList::Iterator next_;
   bool is_reverse_;
   Version version_;
@@ -68,10 +71,10 @@ class LoadedRowMerger {
 const Revision* RowTable::find(BytesView key, Version version) {
   if (Row* row = index_.find(key)) {
     row->record_use();
-    return row->find_revision(version);
+    return deferred_clear_.find_revision(*row, version);
   }
   const Row& previous = *index_.find_at_or_before(key);
-  return previous.gap_empty_since <= version ? &kAbsentRevision : nullptr;
+  return deferred_clear_.is_gap_empty(previous, version) ? &kAbsentRevision : nullptr;
 }
 
 ScanResult RowTable::scan(BytesView begin, BytesView end, bool is_reverse, Version version,
@@ -88,7 +91,8 @@ ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version versio
   prefetch_forward(position, end);
   if (position->get_key() < begin) {
     position->record_use();
-    if (position->gap_empty_since > version) return make_incomplete_result(begin, end);
+    if (!deferred_clear_.is_gap_empty(*position, version))
+      return make_incomplete_result(begin, end);
     ++position;
   }
   size_t deleted_row_count = 0;
@@ -100,13 +104,13 @@ ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version versio
     }
     Row& row = *position;
     row.record_use();
-    const Revision* revision = row.find_revision(version);
+    const Revision* revision = deferred_clear_.find_revision(row, version);
     if (revision == nullptr) return make_incomplete_result(row.get_key(), end);
     deleted_row_count = revision->is_present ? 0 : deleted_row_count + 1;
     if (revision->is_present && !visit(row.get_key(), revision->get_bytes())) {
       return {.is_stopped = true};
     }
-    if (row.gap_empty_since <= version) continue;
+    if (deferred_clear_.is_gap_empty(row, version)) continue;
     if (is_last_possible_key(row.get_key(), end)) return {};
     return make_incomplete_result(get_key_after(row.get_key()), end);
   }
@@ -175,11 +179,12 @@ ScanResult RowTable::scan_reverse(BytesView begin, BytesView end, Version versio
     if (count++ % RowPrefetcher::kCapacity == 0) prefetch_reverse(position, begin);
     Row& row = *(--position);
     row.record_use();
-    if (row.gap_empty_since > version && !is_last_possible_key(row.get_key(), upper)) {
+    if (!deferred_clear_.is_gap_empty(row, version) &&
+        !is_last_possible_key(row.get_key(), upper)) {
       return make_incomplete_result(begin, upper);
     }
     if (row.get_key() < begin) break;
-    const Revision* revision = row.find_revision(version);
+    const Revision* revision = deferred_clear_.find_revision(row, version);
     if (revision == nullptr) return make_incomplete_result(begin, upper);
     if (revision->is_present && !visit(row.get_key(), revision->get_bytes())) {
       return {.is_stopped = true};
@@ -196,7 +201,7 @@ ScanResult RowTable::scan_reverse(BytesView begin, BytesView end, Version versio
 bool RowTable::scan_loaded(const LoadedRows& loaded, Version version, RowVisitor visit) const {
   const BytesView begin = loaded.range.begin;
   const BytesView end = loaded.range.end;
-  LoadedRowMerger merger(loaded, version, visit);
+  LoadedRowMerger merger(loaded, deferred_clear_, version, visit);
   if (loaded.is_reverse) {
     Iterator position = index_.find_at_or_after(end);
     do {

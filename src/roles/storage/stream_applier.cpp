@@ -8,6 +8,9 @@ namespace {
 
 constexpr size_t kMaxParallelLoadCount = 256;
 
+// The first slice of a narrow clear may only skip a span of deleted rows.
+constexpr size_t kMinClearSliceCount = 2;
+
 void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
   KeyPrefetcher prefetcher = rows.make_key_prefetcher();
   for (; !prefetcher.is_full() && position != std::default_sentinel; ++position) {
@@ -170,14 +173,31 @@ Task<> StreamApplier::load_atomic_keys(MutationList::Iterator position) {
   co_await loads.join();
 }
 
+// The reads of all tenants wait for the stream, so a wide clear finishes in the background.
 Task<> StreamApplier::clear_range(BytesView begin, BytesView end, Version version) {
-  const size_t max_row_count = 8 * state_.options.slice_row_count;
-  std::optional<Bytes> next_key = state_.rows.clear_range(begin, end, version, max_row_count);
-  while (next_key.has_value()) {
+  RowTable& rows = state_.rows;
+  const DeferredClear& deferred_clear = rows.get_deferred_clear();
+  if (deferred_clear.intersects(begin, end)) co_await finish_deferred_clear();
+  const size_t max_row_count = 4 * state_.options.slice_row_count;
+  std::optional<Bytes> next_key = rows.clear_range(begin, end, version, max_row_count);
+  for (size_t slice_count = 1; next_key.has_value(); ++slice_count) {
+    if (slice_count >= kMinClearSliceCount && !deferred_clear.is_pending()) {
+      CIRRUS_PROBE("storage defers a wide clear");
+      rows.defer_clear(*next_key, end, version);
+      tasks_.spawn(finish_deferred_clear());
+      break;
+    }
     co_await yield_to_event_loop();
-    next_key = state_.rows.clear_range(*next_key, end, version, max_row_count);
+    next_key = rows.clear_range(*next_key, end, version, max_row_count);
   }
   state_.watches.notify_range(begin, end, version);
+}
+
+Task<> StreamApplier::finish_deferred_clear() {
+  while (!state_.rows.continue_deferred_clear(state_.options.slice_row_count)) {
+    co_await wait_for_phase(TurnPhase::next_turn);
+  }
+  state_.persistence_needed.notify_all();
 }
 
 Task<> StreamApplier::apply_control(BytesView encoded, Version version) {

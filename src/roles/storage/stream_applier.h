@@ -19,7 +19,8 @@ struct FetchedPage {
 // pages that shard moves fetch.
 class StreamApplier {
  public:
-  StreamApplier(ReplicaState& state, RowReader& reader) : state_(state), reader_(reader) {}
+  StreamApplier(ReplicaState& state, RowReader& reader)
+      : state_(state), reader_(reader), tasks_(state.get_runtime().get_scheduler()) {}
 
   // Returns after it has reported a failure to the state.
   Task<> follow_stream();
@@ -55,6 +56,7 @@ class StreamApplier {
   Task<> apply_slow_mutation(MutationView mutation, Version version);
   Task<> load_atomic_keys(MutationList::Iterator position);
   Task<> clear_range(BytesView begin, BytesView end, Version version);
+  Task<> finish_deferred_clear();
   Task<> apply_control(BytesView encoded, Version version);
   bool is_slice_full(BytesView value);
   Task<> yield_to_event_loop();
@@ -69,6 +71,7 @@ class StreamApplier {
   std::deque<DeferredMutation> deferred_mutations_;
   size_t deferred_byte_count_ = 0;
   Version fetch_version_ = kNever;
+  TaskGroup tasks_;
 };
 
 }  // namespace cirrus::storage

@@ -58,11 +58,15 @@ class RowTableModel {
 
   void run_step() {
     using Step = void (RowTableModel::*)();
-    static constexpr std::array<Step, 8> kSteps{
-        &RowTableModel::write_version, &RowTableModel::commit_or_roll_back,
-        &RowTableModel::persist,       &RowTableModel::evict,
-        &RowTableModel::start_load,    &RowTableModel::finish_load,
-        &RowTableModel::check_get,     &RowTableModel::check_scan};
+    static constexpr std::array<Step, 9> kSteps{&RowTableModel::write_version,
+                                                &RowTableModel::commit_or_roll_back,
+                                                &RowTableModel::persist,
+                                                &RowTableModel::evict,
+                                                &RowTableModel::start_load,
+                                                &RowTableModel::finish_load,
+                                                &RowTableModel::check_get,
+                                                &RowTableModel::check_scan,
+                                                &RowTableModel::continue_deferred_clear};
     const size_t index = random_.draw_below(kSteps.size());
     if (random_.draw_between(1, 10) <= weights_[index]) (this->*kSteps[index])();
   }
@@ -103,10 +107,7 @@ class RowTableModel {
       if (random_.draw_boolean(0.05)) {
         const KeyRange range = draw_range();
         rows.erase(rows.lower_bound(range.begin), rows.lower_bound(range.end));
-        for (std::optional<Bytes> begin = range.begin; begin.has_value();) {
-          begin = table_.clear_range(*begin, range.end, version, random_.draw_between(1, 200));
-          evict();
-        }
+        clear_range(range, version);
       } else if (random_.draw_boolean(0.4)) {
         rows.erase(key);
         table_.write(key, std::nullopt, version);
@@ -117,6 +118,20 @@ class RowTableModel {
     }
     history_[version] = std::move(rows);
   }
+
+  void clear_range(const KeyRange& range, Version version) {
+    const DeferredClear& deferred_clear = table_.get_deferred_clear();
+    if (deferred_clear.intersects(range.begin, range.end)) table_.continue_deferred_clear(SIZE_MAX);
+    for (std::optional<Bytes> begin = range.begin; begin.has_value();) {
+      if (!deferred_clear.is_pending() && random_.draw_boolean(0.3)) {
+        return table_.defer_clear(*begin, range.end, version);
+      }
+      begin = table_.clear_range(*begin, range.end, version, random_.draw_between(1, 200));
+      evict();
+    }
+  }
+
+  void continue_deferred_clear() { table_.continue_deferred_clear(random_.draw_below(8)); }
 
   void commit_or_roll_back() {
     committed_version_ = std::prev(history_.upper_bound(random_.draw_between(
@@ -129,6 +144,8 @@ class RowTableModel {
 
   // Advances an expiry pass or a batch by one step.
   void persist() {
+    const Version max_version =
+        std::min(committed_version_, table_.get_deferred_clear().version - 1);
     if (is_expiring_) {
       is_expiring_ = !table_.expire_changes(random_.draw_between(1, 40));
     } else if (batch_.has_value()) {
@@ -138,9 +155,8 @@ class RowTableModel {
     } else if (random_.draw_boolean(0.3)) {
       batch_.emplace();
       is_batch_written_ = false;
-    } else if (committed_version_ > table_.get_oldest_version()) {
-      table_.begin_expiry(
-          random_.draw_between(table_.get_oldest_version() + 1, committed_version_));
+    } else if (max_version > table_.get_oldest_version()) {
+      table_.begin_expiry(random_.draw_between(table_.get_oldest_version() + 1, max_version));
       is_expiring_ = true;
     }
   }
@@ -223,7 +239,7 @@ class RowTableModel {
   uint64_t key_count_;
   Bytes key_prefix_;
   Version version_step_;
-  std::array<int64_t, 8> weights_{};
+  std::array<int64_t, 9> weights_{};
 
   RowMap engine_;
   std::map<Version, RowMap> history_;
