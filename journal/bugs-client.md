@@ -29,3 +29,16 @@ attempts, so they are not affected. Retracting the writes of aborted transaction
 before the retraction arrives, so it would not guarantee progress.
 
 **Test.** `ResolverLivelock.TransactionsThatSpanResolversKeepCommitting`. Without the fix it commits nothing after its first second.
+
+## A short commit expiry collapsed the commit path
+
+**Symptom.** With extreme options forced, 19 of 1,394 seeds committed almost nothing after their faults. The 11 that were analyzed
+all had a `commit_expiry` of 2 ms, and a slow commit proxy.
+
+**Root cause.** Every commit began with that margin and doubled it at each expiry, so it passed the proxy's queue six or more times.
+Those transmissions lengthened the queue, until the read version was too old by the time the margin sufficed.
+
+**Fix.** The client remembers the doubled margin for later commits, up to the default of 1 s, and lowers it by 1/64 at each success.
+A client with the default margin behaves as before.
+
+**Test.** `ShortCommitExpiry.LaterCommitsBeginWithTheMarginThatSucceeded`.

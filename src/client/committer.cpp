@@ -29,12 +29,12 @@ Committer::Committer(rpc::Transport& transport, ViewFollower& follower,
       options_(options),
       observation_(observation),
       proxies_(transport, follower, options, RoleKind::commit_proxy),
+      margin_(options.commit_expiry),
       last_id_{runtime_.get_random().draw_bits(), 0},
       tasks_(runtime_.get_scheduler()) {}
 
 Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards& tenant) {
-  constexpr Duration kMaxMargin = 1h;
-  Duration margin = options_.commit_expiry;
+  Duration margin = margin_.get_initial_margin();
   // A lost reply costs the margin in time, so only a commit that arrived too late gets more.
   bool has_arrived_late = false;
   std::optional<Version> expiry = estimate_expiry(margin);
@@ -69,12 +69,15 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
       reply = co_await find_outcome(*proxy_index,
                                     {{}, request.id, after_version, request.expiry_version});
     }
-    if (reply.is_ok()) observation_.record(reply->version, runtime_.get_time());
+    if (reply.is_ok()) {
+      observation_.record(reply->version, runtime_.get_time());
+      margin_.record_success();
+    }
     if (reply.is_ok() || !should_resend(reply.get_error().code)) co_return reply;
 
     if (is_expired) {
       CIRRUS_PROBE("client resends an expired commit");
-      margin = std::min(2 * margin, kMaxMargin);
+      margin = margin_.record_expiry(margin);
       has_arrived_late = true;
     }
     if (!is_expired || failure_count > 0) co_await follower_.back_off(failure_count);

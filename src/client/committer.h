@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/expiry_margin.h"
 #include "client/read_version_batcher.h"
 #include "client/storage_reader.h"
 
@@ -40,6 +41,7 @@ class Committer {
   const DatabaseOptions& options_;
   VersionObservation& observation_;
   ProxyCaller proxies_;
+  ExpiryMargin margin_;
   CommitId last_id_;
   std::map<TenantId, TenantShards> outcome_buckets_;
   Version watched_version_ = 0;

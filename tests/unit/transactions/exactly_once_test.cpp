@@ -77,6 +77,19 @@ TEST_F(ExactlyOnce, LostRequestDoesNotLengthenTheNextExpiry) {
   expect_one_application(commit);
 }
 
+class ShortCommitExpiry : public TransactionFixture {
+ protected:
+  ShortCommitExpiry() : TransactionFixture({.database = {.commit_expiry = 1ms}}) {}
+};
+
+TEST_F(ShortCommitExpiry, LaterCommitsBeginWithTheMarginThatSucceeded) {
+  network_.delay_traffic(cluster_.get_client(), cluster_.find_role(RoleKind::commit_proxy), 40ms);
+  ASSERT_TRUE(cluster_.set_value("key", "first").is_ok());
+  const Duration start_time = world_.get_time();
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(cluster_.set_value("key", "next").is_ok());
+  EXPECT_LT((world_.get_time() - start_time) / 20, 2 * 40ms);
+}
+
 TEST_F(ExactlyOnce, LostReplyIsRecoveredFromTheOutcomeRecord) {
   const Future<Status> commit = start_commit_without_reply();
   network_.reset_connections(client_, &proxy_);
