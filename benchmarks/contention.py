@@ -24,8 +24,6 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 TENANT_MIX = "--keys 300000"
-# The time that a run needs to adopt its data.
-PREPARATION_SECONDS = 8
 FLOOD = "--workload read-modify-write --tenants 1 --keys 300000 --clients 2000 --processes 2"
 NEIGHBORS = {
     "hot-range": "--workload hot-range --keys-per-write 1 --processes 2",
@@ -152,12 +150,13 @@ def measure_client_counts(cluster: Cluster) -> None:
 
 
 def measure_neighbor(cluster: Cluster, name: str) -> None:
+    """The second run alone is a control: it shows how far the p99 moves without a neighbor."""
     options = f"{TENANT_MIX} --rate {cluster.arguments.quiet_rate} --no-audit"
-    print_report(
-        "alone", cluster.run_bench(f"{options} --warmup 3 --duration 4", cluster.quiet_cores)
-    )
+    alone_options = f"{options} --warmup 2 --duration 4"
+    print_report("alone", cluster.run_bench(alone_options, cluster.quiet_cores))
     report, neighbor = cluster.run_beside(options, NEIGHBORS[name])
     print_report(f"beside {name}", report, f"neighbor {neighbor['commits_per_second']:.0f}/s")
+    print_report("alone again", cluster.run_bench(alone_options, cluster.quiet_cores))
 
 
 def get_max_resident_bytes(process_ids: list[int]) -> int:
@@ -167,36 +166,34 @@ def get_max_resident_bytes(process_ids: list[int]) -> int:
 
 def run_overload(cluster: Cluster, label: str, options: str, peak: Any) -> None:
     """Also prints the largest resident size of a node without and with storage, in MiB, and the
-    latency of a light load before the overload and from 2 s after it."""
+    latency of a light load before the overload and about 2 s after it."""
     probe = f"{TENANT_MIX} --dataset probe --rate 10000 --processes 1 --no-audit"
-    probe += " --warmup 2 --duration 1"
-    print_report("  before", cluster.run_bench(probe))
+    probe += " --duration 1"
+    print_report("  before", cluster.run_bench(f"{probe} --warmup 2"))
     status = cluster.get_status()
     recovery_count = len(cluster.list_recovery_reasons())
     groups = [
         [node["pid"] for node in status["nodes"] if ("storage" in node["roles"]) == is_storage]
         for is_storage in (False, True)
     ]
-    start_time = time.time() + PREPARATION_SECONDS
-    end_time = start_time + 1 + cluster.arguments.duration
     sizes = [0, 0]
     with ThreadPoolExecutor() as executor:
-        overload = executor.submit(cluster.run_bench, f"{options} --start-at {start_time}")
-        later_probe = executor.submit(cluster.run_bench, f"{probe} --start-at {end_time}")
+        overload = executor.submit(cluster.run_bench, options)
         while not overload.done():
             sizes = [
                 max(size, get_max_resident_bytes(pids))
                 for size, pids in zip(sizes, groups, strict=True)
             ]
-            time.sleep(0.1)
+            time.sleep(0.05)
+    # The load lasts until the clients have finished their open transactions.
+    end_time = time.time()
+    after = cluster.run_bench(f"{probe} --warmup 1.5 --skip-load --no-cache-warmup")
     report = overload.result()
     recovery_reasons = cluster.list_recovery_reasons()[recovery_count:]
     suffix = f"{report['write_commits_per_second'] / peak['write_commits_per_second']:.0%} of peak"
     suffix += f" MiB {sizes[0] >> 20},{sizes[1] >> 20} recoveries {recovery_reasons}"
     print_report(label, report, suffix)
-    after = later_probe.result()
-    delay = after["start_unix_time"] - report["start_unix_time"] - report["duration_seconds"]
-    print_report(f"  {delay:.1f} s after", after)
+    print_report(f"  {after['start_unix_time'] - end_time:.1f} s after", after)
 
 
 def measure_overload(cluster: Cluster) -> None:
@@ -217,6 +214,8 @@ def measure_large_commits(cluster: Cluster) -> None:
     peak = cluster.run_bench(f"{options} --processes 2")
     print_report("10 MB peak", peak)
     run_overload(cluster, "10 MB burst", f"{options} --clients 24", peak)
+    # A control: a disk that throttles sustained writes is slower by now, whatever the load.
+    print_report("10 MB peak again", cluster.run_bench(f"{options} --processes 2"))
 
 
 def measure_queue(cluster: Cluster) -> None:

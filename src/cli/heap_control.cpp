@@ -20,6 +20,9 @@ namespace {
 constexpr size_t kMinHugePageMemoryBytes = 1 * kGibibyte;
 constexpr size_t kArenaAlignmentBytes = 64 * kMebibyte;
 
+// Storage keeps about this much free for large commits, and pages must be released before then.
+constexpr size_t kMinFreeBytes = 96 * kMebibyte;
+
 // Resident sizes, as shares of the memory.
 constexpr double kMinReleasingLoad = 0.86;
 constexpr double kMaxHugePageLoad = 0.6;
@@ -56,9 +59,10 @@ void HeapControl::set_huge_pages(bool is_enabled) {
 Task<> HeapControl::follow_resident_size(Runtime& runtime) {
   if (&mi_option_set == nullptr) co_return;
   for (bool was_releasing = false;;) {
-    const double load = static_cast<double>(runtime.get_usage().resident_bytes) /
-                        static_cast<double>(memory_bytes_);
-    const bool is_releasing = load >= kMinReleasingLoad;
+    const size_t resident_bytes = runtime.get_usage().resident_bytes;
+    const double load = static_cast<double>(resident_bytes) / static_cast<double>(memory_bytes_);
+    const bool is_releasing =
+        load >= kMinReleasingLoad || resident_bytes + kMinFreeBytes >= memory_bytes_;
     if (is_releasing || load <= kMaxHugePageLoad) set_huge_pages(!is_releasing);
     // Releasing a part of a huge page splits it.
     const std::chrono::milliseconds lazy_delay = is_using_huge_pages_ ? 1h : 100ms;

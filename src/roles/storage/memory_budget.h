@@ -15,11 +15,14 @@ class MemoryBudget {
         usable_bytes_(data_bytes_) {}
 
   // Fragmentation, large messages and other roles take memory that the row table does not count.
-  // As the process's resident size goes from 88% to 96% of the memory, the table's limits fall to
-  // an eighth. Only so deep an eviction empties whole pages of the allocator.
+  // Over the last 9% of the memory before a ceiling, the table's limits fall to an eighth. Only so
+  // deep an eviction empties whole pages of the allocator. The copies of a 10 MB commit arrive
+  // faster than any eviction, so the ceiling leaves room for them on a small node too.
   void adapt_to_resident_bytes(size_t resident_bytes) {
-    const double load = static_cast<double>(resident_bytes) / static_cast<double>(memory_bytes_);
-    const double share = std::clamp((0.97 - load) / (0.97 - 0.88), 0.125, 1.0);
+    const auto memory_bytes = static_cast<double>(memory_bytes_);
+    const double ceiling = std::min(0.97 * memory_bytes, static_cast<double>(data_bytes_));
+    const double free_bytes = ceiling - static_cast<double>(resident_bytes);
+    const double share = std::clamp(free_bytes / (0.09 * memory_bytes), 0.125, 1.0);
     usable_bytes_ = static_cast<size_t>(share * static_cast<double>(data_bytes_));
   }
 

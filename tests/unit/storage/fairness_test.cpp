@@ -53,13 +53,22 @@ TEST(TurnScheduler, HeavyTenantGetsOneBudgetPerTurnAndDelaysNoOther) {
 }
 
 TEST(MemoryBudget, LimitsFallAsTheResidentSizeReachesTheMemory) {
-  MemoryBudget budget(100'000);
-  budget.adapt_to_resident_bytes(87'000);
-  EXPECT_EQ(budget.get_row_table_bytes(), 60'800);
-  budget.adapt_to_resident_bytes(92'500);
-  EXPECT_NEAR(budget.get_row_table_bytes(), 30'400, 100);
-  budget.adapt_to_resident_bytes(500'000);
-  EXPECT_EQ(budget.get_row_table_bytes(), 7'600);
+  MemoryBudget budget(10'000 * kMebibyte);
+  const auto full_bytes = static_cast<double>(budget.get_row_table_bytes());
+  EXPECT_NEAR(full_bytes, 0.76 * (10'000 - 64) * kMebibyte, 100);
+  budget.adapt_to_resident_bytes(8700 * kMebibyte);
+  EXPECT_EQ(budget.get_row_table_bytes(), full_bytes);
+  budget.adapt_to_resident_bytes(9250 * kMebibyte);
+  EXPECT_NEAR(budget.get_row_table_bytes(), full_bytes / 2, 100);
+  budget.adapt_to_resident_bytes(50'000 * kMebibyte);
+  EXPECT_NEAR(budget.get_row_table_bytes(), full_bytes / 8, 100);
+}
+
+TEST(MemoryBudget, SmallNodeKeepsRoomForTheCopiesOfALargeCommit) {
+  MemoryBudget budget(512 * kMebibyte);
+  const auto full_bytes = static_cast<double>(budget.get_row_table_bytes());
+  budget.adapt_to_resident_bytes((512 - 64) * kMebibyte);
+  EXPECT_NEAR(budget.get_row_table_bytes(), full_bytes / 8, 100);
 }
 
 }  // namespace
