@@ -172,6 +172,7 @@ def run_benchmark(cluster: Cluster) -> None:
     start_time = time.monotonic()
     cluster.load_ballast()
     print(f"loaded in {time.monotonic() - start_time:.0f} s")
+    time.sleep(cluster.options.settle)
     peak = read_report(cluster.start_mix("--duration", 5))
     print_latency("closed loop", peak)
     half_load = ["--rate", peak["commits_per_second"] / 2, "--duration", cluster.options.duration]
@@ -194,6 +195,7 @@ def main() -> None:
     parser.add_argument("--gigabytes", type=float, default=10, help="stored on each member")
     parser.add_argument("--keys", type=int, default=1_000_000, help="of tenant-mix")
     parser.add_argument("--duration", type=float, default=50, help="seconds of each half-load run")
+    parser.add_argument("--settle", type=float, default=0, help="idle seconds after the loading")
     parser.add_argument("--memory", default="2GiB", help="of each node")
     cluster = Cluster(parser.parse_args())
     cluster.start()

@@ -13,7 +13,7 @@
 | Found by reading: one outcome lookup could scan ten minutes of records, and neither lookups nor watches had a budget. | Both bypassed the turn scheduler. | The search covers only the versions that the expiry admits, and both are charged. | `StorageReads.OutcomeSearchCoversOnlyTheVersionsThatTheExpiryAdmits` |
 | Simulator: 6% of the seeds crashed after that fix. | The bound read the cluster view, which a restarted storage node does not have yet. The crashes were first taken for an unrelated allocator bug. | The lookup fails with `process_behind` until there is a view. | Random seeds. |
 | Simulator: during a flood, a tenant with nothing queued could not commit for over 1 s. | One oversized commit that waited for its window filled the queue's reserve. | A tenant can always queue one small commit. | `BulkBurst.OversizedCommitLeavesRoomForSmallOnesOfAnotherTenant` |
-| `queue-head` with `--memory 256MiB`: two storage nodes stopped applying their stream for good, while idle. | The resident size lowered the memory budget, and the stream paused. When the budget rose again, nothing woke the stream or persistence. The simulator has no resident size. | A change of the budget wakes both. | None; the benchmark showed it in one run. |
+| `queue-head` with `--memory 256MiB`: two storage nodes stopped applying their stream for good, while idle. | The resident size lowered the memory budget, and the stream paused. When the budget rose again, nothing woke the stream or persistence. The simulator has no resident size. | A change of the budget wakes both. | `StorageFaults.PausedStreamResumesWhenTheMemoryBudgetReturns` |
 
 ## A large commit starved at a saturated proxy
 

@@ -20,8 +20,8 @@ Each of the first six tests was seen to fail without its fix, or before it.
 | OpenSSL | Every alert rejects the credential. | `internal_error` and `bad_record_mac` do not. They became the permanent `permission_denied`, and in an outcome lookup `commit_unknown_result`. | Only certificate alerts are permanent. | The same |
 | RocksDB | After a failed compaction, the next ingestion fails. | `ENOSPC` is a soft error, and the error count is cumulative. One such error lifted the limit of 32 level-0 files until a restart. | Only errors since the last ingestion end the wait. | None |
 | Linux | An existing data directory is durable. | Its entry is durable only after a sync of the parent, which `mkdir` does not do. | The node syncs the parent if it can read it. | None |
-| RocksDB | Its rate limiter serves every waiting writer. | In 7.8.3 the second of two writers can wait for a wake-up that never comes (fixed in 8.7), and the refill follows the wall clock. A compaction, and each batch behind it, could hang. Found by reading; not reproduced. | `WritePacer` replaces it. | None |
-| Linux | `EIO` on a read is transient, like the failed write that a restart clears. | An unreadable sector stays unreadable. The node ended at each read of it, and its copy was never rebuilt. | It is reported as damage. | None |
+| RocksDB | Its rate limiter serves every waiting writer. | In 7.8.3 the second of two writers can wait for a wake-up that never comes (fixed in 8.7), and the refill follows the wall clock. A compaction, and each batch behind it, could hang. Found by reading; not reproduced. | `WritePacer` replaces it. | `WritePacer.SpacesWritesByTheCurrentRateAndBoundsTheBurstAfterAPause` |
+| Linux | `EIO` on a read is transient, like the failed write that a restart clears. | An unreadable sector stays unreadable. The node ended at each read of it, and its copy was never rebuilt. | It is reported as damage. | `UnreadableSectorIsDamageButAnotherReadErrorIsNot` |
 
 The reading missed the `SSL_want_read` defect, and had judged that line correct. The test for the alerts exposed it.
 
@@ -69,8 +69,11 @@ These stay, with the reason:
 - An ingestion reads blocks while it holds RocksDB's mutex. A read on the event loop that needs the mutex then waits for
   the disk. This costs latency only, and was not measured.
 - Each opening leaves one more empty write-ahead log file in the engine's directory.
-- In 7.8.3 a concurrent version change can undo `SetOptions` (fixed in 9.11). The engine changes only a trigger and the
-  compression with it, so this costs disk bandwidth or space, and no data.
-- If both storage manifests are unreadable, start-up deletes the engine, and the node copies from a teammate.
-- The row index of a storage node hashes keys with an unseeded XXH3 and probes linearly. A tenant that chooses colliding
-  keys can slow the node for other tenants. This was not measured.
+
+## Fixed later
+
+| Finding | Fix | Test |
+|---|---|---|
+| In 7.8.3 a compaction installs the options with which it began, which undoes `SetOptions`. The column family keeps the new ones, and the next ingestion installs them. But our own next batch reset the trigger that a large clear had lowered, so the clear could free nothing. | The trigger stays at 1 until the space is reclaimed. | `LargeClearFreesItsSpaceIfABatchOvertakesItsCompaction` |
+| With both storage manifests unreadable, start-up deleted the engine. | It is verified and adopted, or quarantined. | `LastCopySurvivesDamageToBothManifestFiles` |
+| The row index used an unseeded XXH3, so a tenant could choose colliding keys. | A random seed for each replica. | `KeysThatCollideUnderOneSeedSpreadUnderAnother` |

@@ -85,6 +85,6 @@ traced runs the team's full flag ended for a moment 6.3 to 8.6 s after it was se
 moment falls after the load's timeout, nothing refills it; the failing run itself was not traced. The fixture now requires 20 s of
 refusal. The assertions are unchanged.
 
-**Open.** In one of six runs of the new fixture, three at a time on a busy machine, the load filled the 3 GB tmpfs completely, and nodes
+In one of six runs of the new fixture, three at a time on a busy machine, the load filled the 3 GB tmpfs completely, and nodes
 exited on ENOSPC, one while writing its coordinator file. The reserve there is 300 MB, which such a load can probably write before the
-refusal arrives. That is a fault of the product, so the test still checks for it.
+refusal arrives. That is a fault of the product, so the test still checks for it. `full-disks.md` continues this.
