@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/probe.h"
 #include "protocol/key_space.h"
@@ -12,15 +13,15 @@ ConflictSet::ConflictSet(Version start_version, Version read_window, size_t key_
     : read_window_(read_window),
       version_(start_version),
       oldest_read_version_(start_version),
-      discarded_version_(start_version),
       slots_(std::bit_ceil(key_table_slot_count)) {}
 
 void ConflictSet::begin_batch(Version version, const KeyRange& owned_range) {
   CIRRUS_ASSERT(version > version_);
   if (owned_range != owned_range_) record_ownership(owned_range);
-  version_ = version;
+  const Version elapsed_versions = version - std::exchange(version_, version);
   oldest_read_version_ = std::max(oldest_read_version_, version - read_window_);
-  if (oldest_read_version_ - discarded_version_ > read_window_ / 4) discard_old_writes();
+  discard_old_writes();
+  sweep_tenants(elapsed_versions);
 }
 
 void ConflictSet::record_ownership(const KeyRange& owned_range) {
@@ -33,17 +34,36 @@ void ConflictSet::record_ownership(const KeyRange& owned_range) {
 }
 
 void ConflictSet::discard_old_writes() {
-  discarded_version_ = oldest_read_version_;
-  boost::unordered::erase_if(tenants_, [this](auto& entry) {
-    TenantWrites& writes = entry.second;
-    writes.keys.discard_through(discarded_version_);
-    writes.ranges.discard_through(discarded_version_);
-    return writes.keys.is_empty() && writes.ranges.is_empty();
-  });
-  keys_.discard_through(discarded_version_);
-  while (!gained_ranges_.empty() && gained_ranges_.front().version <= discarded_version_) {
+  keys_.discard_through(oldest_read_version_);
+  while (!gained_ranges_.empty() && gained_ranges_.front().version <= oldest_read_version_) {
     gained_ranges_.pop_front();
   }
+}
+
+// Visits each tenant four times in a read window. A pass over all of them at once would delay every
+// commit by about a microsecond for each tenant. No query reaches the writes that await a visit.
+void ConflictSet::sweep_tenants(Version elapsed_versions) {
+  const double share =
+      4 * static_cast<double>(elapsed_versions) / static_cast<double>(read_window_);
+  due_visit_count_ += std::min(1.0, share) * static_cast<double>(sweep_order_.size());
+  for (; due_visit_count_ >= 1 && !sweep_order_.empty(); --due_visit_count_) {
+    const auto entry = tenants_.find(sweep_order_.front());
+    sweep_order_.pop_front();
+    TenantWrites& writes = entry->second;
+    writes.keys.discard_through(oldest_read_version_);
+    writes.ranges.discard_through(oldest_read_version_);
+    if (writes.keys.is_empty() && writes.ranges.is_empty()) {
+      tenants_.erase(entry);
+    } else {
+      sweep_order_.push_back(entry->first);
+    }
+  }
+}
+
+ConflictSet::TenantWrites& ConflictSet::find_or_add_tenant(TenantId tenant) {
+  const auto [entry, is_new] = tenants_.try_emplace(tenant);
+  if (is_new) sweep_order_.push_back(tenant);
+  return entry->second;
 }
 
 void ConflictSet::prefetch(const ConflictRanges& transaction) {
@@ -55,7 +75,7 @@ void ConflictSet::prefetch(const ConflictRanges& transaction) {
 
 std::optional<KeyRangeView> ConflictSet::find_conflict(const ConflictRanges& transaction) {
   if (transaction.reads.empty()) return std::nullopt;
-  TenantWrites& writes = tenants_[transaction.tenant];
+  TenantWrites& writes = find_or_add_tenant(transaction.tenant);
   for (const KeyRangeView& read : transaction.reads) {
     if (has_conflict(writes, transaction, read)) return read;
   }
@@ -63,7 +83,7 @@ std::optional<KeyRangeView> ConflictSet::find_conflict(const ConflictRanges& tra
 }
 
 void ConflictSet::record_writes(const ConflictRanges& transaction) {
-  TenantWrites& writes = tenants_[transaction.tenant];
+  TenantWrites& writes = find_or_add_tenant(transaction.tenant);
   for (const KeyRangeView& write : transaction.writes) {
     record_write(writes, transaction.tenant, write);
   }

@@ -35,6 +35,7 @@ class ConflictSet {
   void record_writes(const ConflictRanges& transaction);
 
   size_t get_key_byte_size() const { return keys_.get_byte_size(); }
+  size_t get_tenant_count() const { return tenants_.size(); }
 
  private:
   struct TenantWrites {
@@ -61,17 +62,20 @@ class ConflictSet {
   void record_write(TenantWrites& writes, TenantId tenant, KeyRangeView range);
   void record_ownership(const KeyRange& owned_range);
   void discard_old_writes();
+  void sweep_tenants(Version elapsed_versions);
+  TenantWrites& find_or_add_tenant(TenantId tenant);
 
   KeySlot& get_slot(uint64_t key_hash) { return slots_[key_hash & (slots_.size() - 1)]; }
 
   Version read_window_;
   Version version_;
   Version oldest_read_version_;
-  Version discarded_version_;
   KeyRange owned_range_;
   std::deque<GainedRange> gained_ranges_;
   KeyArena keys_;
   HashMap<TenantId, TenantWrites> tenants_;
+  std::deque<TenantId> sweep_order_;  // Each key of tenants_ once.
+  double due_visit_count_ = 0;
   std::vector<KeySlot> slots_;
 };
 

@@ -125,6 +125,22 @@ TEST(WriteHistory, RepeatedQueriesAtOneVersionSeeExactlyTheLaterWrites) {
   }
 }
 
+TEST(ConflictSet, IdleTenantsAreDiscardedAFewAtATime) {
+  ConflictSet conflicts(0, 1000, 16);
+  KeyRangeList writes;
+  writes.push_back({"key", get_key_after("key")});
+  conflicts.begin_batch(1, {});
+  for (TenantId tenant = 0; tenant < 500; ++tenant) {
+    conflicts.record_writes({tenant, 0, {}, {writes.get_encoded()}});
+  }
+  for (Version version = 2; version <= 4000; ++version) {
+    const size_t tenant_count = conflicts.get_tenant_count();
+    conflicts.begin_batch(version, {});
+    ASSERT_LE(tenant_count - conflicts.get_tenant_count(), version <= 1000 ? 0 : 2) << version;
+  }
+  EXPECT_EQ(conflicts.get_tenant_count(), 0);
+}
+
 TEST(ConflictSet, GainedRangeCountsAsWrittenAtTheHandover) {
   ConflictSet conflicts(100, 1000, 16);
   conflicts.begin_batch(110, make_absolute_range(1, "m", "p"));
