@@ -69,3 +69,7 @@ one, applies an aborted one, misses a conflict, serves an old snapshot, flips a 
 In seed 5206112 at 4bebc6d, the final read of `random-operations` visited the tiny shards of one tenant one after another, and
 always took longer than that seed's read window of 0.5 s. `transaction_too_old` is the specified answer, so the check was wrong.
 It now covers the same keys, in the same single transaction, with up to 16 concurrent reads.
+
+The audit of a queue had the same flaw. With 64-byte replies, a slow network and a read window of 0.5 s forced, 1 of 2,294 seeds never
+finished reading its queue. After `transaction_too_old` the audit now reads pages in separate transactions, and accepts them once
+two passes are equal. It checks the same rows in the same way. Test: `TrafficTest.AuditsAQueueThatOutlastsTheReadWindow`.

@@ -5,6 +5,14 @@ namespace {
 
 constexpr uint32_t kInitialItemCount = 4;
 
+KeyRange make_key_range(IndexRange queues) {
+  KeyRange range;
+  make_queue_key(queues.first, QueueEnd::head, range.begin);
+  make_queue_key(queues.get_end() - 1, QueueEnd::tail, range.end);
+  range.end.push_back('\0');
+  return range;
+}
+
 }  // namespace
 
 Task<Status> QueueTransactions::enqueue(uint32_t queue, uint32_t item_count) {
@@ -70,7 +78,7 @@ Task<Status> QueueTransactions::audit_queues(IndexRange queues) {
   for (uint32_t queue = queues.first; queue < queues.get_end(); ++queue) {
     minimums.push_back(get_acknowledged_bounds(queue));
   }
-  const Result<RangeResult> result = co_await read_queues(queues, 0);
+  const Result<RangeResult> result = co_await read_whole_queues(queues);
   CIRRUS_CO_RETURN_IF_ERROR(result);
   RowCursor rows = result->rows.begin();
   for (uint32_t queue = queues.first; queue < queues.get_end(); ++queue) {
@@ -99,11 +107,37 @@ QueueTransactions::QueueBounds QueueTransactions::get_acknowledged_bounds(uint32
 }
 
 Task<Result<RangeResult>> QueueTransactions::read_queues(IndexRange queues, uint32_t row_limit) {
-  KeyRange range;
-  make_queue_key(queues.first, QueueEnd::head, range.begin);
-  make_queue_key(queues.get_end() - 1, QueueEnd::tail, range.end);
-  range.end.push_back('\0');
-  return access_.get_session().get_range(std::move(range), row_limit, false);
+  return access_.get_session().get_range(make_key_range(queues), row_limit, false);
+}
+
+// A queue has no bound, so one read may outlast the read window. Every commit raises a head or a
+// tail, so two equal passes over its pages are a snapshot too.
+Task<Result<RangeResult>> QueueTransactions::read_whole_queues(IndexRange queues) {
+  Result<RangeResult> result = co_await read_queues(queues, 0);
+  if (!result.has_error(ErrorCode::transaction_too_old)) co_return result;
+  Result<RangeResult> first_pass = co_await read_in_pages(make_key_range(queues));
+  CIRRUS_CO_RETURN_IF_ERROR(first_pass);
+  const Result<RangeResult> second_pass = co_await read_in_pages(make_key_range(queues));
+  CIRRUS_CO_RETURN_IF_ERROR(second_pass);
+  if (first_pass->rows.get_encoded() != second_pass->rows.get_encoded()) co_return result;
+  co_return first_pass;
+}
+
+// Each page has a transaction of its own.
+Task<Result<RangeResult>> QueueTransactions::read_in_pages(KeyRange range) {
+  const uint32_t row_limit = access_.get_options().max_chunk_key_count;
+  RangeResult result;
+  while (true) {
+    access_.begin_transaction();
+    const Result<RangeResult> page =
+        co_await access_.get_session().get_range(range, row_limit, false);
+    CIRRUS_CO_RETURN_IF_ERROR(page);
+    for (const KeyValueView& row : page->rows) {
+      result.rows.push_back(row);
+      range.begin = get_key_after(row.key);
+    }
+    if (page->rows.size() < row_limit) co_return result;
+  }
 }
 
 std::optional<QueueTransactions::QueuePrefix> QueueTransactions::consume_queue(RowCursor& rows,

@@ -40,6 +40,8 @@ class QueueTransactions {
   }
   QueueBounds get_acknowledged_bounds(uint32_t queue) const;
   Task<Result<RangeResult>> read_queues(IndexRange queues, uint32_t row_limit);
+  Task<Result<RangeResult>> read_whole_queues(IndexRange queues);
+  Task<Result<RangeResult>> read_in_pages(KeyRange range);
   std::optional<QueuePrefix> consume_queue(RowCursor& rows, uint32_t queue, bool may_end_early);
   void check_bounds(uint32_t queue, const QueuePrefix& prefix, QueueBounds minimum);
   void write_items(uint32_t queue, IndexRange items);

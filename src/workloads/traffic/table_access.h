@@ -38,6 +38,8 @@ class TableAccess {
   TableAccess(Table& table, ClientContext context) : table_(table), context_(context) {}
 
   void select_tenant(uint32_t tenant) { tenant_ = tenant; }
+  void begin_transaction() { context_.session.begin(tenant_); }
+  const TrafficOptions& get_options() const { return table_.options; }
   const TenantLayout& get_layout() const { return table_.layout.tenants[tenant_]; }
   Session& get_session() const { return context_.session; }
   Random& get_random() { return context_.random; }

@@ -33,6 +33,7 @@ class MemoryStore final : public Store {
   bool draw_fault(StoreFault kind) { return fault == kind && ++fault_opportunity_count % 7 == 0; }
 
   StoreFault fault = StoreFault::none;
+  size_t max_read_row_count = SIZE_MAX;  // A longer read fails with transaction_too_old.
   uint64_t fault_opportunity_count = 0;
   std::map<uint32_t, std::deque<std::shared_ptr<const Rows>>> snapshots;  // Newest first.
 };
@@ -78,6 +79,7 @@ class MemorySession final : public Session {
     if (is_reverse) std::ranges::reverse(rows);
     if (rows.size() > 2 && store_.draw_fault(StoreFault::skipped_row)) rows.erase(rows.begin() + 1);
     if (row_limit != 0 && rows.size() > row_limit) rows.resize(row_limit);
+    if (rows.size() > store_.max_read_row_count) co_return Error{ErrorCode::transaction_too_old};
     RangeResult result;
     for (const auto& [key, value] : rows) result.rows.push_back({key, value});
     co_return result;

@@ -104,6 +104,27 @@ TEST_F(TrafficTest, QueueDetectsEachFault) {
                              stale_snapshot});
 }
 
+TEST_F(TrafficTest, AuditsAQueueThatOutlastsTheReadWindow) {
+  TrafficOptions options = make_small_options("queue");
+  options.mix = {{{TransactionKind::enqueue, 1}}};
+  store_.max_read_row_count = options.max_chunk_key_count;
+  const std::unique_ptr<Traffic> traffic = make_traffic(options);
+  run_chunks(*traffic, ChunkAction::prepare);
+  run_task(generate_load(*traffic, {.client_count = 1}, 300ms));
+  ASSERT_GT(statistics_.get_commit_count(), 2 * options.max_chunk_key_count);
+  run_chunks(*traffic, ChunkAction::audit);
+  EXPECT_EQ(violations_.get_count(), 0);
+
+  // The last item is on the last page.
+  auto& snapshots = store_.snapshots[0];
+  auto rows = std::make_shared<MemoryStore::Rows>(*snapshots.front());
+  const auto is_tail = [](const auto& row) { return row.first.ends_with("/tail"); };
+  rows->erase(std::prev(std::ranges::find_if(*rows, is_tail)));
+  snapshots.push_front(rows);
+  run_chunks(*traffic, ChunkAction::audit);
+  EXPECT_GT(violations_.get_count(), 0);
+}
+
 TEST_F(TrafficTest, ListAppendDetectsEachFault) {
   expect_detection("list-append", {lost_commit, partial_commit, aborted_commit_applied,
                                    missed_conflict, stale_snapshot, damaged_value});
