@@ -53,6 +53,16 @@ refused every large commit.
 
 **Test.** `SaturatedProxyWithAFullQueue.AdmitsOneLargeCommitBesideTheSmallOnes`.
 
+## Expired commits used up the batches
+
+**Symptom.** With extreme options forced, 2 of 2,294 seeds had a saturated proxy at which most commits expired, and a large write or a
+workload never finished.
+
+**Root cause.** An expired commit took its slot in a batch, and its tenant's window, before it was refused. Its client sent it again
+at once, so the proxy stayed saturated with work that could not commit.
+
+**Fix.** Expired commits count toward neither. **Test.** `SaturatedProxy.ExpiredCommitsUseNoBatchSlots`.
+
 ## A quiet tenant's second commit was refused during a flood
 
 Seed 1583 at 409b6c6 kept the victim of `tenant_flood` waiting for 1 s. The flood had filled the queue and its reserve, and the

@@ -134,10 +134,9 @@ Duration CommitQueue::get_max_delay(const CommitRequest& request) const {
   return options_.max_queue_delay * (request.read_ranges.empty() ? 3 : 1);
 }
 
-void CommitQueue::shed_transaction(Transaction& transaction, Duration delay) {
+void CommitQueue::release_window(const Transaction& transaction) {
   const size_t byte_count = transaction.summary.byte_count;
   if (transaction.is_bulk) queue_.release(transaction.request.tenant, byte_count);
-  refuse_transaction(transaction, make_delay_error(delay));
 }
 
 void CommitQueue::refuse_transaction(Transaction& transaction, const Error& error) {
@@ -164,11 +163,12 @@ Task<> CommitQueue::refuse_after_dequeue(rpc::Responder<CommitReply> responder, 
   responder.fail(error);
 }
 
-std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
+std::vector<TransactionPointer> CommitQueue::take_batch(Version version, BatchCharges& charges) {
   charges.start_time = context_.runtime.get_time();
   std::vector<TransactionPointer> batch;
+  size_t expired_count = 0;
   while (queue_.can_pop() && charges.byte_count < options_.max_batch_bytes &&
-         batch.size() < options_.max_batch_transactions) {
+         batch.size() - expired_count < options_.max_batch_transactions) {
     auto [transaction, next] = queue_.pop_with_next();
     const size_t byte_count = transaction->summary.byte_count;
     if (transaction->is_large) --queued_large_count_;
@@ -180,7 +180,14 @@ std::vector<TransactionPointer> CommitQueue::take_batch(BatchCharges& charges) {
     const Duration delay = transaction->is_large ? transaction->backlog_delay
                                                  : charges.start_time - transaction->queue_time;
     if (delay > 2 * get_max_delay(transaction->request)) {
-      shed_transaction(*transaction, delay);
+      release_window(*transaction);
+      refuse_transaction(*transaction, make_delay_error(delay));
+      continue;
+    }
+    if (transaction->request.expiry_version < version) {
+      release_window(*transaction);
+      ++expired_count;
+      batch.push_back(std::move(transaction));
       continue;
     }
     batch.push_back(std::move(transaction));

@@ -36,8 +36,9 @@ class CommitQueue {
 
   void add_request(CommitRequest request, rpc::Responder<CommitReply> responder);
 
-  // Removes the transactions of one batch, fairly by tenant.
-  std::vector<TransactionPointer> take_batch(BatchCharges& charges);
+  // Removes the transactions of one batch, fairly by tenant. Those that have expired before
+  // `version` use no capacity, because the caller only refuses them.
+  std::vector<TransactionPointer> take_batch(Version version, BatchCharges& charges);
 
   // Requires: `version` is the batch's, and is committed.
   void release_batch(const BatchCharges& charges, Version version);
@@ -61,7 +62,7 @@ class CommitQueue {
   Status check_capacity(const Transaction& transaction) const;
   bool is_within_allowance(const Transaction& transaction) const;
   Duration get_max_delay(const CommitRequest& request) const;
-  void shed_transaction(Transaction& transaction, Duration delay);
+  void release_window(const Transaction& transaction);
   void refuse_transaction(Transaction& transaction, const Error& error);
   Task<> refuse_after_dequeue(rpc::Responder<CommitReply> responder, Error error,
                               int64_t dequeued_bytes);

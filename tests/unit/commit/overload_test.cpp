@@ -345,11 +345,12 @@ class SaturatedProxy : public testing::Test, public Pipeline {
     world.run_for(200ms);
   }
 
-  Task<Result<CommitReply>> commit_write(TenantId id, size_t value_bytes) {
+  Task<Result<CommitReply>> commit_write(TenantId id, size_t value_bytes,
+                                         Version margin = 4 * kVersionsPerSecond) {
     const Result<ReadVersionReply> version =
         co_await client->transport.call(read_version_proxy->get_endpoint(), ReadVersionRequest{});
     CommitRequest request{id};
-    request.expiry_version = version->version + 4 * kVersionsPerSecond;
+    request.expiry_version = version->version + margin;
     request.mutations.push_back({MutationType::set, "key", Bytes(value_bytes, 'v')});
     co_return co_await client->transport.call(commit_proxies[0]->get_endpoint(), request);
   }
@@ -379,6 +380,16 @@ TEST_F(SaturatedProxy, ShedsALargeCommitOnlyForWaitingBehindItsOwnTenant) {
   EXPECT_GT(world.get_time() - start_time, 1300ms + 1s);
   ASSERT_TRUE(world.run_until([&] { return second.is_ready(); }));
   EXPECT_TRUE(second.get_value().has_error(ErrorCode::server_overloaded));
+}
+
+TEST_F(SaturatedProxy, ExpiredCommitsUseNoBatchSlots) {
+  world.get_network().delay_traffic(logs[0]->process, sequencer->process, 10ms);
+  const Duration start_time = world.get_time();
+  for (int count = 0; count < 20; ++count) {
+    world.start(client->process, commit_write(other_tenant.id, 100, 0));
+  }
+  EXPECT_TRUE(world.run(client->process, commit_write(other_tenant.id, 100)).is_ok());
+  EXPECT_LT(world.get_time() - start_time, 100ms);
 }
 
 class SaturatedProxyWithAFullQueue : public SaturatedProxy {
