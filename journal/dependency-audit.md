@@ -2,8 +2,8 @@
 
 The simulator replaces Linux, and most tests never reach the failure paths of RocksDB or OpenSSL. So the code was read
 against RocksDB's source at v7.8.3 and the bug fixes in its later release notes, and against FoundationDB's C API
-reference. The Linux and OpenSSL 3 findings rest on their known contracts and on the tests below; their sources were not
-opened.
+reference. The first Linux and OpenSSL findings rested on remembered contracts. A [second reading](#linux-and-openssl-against-their-sources)
+used their documentation and source.
 
 ## Mismatches
 
@@ -64,8 +64,46 @@ These stay, with the reason:
 | The system's authorities are trusted, or a session is resumed without verification. | Neither is enabled. |
 | Callbacks, cancellation and destruction of futures. | A callback runs once, on the network thread or in `set_callback`, and may destroy its future. |
 
+## Linux and OpenSSL against their sources
+
+The sources were OpenSSL at `openssl-3.0.21` (`ssl/` and `crypto/x509/`; the installed library is 3.0.22), man-pages 6.03, and
+Linux's `fs/iomap/direct-io.c` at 001397f5. No other kernel source was opened. The code was `src/runtime/real/`, `src/rpc/tls/`
+and every caller that syncs, at 14e2e08. All four mismatches were found by reading.
+
+| Dependency | Assumption | Fact and consequence | Fix |
+|---|---|---|---|
+| OpenSSL | `SSL_read_ex` returns after a bounded amount of input. | `SSL_MODE_AUTO_RETRY` is on by default, so it reads on past messages without plaintext. Empty records and warnings are limited to 32 and 5, but key updates are not. The BIO refilled itself from the socket, so any peer with a credential could stop the event loop. | A connection reads one full buffer in each turn (6784e44). |
+| Linux | A restart clears `ENOSPC`. | Storage rewrote its manifests before it deleted a partial checkpoint. A node whose disk that checkpoint had filled would exit at every start. | An unchanged manifest is not rewritten, and a copy that finds no space is deleted (e3ff635). |
+| Linux | `epoll_ctl` cannot fail. | It gives `ENOSPC` at `max_user_watches`, and `ENOMEM`. One connection aborted the server, or the application of the C library. | That connection fails (6784e44). |
+| Linux | A new data directory has mode 0700. | With a trailing slash it was created as its own parent, with 0755. | 6784e44 |
+
+| Question | Source | Finding |
+|---|---|---|
+| Is each new, renamed or removed entry synced? | fsync(2): syncing a file does not sync its entry | Yes: checked files, segments, log directories and received checkpoints. Readers of checked files and segments sync again, in case the writer crashed first. |
+| Does `fdatasync` cover a new file size? | fsync(2) | Yes. Segments are filled with zeros, not by `fallocate`, so an append converts no unwritten extent. Only the ballast file, which has no content, uses `posix_fallocate`. |
+| Is a direct write with `RWF_DSYNC` durable, also a short one? | `iomap_dio_complete`, `iomap_dio_can_use_fua` | Yes. It uses FUA only for mapped blocks with clean metadata, and otherwise syncs whatever count it returns. It covers only its own range, which is all that `write_durably` promises. |
+| Can a lagging reader get stale pages of the segment that is being written directly? | open(2) advises against the mix. `iomap_dio_complete` invalidates the range again after the write, but calls that incomplete support. | A test program raced cached reads with 35,900 direct writes on ext4: 0 of 6,325,158 reads were stale. A stale page fails its checksum, so it would cost that log replica and give no wrong data. |
+| May a write be repeated after `ENOSPC`? | write(2), fsync(2) | Yes, because each attempt writes all its bytes again. A failed `fdatasync` or directory sync is never reported as a full disk. |
+| Direct I/O beside `fork` | open(2) | A server never forks. |
+| Short writes and `EINTR` | write(2), fsync(2) | Reads and writes loop. An interrupted sync counts as failed, but the server installs no signal handler. |
+| `RWF_NOWAIT` returns 0 before the end of a file | readv(2), for Linux 5.9 and 5.10 | It is treated as an uncached page. |
+| Errors of `accept4` | accept(2): pending network errors must be retried | Every error is retried, at the next edge or after 100 ms. |
+| A short read as proof of an empty socket | epoll(7) | It is valid for stream sockets. A hang-up has a flag of its own. |
+| A socket that connects to itself | | It receives its own request, which is a malformed reply and closes it. |
+| The error queue | `SSL_get_error` reports any queued error first | It is cleared before each handshake step and read. A write does not call `SSL_get_error`. |
+| Partial writes, and a key update during one | `ssl3_write_bytes`, `SSL_key_update` | The BIO takes every byte, so no write is ever pending. |
+| `SSL_pending` | `ssl3_pending` | It is exact without read-ahead, which is off. |
+| Which alerts reject a certificate? | `x509table` | The list has every alert that a failed verification sends, except `internal_error` and one for an application's callback. |
+| Which certificates become authorities? | `check_ca` | Only those with `CA:TRUE`. The client also requires the node scope of a server. |
+| Sessions and shutdown | | No ticket is issued and the cache is off. No `close_notify` is sent, because frames carry their size. |
+| Cleanup at exit beside the network thread | OPENSSL_init_crypto(3) | The C API requires `fdb_stop_network` before the exit, and a server exits with `_Exit`. |
+
 ## Known and unfixed
 
+- `EIO` on an identity file or a manifest stops the node, although a second copy may be readable. The node stays down with its
+  files, and is replaced.
+- A node whose clock is past a credential's expiry, or over 24 hours behind its issue, rejects it with a certificate alert, which
+  a client treats as permanent.
 - An ingestion reads blocks while it holds RocksDB's mutex. A read on the event loop that needs the mutex then waits for
   the disk. This costs latency only, and was not measured.
 - Each opening leaves one more empty write-ahead log file in the engine's directory.

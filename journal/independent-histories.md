@@ -104,3 +104,36 @@ had another with two. The configuration had two each of log groups, resolvers an
 
 That power loss drops unsynced writes, but keeps `O_DIRECT` writes and tears no block. The logs write with `O_DIRECT` where
 they can, so this run cannot show a missing sync of a log; only the simulator checks that. It was one run with one schedule.
+
+## Reading the rules that delete data
+
+Three long seed runs had each found a loss in the interplay of trimming, replacement and deletion. So that logic was read against
+the promises, at 14e2e08 and again for the release of members through the metadata. None of these sequences was reproduced on real
+processes.
+
+| Counterexample | Fix |
+|---|---|
+| One joiner's completion let the controller trim past two suspect members, while the distributor deleted a drained copy because it counted those two. | Both decisions are deltas of one metadata history (9681a44). |
+| The majority for a trim counted a member that had been dead for 59 s, and two members of one zone. | It counts the zones of healthy, ready members (9681a44). |
+| In the first draft of that change, a member on an old disk counted until a log told it of the trim. | A new boot id restarts its retention (9681a44). |
+| A move ended on the earlier confirmation of a member that had since been released. | The member must still have a recoverable copy (9681a44). |
+| A node that left and rejoined a team reported the copy that it was about to delete. | Reports name the membership (9681a44). |
+| A log of a retained generation counted as a replica on an old disk. | A restarted log does not count (9681a44). |
+| A joiner that could not follow the logs was never suspect, and held the trim for ever. | Any open replica can be suspect (9681a44). |
+| A rebuild without a restart could take a checkpoint from behind the trim, and count at once. | It counts once it has reached the durable version of the copy that it replaces (d345d4c). |
+
+The history test had the same blind spot: it lost one disk at a time, and its longest fault was a quarter of the trim hold.
+`-extended-faults` adds `two-empty-disks` and `long-pause`. They take minutes, so `make test` does not run them.
+
+## Reviews of changed tests
+
+Each change was checked by a model that had not written it.
+
+| Change | Verdict |
+|---|---|
+| The replica comparison repeats a digest at the same version (0040224, 2e91f2f) | As strict. A difference still fails at once, the deadline is the same, and the first error after it still fails the seed. |
+| It compares adjacent shards in one digest (7e613dd) | As strict: the same keys and members. |
+| `move_without_memory` needs a team of storage-only nodes (5e1b44e) | **Less strict.** The assertions were the original ones, but the condition skipped 190 of 709 runs, among them the topology of a seed that had shown large commits starving. With that bug fixed, 376 runs on the skipped topologies passed, and the condition is removed (41ebcbc). |
+| `SaturatedProxy.ShedsALargeCommitOnlyForWaitingBehindItsOwnTenant` gets its wait from slow batches (e973f57) | As strict. The old set-up became a test with a tighter limit. |
+| Four tests of `TrimPlanTest` were removed with the controller's trim bookkeeping (9681a44) | As strict: `PlannerTest` has the majority, the timeout and the returning members, and the seeds have a new invariant. |
+| `LowLogSpace` and `HealingTest.AnAddedMachineEndsAFullDisk` delete the ballast file first (e3ff635) | As strict: the sizes and assertions are unchanged, and the node has less to fall back on. |
