@@ -21,6 +21,8 @@ const std::map<std::string, Scenario> kScenarios = {
     {"random", run_random_scenario},
     {"calibration", run_calibration_scenario},
     {"calibration-peak", run_peak_calibration_scenario},
+    {"calibration-saturated-160", run_many_clients_calibration_scenario},
+    {"calibration-saturated-20", run_few_clients_calibration_scenario},
     {"fleet", run_fleet_scenario},
     {"fleet-large", run_large_fleet_scenario},
     {"fleet-unbatched", run_unbatched_fleet_scenario}};

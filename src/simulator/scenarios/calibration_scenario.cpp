@@ -7,6 +7,10 @@ constexpr double kTolerance = 0.25;
 
 // One of the real machines handles 64,000 packets/s, and a write takes 1.25 with its share of ACKs.
 constexpr Duration kRealPacketCost = 19500ns;
+// The median of three machines sent 442 MB/s in bulk.
+constexpr Duration kRealCostPerKibibyte = 2300ns;
+// Fitted to the saturated runs with 160 client processes.
+constexpr size_t kRealPacketsInFlight = 2;
 
 using Measurements = std::initializer_list<std::pair<std::string_view, double>>;
 
@@ -15,6 +19,8 @@ RunResult compare_with_real_fleet(const RunRequest& request, const FleetLayout& 
                                   Measurements real_measurements) {
   ClusterOptions options = make_fleet_options(layout);
   options.world.network.packet_cost = kRealPacketCost;
+  options.world.network.interface_cost_per_kibibyte = kRealCostPerKibibyte;
+  options.world.network.max_packets_in_flight = kRealPacketsInFlight;
   LoadRun run(request, std::move(options), layout.load);
   run.start_clients();
   run.run_until(1s);
@@ -24,6 +30,21 @@ RunResult compare_with_real_fleet(const RunRequest& request, const FleetLayout& 
                           value * (1 + kTolerance));
   }
   return run.make_result();
+}
+
+// 36 machines, with more load offered than they complete, and 48,000 transactions in flight.
+FleetLayout make_saturated_layout(uint32_t clients_per_machine) {
+  return {.storage_machine_count = 12,
+          .nodes_per_storage_machine = 1,
+          .configuration = {.commit_proxy_count = 2,
+                            .read_version_proxy_count = 3,
+                            .resolver_count = 2,
+                            .log_group_count = 1},
+          .load = {.key_count = 400'000,
+                   .client_count = 10 * clients_per_machine,
+                   .clients_per_machine = clients_per_machine,
+                   .transactions_per_second = 1'000'000,
+                   .concurrent_arrivals = 48ms}};
 }
 
 }  // namespace
@@ -49,6 +70,16 @@ RunResult run_peak_calibration_scenario(const RunRequest& request) {
   layout.load.transactions_per_second = 1'000'000;
   layout.load.concurrent_arrivals = 256ms;
   return compare_with_real_fleet(request, layout, {{"commits_per_second", 998'659}});
+}
+
+RunResult run_many_clients_calibration_scenario(const RunRequest& request) {
+  return compare_with_real_fleet(request, make_saturated_layout(16),
+                                 {{"commits_per_second", 572'891}});
+}
+
+RunResult run_few_clients_calibration_scenario(const RunRequest& request) {
+  return compare_with_real_fleet(request, make_saturated_layout(2),
+                                 {{"commits_per_second", 550'154}});
 }
 
 }  // namespace cirrus::simulator

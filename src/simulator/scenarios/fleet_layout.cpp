@@ -3,7 +3,6 @@
 namespace cirrus::simulator {
 namespace {
 
-constexpr size_t kNodesPerStorageMachine = 5;
 constexpr size_t kSpareLogCount = 3;
 // For the coordinators, controller, sequencer, distributor, rate limiter and spares.
 constexpr size_t kExtraStatelessNodeCount = 11;
@@ -32,7 +31,7 @@ ClusterOptions make_fleet_options(const FleetLayout& layout) {
   options.machines.assign(stateless_count, {kStatelessOnly});
   options.machines.insert(options.machines.end(), log_count, {kLogOnly});
   options.machines.insert(options.machines.end(), layout.storage_machine_count,
-                          MachineLayout(kNodesPerStorageMachine, kStorageOnly));
+                          MachineLayout(layout.nodes_per_storage_machine, kStorageOnly));
   options.world.network.min_latency = 1ms;
   options.world.network.max_latency = 2ms;
   // The default waits for a reboot, which would put a repair past the end of the run.

@@ -4,9 +4,10 @@
 
 namespace cirrus::simulator {
 
-// The size of a fleet. A storage machine has five nodes; every other node has a machine of its own.
+// The size of a fleet. Every node but those of storage has a machine of its own.
 struct FleetLayout {
   size_t storage_machine_count = 0;
+  size_t nodes_per_storage_machine = 5;
   ClusterConfiguration configuration;
   LoadShape load;
 };

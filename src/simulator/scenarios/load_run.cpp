@@ -8,8 +8,6 @@
 namespace cirrus::simulator {
 namespace {
 
-constexpr size_t kClientsPerMachine = 25;
-
 // For loading and auditing. An idle fleet takes seconds of wall time for each simulated second.
 constexpr size_t kConcurrentChunkCount = 256;
 
@@ -67,7 +65,7 @@ void LoadRun::start_clients() {
   const Process* first_on_machine = nullptr;
   for (; active_client_count_ < shape_.client_count; ++active_client_count_) {
     Process& process = world_.add_process(fmt::format("client{}", active_client_count_));
-    if (active_client_count_ % kClientsPerMachine == 0) first_on_machine = &process;
+    if (active_client_count_ % shape_.clients_per_machine == 0) first_on_machine = &process;
     process.share_network_interface(*first_on_machine);
     process.spawn(run_client(cluster_.open_database(process)));
   }

@@ -9,6 +9,7 @@ namespace cirrus::simulator {
 struct LoadShape {
   uint64_t key_count = 0;
   uint32_t client_count = 0;  // Processes. Each serves a slice of the tenants.
+  uint32_t clients_per_machine = 25;
   double transactions_per_second = 0;
   // Each client can keep this much of its arrivals in flight.
   Duration concurrent_arrivals = 100ms;

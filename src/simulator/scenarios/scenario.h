@@ -51,4 +51,9 @@ RunResult run_calibration_scenario(const RunRequest& request);
 // The same for the throughput alone, with 1,000,000 transactions/s offered.
 RunResult run_peak_calibration_scenario(const RunRequest& request);
 
+// The same for the throughput of a saturated cluster of 36 machines, from 160 client processes and
+// from 20.
+RunResult run_many_clients_calibration_scenario(const RunRequest& request);
+RunResult run_few_clients_calibration_scenario(const RunRequest& request);
+
 }  // namespace cirrus::simulator

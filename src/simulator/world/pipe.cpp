@@ -76,11 +76,14 @@ Result<size_t> Pipe::read(std::span<char> buffer) {
 void Pipe::send_segment(BytesView bytes) {
   World& world = sender_.process.get_world();
   const Duration latency = world.get_network().draw_latency(sender_.process, receiver_.process);
+  const NetworkModel& model = world.get_options().network;
+  Duration interface_cost = model.interface_cost_per_kibibyte * std::ssize(bytes) / 1024;
+  if (in_flight_.size() < model.max_packets_in_flight) interface_cost += model.packet_cost;
   Duration arrival_time = sender_.process.get_busy_until() + latency;
-  arrival_time += sender_.process.queue_packet();
-  arrival_time += receiver_.process.queue_packet();
+  arrival_time += sender_.process.queue_packet(interface_cost);
+  arrival_time += receiver_.process.queue_packet(interface_cost);
   if (!in_flight_.empty()) arrival_time = std::max(arrival_time, in_flight_.back().arrival_time);
-  arrival_time += Duration(1s) * std::ssize(bytes) / world.get_options().network.bytes_per_second;
+  arrival_time += Duration(1s) * std::ssize(bytes) / model.bytes_per_second;
   in_flight_.push_back({arrival_time, Bytes(bytes)});
   if (in_flight_.size() == 1) world.get_events().schedule(delivery_, arrival_time);
 }

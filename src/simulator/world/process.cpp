@@ -201,10 +201,10 @@ void Process::charge_cpu(Duration cost) {
 
 Duration Process::get_busy_until() const { return std::max(busy_until_, world_.get_time()); }
 
-Duration Process::queue_packet() {
+Duration Process::queue_packet(Duration cost) {
   const Duration now = world_.get_time();
   Duration& busy_until = *interface_busy_until_;
-  busy_until = std::max(busy_until, now) + world_.get_options().network.packet_cost;
+  busy_until = std::max(busy_until, now) + cost;
   return busy_until - now;
 }
 

@@ -112,8 +112,8 @@ class Process {
   Duration get_cpu_time() const { return cpu_time_; }
   Duration get_busy_until() const;
 
-  // Returns how long the network interface takes to handle its queue and one more packet.
-  Duration queue_packet();
+  // Returns how long the network interface takes to handle its queue and one more packet of `cost`.
+  Duration queue_packet(Duration cost);
   void share_network_interface(const Process& other) {
     interface_busy_until_ = other.interface_busy_until_;
   }

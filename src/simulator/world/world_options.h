@@ -19,8 +19,11 @@ struct NetworkModel {
   // For each direction of each connection.
   int64_t bytes_per_second = 1000 * kMebibyte;
   size_t socket_buffer_bytes = 1 * kMebibyte;
-  // A network interface handles the writes that it sends or receives one at a time, at this cost.
+  // A network interface handles the writes that it sends or receives one at a time, at these costs.
   Duration packet_cost{};
+  Duration interface_cost_per_kibibyte{};
+  // A connection's writes beyond this many in flight share a packet, and cost only their bytes.
+  size_t max_packets_in_flight = SIZE_MAX;
 };
 
 struct DiskModel {
