@@ -168,6 +168,13 @@ prefer larger clusters. The net effect is nil: side by side on seeds 1 to 200, t
 
 The allocator's first version crashed RocksDB seeds, because RocksDB calls `malloc_usable_size` on blocks from `operator new`.
 
+### Profile-guided and link-time optimization together
+
+The profile is still flat: `memmove` and `memcmp` take 5% each, the event queue 5%, and no other function over 2.2%. So is that of `fleet`.
+`scripts/build-fast-simulator.sh` therefore combines both optimizations. In pairs of 30 seeds that shared one core, at load averages
+near 60, CPU time fell from 26.8, 28.0 and 32.5 s to 24.0, 25.7 and 29.5 s, with the same trace hash. Its two builds take 48 CPU
+minutes, which pays only beyond about 30,000 seeds, so it is not the default build.
+
 ## Fleet
 
 | Version | Wall time for one simulated second | Memory |
@@ -241,3 +248,19 @@ four repeats for each request, hid the errors that the deadline applies to.
 
 With 500-byte shards forced, the comparison still took over 120 s, one shard at a time, and then failed on a shard that had
 moved meanwhile. One digest now covers all adjacent shards of a team. The keys, the members and the deadline are unchanged.
+
+## Extreme options
+
+The failures of long runs were conjunctions of several extreme options, each at a rate of 1 in 50,000 or less. A temporary patch
+therefore set each of about 35 options to the end of its range with a probability of 0.4 to 0.55.
+
+| Seeds | Failures | Cause | Write-up |
+|---|---|---|---|
+| 1,394 | 19 | A short commit expiry collapsed the commit path. | `bugs-client.md` |
+| 2,294, after that fix | 2 | Expired commits used up the batches. | `bugs-commit.md` |
+| | 1 | The audit of a long queue outlasted the read window. | `workload-checks.md` |
+| 2,498 more | 1 | A storage node did not catch up within 120 s. | Open |
+
+In the open case the team had RocksDB, 128 KiB of memory and slow disks, and the workloads kept it at its write capacity. Backpressure
+follows the median member, so that one slow node slows no tenant. The member that had fallen 13 s behind thus had no spare capacity,
+and stayed 12 to 16 s behind. It lost nothing. A fix would have to throttle the team for one member, which that design avoids on purpose.
