@@ -16,6 +16,9 @@ CIRRUSKV = BUILD_DIRECTORY / "bin" / "cirruskv"
 # FIRST-LAST. The default lies below the kernel's ephemeral ports.
 PORT_RANGE = os.environ.get("CIRRUSKV_TEST_PORTS", "20000-29999")
 
+# Arguments of `cirruskv bench` for a measurement that lasts until finish_bench().
+UNTIL_INTERRUPTED = ("--json", "--warmup", 0, "--duration", 3600)
+
 # A developer's own cluster must stay out of the tests.
 for variable_name in ("FDB_CLUSTER_FILE", "CIRRUSKV_CREDENTIAL", "CIRRUSKV_TENANT"):
     os.environ.pop(variable_name, None)
@@ -77,6 +80,31 @@ def is_process_running(process_id):
         return state != "Z" or len(os.listdir(f"/proc/{process_id}/task")) > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
+
+
+def wait_for_measured_commits(bench, timeout_seconds=10):
+    """Reads the progress of a `cirruskv bench` process until its measurement has commits."""
+    lines = []
+    for line in bench.stderr:
+        lines.append(line)
+        if "commits/s" in line and "warm-up" not in line:
+            if int(line.split()[3]) > 0:
+                return
+            if int(line.split()[0]) >= timeout_seconds:
+                break
+    bench.kill()
+    raise AssertionError(f"{bench.args} has measured no commit:\n{''.join(lines)}")
+
+
+def finish_bench(bench, timeout_seconds=300):
+    """Ends the measurement of a `cirruskv bench --json` process; returns its audited report."""
+    assert bench.poll() is None, f"{bench.args} has ended by itself: {bench.communicate()}"
+    bench.send_signal(signal.SIGINT)
+    output, error_output = bench.communicate(timeout=timeout_seconds)
+    assert bench.returncode == 0, output + error_output
+    report = json.loads(output)
+    assert report["violations"] == 0 and report["audited"]
+    return report
 
 
 class LocalCluster:

@@ -5,32 +5,30 @@ import signal
 import subprocess
 import sys
 
-from harness import BUILD_DIRECTORY, REPOSITORY, get_error_output
+from harness import (
+    BUILD_DIRECTORY,
+    REPOSITORY,
+    UNTIL_INTERRUPTED,
+    finish_bench,
+    get_error_output,
+    wait_for_measured_commits,
+)
 
 SHORT_RUN = ("--warmup", 0, "--duration", 0.5, "--json")
 SMALL_TABLE = ("--tenants", 20, "--keys", 2000, "--clients", 16)
 
 
-def run_bench(cluster, *arguments):
-    report = json.loads(cluster.run("bench", *SHORT_RUN, *arguments).stdout)
-    assert report["commits"] > 0
-    assert report["violations"] == 0
-    assert report["audited"]
-    return report
-
-
-def start_long_run(cluster):
-    """Returns the process once its measurement has begun."""
-    bench = cluster.spawn("bench", *SMALL_TABLE, "--warmup", 0, "--duration", 600, "--json")
-    wait_for_commits(bench)
+def start_long_run(cluster, arguments=SMALL_TABLE):
+    """Returns the process once its measurement has commits."""
+    bench = cluster.spawn("bench", *UNTIL_INTERRUPTED, *arguments)
+    wait_for_measured_commits(bench)
     return bench
 
 
-def wait_for_commits(bench):
-    for line in bench.stderr:
-        if "commits/s" in line and int(line.split()[3]) > 0:
-            return
-    raise AssertionError("the benchmark ended")
+def run_bench(cluster, *arguments):
+    report = finish_bench(start_long_run(cluster, arguments), timeout_seconds=180)
+    assert report["commits"] > 0
+    return report
 
 
 def run_script(name, *arguments):

@@ -90,7 +90,11 @@ def test_restart_of_all_coordinators_without_a_spare_peer_waits_for_the_operator
     small_cluster.stop()
     shutil.rmtree(small_cluster.directory / "combined-2")
     arguments = ["--directory", small_cluster.directory, "--timeout", 2]
-    assert "force-coordinators" in get_error_output("local", "start", *arguments)
+    # Every start must fail. The diagnosis needs running nodes, which the first may not have yet.
+    wait_until(
+        lambda: "force-coordinators" in get_error_output("local", "start", *arguments),
+        "a diagnosis",
+    )
 
     addresses = get_coordinator_addresses(small_cluster.cluster_file)
     small_cluster.run("force-coordinators", *addresses, "--accept-data-loss")

@@ -3,11 +3,18 @@
 import json
 import os
 import shutil
-import signal
 import subprocess
 
 import pytest
-from harness import find_free_ports, make_command, run_cirruskv, wait_until
+from harness import (
+    UNTIL_INTERRUPTED,
+    find_free_ports,
+    finish_bench,
+    make_command,
+    run_cirruskv,
+    wait_for_measured_commits,
+    wait_until,
+)
 
 MACHINE_COUNT = 4
 MACHINE_ROLES = (("stateless", "log"), ("storage",))
@@ -88,12 +95,11 @@ def test_every_machine_is_replaced_under_load(fleet):
     """The first machine is destroyed without notice; the others are drained first."""
     # The client's cluster file names only machines that are gone in the end.
     command = make_command(
-        *("bench", "--json", "--cluster-file", fleet.first_cluster_file, *WORKLOAD),
-        *("--warmup", 0, "--duration", 3600),
+        "bench", "--cluster-file", fleet.first_cluster_file, *UNTIL_INTERRUPTED, *WORKLOAD
     )
     bench = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     try:
-        next(line for line in bench.stderr if "commits/s" in line)
+        wait_for_measured_commits(bench)
         for machine in range(MACHINE_COUNT):
             fleet.start_machine(MACHINE_COUNT + machine)
             fleet.wait_until_healthy()
@@ -103,14 +109,9 @@ def test_every_machine_is_replaced_under_load(fleet):
             if machine != 0:
                 fleet.destroy_machine(machine)
         fleet.wait_until_healthy()
-        assert bench.poll() is None, "the workload ended before the last replacement"
-        bench.send_signal(signal.SIGINT)
-        output, error_output = bench.communicate(timeout=120)
+        report = finish_bench(bench, timeout_seconds=120)
     finally:
         bench.kill()
 
-    assert bench.returncode == 0, output + error_output
-    report = json.loads(output)
-    assert report["violations"] == 0 and report["audited"]
     assert report["longest_commit_gap_ms"] < 5000
     assert "All replicas agree" in fleet.run("verify").stdout

@@ -1,6 +1,5 @@
 """Fails each role in turn under a saturating, checked tenant-mix."""
 
-import json
 import os
 import shutil
 import signal
@@ -8,7 +7,7 @@ import time
 from contextlib import contextmanager
 
 import pytest
-from harness import LocalCluster
+from harness import UNTIL_INTERRUPTED, LocalCluster, finish_bench, wait_for_measured_commits
 
 ROLES = (
     *("coordinator", "controller", "sequencer", "read_version_proxy", "commit_proxy"),
@@ -41,21 +40,21 @@ def cluster(loaded_cluster):
 
 
 @contextmanager
-def run_workload(cluster, seconds):
-    """Enters under full load. On exit, fills the yielded dictionary with the audited report."""
+def run_workload(cluster, min_seconds=0):
+    """Enters under full load. On exit, fills the yielded dictionary with the audited report.
+
+    The load lasts `min_seconds`, and outlasts the block by more than the longest allowed outage.
+    """
     report = {}
-    bench = cluster.spawn("bench", "--json", "--warmup", 0, "--duration", seconds, *WORKLOAD)
+    bench = cluster.spawn("bench", *UNTIL_INTERRUPTED, *WORKLOAD)
     try:
-        assert any("commits/s" in line for line in bench.stderr), "the workload has not started"
+        wait_for_measured_commits(bench)
+        min_end_time = time.monotonic() + min_seconds
         yield report
-        exit_time = time.time()
-        output, error_output = bench.communicate(timeout=seconds + 300)
+        time.sleep(max(min_end_time - time.monotonic(), MAX_OUTAGE_SECONDS + 2))
+        report.update(finish_bench(bench))
     finally:
         bench.kill()
-    assert bench.returncode == 0, output + error_output
-    report.update(json.loads(output))
-    assert report["violations"] == 0 and report["audited"]
-    assert exit_time < report["start_unix_time"] + seconds, "the load ended before the faults"
     print(
         f"longest commit gap {report['longest_commit_gap_ms']:.0f} ms, "
         f"slowest transaction {report['max_latency_ms']:.0f} ms, "
@@ -69,7 +68,7 @@ def test_commits_resume_without_the_role(cluster, role, signal_number):
     """The node stays down until the end, so the cluster cannot just wait for it."""
     target = cluster.find_nodes(role)[0]
     try:
-        with run_workload(cluster, MAX_OUTAGE_SECONDS + 3) as report:
+        with run_workload(cluster) as report:
             cluster.signal_node(target, signal_number)
             signal_time = time.time()
         assert report["start_unix_time"] + report["duration_seconds"] > (

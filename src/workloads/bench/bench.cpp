@@ -124,7 +124,10 @@ class BenchDriver {
       for (JobMonitor& job : jobs_) {
         line += "  " + job.format_progress(runtime_.get_time() - previous_time);
       }
-      fmt::print(stderr, "{}{}\n", line, second * 1s <= options_.warmup ? "  (warm-up)" : "");
+      // The measurement begins once the servers have reported their CPU time, which may be late.
+      const bool is_warm_up =
+          second * 1s <= options_.warmup || result_.start_unix_time == Duration::zero();
+      fmt::print(stderr, "{}{}\n", line, is_warm_up ? "  (warm-up)" : "");
     }
   }
 
