@@ -14,3 +14,5 @@ passes. A fix can change a seed's schedule, so each bug also has a scripted test
 | Real cluster: four nodes on one disk ended with `ENOSPC`, although their teams refused growth. | The 2 GiB reserve was fixed and shared, while one compaction needed as much space as the whole engine. Any `ENOSPC` ended the process. | Compactions are bounded, the reserve covers the working space of every node on the disk, and a table that finds no space is written again later. | `test_full_disk.py`, `StorageRepair.FullDiskDelaysPersistenceButNotReads`, `RocksDbCompaction.FullDiskDelaysBatchesAndCompactionsButKeepsTheRows` |
 | Code review: a compaction, or the batch that waits for it, could hang for ever. | RocksDB 7.8's rate limiter loses a wake-up between two writers. | `WritePacer` replaces it. | None |
 | Code review: an unreadable sector ended the process at each read, and the copy was never replaced. | `EIO` on a read was treated like a failed write. | It is reported as damage. | None |
+| Real cluster: a fast load filled a 3 GB disk, and nodes exited on `ENOSPC`. | Growth was refused through heartbeats, and any failed write ended the process. | See `full-disks.md`. | `tests/cluster/test_full_disk.py`, `test_exhausted_disk.py`, `FullDisk.*` |
+| Code review: after one transient read error on each member, a team stayed down until a restart. | A node that had closed its copy asked only its teammates. | It verifies its own copy once no teammate helps. | `StorageFaults.LastCopyReturnsAfterATransientReadError` |

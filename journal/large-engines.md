@@ -37,6 +37,23 @@ cannot fit a disk whose capacity changes.
 
 The longer deletion pauses have a cost: a compaction thread deletes its own input, so directories reached 16.7 GB for 12 GB.
 
+## The copy's own writes are not the cause
+
+A script wrote 64 KiB durably from three processes, beside a copy at up to 300 MiB/s, for 4 s; six runs on an idle machine.
+
+| The copy | p99 of the durable writes, ms |
+|---|---|
+| None | 0.5-0.7 |
+| Syncs each 4 MiB, as the receiver does | 1.6-1.9 |
+| Syncs each MiB | 0.9-1.1 |
+| `sync_file_range` for each chunk | 0.6-1.1 |
+| `O_DIRECT` | 0.6-0.8 |
+
+So the method is worth about 1 ms, against a rise of tens of milliseconds, and I left it. In one more run of the benchmark (5cb5fc1), each of the first 23 s of
+the rebuild had a writing p99 of 7-10 ms, as without it. Then the device's mean write took 4-6 ms in place of 0.3 ms for 15 s, at a lower
+throughput. Reads stalled in some of those seconds too, and the host reported that the virtual CPUs waited for 15 s in that run. That supports
+throttling by the host, but does not prove it. Feedback would have to slow the copy below the 204 MB/s that it reached.
+
 ## Full disks
 
 | Option | Verdict |

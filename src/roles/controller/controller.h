@@ -57,9 +57,6 @@ struct ControllerOptions {
   Duration cpu_sample_period = 3s;
   Duration coordinator_replacement_timeout = 10s;
   Duration coordinator_removal_timeout = 30s;  // If no replacement exists.
-  // Space is low below the smaller of these two.
-  double low_space_fraction = 0.1;
-  uint64_t low_space_bytes = 2 * kGibibyte;
   uint32_t max_listed_shard_count = 1000;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus::controller {
 
@@ -97,11 +98,9 @@ void NodeRegistry::set_log_groups(std::span<const LogGroup> groups) {
   }
 }
 
-void NodeRegistry::update_disk_space(NodeRecord& record) const {
+void NodeRegistry::update_disk_space(NodeRecord& record) {
   const DiskSpace& space = record.report.disk_space;
-  const double threshold =
-      std::min(static_cast<double>(space.total_bytes) * options_.low_space_fraction,
-               static_cast<double>(options_.low_space_bytes));
+  const auto threshold = static_cast<double>(compute_disk_reserve(space.total_bytes));
   const double hysteresis = record.is_space_low ? 1.5 : 1;
   record.is_space_low = static_cast<double>(space.available_bytes) < threshold * hysteresis ||
                         std::ranges::any_of(record.report.roles, &RoleHealth::is_space_low);

@@ -91,7 +91,7 @@ class NodeRegistry {
   void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const;
   void update_disk_speed(NodeRecord& record, Duration interval) const;
   Duration find_log_peer_stall(NodeId node) const;
-  void update_disk_space(NodeRecord& record) const;
+  static void update_disk_space(NodeRecord& record);
   void update_cpu_usage(NodeRecord& record) const;
 
   const ControllerOptions& options_;

@@ -35,10 +35,6 @@ struct DistributorOptions {
   // takes seconds however small it is, so small shards move in parallel.
   size_t max_moves_per_team = 32;
   uint64_t max_moving_bytes_per_team = 1 * kGibibyte;
-
-  // A team refuses growth while a member has less free space than this, or than 10% of its disk
-  // if that is smaller, beyond the working space that the disk's storage nodes report.
-  uint64_t reserved_disk_bytes = 2 * kGibibyte;
 };
 
 // Manages tenants, teams and shards for the generation of the current view.

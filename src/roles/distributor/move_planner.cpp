@@ -81,7 +81,8 @@ class MovePlanner {
                          result.live_count == result.surviving_count;
     for (const TeamMember& member : team.members) {
       if (const NodeReport* report = census.find_live_node(member.node.id)) {
-        const int64_t bytes = census.get_usable_bytes(*report) - census.get_reserved_bytes(*report);
+        const int64_t bytes =
+            census.get_usable_bytes(*report) - NodeCensus::get_reserved_bytes(*report);
         result.usable_bytes = std::min(result.usable_bytes, static_cast<double>(bytes));
       }
     }

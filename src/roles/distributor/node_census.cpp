@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/disk_space.h"
+
 namespace cirrus::distributor {
 namespace {
 
@@ -104,9 +106,8 @@ std::vector<const NodeReport*> NodeCensus::get_spares(const Metadata& metadata) 
   return spares;
 }
 
-int64_t NodeCensus::get_reserved_bytes(const NodeReport& report) const {
-  return static_cast<int64_t>(
-      std::min(options_.reserved_disk_bytes, report.disk_space.total_bytes / 10));
+int64_t NodeCensus::get_reserved_bytes(const NodeReport& report) {
+  return static_cast<int64_t>(compute_disk_reserve(report.disk_space.total_bytes));
 }
 
 int64_t NodeCensus::get_usable_bytes(const NodeReport& report) const {

@@ -50,7 +50,7 @@ class NodeCensus {
   // The free space above the node's reserve and the working space of the storage nodes on its
   // disk; negative once there is less. Requires: the node is alive.
   int64_t get_usable_bytes(const NodeReport& report) const;
-  int64_t get_reserved_bytes(const NodeReport& report) const;
+  static int64_t get_reserved_bytes(const NodeReport& report);
 
   // Whether the node's disk has no room for growth, even after its logs have been trimmed. The
   // threshold is higher if it `was_full`, so that the verdict does not flap.

@@ -132,7 +132,7 @@ class TeamPlanner {
     const NodeReport* best = nullptr;
     for (const NodeReport* spare : spares_) {
       const bool has_room =
-          census_.get_usable_bytes(*spare) >= byte_count + census_.get_reserved_bytes(*spare);
+          census_.get_usable_bytes(*spare) >= byte_count + NodeCensus::get_reserved_bytes(*spare);
       if (!has_room || used_zones.contains(spare->node.zone)) continue;
       if (best == nullptr || zone_sizes[spare->node.zone] > zone_sizes[best->node.zone]) {
         best = spare;
