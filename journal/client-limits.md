@@ -22,6 +22,9 @@ The limiter is told only of growth. It measures all clients when the sum of thos
 can be miscounted, and a request costs two additions. It frees empty buffers before it closes anything, because a connection keeps
 up to 1 MiB after a burst.
 
+The first version counted requests and watches against one limit for each connection. A client with 64 MiB of watches would then
+have had every read refused for as long as they stayed open, so watches have a limit of their own.
+
 Without TLS every peer has node access, so a node identifies itself in its hello frame. Unfinished handshakes have their own limit,
 at which the oldest is closed; refusing the newest would let silent sockets exclude the nodes.
 

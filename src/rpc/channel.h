@@ -27,9 +27,10 @@ struct ClientLimits {
   size_t max_handshake_count = 8192;
   size_t max_connection_count = 32'768;
 
-  // The unanswered requests and open streams of one connection. Each counts with its size plus
-  // kRequestOverheadBytes.
+  // The unanswered requests, and apart from them the open streams, of one connection. Each counts
+  // with its size plus kRequestOverheadBytes. Streams last, so they must not exclude requests.
   size_t max_pending_request_bytes = 64 * kMebibyte;
+  size_t max_stream_bytes = 64 * kMebibyte;
 
   // The pending requests and the buffers of all connections.
   size_t max_memory_bytes = 512 * kMebibyte;

@@ -68,7 +68,7 @@ class StreamWriter : public ReplyHandle {
     }
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
-    ~Registration() { channel.unregister_stream(call_id); }
+    ~Registration() { channel.unregister_stream(call_id, window); }
 
     ServerChannel& channel;
     uint32_t call_id;

@@ -25,7 +25,14 @@ Task<> discard_input(Connection& socket) {
 void ServerChannel::register_stream(uint32_t call_id, StreamWindow& window) {
   window.available_bytes =
       static_cast<int64_t>(std::max<size_t>(options_.stream_window_bytes, 2 * kCreditBytes));
+  window.request_bytes = delivered_request_bytes_;
+  stream_bytes_ += window.request_bytes;
   streams_[call_id] = &window;
+}
+
+void ServerChannel::unregister_stream(uint32_t call_id, const StreamWindow& window) {
+  stream_bytes_ -= window.request_bytes;
+  streams_.erase(call_id);
 }
 
 Task<> ServerChannel::run(std::unique_ptr<Connection> socket, Authenticator& authenticator) {
@@ -122,17 +129,25 @@ Status ServerChannel::deliver_request(const Frame& frame) {
     return make_error(ErrorCode::permission_denied, "the credential may not send message {:x}",
                       message_type);
   }
-  if (is_client_) CIRRUS_RETURN_IF_ERROR(admit_client_request(frame.payload.size()));
+  if (is_client_)
+    CIRRUS_RETURN_IF_ERROR(admit_client_request(handler->second, frame.payload.size()));
   return handler->second.deliver(*this, frame.call_id, reader.get_remaining());
 }
 
-Status ServerChannel::admit_client_request(size_t payload_size) {
-  const size_t max_bytes = options_.client_limits.max_pending_request_bytes;
-  if (pending_request_bytes_ >= max_bytes) {
+Status ServerChannel::admit_client_request(const Handler& handler, size_t payload_size) {
+  const ClientLimits& limits = options_.client_limits;
+  // Watches are the only streams of which a client opens many. A retry would not succeed soon.
+  if (handler.is_stream && stream_bytes_ >= limits.max_stream_bytes) {
+    return make_error(ErrorCode::too_many_watches,
+                      "the open streams of this connection have reached the limit of {} bytes",
+                      limits.max_stream_bytes);
+  }
+  if (!handler.is_stream &&
+      pending_request_bytes_ >= stream_bytes_ + limits.max_pending_request_bytes) {
     return make_error(ErrorCode::server_overloaded,
-                      "the pending requests and open streams of this connection have reached the "
-                      "limit of {} bytes; send fewer at a time",
-                      max_bytes);
+                      "the pending requests of this connection have reached the limit of {} bytes; "
+                      "send fewer at a time",
+                      limits.max_pending_request_bytes);
   }
   delivered_request_bytes_ = static_cast<uint32_t>(payload_size + kRequestOverheadBytes);
   limiter_.record_allocation(delivered_request_bytes_);

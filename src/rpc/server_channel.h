@@ -13,6 +13,7 @@ class ServerChannel;
 
 struct Handler {
   Access access = Access::node;
+  bool is_stream = false;
 
   // Decodes the message from `payload` and delivers it. An error becomes the reply.
   std::function<Status(ServerChannel& channel, uint32_t call_id, BytesView payload)> deliver;
@@ -24,6 +25,7 @@ using ServiceTable = HashMap<ServiceId, const HandlerTable*>;
 // The writer's side of a stream's flow control.
 struct StreamWindow {
   int64_t available_bytes = 0;
+  uint32_t request_bytes = 0;
   bool is_cancelled = false;
   Condition changed;
 };
@@ -38,7 +40,7 @@ class ServerChannel final : public Channel {
   const Principal& get_principal() const { return principal_; }
 
   void register_stream(uint32_t call_id, StreamWindow& window);
-  void unregister_stream(uint32_t call_id) { streams_.erase(call_id); }
+  void unregister_stream(uint32_t call_id, const StreamWindow& window);
 
   // Counts the request that is being delivered as pending, and returns its size for end_request().
   uint32_t begin_request() {
@@ -67,7 +69,7 @@ class ServerChannel final : public Channel {
   bool should_pause_input() const override;
   void handle_buffer_growth(size_t byte_count) override;
   Status deliver_request(const Frame& frame);
-  Status admit_client_request(size_t payload_size);
+  Status admit_client_request(const Handler& handler, size_t payload_size);
   Status update_stream_window(const Frame& frame);
 
   const ServiceTable& services_;
@@ -76,7 +78,8 @@ class ServerChannel final : public Channel {
   Principal principal_;
   bool is_client_ = false;  // Set after the hellos, unless the peer is a node.
   uint32_t delivered_request_bytes_ = 0;
-  size_t pending_request_bytes_ = 0;
+  size_t pending_request_bytes_ = 0;  // Includes stream_bytes_.
+  size_t stream_bytes_ = 0;
   Future<Error> eviction_;
   HashMap<uint32_t, StreamWindow*> streams_;
 };

@@ -53,8 +53,9 @@ class Service {
       }
       return {};
     };
-    const bool is_new =
-        handlers_.emplace(kMessageType<Message>, Handler{Message::kSpec.access, deliver}).second;
+    const Handler handler{Message::kSpec.access, (kIsInstanceOf<Handle, StreamWriter> || ...),
+                          deliver};
+    const bool is_new = handlers_.emplace(kMessageType<Message>, handler).second;
     CIRRUS_ASSERT(is_new, "message {} has a handler already", Message::kSpec.name);
   }
 

@@ -53,6 +53,16 @@ class ClientLimitsTest : public testing::Test {
     return call;
   }
 
+  // Yields timed_out if the server admits the stream.
+  Result<Empty> read_new_stream(Transport& client) {
+    return world_.run(client_process_,
+                      read_item(client.open_stream(endpoint_, OpenStreamRequest{})));
+  }
+
+  static Task<Result<Empty>> read_item(Stream<Empty> stream) {
+    co_return co_await stream.read_next(1s);
+  }
+
   std::unique_ptr<Connection> connect_socket() {
     Network& network = client_process_.get_runtime().get_network();
     return *world_.run(client_process_, network.connect(endpoint_.address));
@@ -131,21 +141,24 @@ TEST_F(ClientLimitsTest, SilentConnectionsYieldToNewOnes) {
 }
 
 TEST_F(ClientLimitsTest, BoundsThePendingRequestsAndStreamsOfAConnection) {
-  start_server({.max_pending_request_bytes = 2 * kRequestOverheadBytes});
+  start_server({.max_pending_request_bytes = kRequestOverheadBytes,
+                .max_stream_bytes = 2 * kRequestOverheadBytes});
   Transport& client = add_client();
-  std::optional<Stream<Empty>> stream = client.open_stream(endpoint_, OpenStreamRequest{});
-  const Call<Empty> first_call = send_held_request(client);
-  expect_error(call_echo(client), ErrorCode::server_overloaded, "limit of 2048 bytes");
+  std::optional<Stream<Empty>> first_stream = client.open_stream(endpoint_, OpenStreamRequest{});
+  const Stream<Empty> second_stream = client.open_stream(endpoint_, OpenStreamRequest{});
+  expect_error(read_new_stream(client), ErrorCode::too_many_watches, "limit of 2048 bytes");
+  EXPECT_TRUE(call_echo(client).is_ok());
+
+  const Call<Empty> call = send_held_request(client);
+  expect_error(call_echo(client), ErrorCode::server_overloaded, "limit of 1024 bytes");
   EXPECT_TRUE(call_echo(add_client()).is_ok());
 
-  stream.reset();
+  first_stream.reset();
   run_for_a_second();
-  EXPECT_TRUE(call_echo(client).is_ok());
-
-  const Call<Empty> second_call = send_held_request(client);
-  EXPECT_FALSE(call_echo(client).is_ok());
+  EXPECT_TRUE(read_new_stream(client).has_error(ErrorCode::timed_out));
   server_->held_responders.clear();
   EXPECT_TRUE(call_echo(client).is_ok());
+  EXPECT_FALSE(second_stream.is_ready());
 }
 
 TEST_F(ClientLimitsTest, NodeHasNoRequestOrMemoryLimit) {
