@@ -115,6 +115,21 @@ The last two show that the rule is followed, not what it gains; their named test
 `isolated_new_coordinator` first cut the new node off from three coordinators at its start. It then never joined (0 of 30). Cutting it
 off once it had found the controller was mostly too late, because its adoption takes one round trip (6 of 30). Its requests are now delayed until then.
 
+Eight later mutations got the same treatment. Scripts rose from 45% to 60% of the seeds, so that each stays as frequent as before.
+
+| Mutation | Check | Seeds of its script that catch it |
+|---|---|---|
+| `client-retries-overload-at-once` | `overloaded_retry`, which injects the error itself | 30 of 30 |
+| `common_disk_stall_fails_the_sequencer`, `overloaded_log_disk_counts_as_defective` | `all_logs_stalled` | 23 of 30 each |
+| `storage_stream_misses_budget_change` | `memory_pressure` | 24 of 30 |
+| `write_precedes_a_deferred_clear` | `write_behind_wide_clear`; 289 random seeds had missed it | 12 of 30 |
+| `growth_ignores_log_space_shortage` | An invariant, under `low_log_space` | 30 of 30 |
+| `count_a_copy_behind_the_trim` | `released_members_resume`, once it stalls a second spare | 16 of 40, from 3 of 30 |
+| `range_tombstone_stays_in_level0` | None. It delays a compaction, and no sound bound on that delay was found. | |
+
+`all_logs_stalled` first failed 4 of 30 correct runs. One log had synced the open batch just before the stall, and the sequencer is
+then meant to suspect the others. The check now applies that part only if all logs report the same version.
+
 ## Bugs in the simulator
 
 | Symptom | Root cause | Fix |
@@ -171,9 +186,9 @@ The allocator's first version crashed RocksDB seeds, because RocksDB calls `mall
 ### Profile-guided and link-time optimization together
 
 The profile is still flat: `memmove` and `memcmp` take 5% each, the event queue 5%, and no other function over 2.2%. So is that of `fleet`.
-`scripts/build-fast-simulator.sh` therefore combines both optimizations. In pairs of 30 seeds that shared one core, at load averages
-near 60, CPU time fell from 26.8, 28.0 and 32.5 s to 24.0, 25.7 and 29.5 s, with the same trace hash. Its two builds take 48 CPU
-minutes, which pays only beyond about 30,000 seeds, so it is not the default build.
+A build script (commit 2f81b12) therefore combined both optimizations. In pairs of 30 seeds that shared one core, at load averages
+near 60, CPU time fell from 26.8, 28.0 and 32.5 s to 24.0, 25.7 and 29.5 s, with the same trace hash. A second such build, trained on 60 seeds, took 94 s against 85 s on 120
+seeds, side by side on the busy machine. The gain is thus not reliable, the two builds take 48 CPU minutes, and the script was removed.
 
 ## Fleet
 

@@ -19,6 +19,30 @@ LogInvariants::LogInvariants(MessageTap& tap, Violations& violations) : violatio
   tap.subscribe(TapPoint::reply_sent, this, &LogInvariants::check_fence_reply);
   tap.subscribe(TapPoint::reply_received, this, &LogInvariants::record_fence_reply);
   tap.subscribe(TapPoint::request_received, this, &LogInvariants::check_trim);
+  tap.subscribe(TapPoint::request_received, this, &LogInvariants::record_shortage);
+  tap.subscribe(TapPoint::reply_sent, this, &LogInvariants::check_grant);
+}
+
+void LogInvariants::record_shortage(const TappedCall<DurableVersionMessage>& call) {
+  const DurableVersionMessage message = call.decode_request();
+  auto& shortage_versions = nodes_.get_state(call.process).shortage_versions;
+  if (message.has_space_shortage) {
+    shortage_versions.try_emplace({call.service, message.log}, message.durable_version);
+  } else {
+    shortage_versions.erase({call.service, message.log});
+  }
+}
+
+// A later committed version proves that the sequencer has handled the report of the shortage.
+void LogInvariants::check_grant(const TappedCall<OpenProxySessionRequest>& call) {
+  for (const auto& [services, version] : nodes_.get_state(call.process).shortage_versions) {
+    if (services.first != call.service) continue;
+    const Result<ProxyUpdate> update = call.decode_item();
+    if (!update.is_ok() || !update->grant.has_value() || update->grant->is_growth_paused) return;
+    if (update->committed_version <= version) continue;
+    violations_.add("log: version {} may grow the database, but a log has lacked space since {}",
+                    update->grant->version, version);
+  }
 }
 
 void LogInvariants::check_recruitment(const TappedCall<RecruitLogRequest>& call) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/log_messages.h"
+#include "protocol/sequencer_messages.h"
 #include "roles/log/log_scan.h"
 #include "simulator/cluster/message_tap.h"
 #include "workloads/violations.h"
@@ -34,6 +35,8 @@ class LogInvariants {
     FenceReplies sent_replies;
     FenceReplies received_replies;
     std::set<rpc::ServiceId> checked_trimmed_logs;
+    // By sequencer and log: the durable version since which the log has reported a space shortage.
+    std::map<std::pair<rpc::ServiceId, rpc::ServiceId>, Version> shortage_versions;
   };
 
   void check_recruitment(const TappedCall<RecruitLogRequest>& call);
@@ -41,6 +44,8 @@ class LogInvariants {
   void check_fence_reply(const TappedCall<FenceRequest>& call);
   void record_fence_reply(const TappedCall<FenceRequest>& call);
   void check_trim(const TappedCall<TrimMessage>& call);
+  void record_shortage(const TappedCall<DurableVersionMessage>& call);
+  void check_grant(const TappedCall<OpenProxySessionRequest>& call);
 
   // Reports a log whose durable files are damaged or end at another version than `last_version`.
   void check_files(Process& process, rpc::ServiceId log, Version last_version,

@@ -38,7 +38,7 @@ std::optional<FaultScript> draw_script(Random& random, const RunRequest& request
   if (!request.script_name.empty()) {
     return *std::ranges::find(scripts, request.script_name, &FaultScript::name);
   }
-  if (request.fault_level != FaultLevel::all || random.draw_boolean(0.55)) return std::nullopt;
+  if (request.fault_level != FaultLevel::all || random.draw_boolean(0.4)) return std::nullopt;
   return random.draw_element(scripts);
 }
 

@@ -1,3 +1,4 @@
+#include "runtime/disk_space.h"
 #include "simulator/scripts/fault_script.h"
 
 namespace cirrus::simulator {
@@ -164,7 +165,99 @@ bool has_rocksdb(const ClusterOptions& options) {
   return options.engine == EngineKind::rocksdb && has_short_read_window(options);
 }
 
+// A node pauses its stream under memory pressure, which then ends. Its disk is full meanwhile, so
+// that no persisted batch wakes the stream.
+bool end_memory_pressure(FaultContext& context, Violations& violations) {
+  ScriptClient client(context, "writer", {});
+  const Result<ProcessList> replicas = client.find_replicas();
+  if (!replicas.is_ok() || !is_storage_only(context, *replicas->front())) return false;
+  Process& node = *replicas->front();
+  const NodeId id = get_node_ids(context, {&node}).at(0);
+  const auto inspect_progress = [&] {
+    context.snapshot = context.cluster.inspect();
+    return context.snapshot.reports[id].storage.value_or(StorageProgress{});
+  };
+  const size_t memory_bytes = context.cluster.get_options().roles.storage.memory_bytes;
+  static_cast<void>(client.write_rows(0, memory_bytes / 8 / kKibibyte, Bytes(kKibibyte, 'v')));
+  DiskDevice& device = node.get_device();
+  device.image.remove(kBallastFileName);
+  device.capacity_bytes = device.image.get_used_bytes();
+  context.end_fault_after(kScriptTimeout,
+                          [&device] { device.capacity_bytes = DiskDevice::kDefaultCapacityBytes; });
+  node.set_resident_bytes(memory_bytes);
+  context.world.run_for(700ms);
+
+  const StorageProgress paused = inspect_progress();
+  const GenerationId generation = get_generation_id(context);
+  node.set_resident_bytes(0);
+  // The node has room for more under its full budget.
+  const bool must_resume = paused.has_complete_copy && paused.unpersisted_bytes < memory_bytes / 2;
+  context.world.run_for(1s);
+  const StorageProgress resumed = inspect_progress();
+  const auto is_ahead = [&](const auto& entry) {
+    return entry.second.storage.value_or(StorageProgress{}).applied_version >
+           paused.applied_version + kVersionsPerSecond;
+  };
+  if (must_resume && resumed.applied_version == paused.applied_version &&
+      get_generation_id(context) == generation &&
+      std::ranges::any_of(context.snapshot.reports, is_ahead)) {
+    violations.add("liveness: {} does not resume its stream after memory pressure",
+                   node.get_name());
+  }
+  return true;
+}
+
+// Reads the last of `row_count` rows between a clear of all rows and a write of that one.
+Task<Result<std::optional<Bytes>>> read_between_clear_and_write(Database& database,
+                                                                size_t row_count) {
+  const Bytes key = ScriptClient::make_row_key(row_count - 1);
+  Transaction clear(database);
+  clear.clear_range(ScriptClient::make_row_key(0), ScriptClient::make_row_key(row_count));
+  const Status cleared = co_await clear.commit();
+  CIRRUS_CO_RETURN_IF_ERROR(cleared);
+  Transaction read(database);
+  const Result<Version> version = co_await read.get_read_version();
+  CIRRUS_CO_RETURN_IF_ERROR(version);
+  Transaction write(database);
+  write.set(key, "new");
+  const Status written = co_await write.commit();
+  CIRRUS_CO_RETURN_IF_ERROR(written);
+  co_return co_await read.get(key);
+}
+
+// The replicas pause, so they meet a write while a wide clear still runs in the background.
+bool write_behind_wide_clear(FaultContext& context, Violations& violations) {
+  constexpr size_t kRowCount = 600;
+  ScriptClient client(context, "writer", {});
+  const Result<ProcessList> replicas = client.find_replicas();
+  if (!replicas.is_ok() || !client.write_rows(0, kRowCount, "old").is_ok()) return true;
+  context.world.run_for(200ms);
+  for (Process* node : *replicas) {
+    node->pause();
+    context.end_fault_after(150ms, [node] { node->resume(); });
+  }
+  const auto value = context.world.try_run(
+      client.get_process(), read_between_clear_and_write(client.get_database(), kRowCount),
+      kTransactionTimeout);
+  if (value.has_value() && value->is_ok() && (*value)->has_value()) {
+    violations.add("a read after a wide clear returns \"{}\"; expected no value", ***value);
+  }
+  return true;
+}
+
+bool has_small_slices(const ClusterOptions& options) {
+  return has_storage_only_nodes(options) && options.roles.storage.slice_row_count <= 2;
+}
+
+bool has_moderate_memory(const ClusterOptions& options) {
+  const size_t memory_bytes = options.roles.storage.memory_bytes;
+  return has_storage_only_nodes(options) && memory_bytes >= 512 * kKibibyte &&
+         memory_bytes <= kMebibyte;
+}
+
 constexpr auto kScripts = std::to_array<FaultScript>({
+    {"write_behind_wide_clear", write_behind_wide_clear, has_small_slices},
+    {"memory_pressure", end_memory_pressure, has_moderate_memory, true},
     {"delayed_cold_reads", delay_cold_reads, has_little_memory},
     {"scan_across_clears", scan_across_clears, has_rocksdb},
 });

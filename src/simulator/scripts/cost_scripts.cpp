@@ -4,6 +4,7 @@
 #include "cluster/metadata_follower.h"
 #include "protocol/log_messages.h"
 #include "protocol/proxy_messages.h"
+#include "protocol/sequencer_messages.h"
 #include "simulator/scripts/fault_script.h"
 
 namespace cirrus::simulator {
@@ -32,6 +33,37 @@ bool return_after_recovery(FaultContext& context, Violations& violations) {
   context.world.run_for(options.fault_penalty_duration + options.placement_improvement_delay + 1s);
   if (*has_moved_roles) {
     violations.add("cost: the return of {} causes a second recovery", node.get_name());
+  }
+  return true;
+}
+
+// A recovery would not help, because the new logs would wait for the same disks.
+bool stall_all_logs(FaultContext& context, Violations& violations) {
+  const Duration stall = context.cluster.get_options().roles.controller.slow_disk_period + 1500ms;
+  const GenerationId generation = get_generation_id(context);
+  for (Process* log : context.find_roles(RoleKind::log)) log->stall_disk(stall);
+  // After a recovery for another reason, only some of the logs are stalled.
+  const auto first_step = std::make_shared<std::string>();
+  context.world.get_trace().add_observer([=](const TraceEvent& event) {
+    if (first_step->empty() && event.name.starts_with("recovery_")) *first_step = event.message;
+  });
+  const auto durable_versions = std::make_shared<std::map<rpc::ServiceId, Version>>();
+  context.cluster.get_options().tap->subscribe<DurableVersionMessage>(
+      TapPoint::request_sent, [=](const auto& call) {
+        const DurableVersionMessage report = call.decode_request();
+        if (first_step->empty()) (*durable_versions)[report.log] = report.durable_version;
+      });
+  context.snapshot = context.cluster.inspect();
+  context.world.run_for(stall - 200ms);
+  // If one log has synced a batch before the stall, the others do look defective.
+  const bool are_logs_equal = std::ranges::all_of(*durable_versions, [&](const auto& entry) {
+    return entry.second == durable_versions->begin()->second;
+  });
+  const bool blames_disks =
+      (are_logs_equal && first_step->find("is not durable after") != std::string::npos) ||
+      first_step->starts_with("a role is on a node that");
+  if (blames_disks && get_generation_id(context) == generation) {
+    violations.add("cost: a stall of all log disks causes a recovery: {}", *first_step);
   }
   return true;
 }
@@ -100,6 +132,30 @@ bool retry_without_on_error(FaultContext& context, Violations& violations) {
   return true;
 }
 
+Task<Status> refuse_first_attempt(Duration now, std::optional<Duration>& first_time) {
+  if (first_time.has_value()) co_return Status();
+  first_time = now;
+  co_return Error{ErrorCode::server_overloaded, {}};
+}
+
+// An earlier retry would meet the same queue.
+bool retry_after_overload(FaultContext& context, Violations& violations) {
+  ScriptClient client(context, "refused", {});
+  const Duration min_delay = DatabaseOptions().min_overload_backoff / 2;
+  std::optional<Duration> first_time;
+  const Status status = client.run_with_retries(
+      [&](Transaction&) { return refuse_first_attempt(context.world.get_time(), first_time); });
+  if (status.is_ok() && context.world.get_time() - *first_time < min_delay) {
+    violations.add("cost: a retry follows server_overloaded within {} s", to_seconds(min_delay));
+  }
+  return true;
+}
+
+bool has_three_separate_logs(const ClusterOptions& options) {
+  return options.configuration.replica_count == 3 && options.machines.size() > 3 &&
+         options.machines.front().size() == 3;
+}
+
 bool has_short_penalties(const ClusterOptions& options) {
   return options.configuration.replica_count == 3 && options.machines.size() > 3 &&
          options.roles.controller.fault_penalty_duration <= 5s;
@@ -113,6 +169,8 @@ bool has_early_trims(const ClusterOptions& options) {
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"returning_node", return_after_recovery, has_short_penalties, true},
     {"bootstrap_with_silent_logs", bootstrap_with_silent_logs, has_early_trims, true},
+    {"all_logs_stalled", stall_all_logs, has_three_separate_logs, true},
+    {"overloaded_retry", retry_after_overload},
     {"blind_retry", retry_without_on_error},
 });
 

@@ -159,9 +159,21 @@ bool resume_released_members(FaultContext& context, Violations& /*violations*/) 
   const auto has_released_member = [&] {
     const std::optional<Metadata> metadata = context.cluster.inspect_with_metadata().metadata;
     const Team* team = metadata.has_value() ? metadata->find_team(*team_id) : nullptr;
-    return team != nullptr && std::ranges::any_of(team->members, &TeamMember::is_released);
+    if (team == nullptr) return false;
+    // With two new copies, the team would remove both members instead.
+    if (team->members.size() == 5) {
+      get_members(context, *team).back()->stall_disk(3s);
+    }
+    return std::ranges::any_of(team->members, &TeamMember::is_released);
   };
-  if (poll_snapshot(context, has_released_member, 20s, 1s)) context.world.run_for(1s);
+  poll_snapshot(context, has_released_member, 20s, 100ms);
+  context.world.run_for(1s);
+  for (Process* node : context.get_nodes()) {
+    if (!node->is_paused()) continue;
+    node->stall_disk(1s);
+    node->resume();
+  }
+  context.world.run_for(2s);
   return true;
 }
 
@@ -208,7 +220,8 @@ bool has_short_trim_hold(const ClusterOptions& options) {
 }
 
 bool has_one_spare_and_short_trim_hold(const ClusterOptions& options) {
-  return has_short_trim_hold(options) && options.configuration.spare_storage_count == 1;
+  return has_short_trim_hold(options) && options.configuration.spare_storage_count == 1 &&
+         !options.machines.front().front().storage;
 }
 
 bool has_small_stream_window(const ClusterOptions& options) {
