@@ -63,6 +63,25 @@ clients' packet counts at 250,000/s (1.25 for each write), not from the runs at 
 The first row is a miss: the model charges the resolver by the batch, while its real cost grows with the age of the read versions.
 The second only shows that neither system saturated. The packet limit did reproduce the real collapse after outages (`fleet.md`).
 
+## Saturation
+
+Four real runs on 30 and 36 machines were offered 1,000,000/s and completed less (`docs/fleet.md`). The model was first run on them
+unchanged, and then with one change at a time. Figures are thousands of commits/s, for 1 to 3 simulated seconds.
+
+| Storage nodes, commit proxies, client processes | Real | Unchanged | With 2.3 µs for each KiB | And 10 packets in flight | And 2 instead |
+|---|---|---|---|---|---|
+| 12, 2, 160 | 573 | 175 | 125 | 240 | 538 |
+| 12, 1, 160 | 269 | 5 | 10 | 65 | 190 |
+| 12, 2, 20 | 550 | 555 | 510 | | 541 |
+| 9, 2, 24 | 461 | 600 | | | 560 |
+
+- **The unchanged model collapsed where the real cluster did not.** Every write was a packet in an unbounded queue, while TCP merges
+  the writes of a backlogged connection. Ten packets, Linux's initial congestion window, was the first guess, and far too many.
+- Two is a fit, not a measurement. It probably also stands for the real clients, which batched more because 16 shared four cores.
+- The byte cost is the median of three machines that sent in bulk: 151, 442 and 682 MB/s. That spread alone exceeds the 25% tolerance.
+- With two packets in flight the scaled-down retry storm (`fleet.md`) disappears, with either backoff. Its test therefore keeps one
+  packet for each write. No single setting has been shown to reproduce both the storm and the saturation.
+
 ## 1,000 storage nodes
 
 `fleet-large` held 1,000,000/s and recovered from the loss of a log in 1.11 s and 1.01 s, in runs before and after the

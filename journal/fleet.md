@@ -139,8 +139,40 @@ for each client, and only the backoff varied:
 | 200 ms | 32, 462, 254, 250, 249, 249, 250, 250, 250 | 32, 467, 249, 250, 249, 249 |
 
 The collapse needs a large enough backlog: a run of an earlier commit recovered with 2 ms too (426, 291, 250), and so did a
-sixth of the fleet with one commit proxy. A queue limit of 500 ms instead of 150 ms added nothing to the longer backoff. The real
-fleet has not been run with the fix.
+sixth of the fleet with one commit proxy. A queue limit of 500 ms instead of 150 ms added nothing to the longer backoff.
+
+## Confirming the backoff on smaller clusters
+
+The 720-core fleet was too expensive to repeat, so the question was which small cluster can show the collapse at all. Each cluster
+therefore also ran a control: the same commit with only the client's first backoff set back to 2 ms.
+
+| Cluster at 250,000/s | Packets/s at a commit proxy | Backoff | Log faults | Seconds from the first commit to 90% | Attempts for each commit | Slowest transaction |
+|---|---|---|---|---|---|---|
+| 30 machines, 24 client processes | 10,000 | 200 ms | 15 | 0 in all | 1.04 | 7.3 s |
+| The same | | 2 ms | 3 | 0 in all | 1.03 | 2.9 s |
+| 36 machines, 160 client processes | 33,000 | 2 ms | 3 | 0.12; **5.14**; 0 | 1.33 | 36 s |
+| The same | | 200 ms | 15 | 0 in all | 1.01 | 3.2 s |
+
+- **The first cluster proved nothing about the fix.** Its few clients batch their retries, so the control passed too. There the longer
+  backoff even has the slower tail. That is confounded: a commit proxy changed machines between the two runs, and the writing p50 fell
+  from 80 to 39 ms.
+- The second control, in thousands/s from the pause: 200, 113, 335, 157, 146, 170, 217, 288. Its backlog lasted until 8 s after the next
+  fault. Three trials are few, and one collapse in three does not give a rate.
+- With four log machines for one group, faulting them in turn always hits an active log. All 36 faults caused exactly one recovery.
+
+`RetryStorm.*` scales the failure down: one commit proxy, 500 clients, and 60 µs for each packet. These are simulated percentages of the
+offered rate, in each second from the loss of a log:
+
+| Offered | 2 ms | 200 ms |
+|---|---|---|
+| 13,000/s | 0, 148, 140, 103, 100, 101 | 0, 181, 112, 101, 100, 101 |
+| 15,000/s | 10, 91, 69, 60, 54, 81 | 10, 108, 120, 110, 102, 102 |
+| 16,000/s (the test) | 9, 88, 58, 17, 17, 20 | 9, 96, 96, 113, 114, 114 |
+| The same, seeds 2 and 3, last second | 9; 37 | 119; 107 |
+| 20,000/s | 1, 139, 37, 9, 0, 4 | 1, 139, 41, 6, 66, 61, 62, 77, 85, 98 |
+
+So the backoff moves the threshold from about 14,000/s to between 16,000 and 20,000/s, and above it turns a lasting collapse into a slow
+recovery. It does not replace headroom. With 200 or 250 clients no tried setting collapsed, so the test could not be made cheaper that way.
 
 ## Machine replacement and the soak
 
