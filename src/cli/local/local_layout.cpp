@@ -58,10 +58,12 @@ Status LocalLayout::apply_request(const LayoutRequest& request) {
     if (count.has_value())
       CIRRUS_RETURN_IF_ERROR(add_nodes(kind.name, kind.roles, *count, base_port));
   }
+  return is_created ? Status() : check_role_counts(request.replica_count);
+}
 
-  if (is_created) return {};
+Status LocalLayout::check_role_counts(uint32_t replica_count) const {
   for (const std::string_view role : {"stateless", "log", "storage"}) {
-    const uint32_t required_count = role == "stateless" ? 1 : request.replica_count;
+    const uint32_t required_count = role == "stateless" ? 1 : replica_count;
     if (count_nodes_with_role(role) >= required_count) continue;
     return make_error(ErrorCode::invalid_argument,
                       "{} nodes have the {} role, but the cluster needs {}; raise --{}-nodes",

@@ -48,6 +48,7 @@ struct LocalLayout {
 
  private:
   uint32_t count_nodes_with_role(std::string_view role) const;
+  Status check_role_counts(uint32_t replica_count) const;
   Status add_nodes(const std::string& kind, const std::string& roles, uint32_t count,
                    uint16_t base_port);
 };
