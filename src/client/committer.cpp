@@ -60,6 +60,7 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
     const Version after_version = observation_.version;
     Result<CommitReply> reply = co_await proxies_.call_instance(*proxy_index, request);
     if (reply.is_ok() && reply->is_early_conflict) {
+      runtime_.request_polling();
       tenant.conflicting_commit = watch_commit(*proxy_index, reply->version);
       co_return Error{ErrorCode::not_committed, {}};
     }

@@ -173,6 +173,7 @@ class StreamCursor::Implementation {
     position_ = item->end_version;
     known_committed_version_ = std::max(known_committed_version_, item->known_committed_version);
     item->known_committed_version = known_committed_version_;
+    if (item->is_contended) runtime_.request_polling();
     if (position_ == subscription_->end_version) {
       end_subscription();
     } else {

@@ -28,6 +28,7 @@ struct AppendMessage {
   static constexpr rpc::MessageSpec kSpec{"log.append"};
 
   LogRecord record;
+  bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
 };
 
 // Succeeds only while the log is not fenced; otherwise fails with generation_ended.
@@ -91,6 +92,7 @@ struct StreamBatch {
   Version end_version = 0;
   // May exceed end_version when the reader lags. Later entries may yet be discarded.
   Version known_committed_version = 0;
+  bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
 };
 
 // Streams the entries of `stream` after `position`. Use it through StreamCursor. The stream ends

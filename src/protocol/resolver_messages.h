@@ -63,6 +63,7 @@ struct ResolveRequest {
   Version version = 0;
   KeyRange owned_range;  // The absolute keys that the resolver owns at `version`.
   PackedList<ConflictRanges> transactions;
+  bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
 };
 
 struct AwaitRetryReply {

@@ -17,6 +17,7 @@ struct VersionGrant {
   bool is_requested = false;
   // A log is short of disk space, so the batch takes no transaction that can grow the database.
   bool is_growth_paused = false;
+  bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
 };
 
 struct BoundDelta {

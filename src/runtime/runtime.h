@@ -39,6 +39,11 @@ class Runtime {
 
   virtual ProcessUsage get_usage() const = 0;
 
+  // A hint that latency limits the throughput, as it does on hot keys. For a short time, the event
+  // loop polls for input before it sleeps, which trades idle CPU time for the delay of a wake-up.
+  void request_polling() { polling_end_ = get_time() + kPollingDuration; }
+  bool is_polling_requested() const { return get_time() < polling_end_; }
+
   // Records an event. `event` is a constant snake_case name.
   template <typename... Arguments>
   void log(Severity severity, std::string_view event, fmt::format_string<Arguments...> format,
@@ -63,8 +68,11 @@ class Runtime {
   virtual void exit_with_error(const Error& error) = 0;
 
  private:
+  static constexpr Duration kPollingDuration = 10ms;
+
   Scheduler scheduler_;
   Random random_;
+  Instant polling_end_;
   Severity minimum_severity_ = Severity::info;
 };
 

@@ -155,6 +155,7 @@ class CommitProxy final : public Role {
 
   // Does all that depends on the metadata of the granted version, without a suspension.
   void start_batch(const VersionGrant& grant, std::optional<BoundDelta> delta) {
+    if (grant.is_contended) context_.runtime.request_polling();
     RecordBuilder record = write_system_entries(grant, std::move(delta));
     Batch batch(grant, metadata_, resolver_boundaries_, get_outcome_bucket(proxy_index_),
                 std::move(record));
@@ -243,7 +244,8 @@ class CommitProxy final : public Role {
     std::vector<std::vector<StreamPayload>> payloads = batch.take_payloads(layout_.generation);
     for (size_t index = 0; index < payloads.size(); ++index) {
       const AppendMessage message{{grant.previous_version, grant.version, committed_version_.get(),
-                                   std::move(payloads[index])}};
+                                   std::move(payloads[index])},
+                                  grant.is_contended};
       for (const RoleInstance& log : layout_.generation.log_groups[index].replicas) {
         context_.transport.send(log.get_endpoint(), message);
       }

@@ -26,9 +26,10 @@ ResolveRequestBuilder::ResolveRequestBuilder(const VersionGrant& grant,
                                              const std::vector<Bytes>& resolver_boundaries) {
   for (size_t index = 0; index + 1 < resolver_boundaries.size(); ++index) {
     const KeyRange range = {resolver_boundaries[index], resolver_boundaries[index + 1]};
-    resolvers_.push_back({.request = {grant.previous_version, grant.version, range},
-                          .first_tenant = get_tenant_of_key(range.begin),
-                          .last_tenant = get_tenant_of_key(range.end)});
+    resolvers_.push_back(
+        {.request = {grant.previous_version, grant.version, range, {}, grant.is_contended},
+         .first_tenant = get_tenant_of_key(range.begin),
+         .last_tenant = get_tenant_of_key(range.end)});
   }
 }
 

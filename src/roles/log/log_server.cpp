@@ -53,6 +53,8 @@ void LogServer::handle_append(AppendMessage message) {
     return;
   }
   ++record_count_;
+  if (message.is_contended) context_.runtime.request_polling();
+  subscriptions_.set_contended(message.is_contended);
   if (record.previous_version > store_->get_last_version()) {
     gap_opened_.notify_all();
     if (reorder_buffer_.insert(std::move(record))) return;

@@ -52,6 +52,8 @@ Task<Error> Subscriptions::send_batches(SubscribeRequest& request,
       batch = *std::move(disk_batch);
     }
     batch.known_committed_version = store_.get_known_committed_version();
+    // Only the readers of the contended keys gain from polling, and their streams have entries.
+    batch.is_contended = is_contended_ && !request.is_committed_only && !batch.entries.empty();
     request.position = batch.end_version;
     writer.write(batch);
     ++batch_count_;

@@ -14,6 +14,8 @@ class Subscriptions {
 
   Task<> serve(SubscribeRequest request, rpc::StreamWriter<StreamBatch> writer);
 
+  void set_contended(bool is_contended) { is_contended_ = is_contended; }
+
   size_t get_subscriber_count() const { return subscriber_count_; }
   uint64_t get_batch_count() const { return batch_count_; }
   uint64_t get_disk_batch_count() const { return disk_batch_count_; }
@@ -32,6 +34,7 @@ class Subscriptions {
   const LogOptions& options_;
   LogStore& store_;
   size_t subscriber_count_ = 0;  // Without the committed-only ones, which get few batches.
+  bool is_contended_ = false;
   uint64_t batch_count_ = 0;
   uint64_t disk_batch_count_ = 0;
 };

@@ -68,6 +68,7 @@ Task<> VersionBatcher::send_batches() {
 Task<> VersionBatcher::run_batch(uint64_t batch_index) {
   const Result<CommittedVersionReply> result = co_await fetch_confirmed_version(batch_index);
   is_contended_ = result.is_ok() && result->is_contended;
+  if (is_contended_) context_.runtime.request_polling();
   const auto begin =
       result.is_ok() ? sent_batches_.begin() : sent_batches_.lower_bound(batch_index);
   const auto end = sent_batches_.upper_bound(batch_index);

@@ -37,6 +37,7 @@ class Resolver final : public Role {
 
   // The verdicts never wait for the retry scheduler, which would stall the version chain.
   void handle_resolve(ResolveRequest request, rpc::Responder<ResolveReply> responder) {
+    if (request.is_contended) runtime_.request_polling();
     const Version previous_version = request.previous_version;
     if (previous_version < batches_.get_version() || request.version <= previous_version) {
       return responder.fail(make_error(ErrorCode::invalid_argument,

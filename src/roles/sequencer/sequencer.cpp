@@ -226,6 +226,8 @@ class Sequencer final : public Role {
     if (chain_.get_open_batches().empty()) progress_time_ = get_time();
     VersionGrant grant = chain_.grant_version(proxy_index, kind, get_time());
     grant.is_growth_paused = !logs_short_of_space_.empty();
+    grant.is_contended = get_time() < contention_end_;
+    if (grant.is_contended) context_.runtime.request_polling();
     ++batch_count_;
     empty_batch_time_ = get_time() + options_.idle_batch_interval;
 

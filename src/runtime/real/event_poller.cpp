@@ -1,5 +1,6 @@
 #include "runtime/real/event_poller.h"
 
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -53,20 +54,36 @@ bool EventPoller::add_descriptor(int descriptor, uint32_t events, Watcher* watch
   return epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
-bool EventPoller::poll(std::optional<Duration> timeout) {
+// Yields between polls, so that a core that has other work loses little to the spinning.
+int EventPoller::spin_for_events(std::span<epoll_event> events, Duration duration) {
+  const Instant deadline = std::chrono::steady_clock::now() + duration;
+  while (true) {
+    const int count = wait_for_events(events, 0s);
+    if (count != 0 || std::chrono::steady_clock::now() >= deadline) return count;
+    sched_yield();
+  }
+}
+
+int EventPoller::wait_for_events(std::span<epoll_event> events, Duration timeout) {
+  const auto capacity = static_cast<int>(events.size());
+  if (!has_precise_timeouts_) {
+    const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+    return epoll_wait(epoll_descriptor_.get(), events.data(), capacity,
+                      static_cast<int>(milliseconds));
+  }
+  const timespec precise_timeout{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  const int count =
+      epoll_pwait2(epoll_descriptor_.get(), events.data(), capacity, &precise_timeout, nullptr);
+  has_precise_timeouts_ = count >= 0 || errno == EINTR;
+  return count;
+}
+
+bool EventPoller::poll(std::optional<Duration> timeout, Duration spin_duration) {
   std::array<epoll_event, 256> events;
   const Duration wait = std::clamp<Duration>(timeout.value_or(kNoTimeout), 0s, 1h);
-  int count = 0;
-  if (has_precise_timeouts_) {
-    const timespec precise_wait{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
-    count =
-        epoll_pwait2(epoll_descriptor_.get(), events.data(), events.size(), &precise_wait, nullptr);
-    has_precise_timeouts_ = count >= 0 || errno == EINTR;
-  } else {
-    count =
-        epoll_wait(epoll_descriptor_.get(), events.data(), events.size(),
-                   static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
-  }
+  const Duration spin = std::min(spin_duration, wait);
+  int count = spin > 0s ? spin_for_events(events, spin) : 0;
+  if (count == 0) count = wait_for_events(events, wait - spin);
   // SIGCONT interrupts the wait. Polling again lets input that arrived during the pause run
   // before the timers that expired during it.
   if (count < 0 && errno == EINTR) return poll(Duration::zero());

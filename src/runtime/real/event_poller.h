@@ -1,9 +1,12 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/time.h"
@@ -48,13 +51,17 @@ class EventPoller {
   void unwatch(int descriptor);
 
   // Waits for events for at most `timeout`, if given, and delivers them to their watchers. Returns
-  // whether the mailbox has functions.
-  bool poll(std::optional<Duration> timeout);
+  // whether the mailbox has functions. It does not sleep during the first `spin_duration`.
+  bool poll(std::optional<Duration> timeout, Duration spin_duration = {});
 
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
 
  private:
   bool add_descriptor(int descriptor, uint32_t events, Watcher* watcher);
+
+  // Both return the result of epoll_wait.
+  int spin_for_events(std::span<epoll_event> events, Duration duration);
+  int wait_for_events(std::span<epoll_event> events, Duration timeout);
 
   FileDescriptor epoll_descriptor_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();

@@ -17,6 +17,9 @@
 namespace cirrus {
 namespace {
 
+// About the time between two messages of one node on the path of a hot key.
+constexpr Duration kSpinDuration = 200us;
+
 uint64_t draw_system_seed() {
   uint64_t seed = 0;
   const int result = getentropy(&seed, sizeof(seed));
@@ -82,7 +85,7 @@ void RealRuntime::run(Task<> task) {
     if (const std::optional<Instant> deadline = scheduler.get_next_deadline()) {
       timeout = *deadline - std::chrono::steady_clock::now();
     }
-    const bool has_mail = poller_->poll(timeout);
+    const bool has_mail = poller_->poll(timeout, is_polling_requested() ? kSpinDuration : 0us);
     scheduler.begin_turn(std::chrono::steady_clock::now());
     if (has_mail) poller_->get_mailbox()->run_posted_functions();
     scheduler.run_turn(scheduler.get_time());

@@ -66,6 +66,22 @@ TEST_P(HotRange, BoundsAttemptsAndStarvesNoClient) {
   client->process.crash();
 }
 
+TEST_P(HotRange, EachRolePollsOnlyUnderContention) {
+  const auto count_polling_roles = [&] {
+    const std::array hosts{sequencer, read_version_proxy, commit_proxies[0], resolvers[0], logs[0]};
+    return std::ranges::count_if(hosts, [](PipelineHost* host) {
+      return host->process.get_runtime().is_polling_requested();
+    });
+  };
+  client->process.spawn(run_client(0));
+  world.run_for(200ms);
+  EXPECT_EQ(count_polling_roles(), 0);
+  for (int index = 1; index < kClientCount; ++index) client->process.spawn(run_client(index));
+  world.run_for(200ms);
+  EXPECT_EQ(count_polling_roles(), 5);
+  client->process.crash();
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Contention, HotRange,
     testing::Values(ContentionCase{1, true, false, 2.2}, ContentionCase{2, true, false, 2.2},
