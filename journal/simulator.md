@@ -264,6 +264,12 @@ four repeats for each request, hid the errors that the deadline applies to.
 With 500-byte shards forced, the comparison still took over 120 s, one shard at a time, and then failed on a shard that had
 moved meanwhile. One digest now covers all adjacent shards of a team. The keys, the members and the deadline are unchanged.
 
+## An adoption check that began too late
+
+Seed 70121082 at d9ddb94 reported a vote without an adoption. The node had restarted as the sole coordinator, which adopts without a
+read, and the set then grew to three. The check dated the adoption by the node's first read of a register, which it sent 22 s later for
+another purpose. It now uses the first read or the first vote, whichever is earlier. A voter without a read had passed for any earlier set before.
+
 ## Extreme options
 
 The failures of long runs were conjunctions of several extreme options, each at a rate of 1 in 50,000 or less. A temporary patch

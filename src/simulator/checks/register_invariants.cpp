@@ -111,6 +111,8 @@ void RegisterInvariants::check_voter(const Process& process, const VoteRequest& 
   }
   const size_t start_count = process.get_start_count();
   if (first_voting_starts_.emplace(request.voter, start_count).first->second == start_count) return;
+  // A sole coordinator adopts without a read, so its first read may follow later changes.
+  voter.membership_number = voter.membership_number.value_or(accepted_membership_number_);
   voter.intact_peers.erase(request.voter);
   const auto is_adopted = [&](const VoterSet& voters) {
     const size_t unread_count = voters.size() - count_members(voters, voter.intact_peers);
@@ -121,7 +123,7 @@ void RegisterInvariants::check_voter(const Process& process, const VoteRequest& 
   if (std::ranges::none_of(request.voter_sets, is_member)) return;
   if (std::ranges::any_of(request.voter_sets, is_adopted)) return;
   for (const auto& [number, voters] : memberships_) {
-    if (number >= voter.membership_number.value_or(0) && is_adopted(voters)) return;
+    if (number >= *voter.membership_number && is_adopted(voters)) return;
   }
   violations_.add("register: {} votes after a restart, and has read only {} intact peers",
                   process.get_name(), voter.intact_peers.size());

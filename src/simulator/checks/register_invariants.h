@@ -24,7 +24,7 @@ class RegisterInvariants {
     std::optional<NodeId> id;
     std::optional<BootId> boot_id;
     NodeSet intact_peers;  // Those that have sent it an undamaged state.
-    // The newest that had been accepted when it first asked its peers. Older sets do not count.
+    // The newest that had been accepted at its first read or vote. Older sets do not count.
     std::optional<uint64_t> membership_number;
   };
 
