@@ -51,3 +51,8 @@ deleted, and the checks and `verify` were clean.
 
 `compute_checksum` takes 2.8, 3.9, 9.5 and 57 ns for 16, 32, 100 and 1,000 bytes with seed 0, and 2.9, 3.8, 9.2 and 57 ns with another seed
 (best of 30 loops).
+
+## Stability
+
+`test_full_disk.py`, unchanged, passed all of 25 runs: 9 with three at once on 4 busy cores, 6 on 2 cores, 6 unpinned on a busy 32-core machine, and 4 on an
+idle one. `test_exhausted_disk.py` was part of the first 21, and passed them.
