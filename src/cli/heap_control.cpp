@@ -26,6 +26,14 @@ constexpr size_t kMinFreeBytes = 96 * kMebibyte;
 // Resident sizes, as shares of the memory.
 constexpr double kMinReleasingLoad = 0.86;
 constexpr double kMaxHugePageLoad = 0.6;
+constexpr double kMaxRetainingLoad = 0.25;
+
+// Releasing a part of a huge page splits it. Releasing small pages and faulting them in again stops
+// the event loop for milliseconds, which a node far below its limit can avoid.
+std::chrono::milliseconds choose_release_delay(double load, bool is_using_huge_pages) {
+  if (is_using_huge_pages) return 1h;
+  return load <= kMaxRetainingLoad ? 10s : 100ms;
+}
 
 void set_release_delay(std::chrono::milliseconds delay) {
   mi_option_set(mi_option_decommit_delay, delay.count());
@@ -64,9 +72,7 @@ Task<> HeapControl::follow_resident_size(Runtime& runtime) {
     const bool is_releasing =
         load >= kMinReleasingLoad || resident_bytes + kMinFreeBytes >= memory_bytes_;
     if (is_releasing || load <= kMaxHugePageLoad) set_huge_pages(!is_releasing);
-    // Releasing a part of a huge page splits it.
-    const std::chrono::milliseconds lazy_delay = is_using_huge_pages_ ? 1h : 100ms;
-    set_release_delay(is_releasing ? 0ms : lazy_delay);
+    set_release_delay(is_releasing ? 0ms : choose_release_delay(load, is_using_huge_pages_));
     if (is_releasing && !was_releasing) mi_collect(true);
     was_releasing = is_releasing;
     co_await sleep_until_tick(runtime, load > kMaxHugePageLoad ? 20ms : 200ms);
