@@ -35,6 +35,8 @@ Task<> Persister::persist_batches() {
       const Status status = co_await persist_batch();
       if (!status.is_ok()) co_return state_.fail(status.get_error());
     } else if (!can_expire) {
+      // The removal of deleted rows also frees memory, and a paused stream would never wake this.
+      state_.memory_freed.notify_all();
       co_await state_.persistence_needed.wait();
       continue;
     }
