@@ -16,3 +16,4 @@ passes. A fix can change a seed's schedule, so each bug also has a scripted test
 | Code review: an unreadable sector ended the process at each read, and the copy was never replaced. | `EIO` on a read was treated like a failed write. | It is reported as damage. | None |
 | Real cluster: a fast load filled a 3 GB disk, and nodes exited on `ENOSPC`. | Growth was refused through heartbeats, and any failed write ended the process. | See `full-disks.md`. | `tests/cluster/test_full_disk.py`, `test_exhausted_disk.py`, `FullDisk.*` |
 | Code review: after one transient read error on each member, a team stayed down until a restart. | A node that had closed its copy asked only its teammates. | It verifies its own copy once no teammate helps. | `StorageFaults.LastCopyReturnsAfterATransientReadError` |
+| 1 of 3,544 seeds with extreme options and faults forced, at b8fb6ef: a node stopped applying its stream for good. | The removal of deleted rows brought the unpersisted bytes below their limit after the last notification. No batch was due then, so the paused stream and persistence waited for each other. | Persistence wakes the stream before it goes idle. | `StorageFaults.PausedStreamResumesAfterTheRemovalOfClearedRows` |

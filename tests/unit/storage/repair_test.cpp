@@ -294,6 +294,35 @@ TEST_F(StorageFaults, LastCopyReturnsAfterATransientReadError) {
   EXPECT_EQ(get(0, "a"), "0");
 }
 
+// At some sizes the second write pauses the stream while the cleared rows are being removed. That
+// frees enough memory, and no batch is due afterwards.
+TEST_F(StorageFaults, PausedStreamResumesAfterTheRemovalOfClearedRows) {
+  options_.memory_bytes = 128 * kKibibyte;
+  options_.slice_row_count = 1;
+  start_cluster();
+  const Bytes begin = make_absolute_key(tenant_, "key");
+  const Bytes end = make_absolute_key(tenant_, "kez");
+  std::deque<Bytes> keys;
+  std::vector<MutationView> mutations;
+  for (int index = 0; index < 60; ++index) {
+    mutations.push_back({MutationType::set, keys.emplace_back(begin + std::to_string(index)), "v"});
+  }
+  mutations.push_back({MutationType::clear_range, begin, end});
+  for (size_t value_bytes = 50'000; value_bytes < 66'000; value_bytes += 250) {
+    log_.append_mutations(mutations);
+    world_.run_for(10ms);
+    log_.hold_commits();
+    set("first", Bytes(value_bytes, 'v'));
+    world_.run_for(5us);
+    set("second", Bytes(1000, 'v'));
+    world_.run_for(100ms);
+    log_.resume_commits();
+    const Version version = set("third", "");
+    world_.run_for(kPersistenceDelay);
+    ASSERT_GE(nodes_[0].role->get_progress().applied_version, version) << value_bytes;
+  }
+}
+
 // The disk stalls, so that no finished batch wakes the stream.
 TEST_F(StorageFaults, PausedStreamResumesWhenTheMemoryBudgetReturns) {
   options_.memory_bytes = 4 * kMebibyte;
