@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "roles/storage/key_prefix.h"
 #include "base/range_union.h"
+#include "roles/storage/key_prefix.h"
 
 namespace cirrus::storage {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "base/random.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
+#include "simulator/engines/forwarding_engine.h"
 #include "simulator/engines/model_engine.h"
 #include "simulator/engines/rocksdb_environment.h"
-#include "simulator/engines/forwarding_engine.h"
 
 namespace cirrus::simulator {
 namespace {
