@@ -139,3 +139,4 @@ Each change was checked by a model that had not written it.
 | `LowLogSpace` and `HealingTest.AnAddedMachineEndsAFullDisk` delete the ballast file first (e3ff635) | As strict: the sizes and assertions are unchanged, and the node has less to fall back on. |
 | The audit of a long queue falls back to two equal passes over its pages (a67297a) | As strict. The checks are the same, and only `transaction_too_old` leads there. |
 | Process tests run their load until 7 s after the last fault, not for a fixed time (288f717) | As strict: the workloads and the 5 s limits are unchanged. Two tests that inject no fault wait longer, for a first commit and for a diagnosis. |
+| The adoption check dates a coordinator by its first read or vote (b8fb6ef) | As strict. A vote before any read still passes only for a sole coordinator, and now against fewer memberships. |
