@@ -54,7 +54,7 @@ struct Table {
     persist();
   }
 
-  RowTable rows{0};
+  RowTable rows{0, 1};
   Version version = 0;
   Bytes value = Bytes(kValueBytes, 'v');
 };

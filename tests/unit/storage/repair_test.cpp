@@ -304,6 +304,7 @@ TEST_F(StorageFaults, PausedStreamResumesAfterTheRemovalOfClearedRows) {
   const Bytes end = make_absolute_key(tenant_, "kez");
   std::deque<Bytes> keys;
   std::vector<MutationView> mutations;
+  mutations.reserve(61);
   for (int index = 0; index < 60; ++index) {
     mutations.push_back({MutationType::set, keys.emplace_back(begin + std::to_string(index)), "v"});
   }
