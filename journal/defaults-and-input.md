@@ -31,5 +31,8 @@ full-disk and other-language tests. Reading found these assumptions, none of whi
 | The same | The measurement has begun at the first progress line. It waits for the servers' CPU samples. | Progress is labelled as warm-up until then. |
 | Lost coordinators | Three nodes start and are diagnosed within 2 s. | The failing start is repeated until it gives the diagnosis. |
 
+With those changes all 153 tests passed on two cores at a load average of 60 to 80, in 11 minutes. They left 3.5 GB of data directories, and
+pytest keeps three runs, so a small disk could have made later clusters refuse growth. Only failed tests keep their directories now.
+
 These remain, because the time limit is the promise under test or belongs to the product: the 5 s outage and the 3 s hand-over on `SIGTERM`;
 `/health`, which fails after a disk stall of 2 s; and the tests that assume no recovery, which a stall of 1 s starts.
