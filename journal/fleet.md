@@ -184,3 +184,8 @@ isolated. The soak had three such partitions, and its slowest transaction took 4
 The 30-minute soak (commit e865339) had 49 faults, among them 10 wiped machines and 2 power losses of the whole cluster.
 Log directories stayed at or below 193 MB. The machines' anonymous memory stayed between 336 and 909 MB; it followed the
 storage caches, which refill after each restart, and one machine rose throughout, from 349 to 809 MB, under a 2 GiB budget.
+
+The soak was repeated on commit 41f98f6 (`docs/fleet.md`), after a rehearsal of five minutes and six faults on 621ceb5 that had no violation
+either. A 512 MiB limit let the storage caches fill within minutes, so this time the memory has a plateau. The status was sampled from the
+client machine, because a replaced machine takes its own records with it. Once, a log disk at 20 operations/s
+let commits through about every 0.2 s for 5 s, and `hot-range`, whose commits are serial, built a backlog of 5.6 s.
