@@ -140,3 +140,27 @@ Each change was checked by a model that had not written it.
 | The audit of a long queue falls back to two equal passes over its pages (a67297a) | As strict. The checks are the same, and only `transaction_too_old` leads there. |
 | Process tests run their load until 7 s after the last fault, not for a fixed time (288f717) | As strict: the workloads and the 5 s limits are unchanged. Two tests that inject no fault wait longer, for a first commit and for a diagnosis. |
 | The adoption check dates a coordinator by its first read or vote (b8fb6ef) | As strict. A vote before any read still passes only for a sole coordinator, and now against fewer memberships. |
+
+## Runs with the extended faults
+
+All ran on one machine, on two cores that a seed search also used. Seeds 300 to 303 ran on earlier commits while the code still changed:
+1,228,992 operations and no violation. The table is for 33d65ab, whose `src/` is that of the final seed run.
+
+| Seed | Nodes | Seconds | Faults | Operations | Longest time without a commit | Violations |
+|---|---|---|---|---|---|---|
+| 401 | 7 | 600 | 46, extended | 231,936 | 14.6 s | 0 |
+| 402 | 6 | 600 | 53, extended | 258,227 | 5.4 s | 0 |
+| 403 | 10 | 600 | 44, extended | 415,368 | 4.4 s | 0 |
+| 404 | 7 | 600 | 91 | 363,225 | 10.0 s | 0 |
+| 405 | 7 | 600 | 54, extended | 608,132 | 13.9 s | 0 |
+
+No node exited by itself, and all replicas agreed. In seed 404 a partition cut off all three logs of a group. In seed 405 three nodes
+were cut off just after all had restarted. Both exceed the conditions of the 5 s limit. The records of seeds 401 and 402 were deleted
+before their gaps were examined, so those two are unexplained.
+
+A separate run used `histories record` with TLS for 240 s. Six nodes shared a tmpfs, which another program filled to the last byte five
+times, and one, two or all nodes were killed, also while it was full. Of 172,773 operations, 23,798 failed with `disk_full`, which
+the checker reports as `unexpected-error`; it found nothing else. No node exited, and writes stopped for at most 15.2 s. Meanwhile one more
+client cleared at least half of 30,000 keys 35 times, wrote inside the cleared ranges, and compared 280 range reads with an exact model. All matched.
+
+None of these runs lost power or used several machines. The last run that did was at fa6cc52.
