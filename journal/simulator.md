@@ -273,7 +273,7 @@ another purpose. It now uses the first read or the first vote, whichever is earl
 ## Extreme options
 
 The failures of long runs were conjunctions of several extreme options, each at a rate of 1 in 50,000 or less. A temporary patch
-therefore set each of about 35 options to the end of its range with a probability of 0.4 to 0.55.
+therefore set each of about 35 to 50 options to the end of its range with a probability of 0.3 to 0.55.
 
 | Seeds | Failures | Cause | Write-up |
 |---|---|---|---|
@@ -281,7 +281,16 @@ therefore set each of about 35 options to the end of its range with a probabilit
 | 2,294, after that fix | 2 | Expired commits used up the batches. | `bugs-commit.md` |
 | | 1 | The audit of a long queue outlasted the read window. | `workload-checks.md` |
 | 2,498 more | 1 | A storage node did not catch up within 120 s. | Open |
+| 2,347, with frequent faults too | 0 | | |
+| 3,544, with frequent faults and a probability of 0.15 | 1 | A paused stream missed its wake-up. | `bugs-storage.md` |
+| 8,348 at 9049cfb, with frequent faults | 1 | A storage node did not catch up within 120 s. | Open |
 
-In the open case the team had RocksDB, 128 KiB of memory and slow disks, and the workloads kept it at its write capacity. Backpressure
-follows the median member, so that one slow node slows no tenant. The member that had fallen 13 s behind thus had no spare capacity,
-and stayed 12 to 16 s behind. It lost nothing. A fix would have to throttle the team for one member, which that design avoids on purpose.
+In both open cases the team had RocksDB and wide clears, and one member stayed 12 to 16 s behind or fell further behind. It lost nothing.
+The first guess was a team at its write capacity, where backpressure follows the median member and leaves a slow one no spare capacity.
+The second case showed a likelier cause: the lagging member persisted 12 rows a batch, and its teammates 50. While the stream is
+paused for memory, `Persister::is_batch_due` holds after each step of expiry, which is an eighth of a batch. With tiny memory the fixed
+cost of each ingestion then keeps a member behind once it lags.
+
+A trial let expiry continue while the window is full and the dirty rows are below a batch. That seed then passed, with 36 batches in its
+first 10 s instead of 376. The change is not in the code: it rests on one seed, its effect on real nodes is unmeasured, and it would have
+invalidated the long run.
