@@ -69,3 +69,13 @@ Seed 1583 at 409b6c6 kept the victim of `tenant_flood` waiting for 1 s. The floo
 allowance beyond them was one commit for each tenant. Another client of the victim's tenant held it three times in a row, and each
 refusal cost a backoff of 100 ms or more. The allowance is now `min_bulk_bytes` in any number of commits, which has the same memory
 bound. Test: `BulkBurst.OversizedCommitLeavesRoomForSmallOnesOfAnotherTenant`.
+
+## A burst of 10 MB commits ended the generation
+
+**Symptom.** Up to four recoveries in 25 s of 10 MB commits. In simulation, a recovery under such load needed five attempts and 12 s.
+
+**Root cause.** The slow-disk rule ignored the load, and new logs read their tail from a saturated disk; see `overloaded-disks.md`.
+
+**Fix.** A log's disk is judged against those of its replicas, and the tail comes from the cache.
+
+**Test.** `DiskOverload.*`.

@@ -70,6 +70,25 @@ had expired: for a hot key, five seconds of revisions. It took 4.5% of eight cor
 stalls that every tenant of the team shared. A change now points at its revision. Its gain alone was not separated from the
 noise of that machine.
 
+## Polling
+
+With every hop 1.5 times slower than unloaded and no node busy, the next suspect was the wake-up of idle virtual cores. A temporary build
+made every event loop poll for 200 us, with `sched_yield` between polls, before it slept. Alternating runs of 2 s on an idle 32-core machine:
+
+| Variant | One key: commits/s | p99, ms | Two keys: commits/s | p99, ms | Unloaded window, ms |
+|---|---|---|---|---|---|
+| Sleep at once | 25,354; 25,860; 28,293 | 209; 217; 201 | 12,790; 13,024; 13,344 | 307; 287; 270 | 1.34; 1.42; 1.44 |
+| Always poll | 41,611; 41,471; 34,874 | 172; 139; 205 | 19,147; 20,042; 22,293 | 211; 221; 186 | 1.14; 1.18; 1.09 |
+| Poll under contention (chosen; a later series of 3 s) | 39,603; 41,666; 37,326 | 172; 145; 172 | 18,439; 20,171; 17,776 | 229; 209; 248 | 1.47; 1.34; 1.58 |
+
+Polling always would spend a core for each node at any moderate load. The proxy's existing contention flag now travels with the batch
+instead. An instrumented build counted no polling turn in `tenant-mix`, from 2,000/s to three times the peak, and its CPU time for each
+transaction did not change (0.3% less in 12 pairs, with a standard error of 1.0%). With 10 processes on 5 cores, two pairs of runs gained
+19% and 34% with one key. Only 200 us was tried.
+
+The p99 is about four times the mean, because random keys give the queues a roughly exponential length. Delaying the replies of lucky
+transactions would shorten the queues and so the p99. I did not build it: it adds latency to commits that have succeeded.
+
 ## Retries without `on_error`
 
 Such a retry is a new transaction, and lost its position whenever a first attempt overtook it. The resolver cannot recognize

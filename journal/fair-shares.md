@@ -104,9 +104,7 @@ The second step changes no default. It is needed because the default window, 128
 check's limit and workload are unchanged. The last two failures remain open. In three that were examined before the last step,
 slowed disks held storage near 170 KB/s, so the bytes admitted before any detection took over 1 s to apply.
 
-## What remains
-
-`docs/contention.md` has the final runs. They leave three questions open:
+## Open after the first measurements
 
 - Beside a flood or a loader, some runs have a quiet p99 near 8 ms while the p50 moves by a fifth or less. That points to a few stalls,
   not to queueing, and their source has not been found. The scanner's two bad runs coincided with other load on the host.
@@ -115,6 +113,27 @@ slowed disks held storage near 170 KB/s, so the bytes admitted before any detect
 - The first overload runs used 8 client processes, which were probably the bottleneck, and gave 84% and 96%. With 12 processes and a
   smaller cluster, goodput exceeds the closed-loop peak, presumably because batches grow.
 
-Two of three bursts of 10 MB commits on the default layout triggered a recovery, and their logs were not kept. One later run on 8 cores, with
-three storage nodes in place of six, had none, and kept 11 of 11 commits/s. An untested guess is the slow-disk rule: nine nodes share the disk,
-and a log whose writes take 40 ms or more for 2.5 s is replaced, whatever their size.
+The recoveries during bursts of 10 MB commits are in `overloaded-disks.md`.
+
+## The stalls behind the p99
+
+A temporary build logged each event-loop turn above 2 ms with its CPU time, and the benchmark gained a control: the quiet load alone again,
+after the neighbor. The control's read p99 was 2.4-3.6 ms against 1.4 ms at the start, so a part of the rise needs no running neighbor. The first run on
+a new virtual machine also had about 70 storage turns of 8 ms in 6 s that later runs lacked; I suspect the first touch of its memory. Three causes
+were ours:
+
+| Evidence | Cause | Change |
+|---|---|---|
+| Beside `bulk-load`, a read p99 of 1,294, 3.2 and 68 ms | The loader's clear of a million cached rows stopped its team's stream. The 1,294 ms were not traced further. | The clear finishes in the background. The next three runs, of 12 s, had 2.9, 3.1 and 3.2 ms. |
+| Resolver turns of 3-8 ms, about one a second | One pass discarded the old writes of all 4,000 tenants. | Each batch visits its share of the tenants. Beside the loader, 3-5 such turns in 6 s became 2-3 in 12 s. |
+| 56-82 log turns of about 2 ms in 12 s beside the loader | Probably the allocator, which returned pages after 100 ms and faulted them in again | 10 s on a node below a quarter of its memory. One pair on a busy machine had 95 and 20 turns above 1 ms. |
+
+A lazy clear had been rejected because expiry and rollback need changes in version order. They still get that. The range is recorded once,
+at its version, and the rows that the background task marks later go to a second queue that expires with it. Reads pass through an overlay
+meanwhile. I first planned to insert those changes into the middle of the main queue, but a reload of the cleared range would have made that quadratic.
+The row table's model test now defers clears at random.
+
+## What remains
+
+- The bulk loader is at the limit: 1.6, 2.0 and 6.8 times the read p99 in the final runs. The last was not traced.
+- The cost without contention came out at 3.7% in 12 pairs, against 2.1% in 6 earlier ones. It was not broken down.

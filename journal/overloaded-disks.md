@@ -24,7 +24,7 @@ My first comparison set each sample against the peers' recent maximum. A sample 
 each slow write counted in the disk's favor. Both sides now use the decaying maximum.
 
 With the change, the same three runs had no recovery for a slow disk. One listed a second election of a controller; the script did not
-record whether that was during start-up, and it now counts only from the start of the burst.
+record when, and it now counts only from the start of the burst. Four of 30 idle clusters also elected twice during start-up.
 
 ## A stall of all replicas
 
@@ -50,6 +50,13 @@ not kept, so that remains a guess.
 
 The earlier p99 of 106-154 ms "2 s after" a burst was a fault of the benchmark. It counted from the moment when clients stop starting
 transactions, but 24 open commits of 10 MB need 2-4 s more. It now counts from the clients' exit.
+
+## Goodput
+
+It is still missed: 48-67% of the peak in the final runs. The runs above, without a light load in between, had 87%, 100% and 100% for their
+first burst, and new clusters had 58-143% on the disk. One cluster of those 16 logged two recoveries in all, start-up included; their reasons were not
+printed. A profile of the proxy and a log shows copies and checksums, and no single hot spot. Each commit is refused about once and sent again. Letting a client
+wait for its turn before it sends a large commit would save that, and was not tried.
 
 ## Memory
 
