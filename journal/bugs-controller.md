@@ -77,3 +77,16 @@ It also found that a joiner that could not follow the logs was never suspect, an
 
 **Tests.** `PlannerTest.KeepsASurplusCopyUntilReturningMembersHavePersisted`, `KeepsADrainedCopyUntilARestartedMemberHasPersisted`, and a
 simulator invariant on every committed deletion of a copy. The seeded bug `count_a_copy_behind_the_trim` restores the fault.
+
+## A deposed distributor restored an old quota
+
+**Symptom.** Seed 81060944 at 9049cfb: the final read was throttled for 120 s by a quota that had been removed.
+
+**Root cause.** A distributor received a quota while it was cut off. The client sent the request again to its successor, and then
+removed the quota. When the partition ended, the first distributor synchronized and applied its copy of the request.
+
+**Fix.** The client first reads the metadata version, and a distributor refuses the request if a quota may have changed since then. It
+knows its own changes, and counts every foreign delta as one. Comparing the version itself would starve the request during shard moves,
+and a counter in the metadata would have changed the disk format.
+
+**Test.** `TenantQuota.DelayedDuplicateDoesNotUndoALaterChange`.

@@ -100,9 +100,14 @@ Task<Status> Database::change_tenants(TenantChanges changes) {
 }
 
 Task<Status> Database::set_tenant_quota(Bytes name, TenantQuota quota) {
-  const Result<rpc::Empty> reply = co_await context_->distributor.call_until_answered(
-      SetTenantQuotaRequest{std::move(name), quota});
-  co_return reply.to_status();
+  while (true) {
+    const Result<ListTenantsReply> listing =
+        co_await context_->distributor.call_until_answered(ListTenantsRequest{.limit = 1});
+    CIRRUS_CO_RETURN_IF_ERROR(listing);
+    const Result<rpc::Empty> reply = co_await context_->distributor.call_until_answered(
+        SetTenantQuotaRequest{name, quota, listing->metadata_version});
+    if (!reply.has_error(ErrorCode::not_committed)) co_return reply.to_status();
+  }
 }
 
 Task<Result<std::vector<TenantInfo>>> Database::list_tenants(KeyRange names, uint32_t limit) {

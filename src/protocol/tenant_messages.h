@@ -12,6 +12,7 @@ struct ListTenantsReply {
   std::vector<TenantInfo> tenants;  // In name order.
   bool has_more = false;
   uint64_t removed_tenant_count = 0;
+  MetadataVersion metadata_version = 0;
 };
 
 // Reflects every tenant change acknowledged before the request.
@@ -43,6 +44,8 @@ struct ChangeTenantsRequest {
   bool are_deletions_strict = false;
 };
 
+// Fails with not_committed if some quota may have changed since the caller read `metadata_version`.
+// That keeps a delayed duplicate from undoing a later request.
 struct SetTenantQuotaRequest {
   static constexpr rpc::MessageSpec kSpec{"distributor.set_tenant_quota",
                                           rpc::Access::administrator};
@@ -50,6 +53,7 @@ struct SetTenantQuotaRequest {
 
   Bytes name;
   TenantQuota quota;
+  MetadataVersion metadata_version = 0;
 };
 
 }  // namespace cirrus

@@ -12,7 +12,8 @@ constexpr uint32_t kMaxListedTenants = 5'000;
 ListTenantsReply list_tenants(const Metadata& metadata, const ListTenantsRequest& request) {
   const uint32_t limit =
       request.limit == 0 ? kMaxListedTenants : std::min(request.limit, kMaxListedTenants);
-  ListTenantsReply reply{.removed_tenant_count = metadata.get_removed_tenant_count()};
+  ListTenantsReply reply{.removed_tenant_count = metadata.get_removed_tenant_count(),
+                         .metadata_version = metadata.get_version()};
   const auto& names = metadata.get_tenant_names();
   for (auto name = names.lower_bound(request.names.begin);
        name != names.end() && name->first < request.names.end; ++name) {

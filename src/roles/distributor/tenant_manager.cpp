@@ -127,18 +127,33 @@ Task<> TenantManager::unlock_tenants(const std::vector<TenantId>& tenants) {
 
 Task<Result<rpc::Empty>> TenantManager::handle_set_quota(SetTenantQuotaRequest request) {
   co_await synchronize();
-  const Status status = co_await editor_.commit([&](const Metadata& metadata) -> Result<Changes> {
-    const TenantInfo* tenant = metadata.find_tenant_by_name(request.name);
-    if (tenant == nullptr) {
-      return make_error(ErrorCode::tenant_not_found, "tenant '{}' does not exist",
-                        escape_bytes(request.name));
-    }
-    PutTenant change{*tenant};
-    change.tenant.quota = request.quota;
-    if (request.quota.storage_bytes == 0) change.tenant.is_over_storage_quota = false;
-    return Changes{std::move(change)};
-  });
+  const Status status = co_await editor_.commit(
+      [&](const Metadata& metadata) { return plan_quota_change(metadata, request); });
   co_return to_empty_reply(status);
+}
+
+Result<Changes> TenantManager::plan_quota_change(const Metadata& metadata,
+                                                 const SetTenantQuotaRequest& request) {
+  const TenantInfo* tenant = metadata.find_tenant_by_name(request.name);
+  if (tenant == nullptr) {
+    return make_error(ErrorCode::tenant_not_found, "tenant '{}' does not exist",
+                      escape_bytes(request.name));
+  }
+  // Any delta of another distributor may have changed a quota.
+  const int64_t foreign_delta_count = editor_.get_foreign_delta_count();
+  if (std::exchange(checked_foreign_delta_count_, foreign_delta_count) != foreign_delta_count) {
+    last_quota_version_ = metadata.get_version();
+  }
+  if (request.metadata_version < std::min(last_quota_version_, metadata.get_version())) {
+    return make_error(ErrorCode::not_committed,
+                      "a quota may have changed since metadata_version {}",
+                      request.metadata_version);
+  }
+  last_quota_version_ = metadata.get_version() + 1;
+  PutTenant change{*tenant};
+  change.tenant.quota = request.quota;
+  if (request.quota.storage_bytes == 0) change.tenant.is_over_storage_quota = false;
+  return Changes{std::move(change)};
 }
 
 Task<> TenantManager::maintain_tenants(Duration interval) {

@@ -18,6 +18,7 @@ class TenantManager {
   Task<Result<rpc::Empty>> handle_set_quota(SetTenantQuotaRequest request);
 
   Task<> synchronize();
+  Result<Changes> plan_quota_change(const Metadata& metadata, const SetTenantQuotaRequest& request);
   Task<Status> apply_request(const ChangeTenantsRequest& request);
   Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants);
   Task<> unlock_tenants(const std::vector<TenantId>& tenants);
@@ -28,6 +29,9 @@ class TenantManager {
   MetadataEditor& editor_;
   Mutex deletion_mutex_;  // Held while this manager has tenants locked.
   size_t pending_change_count_ = 0;
+  // No quota has changed after this version, unless the count of foreign deltas has.
+  MetadataVersion last_quota_version_ = 0;
+  int64_t checked_foreign_delta_count_ = 0;
   rpc::Service service_;
   TaskGroup tasks_;
 };

@@ -1,3 +1,4 @@
+#include "protocol/tenant_messages.h"
 #include "unit/distributor/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -62,6 +63,28 @@ TEST(TenantDeletion, AnInterruptedDeletionLeavesTheTenantWritable) {
     EXPECT_EQ(describe(cluster.set_value("other", "value", 10s)), "ok");
     EXPECT_EQ(*cluster.get_value("key"), "value");
   }
+}
+
+TEST(TenantQuota, DelayedDuplicateDoesNotUndoALaterChange) {
+  SimulatedCluster cluster(1, make_cluster_options(5));
+  Database& database = cluster.get_database();
+  ASSERT_TRUE(cluster.wait_until_fully_replicated().is_ok());
+  const SetTenantQuotaRequest duplicate{
+      "default", {.reads_per_second = 6}, cluster.inspect_with_metadata().metadata->get_version()};
+  const auto send_duplicate = [&] {
+    auto call = cluster.get_transport().call(cluster.inspect().view->distributor->get_endpoint(),
+                                             duplicate);
+    return describe(cluster.run(make_task<Result<rpc::Empty>>(std::move(call))).to_status());
+  };
+  ASSERT_EQ(send_duplicate(), "ok");
+  ASSERT_EQ(describe(cluster.run(database.set_tenant_quota("default", {}))), "ok");
+  EXPECT_EQ(send_duplicate(), "not_committed");
+
+  // To the next distributor, both changes are foreign.
+  cluster.find_role(RoleKind::distributor).restart();
+  cluster.get_world().run_for(5s);
+  EXPECT_EQ(send_duplicate(), "not_committed");
+  EXPECT_EQ(cluster.run(database.list_tenants())->front().quota, TenantQuota{});
 }
 
 TEST(StorageQuota, RefusesGrowthUntilKeysAreCleared) {
