@@ -144,7 +144,7 @@ Each change was checked by a model that had not written it.
 ## Runs with the extended faults
 
 All ran on one machine, on two cores that a seed search also used. Seeds 300 to 303 ran on earlier commits while the code still changed:
-1,228,992 operations and no violation. The table is for 33d65ab, whose `src/` is that of the final seed run.
+1,228,992 operations and no violation. The table is for 33d65ab.
 
 | Seed | Nodes | Seconds | Faults | Operations | Longest time without a commit | Violations |
 |---|---|---|---|---|---|---|
@@ -156,7 +156,11 @@ All ran on one machine, on two cores that a seed search also used. Seeds 300 to 
 
 No node exited by itself, and all replicas agreed. In seed 404 a partition cut off all three logs of a group. In seed 405 three nodes
 were cut off just after all had restarted. Both exceed the conditions of the 5 s limit. The records of seeds 401 and 402 were deleted
-before their gaps were examined, so those two are unexplained.
+before their gaps were examined. A second run of seed 401 (754,166 operations, no violation) had the same 14.6 s, while a partition cut off
+a whole log group. The 5.4 s of seed 402 is unexplained.
+
+One later change to `src/` made quota requests refuse delayed duplicates. After it, at db08a22, seed 501 ran for 300 s on 7 nodes with 25
+faults, the extended ones included: 345,541 operations, at most 1.9 s without a commit, and no violation. The disk format fixture opened whole.
 
 A separate run used `histories record` with TLS for 240 s. Six nodes shared a tmpfs, which another program filled to the last byte five
 times, and one, two or all nodes were killed, also while it was full. Of 172,773 operations, 23,798 failed with `disk_full`, which
