@@ -62,3 +62,14 @@ tail. The 60 s run at 400,000/s had a p50 of 9 ms and a p99 of 614 ms, which poi
   and four nodes ended. The reserve should grow with the engine's size.
 - In each round one third run of `blind-write` made no progress, once on FoundationDB and once on CirrusKV. The cause was not
   established; a full disk is likely.
+
+## Against the baseline, over time
+
+Three alternating runs on 8 cores of an idle machine, in transactions/s per server core at 220,000/s. Each row had its own machine.
+
+| Commit | 6f39b84 | That commit | Writing p99 (ms) of the two |
+|---|---|---|---|
+| fa6cc52 | 65,122; 82,323; 74,078 | 74,192; 81,905; 83,521 | 22-68 and 12-17 |
+| a46cfd1 | 66,377; 65,790; 72,844 | 73,098; 74,605; 77,611 | 26-120 and 12-21 |
+
+At fa6cc52 the storage event loops took 15-26% less CPU than the baseline's, and compaction and the logs took back part of that.
