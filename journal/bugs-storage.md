@@ -17,3 +17,4 @@ passes. A fix can change a seed's schedule, so each bug also has a scripted test
 | Real cluster: a fast load filled a 3 GB disk, and nodes exited on `ENOSPC`. | Growth was refused through heartbeats, and any failed write ended the process. | See `full-disks.md`. | `tests/cluster/test_full_disk.py`, `test_exhausted_disk.py`, `FullDisk.*` |
 | Code review: after one transient read error on each member, a team stayed down until a restart. | A node that had closed its copy asked only its teammates. | It verifies its own copy once no teammate helps. | `StorageFaults.LastCopyReturnsAfterATransientReadError` |
 | 1 of 3,544 seeds with extreme options and faults forced, at b8fb6ef: a node stopped applying its stream for good. | The removal of deleted rows brought the unpersisted bytes below their limit after the last notification. No batch was due then, so the paused stream and persistence waited for each other. | Persistence wakes the stream before it goes idle. | `StorageFaults.PausedStreamResumesAfterTheRemovalOfClearedRows` |
+| Seed 82041275 at a46cfd1: after a bit flip, a node aborted when it opened its engine. | RocksDB 7.8 parses a table's properties block before it verifies the checksum, and Debian's build has assertions. The flip marked the block as having a hash index. | The environment verifies that checksum when it opens a table, so the copy counts as damaged and is replaced. | `EngineContract.FlippedBitInTheTailOfAFileNeverAborts` |

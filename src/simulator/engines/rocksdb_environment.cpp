@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/table_properties.h"
+
 namespace cirrus::simulator {
 namespace {
 
@@ -13,6 +16,15 @@ rocksdb::Status to_rocksdb_status(const Outcome& outcome) {
   if (outcome.has_error(ErrorCode::disk_full)) return rocksdb::Status::NoSpace(message);
   return outcome.has_error(ErrorCode::file_not_found) ? rocksdb::Status::PathNotFound(message)
                                                       : rocksdb::Status::IOError(message);
+}
+
+bool has_damaged_properties(File& file) {
+  const auto read = [&](uint64_t offset, size_t size, char* buffer) {
+    const Result<Bytes> bytes = file.read(offset, size);
+    return rocksdb::Slice(buffer, bytes.is_ok() ? bytes->copy(buffer, size) : 0);
+  };
+  const Result<uint64_t> file_bytes = file.get_size();
+  return file_bytes.is_ok() && rocksdb_engine::has_damaged_properties(*file_bytes, read);
 }
 
 class FileInput final : public rocksdb::SequentialFile, public rocksdb::RandomAccessFile {
@@ -107,8 +119,11 @@ rocksdb::Status RocksDbEnvironment::NewSequentialFile(
 rocksdb::Status RocksDbEnvironment::NewRandomAccessFile(
     const std::string& path, std::unique_ptr<rocksdb::RandomAccessFile>* result,
     const rocksdb::EnvOptions& /*options*/) {
-  return adapt_file<FileInput>(files_.open_file(make_relative_path(path), OpenMode::existing),
-                               result);
+  auto file = files_.open_file(make_relative_path(path), OpenMode::existing);
+  if (file.is_ok() && rocksdb_engine::is_table_path(path) && has_damaged_properties(**file)) {
+    return rocksdb::Status::Corruption(path, "the properties block is damaged");
+  }
+  return adapt_file<FileInput>(std::move(file), result);
 }
 
 rocksdb::Status RocksDbEnvironment::NewWritableFile(const std::string& path,

@@ -126,6 +126,28 @@ TEST_P(EngineContract, AbsentEngineIsCorruptUnlessItMayBeCreated) {
   EXPECT_TRUE(open_engine(file_system_, "absent", false).has_error(ErrorCode::data_corrupt));
 }
 
+// These bytes of a table hold the end of its properties block, its metaindex and its footer.
+TEST_P(EngineContract, FlippedBitInTheTailOfAFileNeverAborts) {
+  constexpr uint64_t kTailBytes = 300;
+  write_batches(*create_engine(), 1);
+  int detection_count = 0;
+  for (const std::string& path : device_.image.list_files()) {
+    for (uint64_t distance = 1; distance <= kTailBytes; ++distance) {
+      DiskDevice device{.image = device_.image.clone()};
+      SimulatedFileSystem file_system(device);
+      const auto file = *file_system.open_file(path, OpenMode::existing);
+      if (*file->get_size() < distance) break;
+      const uint64_t offset = *file->get_size() - distance;
+      Bytes byte = *file->read(offset, 1);
+      byte[0] = static_cast<char>(byte[0] ^ 0x80);
+      ASSERT_TRUE(file->write(offset, byte).is_ok());
+      const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, "engine", false);
+      detection_count += engine.has_error(ErrorCode::data_corrupt) ? 1 : 0;
+    }
+  }
+  EXPECT_GT(detection_count, 0);
+}
+
 // Damage to the end of a manifest looks like an interrupted write, so an older state is allowed.
 TEST_P(EngineContract, FlippedBitYieldsAnErrorOrAWrittenState) {
   std::set<Rows> states = {{}};

@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/free_space_guard.h"
+#include "roles/storage/rocksdb/table_properties.h"
 #include "runtime/real/file_descriptor.h"
 
 namespace cirrus::rocksdb_engine {
@@ -87,7 +88,18 @@ class AdaptedFileSystem final : public rocksdb::FileSystemWrapper {
                                         rocksdb::IODebugContext* /*debug_context*/) override {
     FileDescriptor descriptor(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
     if (!descriptor.is_valid()) return make_io_error(path);
-    *result = std::make_unique<TableInput>(std::move(descriptor), path);
+    struct stat status{};
+    if (fstat(descriptor.get(), &status) != 0) return make_io_error(path);
+    auto file = std::make_unique<TableInput>(std::move(descriptor), path);
+    const auto read = [&](uint64_t offset, size_t size, char* buffer) {
+      rocksdb::Slice bytes;
+      file->Read(offset, size, {}, &bytes, buffer, nullptr).PermitUncheckedError();
+      return bytes;
+    };
+    if (is_table_path(path) && has_damaged_properties(status.st_size, read)) {
+      return rocksdb::IOStatus::Corruption(path, "the properties block is damaged");
+    }
+    *result = std::move(file);
     return {};
   }
 

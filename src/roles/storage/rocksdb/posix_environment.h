@@ -12,6 +12,7 @@ namespace cirrus::rocksdb_engine {
 // - A rename first syncs its directory. RocksDB renames CURRENT to name a new MANIFEST without
 //   making that file's directory entry durable.
 // - An unreadable sector of a table is damage, so that the copy is replaced.
+// - A table with a damaged properties block does not open; see has_damaged_properties().
 // - Table files leave part of the disk free; see FreeSpaceGuard.
 // - A deleted table releases its blocks in small steps.
 std::unique_ptr<rocksdb::Env> make_posix_environment();
