@@ -221,6 +221,7 @@ code, so the engine only adds synthetic bytes to its size estimates, and a repai
 | 2e91f2f | 113,484 | 6. Seed 60401412 lost data (`bugs-controller.md`, fixed in 409b6c6). The other five are below. |
 | ad072bb | 15,000, then stopped | None. It was stopped for a lost wake-up that [extreme options](#extreme-options) had found. |
 | 9049cfb | 75,000, then stopped | 1. In seed 81060944 a deposed distributor restored an old quota (`bugs-controller.md`, fixed in a46cfd1). |
+| a46cfd1 | 60,000, then stopped | 1. In seed 82041275 a flipped bit failed an assertion of RocksDB (`bugs-storage.md`, fixed in 062f45a). |
 
 | Seeds at 2e91f2f | Cause | Write-up | Under forced options, before and after the fix |
 |---|---|---|---|
