@@ -221,7 +221,7 @@ code, so the engine only adds synthetic bytes to its size estimates, and a repai
 | 2e91f2f | 113,484 | 6. Seed 60401412 lost data (`bugs-controller.md`, fixed in 409b6c6). The other five are below. |
 | ad072bb | 15,000, then stopped | None. It was stopped for a lost wake-up that [extreme options](#extreme-options) had found. |
 | 9049cfb | 75,000, then stopped | 1. In seed 81060944 a deposed distributor restored an old quota (`bugs-controller.md`, fixed in a46cfd1). |
-| a46cfd1 | 60,000, then stopped | 1. In seed 82041275 a flipped bit failed an assertion of RocksDB (`bugs-storage.md`, fixed in 062f45a). |
+| a46cfd1 | 65,000, then stopped | 2. In seed 82041275 a flipped bit failed an assertion of RocksDB (`bugs-storage.md`, fixed in 062f45a). Seed 82064561 is [open](#an-outage-of-over-5-s). |
 
 | Seeds at 2e91f2f | Cause | Write-up | Under forced options, before and after the fix |
 |---|---|---|---|
@@ -272,6 +272,22 @@ moved meanwhile. One digest now covers all adjacent shards of a team. The keys, 
 Seed 70121082 at d9ddb94 reported a vote without an adoption. The node had restarted as the sole coordinator, which adopts without a
 read, and the set then grew to three. The check dated the adoption by the node's first read of a register, which it sent 22 s later for
 another purpose. It now uses the first read or the first vote, whichever is earlier. A voter without a read had passed for any earlier set before.
+
+## An outage of over 5 s
+
+Seed 82064561 fails at a46cfd1 and at 062f45a, and is open. No safety check failed. After a permanent one-way partition, the probe
+transaction had not committed within the limit of 5 s:
+
+| Time since the fault | Step |
+|---|---|
+| 1.5 s | The commit proxy on the cut-off machine reports a silent resolver. |
+| 2.4 s | The recovery ends. Its first attempt had chosen that machine again, which cost 0.8 s. |
+| 4.0 s | The client's outcome lookup returns, after 1.5 s. |
+| Over 5 s | The retry has not sent its commit. |
+
+The lookup took `StorageReader::kMaxSilence`, after which a client locates a shard again. The likely cause is that the cut-off node was the
+only live replica in the client's cached locations, and that the outcome bucket and the tenant each pay that wait. This was not verified.
+A fix would locate a shard again as soon as its hedges have failed, or when the view changes.
 
 ## Extreme options
 
