@@ -222,6 +222,7 @@ code, so the engine only adds synthetic bytes to its size estimates, and a repai
 | ad072bb | 15,000, then stopped | None. It was stopped for a lost wake-up that [extreme options](#extreme-options) had found. |
 | 9049cfb | 75,000, then stopped | 1. In seed 81060944 a deposed distributor restored an old quota (`bugs-controller.md`, fixed in a46cfd1). |
 | a46cfd1 | 65,000, then stopped | 2. In seed 82041275 a flipped bit failed an assertion of RocksDB (`bugs-storage.md`, fixed in 062f45a). Seed 82064561 is [open](#an-outage-of-over-5-s). |
+| 062f45a | 50,000, then stopped | 2, both of liveness and open. In seed 83045541 a log stays on its disk in `low_log_space`; the deletion of two old logs may have ended the shortage, which is a guess. In seed 83046103 the final check of `random-operations` does not finish under a permanent one-way partition, although the cluster is fully replicated; not analyzed. |
 
 | Seeds at 2e91f2f | Cause | Write-up | Under forced options, before and after the fix |
 |---|---|---|---|
