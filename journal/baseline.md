@@ -73,3 +73,22 @@ Three alternating runs on 8 cores of an idle machine, in transactions/s per serv
 | a46cfd1 | 66,377; 65,790; 72,844 | 73,098; 74,605; 77,611 | 26-120 and 12-21 |
 
 At fa6cc52 the storage event loops took 15-26% less CPU than the baseline's, and compaction and the logs took back part of that.
+
+## Beside FoundationDB at fa6cc52
+
+`tenant-mix` for 60 s at a fixed `--rate`, in transactions/s per server core. Each round lowered the rate until the p99 was at
+most 20 ms, so the search is coarse. Bold rows meet that limit.
+
+| Round | Rate | p99 read-only, writing (ms) | CirrusKV | FoundationDB's peak (clients) | Ratio |
+|---|---|---|---|---|---|
+| 1 | 220,000 | 128, 152 | 73,948 | | |
+| 1 | 180,000 | 32, 51 | 61,039 | | |
+| 1 | **140,000** | 7.6, 13.7 | **52,207** | 7,846 (1,500) | **6.7** |
+| 2 | 160,000 | 43, 65 | 58,097 | | |
+| 2 | 140,000 | 18, 31 | 48,114 | | |
+| 2 | **115,000** | 6.7, 12.3 | **41,373** | 6,538 (4,000) | **6.3** |
+| 3 | **140,000** | 9.5, 17.9 | **51,846** | 6,098 (2,500) | **8.5** |
+
+Against FoundationDB's best run the ratios are 6.7, 5.3 and 6.6. Its p99 at those peaks was 106 to 303 ms. Efficiency grows with
+load, because batches grow. The host's speed drifted during these runs: a client's CPU time for a transaction was 14 to 20 µs,
+against 10 to 12 µs on the machine of the baseline comparison, which held 220,000/s but had no FoundationDB.
