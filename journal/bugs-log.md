@@ -18,3 +18,12 @@ engine removes it first (`RocksDbOnDisk.LeftoverBatchFileIsNotOverwritten`).
 
 The first bug would have gone unnoticed with an "is the error reported" test on a database without range tombstones, or
 with a cache large enough for the test's data.
+
+## A script whose shortage ended by itself
+
+In seed 83045541 at 062f45a, `low_log_space` reported that a log stayed on its disk. The script fixed the capacity at 8 MiB above the used
+bytes, against a reserve of 17 MB. The node then freed 19 MB within 250 ms, before its next sample of the space, so no shortage was left
+to act on. The first guess, the deletion of two logs of the old generation, was wrong: that came 7.7 s later.
+
+The script now restores the 8 MiB at each poll, and its limit of 30 s is unchanged. That seed then moves the log within 0.8 s.
+`FaultScript.LowLogSpaceOutlastsATrim` fails without the change.

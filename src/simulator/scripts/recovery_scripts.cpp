@@ -42,9 +42,13 @@ bool fill_log_disk(FaultContext& context, Violations& violations) {
   FileContent& filler = (*device.image.create("filler", false))->content;
   filler.resize(12 * kFreeBytes);
   filler.sync();
-  device.capacity_bytes = device.image.get_used_bytes() + kFreeBytes;
   context.processes_with_disk_faults.insert(log.get_name());
-  if (!poll_snapshot(context, [&] { return !has_any_role(context, log, {RoleKind::log}); }, 30s)) {
+  const auto has_log_moved = [&] {
+    // With a fixed capacity, a trim or the deletion of an old log could end the shortage.
+    device.capacity_bytes = device.image.get_used_bytes() + kFreeBytes;
+    return !has_any_role(context, log, {RoleKind::log});
+  };
+  if (!poll_snapshot(context, has_log_moved, 30s)) {
     violations.add("liveness: a log stays on {}, whose disk is low on space", log.get_name());
   }
   device.capacity_bytes = DiskDevice::kDefaultCapacityBytes;
