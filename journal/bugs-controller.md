@@ -90,3 +90,17 @@ knows its own changes, and counts every foreign delta as one. Comparing the vers
 and a counter in the metadata would have changed the disk format.
 
 **Test.** `TenantQuota.DelayedDuplicateDoesNotUndoALaterChange`.
+
+## A delayed undrain could undo a later drain
+
+**Symptom.** None in a seed; found by reading the other administrative requests after the quota bug. Data could have returned to a
+machine after `cirruskv drain` had declared it ready to be wiped.
+
+**Root cause.** A `ConfigureRequest` was idempotent, but not ordered. A copy that was held in a closed connection, or queued at a
+controller that later claimed the register again, applied whenever it arrived.
+
+**Fix.** The configuration in the register has a version, and a request applies only to the version that its sender has read. Every
+applied request increments it, so that draining a drained node also invalidates older requests. The reply is decided from the written
+value, because a write with an unknown outcome makes the controller apply its queue twice. A command now costs two register writes.
+
+**Test.** `Operations.DelayedUndrainDoesNotUndoALaterDrain`.

@@ -11,7 +11,8 @@ struct ConfigureOptions {
 };
 
 Task<Status> configure_cluster(ClusterSession& session, ConfigureRequest request) {
-  const Result<ClusterConfiguration> configuration = co_await call_controller(session, request);
+  const Result<ClusterConfiguration> configuration =
+      co_await change_configuration(session, request);
   CIRRUS_CO_RETURN_IF_ERROR(configuration);
   fmt::print("{}", format_configuration(*configuration));
   co_return Status();

@@ -21,10 +21,24 @@ Task<Result<typename Request::Reply>> call_controller(ClusterSession& session, R
       if (reply.is_ok()) co_return reply;
       error = reply.get_error();
     }
-    const bool is_final =
-        error.get_class() == ErrorClass::permanent || session.runtime.get_time() >= deadline;
+    const bool is_final = error.get_class() == ErrorClass::permanent ||
+                          error.code == ErrorCode::not_committed ||
+                          session.runtime.get_time() >= deadline;
     if (is_final) co_return error;
     co_await sleep_for(kControllerRetryDelay);
+  }
+}
+
+// Applies `request` to the current configuration, and starts again after a concurrent change.
+inline Task<Result<ClusterConfiguration>> change_configuration(ClusterSession& session,
+                                                               ConfigureRequest request) {
+  for (;;) {
+    Result<ClusterConfiguration> configuration =
+        co_await call_controller(session, ConfigureRequest());
+    CIRRUS_CO_RETURN_IF_ERROR(configuration);
+    request.configuration_version = configuration->version;
+    configuration = co_await call_controller(session, request);
+    if (!configuration.has_error(ErrorCode::not_committed)) co_return configuration;
   }
 }
 

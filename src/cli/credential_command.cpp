@@ -103,7 +103,8 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
     }
     request.credentials_to_revoke.push_back(*id);
   }
-  const Result<ClusterConfiguration> configuration = co_await call_controller(session, request);
+  const Result<ClusterConfiguration> configuration =
+      co_await change_configuration(session, request);
   CIRRUS_CO_RETURN_IF_ERROR(configuration);
   for (const rpc::CredentialId id : request.credentials_to_revoke) {
     fmt::print("Revoked credential {:016x}.\n", id);

@@ -124,7 +124,8 @@ Task<Status> drain_nodes(ClusterSession& session, const DrainOptions& options) {
   for (const NodeInfo& node : *nodes) {
     (options.is_undo ? request.nodes_to_undrain : request.nodes_to_drain).push_back(node.id);
   }
-  const Result<ClusterConfiguration> configuration = co_await call_controller(session, request);
+  const Result<ClusterConfiguration> configuration =
+      co_await change_configuration(session, request);
   CIRRUS_CO_RETURN_IF_ERROR(configuration);
   if (!options.is_undo) {
     const Status status = co_await wait_until_drained(session, *nodes, options.timeout_seconds);

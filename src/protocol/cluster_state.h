@@ -44,6 +44,8 @@ struct ClusterConfiguration {
   std::vector<NodeId> drained_nodes;
   // The ids of credentials that nodes refuse. An entry is never removed.
   std::vector<uint64_t> revoked_credentials;
+  // The count of applied changes, including those that altered no other field.
+  uint64_t version = 0;
 
   bool is_drained(NodeId node) const {
     return std::ranges::find(drained_nodes, node) != drained_nodes.end();

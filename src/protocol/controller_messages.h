@@ -147,7 +147,8 @@ struct ListShardsRequest {
 };
 
 // Changes the fields that are set, and replies with the configuration once it is in the register.
-// Repeating a request has no further effect.
+// An empty request only reads it. Any other applies only to `configuration_version`, so a delayed
+// duplicate undoes no later request; it fails with not_committed unless its change is in effect.
 struct ConfigureRequest {
   static constexpr rpc::MessageSpec kSpec{"controller.configure", rpc::Access::administrator};
   using Reply = ClusterConfiguration;
@@ -160,6 +161,9 @@ struct ConfigureRequest {
   std::vector<NodeId> nodes_to_drain;
   std::vector<NodeId> nodes_to_undrain;
   std::vector<uint64_t> credentials_to_revoke;
+  uint64_t configuration_version = 0;
+
+  friend bool operator==(const ConfigureRequest&, const ConfigureRequest&) = default;
 };
 
 // Lets the recovery of `generation` proceed with one restarted log of a group instead of a

@@ -34,6 +34,24 @@ void append_missing(const std::vector<uint64_t>& ids, std::vector<uint64_t>& lis
   }
 }
 
+bool is_empty(const ConfigureRequest& request) {
+  return request == ConfigureRequest{.configuration_version = request.configuration_version};
+}
+
+void set_requested_fields(const ConfigureRequest& request, ClusterConfiguration& configuration) {
+  for (const CountSetting& setting : kCountSettings) {
+    if (const auto& count = request.*setting.requested) configuration.*setting.configured = *count;
+  }
+  std::vector<NodeId>& drained = configuration.drained_nodes;
+  for (const NodeId node : request.nodes_to_undrain) std::erase(drained, node);
+  append_missing(request.nodes_to_drain, drained);
+  append_missing(request.credentials_to_revoke, configuration.revoked_credentials);
+  // The oldest entries name nodes that were wiped long ago.
+  if (drained.size() > kMaxDrainedNodeCount) {
+    drained.erase(drained.begin(), drained.end() - kMaxDrainedNodeCount);
+  }
+}
+
 }  // namespace
 
 Version compute_start_version(Version recovery_version, const VersionLimits& limits) {
@@ -87,17 +105,17 @@ Status check_configure_request(const ConfigureRequest& request,
 }
 
 void apply_configure_request(const ConfigureRequest& request, ClusterConfiguration& configuration) {
-  for (const CountSetting& setting : kCountSettings) {
-    if (const auto& count = request.*setting.requested) configuration.*setting.configured = *count;
-  }
-  std::vector<NodeId>& drained = configuration.drained_nodes;
-  for (const NodeId node : request.nodes_to_undrain) std::erase(drained, node);
-  append_missing(request.nodes_to_drain, drained);
-  append_missing(request.credentials_to_revoke, configuration.revoked_credentials);
-  // The oldest entries name nodes that were wiped long ago.
-  if (drained.size() > kMaxDrainedNodeCount) {
-    drained.erase(drained.begin(), drained.end() - kMaxDrainedNodeCount);
-  }
+  if (is_empty(request) || request.configuration_version != configuration.version) return;
+  set_requested_fields(request, configuration);
+  ++configuration.version;
+}
+
+bool is_request_in_effect(const ConfigureRequest& request,
+                          const ClusterConfiguration& configuration) {
+  if (is_empty(request)) return true;
+  ClusterConfiguration expected = configuration;
+  set_requested_fields(request, expected);
+  return configuration.version > request.configuration_version && configuration == expected;
 }
 
 }  // namespace cirrus::controller

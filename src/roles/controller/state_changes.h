@@ -19,6 +19,12 @@ void update_log_addresses(ClusterState& state, const NodeRegistry& registry);
 // Fails with invalid_argument.
 Status check_configure_request(const ConfigureRequest& request,
                                const ClusterConfiguration& configuration);
+
+// Ignores a request for another version of the configuration.
 void apply_configure_request(const ConfigureRequest& request, ClusterConfiguration& configuration);
+
+// Whether `configuration` has the requested values, and refuses every request that is as old.
+bool is_request_in_effect(const ConfigureRequest& request,
+                          const ClusterConfiguration& configuration);
 
 }  // namespace cirrus::controller

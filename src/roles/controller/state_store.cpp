@@ -58,7 +58,7 @@ Task<Result<ClusterConfiguration>> StateStore::configure(ConfigureRequest reques
                          "{} configuration changes are waiting for a write of the register",
                          waiting_requests_.size());
   }
-  waiting_requests_.push_back(std::move(request));
+  waiting_requests_.push_back(request);
   request_added_.notify_all();
   const int64_t number = written_request_count_.get() + std::ssize(waiting_requests_);
   const bool is_written =
@@ -66,6 +66,11 @@ Task<Result<ClusterConfiguration>> StateStore::configure(ConfigureRequest reques
   if (!is_written) {
     co_return make_error(ErrorCode::timed_out,
                          "the change is waiting for a recovery or for the coordinators");
+  }
+  if (!is_request_in_effect(request, state_.configuration)) {
+    co_return make_error(ErrorCode::not_committed,
+                         "the configuration has version {}, not configuration_version {}",
+                         state_.configuration.version, request.configuration_version);
   }
   co_return state_.configuration;
 }

@@ -88,6 +88,10 @@ Task<Status> send_configuration(SimulatedCluster& cluster, ConfigureRequest requ
   ControllerDiscovery discovery(transport, cluster.get_cluster_file());
   const Result<Address> controller = co_await discovery.find_controller();
   CIRRUS_CO_RETURN_IF_ERROR(controller);
+  auto read = transport.call({*controller, kControllerService}, ConfigureRequest{});
+  const Result<ClusterConfiguration> configuration = co_await read.get_result(2s);
+  CIRRUS_CO_RETURN_IF_ERROR(configuration);
+  request.configuration_version = configuration->version;
   auto call = transport.call({*controller, kControllerService}, request);
   const Result<ClusterConfiguration> reply = co_await call.get_result(2s);
   co_return reply.to_status();

@@ -71,7 +71,8 @@ bool ClusterFixture::has_problem(std::string_view text) {
   });
 }
 
-Result<ClusterConfiguration> ClusterFixture::configure(const ConfigureRequest& request) {
+Result<ClusterConfiguration> ClusterFixture::configure(ConfigureRequest request) {
+  request.configuration_version = cluster->inspect().view->state.configuration.version;
   return call_controller(request);
 }
 

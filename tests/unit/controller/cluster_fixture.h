@@ -20,7 +20,7 @@ class ClusterFixture : public testing::Test {
 
   ClusterStatus fetch_status();
   bool has_problem(std::string_view text);
-  Result<ClusterConfiguration> configure(const ConfigureRequest& request);
+  Result<ClusterConfiguration> configure(ConfigureRequest request);
 
   // Runs `action` once, inside the turn of the next event whose message starts with `prefix`.
   void call_on_event(std::string name, std::string prefix, std::function<void(Process&)> action);

@@ -182,6 +182,26 @@ TEST_F(Operations, DrainWithoutAReplacementBlocksAndCanBeUndone) {
   EXPECT_TRUE(configuration.is_ok() && configuration->drained_nodes.empty());
 }
 
+TEST_F(Operations, DelayedUndrainDoesNotUndoALaterDrain) {
+  start_cluster({.machines = std::vector<MachineLayout>(3, {kAnyRole}), .coordinator_count = 3});
+  const std::vector<NodeId> nodes = get_node_ids(cluster->get_machines()[0].nodes);
+  const ConfigureRequest duplicate{.nodes_to_undrain = nodes};
+  ASSERT_TRUE(call_controller(duplicate).is_ok());
+  EXPECT_TRUE(call_controller(duplicate).is_ok());
+  const Result<ClusterConfiguration> drained = configure({.nodes_to_drain = nodes});
+  ASSERT_TRUE(drained.is_ok());
+  EXPECT_TRUE(call_controller(duplicate).has_error(ErrorCode::not_committed));
+
+  // The request of an interrupted command arrives after a repeated drain, at a new controller.
+  const ConfigureRequest delayed{.nodes_to_undrain = nodes,
+                                 .configuration_version = drained->version};
+  ASSERT_TRUE(configure({.nodes_to_drain = nodes}).is_ok());
+  cluster->find_role(RoleKind::controller).restart();
+  get_world().run_for(5s);
+  EXPECT_TRUE(call_controller(delayed).has_error(ErrorCode::not_committed));
+  EXPECT_EQ(configure({})->drained_nodes, nodes);
+}
+
 TEST_F(Operations, EveryMachineCanBeDrainedAndWiped) {
   start_cluster();
   const size_t machine_count = cluster->get_machines().size();

@@ -146,9 +146,9 @@ TEST(StateChanges, ConfigureRequestIsCheckedAndIdempotent) {
       .resolver_count = 3, .nodes_to_drain = {2}, .nodes_to_undrain = {1}};
   apply_configure_request(request, configuration);
   apply_configure_request(request, configuration);
-  EXPECT_EQ(
-      configuration,
-      (ClusterConfiguration{.commit_proxy_count = 2, .resolver_count = 3, .drained_nodes = {2}}));
+  EXPECT_EQ(configuration,
+            (ClusterConfiguration{
+                .commit_proxy_count = 2, .resolver_count = 3, .drained_nodes = {2}, .version = 1}));
 }
 
 }  // namespace
