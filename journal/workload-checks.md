@@ -70,6 +70,12 @@ In seed 5206112 at 4bebc6d, the final read of `random-operations` visited the ti
 always took longer than that seed's read window of 0.5 s. `transaction_too_old` is the specified answer, so the check was wrong.
 It now covers the same keys, in the same single transaction, with up to 16 concurrent reads.
 
+Seed 83046103 at 8874421 still failed that way; its permanent one-way partition, the first suspect, played no part. The 16 reads were
+split at the keys of `set` mutations, so one read got all markers, of which failed transactions had left over 100. At one row for each
+reply and 4.5 ms for each round trip, it outlasted the window of 0.5 s. After three retries the check now lists the stored keys in short
+transactions, and splits the reads so that none has more than a 16th of the rows. The checked read is still one transaction over all keys,
+with the same deadline. The seed then passes with the same 6,321 commits. Test: `FinalReads.SplitCoversAllKeysAndBoundsTheRowsOfEachRead`.
+
 The audit of a queue had the same flaw. With 64-byte replies, a slow network and a read window of 0.5 s forced, 1 of 2,294 seeds never
 finished reading its queue. After `transaction_too_old` the audit now reads pages in separate transactions, and accepts them once
 two passes are equal. It checks the same rows in the same way. Test: `TrafficTest.AuditsAQueueThatOutlastsTheReadWindow`.

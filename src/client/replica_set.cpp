@@ -59,6 +59,11 @@ std::vector<Replica*> ReplicaSet::rank_replicas(Instant now) const {
   return ranking;
 }
 
+bool ReplicaSet::has_replied_since(Instant time) const {
+  return std::ranges::any_of(
+      replicas_, [time](const Replica* replica) { return replica->get_reply_time() > time; });
+}
+
 ReplicaSet& ReplicaRegistry::get_replica_set(const std::vector<rpc::Endpoint>& endpoints) {
   if (const auto found = replica_sets_.find(endpoints); found != replica_sets_.end()) {
     return found->second;

@@ -15,6 +15,7 @@ class Replica {
 
   const rpc::Endpoint& get_endpoint() const { return endpoint_; }
   Duration get_latency() const { return latency_; }
+  Instant get_reply_time() const { return reply_time_; }
 
   void begin_request() { ++outstanding_count_; }
   void end_request() { --outstanding_count_; }
@@ -46,6 +47,9 @@ class ReplicaSet {
 
   // Cheapest first.
   std::vector<Replica*> rank_replicas(Instant now) const;
+
+  // Whether any replica has served a read after `time`.
+  bool has_replied_since(Instant time) const;
 
   const std::vector<Replica*>& get_replicas() const { return replicas_; }
 

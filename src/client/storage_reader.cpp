@@ -3,14 +3,20 @@
 #include "base/backoff.h"
 
 namespace cirrus::client {
+namespace {
+
+KeyRange get_key_range(const ShardTarget& target) {
+  return target.end.empty() ? make_single_key_range(target.begin)
+                            : KeyRange{Bytes(target.begin), Bytes(target.end)};
+}
+
+}  // namespace
 
 Task<Result<ReplicaSet*>> StorageReader::locate_shard(TenantShards& tenant, ShardTarget target) {
   for (uint32_t failure_count = 0; find_shard(tenant, target).value == nullptr; ++failure_count) {
     if (failure_count > 0) co_await back_off(failure_count);
-    KeyRange range = target.end.empty() ? make_single_key_range(target.begin)
-                                        : KeyRange{Bytes(target.begin), Bytes(target.end)};
     const Status status =
-        co_await locations_.locate_shards(tenant, std::move(range), target.is_reverse);
+        co_await locations_.locate_shards(tenant, get_key_range(target), target.is_reverse);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   co_return find_shard(tenant, target).value;
@@ -21,6 +27,21 @@ void StorageReader::forget_shard(TenantShards& tenant, const ShardTarget& target
   const KeyRange range = find_shard(tenant, target).get_range();
   tenant.shards.assign(range, nullptr);
   tenant.shards.coalesce(range);
+}
+
+Task<> StorageReader::wait_for_new_replicas(TenantShards& tenant, ShardTarget target,
+                                            const ReplicaSet& replicas) {
+  // Overloaded replicas still answer other reads, so their backlog adds no load to the proxies.
+  Instant start_time;
+  do {
+    start_time = runtime_.get_time();
+    co_await sleep_for(options_.stall_timeout);
+  } while (replicas.has_replied_since(start_time));
+
+  const Status status =
+      co_await locations_.locate_shards(tenant, get_key_range(target), target.is_reverse);
+  if (!status.is_ok() || find_shard(tenant, target).value == &replicas) co_await sleep_forever();
+  CIRRUS_PROBE("client finds that the silent replicas of a shard were replaced");
 }
 
 StorageReader::Reaction StorageReader::classify_error(const Error& error) {

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "client/location_cache.h"
 #include "protocol/storage_messages.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::client {
 
@@ -39,7 +40,7 @@ class StorageReader {
 
  private:
   static constexpr Duration kMaxReadDuration = 5s;
-  // When no replica answers for this long, the shard may have new ones.
+  // When no replica answers for this long, the read locates the shard and starts again.
   static constexpr Duration kMaxSilence = 1500ms;
 
   // A request in flight, counted against its replica.
@@ -80,10 +81,15 @@ class StorageReader {
   Suspension back_off(uint32_t failure_count);
 
   // Continues after `first` has failed or is late: adds one replica at a time, and returns the
-  // first conclusive answer.
+  // first conclusive answer. `answered` becomes the listener of `first`, which outlives the task.
   template <typename Request, typename Reply = typename Request::Reply>
   Task<Result<Reply>> hedge_read(const ReplicaSet& replicas, ReplicaCall<Reply>& first,
-                                 const Request& request);
+                                 const Request& request, Condition& answered);
+
+  // Locates the shard once, after all of `replicas` have been silent for stall_timeout, and returns
+  // only if it has other replicas now. The requests in flight continue meanwhile.
+  Task<> wait_for_new_replicas(TenantShards& tenant, ShardTarget target,
+                               const ReplicaSet& replicas);
 
   rpc::Transport& transport_;
   Runtime& runtime_;
@@ -121,7 +127,11 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
         }
         first.taken_error = reply.get_error();
       }
-      Result<Reply> reply = co_await hedge_read(replicas, first, request);
+      Condition answered;
+      std::optional<Result<Reply>> answer;
+      co_await race(store_result(hedge_read(replicas, first, request, answered), answer),
+                    wait_for_new_replicas(tenant, target, replicas));
+      Result<Reply> reply = std::move(answer).value_or(Error{ErrorCode::wrong_shard, {}});
       if (reply.is_ok()) co_return reply;
       const Reaction reaction = classify_error(reply.get_error());
       if (reaction == Reaction::report) co_return reply;
@@ -143,10 +153,9 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
 
 template <typename Request, typename Reply>
 Task<Result<Reply>> StorageReader::hedge_read(const ReplicaSet& replicas, ReplicaCall<Reply>& first,
-                                              const Request& request) {
+                                              const Request& request, Condition& answered) {
   std::vector<Replica*> unused = replicas.rank_replicas(runtime_.get_time());
   std::erase(unused, &first.replica);
-  Condition answered;
   std::list<ReplicaCall<Reply>> hedges;
   std::vector<ReplicaCall<Reply>*> pending{&first};
   first.call.set_listener(answered);

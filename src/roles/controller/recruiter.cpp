@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/probe.h"
 #include "roles/controller/link_check.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::controller {
 namespace {
@@ -19,7 +20,10 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
   report_progress_("the recruits to reach each other");
   const Duration timeout =
       apply_backoff(context_.options.link_check_timeout, link_failure_count_ / 3);
-  const std::set<NodeId> blamed_nodes = co_await check_links(context_.transport, *roles, timeout);
+  std::optional<std::set<NodeId>> result;
+  co_await race(store_result(check_links(context_.transport, *roles, timeout), result),
+                store_result(wait_for_lost_nodes(*roles), result));
+  const std::set<NodeId>& blamed_nodes = *result;
   if (blamed_nodes.empty()) co_return roles;
 
   CIRRUS_PROBE("recruits cannot reach each other");
@@ -27,6 +31,21 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
   for (const NodeId node : blamed_nodes) context_.registry.record_fault(node);
   co_return make_error(ErrorCode::unavailable, "node {} is cut off from other recruits",
                        context_.registry.describe_node(*blamed_nodes.begin()));
+}
+
+// A machine that failed just before the recovery still counts as alive at the placement.
+Task<std::set<NodeId>> Recruiter::wait_for_lost_nodes(const GenerationRoles& roles) {
+  const std::vector<PlacedRole> placed_roles =
+      list_roles(roles.log_groups, roles.transaction_roles);
+  std::set<NodeId> lost_nodes;
+  while (lost_nodes.empty()) {
+    co_await context_.nodes_changed.wait();
+    for (const PlacedRole& role : placed_roles) {
+      const NodeId node = role.instance.node.id;
+      if (!context_.registry.is_alive(node)) lost_nodes.insert(node);
+    }
+  }
+  co_return lost_nodes;
 }
 
 void Recruiter::abandon_generation(GenerationId generation) {

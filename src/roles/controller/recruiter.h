@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/log_messages.h"
 #include "roles/controller/controller_context.h"
 #include "roles/controller/placement.h"
@@ -30,6 +32,7 @@ class Recruiter {
     rpc::Call<rpc::Empty> call;
   };
 
+  Task<std::set<NodeId>> wait_for_lost_nodes(const GenerationRoles& roles);
   Task<> wait_for_registrations();
   Task<Result<GenerationRoles>> place_roles(const ClusterConfiguration& configuration);
   std::vector<Recruit> send_requests(const GenerationLayout& layout,

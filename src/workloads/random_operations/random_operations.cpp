@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <array>
-#include <set>
 
 #include "workloads/full_disk.h"
 #include "workloads/random_operations/attempt_runner.h"
+#include "workloads/random_operations/final_reads.h"
 #include "workloads/random_operations/history_checker.h"
 #include "workloads/random_operations/operation_generator.h"
 
@@ -38,32 +38,6 @@ struct TransactionPlan {
 bool has_stored_read(const Attempt& attempt) {
   const Operation& first = attempt.operations.front();
   return first.kind == OperationKind::get && first.result && !attempt.is_read_version_set;
-}
-
-// Returns concurrent reads that cover all of a tenant's keys. A single read visits the shards one
-// after another, and never ends if that takes longer than the read window.
-std::vector<Operation> make_final_reads(const History& history, BytesView tenant) {
-  constexpr size_t kMaxReadCount = 16;
-  std::set<BytesView> written_keys;
-  for (const Attempt& attempt : history.attempts) {
-    if (attempt.tenant != tenant || attempt.outcome != Outcome::committed) continue;
-    for (const Operation& operation : attempt.operations) {
-      if (operation.kind == OperationKind::mutate && operation.mutation_type == MutationType::set) {
-        written_keys.insert(operation.begin.key);
-      }
-    }
-  }
-  const size_t keys_per_read = written_keys.size() / kMaxReadCount + 1;
-  std::vector<Operation> reads;
-  BytesView begin;
-  size_t key_count = 0;
-  for (const BytesView key : written_keys) {
-    if (++key_count % keys_per_read != 0) continue;
-    reads.push_back(make_range_read(std::exchange(begin, key), key));
-    reads.back().is_concurrent = true;
-  }
-  reads.push_back(make_range_read(begin, kUserKeyEnd));
-  return reads;
 }
 
 class RandomOperations final : public Workload {
@@ -104,7 +78,7 @@ class RandomOperations final : public Workload {
   Task<> check(Runtime&, Database& database) override {
     for (TenantState& tenant : tenants_) {
       TransactionPlan plan = make_plan(tenant, make_final_reads(history_, tenant.name));
-      const Status status = co_await run_plan(database, tenant, plan);
+      const Status status = co_await run_final_read(database, tenant, plan);
       if (!tenant.is_transient || !status.has_error(ErrorCode::tenant_not_found)) {
         get_violations().add_if_error("the final read", status);
         continue;
@@ -120,6 +94,20 @@ class RandomOperations final : public Workload {
   uint64_t get_commit_count() const override { return commit_count_; }
 
  private:
+  // The first split of `plan` ignores versionstamped keys, such as the markers that a failed
+  // transaction was to clear, so one of its reads may outlast the read window in every attempt.
+  Task<Status> run_final_read(Database& database, TenantState& tenant, TransactionPlan& plan) {
+    constexpr uint32_t kRetryCountBeforeSplit = 3;
+    plan.options.retry_limit = kRetryCountBeforeSplit;
+    const Status status = co_await run_plan(database, tenant, plan);
+    if (status.is_ok() || status.get_error().get_class() != ErrorClass::retryable) co_return status;
+    Result<std::vector<Operation>> reads = co_await split_reads_by_row_count(
+        database, database.open_tenant(tenant.name), plan.attempt.operations);
+    CIRRUS_CO_RETURN_IF_ERROR(reads);
+    plan = make_plan(tenant, *std::move(reads));
+    co_return co_await run_plan(database, tenant, plan);
+  }
+
   Task<> run_transactions(Database& database) {
     while (!is_stopping()) {
       // Transient tenants get little traffic, so that deletions both succeed and race with writes.

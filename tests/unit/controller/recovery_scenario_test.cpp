@@ -134,6 +134,21 @@ TEST_F(RecoveryScenario, SurvivesAFailureInEachPhase) {
   }
 }
 
+// The recovery begins shortly before the silence of the first log counts as a failure.
+TEST_F(RecoveryScenario, LinkCheckEndsOnceARecruitCountsAsFailed) {
+  start_cluster({.machines = std::vector<MachineLayout>(5, {kAnyRole})});
+  Process& controller = cluster->find_role(RoleKind::controller);
+  ProcessList logs = cluster->find_roles(RoleKind::log);
+  std::erase(logs, &controller);
+  logs[0]->lose_power();
+  get_world().run_for(700ms);
+  logs[1]->crash();
+  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 600ms));
+  run_transactions(1s);
+  EXPECT_EQ(fetch_status().controller->recovery.attempt_count, 2);
+  check_acknowledged_commits();
+}
+
 // A client can then learn at once that a commit with an unknown outcome will never apply.
 TEST_F(RecoveryScenario, EveryEarlierCommitHasExpiredAfterARecovery) {
   start_cluster();

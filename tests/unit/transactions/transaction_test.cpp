@@ -77,6 +77,27 @@ TEST_F(Transactions, ReadRelocatesSoonAfterAReplicaRefusesItsConnection) {
   EXPECT_EQ(run_to_outcome(transaction_.get("key"), 1s), "ok");
 }
 
+// No connection fails, so only the silence shows that the cached replicas may be stale.
+TEST_F(Transactions, ReadRelocatesSoonAfterEveryKnownReplicaIsSilent) {
+  const std::vector<Address> replicas = *cluster_.run(transaction_.get_addresses("key"));
+  cluster_.add_machine({kStorageOnly});
+  cluster_.get_process(replicas[0]).lose_power();
+  ASSERT_EQ(get_outcome_name(cluster_.wait_until_fully_replicated(120s)), "ok");
+  cluster_.get_process(replicas[1]).pause();
+  cluster_.get_process(replicas[2]).pause();
+  transaction_.reset();
+  EXPECT_EQ(run_to_outcome(transaction_.get("key"), 500ms), "ok");
+}
+
+TEST_F(Transactions, ReadKeepsItsRequestsWhileSilentReplicasAreCurrent) {
+  const std::vector<Address> replicas = *cluster_.run(transaction_.get_addresses("key"));
+  for (const Address& replica : replicas) {
+    network_.delay_traffic(cluster_.get_process(replica), cluster_.get_client(), 600ms);
+  }
+  transaction_.reset();
+  EXPECT_EQ(run_to_outcome(transaction_.get("key"), 700ms), "ok");
+}
+
 class ShortVersionWait : public TransactionFixture {
  protected:
   ShortVersionWait() : TransactionFixture(make_options()) {}
