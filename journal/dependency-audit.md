@@ -41,7 +41,6 @@ These stay, with the reason:
 |---|---|
 | No tenant has a quota. | No value suits every application. Queues are served fairly without one, but one tenant can fill a team's disks. |
 | No TLS on loopback, so every local user has full access. | It is for development. Any other address needs a credential or `--insecure`, and the packaged service always has a credential. |
-| The zone is the host name, which differs between containers on one machine. | A process cannot see its physical machine; the operator passes `--zone`. |
 | `tls_verify_peers` is ignored. | The client always requires a node certificate of the cluster's authority. |
 | Credentials last a year. | Expiry stops service and loses nothing, and an alert fires 30 days earlier. |
 

@@ -22,7 +22,7 @@ constexpr std::string_view kInstructions = R"(Created the files of cluster {1} i
 
 Start a node at each coordinator's address:
   cirruskv server --cluster-file cirruskv.cluster --credential node.pem \
-      --listen 0.0.0.0:PORT --public-address HOST:PORT --data-directory DIRECTORY
+      --listen 0.0.0.0:PORT --public-address HOST:PORT --zone MACHINE --data-directory DIRECTORY
 Then create the cluster:
   export FDB_CLUSTER_FILE={0}/cirruskv.cluster CIRRUSKV_CREDENTIAL={0}/administrator.pem
   cirruskv create

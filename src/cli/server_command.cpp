@@ -42,9 +42,10 @@ std::string get_host_name() {
   return name.data();
 }
 
-// The markers of Docker, Podman and Kubernetes.
+// The markers of Docker, Podman, LXC, systemd-nspawn and Kubernetes.
 bool is_in_container() {
   return access("/.dockerenv", F_OK) == 0 || access("/run/.containerenv", F_OK) == 0 ||
+         access("/run/systemd/container", F_OK) == 0 || std::getenv("container") != nullptr ||
          std::getenv("KUBERNETES_SERVICE_HOST") != nullptr;
 }
 
@@ -111,6 +112,12 @@ Result<NodeOptions> make_node_options(const ServerOptions& options) {
                    .capabilities = {has_role("stateless"), has_role("log"), has_role("storage")},
                    .transport = settings->transport};
   CIRRUS_RETURN_IF_ERROR(set_addresses(options, node));
+  if (options.zone.empty() && is_in_container() && !is_loopback_address(node.listen_address)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "a container needs --zone, the name of its physical machine or rack; with "
+                      "host names such as '{}' as zones, one machine could hold every replica",
+                      node.zone);
+  }
   if (options.memory_bytes < kMinMemoryBytes) {
     return make_error(ErrorCode::invalid_argument, "--memory {} is below the minimum of {} MiB",
                       options.memory_bytes, kMinMemoryBytes / kMebibyte);
@@ -155,12 +162,6 @@ Status run_server(const ServerOptions& options) {
 
   RealRuntime runtime;
   runtime.set_minimum_severity(options.log_level);
-  if (options.zone.empty() && is_in_container()) {
-    runtime.log(Severity::warning, "zone_is_container_name",
-                "zone {} is the container's host name, so containers on one machine may hold every "
-                "replica; pass the machine's name as --zone",
-                node->zone);
-  }
   CIRRUS_RETURN_IF_ERROR(runtime.open_data_directory(options.data_directory));
   TaskGroup tasks(runtime.get_scheduler());
   tasks.spawn(heap.follow_resident_size(runtime));
@@ -190,7 +191,7 @@ void add_server_command(CommandSet& commands) {
       ->required();
   command.add_option("--zone", options->zone,
                      "The failure domain, which holds at most one replica of anything; by default "
-                     "the host name");
+                     "the host name; required in a container, except on loopback");
   command.add_option("--roles", options->roles, "The kinds of work to accept; by default all")
       ->delimiter(',')
       ->check(CLI::IsMember({"stateless", "log", "storage"}));

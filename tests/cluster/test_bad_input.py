@@ -1,5 +1,6 @@
 """Bad input gets a clear error, and neither crashes a server nor changes its data."""
 
+import os
 import contextlib
 import socket
 import struct
@@ -78,6 +79,16 @@ def test_non_loopback_address_needs_tls_or_insecure(tmp_path, server_arguments, 
     arguments = ["--listen", f"0.0.0.0:{port}", "--public-address", address]
     assert "--insecure" in get_error_output(*server_arguments, *arguments)
     assert not (tmp_path / "data").exists()
+
+
+def test_container_needs_a_zone(server_arguments, address):
+    port = address.split(":")[1]
+    server = [*server_arguments, "--listen", f"0.0.0.0:{port}", "--public-address", address]
+    # The next check refuses this --memory, so the server never listens.
+    server += ["--insecure", "--memory", "1MiB"]
+    environment = {**os.environ, "container": "podman"}
+    assert "needs --zone" in get_error_output(*server, env=environment)
+    assert "below the minimum" in get_error_output(*server, "--zone", "db1", env=environment)
 
 
 def test_data_directory_in_use(server_arguments, tmp_path, address):
