@@ -18,3 +18,19 @@ passes. A fix can change a seed's schedule, so each bug also has a scripted test
 | Code review: after one transient read error on each member, a team stayed down until a restart. | A node that had closed its copy asked only its teammates. | It verifies its own copy once no teammate helps. | `StorageFaults.LastCopyReturnsAfterATransientReadError` |
 | 1 of 3,544 seeds with extreme options and faults forced, at b8fb6ef: a node stopped applying its stream for good. | The removal of deleted rows brought the unpersisted bytes below their limit after the last notification. No batch was due then, so the paused stream and persistence waited for each other. | Persistence wakes the stream before it goes idle. | `StorageFaults.PausedStreamResumesAfterTheRemovalOfClearedRows` |
 | Seed 82041275 at a46cfd1: after a bit flip, a node aborted when it opened its engine. | RocksDB 7.8 parses a table's properties block before it verifies the checksum, and Debian's build has assertions. The flip marked the block as having a hash index. | The environment verifies that checksum when it opens a table, so the copy counts as damaged and is replaced. | `EngineContract.FlippedBitInTheTailOfAFileNeverAborts` |
+
+## A lagging member wrote an eighth of a batch at a time
+
+With 128 KiB of memory and a slow disk, a RocksDB member that had fallen behind never caught up (`simulator.md`, "Extreme options").
+Its stream keeps the unpersisted bytes above their limit, and that made a batch due after each step of expiry. It thus paid the fixed
+cost of an ingestion several times as often as its teammates. The limit now forces a batch only once expiry cannot continue.
+
+`StoragePersistence.LaggingMemberWritesFullBatches` replays 2 MB with 256 KiB of memory. That took 383 batches, and the test allows 94.
+
+Real nodes are no slower. These are commits/s of `blind-write` for 8 s, from 500 clients on one storage node with `--memory 256MiB`,
+in alternating runs at load averages of 60 to 85. The cause of the one slow run was not traced.
+
+| Value size | Before | After |
+|---|---|---|
+| 100 bytes | 87,061; 80,186; 84,002 | 88,466; 85,124; 78,124 |
+| 2,000 bytes | 15,737; 48,380; 51,067 | 52,956; 48,825; 50,827 |

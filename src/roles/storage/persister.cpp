@@ -31,7 +31,7 @@ Task<> Persister::persist_batches() {
                                       state_.rows.get_deferred_clear().version - 1});
     const bool can_expire = version > state_.rows.get_oldest_version();
     if (can_expire) co_await expire_through(version);
-    if (is_batch_due()) {
+    if (is_batch_due(can_expire)) {
       const Status status = co_await persist_batch();
       if (!status.is_ok()) co_return state_.fail(status.get_error());
     } else if (!can_expire) {
@@ -69,16 +69,19 @@ Task<> Persister::expire_through(Version version) {
   }
 }
 
-bool Persister::is_batch_due() const {
+bool Persister::is_batch_due(bool is_expiring) const {
   const RowTable& rows = state_.rows;
 
   if (rows.get_oldest_version() == state_.durable.get()) return false;
   const auto batch_bytes = static_cast<uint64_t>(
       static_cast<double>(state_.budget.get_batch_bytes()) * batch_size_fraction_);
   const bool have_writes_paused = rows.get_dirty_bytes() > 0 && rows.get_window_bytes() == 0;
+  // Expiry takes no memory, so it first fills the batch. With a batch for each step of expiry,
+  // their fixed cost would keep a lagging member from catching up.
+  const bool is_out_of_memory =
+      !is_expiring && rows.get_unpersisted_bytes() > state_.budget.get_max_unpersisted_bytes();
   return have_writes_paused || state_.get_runtime().get_time() >= next_batch_time_ ||
-         rows.get_dirty_bytes() >= batch_bytes ||
-         rows.get_unpersisted_bytes() > state_.budget.get_max_unpersisted_bytes() ||
+         rows.get_dirty_bytes() >= batch_bytes || is_out_of_memory ||
          rows.get_replay_bytes() >= state_.options.max_replay_bytes || is_durability_awaited();
 }
 
@@ -168,9 +171,7 @@ Task<> Persister::adapt_budget() {
     state_.engine->set_write_rate(choose_write_rate());
     state_.notify_if_over_budget();
     const bool is_half_full = resident_bytes > state_.options.memory_bytes / 2;
-    const Duration interval = is_half_full ? kShortBudgetInterval : kBudgetInterval;
-    state_.recent_stream_bytes *= 1 - to_seconds(interval);
-    co_await sleep_for(interval);
+    co_await sleep_for(is_half_full ? kShortBudgetInterval : kBudgetInterval);
   }
 }
 

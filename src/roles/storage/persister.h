@@ -18,7 +18,7 @@ class Persister {
  private:
   Version choose_expiry_version();
   Task<> expire_through(Version version);
-  bool is_batch_due() const;
+  bool is_batch_due(bool is_expiring) const;
   bool is_durability_awaited() const;
   Task<Status> persist_batch();
   Task<EngineBatch> collect_batch(Version version);

@@ -12,6 +12,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   checkpoint_sender_.add_handlers(service_);
   service_.add_handler(this, &Replica::handle_suspect_damage);
   tasks_.spawn(applier_.follow_stream());
+  tasks_.spawn(applier_.decay_recent_bytes());
   tasks_.spawn(persister_.persist_batches());
   tasks_.spawn(persister_.evict_rows());
   tasks_.spawn(persister_.adapt_budget());

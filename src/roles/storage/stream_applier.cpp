@@ -2,11 +2,13 @@
 
 #include "base/probe.h"
 #include "runtime/combinators.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::storage {
 namespace {
 
 constexpr size_t kMaxParallelLoadCount = 256;
+constexpr Duration kDecayInterval = 100ms;
 
 // The first slice of a narrow clear may only skip a span of deleted rows.
 constexpr size_t kMinClearSliceCount = 2;
@@ -29,6 +31,13 @@ Task<> StreamApplier::follow_stream() {
     if (!batch.is_ok()) co_return state_.fail(batch.get_error());
     co_await apply_batch(*batch);
     co_await wait_for_memory();
+  }
+}
+
+Task<> StreamApplier::decay_recent_bytes() {
+  while (true) {
+    co_await sleep_until_tick(state_.get_runtime(), kDecayInterval);
+    state_.recent_stream_bytes *= 1 - to_seconds(kDecayInterval);
   }
 }
 

@@ -25,6 +25,9 @@ class StreamApplier {
   // Returns after it has reported a failure to the state.
   Task<> follow_stream();
 
+  // Decays the state's recent_stream_bytes with a time constant of one second.
+  Task<> decay_recent_bytes();
+
   // Returns the committed version at which to fetch a page, and keeps the later mutations of
   // incomplete ranges until end_fetch().
   Version begin_fetch();
