@@ -99,8 +99,6 @@ and every caller that syncs, at 14e2e08. All four mismatches were found by readi
 
 ## Known and unfixed
 
-- `EIO` on an identity file or a manifest stops the node, although a second copy may be readable. The node stays down with its
-  files, and is replaced.
 - A node whose clock is past a credential's expiry, or over 24 hours behind its issue, rejects it with a certificate alert, which
   a client treats as permanent.
 - An ingestion reads blocks while it holds RocksDB's mutex. A read on the event loop that needs the mutex then waits for
@@ -113,4 +111,5 @@ and every caller that syncs, at 14e2e08. All four mismatches were found by readi
 |---|---|---|
 | In 7.8.3 a compaction installs the options with which it began, which undoes `SetOptions`. The column family keeps the new ones, and the next ingestion installs them. But our own next batch reset the trigger that a large clear had lowered, so the clear could free nothing. | The trigger stays at 1 until the space is reclaimed. | `LargeClearFreesItsSpaceIfABatchOvertakesItsCompaction` |
 | With both storage manifests unreadable, start-up deleted the engine. | It is verified and adopted, or quarantined. | `LastCopySurvivesDamageToBothManifestFiles` |
+| `EIO` on one identity file or storage manifest stopped the node, although the second copy was readable. | The intact copy replaces it. Without one the node still stops and keeps its files, because the error may be transient. | `OneUnreadableCopyIsRepairedAndTwoStopTheNode`, `OneUnreadableManifestFileIsRepaired` |
 | The row index used an unseeded XXH3, so a tenant could choose colliding keys. | A random seed for each replica. | `KeysThatCollideUnderOneSeedSpreadUnderAnother` |

@@ -16,20 +16,25 @@ constexpr std::array kIdentityFileNames{"identity", "identity.copy"};
 constexpr std::array kRoleDirectoryNames{"logs", "storage"};
 constexpr std::string_view kQuarantinePrefix = "quarantine-";
 
-// Yields nothing for a damaged or missing copy.
-Result<std::optional<NodeIdentity>> read_identity_copy(FileSystem& file_system, const char* name) {
-  const Result<Bytes> content = read_checked_file(file_system, name);
-  if (content.has_error(ErrorCode::data_corrupt) || content.has_error(ErrorCode::file_not_found)) {
-    return std::nullopt;
+// An I/O error may be transient, so it is returned unless the other copy is intact.
+Result<std::vector<NodeIdentity>> read_intact_copies(FileSystem& file_system) {
+  std::vector<NodeIdentity> copies;
+  std::optional<Error> io_error;
+  for (const char* name : kIdentityFileNames) {
+    const Result<Bytes> content = read_checked_file(file_system, name);
+    if (content.has_error(ErrorCode::io_error)) io_error = content.get_error();
+    if (is_missing_or_unreadable(content)) continue;
+    CIRRUS_RETURN_IF_ERROR(content);
+    Result<NodeIdentity> identity = deserialize<NodeIdentity>(*content);
+    if (!identity.is_ok()) {
+      return make_error(ErrorCode::unsupported_format,
+                        "file {}/{} is intact, but another version of cirruskv wrote it",
+                        file_system.get_root_path(), name);
+    }
+    copies.push_back(*std::move(identity));
   }
-  CIRRUS_RETURN_IF_ERROR(content);
-  Result<NodeIdentity> identity = deserialize<NodeIdentity>(*content);
-  if (!identity.is_ok()) {
-    return make_error(ErrorCode::unsupported_format,
-                      "file {}/{} is intact, but another version of cirruskv wrote it",
-                      file_system.get_root_path(), name);
-  }
-  return *std::move(identity);
+  if (copies.empty() && io_error) return *std::move(io_error);
+  return copies;
 }
 
 bool is_node_file_name(const std::string& name) {
@@ -77,15 +82,11 @@ Result<LoadedIdentity> format_directory(FileSystem& file_system, const NodeIdent
 
 Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string& cluster_id,
                                      NodeId unused_node_id) {
-  const auto first_copy = read_identity_copy(file_system, kIdentityFileNames[0]);
-  CIRRUS_RETURN_IF_ERROR(first_copy);
-  const auto second_copy = read_identity_copy(file_system, kIdentityFileNames[1]);
-  CIRRUS_RETURN_IF_ERROR(second_copy);
-  if (!first_copy->has_value() && !second_copy->has_value()) {
-    return format_directory(file_system, {cluster_id, unused_node_id});
-  }
+  const Result<std::vector<NodeIdentity>> copies = read_intact_copies(file_system);
+  CIRRUS_RETURN_IF_ERROR(copies);
+  if (copies->empty()) return format_directory(file_system, {cluster_id, unused_node_id});
 
-  NodeIdentity identity = first_copy->has_value() ? **first_copy : **second_copy;
+  NodeIdentity identity = copies->front();
   // A node that has never joined a cluster holds no data, so a mistyped id can be corrected.
   if (identity.cluster_id != cluster_id && identity.instance_id != 0) {
     return make_error(ErrorCode::wrong_cluster,
@@ -94,7 +95,7 @@ Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string&
                       file_system.get_root_path(), identity.cluster_id, cluster_id);
   }
   identity.cluster_id = cluster_id;
-  if (*first_copy != identity || *second_copy != identity) {
+  if (std::ranges::count(*copies, identity) < std::ssize(kIdentityFileNames)) {
     CIRRUS_RETURN_IF_ERROR(store_identity(file_system, identity));
   }
   return LoadedIdentity{std::move(identity)};

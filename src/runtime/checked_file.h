@@ -18,7 +18,13 @@ Status replace_file(FileSystem& file_system, const std::string& path, BytesView 
 // replace_file() with a header in front of `payload`.
 Status write_checked_file(FileSystem& file_system, const std::string& path, BytesView payload);
 
-// Fails with file_not_found, data_corrupt or unsupported_format.
+// Fails with file_not_found, data_corrupt, unsupported_format or io_error.
 Result<Bytes> read_checked_file(FileSystem& file_system, const std::string& path);
+
+// Whether a second copy of the file may replace this result of read_checked_file().
+inline bool is_missing_or_unreadable(const Result<Bytes>& content) {
+  return content.has_error(ErrorCode::file_not_found) ||
+         content.has_error(ErrorCode::data_corrupt) || content.has_error(ErrorCode::io_error);
+}
 
 }  // namespace cirrus

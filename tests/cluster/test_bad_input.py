@@ -1,7 +1,7 @@
 """Bad input gets a clear error, and neither crashes a server nor changes its data."""
 
-import os
 import contextlib
+import os
 import socket
 import struct
 import subprocess

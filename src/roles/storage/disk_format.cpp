@@ -59,8 +59,10 @@ std::string get_checkpoint_directory(uint64_t checkpoint_id) {
 
 Result<Manifest> read_manifest(FileSystem& file_system) {
   Result<Bytes> payload = read_checked_file(file_system, get_path(kManifestNames[0]));
-  if (payload.has_error(ErrorCode::data_corrupt) || payload.has_error(ErrorCode::file_not_found)) {
+  if (is_missing_or_unreadable(payload)) {
     Result<Bytes> copy = read_checked_file(file_system, get_path(kManifestNames[1]));
+    // An I/O error may be transient, so it never counts as the loss of both files.
+    if (!copy.is_ok() && payload.has_error(ErrorCode::io_error)) return payload.get_error();
     if (!copy.has_error(ErrorCode::file_not_found)) payload = std::move(copy);
   }
   CIRRUS_RETURN_IF_ERROR(payload);

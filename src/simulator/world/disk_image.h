@@ -18,6 +18,7 @@ struct Inode {
   FileContent content;
   Entries entries;
   Entries durable_entries;
+  bool is_unreadable = false;  // Reads fail with io_error.
 };
 
 // The directory tree of one data directory, with what a power loss would leave of it.

@@ -15,6 +15,7 @@ class SimulatedFileSystem::SimulatedFile final : public File {
 
   Result<Bytes> read(uint64_t offset, size_t size) override {
     CIRRUS_RETURN_IF_ERROR(owner_.check_connected());
+    if (inode_->is_unreadable) return make_error(ErrorCode::io_error, "injected read failure");
     Bytes bytes = inode_->content.get_bytes().read(offset, size);
     ++owner_.work_.read_count;
     owner_.work_.byte_count += std::ssize(bytes);

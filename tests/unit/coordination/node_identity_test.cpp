@@ -38,6 +38,20 @@ TEST_F(Identity, EachCopyRepairsTheOther) {
   EXPECT_NE(device_.image.find("storage/data"), nullptr);
 }
 
+TEST_F(Identity, OneUnreadableCopyIsRepairedAndTwoStopTheNode) {
+  for (const char* name : {"identity", "identity.copy", "identity"}) {
+    device_.image.find(name)->is_unreadable = true;
+    const auto loaded = load_identity(files_, "first", 200);
+    ASSERT_TRUE(loaded.is_ok()) << name;
+    EXPECT_EQ(loaded->identity, joined_);
+  }
+  for (const char* name : {"identity", "identity.copy"}) {
+    device_.image.find(name)->is_unreadable = true;
+  }
+  EXPECT_TRUE(load_identity(files_, "first", 200).has_error(ErrorCode::io_error));
+  EXPECT_NE(device_.image.find("storage/data"), nullptr);
+}
+
 TEST_F(Identity, DataWithoutAnIdentityIsQuarantined) {
   overwrite("identity", "");
   overwrite("identity.copy", "damaged");

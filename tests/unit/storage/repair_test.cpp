@@ -103,6 +103,16 @@ TEST_P(StorageRepair, LastCopySurvivesDamageToEitherManifestFile) {
   }
 }
 
+TEST_P(StorageRepair, OneUnreadableManifestFileIsRepaired) {
+  for (const char* path : {"storage/manifest", "storage/manifest.copy", "storage/manifest"}) {
+    nodes_[0].process->crash();
+    nodes_[0].process->get_device().image.find(path)->is_unreadable = true;
+    restart_node(0);
+    world_.run_for(1s);
+    ASSERT_EQ(scan(0), "a=0");
+  }
+}
+
 TEST_P(StorageRepair, LastCopySurvivesDamageToBothManifestFiles) {
   trim_logs();
   nodes_[1].process->crash();
