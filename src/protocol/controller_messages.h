@@ -36,12 +36,16 @@ struct NodeStatus {
   Duration unhealthy_duration{};  // For how long it has been dead or suspect.
 };
 
+inline bool has_complete_copy(TeamId team, const NodeReport& report) {
+  return report.storage && report.storage->team == team && report.storage->has_complete_copy;
+}
+
 // Whether the member's disk and the logs together hold all data of `team`. A trim before its
 // retention version may have passed its disk, even if it has the versions between in memory.
 inline bool has_recoverable_copy(TeamId team, const TeamMember& member, const NodeReport& report) {
   const std::optional<StorageProgress>& progress = report.storage;
-  return progress && progress->team == team && progress->joined_version == member.joined_version &&
-         progress->has_complete_copy && report.boot_id == member.boot_id &&
+  return has_complete_copy(team, report) && progress->joined_version == member.joined_version &&
+         report.boot_id == member.boot_id &&
          progress->durable_version >= member.retention_version - 1;
 }
 

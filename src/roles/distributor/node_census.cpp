@@ -59,7 +59,7 @@ bool NodeCensus::has_copy(TeamId team, const TeamMember& member) const {
 
 MemberState NodeCensus::get_member_state(TeamId team, const TeamMember& member) const {
   const bool has_timed_out = get_unhealthy_duration(member.node.id) > options_.failure_timeout;
-  const bool is_drained = std::ranges::count(configuration_.drained_nodes, member.node.id) > 0;
+  const bool is_drained = configuration_.is_drained(member.node.id);
 
   if (find_live_node(member.node.id) == nullptr) {
     const bool is_superseded = live_addresses_.contains(member.node.address);
@@ -94,14 +94,15 @@ const NodeReport* NodeCensus::find_live_node(NodeId id) const {
 }
 
 std::vector<const NodeReport*> NodeCensus::get_spares(const Metadata& metadata) const {
-  std::set<NodeId> unavailable(configuration_.drained_nodes.begin(),
-                               configuration_.drained_nodes.end());
+  std::set<NodeId> members;
   for (const auto& [id, team] : metadata.get_teams()) {
-    for (const TeamMember& member : team.members) unavailable.insert(member.node.id);
+    for (const TeamMember& member : team.members) members.insert(member.node.id);
   }
   std::vector<const NodeReport*> spares;
   for (const auto& [id, entry] : nodes_) {
-    if (is_healthy(id) && !unavailable.contains(id)) spares.push_back(&entry.status.report);
+    if (is_healthy(id) && !members.contains(id) && !configuration_.is_drained(id)) {
+      spares.push_back(&entry.status.report);
+    }
   }
   return spares;
 }

@@ -19,38 +19,41 @@ bool has_majority_of_copies(const Team& team, const NodeCensus& census) {
   return zones.size() > census.get_configuration().replica_count / 2;
 }
 
-// Returns whether `team` has changed.
-bool update_retention(Team& team, const NodeCensus& census, Duration hold_timeout) {
-  const bool can_release = has_majority_of_copies(team, census);
-  bool has_changed = false;
-  for (TeamMember& member : team.members) {
-    const NodeId id = member.node.id;
-    const NodeReport* report = census.find_live_node(id);
-    const bool has_restarted = report != nullptr && report->boot_id != member.boot_id;
-    if (member.is_released() ? census.is_healthy(id) : has_restarted) {
-      if (member.is_released()) CIRRUS_PROBE("a released storage node returns");
-      member.retention_version = 0;
-      member.boot_id = report->boot_id;
-      has_changed = true;
-    } else if (can_release && !member.is_released() &&
-               census.get_unhealthy_duration(id) >= hold_timeout) {
-      CIRRUS_PROBE("a storage node exceeds trim_hold_timeout");
-      member.retention_version = TeamMember::kReleased;
-      has_changed = true;
-    }
+// Returns nothing if `member` needs no change.
+std::optional<TeamMember> plan_member_change(const Team& team, const TeamMember& member,
+                                             const NodeCensus& census, Duration hold_timeout) {
+  const NodeId id = member.node.id;
+  const NodeReport* report = census.find_live_node(id);
+  const bool has_restarted = report != nullptr && report->boot_id != member.boot_id;
+  std::optional<TeamMember> changed_member;
+  if (member.is_released() ? census.is_healthy(id) : has_restarted) {
+    if (member.is_released()) CIRRUS_PROBE("a released storage node returns");
+    changed_member = member;
+    changed_member->retention_version = 0;
+    changed_member->boot_id = report->boot_id;
+  } else if (!member.is_released() && census.get_unhealthy_duration(id) >= hold_timeout &&
+             has_majority_of_copies(team, census)) {
+    CIRRUS_PROBE("a storage node exceeds trim_hold_timeout");
+    changed_member = member;
+    changed_member->retention_version = TeamMember::kReleased;
   }
-  return has_changed;
+  return changed_member;
 }
 
 }  // namespace
 
-std::vector<MetadataChange> plan_retention_changes(const Metadata& metadata,
-                                                   const NodeCensus& census,
-                                                   Duration hold_timeout) {
-  std::vector<MetadataChange> changes;
-  for (auto [id, team] : metadata.get_teams()) {
-    if (update_retention(team, census, hold_timeout))
-      changes.emplace_back(PutTeam{std::move(team)});
+Changes plan_retention_changes(const Metadata& metadata, const NodeCensus& census,
+                               Duration hold_timeout) {
+  Changes changes;
+  for (const auto& [id, team] : metadata.get_teams()) {
+    std::optional<Team> changed_team;
+    for (size_t index = 0; index < team.members.size(); ++index) {
+      auto member = plan_member_change(team, team.members[index], census, hold_timeout);
+      if (!member) continue;
+      if (!changed_team) changed_team = team;
+      changed_team->members[index] = *std::move(member);
+    }
+    if (changed_team) changes.emplace_back(PutTeam{*std::move(changed_team)});
   }
   return changes;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/distributor/metadata_editor.h"
 #include "roles/distributor/node_census.h"
 
 namespace cirrus::distributor {
@@ -8,7 +9,7 @@ namespace cirrus::distributor {
 // for `hold_timeout` is released if a majority of copies remains, and its retention begins anew
 // when it is healthy again or has restarted. As metadata changes, these are ordered with every
 // deletion of a copy.
-std::vector<MetadataChange> plan_retention_changes(const Metadata& metadata,
-                                                   const NodeCensus& census, Duration hold_timeout);
+Changes plan_retention_changes(const Metadata& metadata, const NodeCensus& census,
+                               Duration hold_timeout);
 
 }  // namespace cirrus::distributor

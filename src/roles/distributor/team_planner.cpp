@@ -23,8 +23,7 @@ std::set<std::string> get_staying_zones(const Team& team, const NodeCensus& cens
 size_t count_sources(const Team& team, const NodeCensus& census) {
   return std::ranges::count_if(team.members, [&](const TeamMember& member) {
     const NodeReport* report = census.find_live_node(member.node.id);
-    return report != nullptr && report->storage->team == team.id &&
-           report->storage->has_complete_copy;
+    return report != nullptr && has_complete_copy(team.id, *report);
   });
 }
 

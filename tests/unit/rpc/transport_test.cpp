@@ -1,20 +1,11 @@
 #include <gtest/gtest.h>
 
-#include "rpc/service.h"
 #include "rpc/socket_writes.h"
 #include "runtime/real/real_runtime.h"
+#include "unit/rpc/echo_server.h"
 
 namespace cirrus::rpc {
 namespace {
-
-constexpr ServiceId kEchoService = 7;
-
-struct EchoRequest {
-  static constexpr MessageSpec kSpec{"test.echo"};
-  using Reply = Bytes;
-
-  Bytes text;
-};
 
 // The same message type with an encoding that the handler cannot decode.
 struct MalformedEchoRequest {
@@ -22,44 +13,6 @@ struct MalformedEchoRequest {
   using Reply = Bytes;
 
   uint32_t missing_byte_count = 100;
-};
-
-struct DropRequest {
-  static constexpr MessageSpec kSpec{"test.drop"};
-  using Reply = Empty;
-};
-
-struct FloodRequest {
-  static constexpr MessageSpec kSpec{"test.flood"};
-  using Item = Bytes;
-};
-
-class EchoServer {
- public:
-  explicit EchoServer(Transport& transport) : service_(transport, kEchoService) {
-    service_.add_handler(this, &EchoServer::handle_echo);
-    service_.add_handler(this, &EchoServer::handle_drop);
-    service_.add_handler(this, &EchoServer::handle_flood);
-  }
-
-  size_t flooded_byte_count = 0;
-  Future<bool> flood_ended;
-
- private:
-  Result<Bytes> handle_echo(const EchoRequest& request) { return request.text; }
-
-  void handle_drop(DropRequest /*request*/, Responder<Empty> /*responder*/) {}
-
-  Task<> handle_flood(FloodRequest /*request*/, StreamWriter<Bytes> writer) {
-    const Bytes item(100 * kKibibyte, 'x');
-    while (co_await writer.wait_until_writable()) {
-      writer.write(item);
-      flooded_byte_count += item.size();
-    }
-    flood_ended.set_value(true);
-  }
-
-  Service service_;
 };
 
 class TransportTest : public testing::Test {

@@ -4,7 +4,7 @@
 
 #include "rpc/socket_writes.h"
 #include "simulator/world.h"
-#include "unit/security/echo_server.h"
+#include "unit/rpc/echo_server.h"
 #include "unit/security/test_authority.h"
 
 namespace cirrus::rpc {

@@ -29,16 +29,30 @@ struct OpenStreamRequest {
   using Item = Empty;
 };
 
+struct DropRequest {
+  static constexpr MessageSpec kSpec{"test.drop"};
+  using Reply = Empty;
+};
+
+struct FloodRequest {
+  static constexpr MessageSpec kSpec{"test.flood"};
+  using Item = Bytes;
+};
+
 class EchoServer {
  public:
   explicit EchoServer(Transport& transport) : service_(transport, kEchoService) {
     service_.add_handler(this, &EchoServer::handle_echo);
     service_.add_handler(this, &EchoServer::handle_hold);
     service_.add_handler(this, &EchoServer::handle_open_stream);
+    service_.add_handler(this, &EchoServer::handle_drop);
+    service_.add_handler(this, &EchoServer::handle_flood);
   }
 
   std::optional<Principal> last_principal;
   std::vector<Responder<Empty>> held_responders;
+  size_t flooded_byte_count = 0;
+  Future<bool> flood_ended;
 
  private:
   void handle_echo(const EchoRequest& request, Responder<Bytes> responder) {
@@ -52,6 +66,17 @@ class EchoServer {
 
   Task<> handle_open_stream(OpenStreamRequest /*request*/, StreamWriter<Empty> writer) {
     co_await writer.wait_until_closed();
+  }
+
+  void handle_drop(DropRequest /*request*/, Responder<Empty> /*responder*/) {}
+
+  Task<> handle_flood(FloodRequest /*request*/, StreamWriter<Bytes> writer) {
+    const Bytes item(100 * kKibibyte, 'x');
+    while (co_await writer.wait_until_writable()) {
+      writer.write(item);
+      flooded_byte_count += item.size();
+    }
+    flood_ended.set_value(true);
   }
 
   Service service_;
