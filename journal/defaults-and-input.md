@@ -7,7 +7,7 @@ This follows the review of defaults in [the dependency audit](dependency-audit.m
 | Default | Risk | Change |
 |---|---|---|
 | A rewritten cluster file got mode 0644 and the writer as its owner, and replaced a symbolic link. | A restricted file became readable, and the link's target went stale. | The mode, the owner where permitted, and the link stay. |
-| The C library kept a relative path of its cluster file. | After a change of directory it could overwrite another cluster's file of that name. Found by reading. | The path is made absolute when the database opens. No test. |
+| The C library kept a relative path of its cluster file. | After a change of directory it could overwrite another cluster's file of that name. Found by reading. | The path is made absolute when the database opens (`test_relative_path_survives_a_change_of_directory`). |
 | The shell started in `default` even with a tenant credential. | Every statement was refused. | It starts in the credential's tenant, as the libraries do. |
 | The zone is the host name, in a container too. | Three zones can be one machine. | A node in a container refuses to start without `--zone`. A warning came first, but left the unsafe default in place. Nodes on loopback are exempt, because such a cluster is on one machine by construction. The kernel's boot id would identify the machine, but changes with each reboot. |
 
