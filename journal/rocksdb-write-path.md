@@ -66,3 +66,18 @@ In two runs of `benchmarks/recovery_time.py`, every sync on the machine took 130
 storage nodes on the same disk each wrote 380 MB. Compaction output is now limited to 100 MiB/s, and the limit doubles for
 each batch of backlog. Other work shared the disk, so I could not measure the effect, nor prove the cause. The figures
 above predate the limit.
+
+## A range tombstone with sequence number 0
+
+**Symptom.** `RocksDbOnDisk.UncachedReadsFailOrMatchAndCheckpointsOpen` aborted in 1 of 200 runs, on the assertion at
+`compaction_outputs.cc:585`. Debian builds RocksDB with assertions.
+
+**Root cause.** An ingested file that overlaps no row gets sequence number 0. A compaction above the last level that begins its output
+with such a file's range tombstone fails that assertion. Thread timing decided whether the tombstone met such a compaction. A storage node
+could not, because each of its batches overwrites the version marker, but the engine's contract did not require that.
+
+**Fix.** The engine ends every file with one reserved key. A snapshot during the ingestion also forces a sequence number, but the compaction
+that the ingestion starts might then keep the rows of a large clear.
+
+**Test.** `RocksDbCompaction.ClearBetweenTwoRowsCanBeCompacted` aborts without the fix. Three earlier versions of it did not, because the
+tombstone went straight to the last level.

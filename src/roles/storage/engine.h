@@ -29,6 +29,9 @@ inline constexpr ErrorCode kEngineStopped = ErrorCode::unavailable;
 
 using MutationSpan = std::span<const MutationView>;
 
+// Callers use only the keys below this one.
+inline constexpr BytesView kEngineKeyEnd = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff";
+
 // A thread-safe, single-version, ordered store for large, sorted batches. Damaged data yields
 // data_corrupt, never a wrong row. All members except the memory_only reads may block, so they
 // belong in Disk jobs, and so does destruction.
@@ -45,7 +48,8 @@ class Engine {
   // Applies `batch` atomically; it is durable on return. Waits while compaction is far behind.
   // Requires: `clear_range` mutations come first, sorted and disjoint; `set` and `clear` mutations
   // follow, with strictly increasing keys, and take precedence. Else fails with invalid_argument.
-  // After disk_full, and no other error, the call may be repeated with the same batch.
+  // After disk_full, and no other error, the call may be repeated with the same batch. A concurrent
+  // read may see the batch's cleared ranges before its rows, so the caller serves those keys.
   virtual Status write(MutationSpan batch) = 0;
 
   // Paces write(), so that it leaves the disk to the logs. It never blocks, and

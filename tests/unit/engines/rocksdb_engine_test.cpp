@@ -68,6 +68,17 @@ TEST_F(RocksDbCompaction, LargeClearFreesItsSpaceIfABatchOvertakesItsCompaction)
   EXPECT_LT(device_.image.get_used_bytes(), loaded_bytes / 5);
 }
 
+TEST_F(RocksDbCompaction, ClearBetweenTwoRowsCanBeCompacted) {
+  write_rows(0, 2000, 1, MutationType::set);
+  for (uint64_t number = 0; number < 8; ++number) {
+    MutationList batch;
+    batch.push_back({MutationType::clear_range, make_key(number) + "a", make_key(number) + "b"});
+    ASSERT_TRUE(write_list(*engine_, batch).is_ok());
+    write_batch({});
+  }
+  EXPECT_EQ(read_all_rows(*engine_)->size(), 2001);
+}
+
 TEST_F(RocksDbCompaction, LightTrafficDoesNotRewriteTheBaseLevel) {
   load_rows();
   const auto loaded_bytes = static_cast<int64_t>(device_.image.get_used_bytes());

@@ -59,12 +59,19 @@ class BatchFileWriter {
       CIRRUS_RETURN_IF_ERROR(add_mutation(mutation));
     }
     CIRRUS_RETURN_IF_ERROR(write_cleared_keys());
-    if (file_.has_entries) CIRRUS_RETURN_IF_ERROR(to_status(table_.Finish()));
+    if (file_.has_entries) CIRRUS_RETURN_IF_ERROR(finish_table());
     file_.byte_count = table_.FileSize();
     return std::move(file_);
   }
 
  private:
+  // A file that overlaps no row gets sequence number 0, and compacting its range tombstones then
+  // fails an assertion of RocksDB. So every file ends with the same key.
+  Status finish_table() {
+    CIRRUS_RETURN_IF_ERROR(to_status(table_.Put(to_slice(kEngineKeyEnd), {})));
+    return to_status(table_.Finish());
+  }
+
   Status add_mutation(const MutationView& mutation) {
     if (mutation.type == MutationType::clear_range) {
       return write_cleared_range({Bytes(mutation.key), Bytes(mutation.value)});
