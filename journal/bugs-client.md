@@ -30,6 +30,11 @@ before the retraction arrives, so it would not guarantee progress.
 
 **Test.** `ResolverLivelock.TransactionsThatSpanResolversKeepCommitting`. Without the fix it commits nothing after its first second.
 
+**A second case.** In seed 90003521 at 8874421 the queue clients retried without `on_error`, and committed nothing for 120 s. The backoff
+was part of `on_error`, and the resolvers' scheduling is only advisory. `commit` now waits before it reports the conflict. The test is
+`ResolverLivelock.ClientsThatNeverCallOnErrorKeepCommitting`. The count of conflicts passes to a new transaction only when the old one is
+destroyed or reset, so a binding that leaves that to its garbage collector still needs `on_error`.
+
 ## A short commit expiry collapsed the commit path
 
 **Symptom.** With extreme options forced, 19 of 1,394 seeds committed almost nothing after their faults. The 11 that were analyzed

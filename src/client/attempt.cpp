@@ -104,11 +104,14 @@ void Attempt::commit_locally() {
   progressed_.notify_all();
 }
 
-Task<Status> Attempt::commit(size_t size_limit_bytes) {
+Task<Status> Attempt::commit(size_t size_limit_bytes, Duration conflict_delay) {
   is_commit_started_ = true;
   while (running_read_count_ > 0) co_await progressed_.wait();
   Status status = read_status_;
   if (status.is_ok() && !writes_.is_read_only()) status = co_await send_commit(size_limit_bytes);
+  if (conflict_delay > Duration::zero() && status.has_error(ErrorCode::not_committed)) {
+    co_await sleep_for(conflict_delay);
+  }
   commit_status_ = status;
   progressed_.notify_all();
   co_return status;

@@ -107,7 +107,8 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   void commit_locally();
 
   // Requires: check_usable() has succeeded.
-  Task<Status> commit(size_t size_limit_bytes);
+  // Reports a conflict only after `conflict_delay`.
+  Task<Status> commit(size_t size_limit_bytes, Duration conflict_delay);
   Task<Status> wait_for_commit();
   bool is_committed() const { return commit_status_.has_value() && commit_status_->is_ok(); }
   bool has_conflicted() const {

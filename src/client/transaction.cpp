@@ -269,7 +269,7 @@ Task<Status> Transaction::commit() {
   attempt->get_writes().get_request().transaction_id = identity_.transaction_id;
   attempt->get_writes().get_request().conflict_count = identity_.conflict_count;
   const Status status = co_await attempt->run_interruptibly(
-      attempt->commit(options_.size_limit_bytes), get_remaining_time());
+      attempt->commit(options_.size_limit_bytes, draw_conflict_delay()), get_remaining_time());
   co_return attempt->is_committed() ? Status() : status;
 }
 
@@ -320,17 +320,21 @@ Task<Status> Transaction::on_error(Error error) {
   co_return Status();
 }
 
+// The commit proxy holds a conflict's reply until a retry is likely to succeed. That is only
+// advisory: a resolver records the writes of a transaction that another resolver rejects, so
+// without a backoff a set of transactions could abort each other forever. The backoff is part of
+// commit(), because an application may retry without on_error().
+Duration Transaction::draw_conflict_delay() {
+  constexpr uint32_t kImmediateRetryCount = 8;
+  if (identity_.conflict_count < kImmediateRetryCount) return Duration::zero();
+  return draw_backoff(context_.runtime.get_random(),
+                      identity_.conflict_count - kImmediateRetryCount, context_.options.min_backoff,
+                      options_.max_retry_delay);
+}
+
 Duration Transaction::draw_retry_delay(ErrorCode code) {
+  if (attempt_->has_conflicted()) return Duration::zero();
   Random& random = context_.runtime.get_random();
-  if (code == ErrorCode::not_committed) {
-    // The commit proxy holds a conflict's reply until a retry is likely to succeed. That is only
-    // advisory: a resolver records the writes of a transaction that another resolver rejects, so
-    // without a backoff a set of transactions could abort each other forever.
-    constexpr uint32_t kImmediateRetryCount = 8;
-    if (identity_.conflict_count < kImmediateRetryCount) return Duration::zero();
-    return draw_backoff(random, identity_.conflict_count - kImmediateRetryCount,
-                        context_.options.min_backoff, options_.max_retry_delay);
-  }
   if (code == ErrorCode::server_overloaded) {
     return draw_backoff(random, retry_count_, context_.options.min_overload_backoff,
                         options_.max_retry_delay);

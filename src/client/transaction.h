@@ -136,6 +136,7 @@ class Transaction {
  private:
   void discard_attempt();
   Duration get_remaining_time() const;
+  Duration draw_conflict_delay();
   Duration draw_retry_delay(ErrorCode code);
   std::shared_ptr<const client::WriteIndex> get_visible_writes(Isolation isolation);
   Result<client::KeyWrite> find_visible_write(BytesView key, Isolation isolation);

@@ -56,6 +56,24 @@ class ResolverLivelock : public TransactionFixture {
     }
   }
 
+  Task<Status> run_client_without_backoff(BytesView read_key) {
+    while (true) {
+      Transaction transaction(database_);
+      Status status = co_await rewrite_both_ends(transaction, read_key);
+      if (status.is_ok()) status = co_await transaction.commit();
+      ++attempt_count_;
+      if (status.is_ok()) ++commit_count_;
+    }
+  }
+
+  void expect_commits_in_each_second() {
+    for (int second = 0; second < 5; ++second) {
+      commit_count_ = 0;
+      world_.run_for(1s);
+      EXPECT_GT(commit_count_, 0) << "in second " << second;
+    }
+  }
+
   // This traffic puts the resolver boundary between "a" and "z".
   Task<Status> write_middle_key(Bytes key) {
     while (true) {
@@ -67,33 +85,23 @@ class ResolverLivelock : public TransactionFixture {
   }
 
   size_t commit_count_ = 0;
+  size_t attempt_count_ = 0;
 };
 
 // Each resolver accepts the transactions that read the other one's key, and records their writes.
 TEST_F(ResolverLivelock, TransactionsThatSpanResolversKeepCommitting) {
   start_clients([this](BytesView read_key) { return run_client(read_key); });
-  for (int second = 0; second < 5; ++second) {
-    commit_count_ = 0;
-    world_.run_for(1s);
-    EXPECT_GT(commit_count_, 0) << "in second " << second;
-  }
+  expect_commits_in_each_second();
+}
+
+TEST_F(ResolverLivelock, ClientsThatNeverCallOnErrorKeepCommitting) {
+  start_clients([this](BytesView read_key) { return run_client_without_backoff(read_key); });
+  expect_commits_in_each_second();
 }
 
 class ScheduledResolvers : public ResolverLivelock {
  protected:
   ScheduledResolvers() : ResolverLivelock(ResolverOptions().max_waiter_count) {}
-
-  Task<Status> run_client_without_backoff(BytesView read_key) {
-    while (true) {
-      Transaction transaction(database_);
-      Status status = co_await rewrite_both_ends(transaction, read_key);
-      if (status.is_ok()) status = co_await transaction.commit();
-      ++attempt_count_;
-      if (status.is_ok()) ++commit_count_;
-    }
-  }
-
-  size_t attempt_count_ = 0;
 };
 
 TEST_F(ScheduledResolvers, TransactionsThatSpanResolversRetryOneAtATime) {
