@@ -169,15 +169,15 @@ Task<Result<Reply>> StorageReader::hedge_read(const ReplicaSet& replicas, Replic
       ReplicaCall<Reply>& sent = **ready;
       Result<Reply> reply =
           sent.taken_error.has_value() ? *sent.taken_error : sent.call.take_result();
-      if (reply.is_ok()) {
-        sent.replica.record_reply(sent.send_time, now);
+      if (reply.is_ok()) sent.replica.record_reply(sent.send_time, now);
+      const Reaction reaction =
+          reply.is_ok() ? Reaction::report : classify_error(reply.get_error());
+      if (reaction == Reaction::report) {
         // The replicas that were asked earlier have been overtaken.
         std::for_each(pending.begin(), ready,
                       [now](auto* late) { late->replica.record_failure(now); });
         co_return reply;
       }
-      const Reaction reaction = classify_error(reply.get_error());
-      if (reaction == Reaction::report) co_return reply;
       sent.replica.record_failure(now);
       if (reaction == Reaction::relocate) co_return reply;
       if (!failure.has_value() || reaction == Reaction::failover) failure = reply.get_error();

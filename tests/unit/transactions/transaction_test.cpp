@@ -98,6 +98,30 @@ TEST_F(Transactions, ReadKeepsItsRequestsWhileSilentReplicasAreCurrent) {
   EXPECT_EQ(run_to_outcome(transaction_.get("key"), 700ms), "ok");
 }
 
+// Otherwise each retry would wait for the silent replicas again, and could again be too old.
+TEST_F(Transactions, ErrorFromAHedgeMakesTheNextReadAvoidTheSilentReplicas) {
+  const std::vector<Address> replicas = *cluster_.run(transaction_.get_addresses("key"));
+  const Version old_version = *cluster_.run(transaction_.get_read_version());
+  for (const Address& reachable_replica : replicas) {
+    world_.run_for(10s);
+    const Version version = *cluster_.run(Transaction(database_).get_read_version());
+    world_.run_for(1s);  // The replicas learn that `version` is committed.
+    for (const Address& replica : replicas) {
+      if (replica == reachable_replica) continue;
+      network_.delay_traffic(cluster_.get_process(replica), cluster_.get_client(), 1s);
+    }
+    transaction_.reset();
+    transaction_.set_read_version(old_version);
+    ASSERT_EQ(run_to_outcome(transaction_.get("key")), "transaction_too_old");
+    transaction_.reset();
+    transaction_.set_read_version(version);
+    const Duration start_time = world_.get_time();
+    EXPECT_EQ(run_to_outcome(transaction_.get("key")), "ok");
+    EXPECT_LT(world_.get_time() - start_time, DatabaseOptions().min_hedge_delay);
+    network_.heal();
+  }
+}
+
 class ShortVersionWait : public TransactionFixture {
  protected:
   ShortVersionWait() : TransactionFixture(make_options()) {}
