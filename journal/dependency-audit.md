@@ -66,7 +66,7 @@ These stay, with the reason:
 ## Linux and OpenSSL against their sources
 
 The sources were OpenSSL at `openssl-3.0.21` (`ssl/` and `crypto/x509/`; the installed library is 3.0.22), man-pages 6.03, and
-Linux's `fs/iomap/direct-io.c` at 001397f5. No other kernel source was opened. The code was `src/runtime/real/`, `src/rpc/tls/`
+Linux's `fs/iomap/direct-io.c` at 001397f5. More [kernel source](#linux-against-the-kernel-source) was read later. The code was `src/runtime/real/`, `src/rpc/tls/`
 and every caller that syncs, at 14e2e08. All four mismatches were found by reading.
 
 | Dependency | Assumption | Fact and consequence | Fix |
@@ -96,6 +96,57 @@ and every caller that syncs, at 14e2e08. All four mismatches were found by readi
 | Which certificates become authorities? | `check_ca` | Only those with `CA:TRUE`. The client also requires the node scope of a server. |
 | Sessions and shutdown | | No ticket is issued and the cache is off. No `close_notify` is sent, because frames carry their size. |
 | Cleanup at exit beside the network thread | OPENSSL_init_crypto(3) | The C API requires `fdb_stop_network` before the exit, and a server exits with `_Exit`. |
+
+## Linux against the kernel source
+
+The files come from different kernel versions, and only ext4 was read. No assumption of the code was contradicted.
+
+| Question | Source | Finding |
+|---|---|---|
+| Does a directory sync cover creations, renames and removals? | `ext4_fsync_journal` | Yes. It forces a full journal commit, also with fast commits enabled. |
+| Short writes and `ENOSPC` | `generic_perform_write` | A write that fails after some pages returns their count, and only the next call returns the error. The loop makes that call. |
+| `EINTR` in a buffered read or write | `generic_perform_write`, `filemap_get_pages` | Only for a fatal signal, so `SIGSTOP` and `SIGCONT` cause none. |
+| A direct write that the kernel silently buffers | `ext4_dio_write_iter` at 012924f0 | That path ends in `generic_write_sync`, so `RWF_DSYNC` still holds. |
+| Can `ENOSPC` from such a write be a failed sync? | The same | Yes, and the caller cannot tell. The retry is safe only because it writes every byte again. |
+| Does `RWF_NOWAIT` wait for the disk? | `filemap_get_pages`, `kiocb_set_rw_flags` | An uncached page gives `EAGAIN`, and a file system without support `EOPNOTSUPP`; both go to a disk thread. Kernels that do not set `IOCB_NOIO` first submit the readahead on the event loop. |
+| Does closing connections with high descriptor numbers reserve descriptors? | `__alloc_fd` at 00af4b88 | Yes. The lowest free number is allocated, and the limit applies to the number. |
+| `EMFILE` in `accept4` | `__sys_accept4_file`, as quoted in patches | The descriptor is allocated first, so the connection stays queued. The retry timer is therefore needed. |
+| Does the sync after a restart report an earlier writeback error? | `lib/errseq.c` at 04768f96 | No. Checked files, batches and checkpoints are discarded after a failed sync, and direct log writes leave no cached page. A log on a file system without `O_DIRECT` could take a cached frame for durable; this was not tested. |
+
+## RocksDB with real threads
+
+The simulator runs each compaction to completion, so it cannot show a race inside RocksDB. A separate program, which is not in the repository,
+drove the production engine on a tmpfs with batch sizes of 4 to 64 KiB. It had one writer with narrow and wide clears, two readers with gets,
+scans, size estimates and split keys, and a thread that verified, took checkpoints and opened them. It also reopened the engine, and delayed
+syncs and wake-ups at random. Each read had to equal the model at some batch between its start and its end. A run took 3 to 10 s.
+
+| Engine | Version marker in each batch | Runs | Failed assertions | Torn reads |
+|---|---|---|---|---|
+| 8874421 | No | 42 | 5 | 3 |
+| 8874421 | Yes, as in a server | 350 | 0 | 3 |
+| bf0f7aa, with delayed wake-ups | Yes | 300, with 378,126 batches and 15,342 checkpoints | 0 | 48 in 2.6 million |
+| c022134, with delayed wake-ups | No | 300, with 123,577 batches and 6,597 checkpoints | 0 | 10 in 1.1 million |
+
+The assertion is that of [sequence number 0](rocksdb-write-path.md), which b54698c fixed.
+
+**A torn read** sees the range tombstones of the batch that is being ingested, but not its rows. A compaction that shares the ingestion's MANIFEST
+write can publish the new file before the ingesting thread advances the last sequence number. Rows are filtered by that number, whereas
+`BlockBasedTable::NewRangeTombstoneIterator` filters only by an explicit snapshot. The first guess, another dropped error in a `memory_only` scan,
+was wrong: the failing scans were blocking ones.
+
+| Option | Failures in 18 runs of three failing seeds | Cost, by reading |
+|---|---|---|
+| No snapshot | 9 | |
+| A snapshot for each read | 0 | RocksDB's mutex twice for each read on the event loop |
+| One snapshot, renewed after each ingestion | 0 | A compaction beside the older snapshot keeps cleared rows in the last level. |
+
+The engine takes no snapshot, and its contract states the limit. By reading, no client can see it. For one key, the only result that is neither
+the old nor the new value is the absence of a key that the batch clears and sets again. `RowTable` holds that key until the read ends, and prefers it.
+
+| Suspicion | Finding |
+|---|---|
+| A checkpoint names a MANIFEST that does not exist (fixed in 9.6). | That needs a failed change of the MANIFEST. With a new MANIFEST every 16 KiB, none of 4,930 checkpoints failed. |
+| Other damage than that to the properties block fails an assertion. | Each of the 22,208 bits of one compacted table, the MANIFEST, `CURRENT` and `IDENTITY` was flipped in turn. 20,117 gave `data_corrupt` and the others a written state. |
 
 ## Known and unfixed
 

@@ -140,6 +140,9 @@ Each change was checked by a model that had not written it.
 | The audit of a long queue falls back to two equal passes over its pages (a67297a) | As strict. The checks are the same, and only `transaction_too_old` leads there. |
 | Process tests run their load until 7 s after the last fault, not for a fixed time (288f717) | As strict: the workloads and the 5 s limits are unchanged. Two tests that inject no fault wait longer, for a first commit and for a diagnosis. |
 | The adoption check dates a coordinator by its first read or vote (b8fb6ef) | As strict. A vote before any read still passes only for a sole coordinator, and now against fewer memberships. |
+| `low_log_space` restores the shortage at each poll (79a86a7) | As strict: the same condition and limit. |
+| The final read of `random-operations` is split by the stored rows after three retries (8808cc1) | As strict. It is one transaction over adjacent ranges that cover all keys, whatever the listing returns. |
+| The fixture of disk format 1 was written again, for a new field in the register (830d242) | The test is unchanged, but it no longer shows that directories of earlier builds open. The format is unreleased. |
 
 ## Runs with the extended faults
 
@@ -168,3 +171,26 @@ the checker reports as `unexpected-error`; it found nothing else. No node exited
 client cleared at least half of 30,000 keys 35 times, wrote inside the cleared ranges, and compared 280 range reads with an exact model. All matched.
 
 None of these runs lost power or used several machines. The last run that did was at fa6cc52.
+
+## Fully replicated with four coordinators
+
+Seed 402 was repeated at bf0f7aa, on 6 nodes, to explain its gap. It failed instead, with an outage that needed an operator.
+
+1. Two nodes were paused for 68 s. After 30 s the controller reduced the coordinators to the four live zones.
+2. 0.15 s after the two returned, the status showed six live zones and `fully replicated`. The fifth coordinator had not been added yet.
+3. The test wiped two nodes. Both were coordinators, and two of four are no majority.
+
+The status checked that every coordinator was up, but not how many there were. With seven nodes five zones stay alive, so most runs could not reach this.
+
+## Power loss on one machine
+
+Each of seven nodes had its own loop-mounted ext4 image, and `histories record` ran beside them. A fault killed one, two or all nodes, shut their file
+systems down with `EXT4_IOC_SHUTDOWN` without a flush of the journal, and mounted them again. Three in ten were repeated during the restart. That drops
+the page cache and uncommitted metadata. It keeps completed direct writes and tears no block, so it cannot show a missing sync of a log frame.
+As a control, an unsynced file was written to each disk before each fault. The driver is not in the repository.
+
+| Commit | Seconds | Losses of one, two and all nodes | Control files lost | Operations | Longest time without a commit | Violations |
+|---|---|---|---|---|---|---|
+| c022134 | 120 | 1, 4, 9 | 68 of 72 | 113,759 | 2.5 s | 0 |
+
+No node exited by itself or reported damage, and all replicas agreed.
