@@ -83,3 +83,14 @@ In the one outage, a drain removed a coordinator while its replacement was cut o
 is the documented limit of draining without a replacement. Ten more seeds of that run failed the count of coordinators; in
 the seven that were examined, the check had counted drained zones. Four seeds of these runs failed checks of shard moves: three
 for a refused page, which that check now tolerates, and one whose large writes timed out.
+
+## Full replication with a coordinator still to be added
+
+**Symptom.** In the history test (seed 402, six nodes, extended faults) two nodes were paused for 68 s, and the set shrank to four coordinators.
+Status reported full replication 0.15 s after their return. The test then wiped two coordinators, which left no majority.
+
+**Root cause.** Status checked that the coordinators were alive, and not that there were as many as the live zones allow.
+
+**Fix.** The controller reports the size of the set that it plans, and a smaller set is not fully replicated.
+
+**Test.** `Operations.FullReplicationAwaitsTheCoordinatorsOfNewZones`.

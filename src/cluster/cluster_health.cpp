@@ -32,6 +32,7 @@ class HealthAssessment {
     }
     if (!status_.view) return;
     check_coordinators();
+    if (status_.controller) check_coordinator_count(status_.controller->planned_coordinator_count);
     for (const Generation& generation : status_.view->state.generations) check_logs(generation);
     if (status_.controller) check_teams(status_.controller->teams);
     check_disks();
@@ -66,6 +67,13 @@ class HealthAssessment {
     if (missing.empty()) return;
     status_.is_fully_replicated = false;
     add_problem("Of {} coordinators, {}", status_.view->state.coordinators.size(), missing);
+  }
+
+  void check_coordinator_count(uint32_t planned_count) {
+    const size_t count = status_.view->state.coordinators.size();
+    if (count >= planned_count) return;
+    status_.is_fully_replicated = false;
+    add_problem("The number of coordinators is being raised from {} to {}", count, planned_count);
   }
 
   // Adds the current zone of the live `node` to `zones`, and describes the defect if it is taken.

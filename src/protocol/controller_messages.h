@@ -120,6 +120,7 @@ struct ControllerStatus {
   std::optional<ClusterView> view;  // The last one that this controller published.
   std::vector<NodeStatus> nodes;
   Version committed_version = 0;
+  uint32_t planned_coordinator_count = 0;  // Above that of `view` until more zones have one.
 
   // From the committed metadata at `metadata_position`.
   Version metadata_position = 0;

@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "roles/controller/coordinator_plan.h"
 #include "roles/controller/generation_supervisor.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
@@ -195,7 +196,11 @@ class Controller final : public Role {
                             .metadata_position = context_.metadata.get_position(),
                             .teams = summarize_teams(metadata),
                             .tenant_count = metadata.get_tenant_names().size()};
-    if (publisher_.get_view() != nullptr) status.view = *publisher_.get_view();
+    if (publisher_.get_view() != nullptr) {
+      status.view = *publisher_.get_view();
+      status.planned_coordinator_count =
+          plan_coordinators(status.view->state, registry_, options_).size();
+    }
     if (supervisor_) {
       status.committed_version = supervisor_->get_detector().get_committed_version();
     } else {

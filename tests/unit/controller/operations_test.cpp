@@ -114,6 +114,20 @@ TEST_F(Operations, DeadCoordinatorIsReplacedWithoutARecovery) {
   EXPECT_EQ(recovery_count, 0);
 }
 
+TEST_F(Operations, FullReplicationAwaitsTheCoordinatorsOfNewZones) {
+  const MachineLayout layout{kStatelessOnly, kLogOnly, kStorageOnly};
+  start_cluster({.machines = std::vector<MachineLayout>(3, layout), .coordinator_count = 3});
+  cluster->add_machine(layout);
+  cluster->add_machine(layout);
+  const Duration deadline = get_world().get_time() + 30s;
+  ClusterStatus status;
+  while (status.nodes.size() < 5 * layout.size() || !status.is_fully_replicated) {
+    ASSERT_LT(get_world().get_time(), deadline);
+    status = fetch_status();
+  }
+  EXPECT_EQ(status.view.value().state.coordinators.size(), 5);
+}
+
 class LowLogSpace : public Operations {
  protected:
   Process& start_cluster_and_find_log() {
