@@ -79,3 +79,15 @@ bound. Test: `BulkBurst.OversizedCommitLeavesRoomForSmallOnesOfAnotherTenant`.
 **Fix.** A log's disk is judged against those of its replicas, and the tail comes from the cache.
 
 **Test.** `DiskOverload.*`.
+
+## A full read version queue starved a client
+
+**Symptom.** With extreme options, a write of `move_without_memory` reached no commit proxy for 11.7 s. With a queue of 2 requests and
+four workloads forced, it exceeded the script's 20 s in 3 of 214 seeds. The first guess, the bulk window, was wrong.
+
+**Root cause.** A batch took 200 ms, and a busy client retook its slot one round trip after each reply. The writer, which shares its
+credential, backed off between attempts and met a full queue each time.
+
+**Fix.** A connection without a queued request may always add one. The limit on connections bounds that. None of the 214 seeds fails.
+
+**Test.** `ReadVersionQueue.FullQueueAdmitsOneRequestOfAnotherConnection`.

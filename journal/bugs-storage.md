@@ -34,3 +34,5 @@ in alternating runs at load averages of 60 to 85. The cause of the one slow run 
 |---|---|---|
 | 100 bytes | 87,061; 80,186; 84,002 | 88,466; 85,124; 78,124 |
 | 2,000 bytes | 15,737; 48,380; 51,067 | 52,956; 48,825; 50,827 |
+
+No seed confirms the fix: 520 RocksDB seeds with that memory and the slowest disks forced all passed without it.

@@ -28,6 +28,7 @@ class ReplyHandle {
   }
 
   const Principal& get_principal() const { return channel_->get_principal(); }
+  uint64_t get_connection_id() const { return channel_->get_connection_id(); }
 
   // Whether the caller's connection has closed, so that no reply can arrive.
   bool is_disconnected() const { return channel_->is_closed(); }

@@ -39,6 +39,9 @@ class ServerChannel final : public Channel {
 
   const Principal& get_principal() const { return principal_; }
 
+  // Unique among the accepted connections of the transport, and 0 for calls within the process.
+  uint64_t get_connection_id() const { return connection_id_; }
+
   void register_stream(uint32_t call_id, StreamWindow& window);
   void unregister_stream(uint32_t call_id, const StreamWindow& window);
 

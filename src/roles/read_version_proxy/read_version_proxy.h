@@ -12,7 +12,8 @@ struct ReadVersionProxyOptions {
   size_t max_batches_in_flight = 16;
   // A peer that takes longer is suspected, even if its connection carries other traffic.
   Duration confirmation_timeout = 1500ms;
-  // Unanswered requests. The credentials of one tenant can take half of them.
+  // Unanswered requests. The credentials of one tenant can take half of them. A connection
+  // that has none may add one beyond this limit.
   size_t max_queued_requests = 100'000;
   size_t max_located_shards = 64;
   // How long a request waits for the metadata follower to catch up.

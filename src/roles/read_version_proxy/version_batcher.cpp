@@ -31,13 +31,17 @@ void VersionBatcher::add_request(uint32_t transaction_count,
                                  rpc::Responder<ReadVersionReply> responder) {
   pacer_.count_transactions(transaction_count);
   std::optional<TenantSlots::Slot> slot = slots_.try_acquire(responder.get_principal().tenant);
-  if (!slot.has_value()) {
+  size_t& queued_count = queued_request_counts_[responder.get_connection_id()];
+  // A busy client retakes its slot one round trip after each reply, so a client that backs off
+  // would starve. A connection's only request therefore needs no slot.
+  if (!slot.has_value() && queued_count > 0) {
     CIRRUS_PROBE("the read version queue is full");
     return responder.fail(make_error(ErrorCode::server_overloaded,
                                      "{} read version requests are queued",
                                      slots_.get_used_count()));
   }
-  get_next_batch().requests.push_back({std::move(responder), *std::move(slot)});
+  ++queued_count;
+  get_next_batch().requests.push_back({std::move(responder), std::move(slot)});
 }
 
 VersionBatcher::VersionFuture VersionBatcher::join_next_batch() { return get_next_batch().result; }
@@ -72,8 +76,18 @@ Task<> VersionBatcher::run_batch(uint64_t batch_index) {
   const auto begin =
       result.is_ok() ? sent_batches_.begin() : sent_batches_.lower_bound(batch_index);
   const auto end = sent_batches_.upper_bound(batch_index);
-  for (auto& [index, batch] : std::ranges::subrange(begin, end)) batch.send_result(result);
+  for (auto& [index, batch] : std::ranges::subrange(begin, end)) {
+    release_requests(batch);
+    batch.send_result(result);
+  }
   sent_batches_.erase(begin, end);
+}
+
+void VersionBatcher::release_requests(const Batch& batch) {
+  for (const Request& request : batch.requests) {
+    const auto position = queued_request_counts_.find(request.responder.get_connection_id());
+    if (--position->second == 0) queued_request_counts_.erase(position);
+  }
 }
 
 void VersionBatcher::Batch::send_result(const Result<CommittedVersionReply>& reply) {

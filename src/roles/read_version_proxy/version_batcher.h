@@ -32,7 +32,7 @@ class VersionBatcher {
  private:
   struct Request {
     rpc::Responder<ReadVersionReply> responder;
-    TenantSlots::Slot slot;
+    std::optional<TenantSlots::Slot> slot;
   };
 
   struct Batch {
@@ -45,6 +45,7 @@ class VersionBatcher {
   Batch& get_next_batch();
   Task<> send_batches();
   Task<> run_batch(uint64_t batch_index);
+  void release_requests(const Batch& batch);
   Task<Result<CommittedVersionReply>> fetch_confirmed_version(uint64_t batch_index);
   Error convert_error(const RoleInstance& peer, const Error& error);
 
@@ -54,6 +55,7 @@ class VersionBatcher {
   std::shared_ptr<const ClusterView> view_;  // Of the generation that this proxy serves.
   BatchPacer pacer_;
   TenantSlots slots_;
+  HashMap<uint64_t, size_t> queued_request_counts_;  // By connection id.
   bool is_contended_ = false;
   std::optional<Batch> next_batch_;
   Condition has_next_batch_;

@@ -255,6 +255,29 @@ TEST(ReadVersionQueue, OneCredentialTakesAtMostHalfOfIt) {
   EXPECT_TRUE(pipeline.call(proxy, ReadVersionRequest{}).is_ok());
 }
 
+TEST(ReadVersionQueue, FullQueueAdmitsOneRequestOfAnotherConnection) {
+  RoleOptions options;
+  options.read_version_proxy.max_queued_requests = 2;
+  Pipeline pipeline(options);
+  const PipelineHost& proxy = *pipeline.read_version_proxy;
+  PipelineHost& other_client = *pipeline.rate_limiter;
+  const auto start_other_call = [&] {
+    return pipeline.world.start(other_client.process,
+                                make_task<Result<ReadVersionReply>>(other_client.transport.call(
+                                    proxy.get_endpoint(), ReadVersionRequest{})));
+  };
+  pipeline.world.get_network().delay_traffic(pipeline.sequencer->process, proxy.process, 50ms);
+  for (int round = 0; round < 2; ++round) {
+    pipeline.start_call(proxy, ReadVersionRequest{});
+    pipeline.world.run_for(10ms);
+    const auto first_reply = start_other_call();
+    const auto second_reply = start_other_call();
+    pipeline.world.run_for(500ms);
+    EXPECT_TRUE(first_reply.get_value().is_ok());
+    EXPECT_TRUE(second_reply.get_value().has_error(ErrorCode::server_overloaded));
+  }
+}
+
 TEST_F(CommitPath, FindsTenantAsSoonAsItIsAcknowledged) {
   const TenantInfo created{make_tenant_id(kOutcomeBucketCount + 2), "created"};
   apply_delta({PutTenant{created}});
