@@ -83,3 +83,36 @@ real network TCP keepalive would end that wait, but not for a receiver with a hu
 The same seed replaced the dead member only after 82 s instead of 30 s. It had died before the controller was elected, so
 no list named it, and each new distributor started its timeout again. The controller now lists such members with the time
 since its own start. Test: `RecoveryScenario.RepeatedRecoveriesDoNotPostponeARepair`.
+
+## Silent replicas in a stale location (fixed)
+
+**Symptom.** Seed 82064561 at 8874421: a transaction took over 5 s after a permanent one-way partition.
+
+| Root cause | Cost | Fix | Test |
+|---|---|---|---|
+| All cached replicas of a shard were silent, and the client located it again only after `kMaxSilence`. The outcome bucket and the tenant can each pay that. | 1.5 s for each shard | It locates the shard once no replica has served any read for `stall_timeout`. Its requests stay in flight unless the replicas have changed. | `Transactions.ReadRelocatesSoonAfterEveryKnownReplicaIsSilent` |
+| A recovery waited out the link check of a recruit that had disconnected meanwhile. | Up to 0.8 s | The check ends once a recruit counts as failed. | `RecoveryScenario.LinkCheckEndsOnceARecruitCountsAsFailed` |
+| Found later: only a successful hedge marked the replicas that it had overtaken. A dead replica with a hedge delay of 0.5 s made each retry too old for a read window of 0.5 s. | 0.5 s for each retry | A conclusive error marks them too. | `Transactions.ErrorFromAHedgeMakesTheNextReadAvoidTheSilentReplicas` |
+
+No timeout changed. A shorter `kMaxSilence` was rejected, because it would cancel and repeat the reads of overloaded replicas.
+
+**Measurements.** A temporary patch forced the permanent failures, and replaced the workloads with six more probing clients. The outage
+is the longest transaction of the seven clients, in simulated time.
+
+| Seeds 1 to 1,300 | Over 2.5 s | Over 3 s | Longest |
+|---|---|---|---|
+| Before | 13 | 5 | 4.6 s |
+| With the first two fixes | 0 | 0 | 2.4 s |
+
+In all, 25,297 such seeds ran with two or all three fixes, and none failed. Of those, 20,326 preferred two failures, hung disks and one-way
+partitions, and 9,056 kept the workloads. Five outages exceeded 3 s:
+
+| Outage | Cause |
+|---|---|
+| 3.42 s and 3.15 s | A read version queue with one slot for all clients refused the same client many times. |
+| 3.10 s | The third root cause above, before its fix. |
+| 3.07 s | The storage nodes tried two cut-off logs first, for 0.4 s. The rest was probably the client's retry backoff. |
+| 3.01 s | Not analyzed. |
+
+One more transaction took 4.35 s, but ended 1 ms after the permanent failure, so the earlier faults had delayed it. Most outages of about 2.3 s
+follow a hung log disk, whose detection takes 2 s.
