@@ -181,6 +181,21 @@ Seed 402 was repeated at bf0f7aa, on 6 nodes, to explain its gap. It failed inst
 3. The test wiped two nodes. Both were coordinators, and two of four are no majority.
 
 The status checked that every coordinator was up, but not how many there were. With seven nodes five zones stay alive, so most runs could not reach this.
+Since a8235c0 it also waits for the coordinators that the controller plans to add. The test is unchanged. A script repeated steps 1 and 2 on idle
+clusters: the first `fully replicated` had four coordinators in 15 of 15 trials before the fix, and in 0 of 15 after it. A suspect node is not planned
+as a coordinator, so it does not count as a fifth zone.
+
+These are all the local runs of that day, on two cores of a loaded machine.
+
+| Commit | Seed | Nodes | Seconds | Operations | Longest time without a commit | Result |
+|---|---|---|---|---|---|---|
+| bf0f7aa | 601, 602 | 7 | 30 | 94,728 | 3.1 s | Passed |
+| bf0f7aa | 402, extended | 6 | 600 | 90,312 | | The outage above |
+| c022134 | 603 | 6 | 150 | 101,194 | 14.2 s | Passed |
+| After a8235c0 | 402, extended | 6 | 600 | 501,415 | 3.3 s | Passed |
+| 3d855b9 | 604 | 7 | 30 | 29,333 | 2.9 s | Passed |
+
+In seed 603 a partition cut off two coordinators for 14 s while a drain had left four, which is a documented limit. The gap of 5.4 s in seed 402 did not recur.
 
 ## Power loss on one machine
 
@@ -192,5 +207,6 @@ As a control, an unsynced file was written to each disk before each fault. The d
 | Commit | Seconds | Losses of one, two and all nodes | Control files lost | Operations | Longest time without a commit | Violations |
 |---|---|---|---|---|---|---|
 | c022134 | 120 | 1, 4, 9 | 68 of 72 | 113,759 | 2.5 s | 0 |
+| 3d855b9 | 200 | 6, 6, 7 | 67 of 67 | 161,428 | 2.2 s | 0 |
 
 No node exited by itself or reported damage, and all replicas agreed.
