@@ -47,3 +47,15 @@ Those transmissions lengthened the queue, until the read version was too old by 
 A client with the default margin behaves as before.
 
 **Test.** `ShortCommitExpiry.LaterCommitsBeginWithTheMarginThatSucceeded`.
+
+## A transaction that filled the read queue by itself
+
+**Symptom.** In seed 91020841 at 3d855b9, a transaction with 22 concurrent reads failed with `server_overloaded` 160 times on an idle cluster.
+
+**Root cause.** A tenant could have 16 reads waiting at the only replica. One refused read fails the attempt, and each retry sent all reads
+again. With the default options, 25,000 concurrent reads for each replica would do the same.
+
+**Fix.** A refused read waits for the other requests of its attempt, and is sent again if one of them was served. Each round thus makes
+progress, and a transaction with a single read still backs off.
+
+**Test.** `SmallReadQueue.TransactionWithMoreConcurrentReadsCompletes`.

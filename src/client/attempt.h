@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
@@ -98,6 +100,10 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   // Requires: is_prepared().
   ReadContext get_read_context() const { return {tenant_->id, *read_version_, !is_version_set_}; }
 
+  // Reads like StorageReader::read_shard(). Requires: the tenant is bound.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> read_shard(ShardTarget target, Request& request);
+
   // Returns a server's error as the application sees it: tenant_not_found becomes retryable if
   // the name belongs to a tenant now.
   Task<Error> translate_error(Error error);
@@ -130,6 +136,8 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   bool is_version_set_ = false;
   bool is_commit_started_ = false;
   uint32_t running_read_count_ = 0;
+  uint32_t pending_request_count_ = 0;
+  uint64_t served_request_count_ = 0;
   WriteBuffer writes_;
   Status write_status_;
   Status read_status_;
@@ -137,8 +145,33 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   std::optional<Status> commit_status_;
   std::optional<CommitReply> commit_reply_;
   Condition interrupted_;
-  // Notified when the last read or the commit ends.
+  // Notified when the last pending request, the last read or the commit ends.
   Condition progressed_;
 };
+
+// The attempt's own requests may have filled the read queues, and would do so in every retry. A
+// refused request is therefore sent again after the others, provided that one of them was served.
+template <typename Request>
+Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Request& request) {
+  while (true) {
+    const uint64_t initial_served_count = served_request_count_;
+    ++pending_request_count_;
+    absl::Cleanup end_request = [this] {
+      if (--pending_request_count_ == 0) progressed_.notify_all();
+    };
+    auto reply = co_await context_.storage.read_shard(*tenant_, target, request);
+    std::move(end_request).Invoke();
+    if (reply.is_ok()) {
+      ++served_request_count_;
+      co_return reply;
+    }
+    const bool is_refused = reply.has_error(ErrorCode::server_overloaded);
+    if (is_refused && pending_request_count_ > 0) co_await progressed_.wait();
+    if (!is_refused || served_request_count_ == initial_served_count) {
+      co_return co_await translate_error(reply.get_error());
+    }
+    CIRRUS_PROBE("client resends a refused read");
+  }
+}
 
 }  // namespace cirrus::client

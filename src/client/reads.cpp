@@ -107,9 +107,8 @@ Task<Result<std::optional<Bytes>>> read_value(Attempt& attempt, Bytes key, Resul
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   GetValueRequest request{attempt.get_read_context(), std::move(key)};
-  Result<GetValueReply> reply = co_await attempt.get_context().storage.read_shard(
-      *attempt.get_tenant(), {request.key}, request);
-  if (!reply.is_ok()) co_return co_await attempt.translate_error(reply.get_error());
+  Result<GetValueReply> reply = co_await attempt.read_shard({request.key}, request);
+  CIRRUS_CO_RETURN_IF_ERROR(reply);
   if (isolation == Isolation::serializable) attempt.get_writes().add_read_conflict(request.key);
   std::optional<Bytes> value = write->apply_to(std::move(reply->value));
   if (is_recorded) {
@@ -132,9 +131,9 @@ Task<Result<RangeResult>> read_range(Attempt& attempt, KeyRange range, RangeOpti
     }
     request.context = attempt.get_read_context();
     const KeyRange& unread = scan.get_unread_range();
-    Result<GetRangeReply> reply = co_await attempt.get_context().storage.read_shard(
-        *attempt.get_tenant(), {unread.begin, unread.end, options.is_reverse}, request);
-    if (!reply.is_ok()) co_return co_await attempt.translate_error(reply.get_error());
+    Result<GetRangeReply> reply =
+        co_await attempt.read_shard({unread.begin, unread.end, options.is_reverse}, request);
+    CIRRUS_CO_RETURN_IF_ERROR(reply);
     scan.add_reply(request.range, *std::move(reply));
   }
   const auto [begin, end] = scan.get_covered_range();
@@ -180,9 +179,9 @@ Task<Result<EstimateSizeReply>> estimate_size(Attempt& attempt, KeyRange range,
   EstimateSizeRequest request{attempt.get_tenant()->id, {}, chunk_bytes};
   EstimateSizeReply total;
   while (!range.is_empty()) {
-    Result<EstimateSizeReply> reply = co_await attempt.get_context().storage.read_shard(
-        *attempt.get_tenant(), {range.begin, range.end}, request);
-    if (!reply.is_ok()) co_return co_await attempt.translate_error(reply.get_error());
+    Result<EstimateSizeReply> reply =
+        co_await attempt.read_shard({range.begin, range.end}, request);
+    CIRRUS_CO_RETURN_IF_ERROR(reply);
     total.byte_count += reply->byte_count;
     std::ranges::move(reply->split_keys, std::back_inserter(total.split_keys));
     range.begin = request.range.end;
