@@ -174,6 +174,20 @@ def test_tenants_are_isolated_listed_and_deleted(database):
     assert second[b"key"] == b"new incarnation"
 
 
+def test_refused_deletion_cancels_the_other_tenant_changes(database, tenant, tenant_name):
+    management = fdb.tenant_management
+    tenant[b"key"] = b"value"
+    management.create_tenant(database, b"atomic-kept")
+    tr = database.create_transaction()
+    management.create_tenant(tr, b"atomic-new")
+    management.delete_tenant(tr, b"atomic-kept")
+    management.delete_tenant(tr, tenant_name.encode())
+    with expect_error(2133):
+        tr.commit().wait()
+    listed = management.list_tenants(database, b"atomic-", b"atomic.", 10)
+    assert list_keys(listed) == [b"atomic-kept"]
+
+
 def test_locality_and_status_describe_the_cluster(database, shared_cluster):
     addresses = {node["address"].encode() for node in shared_cluster.get_status()["nodes"]}
     tr = database.create_transaction()
