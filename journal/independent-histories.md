@@ -185,7 +185,7 @@ Since a8235c0 it also waits for the coordinators that the controller plans to ad
 clusters: the first `fully replicated` had four coordinators in 15 of 15 trials before the fix, and in 0 of 15 after it. A suspect node is not planned
 as a coordinator, so it does not count as a fifth zone.
 
-These are all the local runs of that day, on two cores of a loaded machine.
+These are all the local runs of that day, on a loaded machine: two cores, and four at 50c33b7, whose `src/` is that of 2ff875f.
 
 | Commit | Seed | Nodes | Seconds | Operations | Longest time without a commit | Result |
 |---|---|---|---|---|---|---|
@@ -194,8 +194,16 @@ These are all the local runs of that day, on two cores of a loaded machine.
 | c022134 | 603 | 6 | 150 | 101,194 | 14.2 s | Passed |
 | After a8235c0 | 402, extended | 6 | 600 | 501,415 | 3.3 s | Passed |
 | 3d855b9 | 604 | 7 | 30 | 29,333 | 2.9 s | Passed |
+| 50c33b7 | 710, extended | 7 | 600 | 639,657 | 14.2 s | Passed |
+| 50c33b7 | 711 to 713 | 7 | 30 | 160,993 | 3.4 s | Passed |
 
 In seed 603 a partition cut off two coordinators for 14 s while a drain had left four, which is a documented limit. The gap of 5.4 s in seed 402 did not recur.
+
+Seed 710 had two gaps over 5 s, both outside the conditions of that limit:
+
+- For 7.1 s, a partition cut off all three logs of one group, while the other group was on the other side.
+- In the gap of 14.2 s, all nodes restarted, one coordinator on an empty disk, and a partition cut off two more of the five before the recovery ended.
+  Commits resumed 1.3 s after a majority of the coordinators answered again.
 
 ## Power loss on one machine
 
@@ -208,5 +216,14 @@ As a control, an unsynced file was written to each disk before each fault. The d
 |---|---|---|---|---|---|---|
 | c022134 | 120 | 1, 4, 9 | 68 of 72 | 113,759 | 2.5 s | 0 |
 | 3d855b9 | 200 | 6, 6, 7 | 67 of 67 | 161,428 | 2.2 s | 0 |
+| 50c33b7 | 200 | 6, 10, 7 | 72 of 75 | 206,387 | 2.7 s | 0 |
 
 No node exited by itself or reported damage, and all replicas agreed.
+
+## Cancelling resent reads
+
+Since 2ff875f a cancelled read updates its attempt from a destructor, and a refused read waits for the other reads. The history test does not fill a
+read queue, so a temporary scenario checked both, with the options of `SmallReadQueue`. Each of 500 rounds started 300 point reads, key selectors and size
+estimates, and 30 watches. After 0 to 20 ms it cancelled half of the reads and the watches, or reset, destroyed or committed the transaction. In 88 rounds
+the reads were partly complete at that time. Every returned key and value was right, and no read hung. Valgrind reported no error, with the block cache
+disabled in the transaction code. The scenario is not in the repository.
