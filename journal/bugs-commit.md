@@ -88,6 +88,7 @@ four workloads forced, it exceeded the script's 20 s in 3 of 214 seeds. The firs
 **Root cause.** A batch took 200 ms, and a busy client retook its slot one round trip after each reply. The writer, which shares its
 credential, backed off between attempts and met a full queue each time.
 
-**Fix.** A connection without a queued request may always add one. The limit on connections bounds that. None of the 214 seeds fails.
+**Fix.** A connection without a queued request may always add one. The limit on connections bounds that, except that the request of a closed
+connection stays until its batch ends. None of the 214 seeds fails.
 
 **Test.** `ReadVersionQueue.FullQueueAdmitsOneRequestOfAnotherConnection`.

@@ -190,6 +190,9 @@ A build script (commit 2f81b12) therefore combined both optimizations. In pairs 
 near 60, CPU time fell from 26.8, 28.0 and 32.5 s to 24.0, 25.7 and 29.5 s, with the same trace hash. A second such build, trained on 60 seeds, took 94 s against 85 s on 120
 seeds, side by side on the busy machine. The gain is thus not reliable, the two builds take 48 CPU minutes, and the script was removed.
 
+A third build added `-march=native`, and omitted frame pointers and position independence. In two simultaneous pairs it took 54 against 59 and 85 against 96 CPU
+seconds, and was not kept. The host matters far more: with every core busy, one binary took 1.28 CPU seconds for a seed, and ten minutes later 0.34.
+
 ## Fleet
 
 | Version | Wall time for one simulated second | Memory |
@@ -221,8 +224,11 @@ code, so the engine only adds synthetic bytes to its size estimates, and a repai
 | 2e91f2f | 113,484 | 6. Seed 60401412 lost data (`bugs-controller.md`, fixed in 409b6c6). The other five are below. |
 | ad072bb | 15,000, then stopped | None. It was stopped for a lost wake-up that [extreme options](#extreme-options) had found. |
 | 9049cfb | 75,000, then stopped | 1. In seed 81060944 a deposed distributor restored an old quota (`bugs-controller.md`, fixed in a46cfd1). |
-| a46cfd1 | 65,000, then stopped | 2. In seed 82041275 a flipped bit failed an assertion of RocksDB (`bugs-storage.md`, fixed in 062f45a). Seed 82064561 is [open](#an-outage-of-over-5-s). |
-| 062f45a | 50,000, then stopped | 2, both of liveness and open. In seed 83045541 a log stays on its disk in `low_log_space`; the deletion of two old logs may have ended the shortage, which is a guess. In seed 83046103 the final check of `random-operations` does not finish under a permanent one-way partition, although the cluster is fully replicated; not analyzed. |
+| a46cfd1 | 65,000, then stopped | 2. In seed 82041275 a flipped bit failed an assertion of RocksDB (`bugs-storage.md`, fixed in 062f45a). In seed 82064561 an outage [exceeded 5 s](#an-outage-of-over-5-s). |
+| 062f45a | 50,000, then stopped | 2, both of wrong checks: 83045541 (`bugs-log.md`, fixed in 79a86a7) and 83046103 (`workload-checks.md`, fixed in 8808cc1). The first guesses, deleted logs and a one-way partition, were both wrong. |
+| 8874421 | 10,000, then stopped | 1. In seed 90003521 clients without `on_error` aborted each other forever (`bugs-client.md`, fixed in c022134). |
+| 3d855b9 | 30,000, then stopped | 1. In seed 91020841 one transaction filled the read queue (`bugs-client.md`, fixed in 2ff875f). |
+| 2ff875f | 100,000 | None. |
 
 | Seeds at 2e91f2f | Cause | Write-up | Under forced options, before and after the fix |
 |---|---|---|---|
@@ -276,7 +282,7 @@ another purpose. It now uses the first read or the first vote, whichever is earl
 
 ## An outage of over 5 s
 
-Seed 82064561 fails at a46cfd1 and at 062f45a, and is open. No safety check failed. After a permanent one-way partition, the probe
+Seed 82064561 fails at a46cfd1 and at 062f45a. No safety check failed. After a permanent one-way partition, the probe
 transaction had not committed within the limit of 5 s:
 
 | Time since the fault | Step |
@@ -287,8 +293,8 @@ transaction had not committed within the limit of 5 s:
 | Over 5 s | The retry has not sent its commit. |
 
 The lookup took `StorageReader::kMaxSilence`, after which a client locates a shard again. The likely cause is that the cut-off node was the
-only live replica in the client's cached locations, and that the outcome bucket and the tenant each pay that wait. This was not verified.
-A fix would locate a shard again as soon as its hedges have failed, or when the view changes.
+only live replica in the client's cached locations, and that the outcome bucket and the tenant each pay that wait. That guess was right;
+`bugs-liveness-outages.md` has the fix (8808cc1).
 
 ## Extreme options
 
@@ -300,17 +306,16 @@ therefore set each of about 35 to 50 options to the end of its range with a prob
 | 1,394 | 19 | A short commit expiry collapsed the commit path. | `bugs-client.md` |
 | 2,294, after that fix | 2 | Expired commits used up the batches. | `bugs-commit.md` |
 | | 1 | The audit of a long queue outlasted the read window. | `workload-checks.md` |
-| 2,498 more | 1 | A storage node did not catch up within 120 s. | Open |
+| 2,498 more | 1 | A storage node did not catch up within 120 s. | `bugs-storage.md` |
 | 2,347, with frequent faults too | 0 | | |
 | 3,544, with frequent faults and a probability of 0.15 | 1 | A paused stream missed its wake-up. | `bugs-storage.md` |
-| 8,348 at 9049cfb, with frequent faults | 1 | A storage node did not catch up within 120 s. | Open |
+| 8,348 at 9049cfb, with frequent faults | 1 | A storage node did not catch up within 120 s. | `bugs-storage.md` |
 
-In both open cases the team had RocksDB and wide clears, and one member stayed 12 to 16 s behind or fell further behind. It lost nothing.
+In both of those cases the team had RocksDB and wide clears, and one member stayed 12 to 16 s behind or fell further behind. It lost nothing.
 The first guess was a team at its write capacity, where backpressure follows the median member and leaves a slow one no spare capacity.
 The second case showed a likelier cause: the lagging member persisted 12 rows a batch, and its teammates 50. While the stream is
 paused for memory, `Persister::is_batch_due` holds after each step of expiry, which is an eighth of a batch. With tiny memory the fixed
 cost of each ingestion then keeps a member behind once it lags.
 
 A trial let expiry continue while the window is full and the dirty rows are below a batch. That seed then passed, with 36 batches in its
-first 10 s instead of 376. The change is not in the code: it rests on one seed, its effect on real nodes is unmeasured, and it would have
-invalidated the long run.
+first 10 s instead of 376. Commit 202adc1 made that change, with a test and a measurement on real nodes.
