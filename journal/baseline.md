@@ -72,6 +72,7 @@ Three alternating runs on 8 cores of an idle machine, in transactions/s per serv
 | fa6cc52 | 65,122; 82,323; 74,078 | 74,192; 81,905; 83,521 | 22-68 and 12-17 |
 | a46cfd1 | 66,377; 65,790; 72,844 | 73,098; 74,605; 77,611 | 26-120 and 12-21 |
 
+In closed loops of 4,000 clients, a46cfd1 served 77,616, 97,944 and 90,071 per core, against 62,380, 79,010 and 86,015.
 At fa6cc52 the storage event loops took 15-26% less CPU than the baseline's, and compaction and the logs took back part of that.
 
 ## Beside FoundationDB at fa6cc52

@@ -33,7 +33,8 @@ before the retraction arrives, so it would not guarantee progress.
 **A second case.** In seed 90003521 at 8874421 the queue clients retried without `on_error`, and committed nothing for 120 s. The backoff
 was part of `on_error`, and the resolvers' scheduling is only advisory. `commit` now waits before it reports the conflict. The test is
 `ResolverLivelock.ClientsThatNeverCallOnErrorKeepCommitting`. The count of conflicts passes to a new transaction only when the old one is
-destroyed or reset, so a binding that leaves that to its garbage collector still needs `on_error`.
+destroyed or reset, so a binding that leaves that to its garbage collector still needs `on_error`. In alternating 3 s runs on a congested host,
+`hot-range --clients 2000 --retry-immediately` made 8,917, 12,544 and 8,963 commits/s at 8874421, and 8,158, 12,939 and 9,661 at 2ff875f.
 
 ## A short commit expiry collapsed the commit path
 
