@@ -65,27 +65,29 @@ TEST_F(Transactions, ReadIsHedgedPastFrozenReplicas) {
   }
 }
 
-// The client's location lists a replaced replica and two frozen ones, but not the only live one.
+// Afterwards the client's location of "key" lists a replaced replica and two frozen ones, but not
+// the only live one.
+void make_location_stale(SimulatedCluster& cluster, Transaction& transaction,
+                         absl::FunctionRef<void(Process&)> stop_replica) {
+  const std::vector<Address> replicas = *cluster.run(transaction.get_addresses("key"));
+  cluster.add_machine({kStorageOnly});
+  stop_replica(cluster.get_process(replicas[0]));
+  ASSERT_EQ(get_outcome_name(cluster.wait_until_fully_replicated(120s)), "ok");
+  cluster.get_process(replicas[1]).pause();
+  cluster.get_process(replicas[2]).pause();
+  transaction.reset();
+}
+
 TEST_F(Transactions, ReadRelocatesSoonAfterAReplicaRefusesItsConnection) {
-  const std::vector<Address> replicas = *cluster_.run(transaction_.get_addresses("key"));
-  cluster_.add_machine({kStorageOnly});
-  cluster_.get_process(replicas[0]).crash();
-  ASSERT_EQ(get_outcome_name(cluster_.wait_until_fully_replicated(120s)), "ok");
-  cluster_.get_process(replicas[1]).pause();
-  cluster_.get_process(replicas[2]).pause();
-  transaction_.reset();
+  ASSERT_NO_FATAL_FAILURE(
+      make_location_stale(cluster_, transaction_, [](Process& node) { node.crash(); }));
   EXPECT_EQ(run_to_outcome(transaction_.get("key"), 1s), "ok");
 }
 
 // No connection fails, so only the silence shows that the cached replicas may be stale.
 TEST_F(Transactions, ReadRelocatesSoonAfterEveryKnownReplicaIsSilent) {
-  const std::vector<Address> replicas = *cluster_.run(transaction_.get_addresses("key"));
-  cluster_.add_machine({kStorageOnly});
-  cluster_.get_process(replicas[0]).lose_power();
-  ASSERT_EQ(get_outcome_name(cluster_.wait_until_fully_replicated(120s)), "ok");
-  cluster_.get_process(replicas[1]).pause();
-  cluster_.get_process(replicas[2]).pause();
-  transaction_.reset();
+  ASSERT_NO_FATAL_FAILURE(
+      make_location_stale(cluster_, transaction_, [](Process& node) { node.lose_power(); }));
   EXPECT_EQ(run_to_outcome(transaction_.get("key"), 500ms), "ok");
 }
 
