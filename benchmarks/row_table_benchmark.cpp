@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "protocol/key_space.h"
-#include "roles/storage/row_table.h"
+#include "roles/storage/rows/row_table.h"
 
 namespace cirrus::storage {
 namespace {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "roles/storage/checkpoint_sender.h"
-#include "roles/storage/persister.h"
-#include "roles/storage/read_service.h"
-#include "roles/storage/shard_fetcher.h"
-#include "roles/storage/shard_service.h"
+#include "roles/storage/persistence/persister.h"
+#include "roles/storage/reads/read_service.h"
+#include "roles/storage/transfer/checkpoint_sender.h"
+#include "roles/storage/transfer/shard_fetcher.h"
+#include "roles/storage/transfer/shard_service.h"
 
 namespace cirrus::storage {
 

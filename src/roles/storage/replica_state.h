@@ -4,12 +4,12 @@
 #include <set>
 
 #include "cluster/role.h"
-#include "roles/storage/disk_format.h"
 #include "roles/storage/memory_budget.h"
-#include "roles/storage/row_table.h"
-#include "roles/storage/tenant_set.h"
-#include "roles/storage/traffic_sampler.h"
-#include "roles/storage/watch_index.h"
+#include "roles/storage/persistence/disk_format.h"
+#include "roles/storage/reads/traffic_sampler.h"
+#include "roles/storage/reads/watch_index.h"
+#include "roles/storage/rows/row_table.h"
+#include "roles/storage/versions/tenant_set.h"
 
 namespace cirrus::storage {
 

@@ -1,9 +1,9 @@
 #include "roles/storage/storage.h"
 
 #include "base/probe.h"
-#include "roles/storage/refusing_service.h"
+#include "roles/storage/persistence/replica_store.h"
+#include "roles/storage/reads/refusing_service.h"
 #include "roles/storage/replica.h"
-#include "roles/storage/replica_store.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::storage {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cluster/role.h"
-#include "roles/storage/engine.h"
+#include "roles/storage/persistence/engine.h"
 #include "roles/storage/storage_options.h"
 
 namespace cirrus {

@@ -5,7 +5,7 @@
 
 #include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
-#include "roles/storage/transfer_messages.h"
+#include "roles/storage/transfer/transfer_messages.h"
 #include "simulator/checks/log_invariants.h"
 
 namespace cirrus::simulator {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "roles/storage/engine.h"
+#include "roles/storage/persistence/engine.h"
 
 namespace cirrus::simulator {
 

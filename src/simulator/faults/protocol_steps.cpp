@@ -4,7 +4,7 @@
 #include "protocol/log_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "protocol/shard_messages.h"
-#include "roles/storage/transfer_messages.h"
+#include "roles/storage/transfer/transfer_messages.h"
 
 namespace cirrus::simulator {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/metadata.h"
-#include "roles/storage/engine.h"
+#include "roles/storage/persistence/engine.h"
 
 namespace cirrus::simulator {
 

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "roles/storage/fair_semaphore.h"
 #include "roles/storage/memory_budget.h"
-#include "roles/storage/turn_scheduler.h"
+#include "roles/storage/reads/fair_semaphore.h"
+#include "roles/storage/reads/turn_scheduler.h"
 
 namespace cirrus::storage {
 namespace {

@@ -1,4 +1,4 @@
-#include "roles/storage/leaf_directory.h"
+#include "roles/storage/rows/leaf_directory.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "roles/storage/row_index.h"
+#include "roles/storage/rows/row_index.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "roles/storage/row_table.h"
+#include "roles/storage/rows/row_table.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "roles/storage/transfer_messages.h"
+#include "roles/storage/transfer/transfer_messages.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace cirrus::storage {

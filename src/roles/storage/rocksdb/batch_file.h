@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/key_range.h"
-#include "roles/storage/engine.h"
+#include "roles/storage/persistence/engine.h"
 
 namespace cirrus::rocksdb_engine {
 

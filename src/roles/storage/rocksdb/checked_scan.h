@@ -10,7 +10,7 @@
 
 #include <memory>
 
-#include "roles/storage/engine.h"
+#include "roles/storage/persistence/engine.h"
 
 namespace cirrus::rocksdb_engine {
 

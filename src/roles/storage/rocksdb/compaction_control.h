@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "roles/storage/engine.h"
+#include "roles/storage/persistence/engine.h"
 #include "roles/storage/rocksdb/compaction_policy.h"
 
 namespace cirrus::rocksdb_engine {

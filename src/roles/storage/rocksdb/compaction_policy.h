@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "roles/storage/engine.h"
+#include "roles/storage/persistence/engine.h"
 
 namespace cirrus::rocksdb_engine {
 

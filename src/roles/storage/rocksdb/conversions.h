@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "roles/storage/engine.h"
+#include "roles/storage/persistence/engine.h"
 
 namespace cirrus::rocksdb_engine {
 

@@ -2,7 +2,7 @@
 
 #include <rocksdb/options.h>
 
-#include "roles/storage/engine.h"
+#include "roles/storage/persistence/engine.h"
 
 namespace cirrus::rocksdb_engine {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "roles/storage/engine.h"
+#include "roles/storage/persistence/engine.h"
 
 namespace rocksdb {
 class Env;

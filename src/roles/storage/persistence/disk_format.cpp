@@ -1,0 +1,168 @@
+#include "roles/storage/persistence/disk_format.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "roles/storage/memory_budget.h"
+#include "runtime/checked_file.h"
+
+namespace cirrus::storage {
+namespace {
+
+// The manifest is stored twice, so that damage to one small file cannot cost the whole copy.
+constexpr std::array<std::string_view, 2> kManifestNames{"manifest", "manifest.copy"};
+
+constexpr std::string_view kEnginePrefix = "engine-";
+
+std::string get_path(std::string_view name) {
+  return fmt::format("{}/{}", kStorageDirectory, name);
+}
+
+Bytes get_marker_key() { return concatenate(kAbsoluteKeyEnd, "marker"); }
+Bytes get_shard_map_key() { return concatenate(kAbsoluteKeyEnd, "shards"); }
+KeyRange get_tenant_keys() {
+  return {concatenate(kAbsoluteKeyEnd, "tenant/"), concatenate(kAbsoluteKeyEnd, "tenant0")};
+}
+
+template <typename Value>
+Result<Value> decode_stored(BytesView bytes, std::string_view name) {
+  Result<Value> value = deserialize<Value>(bytes);
+  if (value.is_ok()) return value;
+  return make_error(ErrorCode::data_corrupt, "cannot decode the storage {}", name);
+}
+
+template <typename Value>
+Result<Value> read_private_value(Engine& engine, const Bytes& key, std::string_view name) {
+  const Result<std::optional<Bytes>> bytes = engine.get(key, ReadMode::blocking);
+  CIRRUS_RETURN_IF_ERROR(bytes);
+  return decode_stored<Value>(bytes->value_or(Bytes()), name);
+}
+
+Result<VersionMarker> verify_engine(FileSystem& file_system, const EngineOptions& options,
+                                    const EngineOpener& open_engine) {
+  const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
+  CIRRUS_RETURN_IF_ERROR(engine);
+  CIRRUS_RETURN_IF_ERROR((*engine)->verify());
+  return read_private_value<VersionMarker>(**engine, get_marker_key(), "marker");
+}
+
+}  // namespace
+
+std::string get_engine_directory(uint64_t engine_id) {
+  return get_path(fmt::format("{}{:016x}", kEnginePrefix, engine_id));
+}
+
+std::string get_checkpoint_directory(uint64_t checkpoint_id) {
+  return get_path(fmt::format("checkpoint-{:016x}", checkpoint_id));
+}
+
+Result<Manifest> read_manifest(FileSystem& file_system) {
+  Result<Bytes> payload = read_checked_file(file_system, get_path(kManifestNames[0]));
+  if (is_missing_or_unreadable(payload)) {
+    Result<Bytes> copy = read_checked_file(file_system, get_path(kManifestNames[1]));
+    // An I/O error may be transient, so it never counts as the loss of both files.
+    if (!copy.is_ok() && payload.has_error(ErrorCode::io_error)) return payload.get_error();
+    if (!copy.has_error(ErrorCode::file_not_found)) payload = std::move(copy);
+  }
+  CIRRUS_RETURN_IF_ERROR(payload);
+  return decode_stored<Manifest>(*payload, "manifest");
+}
+
+Status write_manifest(FileSystem& file_system, const Manifest& manifest) {
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
+  const Bytes payload = serialize(manifest);
+  for (const std::string_view name : kManifestNames) {
+    const Result<Bytes> stored = read_checked_file(file_system, get_path(name));
+    if (stored.is_ok() && *stored == payload) continue;
+    CIRRUS_RETURN_IF_ERROR(write_checked_file(file_system, get_path(name), payload));
+  }
+  return {};
+}
+
+Result<std::optional<Manifest>> find_intact_engine(FileSystem& file_system,
+                                                   const StorageOptions& options,
+                                                   const EngineOpener& open_engine) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(kStorageDirectory);
+  CIRRUS_RETURN_IF_ERROR(names);
+  std::optional<Manifest> newest;
+  for (const std::string_view name : *names) {
+    if (!name.starts_with(kEnginePrefix)) continue;
+    uint64_t engine_id = 0;
+    std::from_chars(name.begin() + kEnginePrefix.size(), name.end(), engine_id, 16);
+    if (get_path(name) != get_engine_directory(engine_id)) continue;
+    const Result<VersionMarker> marker =
+        verify_engine(file_system, make_engine_options(options, engine_id), open_engine);
+    if (marker.has_error(ErrorCode::data_corrupt)) continue;
+    CIRRUS_RETURN_IF_ERROR(marker);
+    if (newest.has_value() && newest->membership.joined_version >= marker->version) continue;
+    newest = {{marker->team, marker->version}, engine_id};
+  }
+  return newest;
+}
+
+Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest>& manifest) {
+  CIRRUS_RETURN_IF_ERROR(file_system.create_directory(kStorageDirectory));
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(""));
+  for (const std::string_view name : kManifestNames) {
+    if (!manifest) CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(get_path(name)));
+  }
+  // A previous process may have replaced the manifest without syncing the directory.
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
+  const Result<std::vector<std::string>> names = file_system.list_directory(kStorageDirectory);
+  CIRRUS_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    const std::string path = get_path(name);
+    const bool is_used = manifest && (std::ranges::count(kManifestNames, name) > 0 ||
+                                      path == get_engine_directory(manifest->engine_id));
+    if (!is_used) CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(path));
+  }
+  return {};
+}
+
+void add_version_marker(EngineBatch& batch, const VersionMarker& marker) {
+  batch.add_copied_row(MutationType::set, get_marker_key(), serialize(marker));
+}
+
+void add_shard_map(EngineBatch& batch, const ShardMap& shards) {
+  batch.add_copied_row(MutationType::set, get_shard_map_key(), serialize(shards.list_records()));
+}
+
+void add_tenant_change(EngineBatch& batch, TenantId tenant, bool is_removal) {
+  batch.add_copied_row(is_removal ? MutationType::clear : MutationType::set,
+                       get_tenant_keys().begin + encode_big_endian(tenant), {});
+}
+
+uint64_t estimate_stored_bytes(Engine& engine) {
+  return engine.estimate_bytes({{}, Bytes(kAbsoluteKeyEnd)});
+}
+
+EngineOptions make_engine_options(const StorageOptions& options, uint64_t engine_id) {
+  const MemoryBudget budget(options.memory_bytes);
+  return {.directory = get_engine_directory(engine_id),
+          .block_cache_bytes = budget.get_block_cache_bytes(),
+          .write_buffer_bytes = budget.get_batch_bytes()};
+}
+
+Result<StoredReplica> load_replica(std::shared_ptr<Engine> engine, TeamId team) {
+  const auto marker = read_private_value<VersionMarker>(*engine, get_marker_key(), "marker");
+  CIRRUS_RETURN_IF_ERROR(marker);
+  if (marker->team != team) {
+    return make_error(ErrorCode::data_corrupt, "the engine holds team {}, expected team {}",
+                      marker->team, team);
+  }
+  auto shards =
+      read_private_value<std::vector<ShardRecord>>(*engine, get_shard_map_key(), "shard map");
+  CIRRUS_RETURN_IF_ERROR(shards);
+
+  StoredReplica replica{engine, *marker, *std::move(shards), {}, estimate_stored_bytes(*engine)};
+  const KeyRange keys = get_tenant_keys();
+  CIRRUS_RETURN_IF_ERROR(engine->scan(
+      keys.begin, keys.end, false, ReadMode::blocking, [&](BytesView key, BytesView /*value*/) {
+        replica.tenants.push_back(decode_big_endian(key.substr(keys.begin.size())));
+        return true;
+      }));
+  return replica;
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,74 @@
+#pragma once
+
+// What a storage node keeps on disk besides rows. docs/design/storage.md describes the format.
+// All functions that take an Engine or a FileSystem block.
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "roles/storage/persistence/engine.h"
+#include "roles/storage/persistence/engine_batch.h"
+#include "roles/storage/storage_options.h"
+#include "roles/storage/versions/shard_history.h"
+
+namespace cirrus::storage {
+
+inline constexpr const char* kStorageDirectory = "storage";
+
+// One node's membership of one team.
+struct Membership {
+  TeamId team = kNoTeam;
+  Version joined_version = 0;
+
+  friend bool operator==(const Membership&, const Membership&) = default;
+};
+
+// Names the one engine directory that is complete. Replacing it switches to a new copy atomically.
+struct Manifest {
+  Membership membership;
+  uint64_t engine_id = 0;
+};
+
+// Written atomically with each batch: the engine holds the team's stream through `version`.
+struct VersionMarker {
+  TeamId team = kNoTeam;
+  Version version = 0;
+};
+
+// An open engine, and the state that it stores under private keys.
+struct StoredReplica {
+  std::shared_ptr<Engine> engine;
+  VersionMarker marker;
+  std::vector<ShardRecord> shards;
+  std::vector<TenantId> tenants;
+  uint64_t stored_bytes = 0;
+};
+
+std::string get_engine_directory(uint64_t engine_id);
+std::string get_checkpoint_directory(uint64_t checkpoint_id);
+
+Result<Manifest> read_manifest(FileSystem& file_system);
+Status write_manifest(FileSystem& file_system, const Manifest& manifest);
+
+// For a lost manifest: finds the newest engine that passes verification. Its membership has the
+// engine's own version in place of the unknown `joined_version`.
+Result<std::optional<Manifest>> find_intact_engine(FileSystem& file_system,
+                                                   const StorageOptions& options,
+                                                   const EngineOpener& open_engine);
+
+// Removes all that `manifest` does not name. Without a manifest, removes the manifest file first.
+Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest>& manifest);
+
+void add_version_marker(EngineBatch& batch, const VersionMarker& marker);
+void add_shard_map(EngineBatch& batch, const ShardMap& shards);
+void add_tenant_change(EngineBatch& batch, TenantId tenant, bool is_removal);
+
+uint64_t estimate_stored_bytes(Engine& engine);
+
+EngineOptions make_engine_options(const StorageOptions& options, uint64_t engine_id);
+
+// Fails with data_corrupt unless `engine` holds a valid copy of `team`.
+Result<StoredReplica> load_replica(std::shared_ptr<Engine> engine, TeamId team);
+
+}  // namespace cirrus::storage

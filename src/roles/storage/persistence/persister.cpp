@@ -1,0 +1,196 @@
+#include "roles/storage/persistence/persister.h"
+
+#include "base/probe.h"
+#include "runtime/disk_space.h"
+
+namespace cirrus::storage {
+namespace {
+
+// Expiry costs the same for each row however often it changed, so it runs at intervals.
+constexpr Duration kExpiryInterval = 200ms;
+
+// The second applies once the process has half of its memory.
+constexpr Duration kBudgetInterval = 100ms;
+constexpr Duration kShortBudgetInterval = 20ms;
+
+}  // namespace
+
+Persister::Persister(ReplicaState& state) : state_(state) { schedule_batch(); }
+
+// The jitter keeps the members of a team from writing at the same time.
+void Persister::schedule_batch() {
+  Runtime& runtime = state_.get_runtime();
+  batch_size_fraction_ = 1 - runtime.get_random().draw_fraction() / 2;
+  next_batch_time_ = runtime.get_time() + from_seconds(to_seconds(state_.options.persist_interval) *
+                                                       batch_size_fraction_);
+}
+
+Task<> Persister::persist_batches() {
+  while (true) {
+    const Version version = std::min({choose_expiry_version(), state_.get_oldest_held_version(),
+                                      state_.rows.get_deferred_clear().version - 1});
+    const bool can_expire = version > state_.rows.get_oldest_version();
+    if (can_expire) co_await expire_through(version);
+    if (is_batch_due(can_expire)) {
+      const Status status = co_await persist_batch();
+      if (!status.is_ok()) co_return state_.fail(status.get_error());
+    } else if (!can_expire) {
+      // The removal of deleted rows also frees memory, and a paused stream would never wake this.
+      state_.memory_freed.notify_all();
+      co_await state_.persistence_needed.wait();
+      continue;
+    }
+    state_.memory_freed.notify_all();
+    state_.notify_if_over_budget();
+    co_await remove_deleted_rows();
+  }
+}
+
+// One step expires a fraction of a batch at most, so that a batch does not grow far past its size.
+Version Persister::choose_expiry_version() {
+  const RowTable& rows = state_.rows;
+  const Instant now = state_.get_runtime().get_time();
+  const bool is_window_full = rows.get_window_bytes() > state_.budget.get_max_window_bytes();
+  if (!is_window_full && now < next_expiry_time_) return rows.get_oldest_version();
+  const Version step_version = rows.find_version_at_bytes(state_.budget.get_batch_bytes() / 8);
+  if (is_window_full) {
+    CIRRUS_PROBE("storage shrinks its read window for lack of memory");
+    return std::min(step_version, state_.committed.get());
+  }
+  if (step_version < state_.window_start) return step_version;
+  next_expiry_time_ = now + kExpiryInterval;
+  return state_.window_start;
+}
+
+Task<> Persister::expire_through(Version version) {
+  state_.rows.begin_expiry(version);
+  while (!state_.rows.expire_changes(state_.options.slice_row_count)) {
+    co_await wait_for_phase(TurnPhase::next_turn);
+  }
+}
+
+bool Persister::is_batch_due(bool is_expiring) const {
+  const RowTable& rows = state_.rows;
+
+  if (rows.get_oldest_version() == state_.durable.get()) return false;
+  const auto batch_bytes = static_cast<uint64_t>(
+      static_cast<double>(state_.budget.get_batch_bytes()) * batch_size_fraction_);
+  const bool have_writes_paused = rows.get_dirty_bytes() > 0 && rows.get_window_bytes() == 0;
+  // Expiry takes no memory, so it first fills the batch. With a batch for each step of expiry,
+  // their fixed cost would keep a lagging member from catching up.
+  const bool is_out_of_memory =
+      !is_expiring && rows.get_unpersisted_bytes() > state_.budget.get_max_unpersisted_bytes();
+  return have_writes_paused || state_.get_runtime().get_time() >= next_batch_time_ ||
+         rows.get_dirty_bytes() >= batch_bytes || is_out_of_memory ||
+         rows.get_replay_bytes() >= state_.options.max_replay_bytes || is_durability_awaited();
+}
+
+// Whether a batch now would complete a shard move or let the logs of an old generation retire.
+bool Persister::is_durability_awaited() const {
+  const Version version = state_.rows.get_oldest_version();
+  const auto& requested = state_.requested_durable_versions;
+  if (!requested.empty() && *requested.begin() <= version) return true;
+  const std::vector<Generation>& generations = state_.context.views.get()->state.generations;
+  return std::ranges::any_of(generations, [&](const Generation& generation) {
+    return state_.durable.get() < generation.begin_version && generation.begin_version <= version;
+  });
+}
+
+Task<Status> Persister::persist_batch() {
+  const Version version = state_.rows.get_oldest_version();
+  EngineBatch batch = co_await collect_batch(version);
+  const size_t row_count = batch.rows.size();
+  const Result<uint64_t> stored_bytes = co_await write_to_engine(std::move(batch));
+  CIRRUS_CO_RETURN_IF_ERROR(stored_bytes);
+
+  state_.get_runtime().log(Severity::debug, "storage_persisted", "{} rows through version {}",
+                           row_count, version);
+  state_.rows.finish_batch();
+  state_.has_complete_durable_copy = state_.shards.get_at(version).is_owned_data_complete();
+  state_.stored_bytes = *stored_bytes;
+  state_.counters.persisted_row_count += row_count;
+  state_.durable.advance_to(version);
+  auto& requested = state_.requested_durable_versions;
+  requested.erase(requested.begin(), requested.upper_bound(version));
+  schedule_batch();
+  co_return Status();
+}
+
+// Returns the engine's new size. The node keeps serving reads while it waits for space.
+Task<Result<uint64_t>> Persister::write_to_engine(EngineBatch batch) {
+  return run_when_space_permits(
+      state_.get_runtime(), DiskLane::storage_write,
+      [engine = state_.engine, batch = std::move(batch)]() -> Result<uint64_t> {
+        CIRRUS_RETURN_IF_ERROR(write_batch(*engine, batch));
+        return estimate_stored_bytes(*engine);
+      });
+}
+
+Task<> Persister::remove_deleted_rows() {
+  while (!state_.rows.remove_deleted_rows(state_.options.slice_row_count)) {
+    co_await wait_for_phase(TurnPhase::next_turn);
+  }
+}
+
+Task<EngineBatch> Persister::collect_batch(Version version) {
+  EngineBatch batch;
+  add_version_marker(batch, {state_.team, version});
+  if (state_.shards.get_change_version(version) > state_.durable.get()) {
+    add_shard_map(batch, state_.shards.get_at(version));
+  }
+  state_.shards.discard_before(version);
+  for (const auto& [tenant, change] : state_.tenants.take_changes_through(version)) {
+    add_tenant_change(batch, tenant, change.is_removal);
+  }
+
+  while (!state_.rows.collect_batch(batch, 4 * state_.options.slice_row_count)) {
+    co_await wait_for_phase(TurnPhase::next_turn);
+  }
+  co_return batch;
+}
+
+// Writes are slow while memory has room, and ever faster as unpersisted changes fill it.
+uint64_t Persister::choose_write_rate() const {
+  const double load = static_cast<double>(state_.rows.get_unpersisted_bytes()) /
+                      static_cast<double>(state_.budget.get_max_unpersisted_bytes());
+  const double headroom = std::clamp(2 * (1 - load), 0.1, 1.0);
+  const auto rate = static_cast<double>(state_.options.min_write_bytes_per_second);
+  return static_cast<uint64_t>(rate / (headroom * headroom));
+}
+
+Task<> Persister::adapt_budget() {
+  while (true) {
+    const uint64_t resident_bytes = state_.get_runtime().get_usage().resident_bytes;
+    const size_t previous_limit = state_.budget.get_max_unpersisted_bytes();
+    state_.budget.adapt_to_resident_bytes(resident_bytes);
+    if (state_.budget.get_max_unpersisted_bytes() != previous_limit) {
+      // A paused stream and idle persistence otherwise wait for each other.
+      state_.memory_freed.notify_all();
+      state_.persistence_needed.notify_all();
+    }
+    state_.engine->set_write_rate(choose_write_rate());
+    state_.notify_if_over_budget();
+    const bool is_half_full = resident_bytes > state_.options.memory_bytes / 2;
+    co_await sleep_for(is_half_full ? kShortBudgetInterval : kBudgetInterval);
+  }
+}
+
+Task<> Persister::evict_rows() {
+  RowTable& rows = state_.rows;
+  const size_t slice_row_count = state_.options.slice_row_count;
+  while (true) {
+    co_await state_.eviction_needed.wait();
+    const size_t max_bytes = state_.budget.get_row_table_bytes();
+    const size_t target_bytes = max_bytes - max_bytes / 1024;
+    // After a whole sweep without progress, only persistence or time can free a row.
+    size_t fruitless_row_count = 0;
+    while (rows.get_memory_bytes() > target_bytes && fruitless_row_count < rows.get_row_count()) {
+      const size_t removed_count = rows.evict(target_bytes, 4 * slice_row_count);
+      fruitless_row_count = removed_count > 0 ? 0 : fruitless_row_count + 4 * slice_row_count;
+      co_await wait_for_phase(TurnPhase::next_turn);
+    }
+    if (rows.get_memory_bytes() > max_bytes) co_await sleep_for(50ms);
+  }
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,157 @@
+#include "roles/storage/persistence/replica_store.h"
+
+#include "base/probe.h"
+#include "roles/storage/transfer/checkpoint_receiver.h"
+#include "roles/storage/transfer/transfer_messages.h"
+
+namespace cirrus::storage {
+
+Task<Status> ReplicaStore::initialize() {
+  const Result<Manifest> manifest = co_await run_job(read_manifest);
+  if (manifest.is_ok()) {
+    // Rewriting it repairs a damaged or outdated second file.
+    co_await switch_to(*manifest);
+    co_return Status();
+  }
+  if (manifest.has_error(ErrorCode::data_corrupt)) {
+    CIRRUS_PROBE("the storage manifest is damaged");
+    context_.runtime.log(Severity::warning, "storage_damaged", "{}",
+                         manifest.get_error().to_string());
+    co_return co_await salvage_copy();
+  }
+  if (!manifest.has_error(ErrorCode::file_not_found)) co_return manifest.get_error();
+  co_await clean_directory();
+  co_return Status();
+}
+
+// The files may be the team's last copy, so even damaged ones are kept.
+Task<Status> ReplicaStore::salvage_copy() {
+  auto search = run_job([options = options_, open_engine = open_engine_](FileSystem& file_system) {
+    return find_intact_engine(file_system, options, open_engine);
+  });
+  const Result<std::optional<Manifest>> manifest = co_await std::move(search);
+  CIRRUS_CO_RETURN_IF_ERROR(manifest);
+  manifest_ = *manifest;
+  is_copy_salvaged_ = manifest_.has_value();
+  if (is_copy_salvaged_) co_return Status();
+
+  const std::string path =
+      fmt::format("quarantine-{:x}", context_.runtime.get_random().draw_bits());
+  auto move = run_job(
+      [path](FileSystem& file_system) { return file_system.rename(kStorageDirectory, path); });
+  co_await require_success(std::move(move));
+  context_.runtime.log(Severity::error, "storage_quarantined",
+                       "the manifests and the engine are damaged; the files are now in {}, and can "
+                       "be deleted once the cluster is fully replicated",
+                       path);
+  co_await clean_directory();
+  co_return Status();
+}
+
+Task<> ReplicaStore::confirm_membership(Membership membership) {
+  return switch_to({membership, manifest_->engine_id});
+}
+
+Task<Result<StoredReplica>> ReplicaStore::open_copy(bool should_verify) {
+  return open_directory(manifest_->engine_id, manifest_->membership.team, should_verify);
+}
+
+Task<Result<StoredReplica>> ReplicaStore::open_directory(uint64_t engine_id, TeamId team,
+                                                         bool should_verify) {
+  auto job =
+      run_job([open_engine = open_engine_, options = make_engine_options(options_, engine_id), team,
+               should_verify](FileSystem& file_system) -> Result<StoredReplica> {
+        const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
+        CIRRUS_RETURN_IF_ERROR(engine);
+        if (should_verify) CIRRUS_RETURN_IF_ERROR((*engine)->verify());
+        return load_replica(*engine, team);
+      });
+  Result<StoredReplica> stored = co_await std::move(job);
+  if (stored.is_ok()) engine_ = stored->engine;
+  co_return stored;
+}
+
+Task<StoredReplica> ReplicaStore::create_empty_copy(Membership membership, Version version) {
+  const Manifest manifest{membership, context_.runtime.get_random().draw_bits()};
+  EngineOptions options = make_engine_options(options_, manifest.engine_id);
+  options.create_if_missing = true;
+  auto job = run_job([open_engine = open_engine_, options, team = membership.team,
+                      version](FileSystem& file_system) -> Result<StoredReplica> {
+    // An earlier attempt may have left some files.
+    CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(options.directory));
+    const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
+    CIRRUS_RETURN_IF_ERROR(engine);
+    EngineBatch batch;
+    add_version_marker(batch, {team, version});
+    add_shard_map(batch, {});
+    const Status status = write_batch(**engine, batch);
+    if (status.has_error(kEngineStopped))
+      return Error{ErrorCode::disk_full, status.get_error().message};
+    CIRRUS_RETURN_IF_ERROR(status);
+    return StoredReplica{*engine, {team, version}};
+  });
+  Result<StoredReplica> stored = co_await std::move(job);
+  if (!stored.is_ok()) co_await context_.runtime.terminate_process(stored.get_error());
+  engine_ = stored->engine;
+  co_await switch_to(manifest);
+  co_return *std::move(stored);
+}
+
+Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, NodeInfo source) {
+  Runtime& runtime = context_.runtime;
+  co_await clean_directory();
+  const Manifest manifest{membership, runtime.get_random().draw_bits()};
+  const Instant start_time = runtime.get_time();
+  const Result<uint64_t> byte_count = co_await receive_checkpoint(
+      context_.transport, source, membership.team, get_engine_directory(manifest.engine_id));
+  if (!byte_count.is_ok()) {
+    co_await clean_directory();
+    co_return byte_count.get_error();
+  }
+  runtime.log(Severity::info, "storage_checkpoint_received", "{} bytes from {} in {:.3f} s",
+              *byte_count, source.address.to_string(), to_seconds(runtime.get_time() - start_time));
+
+  Result<StoredReplica> stored = co_await open_directory(manifest.engine_id, membership.team, true);
+  if (stored.is_ok()) {
+    co_await switch_to(manifest);
+  } else {
+    CIRRUS_PROBE("a copied checkpoint is damaged");
+    context_.transport.send(source.get_storage_endpoint(), SuspectDamageMessage{});
+  }
+  co_return stored;
+}
+
+Task<> ReplicaStore::switch_to(Manifest manifest) {
+  manifest_ = manifest;
+  auto job = run_job(
+      [manifest](FileSystem& file_system) { return write_manifest(file_system, manifest); });
+  co_await require_success(std::move(job));
+  co_await clean_directory();
+}
+
+// Disk jobs of a destroyed Replica may still hold the engine, and closing it blocks.
+Task<> ReplicaStore::close_copy() {
+  while (engine_.use_count() > 1) co_await sleep_for(10ms);
+  auto job =
+      run_job([engine = std::move(engine_)](FileSystem& /*file_system*/) { return Status(); });
+  co_await require_success(std::move(job));
+}
+
+Task<> ReplicaStore::delete_copy() {
+  co_await close_copy();
+  manifest_.reset();
+  co_await clean_directory();
+}
+
+Task<> ReplicaStore::clean_directory() {
+  return require_success(run_job([manifest = manifest_](FileSystem& file_system) {
+    return remove_unused_files(file_system, manifest);
+  }));
+}
+
+Task<> ReplicaStore::require_success(Task<Status> job) {
+  const Status status = co_await std::move(job);
+  if (!status.is_ok()) co_await context_.runtime.terminate_process(status.get_error());
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,349 @@
+#include "roles/storage/reads/read_service.h"
+
+#include "base/probe.h"
+#include "roles/storage/versions/outcome_search.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::storage {
+namespace {
+
+constexpr size_t kMaxSplitKeyCount = 10'000;
+
+ReadPoint get_read_point(const ReadContext& context) {
+  return {context.version, context.is_known_committed};
+}
+
+void assign_absolute_key(Bytes& output, TenantId tenant, BytesView relative_key) {
+  output.clear();
+  append_big_endian(output, tenant);
+  output.append(relative_key);
+}
+
+// Fails the call unless `status` is a success.
+bool accept(const Status& status, rpc::ReplyHandle& handle) {
+  if (!status.is_ok()) handle.fail(status.get_error());
+  return status.is_ok();
+}
+
+bool authorize(TenantId tenant, rpc::ReplyHandle& handle) {
+  if (handle.get_principal().can_read(tenant)) return true;
+  handle.fail(make_error(ErrorCode::permission_denied,
+                         "the credential does not permit reads of tenant {:016x}", tenant));
+  return false;
+}
+
+auto append_rows_to(GetRangeReply& reply) {
+  return [&reply](BytesView key, BytesView value) {
+    reply.rows.push_back({get_relative_key(key), value});
+    return true;
+  };
+}
+
+}  // namespace
+
+ReadService::ReadService(ReplicaState& state, RowReader& reader)
+    : state_(state),
+      reader_(reader),
+      meter_(state.context, OperationKind::read),
+      turns_(state.get_runtime().get_scheduler(), state.options.tenant_turn_budget),
+      read_slots_(state.options.max_pending_read_count),
+      watch_slots_(state.options.max_watch_count),
+      tasks_(state.get_runtime().get_scheduler()) {
+  tasks_.spawn(serve_incomplete_groups());
+}
+
+void ReadService::add_handlers(rpc::Service& service) {
+  service.add_handler(this, &ReadService::handle_get_value);
+  service.add_handler(this, &ReadService::handle_get_range);
+  service.add_handler(this, &ReadService::handle_find_outcome);
+  service.add_handler(this, &ReadService::handle_estimate_size);
+  service.add_handler(this, &ReadService::handle_watch);
+}
+
+void ReadService::handle_get_value(GetValueRequest request, ValueResponder responder) {
+  if (!authorize(request.context.tenant, responder) || !accept(check_key(request.key), responder)) {
+    return;
+  }
+  value_reads_.push_back({std::move(request), std::move(responder)});
+  has_reads_.notify_all();
+  if (value_reads_.size() == RowPrefetcher::kCapacity) serve_value_reads();
+}
+
+void ReadService::handle_get_range(GetRangeRequest request, RangeResponder responder) {
+  if (!authorize(request.context.tenant, responder) ||
+      !accept(check_range(request.range.begin, request.range.end), responder)) {
+    return;
+  }
+  range_reads_.push_back({std::move(request), std::move(responder)});
+  has_reads_.notify_all();
+  if (range_reads_.size() == RowPrefetcher::kCapacity) serve_range_reads();
+}
+
+Task<> ReadService::serve_incomplete_groups() {
+  while (true) {
+    while (value_reads_.empty() && range_reads_.empty()) co_await has_reads_.wait();
+    co_await wait_for_phase(TurnPhase::end_of_turn);
+    serve_value_reads();
+    serve_range_reads();
+  }
+}
+
+// In a short loop, the processor overlaps the lookups' cache misses.
+void ReadService::prefetch_tenants(const auto& reads) const {
+  for (const auto& [request, responder] : reads) {
+    meter_.prefetch(request.context.tenant);
+    state_.tenants.prefetch(request.context.tenant);
+  }
+}
+
+void ReadService::serve_value_reads() {
+  KeyPrefetcher prefetcher = state_.rows.make_key_prefetcher();
+  for (const auto& [request, responder] : value_reads_) {
+    assign_absolute_key(key_buffer_, request.context.tenant, request.key);
+    prefetcher.add_key(key_buffer_);
+  }
+  prefetch_tenants(value_reads_);
+  prefetcher.prefetch_rows().prefetch_values();
+  for (auto& [request, responder] : value_reads_) serve_value_read(request, responder);
+  value_reads_.clear();
+}
+
+void ReadService::serve_range_reads() {
+  KeyPrefetcher prefetcher = state_.rows.make_key_prefetcher();
+  for (const auto& [request, responder] : range_reads_) {
+    assign_absolute_key(key_buffer_, request.context.tenant,
+                        request.is_reverse ? request.range.end : request.range.begin);
+    prefetcher.add_key(key_buffer_);
+  }
+  prefetch_tenants(range_reads_);
+  const RowPrefetcher first_rows = prefetcher.prefetch_rows();
+  for (const Row* row : first_rows.get_rows()) row->leaf->prefetch_rows();
+  for (auto& [request, responder] : range_reads_) serve_range_read(request, responder);
+  range_reads_.clear();
+}
+
+void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& responder) {
+  const TenantId tenant = request.context.tenant;
+  if (!accept(meter_.admit_operation(tenant), responder)) return;
+  if (turns_.can_run(tenant) && try_get_value(request, responder)) return;
+  if (std::optional<Slot> slot = acquire_read_slot(tenant, responder)) {
+    tasks_.spawn(finish_get_value(std::move(request), std::move(responder), *std::move(slot)));
+  }
+}
+
+// Returns whether it has ended the call.
+bool ReadService::try_get_value(const GetValueRequest& request, ValueResponder& responder) {
+  const ReadContext& context = request.context;
+  if (!reader_.has_version(get_read_point(context))) return false;
+  assign_absolute_key(key_buffer_, context.tenant, request.key);
+  key_buffer_.push_back('\0');
+  const BytesView key = BytesView(key_buffer_).substr(0, key_buffer_.size() - 1);
+  if (!accept(check_tenant_range(context.tenant, key, key_buffer_, context.version), responder)) {
+    return true;
+  }
+  const uint64_t engine_read_count = state_.counters.engine_read_count;
+  const Revision* revision = reader_.find_in_memory(key, context.version);
+  turns_.charge_engine_reads(context.tenant, state_.counters.engine_read_count - engine_read_count);
+  if (revision == nullptr) return false;
+  value_reply_.value = revision->get_value();
+  responder.reply(value_reply_);
+  record_read(key, revision->value_size);
+  return true;
+}
+
+Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder responder,
+                                     Slot /*slot*/) {
+  const TenantId tenant = request.context.tenant;
+  const ReadPoint point = get_read_point(request.context);
+  Status status = co_await reader_.wait_for_version(point);
+  if (!accept(status, responder)) co_return;
+  if (!turns_.can_run(tenant)) co_await turns_.wait_for_turn(tenant);
+  while (!try_get_value(request, responder)) {
+    if (reader_.has_version(point)) {
+      status = co_await reader_.load_key(make_absolute_key(tenant, request.key));
+    } else {
+      status = co_await reader_.wait_for_version(point);
+    }
+    if (!accept(status, responder)) co_return;
+  }
+}
+
+void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponder& responder) {
+  const ReadContext& context = request.context;
+  if (!accept(meter_.admit_operation(context.tenant), responder)) return;
+  assign_absolute_key(scan_.range.begin, context.tenant, request.range.begin);
+  assign_absolute_key(scan_.range.end, context.tenant, request.range.end);
+  scan_.point = get_read_point(context);
+  scan_.limits = {.byte_count = state_.options.max_reply_bytes};
+  if (request.row_limit != 0) scan_.limits.row_count = request.row_limit;
+  if (request.byte_limit != 0) {
+    scan_.limits.byte_count = std::min<size_t>(scan_.limits.byte_count, request.byte_limit);
+  }
+  scan_.is_reverse = request.is_reverse;
+  scan_.is_stopped = false;
+  range_reply_.rows.clear();
+
+  if (reader_.has_version(scan_.point) && turns_.can_run(context.tenant)) {
+    const KeyRange& range = scan_.range;
+    if (!accept(check_tenant_range(context.tenant, range.begin, range.end, context.version),
+                responder)) {
+      return;
+    }
+    scan_in_memory(context.tenant, scan_, range_reply_);
+    if (scan_.is_finished()) return send_rows(scan_, range_reply_, responder);
+  }
+  if (std::optional<Slot> slot = acquire_read_slot(context.tenant, responder)) {
+    tasks_.spawn(
+        finish_get_range(context, scan_, range_reply_, std::move(responder), *std::move(slot)));
+  }
+}
+
+Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
+                                     RangeResponder responder, Slot /*slot*/) {
+  Status status = co_await reader_.wait_for_version(scan.point);
+  if (!accept(status, responder)) co_return;
+  if (!turns_.can_run(context.tenant)) co_await turns_.wait_for_turn(context.tenant);
+  status = co_await wait_until_readable(context, scan.range);
+  if (!accept(status, responder)) co_return;
+  scan_in_memory(context.tenant, scan, reply);
+  const auto append_row = append_rows_to(reply);
+  status = co_await reader_.scan(scan, append_row);
+  if (accept(status, responder)) send_rows(scan, reply, responder);
+}
+
+void ReadService::scan_in_memory(TenantId tenant, RangeScan& scan, GetRangeReply& reply) {
+  const uint64_t engine_read_count = state_.counters.engine_read_count;
+  reader_.scan_in_memory(scan, append_rows_to(reply));
+  turns_.charge_engine_reads(tenant, state_.counters.engine_read_count - engine_read_count);
+}
+
+void ReadService::send_rows(const RangeScan& scan, GetRangeReply& reply,
+                            RangeResponder& responder) {
+  reply.has_more = scan.is_stopped;
+  responder.reply(reply);
+  record_read(scan.range.begin, reply.rows.get_byte_size());
+}
+
+Task<> ReadService::handle_find_outcome(FindOutcomeRequest request,
+                                        rpc::Responder<FindOutcomeReply> responder) {
+  const TenantId tenant = responder.get_principal().tenant;
+  const std::optional<Slot> slot = acquire_read_slot(tenant, responder);
+  if (!slot.has_value()) co_return;
+  const std::shared_ptr<const ClusterView> view = state_.context.views.get();
+  if (view == nullptr)
+    co_return responder.fail({ErrorCode::process_behind, "the node has no cluster view yet"});
+  // A proxy admits a commit at most this long before its expiry, which bounds the search.
+  const Version max_span = view->state.limits.max_commit_expiry;
+  request.after_version =
+      std::max(request.after_version, std::max<Version>(request.expiry_version, 0) - max_span - 1);
+  responder.send_result(co_await find_outcome(reader_, turns_, tenant, request));
+}
+
+Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,
+                                         rpc::Responder<EstimateSizeReply> responder) {
+  if (!authorize(request.tenant, responder) ||
+      !accept(check_range(request.range.begin, request.range.end), responder)) {
+    co_return;
+  }
+  const KeyRange range =
+      make_absolute_range(request.tenant, request.range.begin, request.range.end);
+  const Status status = state_.check_readable(range.begin, range.end, state_.applied.get());
+  if (!accept(status, responder)) co_return;
+  if (is_outcome_bucket(request.tenant)) co_return responder.fail({ErrorCode::tenant_not_found});
+  const std::optional<Slot> slot = acquire_read_slot(request.tenant, responder);
+  if (!slot.has_value()) co_return;
+
+  const auto estimate = [engine = state_.engine, range, chunk_bytes = request.chunk_bytes] {
+    EstimateSizeReply reply{range.is_empty() ? 0 : engine->estimate_bytes(range)};
+    const size_t part_count = chunk_bytes == 0 ? 0 : reply.byte_count / chunk_bytes;
+    if (part_count < 2) return reply;
+    for (const Bytes& key :
+         engine->find_split_keys(range, std::min(part_count, kMaxSplitKeyCount))) {
+      reply.split_keys.emplace_back(get_relative_key(key));
+    }
+    return reply;
+  };
+  responder.reply(co_await reader_.run_engine_job(request.tenant, estimate));
+}
+
+Task<> ReadService::handle_watch(WatchRequest request, rpc::StreamWriter<WatchFired> writer) {
+  if (!authorize(request.context.tenant, writer) || !accept(check_key(request.key), writer) ||
+      !accept(check_value(request.value.value_or(Bytes())), writer)) {
+    co_return;
+  }
+  const std::optional<Slot> slot = watch_slots_.try_acquire(request.context.tenant);
+  if (!slot.has_value()) {
+    co_return writer.fail(make_error(ErrorCode::too_many_watches,
+                                     "the storage node holds {} watches", get_watch_count()));
+  }
+  co_await race(run_watch(request, writer), writer.wait_until_closed());
+}
+
+// Compares the value at the watch's version and at each later change, once that has committed.
+Task<> ReadService::run_watch(const WatchRequest& request, rpc::StreamWriter<WatchFired>& writer) {
+  const TenantId tenant = request.context.tenant;
+  const KeyRange range = make_single_key_range(make_absolute_key(tenant, request.key));
+  const Status reached = co_await reader_.wait_for_version(get_read_point(request.context));
+  if (!accept(reached, writer)) co_return;
+  WatchIndex::Registration registration(state_.watches, range.begin);
+  registration.add_version(request.context.version);
+  // The stream may be in the middle of a version that has changed the key already.
+  registration.add_version(std::max(state_.applied.get(), state_.applying_version));
+  while (true) {
+    while (!registration.has_version()) co_await registration.wait_for_version();
+    Version version = registration.take_version();
+    co_await state_.committed.wait_until_at_least(version);
+    if (!turns_.can_run(tenant)) co_await turns_.wait_for_turn(tenant);
+    turns_.charge_read(tenant, request.value.has_value() ? request.value->size() : 0);
+    version = std::max(version, state_.get_oldest_readable_version());
+
+    Status status = check_tenant_range(tenant, range.begin, range.end, version);
+    if (status.is_ok()) {
+      const Result<std::optional<Bytes>> value = co_await reader_.get(range.begin, {version});
+      status = value.to_status();
+      if (value.is_ok() && *value != request.value) {
+        writer.write({version});
+        co_return writer.fail({ErrorCode::end_of_stream});
+      }
+    }
+    if (status.has_error(ErrorCode::transaction_too_old)) {
+      CIRRUS_PROBE("a watch retries at a later version");
+      registration.add_version(state_.committed.get() + 1);
+    } else if (!accept(status, writer)) {
+      co_return;
+    }
+  }
+}
+
+Status ReadService::check_tenant_range(TenantId tenant, BytesView begin, BytesView end,
+                                       Version version) const {
+  CIRRUS_RETURN_IF_ERROR(state_.check_readable(begin, end, version));
+  if (state_.tenants.contains(tenant, version)) return {};
+  return make_error(ErrorCode::tenant_not_found, "tenant {:016x} does not exist at version {}",
+                    tenant, version);
+}
+
+Task<Status> ReadService::wait_until_readable(ReadContext context, const KeyRange& range) {
+  const Status status = co_await reader_.wait_for_version(get_read_point(context));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return check_tenant_range(context.tenant, range.begin, range.end, context.version);
+}
+
+std::optional<ReadService::Slot> ReadService::acquire_read_slot(TenantId tenant,
+                                                                rpc::ReplyHandle& handle) {
+  std::optional<Slot> slot = read_slots_.try_acquire(tenant);
+  if (slot.has_value()) return slot;
+  CIRRUS_PROBE("storage refuses a read because its queue is full");
+  ++state_.counters.rejected_read_count;
+  handle.fail(make_error(ErrorCode::server_overloaded, "the storage node has {} pending reads",
+                         get_pending_read_count()));
+  return std::nullopt;
+}
+
+void ReadService::record_read(BytesView key, size_t byte_count) {
+  ++state_.counters.read_count;
+  turns_.charge_read(get_tenant_of_key(key), byte_count);
+  state_.traffic.record(key, byte_count, false, state_.get_runtime().get_time());
+}
+
+}  // namespace cirrus::storage

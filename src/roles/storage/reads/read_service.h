@@ -1,0 +1,87 @@
+#pragma once
+
+#include "cluster/tenant_meter.h"
+#include "cluster/tenant_slots.h"
+#include "protocol/storage_messages.h"
+#include "roles/storage/reads/row_reader.h"
+#include "roles/storage/reads/turn_scheduler.h"
+#include "rpc/service.h"
+
+namespace cirrus::storage {
+
+// Answers clients' reads and watches. Reads are served in groups, so that their cache misses
+// overlap, and at the latest at the end of the turn. One that memory cannot answer continues in a
+// coroutine.
+class ReadService {
+ public:
+  ReadService(ReplicaState& state, RowReader& reader);
+
+  void add_handlers(rpc::Service& service);
+
+  size_t get_pending_read_count() const { return read_slots_.get_used_count(); }
+  size_t get_watch_count() const { return watch_slots_.get_used_count(); }
+
+ private:
+  using Slot = TenantSlots::Slot;
+  using ValueResponder = rpc::Responder<GetValueReply>;
+  using RangeResponder = rpc::Responder<GetRangeReply>;
+
+  template <typename Request>
+  struct QueuedRead {
+    Request request;
+    rpc::Responder<typename Request::Reply> responder;
+  };
+
+  void handle_get_value(GetValueRequest request, ValueResponder responder);
+  void handle_get_range(GetRangeRequest request, RangeResponder responder);
+  Task<> serve_incomplete_groups();
+  void prefetch_tenants(const auto& reads) const;
+  void serve_value_reads();
+  void serve_range_reads();
+
+  void serve_value_read(GetValueRequest& request, ValueResponder& responder);
+  Task<> finish_get_value(GetValueRequest request, ValueResponder responder, Slot slot);
+  bool try_get_value(const GetValueRequest& request, ValueResponder& responder);
+
+  void serve_range_read(const GetRangeRequest& request, RangeResponder& responder);
+  Task<> finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
+                          RangeResponder responder, Slot slot);
+  void scan_in_memory(TenantId tenant, RangeScan& scan, GetRangeReply& reply);
+  void send_rows(const RangeScan& scan, GetRangeReply& reply, RangeResponder& responder);
+
+  Task<> handle_find_outcome(FindOutcomeRequest request,
+                             rpc::Responder<FindOutcomeReply> responder);
+  Task<> handle_estimate_size(EstimateSizeRequest request,
+                              rpc::Responder<EstimateSizeReply> responder);
+  Task<> handle_watch(WatchRequest request, rpc::StreamWriter<WatchFired> writer);
+  Task<> run_watch(const WatchRequest& request, rpc::StreamWriter<WatchFired>& writer);
+
+  Status check_tenant_range(TenantId tenant, BytesView begin, BytesView end, Version version) const;
+  Task<Status> wait_until_readable(ReadContext context, const KeyRange& range);
+
+  // Fails the call if the tenant has too many pending reads.
+  std::optional<Slot> acquire_read_slot(TenantId tenant, rpc::ReplyHandle& handle);
+  void record_read(BytesView key, size_t byte_count);
+
+  ReplicaState& state_;
+  RowReader& reader_;
+  TenantMeter meter_;
+  TurnScheduler turns_;
+  TenantSlots read_slots_;
+  TenantSlots watch_slots_;
+
+  // The groups that are being gathered.
+  std::vector<QueuedRead<GetValueRequest>> value_reads_;
+  std::vector<QueuedRead<GetRangeRequest>> range_reads_;
+  Condition has_reads_;
+
+  // Reused by the reads that complete at once, so that they allocate nothing.
+  Bytes key_buffer_;
+  GetValueReply value_reply_;
+  RangeScan scan_;
+  GetRangeReply range_reply_;
+
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::storage

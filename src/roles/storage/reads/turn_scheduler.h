@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "roles/storage/reads/fair_semaphore.h"
+#include "runtime/task_group.h"
+
+namespace cirrus::storage {
+
+// Gives each tenant the same budget of read work in each event-loop turn. What exceeds it waits
+// for later turns, so a heavy tenant lengthens a turn by one budget at most, yet may use all the
+// time that others leave idle.
+class TurnScheduler {
+ public:
+  TurnScheduler(Scheduler& scheduler, size_t turn_budget)
+      : turn_budget_(turn_budget), tasks_(scheduler) {
+    tasks_.spawn(reset_costs());
+  }
+
+  // Whether a new read may run now.
+  bool can_run(TenantId tenant) const { return has_budget(tenant) && !queues_.contains(tenant); }
+
+  // Returns once the tenant has budget and its earlier waiters have run.
+  Task<> wait_for_turn(TenantId tenant);
+
+  // A read costs 1, and 1 more for each KiB.
+  void charge_read(TenantId tenant, size_t byte_count) {
+    add_cost(tenant, 1 + byte_count / kKibibyte);
+  }
+
+  // Reads of the engine on the event loop cost far more than reads of the row table.
+  void charge_engine_reads(TenantId tenant, size_t read_count) {
+    constexpr size_t kEngineReadCost = 16;
+    if (read_count > 0) add_cost(tenant, read_count * kEngineReadCost);
+  }
+
+ private:
+  struct Queue {
+    FairSemaphore head{1};
+    size_t waiter_count = 0;
+  };
+
+  bool has_budget(TenantId tenant) const {
+    const auto position = costs_.find(tenant);
+    return position == costs_.end() || position->second < turn_budget_;
+  }
+  void add_cost(TenantId tenant, size_t cost) {
+    costs_[tenant] += cost;
+    has_costs_.notify_all();
+  }
+  Task<> reset_costs();
+
+  size_t turn_budget_;
+  HashMap<TenantId, size_t> costs_;  // In the current turn.
+  std::map<TenantId, Queue> queues_;
+  Condition has_costs_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::storage

@@ -1,0 +1,116 @@
+// Filling and eviction of a RowTable.
+
+#include <algorithm>
+
+#include "roles/storage/rows/row_table.h"
+
+namespace cirrus::storage {
+
+// A row with a revision at or before oldest_version_ needs nothing from the engine. Any other row
+// has not changed between the engine's pinned state and oldest_version_.
+void RowTable::set_base_value(Row& row, OptionalValue value) {
+  Revision** link = &row.newest;
+  for (; *link != nullptr; link = &(*link)->older) {
+    if ((*link)->version <= oldest_version_) return;
+  }
+  index_.push_revision(*link, kBaseVersion, value);
+}
+
+void RowTable::cache_value(BytesView key, OptionalValue value) {
+  set_base_value(find_or_insert(key), value);
+}
+
+void RowTable::cache_range(const LoadedRows& loaded) {
+  const BytesView begin = loaded.range.begin;
+  const BytesView end = loaded.range.end;
+  for (const KeyValueView& row : loaded.rows) cache_value(row.key, row.value);
+
+  // The known gaps need a row at each bound, unless the key just before that bound has one.
+  const auto find_bounding_row = [&](BytesView key) -> Row& {
+    Row* previous = key.ends_with('\0') ? index_.find(key.substr(0, key.size() - 1)) : nullptr;
+    return previous != nullptr ? *previous : find_or_insert(key);
+  };
+  const Row& first = find_bounding_row(begin);
+  const Row& last = find_bounding_row(end);
+  for (Iterator position = index_.find_at_or_after(first.get_key());; ++position) {
+    Row& row = *position;
+    if (loaded.range.contains(row.get_key())) set_base_value(row, std::nullopt);
+    if (&row == &last) break;
+    // A gap that is already known keeps its version, which protects it for earlier pins.
+    if (row.gap_empty_since > oldest_version_) row.gap_empty_since = kBaseVersion;
+  }
+}
+
+Version RowTable::get_evictable_version() const {
+  return pinned_versions_.empty() ? engine_version_ : *pinned_versions_.begin();
+}
+
+bool RowTable::has_pending_clear(const Row& row) const {
+  return row.gap_empty_since > get_evictable_version() && row.gap_empty_since != kNever;
+}
+
+// A row is evictable once the engine has its last change and the clears of both adjacent gaps.
+bool RowTable::is_evictable(Iterator position) const {
+  const Row& row = *position;
+  return position != index_.begin() && !deferred_clear_.is_bound(row.get_key()) &&
+         (row.newest == nullptr || row.newest->version <= get_evictable_version()) &&
+         !has_pending_clear(row) && !has_pending_clear(*std::prev(position));
+}
+
+// A row at the edge of a cached range stays, because it bounds the range.
+bool RowTable::is_removable_deletion(Iterator position) const {
+  const Row& row = *position;
+  if (position == index_.begin() || !row.is_known_absent()) return false;
+  if (deferred_clear_.is_bound(row.get_key())) return false;
+  const Version previous_gap = std::prev(position)->gap_empty_since;
+  if (previous_gap == kNever && row.gap_empty_since == kNever) return is_evictable(position);
+  const bool needs_engine_write = row.dirty_index != Row::kClean && row.may_be_stored;
+  return !needs_engine_write &&
+         std::max({previous_gap, row.newest->version, row.gap_empty_since}) <= oldest_version_;
+}
+
+// The merged gap takes the version of a deletion, and so stays in memory as long as the row would.
+RowTable::Iterator RowTable::remove_row(Iterator position) {
+  const Row& row = *position;
+  Version& merged_gap = std::prev(position)->gap_empty_since;
+  merged_gap = row.is_known_absent()
+                   ? std::max({merged_gap, row.newest->version, row.gap_empty_since})
+                   : kNever;
+  if (row.dirty_index != Row::kClean) {
+    dirty_rows_[row.dirty_index] = nullptr;
+    dirty_bytes_ -= RowIndex::get_memory_bytes(row, *row.newest) - sizeof(void*);
+  }
+  return index_.erase(position);
+}
+
+bool RowTable::remove_deleted_rows(size_t max_row_count) {
+  for (size_t count = 0; count < max_row_count && !deleted_keys_.empty(); ++count) {
+    const Iterator position = index_.find_at_or_before(deleted_keys_.front());
+    if (is_removable_deletion(position)) remove_row(position);
+    deleted_keys_.pop_front();
+  }
+  return deleted_keys_.empty();
+}
+
+// The CLOCK algorithm in key order, which evicts adjacent rows together and needs no list.
+size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
+  size_t removed_count = 0;
+  Iterator position = index_.find_at_or_after(sweep_key_);
+  for (size_t count = 0; count < max_row_count && get_memory_bytes() > target_memory_bytes;
+       ++count) {
+    if (position == index_.end()) position = index_.begin();
+    if (count % RowPrefetcher::kCapacity == 0) gather_rows(position).prefetch_revisions();
+    Row& row = *position;
+    if (row.use_count == 0 && is_evictable(position)) {
+      position = remove_row(position);
+      ++removed_count;
+      continue;
+    }
+    if (row.use_count > 0) --row.use_count;
+    ++position;
+  }
+  sweep_key_ = position == index_.end() ? BytesView() : position->get_key();
+  return removed_count;
+}
+
+}  // namespace cirrus::storage

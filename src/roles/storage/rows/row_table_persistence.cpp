@@ -1,0 +1,132 @@
+// Expiry and persistence of a RowTable.
+
+#include <algorithm>
+#include <ranges>
+#include <span>
+#include <utility>
+
+#include "roles/storage/rows/row_table.h"
+
+namespace cirrus::storage {
+
+void RowTable::begin_expiry(Version version) {
+  CIRRUS_ASSERT(version > oldest_version_ && version < deferred_clear_.version);
+  oldest_version_ = version;
+}
+
+bool RowTable::expire_changes(size_t max_change_count) {
+  for (size_t count = 0; count < max_change_count; ++count) {
+    if (changes_.empty() || changes_.front().version > oldest_version_) return true;
+    const Change& change = changes_.front();
+    if (change.kind != Change::Kind::range) {
+      if (count % RowPrefetcher::kCapacity == 0) prefetch_changes(changes_);
+      expire_row(change);
+    } else if (!expire_range_step(count)) {
+      continue;
+    }
+    expired_bytes_ = change.written_bytes;
+    changes_.pop_front();
+  }
+  return false;
+}
+
+// Expires one deferred change of the oldest cleared range, or else the range and returns true.
+bool RowTable::expire_range_step(size_t step_index) {
+  auto& [range, deferred_change_count] = cleared_ranges_.front();
+  if (deferred_change_count > 0) {
+    if (step_index % RowPrefetcher::kCapacity == 0) prefetch_changes(deferred_changes_);
+    expire_row(deferred_changes_.front());
+    deferred_changes_.pop_front();
+    --deferred_change_count;
+    return false;
+  }
+  dirty_bytes_ += get_range_change_bytes(range) + sizeof(Change);
+  dirty_ranges_.push_back(std::move(range));
+  cleared_ranges_.pop_front();
+  return true;
+}
+
+void RowTable::prefetch_changes(const std::deque<Change>& all_changes) {
+  const auto changes = all_changes | std::views::take(RowPrefetcher::kCapacity);
+  for (const Change& change : changes) {
+    __builtin_prefetch(change.row);
+    __builtin_prefetch(change.revision);
+  }
+  for (const Change& change : changes) {
+    if (change.revision != nullptr) __builtin_prefetch(change.revision->older);
+  }
+}
+
+// Frees the revisions that the change superseded.
+void RowTable::expire_row(const Change& change) {
+  Row& row = *change.row;
+  Revision& revision = *change.revision;
+  mark_dirty(row, revision);
+  if (change.kind == Change::Kind::covered_row) row.may_be_stored = false;
+  if (!revision.is_present && !row.may_be_stored) deleted_keys_.emplace_back(row.get_key());
+  index_.clear_revisions(revision.older);
+}
+
+void RowTable::mark_dirty(Row& row, const Revision& revision) {
+  const Revision* previous = revision.older;
+  dirty_bytes_ += RowIndex::get_memory_bytes(row, revision);
+  if (row.dirty_index != Row::kClean) {
+    while (previous->older != nullptr) previous = previous->older;
+    dirty_bytes_ -= RowIndex::get_memory_bytes(row, *previous);
+    return;
+  }
+  while (previous != nullptr && previous->version > engine_version_) previous = previous->older;
+  row.may_be_stored = previous == nullptr || previous->is_present;
+  row.dirty_index = static_cast<uint32_t>(dirty_rows_.size());
+  dirty_rows_.push_back(&row);
+}
+
+Version RowTable::find_version_at_bytes(uint64_t byte_count) const {
+  const auto position =
+      std::ranges::lower_bound(changes_, expired_bytes_ + byte_count, {}, &Change::written_bytes);
+  return position == changes_.end() ? kNever : position->version;
+}
+
+bool RowTable::collect_batch(EngineBatch& batch, size_t max_row_count) {
+  if (batch.row_owner == nullptr) {
+    batch.row_owner = shared_index_;
+    batch.cleared_ranges = std::exchange(dirty_ranges_, {});
+    batch.rows.reserve(batch.rows.size() + dirty_rows_.size());
+  }
+  const size_t end_index =
+      collected_row_count_ + std::min(max_row_count, dirty_rows_.size() - collected_row_count_);
+  while (collected_row_count_ < end_index) {
+    const auto rows = std::span(dirty_rows_)
+                          .subspan(collected_row_count_, std::min(end_index - collected_row_count_,
+                                                                  RowPrefetcher::kCapacity));
+    RowPrefetcher prefetcher;
+    for (const Row* row : rows) prefetcher.add_row(row);
+    prefetcher.prefetch_revisions();
+    for (Row* row : rows) {
+      if (row != nullptr) collect_row(*row, batch);
+    }
+    collected_row_count_ += rows.size();
+  }
+  return collected_row_count_ == dirty_rows_.size();
+}
+
+void RowTable::collect_row(Row& row, EngineBatch& batch) {
+  row.dirty_index = Row::kClean;
+  const Revision& revision = *row.find_revision(oldest_version_);
+  if (revision.is_present) {
+    batch.rows.push_back({MutationType::set, row.get_key(), revision.get_bytes()});
+    return;
+  }
+  if (row.may_be_stored) batch.rows.push_back({MutationType::clear, row.get_key(), {}});
+  deleted_keys_.emplace_back(row.get_key());
+}
+
+void RowTable::finish_batch() {
+  engine_version_ = oldest_version_;
+  persisted_bytes_ = expired_bytes_;
+  dirty_rows_.clear();
+  dirty_bytes_ = 0;
+  collected_row_count_ = 0;
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,129 @@
+#include "roles/storage/transfer/checkpoint_sender.h"
+
+#include "base/probe.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::storage {
+namespace {
+
+constexpr size_t kMaxTransferCount = 2;
+
+// After a transfer the sender keeps retaining the stream until the controller has had time to
+// learn of the receiver, whose own reports then hold the logs.
+constexpr Duration kRetentionHandover = 2s;
+
+// A transfer holds the trim version of the logs, and a receiver that loses power closes no stream.
+constexpr Duration kReceiverStallTimeout = 10s;
+
+Task<Status> wait_for_receiver(rpc::StreamWriter<CopyCheckpointRequest::Item>& writer) {
+  const std::optional<bool> is_open =
+      co_await run_with_timeout(writer.wait_until_writable(), kReceiverStallTimeout);
+  if (!is_open.has_value()) {
+    CIRRUS_PROBE("the receiver of a checkpoint stalls");
+    co_return make_error(ErrorCode::timed_out, "the receiver has read nothing for {} s",
+                         to_seconds(kReceiverStallTimeout));
+  }
+  if (!*is_open) co_return make_error(ErrorCode::operation_cancelled, "the receiver has stopped");
+  co_return Status();
+}
+
+}  // namespace
+
+void CheckpointSender::add_handlers(rpc::Service& service) {
+  service.add_handler(this, &CheckpointSender::handle_copy_checkpoint);
+}
+
+Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, Writer writer) {
+  // A node with an old disk learns that its position is trimmed before it follows the stream.
+  if (request.team != state_.team || !state_.is_following_stream ||
+      transfer_count_ >= kMaxTransferCount) {
+    co_return writer.fail(make_error(
+        ErrorCode::unavailable, "the node cannot send a checkpoint of team {} now", request.team));
+  }
+  Runtime& runtime = state_.get_runtime();
+  const auto retention = retained_versions_.insert(state_.durable.get());
+  const std::string directory = get_checkpoint_directory(runtime.get_random().draw_bits());
+  runtime.log(Severity::info, "storage_checkpoint_started", "team {} at or after version {}",
+              state_.team, *retention);
+  ++transfer_count_;
+  const Status status = co_await send_checkpoint(directory, writer);
+  --transfer_count_;
+  writer.fail(status.is_ok() ? Error{ErrorCode::end_of_stream} : status.get_error());
+
+  const Status removed = co_await remove_checkpoint(directory);
+  if (!removed.is_ok()) state_.fail(removed.get_error());
+  if (status.is_ok()) co_await sleep_for(kRetentionHandover);
+  retained_versions_.erase(retention);
+}
+
+// Each file has a job of its own, so that another transfer proceeds meanwhile.
+Task<Status> CheckpointSender::remove_checkpoint(std::string directory) {
+  Disk& disk = state_.get_runtime().get_disk();
+  while (true) {
+    const auto removal = disk.run(DiskLane::storage_background,
+                                  [&file_system = disk.get_file_system(), engine = state_.engine,
+                                   directory]() -> std::optional<Status> {
+                                    if (engine->remove_checkpoint_file(directory))
+                                      return std::nullopt;
+                                    return file_system.remove_recursively(directory);
+                                  });
+    const std::optional<Status>& status = co_await removal;
+    if (status.has_value()) co_return *status;
+  }
+}
+
+Task<Status> CheckpointSender::send_checkpoint(std::string directory, Writer& writer) {
+  Disk& disk = state_.get_runtime().get_disk();
+  const auto creation = disk.run(DiskLane::storage_background,
+                                 [&file_system = disk.get_file_system(), engine = state_.engine,
+                                  directory]() -> Result<std::vector<std::string>> {
+                                   CIRRUS_RETURN_IF_ERROR(engine->create_checkpoint(directory));
+                                   return file_system.list_directory(directory);
+                                 });
+  const Result<std::vector<std::string>>& names = co_await creation;
+  if (!names.is_ok()) {
+    if (!names.has_error(ErrorCode::disk_full)) state_.fail(names.get_error());
+    co_return names.get_error();
+  }
+  for (const std::string& name : *names) {
+    const Status status = co_await send_file(directory, name, writer);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
+}
+
+Task<Status> CheckpointSender::send_file(std::string directory, std::string name, Writer& writer) {
+  Disk& disk = state_.get_runtime().get_disk();
+  const size_t chunk_bytes = state_.options.checkpoint_chunk_bytes;
+  const auto file = std::make_shared<std::unique_ptr<File>>();
+  const auto start_read = [&](uint64_t offset) {
+    return disk.run(DiskLane::storage_background,
+                    [&file_system = disk.get_file_system(), path = directory + "/" + name, file,
+                     offset, chunk_bytes]() -> Result<Bytes> {
+                      if (*file == nullptr) {
+                        auto opened = file_system.open_file(path, OpenMode::existing);
+                        CIRRUS_RETURN_IF_ERROR(opened);
+                        *file = *std::move(opened);
+                      }
+                      return (*file)->read(offset, chunk_bytes);
+                    });
+  };
+  Future<Result<Bytes>> next_read = start_read(0);
+  for (uint64_t offset = chunk_bytes;; offset += chunk_bytes) {
+    Result<Bytes> data = std::move(co_await next_read);
+    if (data.has_error(ErrorCode::io_error)) {
+      state_.context.transport.send(state_.context.node.get_storage_endpoint(),
+                                    SuspectDamageMessage{});
+    }
+    CIRRUS_CO_RETURN_IF_ERROR(data);
+    const bool is_last = data->size() < chunk_bytes;
+    if (!is_last) next_read = start_read(offset);
+    co_await pacer_.wait_for_bytes(data->size());
+    const Status receiver_status = co_await wait_for_receiver(writer);
+    CIRRUS_CO_RETURN_IF_ERROR(receiver_status);
+    writer.write({name, *std::move(data)});
+    if (is_last) co_return Status();
+  }
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "roles/storage/transfer/byte_pacer.h"
+#include "roles/storage/versions/stream_applier.h"
+
+namespace cirrus::storage {
+
+// Completes the incomplete ranges, one page at a time, from the members of their current owner.
+// Each page has its own committed version, so no source pins a snapshot.
+class ShardFetcher {
+ public:
+  ShardFetcher(ReplicaState& state, StreamApplier& applier) : state_(state), applier_(applier) {}
+
+  Task<> fetch_incomplete_ranges();
+
+ private:
+  std::optional<KeyRange> choose_range() const;
+  Task<> wait_for_memory();
+  Task<Status> fetch_page(KeyRange range);
+  Result<NodeInfo> choose_source(KeyRange& range) const;
+
+  ReplicaState& state_;
+  StreamApplier& applier_;
+  // Rotates over the sources and the ranges after each failure.
+  size_t failure_count_ = 0;
+  Version last_page_version_ = 0;
+  BytePacer pacer_{state_.get_runtime(), state_.options.fetch_bytes_per_second};
+};
+
+}  // namespace cirrus::storage

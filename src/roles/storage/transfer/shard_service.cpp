@@ -1,0 +1,150 @@
+#include "roles/storage/transfer/shard_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace cirrus::storage {
+namespace {
+
+constexpr Duration kAwaitTimeout = 1s;
+constexpr size_t kMaxCachedSizeCount = 10'000;
+constexpr size_t kMaxPageBytes = 8 * kMebibyte;
+constexpr size_t kDigestPageBytes = 256 * kKibibyte;
+
+Status check_absolute_range(const KeyRange& range) {
+  constexpr size_t kMaxBoundBytes = kTenantPrefixBytes + kMaxKeyBytes + 1;
+  if (range.begin <= range.end && range.end <= kAbsoluteKeyEnd &&
+      std::max(range.begin.size(), range.end.size()) <= 2 * kMaxBoundBytes) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument, "{} is not a range of absolute keys",
+                    range.to_string());
+}
+
+ShardLoad estimate_size(Engine& engine, const KeyRange& range) {
+  ShardLoad load{range, range.is_empty() ? 0 : engine.estimate_bytes(range)};
+  if (load.stored_bytes == 0) return load;
+  const std::vector<Bytes> keys = engine.find_split_keys(range, 2);
+  if (!keys.empty()) load.size_split_key = keys[keys.size() / 2];
+  return load;
+}
+
+}  // namespace
+
+void ShardService::add_handlers(rpc::Service& service) {
+  service.add_handler(this, &ShardService::handle_shard_loads);
+  service.add_handler(this, &ShardService::handle_await_range_durable);
+  service.add_handler(this, &ShardService::handle_await_applied);
+  service.add_handler(this, &ShardService::handle_range_digest);
+  service.add_handler(this, &ShardService::handle_fetch_page);
+}
+
+Task<Result<ShardLoadsReply>> ShardService::handle_shard_loads(ShardLoadsRequest request) {
+  for (const KeyRange& range : request.ranges)
+    CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(range));
+  const Version version = state_.durable.get();
+  if (version != sizes_version_ || sizes_.size() > kMaxCachedSizeCount) sizes_.clear();
+  sizes_version_ = version;
+  ShardLoadsReply reply;
+  for (const KeyRange& range : request.ranges) {
+    if (!sizes_.contains(range)) {
+      const auto estimate = [engine = state_.engine, range] {
+        return estimate_size(*engine, range);
+      };
+      ShardLoad size = co_await reader_.run_engine_job(0, estimate);
+      sizes_[range] = std::move(size);
+    }
+    reply.shards.push_back(sizes_[range]);
+  }
+  state_.traffic.estimate_traffic(reply.shards, state_.get_runtime().get_time());
+  co_return reply;
+}
+
+bool ShardService::is_range_durable(const AwaitRangeDurableRequest& request) const {
+  // While a batch is in flight, the map of the durable version is no longer in the history.
+  const Version version = state_.durable.get();
+  const KeyRange& range = request.range;
+  return version >= request.move_version && state_.shards.get_change_version(version) <= version &&
+         state_.shards.get_at(version).has_copy_state(range.begin, range.end, CopyState::complete);
+}
+
+Task<Result<rpc::Empty>> ShardService::handle_await_range_durable(
+    AwaitRangeDurableRequest request) {
+  CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(request.range));
+  if (request.team != state_.team) {
+    co_return make_error(ErrorCode::unavailable, "the node is in team {}, not in team {}",
+                         state_.team, request.team);
+  }
+  const Instant deadline = state_.get_runtime().get_time() + kAwaitTimeout;
+  while (!is_range_durable(request)) {
+    if (request.move_version <= state_.applied.get())
+      state_.request_durability(request.move_version);
+    const Duration timeout = deadline - state_.get_runtime().get_time();
+    if (timeout <= Duration::zero()) {
+      co_return make_error(ErrorCode::unavailable, "{} is not durable at version {}",
+                           request.range.to_string(), state_.durable.get());
+    }
+    co_await state_.durable.wait_until_at_least(state_.durable.get() + 1, timeout);
+  }
+  co_return rpc::Empty{};
+}
+
+Task<Result<rpc::Empty>> ShardService::handle_await_applied(AwaitAppliedRequest request) {
+  const bool is_applied =
+      co_await state_.applied.wait_until_at_least(request.version, kAwaitTimeout);
+  if (is_applied) co_return rpc::Empty{};
+  co_return make_error(ErrorCode::unavailable, "version {} is above the applied version {}",
+                       request.version, state_.applied.get());
+}
+
+Task<Result<RangeDigestReply>> ShardService::handle_range_digest(RangeDigestRequest request) {
+  CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(request.range));
+  RangeDigestReply reply{request.range.begin};
+  uint64_t byte_count = 0;
+  const auto is_limit_reached = [&] {
+    return request.byte_limit != 0 && byte_count >= request.byte_limit;
+  };
+  const auto add_row = [&](BytesView key, BytesView value) {
+    reply.digest = compute_checksum(value, compute_checksum(key, reply.digest));
+    ++reply.row_count;
+    reply.end_key.assign(key).push_back('\0');
+    byte_count += key.size() + value.size();
+    return !is_limit_reached();
+  };
+  while (!is_limit_reached()) {
+    RangeScan scan{
+        {reply.end_key, request.range.end}, {request.version}, {.byte_count = kDigestPageBytes}};
+    const Status status = co_await reader_.scan(scan, add_row);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    if (!scan.is_stopped) {
+      reply.end_key = request.range.end;
+      break;
+    }
+    co_await wait_for_phase(TurnPhase::next_turn);
+  }
+  co_return reply;
+}
+
+Task<Result<FetchPageReply>> ShardService::handle_fetch_page(FetchPageRequest request) {
+  CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(request.range));
+  // A node that is short of memory keeps only its newest committed version, and would otherwise
+  // lose even that one during the read.
+  FetchPageReply reply{std::max(request.version, state_.get_oldest_readable_version())};
+  const absl::Cleanup release_version = [this, hold = state_.held_versions.insert(reply.version)] {
+    state_.held_versions.erase(hold);
+    state_.persistence_needed.notify_all();
+  };
+  const auto add_row = [&](BytesView key, BytesView value) {
+    reply.rows.push_back({key, value});
+    reply.end_key.assign(key).push_back('\0');
+    return true;
+  };
+  RangeScan scan{request.range,
+                 {reply.version, true},
+                 {.byte_count = std::clamp<size_t>(request.byte_limit, 1, kMaxPageBytes)}};
+  const Status status = co_await reader_.scan(scan, add_row);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  if (!scan.is_stopped) reply.end_key = request.range.end;
+  co_return reply;
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/backpressure_messages.h"
+#include "protocol/shard_messages.h"
+#include "roles/storage/reads/row_reader.h"
+#include "roles/storage/transfer/transfer_messages.h"
+#include "rpc/service.h"
+
+namespace cirrus::storage {
+
+// Answers the distributor, the commit proxies, the destinations of shard moves and the replica
+// verifier.
+class ShardService {
+ public:
+  ShardService(ReplicaState& state, RowReader& reader) : state_(state), reader_(reader) {}
+
+  void add_handlers(rpc::Service& service);
+
+ private:
+  Task<Result<ShardLoadsReply>> handle_shard_loads(ShardLoadsRequest request);
+  Task<Result<rpc::Empty>> handle_await_range_durable(AwaitRangeDurableRequest request);
+  Task<Result<rpc::Empty>> handle_await_applied(AwaitAppliedRequest request);
+  Task<Result<RangeDigestReply>> handle_range_digest(RangeDigestRequest request);
+  Task<Result<FetchPageReply>> handle_fetch_page(FetchPageRequest request);
+
+  bool is_range_durable(const AwaitRangeDurableRequest& request) const;
+
+  ReplicaState& state_;
+  RowReader& reader_;
+  // The engine's estimates, which change only with the durable version.
+  std::map<KeyRange, ShardLoad> sizes_;
+  Version sizes_version_ = 0;
+};
+
+}  // namespace cirrus::storage

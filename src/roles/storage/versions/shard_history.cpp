@@ -1,0 +1,86 @@
+#include "roles/storage/versions/shard_history.h"
+
+#include <algorithm>
+
+namespace cirrus::storage {
+
+ShardMap::ShardMap(const std::vector<ShardRecord>& records) {
+  for (const ShardRecord& record : records) assign(record.range, record.state);
+}
+
+void ShardMap::assign(const KeyRange& range, ShardState state) {
+  states_.assign(range, state);
+  states_.coalesce(range);
+  has_incomplete_range_ |= state.copy == CopyState::incomplete;
+  if (!has_incomplete_range_) return;
+  has_incomplete_range_ = false;
+  for (const auto entry : states_)
+    has_incomplete_range_ |= entry.value.copy == CopyState::incomplete;
+}
+
+void ShardMap::set_copy_state(const KeyRange& range, CopyState copy) {
+  for (const ShardRecord& part : list_intersecting(range)) {
+    assign(part.range, {copy, part.state.is_owned});
+  }
+}
+
+void ShardMap::set_owned(const KeyRange& range) {
+  for (const ShardRecord& part : list_intersecting(range)) {
+    assign(part.range, {part.state.copy, true});
+  }
+}
+
+bool ShardMap::has_copy_state(BytesView begin, BytesView end, CopyState copy) const {
+  for (const auto entry : states_.find_intersecting(begin, end)) {
+    if (entry.value.copy != copy) return false;
+  }
+  return true;
+}
+
+bool ShardMap::is_owned_data_complete() const {
+  return !has_incomplete_range_ || std::ranges::none_of(list_records(), [](const auto& record) {
+    return record.state.is_owned && record.state.copy == CopyState::incomplete;
+  });
+}
+
+std::vector<ShardRecord> ShardMap::list_records() const {
+  return list_intersecting({{}, Bytes(kAbsoluteKeyEnd)});
+}
+
+std::vector<ShardRecord> ShardMap::list_intersecting(const KeyRange& range) const {
+  std::vector<ShardRecord> records;
+  for (const auto entry : states_.find_intersecting(range.begin, range.end)) {
+    if (entry.value.copy == CopyState::absent) continue;
+    records.push_back({entry.get_range().intersect(range), entry.value});
+  }
+  return records;
+}
+
+ShardMap& ShardHistory::modify(Version version) {
+  if (entries_.back().version < version) entries_.push_back({version, get_latest()});
+  return entries_.back().map;
+}
+
+bool ShardHistory::is_incomplete_since(const KeyRange& range, Version version) const {
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    if (!entry->map.has_copy_state(range.begin, range.end, CopyState::incomplete)) return false;
+    if (entry->version <= version) return true;
+  }
+  return false;
+}
+
+void ShardHistory::roll_back(Version version) {
+  while (entries_.back().version > version) entries_.pop_back();
+}
+
+void ShardHistory::discard_before(Version version) {
+  while (entries_.size() > 1 && entries_[1].version <= version) entries_.pop_front();
+}
+
+const ShardHistory::Entry& ShardHistory::find_entry(Version version) const {
+  auto entry = entries_.rbegin();
+  while (entry->version > version && std::next(entry) != entries_.rend()) ++entry;
+  return *entry;
+}
+
+}  // namespace cirrus::storage

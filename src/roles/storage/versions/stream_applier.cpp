@@ -1,0 +1,293 @@
+#include "roles/storage/versions/stream_applier.h"
+
+#include "base/probe.h"
+#include "runtime/combinators.h"
+#include "runtime/ticks.h"
+
+namespace cirrus::storage {
+namespace {
+
+constexpr size_t kMaxParallelLoadCount = 256;
+constexpr Duration kDecayInterval = 100ms;
+
+// The first slice of a narrow clear may only skip a span of deleted rows.
+constexpr size_t kMinClearSliceCount = 2;
+
+void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
+  KeyPrefetcher prefetcher = rows.make_key_prefetcher();
+  for (; !prefetcher.is_full() && position != std::default_sentinel; ++position) {
+    prefetcher.add_key(position->key);
+  }
+  prefetcher.prefetch_rows().prefetch_revisions();
+}
+
+}  // namespace
+
+Task<> StreamApplier::follow_stream() {
+  StreamCursor cursor(state_.context.transport, state_.context.views, state_.team,
+                      state_.applied.get(), {.local_node = state_.context.node.id});
+  while (true) {
+    const Result<CursorBatch> batch = co_await cursor.read_next();
+    if (!batch.is_ok()) co_return state_.fail(batch.get_error());
+    co_await apply_batch(*batch);
+    co_await wait_for_memory();
+  }
+}
+
+Task<> StreamApplier::decay_recent_bytes() {
+  while (true) {
+    co_await sleep_until_tick(state_.get_runtime(), kDecayInterval);
+    state_.recent_stream_bytes *= 1 - to_seconds(kDecayInterval);
+  }
+}
+
+// Waits only while persistence can free memory. Uncommitted data is bounded by the commit path,
+// and only the stream can tell that it has committed.
+Task<> StreamApplier::wait_for_memory() {
+  while (state_.rows.get_unpersisted_bytes() > state_.budget.get_max_unpersisted_bytes() &&
+         state_.durable.get() < state_.committed.get()) {
+    CIRRUS_PROBE("storage pauses its stream for lack of memory");
+    co_await state_.memory_freed.wait();
+  }
+}
+
+Task<> StreamApplier::apply_batch(const CursorBatch& batch) {
+  FairSemaphore::Permit lock(writer_lock_, 0);
+  co_await lock.wait_until_granted();
+  if (batch.rollback_version.has_value()) roll_back(*batch.rollback_version);
+  for (const StreamEntry& entry : batch.batch.entries) {
+    state_.applying_version = entry.version;
+    co_await apply_mutations(entry.payload, entry.version);
+    state_.applied.advance_to(entry.version);
+  }
+  advance_versions(batch.batch.end_version, batch.batch.known_committed_version);
+}
+
+void StreamApplier::roll_back(Version version) {
+  CIRRUS_ASSERT(version >= state_.committed.get(), "rollback to {} is below committed version {}",
+                version, state_.committed.get());
+  state_.get_runtime().log(Severity::info, "storage_rollback", "from version {} to {}",
+                           state_.applied.get(), version);
+  state_.rows.roll_back(version);
+  state_.shards.roll_back(version);
+  state_.tenants.roll_back(version);
+  while (!deferred_mutations_.empty() && deferred_mutations_.back().version > version) {
+    deferred_mutations_.pop_back();
+  }
+  state_.applied.roll_back_to(std::min(version, state_.applied.get()));
+  state_.shards_changed.notify_all();
+}
+
+void StreamApplier::advance_versions(Version applied_version, Version log_committed_version) {
+  state_.applied.advance_to(applied_version);
+  const Version applied = state_.applied.get();
+  state_.committed.advance_to(std::min(applied, log_committed_version));
+  const Version committed = state_.committed.get();
+
+  const ClusterState& cluster = state_.context.views.get()->state;
+  const Version window_start =
+      cluster.subtract_service_versions(log_committed_version, cluster.limits.read_window);
+  state_.window_start = std::max(
+      state_.window_start, std::min({window_start, committed, state_.get_oldest_held_version()}));
+  state_.is_lagging = applied < cluster.subtract_service_versions(log_committed_version,
+                                                                  state_.options.max_lag_versions);
+  if (!std::exchange(state_.is_following_stream, true)) state_.context.health_changed.notify_all();
+
+  while (!deferred_mutations_.empty() &&
+         deferred_mutations_.front().version <= std::min(committed, fetch_version_)) {
+    deferred_mutations_.pop_front();
+  }
+  state_.persistence_needed.notify_all();
+  state_.notify_if_over_budget();
+}
+
+Task<> StreamApplier::apply_mutations(BytesView encoded, Version version) {
+  state_.recent_stream_bytes += static_cast<double>(encoded.size());
+  size_t count = 0;
+  for (MutationList::Iterator position(encoded); position != std::default_sentinel; ++position) {
+    if (count++ % RowPrefetcher::kCapacity == 0) prefetch_rows(state_.rows, position);
+    ++state_.counters.mutation_count;
+    if (is_slice_full(position->value)) co_await yield_to_event_loop();
+    if (defer_if_incomplete(*position, version)) continue;
+    if (try_apply_mutation(*position, version)) continue;
+    if (is_atomic_operation(position->type)) co_await load_atomic_keys(position);
+    co_await apply_slow_mutation(*position, version);
+  }
+}
+
+// Returns whether the mutation lies wholly in an incomplete range, so that nothing else remains.
+bool StreamApplier::defer_if_incomplete(const MutationView& mutation, Version version) {
+  const ShardMap& shards = state_.shards.get_latest();
+  if (!shards.has_incomplete_range() || mutation.type == MutationType::control) return false;
+  const bool is_range = mutation.type == MutationType::clear_range;
+  const bool is_complete =
+      is_range ? shards.has_copy_state(mutation.key, mutation.value, CopyState::complete)
+               : shards.get_copy_state(mutation.key) == CopyState::complete;
+  if (is_complete) return false;
+  deferred_mutations_.push_back(
+      {version, mutation.type, Bytes(mutation.key), Bytes(mutation.value)});
+  deferred_byte_count_ += mutation.key.size() + mutation.value.size();
+  return !is_range;
+}
+
+// Applies a mutation of one key, unless it needs the disk.
+bool StreamApplier::try_apply_mutation(const MutationView& mutation, Version version) {
+  const bool is_clear = mutation.type == MutationType::clear ||
+                        (mutation.type == MutationType::clear_range &&
+                         KeyRangeView{mutation.key, mutation.value}.is_single_key());
+  if (mutation.type == MutationType::set) {
+    state_.rows.write(mutation.key, mutation.value, version);
+  } else if (is_clear) {
+    state_.rows.write(mutation.key, std::nullopt, version);
+  } else if (is_atomic_operation(mutation.type)) {
+    const Revision* existing = reader_.find_in_memory(mutation.key, version);
+    if (existing == nullptr) return false;
+    state_.rows.write(mutation.key,
+                      apply_atomic_operation(mutation.type, existing->get_value(), mutation.value),
+                      version);
+  } else {
+    return false;
+  }
+  state_.watches.notify_key(mutation.key, version);
+  state_.traffic.record(mutation.key, mutation.value.size(), true, state_.get_runtime().get_time());
+  return true;
+}
+
+Task<> StreamApplier::apply_slow_mutation(MutationView mutation, Version version) {
+  if (mutation.type == MutationType::control) {
+    co_await apply_control(mutation.value, version);
+  } else if (mutation.type == MutationType::clear_range) {
+    state_.traffic.record(mutation.key, 0, true, state_.get_runtime().get_time());
+    co_await clear_range(mutation.key, mutation.value, version);
+  } else {
+    CIRRUS_ASSERT(is_atomic_operation(mutation.type), "the stream has mutation type {}",
+                  static_cast<int>(mutation.type));
+    while (!try_apply_mutation(mutation, version)) {
+      const Status loaded = co_await reader_.load_key(Bytes(mutation.key));
+      if (!loaded.is_ok() && state_.failure.is_ready()) co_await sleep_forever();
+    }
+  }
+}
+
+// Loads the keys of the next atomic operations in parallel.
+Task<> StreamApplier::load_atomic_keys(MutationList::Iterator position) {
+  CIRRUS_PROBE("an atomic operation waits for the disk");
+  TaskGroup loads(state_.get_runtime().get_scheduler());
+  for (size_t count = 0; count < kMaxParallelLoadCount && position != std::default_sentinel;
+       ++count, ++position) {
+    if (!is_atomic_operation(position->type)) continue;
+    if (state_.rows.find(position->key, kNever - 1) != nullptr) continue;
+    loads.spawn(discard_result(reader_.load_key(Bytes(position->key))));
+  }
+  co_await loads.join();
+}
+
+// The reads of all tenants wait for the stream, so a wide clear finishes in the background.
+Task<> StreamApplier::clear_range(BytesView begin, BytesView end, Version version) {
+  RowTable& rows = state_.rows;
+  const DeferredClear& deferred_clear = rows.get_deferred_clear();
+  if (deferred_clear.intersects(begin, end)) co_await finish_deferred_clear();
+  const size_t max_row_count = 4 * state_.options.slice_row_count;
+  std::optional<Bytes> next_key = rows.clear_range(begin, end, version, max_row_count);
+  for (size_t slice_count = 1; next_key.has_value(); ++slice_count) {
+    if (slice_count >= kMinClearSliceCount && !deferred_clear.is_pending()) {
+      CIRRUS_PROBE("storage defers a wide clear");
+      rows.defer_clear(*next_key, end, version);
+      tasks_.spawn(finish_deferred_clear());
+      break;
+    }
+    co_await yield_to_event_loop();
+    next_key = rows.clear_range(*next_key, end, version, max_row_count);
+  }
+  state_.watches.notify_range(begin, end, version);
+}
+
+Task<> StreamApplier::finish_deferred_clear() {
+  while (!state_.rows.continue_deferred_clear(state_.options.slice_row_count)) {
+    co_await wait_for_phase(TurnPhase::next_turn);
+  }
+  state_.persistence_needed.notify_all();
+}
+
+Task<> StreamApplier::apply_control(BytesView encoded, Version version) {
+  const Result<TeamControl> control = deserialize<TeamControl>(encoded);
+  const KeyRange& range = control->range;
+  switch (control->kind) {
+    case TeamControl::Kind::add_tenants:
+      for (const TenantId tenant : control->tenants) state_.tenants.add(tenant, version);
+      co_return;
+    case TeamControl::Kind::remove_tenants:
+      for (const TenantId tenant : control->tenants) {
+        state_.tenants.remove(tenant, version);
+        const KeyRange keys = get_tenant_range(tenant);
+        state_.watches.notify_range(keys.begin, keys.end, version);
+      }
+      co_return;
+    case TeamControl::Kind::create_range:
+      state_.shards.modify(version).assign(range, {CopyState::complete, true});
+      // The range has never had data, so no read of it needs the engine until rows are evicted.
+      state_.rows.cache_range({range});
+      break;
+    case TeamControl::Kind::fetch_range:
+      state_.shards.modify(version).assign(range, {CopyState::incomplete, false});
+      break;
+    case TeamControl::Kind::own_range:
+      state_.shards.modify(version).set_owned(range);
+      break;
+    case TeamControl::Kind::drop_range:
+      state_.shards.modify(version).assign(range, {});
+      co_await clear_range(range.begin, range.end, version);
+      break;
+  }
+  state_.get_runtime().log(Severity::debug, "storage_shard_control", "kind {} for {} at version {}",
+                           static_cast<int>(control->kind), range.to_string(), version);
+  state_.shards_changed.notify_all();
+}
+
+// Counts one more row in the current slice.
+bool StreamApplier::is_slice_full(BytesView value) {
+  slice_row_count_ += 1 + value.size() / kKibibyte;
+  return slice_row_count_ >= state_.options.slice_row_count;
+}
+
+Task<> StreamApplier::yield_to_event_loop() {
+  slice_row_count_ = 0;
+  state_.notify_if_over_budget();
+  co_await wait_for_phase(TurnPhase::next_turn);
+}
+
+Version StreamApplier::begin_fetch() {
+  fetch_version_ = state_.committed.get();
+  return fetch_version_;
+}
+
+Task<std::optional<Version>> StreamApplier::install_page(const FetchedPage& page) {
+  FairSemaphore::Permit lock(writer_lock_, 0);
+  co_await lock.wait_until_granted();
+  if (!state_.shards.is_incomplete_since(page.range, page.version)) {
+    CIRRUS_PROBE("storage discards an obsolete page");
+    co_return std::nullopt;
+  }
+  MutationList later_mutations;
+  for (const DeferredMutation& mutation : deferred_mutations_) {
+    if (mutation.version <= page.version) continue;
+    if (mutation.type == MutationType::clear_range) {
+      const KeyRange cleared = page.range.intersect({mutation.key, mutation.value});
+      later_mutations.push_back({mutation.type, cleared.begin, cleared.end});
+    } else if (page.range.contains(mutation.key)) {
+      CIRRUS_PROBE("storage replays a mutation onto a fetched page");
+      later_mutations.push_back({mutation.type, mutation.key, mutation.value});
+    }
+  }
+
+  const Version version = state_.applied.get() + 1;
+  state_.shards.modify(version).set_copy_state(page.range, CopyState::complete);
+  for (const KeyValueView& row : page.rows) {
+    state_.rows.write(row.key, row.value, version);
+    if (is_slice_full(row.value)) co_await yield_to_event_loop();
+  }
+  co_await apply_mutations(later_mutations.get_encoded(), version);
+  co_return version;
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "cluster/stream_cursor.h"
+#include "roles/storage/reads/row_reader.h"
+
+namespace cirrus::storage {
+
+// All rows of `range` at the committed `version`, copied from another node.
+struct FetchedPage {
+  KeyRange range;
+  Version version = 0;
+  KeyValueList rows;
+};
+
+// The only writer of a replica's rows, shards and tenants. It applies the team's stream, and the
+// pages that shard moves fetch.
+class StreamApplier {
+ public:
+  StreamApplier(ReplicaState& state, RowReader& reader)
+      : state_(state), reader_(reader), tasks_(state.get_runtime().get_scheduler()) {}
+
+  // Returns after it has reported a failure to the state.
+  Task<> follow_stream();
+
+  // Decays the state's recent_stream_bytes with a time constant of one second.
+  Task<> decay_recent_bytes();
+
+  // Returns the committed version at which to fetch a page, and keeps the later mutations of
+  // incomplete ranges until end_fetch().
+  Version begin_fetch();
+  void end_fetch() { fetch_version_ = kNever; }
+
+  // Returns the bytes that the stream has written to incomplete ranges since the previous call.
+  size_t take_deferred_byte_count() { return std::exchange(deferred_byte_count_, 0); }
+
+  // Writes the page and the mutations that followed it at the next version, at which the range
+  // becomes complete. Returns that version, or nothing if the page is obsolete.
+  Task<std::optional<Version>> install_page(const FetchedPage& page);
+
+ private:
+  struct DeferredMutation {
+    Version version = 0;
+    MutationType type = MutationType::set;
+    Bytes key;
+    Bytes value;
+  };
+
+  Task<> wait_for_memory();
+  Task<> apply_batch(const CursorBatch& batch);
+  void roll_back(Version version);
+  void advance_versions(Version applied_version, Version log_committed_version);
+
+  Task<> apply_mutations(BytesView encoded, Version version);
+  bool try_apply_mutation(const MutationView& mutation, Version version);
+  bool defer_if_incomplete(const MutationView& mutation, Version version);
+  Task<> apply_slow_mutation(MutationView mutation, Version version);
+  Task<> load_atomic_keys(MutationList::Iterator position);
+  Task<> clear_range(BytesView begin, BytesView end, Version version);
+  Task<> finish_deferred_clear();
+  Task<> apply_control(BytesView encoded, Version version);
+  bool is_slice_full(BytesView value);
+  Task<> yield_to_event_loop();
+
+  ReplicaState& state_;
+  RowReader& reader_;
+  // Keeps a page from being installed in the middle of a version.
+  FairSemaphore writer_lock_{1};
+  size_t slice_row_count_ = 0;
+
+  // The mutations of incomplete ranges after min(committed, fetch_version_).
+  std::deque<DeferredMutation> deferred_mutations_;
+  size_t deferred_byte_count_ = 0;
+  Version fetch_version_ = kNever;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::storage
