@@ -1,5 +1,7 @@
 #include "rpc/authenticator.h"
 
+#include <algorithm>
+
 #include "rpc/tls/tls_connection.h"
 
 namespace cirrus::rpc {
@@ -14,7 +16,9 @@ constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
 
 Authenticator::Authenticator(Runtime& runtime, std::shared_ptr<TlsContext> tls)
     : runtime_(runtime), tls_(std::move(tls)), tasks_(runtime.get_scheduler()) {
-  if (tls_ != nullptr) tasks_.spawn(reload_credential());
+  if (tls_ == nullptr) return;
+  authorities_ = tls_->get_authorities();
+  tasks_.spawn(reload_credential());
 }
 
 Task<Status> Authenticator::authenticate_server(PeerConnection& peer) {
@@ -53,20 +57,30 @@ Task<Error> Authenticator::wait_until_invalid(const PeerConnection& peer) {
   while (true) {
     CIRRUS_CO_RETURN_IF_ERROR(check_validity(*peer.credential));
     const std::chrono::seconds lifetime = peer.credential->expiry_time - get_wall_time();
-    co_await revocations_changed_.wait(std::min(lifetime, kMaxExpiryCheckInterval));
+    co_await trust_changed_.wait(std::min(lifetime, kMaxExpiryCheckInterval));
   }
 }
 
 void Authenticator::set_revoked_credentials(const std::vector<CredentialId>& ids) {
-  revoked_ids_ = {ids.begin(), ids.end()};
-  revocations_changed_.notify_all();
+  HashSet<CredentialId> revoked_ids(ids.begin(), ids.end());
+  if (revoked_ids == revoked_ids_) return;
+  revoked_ids_ = std::move(revoked_ids);
+  trust_changed_.notify_all();
 }
 
 Status Authenticator::check_validity(const Credential& credential) const {
-  const bool is_revoked = revoked_ids_.contains(credential.id);
-  if (!is_revoked && credential.expiry_time > get_wall_time()) return {};
-  return make_error(ErrorCode::permission_denied, "credential {:016x} has {}", credential.id,
-                    is_revoked ? "been revoked" : "expired");
+  const auto make_refusal = [&](std::string_view cause) {
+    return make_error(ErrorCode::permission_denied, "credential {:016x} {}", credential.id, cause);
+  };
+  if (revoked_ids_.contains(credential.id)) return make_refusal("has been revoked");
+  if (credential.expiry_time <= get_wall_time()) return make_refusal("has expired");
+  const std::vector<Fingerprint> trusted_authorities = tls_->get_authorities();
+  for (const Fingerprint& authority : credential.authorities) {
+    if (std::ranges::count(trusted_authorities, authority) == 0) {
+      return make_refusal("is from an authority that is no longer trusted");
+    }
+  }
+  return {};
 }
 
 Task<> Authenticator::reload_credential() {
@@ -79,6 +93,9 @@ Task<> Authenticator::reload_credential() {
     } else if (*has_changed) {
       runtime_.log(Severity::info, "credential_reloaded", "{}", tls_->get_credential().to_string());
     }
+    // `has_changed` is false if another transport that shares the context has reloaded it.
+    const std::vector<Fingerprint> previous = std::exchange(authorities_, tls_->get_authorities());
+    if (authorities_ != previous) trust_changed_.notify_all();
   }
 }
 

@@ -31,7 +31,7 @@ class Authenticator {
   Task<Status> authenticate_server(PeerConnection& peer);
   Task<Status> authenticate_client(PeerConnection& peer);
 
-  // Returns once the peer's credential has expired or has been revoked.
+  // Returns once the peer's credential has expired, has been revoked or has lost its authority.
   Task<Error> wait_until_invalid(const PeerConnection& peer);
 
   void set_revoked_credentials(const std::vector<CredentialId>& ids);
@@ -44,7 +44,8 @@ class Authenticator {
   Runtime& runtime_;
   std::shared_ptr<TlsContext> tls_;
   HashSet<CredentialId> revoked_ids_;
-  Condition revocations_changed_;
+  std::vector<Fingerprint> authorities_;  // As of the last reload.
+  Condition trust_changed_;
   TaskGroup tasks_;
 };
 

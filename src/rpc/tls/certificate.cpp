@@ -120,7 +120,9 @@ Result<Credential> read_credential(const X509& certificate) {
                       "the certificate's OU '{}' is not a scope; use `cirruskv credential issue`",
                       escape_bytes(scope_name));
   }
-  Credential credential{get_id(certificate), *principal, {}, get_expiry_time(certificate)};
+  Credential credential{.id = get_id(certificate),
+                        .principal = *principal,
+                        .expiry_time = get_expiry_time(certificate)};
   if (principal->access != Access::tenant) return credential;
 
   const Bytes tenant_id = decode_hexadecimal(find_attribute(certificate, NID_userId));
@@ -131,6 +133,29 @@ Result<Credential> read_credential(const X509& certificate) {
   credential.principal.tenant = decode_big_endian(tenant_id);
   credential.tenant_name = decode_hexadecimal(find_attribute(certificate, NID_description));
   return credential;
+}
+
+Result<Credential> read_peer_credential(const SSL& session) {
+  Result<Credential> credential = read_credential(*SSL_get0_peer_certificate(&session));
+  CIRRUS_RETURN_IF_ERROR(credential);
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(&session);
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    X509* certificate = sk_X509_value(chain, index);
+    credential->expiry_time = std::min(credential->expiry_time, get_expiry_time(*certificate));
+    // The root is always from the trust store, and so is each issuer that the peer did not send.
+    if (index == sk_X509_num(chain) - 1 ||
+        (index > 0 && sk_X509_find(SSL_get_peer_cert_chain(&session), certificate) < 0)) {
+      credential->authorities.push_back(compute_fingerprint(*certificate));
+    }
+  }
+  return credential;
+}
+
+Fingerprint compute_fingerprint(const X509& certificate) {
+  Fingerprint digest(SHA256_DIGEST_LENGTH, '\0');
+  check_call(X509_digest(&certificate, EVP_sha256(),
+                         reinterpret_cast<unsigned char*>(digest.data()), nullptr) == 1);
+  return digest;
 }
 
 std::string create_authority(const std::string& cluster_id, WallTime expiry_time) {

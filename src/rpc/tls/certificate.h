@@ -8,12 +8,19 @@
 #include "base/error.h"
 #include "rpc/tls/credential.h"
 
+struct ssl_st;
 struct x509_st;
 
 namespace cirrus::rpc {
 
 // Does not verify the certificate. Fails with permission_denied if it names no valid scope.
 Result<Credential> read_credential(const x509_st& certificate);
+
+// Requires: the handshake of `session` has succeeded. The credential expires with the first
+// certificate of its chain that does.
+Result<Credential> read_peer_credential(const ssl_st& session);
+
+Fingerprint compute_fingerprint(const x509_st& certificate);
 
 // Returns the PEM text of a new authority: its certificate and its private key.
 std::string create_authority(const std::string& cluster_id, WallTime expiry_time);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "rpc/message.h"
@@ -13,6 +14,9 @@ namespace cirrus::rpc {
 
 // The serial number of a certificate.
 using CredentialId = uint64_t;
+
+// The SHA-256 digest of a certificate.
+using Fingerprint = Bytes;
 
 using WallTime = std::chrono::sys_seconds;
 
@@ -26,6 +30,8 @@ struct Credential {
   Principal principal;
   Bytes tenant_name;  // For the client's convenience; servers use principal.tenant.
   WallTime expiry_time;
+  // For a peer's credential: the trusted certificates on which its verification relied.
+  std::vector<Fingerprint> authorities;
 
   // Such as "id 1f0c..., tenant-read-only, tenant shop, expires 2027-01-31T12:00:00Z".
   std::string to_string() const;

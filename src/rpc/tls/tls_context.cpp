@@ -66,7 +66,8 @@ Status use_certificate(SSL_CTX& context, const CredentialSource& source, const P
   return {};
 }
 
-Status trust_authorities(SSL_CTX& context, const CredentialSource& source, const PemTexts& texts) {
+Result<std::vector<Fingerprint>> trust_authorities(SSL_CTX& context, const CredentialSource& source,
+                                                   const PemTexts& texts) {
   std::vector<Owned<X509>> authorities = parse_certificates(texts.authority);
   std::erase_if(authorities, [](const auto& entry) { return X509_check_ca(entry.get()) != 1; });
   if (authorities.empty()) {
@@ -74,10 +75,12 @@ Status trust_authorities(SSL_CTX& context, const CredentialSource& source, const
         source.authority.is_empty() ? source.certificate : source.authority,
         "has no certificate of an authority");
   }
+  std::vector<Fingerprint> fingerprints;
   for (const Owned<X509>& authority : authorities) {
+    fingerprints.push_back(compute_fingerprint(*authority));
     X509_STORE_add_cert(SSL_CTX_get_cert_store(&context), authority.get());
   }
-  return {};
+  return fingerprints;
 }
 
 }  // namespace
@@ -120,7 +123,8 @@ Result<bool> TlsContext::reload() {
 
   Owned<SSL_CTX> context = make_openssl_context();
   CIRRUS_RETURN_IF_ERROR(use_certificate(*context, source_, *texts));
-  CIRRUS_RETURN_IF_ERROR(trust_authorities(*context, source_, *texts));
+  Result<std::vector<Fingerprint>> authorities = trust_authorities(*context, source_, *texts);
+  CIRRUS_RETURN_IF_ERROR(authorities);
   Result<Credential> credential = read_credential(*SSL_CTX_get0_certificate(context.get()));
   if (!credential.is_ok()) {
     return make_credential_error(source_.certificate, credential.get_error().message);
@@ -138,6 +142,7 @@ Result<bool> TlsContext::reload() {
                     get_scope_name(principal)));
   }
   credential_ = *std::move(credential);
+  authorities_ = *std::move(authorities);
   openssl_context_ = std::move(context);
   return true;
 }
@@ -145,6 +150,11 @@ Result<bool> TlsContext::reload() {
 Credential TlsContext::get_credential() const {
   const std::scoped_lock lock(mutex_);
   return credential_;
+}
+
+std::vector<Fingerprint> TlsContext::get_authorities() const {
+  const std::scoped_lock lock(mutex_);
+  return authorities_;
 }
 
 std::shared_ptr<SSL_CTX> TlsContext::get_openssl_context() const {

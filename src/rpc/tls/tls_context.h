@@ -38,6 +38,7 @@ class TlsContext {
   Result<bool> reload();
 
   Credential get_credential() const;
+  std::vector<Fingerprint> get_authorities() const;
   std::shared_ptr<ssl_ctx_st> get_openssl_context() const;
 
  private:
@@ -47,6 +48,7 @@ class TlsContext {
   mutable std::mutex mutex_;
   std::optional<uint64_t> content_checksum_;
   Credential credential_;
+  std::vector<Fingerprint> authorities_;
   std::shared_ptr<ssl_ctx_st> openssl_context_;
 };
 

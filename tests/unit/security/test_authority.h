@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rpc/tls/certificate.h"
+#include "rpc/tls/openssl_objects.h"
 #include "rpc/tls/tls_context.h"
 
 namespace cirrus::rpc {
@@ -14,6 +15,10 @@ class TestAuthority {
 
   std::shared_ptr<TlsContext> issue(Principal principal, std::chrono::seconds lifetime = 1h) const {
     return *TlsContext::load({.certificate = {.content = issue_pem(principal, lifetime)}});
+  }
+
+  std::string get_certificate_pem() const {
+    return encode_certificate(*parse_certificates(pem_)[0]);
   }
 
  private:

@@ -1,9 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <thread>
 
 #include "rpc/socket_writes.h"
 #include "simulator/world.h"
+#include "support/temporary_directory.h"
 #include "unit/rpc/echo_server.h"
 #include "unit/security/test_authority.h"
 
@@ -142,6 +144,31 @@ TEST_F(Tls, NodeDoesNotConnectToARevokedNode) {
   Transport& client = add_client(authority_.issue({Access::node}));
   client.set_revoked_credentials({server_tls->get_credential().id});
   expect_refusal(client, ErrorCode::request_not_sent, "no valid node credential");
+}
+
+TEST_F(Tls, RemovalOfAnAuthorityClosesOnlyItsConnections) {
+  const TestAuthority old_authority;
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() + "/node.pem";
+  const std::string node_pem = authority_.issue_pem({Access::node});
+  std::ofstream(path) << node_pem << old_authority.get_certificate_pem();
+  const std::shared_ptr<TlsContext> server_tls = *TlsContext::load({.certificate = {.path = path}});
+  start_server(server_tls);
+  const std::string old_pem =
+      old_authority.issue_pem({Access::tenant}) + authority_.get_certificate_pem();
+  Transport& removed = add_client(*TlsContext::load({.certificate = {.content = old_pem}}));
+  Transport& other = add_client(authority_.issue({Access::tenant}));
+  Stream<Empty> removed_stream = removed.open_stream(endpoint_, OpenStreamRequest{});
+  Stream<Empty> other_stream = other.open_stream(endpoint_, OpenStreamRequest{});
+  ASSERT_TRUE(echo(removed).is_ok());
+
+  std::ofstream(path) << node_pem;
+  // As another transport that shares the context would.
+  ASSERT_TRUE(*server_tls->reload());
+  world_.run_for(1100ms);
+  EXPECT_TRUE(removed_stream.is_ready());
+  EXPECT_FALSE(other_stream.is_ready());
+  expect_refusal(removed, ErrorCode::permission_denied, "rejected");
 }
 
 // Certificates expire by the wall clock, which the simulator does not control.
