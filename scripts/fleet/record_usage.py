@@ -8,6 +8,8 @@ import shutil
 import time
 from pathlib import Path
 
+from machine_usage import read_memory_bytes
+
 # The layout of /proc/net/dev.
 BYTES_COLUMN = 1
 PACKETS_COLUMN = 2
@@ -38,11 +40,6 @@ def compute_rates(column: int, start_counts: dict[str, int], seconds: float) -> 
     }
 
 
-def read_anonymous_bytes() -> int:
-    fields = Path("/proc/meminfo").read_text().split()
-    return int(fields[fields.index("AnonPages:") + 1]) * 1024
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
@@ -59,7 +56,7 @@ def main() -> None:
             "busy_cores": round((read_busy_seconds() - start_busy_seconds) / elapsed_seconds, 2),
             "packets_per_second": compute_rates(PACKETS_COLUMN, start_packets, elapsed_seconds),
             "bytes_per_second": compute_rates(BYTES_COLUMN, start_bytes, elapsed_seconds),
-            "memory_bytes": read_anonymous_bytes(),
+            "memory_bytes": read_memory_bytes("AnonPages"),
             "disk_bytes": shutil.disk_usage(arguments.data_directory).used,
         }
         print(json.dumps(sample), flush=True)

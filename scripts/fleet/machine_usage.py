@@ -1,0 +1,48 @@
+"""Reads the kernel's counters for this machine and its server processes."""
+
+import os
+import time
+from collections import defaultdict
+from pathlib import Path
+
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+def read_labelled_value(path: str, label: str) -> int:
+    fields = Path(path).read_text().split()
+    return int(fields[fields.index(f"{label}:") + 1])
+
+
+def read_memory_bytes(label: str) -> int:
+    return read_labelled_value("/proc/meminfo", label) * 1024
+
+
+def count_tcp_segments() -> int:
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    return sum(int(values[names.index(name)]) for name in ("InSegs", "OutSegs"))
+
+
+def read_counters(process_ids: list[int]) -> dict[str, float]:
+    counters: defaultdict[str, float] = defaultdict(float)
+    for process_id in process_ids:
+        fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+        user_ticks, system_ticks = map(int, fields[11:13])
+        counters["cpu_seconds"] += (user_ticks + system_ticks) / TICKS_PER_SECOND
+        for label in ("read_bytes", "write_bytes"):
+            counters[f"disk_{label}"] += read_labelled_value(f"/proc/{process_id}/io", label)
+    counters["tcp_segments"] = count_tcp_segments()
+    counters["steal_seconds"] = int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND
+    for device in Path("/sys/block").glob("*/device"):
+        counters["disk_reads"] += int((device.parent / "stat").read_text().split()[0])
+    return counters
+
+
+def measure_usage(process_ids: list[int], seconds: float) -> dict[str, float]:
+    """Returns the increase per second of each counter over the next `seconds`."""
+    start_counters = read_counters(process_ids)
+    time.sleep(seconds)
+    return {
+        name: (value - start_counters[name]) / seconds
+        for name, value in read_counters(process_ids).items()
+    }
