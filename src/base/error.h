@@ -10,6 +10,7 @@
 #include <variant>
 
 #include "base/assert.h"
+#include "base/fields.h"
 
 namespace cirrus {
 
@@ -37,6 +38,7 @@ ErrorDefinition get_error_definition(ErrorCode code);
 struct Error {
   ErrorCode code = ErrorCode::operation_failed;
   std::string message;
+  CIRRUS_FIELDS((1, code), (2, message));
 
   ErrorClass get_class() const { return get_error_definition(code).error_class; }
 

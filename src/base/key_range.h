@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/fields.h"
 
 namespace cirrus {
 
@@ -12,6 +13,7 @@ namespace cirrus {
 struct KeyRange {
   Bytes begin;
   Bytes end;
+  CIRRUS_FIELDS((1, begin), (2, end));
 
   bool is_empty() const { return begin >= end; }
   bool contains(BytesView key) const { return begin <= key && key < end; }

@@ -61,23 +61,22 @@ class PackedList {
     size_ = 0;
   }
 
-  void serialize(Writer& writer) const { writer.write_bytes(encoded_); }
-
-  void deserialize(Reader& reader) {
-    encoded_ = reader.read_bytes();
-    if (count_elements()) return;
-    clear();
-    reader.fail();
-  }
-
- private:
-  // Sets size_; returns false if an element is malformed.
-  bool count_elements() {
-    Reader reader(encoded_);
+  // Returns false and leaves the list empty if an element of `encoded` is malformed.
+  bool assign_encoded(BytesView encoded) {
+    encoded_ = encoded;
+    Reader reader(encoded);
     for (size_ = 0; !reader.is_at_end(); ++size_) Element::decode(reader);
+    if (reader.has_failed()) clear();
     return !reader.has_failed();
   }
 
+  void serialize(Writer& writer) const { writer.write_bytes(encoded_); }
+
+  void deserialize(Reader& reader) {
+    if (!assign_encoded(reader.read_bytes())) reader.fail();
+  }
+
+ private:
   Bytes encoded_;
   size_t size_ = 0;
 };

@@ -1,40 +1,32 @@
 #pragma once
 
-// The binary encoding of messages and stored metadata.
+// The binary encoding of messages and stored records.
 //
-//   64-bit integer, double      8 bytes, little-endian
-//   narrower integer, enum      varint
-//   Bytes, vector               varint count, then the elements
-//   optional, variant           varint index, then the value
-//   aggregate                   the fields in declaration order
+//   struct with CIRRUS_FIELDS   its fields (base/protobuf_codec.h), up to the end of the input
+//   64-bit integer              8 bytes, little-endian
+//   narrower integer            varint
+//   Bytes                       varint size, then the bytes
 //   other class                 its members `serialize(Writer&) const` and `deserialize(Reader&)`
 
 #include <bit>
-#include <boost/pfr/core.hpp>
-#include <chrono>
 #include <concepts>
 #include <cstring>
-#include <optional>
 #include <type_traits>
-#include <variant>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/protobuf_codec.h"
 
 namespace cirrus {
 
 static_assert(std::endian::native == std::endian::little);
 
-template <typename Type, template <typename...> class Template>
-inline constexpr bool kIsInstanceOf = false;
-template <template <typename...> class Template, typename... Arguments>
-inline constexpr bool kIsInstanceOf<Template<Arguments...>, Template> = true;
-
 // Appends encoded values to a byte string.
 class Writer {
  public:
-  explicit Writer(Bytes& output) : output_(output) {}
+  // Every struct gets the encoded `extra_fields`, as if a later software version had written it.
+  explicit Writer(Bytes& output, BytesView extra_fields = {})
+      : output_(output), extra_fields_(extra_fields) {}
 
   void write_varint(uint64_t value) {
     for (; value >= 0x80; value >>= 7) output_.push_back(static_cast<char>(value | 0x80));
@@ -49,10 +41,7 @@ class Writer {
 
   void write_bytes(BytesView bytes) {
     write_varint(bytes.size());
-    // An append that outgrows the buffer would fill it exactly, and the next field would copy it.
-    constexpr size_t kSlackBytes = 4 * kKibibyte;
-    if (bytes.size() > 16 * kSlackBytes)
-      output_.reserve(output_.size() + bytes.size() + kSlackBytes);
+    reserve_for_large_append(output_, bytes.size());
     output_.append(bytes);
   }
 
@@ -62,30 +51,19 @@ class Writer {
       value.serialize(*this);
     } else if constexpr (std::same_as<Value, Bytes>) {
       write_bytes(value);
-    } else if constexpr (std::is_enum_v<Value>) {
-      write(static_cast<std::underlying_type_t<Value>>(value));
-    } else if constexpr (std::is_arithmetic_v<Value> && sizeof(Value) == 8) {
+    } else if constexpr (protobuf::Fixed64<Value>) {
       write_fixed(value);
-    } else if constexpr (std::integral<Value>) {
+    } else if constexpr (protobuf::Varint<Value>) {
       write_varint(static_cast<uint32_t>(value));
-    } else if constexpr (kIsInstanceOf<Value, std::chrono::duration>) {
-      write(value.count());
-    } else if constexpr (kIsInstanceOf<Value, std::vector>) {
-      write_varint(value.size());
-      for (const auto& element : value) write(element);
-    } else if constexpr (kIsInstanceOf<Value, std::optional>) {
-      write(value.has_value());
-      if (value.has_value()) write(*value);
-    } else if constexpr (kIsInstanceOf<Value, std::variant>) {
-      write_varint(value.index());
-      std::visit([this](const auto& alternative) { this->write(alternative); }, value);
     } else {
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->write(field); });
+      static_assert(HasFields<Value>, "the struct needs CIRRUS_FIELDS");
+      protobuf::Encoder(output_, extra_fields_).write_fields(value);
     }
   }
 
  private:
   Bytes& output_;
+  BytesView extra_fields_;
 };
 
 // Decodes untrusted bytes. After the first failure every read yields an empty value, so callers
@@ -138,32 +116,21 @@ class Reader {
   // The view points into the input.
   BytesView read_bytes() { return read_raw(read_varint()); }
 
-  // An enum receives any value of its underlying type; the handler validates it.
   template <typename Value>
   void read(Value& value) {
     if constexpr (requires { value.deserialize(*this); }) {
       value.deserialize(*this);
     } else if constexpr (std::same_as<Value, Bytes>) {
       value = read_bytes();
-    } else if constexpr (std::is_enum_v<Value>) {
-      value = static_cast<Value>(read<std::underlying_type_t<Value>>());
-    } else if constexpr (std::is_arithmetic_v<Value> && sizeof(Value) == 8) {
+    } else if constexpr (protobuf::Fixed64<Value>) {
       value = read_fixed<Value>();
-    } else if constexpr (std::integral<Value>) {
+    } else if constexpr (protobuf::Varint<Value>) {
       const uint64_t encoded = read_varint();
       value = static_cast<Value>(encoded);
       if (static_cast<uint32_t>(value) != encoded) fail();
-    } else if constexpr (kIsInstanceOf<Value, std::chrono::duration>) {
-      value = Value(read<typename Value::rep>());
-    } else if constexpr (kIsInstanceOf<Value, std::vector>) {
-      read_vector(value);
-    } else if constexpr (kIsInstanceOf<Value, std::optional>) {
-      value.reset();
-      if (read<bool>()) read(value.emplace());
-    } else if constexpr (kIsInstanceOf<Value, std::variant>) {
-      read_variant(value, read_varint());
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->read(field); });
+      static_assert(HasFields<Value>, "the struct needs CIRRUS_FIELDS");
+      if (!protobuf::decode(read_raw(input_.size()), value)) fail();
     }
   }
 
@@ -175,27 +142,6 @@ class Reader {
   }
 
  private:
-  template <typename Element>
-  void read_vector(std::vector<Element>& elements) {
-    constexpr uint64_t kMaxReservedCount = 1024;
-    const uint64_t count = read_varint();
-    elements.clear();
-    if (count > input_.size()) return fail();
-    elements.reserve(std::min(count, kMaxReservedCount));
-    while (elements.size() < count && !has_failed_) read(elements.emplace_back());
-  }
-
-  template <size_t kIndex = 0, typename Variant>
-  void read_variant(Variant& variant, uint64_t index) {
-    if constexpr (kIndex == std::variant_size_v<Variant>) {
-      fail();
-    } else if (index == kIndex) {
-      read(variant.template emplace<kIndex>());
-    } else {
-      read_variant<kIndex + 1>(variant, index);
-    }
-  }
-
   BytesView input_;
   bool has_failed_ = false;
 };
@@ -207,16 +153,21 @@ Bytes serialize(const Value& value) {
   return output;
 }
 
-// Fails with malformed_message unless `input` is exactly one encoded Value.
+// Fails with malformed_message unless `read_value(reader, value)` consumes exactly `input`.
 template <typename Value>
-Result<Value> deserialize(BytesView input) {
+Result<Value> decode_exactly(BytesView input, auto read_value) {
   Reader reader(input);
   Result<Value> result = Value{};
-  reader.read(*result);
+  read_value(reader, *result);
   if (reader.has_failed() || !reader.is_at_end()) {
     result = make_error(ErrorCode::malformed_message, "cannot decode {} bytes", input.size());
   }
   return result;
+}
+
+template <typename Value>
+Result<Value> deserialize(BytesView input) {
+  return decode_exactly<Value>(input, [](Reader& reader, Value& value) { reader.read(value); });
 }
 
 }  // namespace cirrus

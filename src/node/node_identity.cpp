@@ -4,9 +4,11 @@
 #include <array>
 
 #include "base/probe.h"
-#include "base/serialization.h"
 #include "roles/coordinator/coordinator.h"
-#include "runtime/checked_file.h"
+#include "runtime/record_file.h"
+
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::node::NodeIdentity> = 5;
 
 namespace cirrus::node {
 namespace {
@@ -21,16 +23,10 @@ Result<std::vector<NodeIdentity>> read_intact_copies(FileSystem& file_system) {
   std::vector<NodeIdentity> copies;
   std::optional<Error> io_error;
   for (const char* name : kIdentityFileNames) {
-    const Result<Bytes> content = read_checked_file(file_system, name);
-    if (content.has_error(ErrorCode::io_error)) io_error = content.get_error();
-    if (is_missing_or_unreadable(content)) continue;
-    CIRRUS_RETURN_IF_ERROR(content);
-    Result<NodeIdentity> identity = deserialize<NodeIdentity>(*content);
-    if (!identity.is_ok()) {
-      return make_error(ErrorCode::unsupported_format,
-                        "file {}/{} is intact, but another version of cirruskv wrote it",
-                        file_system.get_root_path(), name);
-    }
+    Result<NodeIdentity> identity = read_record_file<NodeIdentity>(file_system, name);
+    if (identity.has_error(ErrorCode::io_error)) io_error = identity.get_error();
+    if (is_missing_or_unreadable(identity)) continue;
+    CIRRUS_RETURN_IF_ERROR(identity);
     copies.push_back(*std::move(identity));
   }
   if (copies.empty() && io_error) return *std::move(io_error);
@@ -95,15 +91,16 @@ Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string&
                       file_system.get_root_path(), identity.cluster_id, cluster_id);
   }
   identity.cluster_id = cluster_id;
-  if (std::ranges::count(*copies, identity) < std::ssize(kIdentityFileNames)) {
-    CIRRUS_RETURN_IF_ERROR(store_identity(file_system, identity));
+  // This also converts an earlier disk format, so its binaries refuse the directory from here on.
+  for (const char* name : kIdentityFileNames) {
+    CIRRUS_RETURN_IF_ERROR(update_record_file(file_system, name, identity));
   }
   return LoadedIdentity{std::move(identity)};
 }
 
 Status store_identity(FileSystem& file_system, const NodeIdentity& identity) {
   for (const char* name : kIdentityFileNames) {
-    CIRRUS_RETURN_IF_ERROR(write_checked_file(file_system, name, serialize(identity)));
+    CIRRUS_RETURN_IF_ERROR(write_record_file(file_system, name, identity));
   }
   return {};
 }

@@ -17,6 +17,8 @@ struct NodeIdentity {
   GenerationId newest_generation = 0;
   // From all views so far, so that they are refused before the first view after a restart.
   std::vector<uint64_t> revoked_credentials;
+  CIRRUS_STORED_FIELDS((1, cluster_id), (2, node_id), (3, instance_id), (4, newest_generation),
+                       (5, revoked_credentials));
 
   friend bool operator==(const NodeIdentity&, const NodeIdentity&) = default;
 };

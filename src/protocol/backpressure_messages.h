@@ -11,6 +11,7 @@ struct AwaitAppliedRequest {
   using Reply = rpc::Empty;
 
   Version version = 0;
+  CIRRUS_FIELDS((1, version));
 };
 
 }  // namespace cirrus

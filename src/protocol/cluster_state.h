@@ -23,6 +23,8 @@ struct VersionLimits {
   Version max_commit_expiry = 5 * kVersionsPerSecond;
   // Commit ids stay readable for this long, recovery jumps excluded.
   Version outcome_retention = 600 * kVersionsPerSecond;
+  CIRRUS_STORED_FIELDS((1, read_window), (2, max_versions_in_flight), (3, max_commit_expiry),
+                       (4, outcome_retention));
 
   friend bool operator==(const VersionLimits&, const VersionLimits&) = default;
 };
@@ -46,6 +48,9 @@ struct ClusterConfiguration {
   std::vector<uint64_t> revoked_credentials;
   // The count of applied changes, including those that altered no other field.
   uint64_t version = 0;
+  CIRRUS_STORED_FIELDS((1, replica_count), (2, commit_proxy_count), (3, read_version_proxy_count),
+                       (4, resolver_count), (5, log_group_count), (6, spare_storage_count),
+                       (7, drained_nodes), (8, revoked_credentials), (9, version));
 
   bool is_drained(NodeId node) const {
     return std::ranges::find(drained_nodes, node) != drained_nodes.end();
@@ -60,6 +65,7 @@ struct LogGroup {
   // Set if the replicas lack committed versions after this one, and an operator has accepted that
   // loss. Readers skip from here to the end of the generation.
   std::optional<Version> last_surviving_version;
+  CIRRUS_STORED_FIELDS((1, replicas), (2, last_surviving_version));
 
   friend bool operator==(const LogGroup&, const LogGroup&) = default;
 };
@@ -74,6 +80,8 @@ struct Generation {
   Version recovery_version = 0;
   Version start_version = 0;
   std::vector<LogGroup> log_groups;
+  CIRRUS_STORED_FIELDS((1, id), (2, begin_version), (3, recovery_version), (4, start_version),
+                       (5, log_groups));
 
   size_t get_group_index(StreamId stream) const { return stream % log_groups.size(); }
 
@@ -84,6 +92,7 @@ struct Generation {
 struct VersionJump {
   Version from_version = 0;
   Version to_version = 0;
+  CIRRUS_STORED_FIELDS((1, from_version), (2, to_version));
 
   friend bool operator==(const VersionJump&, const VersionJump&) = default;
 };
@@ -98,6 +107,8 @@ struct ClusterState {
   std::vector<Generation> generations;
   // Oldest first: the jumps within the outcome retention.
   std::vector<VersionJump> recent_jumps;
+  CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
+                       (5, generations), (6, recent_jumps));
 
   std::vector<Address> get_coordinator_addresses() const {
     std::vector<Address> addresses(coordinators.size());
@@ -116,12 +127,14 @@ struct TransactionRoles {
   RoleInstance sequencer;
   std::vector<RoleInstance> commit_proxies;
   std::vector<RoleInstance> resolvers;
+  CIRRUS_FIELDS((1, sequencer), (2, commit_proxies), (3, resolvers));
 };
 
 // Orders views: by the publishing controller's ballot, then by its count of changes.
 struct ViewId {
   uint64_t ballot = 0;
   uint64_t sequence = 0;
+  CIRRUS_FIELDS((1, ballot), (2, sequence));
 
   friend auto operator<=>(const ViewId&, const ViewId&) = default;
 };
@@ -142,6 +155,9 @@ struct ClusterView {
 
   // Commit proxies refuse growth with disk_full while this is set.
   bool is_log_space_low = false;
+  CIRRUS_FIELDS((1, id), (2, state), (3, controller), (4, transaction_roles),
+                (5, read_version_proxies), (6, distributor), (7, rate_limiter),
+                (8, is_log_space_low));
 
   const Generation& get_generation() const { return state.generations.back(); }
 };

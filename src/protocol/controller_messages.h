@@ -18,6 +18,7 @@ struct RegisterNodeRequest {
   using Item = ClusterView;
 
   NodeReport report;
+  CIRRUS_FIELDS((1, report));
 };
 
 // One-way, periodically and at once when a role's health changes.
@@ -25,6 +26,7 @@ struct HeartbeatMessage {
   static constexpr rpc::MessageSpec kSpec{"controller.heartbeat"};
 
   NodeReport report;
+  CIRRUS_FIELDS((1, report));
 };
 
 struct NodeStatus {
@@ -34,6 +36,7 @@ struct NodeStatus {
   bool is_suspect = false;
   Duration silence{};
   Duration unhealthy_duration{};  // For how long it has been dead or suspect.
+  CIRRUS_FIELDS((1, report), (2, is_alive), (3, is_suspect), (4, silence), (5, unhealthy_duration));
 };
 
 inline bool has_complete_copy(TeamId team, const NodeReport& report) {
@@ -51,6 +54,7 @@ inline bool has_recoverable_copy(TeamId team, const TeamMember& member, const No
 
 struct ListNodesReply {
   std::vector<NodeStatus> nodes;
+  CIRRUS_FIELDS((1, nodes));
 };
 
 // Lists the nodes that have registered with this controller.
@@ -68,6 +72,8 @@ struct ClientView {
   std::vector<rpc::Endpoint> read_version_proxies;
   std::vector<rpc::Endpoint> commit_proxies;  // In the order of their proxy indexes.
   std::optional<rpc::Endpoint> distributor;
+  CIRRUS_FIELDS((1, id), (2, generation), (3, limits), (4, coordinators), (5, read_version_proxies),
+                (6, commit_proxies), (7, distributor));
 };
 
 // Streams the current view, if one is published, and each change. The stream is not monitored: a
@@ -106,12 +112,15 @@ struct RecoveryStatus {
   Duration duration{};
   // The generation that is being replaced; 0 until the register has been read.
   GenerationId previous_generation = 0;
+  CIRRUS_FIELDS((1, phase), (2, reason), (3, waiting_for), (4, last_error), (5, attempt_count),
+                (6, duration), (7, previous_generation));
 };
 
 struct TeamStatus {
   Team team;
   uint32_t shard_count = 0;
   uint32_t incoming_shard_count = 0;
+  CIRRUS_FIELDS((1, team), (2, shard_count), (3, incoming_shard_count));
 };
 
 struct ControllerStatus {
@@ -126,6 +135,9 @@ struct ControllerStatus {
   Version metadata_position = 0;
   std::vector<TeamStatus> teams;
   uint64_t tenant_count = 0;
+  CIRRUS_FIELDS((1, address), (2, recovery), (3, view), (4, nodes), (5, committed_version),
+                (6, planned_coordinator_count), (7, metadata_position), (8, teams),
+                (9, tenant_count));
 };
 
 struct ControllerStatusRequest {
@@ -137,10 +149,12 @@ struct ShardReplicas {
   KeyRange range;  // Absolute.
   TeamId team = kNoTeam;
   std::vector<NodeInfo> replicas;  // The ready members of `team`.
+  CIRRUS_FIELDS((1, range), (2, team), (3, replicas));
 };
 
 struct ListShardsReply {
   std::vector<ShardReplicas> shards;  // Adjacent; the first one contains `begin_key`.
+  CIRRUS_FIELDS((1, shards));
 };
 
 // Returns a bounded number of shards from the controller's committed metadata, which may be stale.
@@ -149,6 +163,7 @@ struct ListShardsRequest {
   using Reply = ListShardsReply;
 
   Bytes begin_key;
+  CIRRUS_FIELDS((1, begin_key));
 };
 
 // Changes the fields that are set, and replies with the configuration once it is in the register.
@@ -167,6 +182,9 @@ struct ConfigureRequest {
   std::vector<NodeId> nodes_to_undrain;
   std::vector<uint64_t> credentials_to_revoke;
   uint64_t configuration_version = 0;
+  CIRRUS_FIELDS((1, commit_proxy_count), (2, read_version_proxy_count), (3, resolver_count),
+                (4, log_group_count), (5, spare_storage_count), (6, nodes_to_drain),
+                (7, nodes_to_undrain), (8, credentials_to_revoke), (9, configuration_version));
 
   friend bool operator==(const ConfigureRequest&, const ConfigureRequest&) = default;
 };
@@ -179,6 +197,7 @@ struct RecoverFromFewerLogsRequest {
   using Reply = rpc::Empty;
 
   GenerationId generation = 0;
+  CIRRUS_FIELDS((1, generation));
 };
 
 }  // namespace cirrus

@@ -23,6 +23,7 @@ struct Membership {
   uint64_t instance_id = 0;
   uint64_t number = 0;
   VoterSet coordinators;
+  CIRRUS_STORED_FIELDS((1, instance_id), (2, number), (3, coordinators));
 
   friend bool operator==(const Membership&, const Membership&) = default;
 };
@@ -32,6 +33,7 @@ struct Membership {
 struct Ballot {
   uint64_t number = 0;
   uint64_t claimant = 0;
+  CIRRUS_FIELDS((1, number), (2, claimant));
 
   friend bool operator==(const Ballot&, const Ballot&) = default;
 };
@@ -40,6 +42,7 @@ struct Ballot {
 struct WriteStamp {
   uint64_t ballot = 0;
   uint64_t sequence = 0;
+  CIRRUS_FIELDS((1, ballot), (2, sequence));
 
   friend auto operator<=>(const WriteStamp&, const WriteStamp&) = default;
 };
@@ -48,6 +51,7 @@ struct RegisterValue {
   WriteStamp stamp;
   Membership membership;
   ClusterState state;
+  CIRRUS_STORED_FIELDS((1, stamp), (2, membership), (3, state));
 
   // A joint value is the first step of a change from `membership` to `state.coordinators`.
   bool is_joint() const { return state.coordinators != membership.coordinators; }
@@ -60,6 +64,7 @@ struct RegisterValue {
 struct RegisterState {
   Ballot promise;
   std::optional<RegisterValue> value;
+  CIRRUS_STORED_FIELDS((1, promise), (2, value));
 
   // Raises the promise and the value to those of `other`. Returns whether either changed.
   bool merge(const RegisterState& other);
@@ -70,6 +75,7 @@ struct ReadRegisterReply {
   // The node has lost its state, and has not adopted that of its peers yet.
   bool is_damaged = false;
   RegisterState state;
+  CIRRUS_FIELDS((1, node), (2, is_damaged), (3, state));
 };
 
 // Reads one node's state. The reply is not a vote: it may come from an old disk.
@@ -82,6 +88,7 @@ struct VoteReply {
   bool is_granted = false;
   BootId boot_id = 0;
   RegisterState state;  // Without the value, if the request was a write.
+  CIRRUS_FIELDS((1, is_granted), (2, boot_id), (3, state));
 };
 
 // A claim, or a write if `value` is set. The vote is durable before the reply. It counts only
@@ -94,6 +101,7 @@ struct VoteRequest {
   std::vector<VoterSet> voter_sets;
   Ballot ballot;
   std::optional<RegisterValue> value;
+  CIRRUS_FIELDS((1, voter), (2, voter_sets), (3, ballot), (4, value));
 };
 
 // Succeeds only if the process still runs under `boot_id`.
@@ -102,6 +110,7 @@ struct ConfirmBootRequest {
   using Reply = rpc::Empty;
 
   BootId boot_id = 0;
+  CIRRUS_FIELDS((1, boot_id));
 };
 
 // Each has the receiving node run the operation of cluster/register_client.h, because only a node
@@ -112,6 +121,7 @@ struct CreateClusterRequest {
 
   std::vector<Address> coordinators;
   ClusterConfiguration configuration;
+  CIRRUS_FIELDS((1, coordinators), (2, configuration));
 };
 
 struct ForceCoordinatorsRequest {
@@ -121,6 +131,7 @@ struct ForceCoordinatorsRequest {
 
   std::vector<Address> old_coordinators;
   std::vector<Address> new_coordinators;
+  CIRRUS_FIELDS((1, old_coordinators), (2, new_coordinators));
 };
 
 // One node's bid for one term as the controller.
@@ -130,6 +141,7 @@ struct Candidacy {
   bool is_elected = false;
   // Among candidates that are not elected, the lowest penalty wins, and then the lowest id.
   uint32_t penalty = 0;
+  CIRRUS_FIELDS((1, id), (2, address), (3, is_elected), (4, penalty));
 
   friend bool operator==(const Candidacy&, const Candidacy&) = default;
 };
@@ -140,6 +152,7 @@ struct ElectionState {
   // The target of an unfinished change of `membership`, or empty.
   std::vector<Address> next_coordinators;
   std::optional<Candidacy> nominee;
+  CIRRUS_FIELDS((1, membership), (2, next_coordinators), (3, nominee));
 
   friend bool operator==(const ElectionState&, const ElectionState&) = default;
 };
@@ -155,6 +168,7 @@ struct WatchElectionRequest {
   using Item = ElectionState;
 
   uint64_t watch_id = 0;
+  CIRRUS_FIELDS((1, watch_id));
 };
 
 // One-way. Enters, renews or withdraws the candidacy of an open watch.
@@ -164,6 +178,7 @@ struct CampaignMessage {
   uint64_t watch_id = 0;
   std::optional<Candidacy> candidacy;
   Duration lease{};
+  CIRRUS_FIELDS((1, watch_id), (2, candidacy), (3, lease));
 };
 
 }  // namespace cirrus

@@ -90,6 +90,7 @@ struct NodeCapabilities {
   bool stateless = true;
   bool log = true;
   bool storage = true;
+  CIRRUS_FIELDS((1, stateless), (2, log), (3, storage));
 
   friend auto operator<=>(const NodeCapabilities&, const NodeCapabilities&) = default;
 };
@@ -98,6 +99,7 @@ struct NodeInfo {
   NodeId id = 0;
   Address address;
   std::string zone;
+  CIRRUS_STORED_FIELDS((1, id), (2, address), (3, zone));
 
   // The storage service has the node's id, so a wiped node at an old address is another service.
   rpc::Endpoint get_storage_endpoint() const { return {address, id}; }
@@ -109,6 +111,7 @@ struct NodeInfo {
 struct RoleInstance {
   NodeInfo node;
   rpc::ServiceId service = 0;
+  CIRRUS_STORED_FIELDS((1, node), (2, service));
 
   rpc::Endpoint get_endpoint() const { return {node.address, service}; }
 

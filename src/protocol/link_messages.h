@@ -18,6 +18,7 @@ struct PingRequest {
 
 struct PingPeersReply {
   std::vector<NodeId> unreachable_peers;
+  CIRRUS_FIELDS((1, unreachable_peers));
 };
 
 // Replies once every peer has answered a ping, or after `timeout`.
@@ -27,6 +28,7 @@ struct PingPeersRequest {
 
   std::vector<NodeInfo> peers;
   Duration timeout{};
+  CIRRUS_FIELDS((1, peers), (2, timeout));
 };
 
 }  // namespace cirrus

@@ -12,6 +12,7 @@ namespace cirrus {
 struct StreamPayload {
   StreamId stream = 0;
   Bytes payload;
+  CIRRUS_FIELDS((1, stream), (2, payload));
 };
 
 // One commit batch, as one log group stores it. Every group gets every version.
@@ -20,6 +21,7 @@ struct LogRecord {
   Version version = 0;
   Version known_committed_version = 0;
   std::vector<StreamPayload> payloads;  // In stream order; none is empty.
+  CIRRUS_FIELDS((1, previous_version), (2, version), (3, known_committed_version), (4, payloads));
 };
 
 // One-way, from a commit proxy. Records of different proxies arrive in any order, and the log
@@ -29,6 +31,7 @@ struct AppendMessage {
 
   LogRecord record;
   bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
+  CIRRUS_FIELDS((1, record), (2, is_contended));
 };
 
 // Succeeds only while the log is not fenced; otherwise fails with generation_ended.
@@ -43,6 +46,7 @@ struct FenceReply {
   Version known_committed_version = 0;
   // False if the process has run since the generation began, which rules out an old disk.
   bool has_restarted = false;
+  CIRRUS_FIELDS((1, durable_version), (2, known_committed_version), (3, has_restarted));
 };
 
 // Ends appends and confirmations for good. A damaged log fails with data_corrupt.
@@ -56,6 +60,7 @@ struct FenceRequest {
 // and a log never discards versions above its own durable known committed version.
 struct TailSource {
   std::vector<rpc::Endpoint> replicas;
+  CIRRUS_FIELDS((1, replicas));
 };
 
 // To kNodeService. Starts a log, which copies (begin_version, recovery_version] of its streams
@@ -72,6 +77,8 @@ struct RecruitLogRequest {
   // Generations that the controller never tried to write to the register. The node deletes their
   // logs, so that failing recoveries do not fill its disk.
   std::vector<GenerationId> abandoned_generations;
+  CIRRUS_FIELDS((1, instance), (2, generation), (3, group_index), (4, sequencer), (5, tail_sources),
+                (6, abandoned_generations));
 };
 
 // One-way, from the controller: no reader of this log's streams needs versions up to `version`.
@@ -79,11 +86,13 @@ struct TrimMessage {
   static constexpr rpc::MessageSpec kSpec{"log.trim"};
 
   Version version = 0;
+  CIRRUS_FIELDS((1, version));
 };
 
 struct StreamEntry {
   Version version = 0;
   Bytes payload;
+  CIRRUS_FIELDS((1, version), (2, payload));
 };
 
 // All of a stream's entries after the previous batch, through `end_version`.
@@ -93,6 +102,7 @@ struct StreamBatch {
   // May exceed end_version when the reader lags. Later entries may yet be discarded.
   Version known_committed_version = 0;
   bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
+  CIRRUS_FIELDS((1, entries), (2, end_version), (3, known_committed_version), (4, is_contended));
 };
 
 // Streams the entries of `stream` after `position`. Use it through StreamCursor. The stream ends
@@ -110,6 +120,8 @@ struct SubscribeRequest {
   bool skips_trimmed_versions = false;
   // The longest pause between batches while the subscriber is up to date.
   Duration heartbeat_interval{};
+  CIRRUS_FIELDS((1, stream), (2, position), (3, end_version), (4, is_committed_only),
+                (5, skips_trimmed_versions), (6, heartbeat_interval));
 };
 
 }  // namespace cirrus

@@ -139,33 +139,28 @@ const Team* Metadata::find_team_of_node(NodeId node) const {
 }
 
 void Metadata::serialize(Writer& writer) const {
-  writer.write(version_);
-  writer.write(next_tenant_number_);
-  writer.write(next_team_id_);
-  writer.write_varint(tenants_.size());
-  for (const auto& [name, id] : tenant_names_) writer.write(tenants_.at(id));
-  writer.write_varint(teams_.size());
-  for (const auto& [id, team] : teams_) writer.write(team);
-  writer.write_varint(shards_.size());
-  for (const auto entry : shards_) {
-    writer.write(entry.begin);
-    writer.write(entry.value);
-  }
+  MetadataSnapshot snapshot{version_, next_tenant_number_, next_team_id_};
+  snapshot.unknown_fields = unknown_fields_;
+  for (const auto& [name, id] : tenant_names_) snapshot.tenants.push_back(tenants_.at(id));
+  for (const auto& [id, team] : teams_) snapshot.teams.push_back(team);
+  for (const auto entry : shards_) snapshot.shards.push_back({Bytes(entry.begin), entry.value});
+  writer.write(snapshot);
 }
 
 void Metadata::deserialize(Reader& reader) {
+  const auto snapshot = reader.read<MetadataSnapshot>();
   *this = Metadata();
-  reader.read(version_);
-  reader.read(next_tenant_number_);
-  reader.read(next_team_id_);
-  for (const TenantInfo& tenant : reader.read<std::vector<TenantInfo>>()) {
+  version_ = snapshot.version;
+  next_tenant_number_ = snapshot.next_tenant_number;
+  next_team_id_ = snapshot.next_team_id;
+  unknown_fields_ = snapshot.unknown_fields;
+  for (const TenantInfo& tenant : snapshot.tenants) {
     const bool is_name_new = tenant_names_.emplace(tenant.name, tenant.id).second;
     if (!is_name_new || !tenants_.emplace(tenant.id, tenant).second) return reader.fail();
   }
-  for (const Team& team : reader.read<std::vector<Team>>()) teams_.emplace(team.id, team);
-  for (uint64_t count = reader.read_varint(); count > 0 && !reader.has_failed(); --count) {
-    const KeyRange remaining_keys{reader.read<Bytes>(), Bytes(kAbsoluteKeyEnd)};
-    shards_.assign(remaining_keys, reader.read<Shard>());
+  for (const Team& team : snapshot.teams) teams_.emplace(team.id, team);
+  for (const auto& [begin, shard] : snapshot.shards) {
+    shards_.assign({begin, Bytes(kAbsoluteKeyEnd)}, shard);
   }
 }
 

@@ -19,6 +19,7 @@ struct TenantQuota {
   uint64_t reads_per_second = 0;
   uint64_t commits_per_second = 0;
   uint64_t storage_bytes = 0;
+  CIRRUS_STORED_FIELDS((1, reads_per_second), (2, commits_per_second), (3, storage_bytes));
 
   friend bool operator==(const TenantQuota&, const TenantQuota&) = default;
 };
@@ -33,6 +34,8 @@ struct TenantInfo {
   // Commit proxies refuse growth with storage_quota_exceeded.
   bool is_over_storage_quota = false;
   TenantQuota quota;
+  CIRRUS_STORED_FIELDS((1, id), (2, name), (3, creation_request_id), (4, is_locked),
+                       (5, is_over_storage_quota), (6, quota));
 };
 
 struct TeamMember {
@@ -48,6 +51,8 @@ struct TeamMember {
   Version retention_version = 0;
   // The process that ran at retention_version. A later one may have started on an older disk.
   BootId boot_id = 0;
+  CIRRUS_STORED_FIELDS((1, node), (2, joined_version), (3, is_ready), (4, retention_version),
+                       (5, boot_id));
 
   bool is_released() const { return retention_version == kReleased; }
 };
@@ -61,6 +66,7 @@ struct Team {
   std::vector<TeamMember> members;
   // Commit proxies refuse growth of the team's shards with disk_full.
   bool is_full = false;
+  CIRRUS_STORED_FIELDS((1, id), (2, created_version), (3, members), (4, is_full));
 
   const TeamMember* find_member(NodeId node) const;
 };
@@ -69,28 +75,39 @@ struct Team {
 struct Shard {
   TeamId owner = kNoTeam;
   TeamId destination = kNoTeam;
+  CIRRUS_STORED_FIELDS((1, owner), (2, destination));
 
   friend bool operator==(const Shard&, const Shard&) = default;
 };
 
 struct PutTenant {
+  static constexpr uint32_t kVariantNumber = 1;
   TenantInfo tenant;
+  CIRRUS_STORED_FIELDS((1, tenant));
 };
 struct RemoveTenant {
+  static constexpr uint32_t kVariantNumber = 2;
   TenantId tenant = 0;
+  CIRRUS_STORED_FIELDS((1, tenant));
 };
 struct PutTeam {
+  static constexpr uint32_t kVariantNumber = 3;
   Team team;
+  CIRRUS_STORED_FIELDS((1, team));
 };
 // Requires: the team is neither the owner nor the destination of any shard.
 struct RemoveTeam {
+  static constexpr uint32_t kVariantNumber = 4;
   TeamId team = kNoTeam;
+  CIRRUS_STORED_FIELDS((1, team));
 };
 // Makes `range` one shard. This expresses a split, a merge, and each step of a move. The owner
 // may only stay the same, change to the destination, or replace kNoTeam.
 struct AssignShard {
+  static constexpr uint32_t kVariantNumber = 5;
   KeyRange range;
   Shard shard;
+  CIRRUS_STORED_FIELDS((1, range), (2, shard));
 };
 using MetadataChange = std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam, AssignShard>;
 
@@ -98,6 +115,7 @@ using MetadataChange = std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam
 struct MetadataDelta {
   MetadataVersion base_version = 0;
   std::vector<MetadataChange> changes;
+  CIRRUS_STORED_FIELDS((1, base_version), (2, changes));
 };
 
 // An entry in a team's stream. It takes effect at its version, before that version's mutations.
@@ -114,11 +132,31 @@ struct TeamControl {
   Kind kind = Kind::add_tenants;
   KeyRange range;
   std::vector<TenantId> tenants;
+  CIRRUS_FIELDS((1, kind), (2, range), (3, tenants));
 };
 
 struct AddressedControl {
   TeamId team = kNoTeam;
   TeamControl control;
+};
+
+// A shard extends to the next boundary.
+struct ShardBoundary {
+  Bytes begin;
+  Shard shard;
+  CIRRUS_FIELDS((1, begin), (2, shard));
+};
+
+// The encoding of a Metadata.
+struct MetadataSnapshot {
+  MetadataVersion version = 0;
+  uint64_t next_tenant_number = 0;
+  TeamId next_team_id = kNoTeam;
+  std::vector<TenantInfo> tenants;
+  std::vector<Team> teams;
+  std::vector<ShardBoundary> shards;
+  CIRRUS_STORED_FIELDS((1, version), (2, next_tenant_number), (3, next_team_id), (4, tenants),
+                       (5, teams), (6, shards));
 };
 
 // The tenants, the teams and the shard map at one metadata version.
@@ -166,6 +204,7 @@ class Metadata {
   absl::btree_map<Bytes, TenantId> tenant_names_;
   std::map<TeamId, Team> teams_;
   RangeMap<Shard> shards_{kAbsoluteKeyEnd};
+  UnknownFields unknown_fields_;
 };
 
 // The entry of kMetadataDeltaStream. The entry of kMetadataSnapshotStream is a serialized
@@ -174,6 +213,7 @@ struct MetadataStreamEntry {
   std::optional<MetadataDelta> delta;
   // Whether the snapshot stream has an entry at this version.
   bool has_snapshot = false;
+  CIRRUS_FIELDS((1, delta), (2, has_snapshot));
 };
 
 }  // namespace cirrus

@@ -15,6 +15,7 @@ namespace cirrus {
 struct Metric {
   std::string name;
   double value = 0;
+  CIRRUS_FIELDS((1, name), (2, value));
 };
 
 Metric make_metric(std::string name, auto value) {
@@ -35,6 +36,8 @@ struct RoleHealth {
   // enough.
   uint64_t reclaimable_bytes = 0;
   bool is_space_low = false;
+  CIRRUS_FIELDS((1, kind), (2, service), (3, failure), (4, suspected_nodes), (5, has_restarted),
+                (6, reclaimable_bytes), (7, is_space_low));
 };
 
 struct StorageProgress {
@@ -56,6 +59,10 @@ struct StorageProgress {
   // that arrive before a refusal of growth could take effect, and for the output of one compaction.
   uint64_t unpersisted_bytes = 0;
   uint64_t compaction_bytes = 0;
+  CIRRUS_FIELDS((1, team), (2, joined_version), (3, has_complete_copy), (4, applied_version),
+                (5, committed_version), (6, durable_version), (7, retained_version),
+                (8, stored_bytes), (9, queued_bytes), (10, unpersisted_bytes),
+                (11, compaction_bytes));
 };
 
 struct NodeReport {
@@ -83,17 +90,23 @@ struct NodeReport {
   Duration disk_stall{};
   Duration cpu_time{};
   uint64_t resident_bytes = 0;
+  CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
+                (6, credential_id), (7, is_stopping), (8, instance_id), (9, newest_generation),
+                (10, view_id), (11, roles), (12, storage), (13, disk_space), (14, disk_stall),
+                (15, cpu_time), (16, resident_bytes));
 };
 
 struct RoleMetrics {
   RoleKind kind = RoleKind::storage;
   std::vector<Metric> metrics;
+  CIRRUS_FIELDS((1, kind), (2, metrics));
 };
 
 struct DescribeNodeReply {
   NodeReport report;
   std::vector<RoleMetrics> metrics;
   std::optional<ClusterView> view;  // The newest that the node has seen.
+  CIRRUS_FIELDS((1, report), (2, metrics), (3, view));
 };
 
 // Answered from local state, so it works in an outage.
@@ -107,6 +120,7 @@ struct GenerationLayout {
   Generation generation;
   TransactionRoles roles;
   VersionLimits limits;
+  CIRRUS_FIELDS((1, generation), (2, roles), (3, limits));
 };
 
 // Starts the sequencer, commit proxy or resolver `instance`, which is listed in `layout`. The node
@@ -118,6 +132,7 @@ struct RecruitRoleRequest {
   RoleKind kind = RoleKind::sequencer;
   RoleInstance instance;
   GenerationLayout layout;
+  CIRRUS_FIELDS((1, kind), (2, instance), (3, layout));
 };
 
 }  // namespace cirrus

@@ -14,6 +14,7 @@ namespace cirrus {
 struct CommitId {
   uint64_t client = 0;
   uint64_t sequence = 0;
+  CIRRUS_FIELDS((1, client), (2, sequence));
 
   friend auto operator<=>(const CommitId&, const CommitId&) = default;
 };

@@ -11,6 +11,7 @@ namespace cirrus {
 
 struct ReadVersionReply {
   Version version = 0;
+  CIRRUS_FIELDS((1, version));
 };
 
 // One request serves every transaction that the client batched into it.
@@ -20,15 +21,18 @@ struct ReadVersionRequest {
   using Reply = ReadVersionReply;
 
   uint32_t transaction_count = 1;
+  CIRRUS_FIELDS((1, transaction_count));
 };
 
 struct ShardLocation {
   KeyRange range;  // Tenant-relative, clipped to the tenant.
   std::vector<rpc::Endpoint> replicas;
+  CIRRUS_FIELDS((1, range), (2, replicas));
 };
 
 struct LocateReply {
   std::vector<ShardLocation> shards;  // Adjacent, in key order.
+  CIRRUS_FIELDS((1, shards));
 };
 
 // Returns a bounded number of the shards that intersect `range`, from its begin, or from its end
@@ -41,11 +45,13 @@ struct LocateRequest {
   TenantId tenant = 0;
   KeyRange range;
   bool is_reverse = false;
+  CIRRUS_FIELDS((1, tenant), (2, range), (3, is_reverse));
 };
 
 struct FindTenantReply {
   TenantId tenant = 0;
   std::vector<ShardLocation> shards;  // The tenant's first shards.
+  CIRRUS_FIELDS((1, tenant), (2, shards));
 };
 
 // Reflects every tenant change acknowledged before the request. Fails with tenant_not_found.
@@ -54,6 +60,7 @@ struct FindTenantRequest {
   using Reply = FindTenantReply;
 
   Bytes name;
+  CIRRUS_FIELDS((1, name));
 };
 
 struct CommitReply {
@@ -62,6 +69,7 @@ struct CommitReply {
   // If set, this is not_committed, sent early: the transaction has not committed, and its retry
   // should read at `version` or later, which may not have committed yet.
   bool is_early_conflict = false;
+  CIRRUS_FIELDS((1, version), (2, batch_index), (3, is_early_conflict));
 };
 
 // All keys are tenant-relative. An error of class unknown_outcome means that the commit may
@@ -88,6 +96,9 @@ struct CommitRequest {
   uint64_t transaction_id = 0;
   uint32_t conflict_count = 0;
   bool accepts_early_conflict = false;
+  CIRRUS_FIELDS((1, tenant), (2, id), (3, read_version), (4, expiry_version), (5, read_ranges),
+                (6, mutations), (7, do_mutations_conflict), (8, write_ranges), (9, transaction_id),
+                (10, conflict_count), (11, accepts_early_conflict));
 };
 
 // Waits for the version of an early conflict. The reply is a committed version, but not a read
@@ -97,6 +108,7 @@ struct AwaitCommitRequest {
   using Reply = ReadVersionReply;
 
   Version version = 0;
+  CIRRUS_FIELDS((1, version));
 };
 
 }  // namespace cirrus

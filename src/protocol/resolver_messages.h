@@ -48,10 +48,12 @@ enum class Verdict : uint8_t { accepted, conflict, too_old };
 struct Rejection {
   uint32_t transaction_index = 0;  // In ResolveRequest::transactions.
   Verdict verdict = Verdict::conflict;
+  CIRRUS_FIELDS((1, transaction_index), (2, verdict));
 };
 
 struct ResolveReply {
   std::vector<Rejection> rejections;  // In index order.
+  CIRRUS_FIELDS((1, rejections));
 };
 
 // Every resolver receives every batch, and answers in chain order.
@@ -64,10 +66,13 @@ struct ResolveRequest {
   KeyRange owned_range;  // The absolute keys that the resolver owns at `version`.
   PackedList<ConflictRanges> transactions;
   bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
+  CIRRUS_FIELDS((1, previous_version), (2, version), (3, owned_range), (4, transactions),
+                (5, is_contended));
 };
 
 struct AwaitRetryReply {
   Version version = 0;  // The retry's read version must be at or above this one.
+  CIRRUS_FIELDS((1, version));
 };
 
 // Replies when a transaction that this resolver has rejected should retry.
@@ -76,18 +81,21 @@ struct AwaitRetryRequest {
   using Reply = AwaitRetryReply;
 
   Bytes transaction;  // The encoded ConflictRanges.
+  CIRRUS_FIELDS((1, transaction));
 };
 
 struct ConflictRate {
   TenantId tenant = 0;
   KeyRange range;  // Tenant-relative.
   double per_second = 0;
+  CIRRUS_FIELDS((1, tenant), (2, range), (3, per_second));
 };
 
 struct ResolverLoadReply {
   double transactions_per_second = 0;
   std::vector<Bytes> sampled_keys;           // One absolute key of each sampled transaction.
   std::vector<ConflictRate> conflict_rates;  // The highest ones.
+  CIRRUS_FIELDS((1, transactions_per_second), (2, sampled_keys), (3, conflict_rates));
 };
 
 // Describes about the last second.

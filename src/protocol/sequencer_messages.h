@@ -18,11 +18,14 @@ struct VersionGrant {
   // A log is short of disk space, so the batch takes no transaction that can grow the database.
   bool is_growth_paused = false;
   bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
+  CIRRUS_FIELDS((1, previous_version), (2, version), (3, is_requested), (4, is_growth_paused),
+                (5, is_contended));
 };
 
 struct BoundDelta {
   MetadataDelta delta;
   Version commit_version = 0;
+  CIRRUS_FIELDS((1, delta), (2, commit_version));
 };
 
 // Updates arrive in order, so `delta` and `resolver_boundaries` apply to this grant and to every
@@ -33,6 +36,7 @@ struct ProxyUpdate {
   // If not empty: resolver i owns the absolute keys in [boundaries[i], boundaries[i + 1]).
   std::vector<Bytes> resolver_boundaries;
   std::optional<VersionGrant> grant;
+  CIRRUS_FIELDS((1, committed_version), (2, delta), (3, resolver_boundaries), (4, grant));
 };
 
 // A commit proxy's session. The sequencer grants no version before every proxy has opened one, and
@@ -43,6 +47,7 @@ struct OpenProxySessionRequest {
 
   uint32_t proxy_index = 0;
   MetadataVersion metadata_version = 0;  // Of the metadata at the generation's start version.
+  CIRRUS_FIELDS((1, proxy_index), (2, metadata_version));
 };
 
 // One-way. The grant arrives on the proxy's session.
@@ -51,6 +56,7 @@ struct RequestGrantMessage {
 
   uint32_t proxy_index = 0;
   bool is_contended = false;  // Whether many transactions are waiting for keys.
+  CIRRUS_FIELDS((1, proxy_index), (2, is_contended));
 };
 
 // One-way. A proxy is told when its own batches commit; this asks for all commits through
@@ -60,6 +66,7 @@ struct WatchCommitMessage {
 
   uint32_t proxy_index = 0;
   Version version = 0;
+  CIRRUS_FIELDS((1, proxy_index), (2, version));
 };
 
 // One-way, from a log after each sync, and periodically while nothing commits.
@@ -70,10 +77,12 @@ struct DurableVersionMessage {
   Version durable_version = 0;
   bool is_writing = false;  // Whether later versions wait for the disk.
   bool has_space_shortage = false;
+  CIRRUS_FIELDS((1, log), (2, durable_version), (3, is_writing), (4, has_space_shortage));
 };
 
 struct ProposeDeltaReply {
   Version commit_version = 0;
+  CIRRUS_FIELDS((1, commit_version));
 };
 
 // Replies once the delta is committed. Fails with stale_metadata if another delta came first.
@@ -82,6 +91,7 @@ struct ProposeDeltaRequest {
   using Reply = ProposeDeltaReply;
 
   MetadataDelta delta;
+  CIRRUS_FIELDS((1, delta));
 };
 
 struct CommittedVersionReply {
@@ -90,6 +100,7 @@ struct CommittedVersionReply {
   // generation's start version until a delta commits.
   Version last_delta_version = 0;
   bool is_contended = false;  // Whether a commit proxy has recently reported contention.
+  CIRRUS_FIELDS((1, committed_version), (2, last_delta_version), (3, is_contended));
 };
 
 // The answer is current only if the generation is confirmed open after the request was sent.

@@ -18,10 +18,13 @@ struct ShardLoad {
   // Keys strictly inside `range` that halve its bytes and its traffic; empty if there is none.
   Bytes size_split_key;
   Bytes traffic_split_key;
+  CIRRUS_FIELDS((1, range), (2, stored_bytes), (3, reads_per_second), (4, writes_per_second),
+                (5, size_split_key), (6, traffic_split_key));
 };
 
 struct ShardLoadsReply {
   std::vector<ShardLoad> shards;
+  CIRRUS_FIELDS((1, shards));
 };
 
 // Estimates each of `ranges`, and answers in the same order.
@@ -30,6 +33,7 @@ struct ShardLoadsRequest {
   using Reply = ShardLoadsReply;
 
   std::vector<KeyRange> ranges;
+  CIRRUS_FIELDS((1, ranges));
 };
 
 // Succeeds once the node, as a member of `team`, has applied its stream through `move_version`
@@ -41,12 +45,14 @@ struct AwaitRangeDurableRequest {
   TeamId team = kNoTeam;
   KeyRange range;
   Version move_version = 0;  // At or after the version of the delta that began the move.
+  CIRRUS_FIELDS((1, team), (2, range), (3, move_version));
 };
 
 struct RangeDigestReply {
   Bytes end_key;  // The digest covers [range.begin, end_key).
   uint64_t row_count = 0;
   uint64_t digest = 0;
+  CIRRUS_FIELDS((1, end_key), (2, row_count), (3, digest));
 };
 
 // Hashes the rows of `range` at the committed `version`, stopping after the row that reaches
@@ -58,6 +64,7 @@ struct RangeDigestRequest {
   KeyRange range;
   Version version = 0;
   uint64_t byte_limit = 0;
+  CIRRUS_FIELDS((1, range), (2, version), (3, byte_limit));
 };
 
 }  // namespace cirrus

@@ -17,10 +17,12 @@ struct ReadContext {
   Version version = 0;
   // False if the application chose the version: it is served only once known committed.
   bool is_known_committed = true;
+  CIRRUS_FIELDS((1, tenant), (2, version), (3, is_known_committed));
 };
 
 struct GetValueReply {
   std::optional<Bytes> value;
+  CIRRUS_FIELDS((1, value));
 };
 
 struct GetValueRequest {
@@ -29,12 +31,14 @@ struct GetValueRequest {
 
   ReadContext context;
   Bytes key;
+  CIRRUS_FIELDS((1, context), (2, key));
 };
 
 struct GetRangeReply {
   KeyValueList rows;
   // False if `rows` completes the range. True requires at least one row; continue after the last.
   bool has_more = false;
+  CIRRUS_FIELDS((1, rows), (2, has_more));
 };
 
 // The node must own all of `range`. It stops at `row_limit` rows, after the row that reaches
@@ -48,6 +52,7 @@ struct GetRangeRequest {
   uint32_t row_limit = 0;   // 0 means no limit.
   uint32_t byte_limit = 0;  // 0 means no limit.
   bool is_reverse = false;
+  CIRRUS_FIELDS((1, context), (2, range), (3, row_limit), (4, byte_limit), (5, is_reverse));
 };
 
 struct FindOutcomeReply {
@@ -59,6 +64,7 @@ struct FindOutcomeReply {
 
   Outcome outcome = Outcome::absent;
   CommitReply commit;
+  CIRRUS_FIELDS((1, outcome), (2, commit));
 };
 
 // Searches the records in (after_version, min(expiry_version, context.version)] of the outcome
@@ -71,10 +77,12 @@ struct FindOutcomeRequest {
   CommitId id;
   Version after_version = 0;
   Version expiry_version = 0;
+  CIRRUS_FIELDS((1, context), (2, id), (3, after_version), (4, expiry_version));
 };
 
 struct WatchFired {
   Version version = 0;
+  CIRRUS_FIELDS((1, version));
 };
 
 // Sends one item once the key's value differs from `value` at a committed version at or after
@@ -86,11 +94,13 @@ struct WatchRequest {
   ReadContext context;
   Bytes key;
   std::optional<Bytes> value;
+  CIRRUS_FIELDS((1, context), (2, key), (3, value));
 };
 
 struct EstimateSizeReply {
   uint64_t byte_count = 0;
   std::vector<Bytes> split_keys;  // Strictly inside the range, in order.
+  CIRRUS_FIELDS((1, byte_count), (2, split_keys));
 };
 
 // Estimates the keys and values in `range`, which the node must own.
@@ -101,6 +111,7 @@ struct EstimateSizeRequest {
   TenantId tenant = 0;
   KeyRange range;
   uint64_t chunk_bytes = 0;  // If not 0, also returns keys that split the range into such chunks.
+  CIRRUS_FIELDS((1, tenant), (2, range), (3, chunk_bytes));
 };
 
 }  // namespace cirrus

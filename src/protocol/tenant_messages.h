@@ -13,6 +13,7 @@ struct ListTenantsReply {
   bool has_more = false;
   uint64_t removed_tenant_count = 0;
   MetadataVersion metadata_version = 0;
+  CIRRUS_FIELDS((1, tenants), (2, has_more), (3, removed_tenant_count), (4, metadata_version));
 };
 
 // Reflects every tenant change acknowledged before the request.
@@ -22,6 +23,7 @@ struct ListTenantsRequest {
 
   KeyRange names;
   uint32_t limit = 0;  // 0 means the server's limit.
+  CIRRUS_FIELDS((1, names), (2, limit));
 };
 
 // Deletes and creates tenants atomically. After an unknown outcome, send the same request again.
@@ -42,6 +44,8 @@ struct ChangeTenantsRequest {
   // If true, an absent id fails with tenant_not_found. Clear it before sending the request again,
   // because the first transmission may have deleted the tenant.
   bool are_deletions_strict = false;
+  CIRRUS_FIELDS((1, request_id), (2, removed_tenant_count), (3, deleted_tenants),
+                (4, created_names), (5, is_exclusive), (6, are_deletions_strict));
 };
 
 // Fails with not_committed if some quota may have changed since the caller read `metadata_version`.
@@ -54,6 +58,7 @@ struct SetTenantQuotaRequest {
   Bytes name;
   TenantQuota quota;
   MetadataVersion metadata_version = 0;
+  CIRRUS_FIELDS((1, name), (2, quota), (3, metadata_version));
 };
 
 }  // namespace cirrus

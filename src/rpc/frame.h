@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/pfr/core.hpp>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -9,8 +10,8 @@
 
 namespace cirrus::rpc {
 
-inline constexpr uint32_t kOldestWireVersion = 1;
-inline constexpr uint32_t kNewestWireVersion = 1;
+inline constexpr uint32_t kOldestWireVersion = 2;
+inline constexpr uint32_t kNewestWireVersion = 2;
 
 // A stream's reader returns credit in steps of at least this size, so a window must exceed it.
 inline constexpr uint32_t kCreditBytes = 32 * kKibibyte;
@@ -39,12 +40,20 @@ struct [[gnu::packed]] RequestHeader {
   uint32_t message_type = 0;
 };
 
+// Every wire version must be able to read it, so its fields have no numbers and a fixed order.
 struct Hello {
   uint32_t oldest_wire_version = kOldestWireVersion;
   uint32_t newest_wire_version = kNewestWireVersion;
   std::string cluster_id;
   // Set by a node that opens the connection. It counts only together with node access.
   bool is_node = false;
+
+  void serialize(Writer& writer) const {
+    boost::pfr::for_each_field(*this, [&](const auto& field) { writer.write(field); });
+  }
+  void deserialize(Reader& reader) {
+    boost::pfr::for_each_field(*this, [&](auto& field) { reader.read(field); });
+  }
 };
 
 struct Frame {

@@ -43,6 +43,7 @@ using ServiceId = uint64_t;
 struct Endpoint {
   Address address;
   ServiceId service = 0;
+  CIRRUS_FIELDS((1, address), (2, service));
 
   friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
 };

@@ -14,6 +14,7 @@ namespace cirrus {
 struct Address {
   std::string host;
   uint16_t port = 0;
+  CIRRUS_FIELDS((1, host), (2, port));
 
   std::string to_string() const;
   uint64_t compute_hash() const { return compute_checksum(host, port); }

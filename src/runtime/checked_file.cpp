@@ -33,7 +33,8 @@ Status write_checked_file(FileSystem& file_system, const std::string& path, Byte
   return replace_file(file_system, path, content);
 }
 
-Result<Bytes> read_checked_file(FileSystem& file_system, const std::string& path) {
+Result<Bytes> read_checked_file(FileSystem& file_system, const std::string& path,
+                                uint32_t* payload_format) {
   Result<std::unique_ptr<File>> file = file_system.open_file(path, OpenMode::existing);
   CIRRUS_RETURN_IF_ERROR(file);
   const Result<uint64_t> size = (*file)->get_size();
@@ -57,6 +58,7 @@ Result<Bytes> read_checked_file(FileSystem& file_system, const std::string& path
   }
   // The writer may have crashed between its rename and its directory sync.
   CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(std::filesystem::path(path).parent_path()));
+  if (payload_format != nullptr) *payload_format = format_version;
   return Bytes(payload);
 }
 

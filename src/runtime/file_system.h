@@ -42,6 +42,7 @@ struct DiskSpace {
   uint64_t available_bytes = 0;
   // Equal for the directories of one host that share this space.
   uint64_t device_id = 0;
+  CIRRUS_FIELDS((1, total_bytes), (2, available_bytes), (3, device_id));
 };
 
 // Blocking, thread-safe access to one node's data directory; call it from a Disk job. Paths are

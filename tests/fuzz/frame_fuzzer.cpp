@@ -15,6 +15,7 @@ struct EchoRequest {
   using Reply = Bytes;
 
   Bytes text;
+  CIRRUS_FIELDS((1, text));
 };
 
 struct RepeatRequest {

@@ -2,8 +2,9 @@
 
 #include "base/probe.h"
 #include "cluster/call_set.h"
-#include "runtime/checked_file.h"
+#include "protocol/disk_format_1.h"
 #include "runtime/disk_space.h"
+#include "runtime/record_file.h"
 
 namespace cirrus::coordinator {
 namespace {
@@ -14,18 +15,16 @@ constexpr Duration kSyncTimeout = 5s;
 }  // namespace
 
 Result<std::optional<RegisterState>> read_register_state(FileSystem& file_system) {
-  const Result<Bytes> content = read_checked_file(file_system, kCoordinatorFileName);
-  if (content.has_error(ErrorCode::data_corrupt) || content.has_error(ErrorCode::file_not_found)) {
+  Result<RegisterState> state = read_record_file<RegisterState>(file_system, kCoordinatorFileName);
+  if (state.has_error(ErrorCode::data_corrupt) || state.has_error(ErrorCode::file_not_found)) {
     return std::nullopt;
   }
-  CIRRUS_RETURN_IF_ERROR(content);
-  Result<RegisterState> state = deserialize<RegisterState>(*content);
-  if (!state.is_ok()) return std::nullopt;
+  CIRRUS_RETURN_IF_ERROR(state);
   return *std::move(state);
 }
 
 Status write_register_state(FileSystem& file_system, const RegisterState& state) {
-  return write_checked_file(file_system, kCoordinatorFileName, serialize(state));
+  return write_record_file(file_system, kCoordinatorFileName, state);
 }
 
 RegisterServer::RegisterServer(RoleContext context, const CoordinatorOptions& options,

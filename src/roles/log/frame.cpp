@@ -3,7 +3,12 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "base/serialization.h"
+#include "protocol/disk_format_1.h"
+
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::log_role::ChunkInfo> = 3;
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::log_role::FrameDirectory> = 4;
 
 namespace cirrus::log_role {
 namespace {
@@ -21,8 +26,10 @@ uint64_t make_frame_tag(uint64_t segment_key, uint64_t offset) {
   return Random(segment_key ^ offset).draw_bits() | 1;
 }
 
-uint64_t compute_header_checksum(const FrameHeader& header, BytesView directory) {
-  return compute_checksum(directory, header.tag + header.frame_bytes);
+// The checksum's seed tells the two disk formats apart.
+uint64_t compute_header_checksum(const FrameHeader& header, BytesView directory,
+                                 bool is_format_1 = false) {
+  return compute_checksum(directory, header.tag + header.frame_bytes + (is_format_1 ? 0 : 1));
 }
 
 }  // namespace
@@ -86,11 +93,15 @@ Result<std::optional<FrameInfo>> FrameReader::read_frame_info(uint64_t offset) {
   const uint64_t directory_offset = offset + sizeof(FrameHeader);
   const Result<BytesView> encoded = read_bytes(directory_offset, header.directory_bytes);
   CIRRUS_RETURN_IF_ERROR(encoded);
-  if (header.checksum != compute_header_checksum(header, *encoded)) return std::nullopt;
-  Result<FrameDirectory> directory = deserialize<FrameDirectory>(*encoded);
+  const bool is_format_1 = header.checksum != compute_header_checksum(header, *encoded);
+  if (is_format_1 && header.checksum != compute_header_checksum(header, *encoded, is_format_1)) {
+    return std::nullopt;
+  }
+  Result<FrameDirectory> directory = is_format_1 ? deserialize_format_1<FrameDirectory>(*encoded)
+                                                 : deserialize<FrameDirectory>(*encoded);
   CIRRUS_RETURN_IF_ERROR(directory);
   return FrameInfo{*std::move(directory), offset, directory_offset + header.directory_bytes,
-                   offset + header.frame_bytes};
+                   offset + header.frame_bytes, is_format_1};
 }
 
 Status FrameReader::verify_chunks(const FrameInfo& frame) {
@@ -113,9 +124,11 @@ Status FrameReader::read_entries(const FrameInfo& frame, const EntryQuery& query
     for (Reader reader(*content); !reader.is_at_end();) {
       const auto version = reader.read_fixed<Version>();
       const BytesView payload = reader.read_bytes();
-      if (version > query.position && version <= query.end_version) {
-        entries.push_back({chunk.stream, version, Bytes(payload)});
-      }
+      if (version <= query.position || version > query.end_version) continue;
+      Result<Bytes> converted =
+          frame.is_format_1 ? convert_format_1_payload(chunk.stream, payload) : Bytes(payload);
+      CIRRUS_RETURN_IF_ERROR(converted);
+      entries.push_back({chunk.stream, version, *std::move(converted)});
     }
   }
   return {};

@@ -22,6 +22,7 @@ struct ChunkInfo {
   StreamId stream = 0;
   uint32_t byte_count = 0;
   uint64_t checksum = 0;
+  CIRRUS_FIELDS((1, stream), (2, byte_count), (3, checksum));
 };
 
 // A frame holds the versions in (previous_version, last_version].
@@ -30,6 +31,8 @@ struct FrameDirectory {
   Version last_version = 0;
   Version known_committed_version = 0;
   std::vector<ChunkInfo> chunks;
+  CIRRUS_FIELDS((1, previous_version), (2, last_version), (3, known_committed_version),
+                (4, chunks));
 };
 
 struct FrameInfo {
@@ -37,6 +40,7 @@ struct FrameInfo {
   uint64_t offset = 0;
   uint64_t chunks_offset = 0;
   uint64_t end_offset = 0;  // After the padding.
+  bool is_format_1 = false;
 };
 
 struct EncodedFrame {
@@ -72,7 +76,8 @@ class FrameReader {
   // Returns nothing unless an intact header and directory are at `offset`.
   Result<std::optional<FrameInfo>> read_frame_info(uint64_t offset);
 
-  // Both fail with data_corrupt for a damaged chunk. read_entries() reads selected chunks only.
+  // Both fail with data_corrupt for a damaged chunk. read_entries() reads selected chunks only,
+  // and converts the entries of disk format 1.
   Status verify_chunks(const FrameInfo& frame);
   Status read_entries(const FrameInfo& frame, const EntryQuery& query,
                       std::vector<LogEntry>& entries);

@@ -2,8 +2,12 @@
 
 #include <charconv>
 
-#include "base/serialization.h"
-#include "runtime/checked_file.h"
+#include "runtime/record_file.h"
+
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::log_role::LogId> = 2;
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::log_role::LogManifest> = 3;
 
 namespace cirrus::log_role {
 namespace {
@@ -87,14 +91,12 @@ Status LogDirectory::remove() const {
 }
 
 Status LogDirectory::write_manifest(const LogManifest& manifest) const {
-  return write_checked_file(*file_system_, get_manifest_path(), serialize(manifest));
+  return write_record_file(*file_system_, get_manifest_path(), manifest);
 }
 
 Result<LogManifest> LogDirectory::read_manifest() const {
-  const Result<Bytes> content = read_checked_file(*file_system_, get_manifest_path());
-  CIRRUS_RETURN_IF_ERROR(content);
-  Result<LogManifest> manifest = deserialize<LogManifest>(*content);
-  if (!manifest.is_ok() || manifest->id != id_) {
+  Result<LogManifest> manifest = read_record_file<LogManifest>(*file_system_, get_manifest_path());
+  if (manifest.is_ok() && manifest->id != id_) {
     return make_error(ErrorCode::data_corrupt, "{} does not describe this log",
                       get_manifest_path());
   }

@@ -12,6 +12,7 @@ namespace cirrus::log_role {
 struct LogId {
   GenerationId generation = 0;
   rpc::ServiceId service = 0;
+  CIRRUS_FIELDS((1, generation), (2, service));
 
   friend auto operator<=>(const LogId&, const LogId&) = default;
 };
@@ -21,6 +22,7 @@ struct LogManifest {
   LogId id;
   Version begin_version = 0;
   Version start_version = 0;
+  CIRRUS_FIELDS((1, id), (2, begin_version), (3, start_version));
 };
 
 // The files of one log. Every operation blocks; Disk jobs hold copies of this handle.

@@ -10,6 +10,7 @@ namespace cirrus::log_role {
 struct StreamSelector {
   uint32_t modulus = 0;
   uint32_t remainder = 0;
+  CIRRUS_FIELDS((1, modulus), (2, remainder));
 
   bool matches(StreamId stream) const {
     return (modulus == 0 ? stream : stream % modulus) == remainder;
@@ -20,6 +21,7 @@ struct LogEntry {
   StreamId stream = 0;
   Version version = 0;
   Bytes payload;
+  CIRRUS_FIELDS((1, stream), (2, version), (3, payload));
 };
 
 // The selected entries of the versions in (position, end_version].
@@ -27,12 +29,14 @@ struct EntryQuery {
   StreamSelector streams;
   Version position = 0;
   Version end_version = 0;
+  CIRRUS_FIELDS((1, streams), (2, position), (3, end_version));
 };
 
 // The answer to a query through `end_version`. Each stream's entries are in version order.
 struct EntryPage {
   std::vector<LogEntry> entries;
   Version end_version = 0;
+  CIRRUS_FIELDS((1, entries), (2, end_version));
 };
 
 // From a new log to one of the previous generation. Fails with unavailable if the log ends short.
@@ -41,6 +45,7 @@ struct ReadTailRequest {
   using Reply = EntryPage;
 
   EntryQuery query;
+  CIRRUS_FIELDS((1, query));
 };
 
 }  // namespace cirrus::log_role

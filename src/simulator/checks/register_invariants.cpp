@@ -178,9 +178,16 @@ void RegisterInvariants::check_abandonment(const TappedCall<RecruitLogRequest>& 
   }
 }
 
+// The first field of a ClusterView.
+struct ViewHeader {
+  ViewId id;
+  CIRRUS_FIELDS((1, id));
+};
+
 void RegisterInvariants::check_view(const TappedCall<RegisterNodeRequest>& call) {
-  // Every node gets the same view, which begins with its id.
-  const auto view_id = Reader(call.reply.payload).read<ViewId>();
+  if (call.reply.kind != rpc::FrameKind::reply) return;
+  // Every node gets the same view.
+  const ViewId view_id = deserialize<ViewHeader>(call.reply.payload)->id;
   if (std::exchange(checked_view_id_, view_id) == view_id) return;
   const Result<ClusterView> view = call.decode_item();
   if (!view.is_ok()) return;

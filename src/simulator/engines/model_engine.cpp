@@ -18,6 +18,7 @@ struct JournalHead {
   uint64_t journal_number = 0;
   uint64_t byte_count = 0;
   uint64_t checksum = 0;  // Chained over the batches.
+  CIRRUS_FIELDS((1, journal_number), (2, byte_count), (3, checksum));
 };
 
 std::string get_head_path(const std::string& directory) { return directory + "/head"; }

@@ -14,6 +14,7 @@ struct EchoRequest {
   using Reply = Bytes;
 
   Bytes text;
+  CIRRUS_FIELDS((1, text));
 };
 
 // The server keeps this request pending.
@@ -22,6 +23,7 @@ struct HoldRequest {
   using Reply = Empty;
 
   Bytes padding;
+  CIRRUS_FIELDS((1, padding));
 };
 
 struct OpenStreamRequest {

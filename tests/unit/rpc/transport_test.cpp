@@ -13,6 +13,7 @@ struct MalformedEchoRequest {
   using Reply = Bytes;
 
   uint32_t missing_byte_count = 100;
+  CIRRUS_FIELDS((1, missing_byte_count));
 };
 
 class TransportTest : public testing::Test {

@@ -56,7 +56,7 @@ TEST(CheckedFile, DistinguishesAbsenceDamageAndANewerFormat) {
   EXPECT_TRUE(read_checked_file(files, "state").has_error(ErrorCode::file_not_found));
 
   ASSERT_TRUE(write_checked_file(files, "state", "payload").is_ok());
-  ASSERT_TRUE((*files.open_file("state", OpenMode::existing))->write(8, "\x02").is_ok());
+  ASSERT_TRUE((*files.open_file("state", OpenMode::existing))->write(8, "\x7f").is_ok());
   EXPECT_TRUE(read_checked_file(files, "state").has_error(ErrorCode::data_corrupt));
 
   Bytes newer_file;

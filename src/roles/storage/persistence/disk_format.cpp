@@ -4,8 +4,22 @@
 #include <array>
 #include <charconv>
 
+#include "protocol/disk_format_1.h"
 #include "roles/storage/memory_budget.h"
-#include "runtime/checked_file.h"
+#include "runtime/record_file.h"
+
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::storage::Membership> = 2;
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::storage::Manifest> = 2;
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::storage::VersionMarker> = 2;
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::storage::ShardState> = 2;
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::storage::ShardRecord> = 2;
+template <>
+inline constexpr uint32_t cirrus::kFormat1FieldCount<cirrus::storage::StoredShardMap> = 1;
 
 namespace cirrus::storage {
 namespace {
@@ -25,18 +39,24 @@ KeyRange get_tenant_keys() {
   return {concatenate(kAbsoluteKeyEnd, "tenant/"), concatenate(kAbsoluteKeyEnd, "tenant0")};
 }
 
-template <typename Value>
-Result<Value> decode_stored(BytesView bytes, std::string_view name) {
-  Result<Value> value = deserialize<Value>(bytes);
-  if (value.is_ok()) return value;
-  return make_error(ErrorCode::data_corrupt, "cannot decode the storage {}", name);
+// The number 2 as an overlong varint. A private value of disk format 1 begins with a minimal one.
+constexpr BytesView kPrivateValuePrefix("\x82\x00", 2);
+
+void add_private_value(EngineBatch& batch, Bytes key, const auto& value) {
+  batch.add_copied_row(MutationType::set, std::move(key),
+                       concatenate(kPrivateValuePrefix, serialize(value)));
 }
 
 template <typename Value>
 Result<Value> read_private_value(Engine& engine, const Bytes& key, std::string_view name) {
   const Result<std::optional<Bytes>> bytes = engine.get(key, ReadMode::blocking);
   CIRRUS_RETURN_IF_ERROR(bytes);
-  return decode_stored<Value>(bytes->value_or(Bytes()), name);
+  const BytesView encoded = bytes->has_value() ? BytesView(**bytes) : BytesView();
+  Result<Value> value = encoded.starts_with(kPrivateValuePrefix)
+                            ? deserialize<Value>(encoded.substr(kPrivateValuePrefix.size()))
+                            : deserialize_format_1<Value>(encoded);
+  if (value.is_ok()) return value;
+  return make_error(ErrorCode::data_corrupt, "cannot decode the storage {}", name);
 }
 
 Result<VersionMarker> verify_engine(FileSystem& file_system, const EngineOptions& options,
@@ -58,24 +78,18 @@ std::string get_checkpoint_directory(uint64_t checkpoint_id) {
 }
 
 Result<Manifest> read_manifest(FileSystem& file_system) {
-  Result<Bytes> payload = read_checked_file(file_system, get_path(kManifestNames[0]));
-  if (is_missing_or_unreadable(payload)) {
-    Result<Bytes> copy = read_checked_file(file_system, get_path(kManifestNames[1]));
-    // An I/O error may be transient, so it never counts as the loss of both files.
-    if (!copy.is_ok() && payload.has_error(ErrorCode::io_error)) return payload.get_error();
-    if (!copy.has_error(ErrorCode::file_not_found)) payload = std::move(copy);
-  }
-  CIRRUS_RETURN_IF_ERROR(payload);
-  return decode_stored<Manifest>(*payload, "manifest");
+  Result<Manifest> manifest = read_record_file<Manifest>(file_system, get_path(kManifestNames[0]));
+  if (!is_missing_or_unreadable(manifest)) return manifest;
+  Result<Manifest> copy = read_record_file<Manifest>(file_system, get_path(kManifestNames[1]));
+  // An I/O error may be transient, so it never counts as the loss of both files.
+  if (!copy.is_ok() && manifest.has_error(ErrorCode::io_error)) return manifest;
+  return copy.has_error(ErrorCode::file_not_found) ? manifest : copy;
 }
 
 Status write_manifest(FileSystem& file_system, const Manifest& manifest) {
   CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
-  const Bytes payload = serialize(manifest);
   for (const std::string_view name : kManifestNames) {
-    const Result<Bytes> stored = read_checked_file(file_system, get_path(name));
-    if (stored.is_ok() && *stored == payload) continue;
-    CIRRUS_RETURN_IF_ERROR(write_checked_file(file_system, get_path(name), payload));
+    CIRRUS_RETURN_IF_ERROR(update_record_file(file_system, get_path(name), manifest));
   }
   return {};
 }
@@ -121,11 +135,11 @@ Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest
 }
 
 void add_version_marker(EngineBatch& batch, const VersionMarker& marker) {
-  batch.add_copied_row(MutationType::set, get_marker_key(), serialize(marker));
+  add_private_value(batch, get_marker_key(), marker);
 }
 
 void add_shard_map(EngineBatch& batch, const ShardMap& shards) {
-  batch.add_copied_row(MutationType::set, get_shard_map_key(), serialize(shards.list_records()));
+  add_private_value(batch, get_shard_map_key(), StoredShardMap{shards.list_records()});
 }
 
 void add_tenant_change(EngineBatch& batch, TenantId tenant, bool is_removal) {
@@ -151,11 +165,11 @@ Result<StoredReplica> load_replica(std::shared_ptr<Engine> engine, TeamId team) 
     return make_error(ErrorCode::data_corrupt, "the engine holds team {}, expected team {}",
                       marker->team, team);
   }
-  auto shards =
-      read_private_value<std::vector<ShardRecord>>(*engine, get_shard_map_key(), "shard map");
+  auto shards = read_private_value<StoredShardMap>(*engine, get_shard_map_key(), "shard map");
   CIRRUS_RETURN_IF_ERROR(shards);
 
-  StoredReplica replica{engine, *marker, *std::move(shards), {}, estimate_stored_bytes(*engine)};
+  StoredReplica replica{
+      engine, *marker, std::move(shards->records), {}, estimate_stored_bytes(*engine)};
   const KeyRange keys = get_tenant_keys();
   CIRRUS_RETURN_IF_ERROR(engine->scan(
       keys.begin, keys.end, false, ReadMode::blocking, [&](BytesView key, BytesView /*value*/) {

@@ -20,6 +20,7 @@ inline constexpr const char* kStorageDirectory = "storage";
 struct Membership {
   TeamId team = kNoTeam;
   Version joined_version = 0;
+  CIRRUS_FIELDS((1, team), (2, joined_version));
 
   friend bool operator==(const Membership&, const Membership&) = default;
 };
@@ -28,12 +29,14 @@ struct Membership {
 struct Manifest {
   Membership membership;
   uint64_t engine_id = 0;
+  CIRRUS_STORED_FIELDS((1, membership), (2, engine_id));
 };
 
 // Written atomically with each batch: the engine holds the team's stream through `version`.
 struct VersionMarker {
   TeamId team = kNoTeam;
   Version version = 0;
+  CIRRUS_FIELDS((1, team), (2, version));
 };
 
 // An open engine, and the state that it stores under private keys.

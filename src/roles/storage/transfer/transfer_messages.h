@@ -14,6 +14,7 @@ struct FetchPageReply {
   Version version = 0;
   Bytes end_key;  // `rows` are all rows in [range.begin, end_key) at `version`.
   KeyValueList rows;
+  CIRRUS_FIELDS((1, version), (2, end_key), (3, rows));
 };
 
 // Reads a prefix of `range` at the committed `version`, or at a later committed one if the node no
@@ -25,12 +26,14 @@ struct FetchPageRequest {
   KeyRange range;
   Version version = 0;
   uint64_t byte_limit = 0;
+  CIRRUS_FIELDS((1, range), (2, version), (3, byte_limit));
 };
 
 // The next bytes of one file. Files arrive one after another, each in at least one chunk.
 struct CheckpointChunk {
   std::string file_name;
   Bytes data;
+  CIRRUS_FIELDS((1, file_name), (2, data));
 };
 
 // Streams the files of a new checkpoint of the node's copy of `team`, then ends with
@@ -40,6 +43,7 @@ struct CopyCheckpointRequest {
   using Item = CheckpointChunk;
 
   TeamId team = kNoTeam;
+  CIRRUS_FIELDS((1, team));
 };
 
 // One-way: a copy of the node's checkpoint was damaged, so the node verifies its own engine.

@@ -18,6 +18,7 @@ enum class CopyState : uint8_t {
 struct ShardState {
   CopyState copy = CopyState::absent;
   bool is_owned = false;
+  CIRRUS_FIELDS((1, copy), (2, is_owned));
 
   friend bool operator==(const ShardState&, const ShardState&) = default;
 };
@@ -25,6 +26,12 @@ struct ShardState {
 struct ShardRecord {
   KeyRange range;
   ShardState state;
+  CIRRUS_FIELDS((1, range), (2, state));
+};
+
+struct StoredShardMap {
+  std::vector<ShardRecord> records;
+  CIRRUS_FIELDS((1, records));
 };
 
 // The state of every key range on one node at one version.
