@@ -118,7 +118,7 @@ Task<Result<Credential>> TlsConnection::run_handshake() {
     }
     flush_ciphertext();
     if (error_.has_value()) co_return *error_;
-    if (result == 1) co_return read_credential(*SSL_get0_peer_certificate(session_.get()));
+    if (result == 1) co_return read_peer_credential(*session_);
     co_await readable.wait();
   }
 }
