@@ -43,6 +43,25 @@ bool is_integer_less(BytesView left, BytesView right) {
                                       std::char_traits<char>::lt);
 }
 
+Bytes apply_integer_operation(MutationType type, BytesView value, BytesView operand) {
+  switch (type) {
+    case MutationType::add:
+      return add_integers(value, operand);
+    case MutationType::bit_and:
+      return combine_bytes(value, operand, std::bit_and<>());
+    case MutationType::bit_or:
+      return combine_bytes(value, operand, std::bit_or<>());
+    case MutationType::bit_xor:
+      return combine_bytes(value, operand, std::bit_xor<>());
+    case MutationType::max:
+      return std::max(resize_to_operand(value, operand), Bytes(operand), is_integer_less);
+    case MutationType::min:
+      return std::min(resize_to_operand(value, operand), Bytes(operand), is_integer_less);
+    default:
+      fail_assertion(__FILE__, __LINE__, "is_atomic_operation(type)");
+  }
+}
+
 Result<BytesView> remove_versionstamp_offset(BytesView parameter) {
   CIRRUS_RETURN_IF_ERROR(get_versionstamp_offset(parameter));
   return parameter.substr(0, parameter.size() - kOffsetBytes);
@@ -65,33 +84,25 @@ bool is_atomic_operation(MutationType type) {
 std::optional<Bytes> apply_atomic_operation(MutationType type,
                                             std::optional<BytesView> existing_value,
                                             BytesView operand) {
+  std::optional<Bytes> value(existing_value);
+  apply_atomic_operation_in_place(type, value, operand);
+  return value;
+}
+
+void apply_atomic_operation_in_place(MutationType type, std::optional<Bytes>& value,
+                                     BytesView operand) {
   if (type == MutationType::compare_and_clear) {
-    if (!existing_value.has_value() || *existing_value == operand) return std::nullopt;
-    return Bytes(*existing_value);
-  }
-  if (!existing_value.has_value()) return Bytes(operand);
-  const BytesView value = *existing_value;
-  switch (type) {
-    case MutationType::add:
-      return add_integers(value, operand);
-    case MutationType::bit_and:
-      return combine_bytes(value, operand, std::bit_and<>());
-    case MutationType::bit_or:
-      return combine_bytes(value, operand, std::bit_or<>());
-    case MutationType::bit_xor:
-      return combine_bytes(value, operand, std::bit_xor<>());
-    case MutationType::append_if_fits:
-      return concatenate(value, value.size() + operand.size() <= kMaxValueBytes ? operand : "");
-    case MutationType::max:
-      return std::max(resize_to_operand(value, operand), Bytes(operand), is_integer_less);
-    case MutationType::min:
-      return std::min(resize_to_operand(value, operand), Bytes(operand), is_integer_less);
-    case MutationType::byte_max:
-      return Bytes(std::max(value, operand));
-    case MutationType::byte_min:
-      return Bytes(std::min(value, operand));
-    default:
-      fail_assertion(__FILE__, __LINE__, "is_atomic_operation(type)");
+    if (value == operand) value.reset();
+  } else if (!value.has_value()) {
+    value = operand;
+  } else if (type == MutationType::append_if_fits) {
+    if (value->size() + operand.size() <= kMaxValueBytes) value->append(operand);
+  } else if (type == MutationType::byte_max) {
+    if (operand > *value) value = operand;
+  } else if (type == MutationType::byte_min) {
+    if (operand < *value) value = operand;
+  } else {
+    value = apply_integer_operation(type, *value, operand);
   }
 }
 

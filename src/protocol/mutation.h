@@ -30,6 +30,8 @@ enum class MutationType : uint8_t {
   compare_and_clear = 20,
   // In a team's stream only: `value` is a serialized TeamControl.
   control = 128,
+  // In a batch of the storage engine only: `value` is an encoded AtomicOperationList.
+  merge = 129,
 };
 
 struct MutationView {
@@ -57,6 +59,10 @@ bool is_atomic_operation(MutationType type);
 std::optional<Bytes> apply_atomic_operation(MutationType type,
                                             std::optional<BytesView> existing_value,
                                             BytesView operand);
+
+// The same, at a cost that depends only on the size of `operand`.
+void apply_atomic_operation_in_place(MutationType type, std::optional<Bytes>& value,
+                                     BytesView operand);
 
 // Checks a client's mutation: its type, its sizes, its range and its versionstamp offset.
 Status check_mutation(const MutationView& mutation);
