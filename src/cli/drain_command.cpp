@@ -158,7 +158,7 @@ void add_drain_command(CommandSet& commands) {
   command.add_option("--zone", options->zones, "Every node of this zone");
   command.add_flag("--undo", options->is_undo, "Let the nodes take roles and data again");
   command.add_option("--timeout", options->timeout_seconds, "Seconds to wait; 0 means no limit")
-      ->check(CLI::NonNegativeNumber);
+      ->check(CLI::Range(0.0, 1e9).description(""));
 }
 
 }  // namespace cirrus::cli

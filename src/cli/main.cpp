@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "cli/command.h"
+#include "cli/number_validation.h"
 
 namespace {
 
@@ -38,6 +39,7 @@ int main(int argument_count, char** arguments) {
 #define CIRRUS_COMMAND(name) cirrus::cli::add_##name##_command(commands);
 #include "cli/command_list.inc"
 #undef CIRRUS_COMMAND
+  cirrus::cli::add_number_validation(application);
 
   CLI11_PARSE(application, argument_count, arguments);
 

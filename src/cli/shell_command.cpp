@@ -87,7 +87,9 @@ class Shell {
       const std::optional<std::string> line = editor.read_line(interpreter_.get_prompt());
       if (!line) return fmt::print("\n");
       const Status status = run_line(*line);
-      if (!status.is_ok()) fmt::print(stderr, "{}\n", status.get_error().to_string());
+      if (status.is_ok()) continue;
+      interpreter_.fail_transaction();
+      fmt::print(stderr, "{}\n", status.get_error().to_string());
     }
   }
 

@@ -61,12 +61,18 @@ Task<Status> update_quota(Database& database, const TenantOptions& options) {
   const Bytes& name = options.names.front();
   const auto tenants = co_await database.list_tenants(make_single_key_range(name));
   CIRRUS_CO_RETURN_IF_ERROR(tenants);
-  const TenantQuota old_quota = tenants->empty() ? TenantQuota{} : tenants->front().quota;
+  if (tenants->empty()) {
+    co_return make_error(ErrorCode::tenant_not_found, "tenant {} does not exist",
+                         escape_bytes(name));
+  }
+  const TenantQuota& old_quota = tenants->front().quota;
   const TenantQuota quota{options.reads_per_second.value_or(old_quota.reads_per_second),
                           options.commits_per_second.value_or(old_quota.commits_per_second),
                           options.storage_bytes.value_or(old_quota.storage_bytes)};
-  const Status status = co_await database.set_tenant_quota(name, quota);
-  CIRRUS_CO_RETURN_IF_ERROR(status);
+  if (options.reads_per_second || options.commits_per_second || options.storage_bytes) {
+    const Status status = co_await database.set_tenant_quota(name, quota);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
   fmt::print("reads_per_second {}\ncommits_per_second {}\nstorage_bytes {}\n",
              quota.reads_per_second, quota.commits_per_second, quota.storage_bytes);
   co_return Status();
@@ -112,11 +118,11 @@ void add_tenant_command(CommandSet& commands) {
 
   CLI::App& quota = add("quota", "Show or change a tenant's quotas; 0 is unlimited", update_quota);
   quota.add_option("name", options->names, "Tenant name")->required()->expected(1);
-  quota.add_option("--reads-per-second", options->reads_per_second)->check(CLI::NonNegativeNumber);
-  quota.add_option("--commits-per-second", options->commits_per_second)
-      ->check(CLI::NonNegativeNumber);
+  quota.add_option("--reads-per-second", options->reads_per_second);
+  quota.add_option("--commits-per-second", options->commits_per_second);
   quota.add_option("--storage", options->storage_bytes, "Such as 10GB")
-      ->transform(CLI::AsSizeValue(true));
+      ->transform(CLI::AsSizeValue(true).description(""))
+      ->type_name("SIZE");
 }
 
 }  // namespace cirrus::cli

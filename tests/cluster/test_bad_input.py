@@ -74,6 +74,30 @@ def test_bad_server_option(server_arguments, address, arguments, expected):
     assert expected in get_error_output(*server_arguments, "--listen", address, *arguments)
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "server --memory -1",
+        "server --memory 18446744073709551616",
+        "server --memory 17EiB",
+        "tenant quota shop --storage -1",
+        "tenant quota shop --storage -1b",
+        "tenant quota shop --storage GB",
+        "tenant quota shop --reads-per-second 18446744073709551616",
+        "configure --resolvers -18446744073709551615",
+        "configure --spare-storage-nodes -1",
+        "bench --seed -1",
+        "bench --rate nan",
+        "create --timeout nan",
+        "drain --zone a --timeout 1e300",
+    ],
+)
+def test_number_outside_its_type_is_refused(server_arguments, address, command):
+    name, *arguments = command.split()
+    prefix = [*server_arguments, "--listen", address] if name == "server" else [name]
+    assert get_error_output(*prefix, *arguments).startswith(f"{arguments[-2]}: ")
+
+
 def test_non_loopback_address_needs_tls_or_insecure(tmp_path, server_arguments, address):
     port = address.split(":")[1]
     arguments = ["--listen", f"0.0.0.0:{port}", "--public-address", address]

@@ -92,6 +92,12 @@ def test_terminal_completes_and_recalls_lines(small_cluster, tmp_path):
         send_keys(b"beg\t\n", b"default (transaction)> ")
         send_keys(b"get \\xff\\x01\n", b"default (failed)> ")
         send_keys(b"set a 1\n", b"use rollback\r\ndefault (failed)> ")
+        send_keys(b"rollback\n", b"default> ")
+        for statement in (b"sett b 2", b"set b", b'set b "2', b"add b two", b"begin"):
+            send_keys(b"begin; set a 1\n", b"default (transaction)> ")
+            send_keys(statement + b"\n", b"default (failed)> ")
+            send_keys(b"commit\n", b"is discarded\r\ndefault> ")
+        assert run_statements(small_cluster, "get a") == ["# not found"]
         send_keys(b"exit\n", b"")
         assert shell.wait(timeout=30) == 0
     finally:

@@ -97,9 +97,6 @@ Task<Result<std::string>> Interpreter::execute(Statement statement) {
                         to_seconds(timeout_));
   }
   if (command.name == "commit") transaction_.reset();
-  if (!output->is_ok() && !output->has_error(ErrorCode::invalid_argument)) {
-    has_transaction_failed_ = true;
-  }
   co_return *std::move(output);
 }
 

@@ -16,9 +16,12 @@ class Interpreter {
   // `timeout` bounds each statement.
   Interpreter(Database& database, Duration timeout);
 
-  // Returns the statement's output. After an error of the database, an open transaction accepts
-  // only `rollback`, so that the statements meant for it cannot apply on their own.
+  // Returns the statement's output.
   Task<Result<std::string>> execute(Statement statement);
+
+  // An open transaction stays open, so that the statements meant for it cannot apply on their own,
+  // but it can no longer read, write or commit.
+  void fail_transaction() { has_transaction_failed_ = true; }
 
   // Returns the commands, tenants or keys that can follow `preceding_words` and begin with
   // `prefix`.

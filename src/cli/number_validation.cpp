@@ -1,0 +1,54 @@
+#include "cli/number_validation.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cmath>
+#include <limits>
+
+namespace cirrus::cli {
+namespace {
+
+// Rewrites the integer at the start of a value without leading zeros.
+template <typename Integer>
+CLI::Validator make_integer_validator(bool allows_unit) {
+  const auto normalize = [allows_unit](std::string& text) -> std::string {
+    CLI::detail::trim(text);
+    Integer number = 0;
+    const auto [unit, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+    if (error != std::errc() || (*unit != '\0' && !allows_unit)) {
+      return fmt::format("'{}' is not an integer from {} to {}", text,
+                         std::numeric_limits<Integer>::min(), std::numeric_limits<Integer>::max());
+    }
+    text = fmt::format("{}{}", number, unit);
+    return {};
+  };
+  return {normalize, ""};
+}
+
+std::string check_finite(const std::string& text) {
+  const bool is_finite = !text.empty() && std::isfinite(std::strtod(text.c_str(), nullptr));
+  return is_finite ? "" : fmt::format("'{}' is not a finite number", text);
+}
+
+}  // namespace
+
+void add_number_validation(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    // A transform runs before the validators that the option already has.
+    const std::string type_name = option->get_type_name();
+    const bool is_size = type_name.find("SIZE") != std::string::npos;
+    if (is_size || type_name.starts_with("UINT")) {
+      option->transform(make_integer_validator<uint64_t>(is_size));
+    } else if (type_name.starts_with("INT")) {
+      option->transform(make_integer_validator<int64_t>(false));
+    } else if (type_name.starts_with("FLOAT")) {
+      option->check(check_finite);
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands([](CLI::App*) { return true; })) {
+    add_number_validation(*subcommand);
+  }
+}
+
+}  // namespace cirrus::cli
