@@ -1,7 +1,7 @@
 #pragma once
 
-/* The constants of the FoundationDB 7.3 C ABI. An integer option takes 8 little-endian bytes.
- * docs/compatibility.md lists the options that have an effect; the others are accepted. */
+/* The constants of FoundationDB's C ABI. An integer option takes 8 little-endian bytes.
+ * docs/compatibility.md says which options are implemented, ignored and refused. */
 
 /* A fixed underlying type lets C++ receive any number that a binding passes. */
 #ifdef __cplusplus
@@ -40,6 +40,7 @@ typedef FDB_ENUM {
   FDB_NET_OPTION_TLS_CA_BYTES = 52,
   FDB_NET_OPTION_TLS_CA_PATH = 53,
   FDB_NET_OPTION_TLS_PASSWORD = 54,
+  FDB_NET_OPTION_TLS_DISABLE_PLAINTEXT_CONNECTION = 55,
   FDB_NET_OPTION_DISABLE_MULTI_VERSION_CLIENT_API = 60,
   FDB_NET_OPTION_CALLBACKS_ON_EXTERNAL_THREADS = 61,
   FDB_NET_OPTION_EXTERNAL_CLIENT_LIBRARY = 62,
@@ -58,6 +59,7 @@ typedef FDB_ENUM {
   FDB_NET_OPTION_CLIENT_BUGGIFY_DISABLE = 81,
   FDB_NET_OPTION_CLIENT_BUGGIFY_SECTION_ACTIVATED_PROBABILITY = 82,
   FDB_NET_OPTION_CLIENT_BUGGIFY_SECTION_FIRED_PROBABILITY = 83,
+  FDB_NET_OPTION_TRACE_IP = 84,
   FDB_NET_OPTION_DISTRIBUTED_CLIENT_TRACER = 90,
   FDB_NET_OPTION_CLIENT_TMP_DIR = 91,
   FDB_NET_OPTION_SUPPORTED_CLIENT_VERSIONS = 1000,
@@ -144,7 +146,10 @@ typedef FDB_ENUM {
   FDB_TR_OPTION_BYPASS_UNREADABLE = 1100,
   FDB_TR_OPTION_USE_GRV_CACHE = 1101,
   FDB_TR_OPTION_SKIP_GRV_CACHE = 1102,
+  FDB_TR_OPTION_MAX_GRV_QUEUE_DELAY = 1103,
   FDB_TR_OPTION_AUTHORIZATION_TOKEN = 2000,
+  FDB_TR_OPTION_ENABLE_REPLICA_CONSISTENCY_CHECK = 4000,
+  FDB_TR_OPTION_CONSISTENCY_CHECK_REQUIRED_REPLICAS = 4001,
 } FDBTransactionOption;
 
 /* How many bytes one call of fdb_transaction_get_range() may return. */

@@ -9,15 +9,16 @@ void Attempt::interrupt(Error error) {
   progressed_.notify_all();
 }
 
-Status Attempt::check_usable() {
+Status Attempt::check_usable() const {
   if (!write_status_.is_ok()) return write_status_;
-  if (is_commit_started_) interrupt({ErrorCode::used_during_commit, {}});
   if (interruption_.has_value()) return *interruption_;
+  if (is_commit_started_) return Error{ErrorCode::used_during_commit, {}};
   return {};
 }
 
 void Attempt::add_mutation(const MutationView& mutation) {
-  if (!check_usable().is_ok()) return;
+  // Every transmission of a commit must carry the same mutations.
+  CIRRUS_ASSERT(!is_commit_started_);
   record_write_failure(writes_.add_mutation(mutation, get_known_committed_version()));
 }
 
@@ -98,13 +99,16 @@ bool Attempt::is_commit_local() const {
          read_status_.is_ok() && write_status_.is_ok() && !interruption_.has_value();
 }
 
-void Attempt::commit_locally() {
+void Attempt::finish_commit(Status status) {
+  CIRRUS_ASSERT(!commit_status_.has_value());
+  CIRRUS_ASSERT(writes_.is_read_only() || status.is_ok() == commit_reply_.has_value());
   is_commit_started_ = true;
-  commit_status_.emplace();
+  commit_status_ = std::move(status);
   progressed_.notify_all();
 }
 
 Task<Status> Attempt::commit(size_t size_limit_bytes, Duration conflict_delay) {
+  CIRRUS_ASSERT(check_usable().is_ok());
   is_commit_started_ = true;
   while (running_read_count_ > 0) co_await progressed_.wait();
   Status status = read_status_;
@@ -112,8 +116,7 @@ Task<Status> Attempt::commit(size_t size_limit_bytes, Duration conflict_delay) {
   if (conflict_delay > Duration::zero() && status.has_error(ErrorCode::not_committed)) {
     co_await sleep_for(conflict_delay);
   }
-  commit_status_ = status;
-  progressed_.notify_all();
+  finish_commit(status);
   co_return status;
 }
 
@@ -124,10 +127,17 @@ Task<Status> Attempt::send_commit(size_t size_limit_bytes) {
     const Status status = co_await (request.read_ranges.empty() ? bind_tenant() : prepare_reads());
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
+  // Without its read version, the resolver could not check a read.
+  CIRRUS_ASSERT(request.read_ranges.empty() || read_version_.has_value());
   request.tenant = tenant_->id;
   request.read_version = read_version_.value_or(0);
   const Result<CommitReply> reply = co_await context_.committer.commit(request, *tenant_);
   if (!reply.is_ok()) co_return co_await translate_error(reply.get_error());
+  // A commit after its expiry could apply twice, because the client sends it again by then.
+  CIRRUS_ASSERT(reply->version <= request.expiry_version, "version {}, expiry_version {}",
+                reply->version, request.expiry_version);
+  CIRRUS_ASSERT(request.read_ranges.empty() || reply->version > request.read_version,
+                "version {}, read_version {}", reply->version, request.read_version);
   commit_reply_ = *reply;
   co_return Status();
 }

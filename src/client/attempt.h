@@ -76,10 +76,11 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   // Fails the running and all later operations. The first error stays.
   void interrupt(Error error);
 
-  // Fails if the attempt accepts no more reads or writes. Use during the commit interrupts it.
-  Status check_usable();
+  // Fails if the attempt accepts no more reads or writes.
+  Status check_usable() const;
   Status check_no_write_failed() const { return write_status_; }
 
+  // Requires: check_usable() has succeeded.
   void add_mutation(const MutationView& mutation);
   void record_write_failure(const Status& status);
 
@@ -98,7 +99,10 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   const boost::local_shared_ptr<TenantShards>& get_tenant() const { return tenant_; }
 
   // Requires: is_prepared().
-  ReadContext get_read_context() const { return {tenant_->id, *read_version_, !is_version_set_}; }
+  ReadContext get_read_context() const {
+    CIRRUS_ASSERT(is_prepared());
+    return {tenant_->id, *read_version_, !is_version_set_};
+  }
 
   // Reads like StorageReader::read_shard(). Requires: the tenant is bound.
   template <typename Request>
@@ -108,14 +112,18 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   // the name belongs to a tenant now.
   Task<Error> translate_error(Error error);
 
-  // Whether the commit would succeed without a request or a wait, which commit_locally() requires.
+  // Whether the commit would succeed without a request or a wait.
   bool is_commit_local() const;
-  void commit_locally();
 
   // Requires: check_usable() has succeeded.
   // Reports a conflict only after `conflict_delay`.
   Task<Status> commit(size_t size_limit_bytes, Duration conflict_delay);
+  // Publishes the commit's outcome to the watches and get_versionstamp(). Requires: it has none
+  // yet.
+  void finish_commit(Status status);
   Task<Status> wait_for_commit();
+  bool is_commit_started() const { return is_commit_started_; }
+  bool is_commit_running() const { return is_commit_started_ && !commit_status_.has_value(); }
   bool is_committed() const { return commit_status_.has_value() && commit_status_->is_ok(); }
   bool has_conflicted() const {
     return commit_status_.has_value() && commit_status_->has_error(ErrorCode::not_committed);

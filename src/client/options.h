@@ -22,6 +22,10 @@ struct TransactionOptions {
   bool is_read_your_writes = true;
   // The same, for snapshot reads only.
   bool is_snapshot_read_your_writes = true;
+  // If true, get() returns the operand of set_versionstamped_value instead of accessed_unreadable.
+  bool can_read_versionstamp_placeholders = false;
+  // A read or write during the commit fails with used_during_commit. If true, so does the commit.
+  bool is_commit_protected = true;
 };
 
 struct DatabaseOptions {

@@ -147,6 +147,8 @@ void RangeScan::merge_rows(Bytes bound, const KeyValueList& stored_rows) {
 }
 
 void RangeScan::advance_to(Bytes bound) {
+  // Otherwise rows would repeat, or lie outside the range and its conflict range.
+  CIRRUS_ASSERT(unread_.begin <= bound && bound <= unread_.end);
   (options_.is_reverse ? unread_.end : unread_.begin) = std::move(bound);
 }
 

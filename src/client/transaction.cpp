@@ -38,6 +38,12 @@ Task<Status> sleep_before_retry(Duration delay) {
   co_return Status();
 }
 
+// Watches and get_versionstamp() wait for the outcome of a commit, which a destroyed Task never
+// has.
+auto cancel_on_destruction(Attempt& attempt) {
+  return absl::Cleanup([&attempt] { attempt.interrupt({ErrorCode::transaction_cancelled, {}}); });
+}
+
 }  // namespace
 
 Transaction::Transaction(Database& database)
@@ -58,6 +64,19 @@ void Transaction::discard_attempt() {
   cancel();
 }
 
+Status Transaction::check_usable() {
+  if (attempt_->is_commit_running() && options_.is_commit_protected) {
+    attempt_->interrupt({ErrorCode::used_during_commit, {}});
+  }
+  return attempt_->check_usable();
+}
+
+Status Transaction::check_committable() {
+  const Status status = check_usable();
+  if (!status.is_ok() && !attempt_->is_commit_started()) attempt_->interrupt(status.get_error());
+  return status;
+}
+
 Duration Transaction::get_remaining_time() const {
   if (options_.timeout == kNoTimeout) return kNoTimeout;
   return options_.timeout - (context_.runtime.get_time() - start_time_);
@@ -72,7 +91,7 @@ std::shared_ptr<const client::WriteIndex> Transaction::get_visible_writes(Isolat
 template <typename Value, typename Start>
 Task<Result<Value>> Transaction::run_read(Status argument_status, Start start_read) {
   const Attempt::ReadGuard attempt(attempt_);
-  CIRRUS_CO_RETURN_IF_ERROR(attempt->check_usable());
+  CIRRUS_CO_RETURN_IF_ERROR(check_usable());
   CIRRUS_CO_RETURN_IF_ERROR(argument_status);
   Result<Value> result =
       co_await attempt->run_interruptibly(start_read(*attempt), get_remaining_time());
@@ -89,7 +108,7 @@ void Transaction::set_timeout(Duration timeout, Instant start_time) {
 
 Task<Status> Transaction::run_interruptibly(Task<> task) {
   const boost::intrusive_ptr<Attempt> attempt = attempt_;
-  CIRRUS_CO_RETURN_IF_ERROR(attempt->check_usable());
+  CIRRUS_CO_RETURN_IF_ERROR(check_usable());
   co_return co_await attempt->run_interruptibly(run_to_completion(std::move(task)),
                                                 get_remaining_time());
 }
@@ -107,17 +126,19 @@ Task<Result<std::optional<Bytes>>> Transaction::get(Bytes key, Isolation isolati
   Status key_status = client::check_readable_key(key);
   return run_read<std::optional<Bytes>>(
       std::move(key_status), [this, key = std::move(key), isolation](Attempt& attempt) mutable {
-        Result<client::KeyWrite> write = find_visible_write(key, isolation);
+        Result<client::KeyWrite> write =
+            find_visible_write(key, isolation, options_.can_read_versionstamp_placeholders);
         return client::read_value(attempt, std::move(key), std::move(write), isolation);
       });
 }
 
-Result<client::KeyWrite> Transaction::find_visible_write(BytesView key, Isolation isolation) {
+Result<client::KeyWrite> Transaction::find_visible_write(BytesView key, Isolation isolation,
+                                                         bool accepts_placeholder) {
   // No stored key is this long.
   if (key.size() > kMaxKeyBytes) return client::KeyWrite{.is_independent = true};
   const client::WriteSnapshot writes = get_visible_writes(isolation);
   if (writes == nullptr) return client::KeyWrite{};
-  return writes->find_write(key);
+  return writes->find_write(key, accepts_placeholder);
 }
 
 Task<Result<Bytes>> Transaction::get_key(KeySelector selector, Isolation isolation) {
@@ -152,7 +173,7 @@ Task<Result<RangeResult>> Transaction::get_range(KeySelector begin, KeySelector 
 // Unlike a read, an estimate neither delays the commit nor makes it fail.
 Task<Result<EstimateSizeReply>> Transaction::estimate_size(KeyRange range, uint64_t chunk_bytes) {
   const boost::intrusive_ptr<Attempt> attempt = attempt_;
-  CIRRUS_CO_RETURN_IF_ERROR(attempt->check_usable());
+  CIRRUS_CO_RETURN_IF_ERROR(check_usable());
   CIRRUS_CO_RETURN_IF_ERROR(check_ordered_range(range.begin, range.end));
   co_return co_await attempt->run_interruptibly(
       client::estimate_size(*attempt, truncate_range(std::move(range)), chunk_bytes),
@@ -184,21 +205,25 @@ Task<Result<std::vector<Address>>> Transaction::get_addresses(Bytes key) {
       [key = std::move(key)](Attempt& attempt) { return client::find_addresses(attempt, key); });
 }
 
-void Transaction::set(BytesView key, BytesView value) {
-  attempt_->add_mutation({MutationType::set, key, value});
+void Transaction::add_mutation(const MutationView& mutation) {
+  if (check_usable().is_ok()) attempt_->add_mutation(mutation);
 }
 
-void Transaction::clear(BytesView key) { attempt_->add_mutation({MutationType::clear, key, {}}); }
+void Transaction::set(BytesView key, BytesView value) {
+  add_mutation({MutationType::set, key, value});
+}
+
+void Transaction::clear(BytesView key) { add_mutation({MutationType::clear, key, {}}); }
 
 void Transaction::clear_range(BytesView begin, BytesView end) {
   if (begin > end) return attempt_->record_write_failure(check_ordered_range(begin, end));
-  attempt_->add_mutation({MutationType::clear_range, begin, end});
+  add_mutation({MutationType::clear_range, begin, end});
 }
 
 void Transaction::apply_atomic(MutationType type, BytesView key, BytesView operand) {
   if (is_atomic_operation(type) || type == MutationType::set_versionstamped_key ||
       type == MutationType::set_versionstamped_value) {
-    return attempt_->add_mutation({type, key, operand});
+    return add_mutation({type, key, operand});
   }
   attempt_->record_write_failure(make_error(ErrorCode::invalid_mutation_type,
                                             "mutation type {} is not an atomic operation",
@@ -208,7 +233,7 @@ void Transaction::apply_atomic(MutationType type, BytesView key, BytesView opera
 void Transaction::skip_next_write_conflict() { attempt_->get_writes().skip_next_write_conflict(); }
 
 Status Transaction::add_read_conflict_range(BytesView begin, BytesView end) {
-  CIRRUS_RETURN_IF_ERROR(attempt_->check_usable());
+  CIRRUS_RETURN_IF_ERROR(check_usable());
   CIRRUS_RETURN_IF_ERROR(check_ordered_range(begin, end));
   attempt_->get_writes().add_read_conflict(client::truncate_bound(begin),
                                            client::truncate_bound(end),
@@ -217,7 +242,7 @@ Status Transaction::add_read_conflict_range(BytesView begin, BytesView end) {
 }
 
 Status Transaction::add_write_conflict_range(BytesView begin, BytesView end) {
-  CIRRUS_RETURN_IF_ERROR(attempt_->check_usable());
+  CIRRUS_RETURN_IF_ERROR(check_usable());
   CIRRUS_RETURN_IF_ERROR(check_ordered_range(begin, end));
   attempt_->get_writes().add_write_conflict(client::truncate_bound(begin),
                                             client::truncate_bound(end));
@@ -235,7 +260,7 @@ Watch Transaction::watch(Bytes key) {
 }
 
 Result<client::KeyWrite> Transaction::prepare_watch(BytesView key) {
-  CIRRUS_RETURN_IF_ERROR(attempt_->check_usable());
+  CIRRUS_RETURN_IF_ERROR(check_usable());
   if (!options_.is_read_your_writes) return Error{ErrorCode::watches_disabled, {}};
   CIRRUS_RETURN_IF_ERROR(client::check_readable_key(key));
   CIRRUS_RETURN_IF_ERROR(check_key(key));
@@ -255,22 +280,31 @@ std::optional<Instant> Transaction::find_local_commit_deadline() const {
 
 bool Transaction::try_commit_locally() {
   if (!attempt_->is_commit_local() || get_remaining_time() <= Duration::zero()) return false;
-  attempt_->commit_locally();
+  attempt_->finish_commit({});
   return true;
 }
 
 Task<Status> Transaction::commit() {
   if (try_commit_locally()) co_return Status();
   const boost::intrusive_ptr<Attempt> attempt = attempt_;
-  if (const Status status = attempt->check_usable(); !status.is_ok()) {
-    attempt->interrupt(status.get_error());
-    co_return status;
-  }
+  CIRRUS_CO_RETURN_IF_ERROR(check_committable());
+  auto cancellation = cancel_on_destruction(*attempt);
   attempt->get_writes().get_request().transaction_id = identity_.transaction_id;
   attempt->get_writes().get_request().conflict_count = identity_.conflict_count;
   const Status status = co_await attempt->run_interruptibly(
       attempt->commit(options_.size_limit_bytes, draw_conflict_delay()), get_remaining_time());
+  std::move(cancellation).Cancel();
   co_return attempt->is_committed() ? Status() : status;
+}
+
+Task<Status> Transaction::run_commit_step(Task<Status> step) {
+  const boost::intrusive_ptr<Attempt> attempt = attempt_;
+  CIRRUS_CO_RETURN_IF_ERROR(check_committable());
+  auto cancellation = cancel_on_destruction(*attempt);
+  const Status status = co_await attempt->run_interruptibly(std::move(step), get_remaining_time());
+  std::move(cancellation).Cancel();
+  if (!status.is_ok() && !attempt->is_commit_started()) attempt->finish_commit(status);
+  co_return status;
 }
 
 std::optional<CommitPosition> Transaction::get_commit_position() const {

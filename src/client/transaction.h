@@ -103,8 +103,11 @@ class Transaction {
   // The commit may have applied after these errors only, none of which on_error() retries:
   // commit_unknown_result_fatal (the outcome is past its retention), commit_outcome_denied,
   // transaction_timed_out, transaction_cancelled and used_during_commit. The same holds if the Task
-  // is destroyed.
+  // is destroyed while it runs, which cancels the transaction.
   Task<Status> commit();
+
+  // Runs a part of the commit that precedes commit(). Its failure or cancellation is the commit's.
+  Task<Status> run_commit_step(Task<Status> step);
 
   // If the transaction is read-only and nothing has failed or is running, returns the time until
   // which its commit is certain to succeed.
@@ -134,12 +137,18 @@ class Transaction {
   void reset();
 
  private:
+  // As Attempt::check_usable(), but also interrupts a running commit if that is protected.
+  Status check_usable();
+  // As check_usable(), but a failure also ends the futures that wait for the commit.
+  Status check_committable();
+  void add_mutation(const MutationView& mutation);
   void discard_attempt();
   Duration get_remaining_time() const;
   Duration draw_conflict_delay();
   Duration draw_retry_delay(ErrorCode code);
   std::shared_ptr<const client::WriteIndex> get_visible_writes(Isolation isolation);
-  Result<client::KeyWrite> find_visible_write(BytesView key, Isolation isolation);
+  Result<client::KeyWrite> find_visible_write(BytesView key, Isolation isolation,
+                                              bool accepts_placeholder = false);
   Result<client::KeyWrite> prepare_watch(BytesView key);
   Task<Result<EstimateSizeReply>> estimate_size(KeyRange range, uint64_t chunk_bytes);
 

@@ -58,7 +58,7 @@ void WriteIndex::apply(const MutationView& mutation, Version read_version) {
       return;
     }
     case MutationType::set_versionstamped_value:
-      key_writes_.get_or_insert(key) = {true, Bytes()};
+      key_writes_.get_or_insert(key) = {true, Bytes(value)};
       unreadable_.insert(key, get_key_after(key));
       return;
     default:
@@ -66,10 +66,12 @@ void WriteIndex::apply(const MutationView& mutation, Version read_version) {
   }
 }
 
-Result<KeyWrite> WriteIndex::find_write(BytesView key) const {
-  if (unreadable_.contains(key)) return check_readable(key, get_key_after(key)).get_error();
+Result<KeyWrite> WriteIndex::find_write(BytesView key, bool accepts_placeholder) const {
   const KeyWrites::Entry* write = key_writes_.find_first_from(key);
-  return write != nullptr && write->key == key ? write->value : KeyWrite{cleared_.contains(key)};
+  const bool is_written = write != nullptr && write->key == key;
+  if (accepts_placeholder && is_written && write->value.is_independent) return write->value;
+  if (unreadable_.contains(key)) return check_readable(key, get_key_after(key)).get_error();
+  return is_written ? write->value : KeyWrite{cleared_.contains(key)};
 }
 
 Status WriteIndex::check_readable(BytesView begin, BytesView end) const {

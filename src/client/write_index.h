@@ -36,8 +36,9 @@ class WriteIndex {
   // `read_version` is 0 while unknown. Requires: `mutation` is valid.
   void apply(const MutationView& mutation, Version read_version);
 
-  // Fails with accessed_unreadable.
-  Result<KeyWrite> find_write(BytesView key) const;
+  // Fails with accessed_unreadable. With `accepts_placeholder`, a versionstamped value is its
+  // operand.
+  Result<KeyWrite> find_write(BytesView key, bool accepts_placeholder = false) const;
   Status check_readable(BytesView begin, BytesView end) const;
 
   bool intersects(BytesView begin, BytesView end) const;

@@ -1,7 +1,8 @@
 #include "workloads/watches.h"
 
+#include "base/probe.h"
 #include "client/transaction.h"
-#include "runtime/task_group.h"
+#include "runtime/combinators.h"
 #include "workloads/full_disk.h"
 
 namespace cirrus {
@@ -65,9 +66,28 @@ class Watches final : public Workload {
  private:
   Task<> run_loop(Database& database) {
     while (!is_stopping()) {
-      const Status status = co_await watch_and_change(database, fmt::format("{}/", ++key_count_));
+      if (random_.draw_boolean(0.3)) co_await cancel_commit(database, make_key());
+      const Status status = co_await watch_and_change(database, make_key());
       if (status.has_error(ErrorCode::commit_unknown_result_fatal)) continue;
       get_violations().add_if_error("changing a watched key", status);
+    }
+  }
+
+  Bytes make_key() { return fmt::format("{}/", ++key_count_); }
+
+  Task<> cancel_commit(Database& database, Bytes key) {
+    Transaction transaction(database, database.open_tenant(kTenantName));
+    transaction.set(key, "cancelled");
+    const Watch watch = transaction.watch(key);
+    const Duration delay = random_.draw_duration(1us, 10ms);
+    if ((co_await run_with_timeout(transaction.commit(), delay)).has_value()) co_return;
+    CIRRUS_PROBE("workload cancels a commit");
+    const auto watch_status = co_await run_with_timeout(watch.wait_for_change(), 1s);
+    const auto versionstamp = co_await run_with_timeout(transaction.get_versionstamp(), 1s);
+    if (!watch_status || !watch_status->has_error(ErrorCode::transaction_cancelled) ||
+        !versionstamp || !versionstamp->has_error(ErrorCode::transaction_cancelled)) {
+      get_violations().add("a cancelled commit did not cancel the watch or versionstamp of key {}",
+                           key);
     }
   }
 

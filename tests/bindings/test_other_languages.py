@@ -62,3 +62,4 @@ def test_node_binding(run_in_project):
     run_in_project("node", "npm", "install", "--no-audit", "--no-fund")
     output = run_in_project("node", "node", "--test", "--test-reporter=tap", "binding.test.js")
     assert "# fail 0" in output
+    assert run_in_project("node", "node", "exit_with_watches.js") == "exiting\n"

@@ -18,6 +18,9 @@ inline const uint8_t* to_pointer(BytesView bytes) {
 }
 
 inline fdb_error_t to_number(ErrorCode code) { return static_cast<fdb_error_t>(code); }
+inline fdb_error_t to_number(const Status& status) {
+  return status.is_ok() ? 0 : to_number(status.get_error().code);
+}
 
 // A number that no ErrorCode can hold becomes operation_failed.
 inline ErrorCode to_error_code(fdb_error_t number) {

@@ -98,7 +98,7 @@ fdb_error_t fdb_database_set_option(FDBDatabase* database, FDBDatabaseOption opt
                                     const uint8_t* value, int value_length) {
   DatabaseOptions trial_options;
   const Status status = apply_database_option(option, to_view(value, value_length), trial_options);
-  if (!status.is_ok()) return to_number(status.get_error().code);
+  if (!status.is_ok()) return to_number(status);
   get_network_thread().post(
       Urgency::deferred,
       [database, option](BytesView copy, BytesView) {
@@ -157,7 +157,7 @@ void fdb_cluster_destroy(FDBCluster* cluster) { delete cluster; }
 
 fdb_error_t fdb_cluster_set_option(FDBCluster* /*cluster*/, int /*option*/,
                                    const uint8_t* /*value*/, int /*value_length*/) {
-  return 0;
+  return to_number(ErrorCode::invalid_option);
 }
 
 FDBFuture* fdb_cluster_create_database(FDBCluster* cluster, const uint8_t* name, int name_length) {

@@ -44,10 +44,27 @@ void FDB_future::store(const std::vector<Address>& addresses) {
   for (const std::string& text : array.owned_strings) array.strings.push_back(text.c_str());
 }
 
-void FDB_future::publish() {
+bool FDB_future::mark_ready() {
   const int flags = flags_.fetch_or(kReady, std::memory_order_acq_rel);
   if ((flags & kHasWaiter) != 0) syscall(SYS_futex, &flags_, FUTEX_WAKE_PRIVATE, INT_MAX);
-  if ((flags & kHasCallback) != 0) callback_(this, callback_parameter_);
+  return (flags & kHasCallback) != 0;
+}
+
+void FDB_future::publish() {
+  if (mark_ready()) run_callbacks();
+}
+
+void FDB_future::run_callbacks() {
+  // A callback may destroy this future, so all are taken first.
+  std::unique_ptr<ExtraCallback> extra(extra_callbacks_.exchange(nullptr));
+  if (const FDBCallback first = callback_.exchange(nullptr)) first(this, callback_parameter_);
+  for (; extra != nullptr; extra.reset(extra->next)) extra->callback(this, extra->parameter);
+}
+
+bool FDB_future::abandon(ErrorCode code) {
+  if (is_ready()) return false;
+  error_ = to_number(code);
+  return mark_ready();
 }
 
 // std::atomic::wait yields the processor several times before it sleeps, which costs more CPU
@@ -60,14 +77,20 @@ void FDB_future::block_until_ready() {
 }
 
 fdb_error_t FDB_future::set_callback(FDBCallback callback, void* parameter) {
-  const int flags = flags_.load(std::memory_order_acquire);
-  if ((flags & kReady) == 0) {
-    if ((flags & kHasCallback) != 0) return to_number(ErrorCode::client_invalid_operation);
-    callback_ = callback;
-    callback_parameter_ = parameter;
-    if ((flags_.fetch_or(kHasCallback, std::memory_order_acq_rel) & kReady) == 0) return 0;
+  const int flags = flags_.fetch_or(kIsCallbackClaimed, std::memory_order_acquire);
+  if ((flags & kReady) != 0) {
+    callback(this, parameter);
+    return 0;
   }
-  callback(this, parameter);
+  if ((flags & kIsCallbackClaimed) == 0) {
+    callback_parameter_ = parameter;
+    callback_.store(callback, std::memory_order_release);
+  } else {
+    auto* extra = new ExtraCallback{callback, parameter, extra_callbacks_};
+    while (!extra_callbacks_.compare_exchange_weak(extra->next, extra)) {
+    }
+  }
+  if ((flags_.fetch_or(kHasCallback, std::memory_order_acq_rel) & kReady) != 0) run_callbacks();
   return 0;
 }
 

@@ -59,6 +59,11 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   void store(const std::vector<cirrus::Address>& addresses);
   void publish();
 
+  // Fails this future if it is pending, for an operation that will never run again. Returns whether
+  // a callback is due, which is left to run_callbacks().
+  bool abandon(cirrus::ErrorCode code);
+  void run_callbacks();
+
   // The coroutine that a cancellation destroys.
   void set_operation(std::coroutine_handle<> operation) { operation_ = operation; }
 
@@ -86,24 +91,36 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   }
 
  private:
+  // A callback after the first. Python sets one for each on_ready() and each waiting thread.
+  struct ExtraCallback {
+    FDBCallback callback;
+    void* parameter;
+    ExtraCallback* next;
+  };
+
   static constexpr int kReady = 1;
   static constexpr int kHasCallback = 2;
   static constexpr int kHasWaiter = 4;
+  static constexpr int kIsCallbackClaimed = 8;
   static constexpr int64_t kReleased = -1;
   static constexpr size_t kMaxSmallValueBytes = 16 * cirrus::kKibibyte;
 
   // Keeps the value alive until a matching release_memory().
   fdb_error_t acquire_value();
   void cancel_operation();
+  // Returns whether a callback is due.
+  bool mark_ready();
 
   std::atomic<int> flags_ = 0;
-  fdb_error_t error_ = 0;
-  // The getter calls that release_memory() has not matched yet, or kReleased.
-  std::atomic<int64_t> value_use_count_ = 0;
+  uint16_t error_ = 0;
   bool is_local_ = false;
   // A small value is freed later, by the thread that allocated it.
   bool is_value_large_ = false;
-  FDBCallback callback_ = nullptr;
+  // The getter calls that release_memory() has not matched yet, or kReleased.
+  std::atomic<int64_t> value_use_count_ = 0;
+  // The thread that replaces one of these with null runs it.
+  std::atomic<ExtraCallback*> extra_callbacks_ = nullptr;
+  std::atomic<FDBCallback> callback_ = nullptr;
   void* callback_parameter_ = nullptr;
   std::coroutine_handle<> operation_;
   std::variant<std::monostate, int64_t, cirrus::Bytes, std::optional<cirrus::Bytes>,

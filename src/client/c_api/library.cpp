@@ -2,6 +2,8 @@
 
 #include "client/c_api/library.h"
 
+#include <pthread.h>
+
 #include "client/c_api/option_values.h"
 
 namespace cirrus::c_api {
@@ -26,6 +28,18 @@ Library& get_library() {
   return library;
 }
 
+// The mutexes are held across fork(), so that the child inherits consistent state.
+void lock_before_fork() {
+  get_library().mutex.lock();
+  get_network_thread().lock_before_fork();
+}
+
+template <ForkSide kSide>
+void unlock_after_fork() {
+  get_network_thread().unlock_after_fork(kSide);
+  get_library().mutex.unlock();
+}
+
 }  // namespace
 
 NetworkThread& get_network_thread() { return *get_library().network_thread; }
@@ -35,6 +49,7 @@ int get_api_version() { return get_library().api_version; }
 Result<DatabaseOptions> make_database_options() {
   Library& library = get_library();
   if (library.network_thread == nullptr) return Error{ErrorCode::network_not_setup, {}};
+  CIRRUS_RETURN_IF_ERROR(get_network_thread().check_open());
   DatabaseOptions options;
 
   const std::lock_guard lock(library.mutex);
@@ -85,8 +100,7 @@ fdb_error_t fdb_network_set_option(FDBNetworkOption option, const uint8_t* value
                                    int value_length) {
   Library& library = get_library();
   const std::lock_guard lock(library.mutex);
-  library.settings.set_option(option, to_view(value, value_length));
-  return 0;
+  return to_number(library.settings.set_option(option, to_view(value, value_length)));
 }
 
 fdb_error_t fdb_setup_network() {
@@ -95,6 +109,8 @@ fdb_error_t fdb_setup_network() {
   if (library.api_version == 0) return to_number(ErrorCode::api_version_unset);
   if (library.network_thread != nullptr) return to_number(ErrorCode::network_already_setup);
   library.network_thread = new NetworkThread;
+  pthread_atfork(lock_before_fork, unlock_after_fork<ForkSide::parent>,
+                 unlock_after_fork<ForkSide::child>);
   return 0;
 }
 
@@ -103,6 +119,9 @@ fdb_error_t fdb_run_network() {
   if (library.network_thread == nullptr) return to_number(ErrorCode::network_not_setup);
   if (library.has_network_run.exchange(true)) {
     return to_number(ErrorCode::network_cannot_be_restarted);
+  }
+  if (const Status status = get_network_thread().check_open(); !status.is_ok()) {
+    return to_number(status);
   }
   get_network_thread().run();
   std::unique_lock lock(library.mutex);

@@ -12,7 +12,7 @@ NetworkThread& get_network_thread();
 // The version passed to fdb_select_api_version(), or 0.
 int get_api_version();
 
-// Combines the network options and the environment. Fails with network_not_setup.
+// Combines the network options and the environment. Fails if the network is not set up, or closed.
 Result<DatabaseOptions> make_database_options();
 
 }  // namespace cirrus::c_api

@@ -2,7 +2,27 @@
 
 #include <pthread.h>
 
+#include <future>
+
+#include "client/c_api/transaction_handle.h"
+
 namespace cirrus::c_api {
+namespace {
+
+// A callback may wait for the thread that is joining the network thread: the Node.js binding passes
+// results to its main thread through a bounded queue. So these run on a thread of their own.
+void run_final_callbacks(std::vector<FDBFuture*> futures) {
+  constexpr Duration kCallbackTimeout = 1s;
+  if (futures.empty()) return;
+  std::packaged_task<void()> task([futures = std::move(futures)] {
+    for (FDBFuture* future : futures) future->run_callbacks();
+  });
+  const std::future<void> completion = task.get_future();
+  std::thread(std::move(task)).detach();
+  completion.wait_for(kCallbackTimeout);
+}
+
+}  // namespace
 
 NetworkThread::NetworkThread() { runtime_.set_minimum_severity(Severity::warning); }
 
@@ -15,6 +35,35 @@ void NetworkThread::run() {
   }
   runtime_.run(run_commands());
   thread_id_ = std::thread::id();
+  close_after_stop();
+}
+
+void NetworkThread::close_after_stop() {
+  std::vector<FDBFuture*> futures_with_callbacks;
+  {
+    const std::lock_guard lock(mutex_);
+    close_reason_ = ErrorCode::network_stopped;
+    for (FDBFuture* future : std::get<ObjectPool<FDBFuture>>(pools_).get_all_objects()) {
+      if (future->abandon(*close_reason_)) futures_with_callbacks.push_back(future);
+    }
+  }
+  run_final_callbacks(std::move(futures_with_callbacks));
+}
+
+// A callback that was set before fork() runs in the parent only.
+void NetworkThread::unlock_after_fork(ForkSide side) {
+  const std::lock_guard lock(mutex_, std::adopt_lock);
+  if (side == ForkSide::parent) return;
+  close_reason_ = ErrorCode::used_after_fork;
+  for (FDBFuture* future : std::get<ObjectPool<FDBFuture>>(pools_).get_all_objects()) {
+    future->abandon(*close_reason_);
+  }
+}
+
+Status NetworkThread::check_open() {
+  const std::lock_guard lock(mutex_);
+  if (close_reason_.has_value()) return Error{*close_reason_, {}};
+  return {};
 }
 
 void NetworkThread::stop() {

@@ -7,6 +7,7 @@
 #include <thread>
 #include <tuple>
 
+#include "client/c_api/future.h"
 #include "client/c_api/object_pool.h"
 #include "runtime/real/real_runtime.h"
 
@@ -18,7 +19,12 @@ enum class Urgency : uint8_t {
   deferred,
 };
 
+enum class ForkSide : uint8_t { parent, child };
+
 // The event loop behind the C ABI, and its queue of commands from application threads.
+//
+// The queue closes when the loop has stopped, and in the child of a fork(), which has no network
+// thread. Commands are then discarded, and all pending and later futures fail.
 class NetworkThread {
  public:
   NetworkThread();
@@ -28,6 +34,7 @@ class NetworkThread {
   template <typename Command>
   void post(Urgency urgency, const Command& command, BytesView first = {}, BytesView second = {}) {
     std::unique_lock lock(mutex_);
+    if (close_reason_.has_value()) return;
     queued_.add_command(command, nullptr, first, second);
     finish_post(urgency, lock);
   }
@@ -38,7 +45,11 @@ class NetworkThread {
   Object* post_creation(Urgency urgency, const Command& command, BytesView first = {},
                         BytesView second = {}) {
     std::unique_lock lock(mutex_);
+    if constexpr (std::is_same_v<Object, FDBFuture>) {
+      if (close_reason_.has_value()) return FDBFuture::make_ready(Error{*close_reason_, {}});
+    }
     Object* object = std::get<ObjectPool<Object>>(pools_).take_object();
+    if (close_reason_.has_value()) return object;
     queued_.add_command([=](BytesView first_copy,
                             BytesView second_copy) { command(*object, first_copy, second_copy); },
                         object, first, second);
@@ -50,6 +61,7 @@ class NetworkThread {
   template <typename Object>
   void post_destruction(Urgency urgency, Object& object) {
     std::unique_lock lock(mutex_);
+    if (close_reason_.has_value()) return;
     queued_.add_command([&object](BytesView, BytesView) { object.destroy(); }, &object, {}, {});
     finish_post(urgency, lock);
   }
@@ -60,6 +72,12 @@ class NetworkThread {
   // Runs the loop on the calling thread, until the commands that precede stop() have run.
   void run();
   void stop();
+
+  // Fails with network_stopped or used_after_fork once the queue is closed.
+  Status check_open();
+
+  void lock_before_fork() { mutex_.lock(); }
+  void unlock_after_fork(ForkSide side);
 
   bool is_current_thread() const { return thread_id_.load() == std::this_thread::get_id(); }
 
@@ -86,6 +104,7 @@ class NetworkThread {
   };
 
   void finish_post(Urgency urgency, std::unique_lock<std::mutex>& lock);
+  void close_after_stop();
   void wake_loop();
   Duration compute_batch_interval() const;
   Task<> run_commands();
@@ -99,6 +118,7 @@ class NetworkThread {
 
   alignas(kCacheLineBytes) std::mutex mutex_;
   CommandBuffer queued_;
+  std::optional<ErrorCode> close_reason_;
   // Whether the loop will take the queued commands without another wake-up.
   std::atomic<bool> is_wake_pending_ = false;
   std::tuple<ObjectPool<FDBFuture>, ObjectPool<FDBTransaction>> pools_;

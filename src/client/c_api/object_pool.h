@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <unordered_set>
 #include <vector>
 
 #include "client/c_api/command_buffer.h"
@@ -14,7 +15,7 @@ class ObjectPool {
  public:
   // Requires: the caller holds the mutex of the command queue.
   Object* take_object() {
-    if (published_.empty()) return new Object;
+    if (published_.empty()) return *allocated_.insert(new Object).first;
     Object* object = published_.back();
     published_.pop_back();
     if (!published_.empty()) prefetch_object(published_.back());
@@ -23,7 +24,6 @@ class ObjectPool {
 
   // For the network thread only.
   void recycle_object(Object* object) {
-    if (published_count_ + recycled_.size() >= kMaxObjectCount) return delete object;
     std::destroy_at(object);
     recycled_.push_back(new (object) Object);
   }
@@ -31,17 +31,22 @@ class ObjectPool {
   // For the network thread only. Requires: it holds the mutex of the command queue.
   void publish_objects() {
     published_.insert(published_.end(), recycled_.begin(), recycled_.end());
-    published_count_ = published_.size();
     recycled_.clear();
+    for (; published_.size() > kMaxObjectCount; published_.pop_back()) {
+      allocated_.erase(published_.back());
+      delete published_.back();
+    }
   }
+
+  // Returns every object, in use or not. Requires: the caller holds the mutex of the command queue.
+  const std::unordered_set<Object*>& get_all_objects() const { return allocated_; }
 
  private:
   static constexpr size_t kMaxObjectCount = 4096;
 
   std::vector<Object*> published_;
+  std::unordered_set<Object*> allocated_;
   alignas(kCacheLineBytes) std::vector<Object*> recycled_;
-  // The size of published_ at the last publish_objects().
-  size_t published_count_ = 0;
 };
 
 }  // namespace cirrus::c_api

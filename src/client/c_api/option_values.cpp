@@ -1,5 +1,6 @@
 #include "client/c_api/option_values.h"
 
+#include <boost/algorithm/string.hpp>
 #include <cstdlib>
 #include <limits>
 
@@ -27,7 +28,30 @@ std::string read_variable(const char* name) {
   return value == nullptr ? "" : value;
 }
 
+// The chain and the expiry of a peer's certificate are always verified, and no other criterion is.
+Status check_peer_criteria(const std::string& criteria) {
+  std::vector<std::string> terms;
+  for (const std::string& term : boost::split(terms, criteria, boost::is_any_of(","))) {
+    constexpr std::array<std::string_view, 5> kSatisfiedTerms{
+        "", "Check.Valid=0", "Check.Valid=1", "Check.Unexpired=0", "Check.Unexpired=1"};
+    if (std::ranges::count(kSatisfiedTerms, term) == 0) {
+      return make_error(ErrorCode::unsupported_operation,
+                        "tls_verify_peers criterion {} is not supported", escape_bytes(term));
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+Status NetworkSettings::set_option(FDBNetworkOption option, BytesView value) {
+  CIRRUS_RETURN_IF_ERROR(check_option_support(option));
+  if (option == FDB_NET_OPTION_TLS_VERIFY_PEERS) {
+    CIRRUS_RETURN_IF_ERROR(check_peer_criteria(Bytes(value)));
+  }
+  values_[option] = value;
+  return {};
+}
 
 std::optional<Bytes> NetworkSettings::find_value(FDBNetworkOption option,
                                                  std::string_view name) const {
@@ -48,6 +72,9 @@ rpc::PemSource NetworkSettings::find_pem(FDBNetworkOption path_option,
 
 Status NetworkSettings::apply_to(DatabaseOptions& options) const {
   options.default_tenant_name = read_variable("CIRRUSKV_TENANT");
+  CIRRUS_RETURN_IF_ERROR(
+      check_peer_criteria(find_value(FDB_NET_OPTION_TLS_VERIFY_PEERS, "TLS_VERIFY_PEERS")
+                              .value_or(read_variable("FDB_TLS_VERIFY_PEERS"))));
   rpc::CredentialSource source{
       find_pem(FDB_NET_OPTION_TLS_CERT_PATH, FDB_NET_OPTION_TLS_CERT_BYTES, "CERT",
                "FDB_TLS_CERTIFICATE_FILE"),
@@ -57,8 +84,14 @@ Status NetworkSettings::apply_to(DatabaseOptions& options) const {
       find_value(FDB_NET_OPTION_TLS_PASSWORD, "TLS_PASSWORD")
           .value_or(read_variable("FDB_TLS_PASSWORD"))};
   if (source.certificate.is_empty()) source.certificate.path = read_variable("CIRRUSKV_CREDENTIAL");
-  if (source.certificate.is_empty() && source.key.is_empty() && source.authority.is_empty())
-    return {};
+  if (source.certificate.is_empty() && source.key.is_empty() && source.authority.is_empty()) {
+    const bool is_tls_required = find_value(FDB_NET_OPTION_TLS_DISABLE_PLAINTEXT_CONNECTION,
+                                            "TLS_DISABLE_PLAINTEXT_CONNECTION")
+                                     .has_value();
+    if (!is_tls_required) return {};
+    return make_error(ErrorCode::invalid_credential,
+                      "tls_disable_plaintext_connection is set, but no credential is");
+  }
   Result<std::shared_ptr<rpc::TlsContext>> tls = rpc::TlsContext::load(std::move(source));
   if (tls.is_ok()) options.transport.tls = *tls;
   return tls.to_status();
@@ -82,8 +115,12 @@ Status apply_database_option(FDBDatabaseOption option, BytesView value, Database
       return set_default(FDB_TR_OPTION_MAX_RETRY_DELAY);
     case FDB_DB_OPTION_TRANSACTION_SIZE_LIMIT:
       return set_default(FDB_TR_OPTION_SIZE_LIMIT);
+    case FDB_DB_OPTION_TRANSACTION_BYPASS_UNREADABLE:
+      return set_default(FDB_TR_OPTION_BYPASS_UNREADABLE);
+    case FDB_DB_OPTION_TRANSACTION_USED_DURING_COMMIT_PROTECTION_DISABLE:
+      return set_default(FDB_TR_OPTION_USED_DURING_COMMIT_PROTECTION_DISABLE);
     default:
-      return {};
+      return check_option_support(option);
   }
 }
 
@@ -109,9 +146,14 @@ Status apply_transaction_option(FDBTransactionOption option, BytesView value,
     case FDB_TR_OPTION_READ_YOUR_WRITES_DISABLE:
       options.is_read_your_writes = false;
       return {};
-
-    default:
+    case FDB_TR_OPTION_BYPASS_UNREADABLE:
+      options.can_read_versionstamp_placeholders = true;
       return {};
+    case FDB_TR_OPTION_USED_DURING_COMMIT_PROTECTION_DISABLE:
+      options.is_commit_protected = false;
+      return {};
+    default:
+      return check_option_support(option);
   }
 }
 

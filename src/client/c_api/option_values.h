@@ -1,11 +1,10 @@
 #pragma once
 
-// Translates the numbered options of the C ABI. Options that tune or trace FoundationDB's
-// internals are accepted and have no effect.
+// Translates the numbered options of the C ABI.
 
 #include <map>
 
-#include "client/c_api/conversions.h"
+#include "client/c_api/option_support.h"
 #include "client/options.h"
 #include "rpc/tls/tls_context.h"
 
@@ -14,10 +13,11 @@ namespace cirrus::c_api {
 // The network options that affect the databases opened afterwards.
 class NetworkSettings {
  public:
-  void set_option(FDBNetworkOption option, BytesView value) { values_[option] = value; }
+  // Fails like check_option_support().
+  Status set_option(FDBNetworkOption option, BytesView value);
 
   // The variable FDB_NETWORK_OPTION_<NAME> supplies an option that has not been set. Fails with
-  // invalid_credential.
+  // invalid_credential, or unsupported_operation if a variable has peer criteria.
   Status apply_to(DatabaseOptions& options) const;
 
  private:
@@ -28,7 +28,7 @@ class NetworkSettings {
   std::map<FDBNetworkOption, Bytes> values_;
 };
 
-// Both fail with invalid_option_value.
+// Both fail with invalid_option_value, or like check_option_support().
 Status apply_database_option(FDBDatabaseOption option, BytesView value, DatabaseOptions& options);
 Status apply_transaction_option(FDBTransactionOption option, BytesView value,
                                 TransactionOptions& options);

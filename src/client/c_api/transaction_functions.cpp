@@ -1,5 +1,6 @@
 // The transaction functions of the C ABI. Each copies its arguments into a command.
 
+#include "client/c_api/option_support.h"
 #include "client/c_api/transaction_handle.h"
 
 using namespace cirrus;
@@ -102,6 +103,7 @@ void fdb_transaction_reset(FDBTransaction* transaction) {
 
 fdb_error_t fdb_transaction_set_option(FDBTransaction* transaction, FDBTransactionOption option,
                                        const uint8_t* value, int value_length) {
+  if (const Status status = check_option_support(option); !status.is_ok()) return to_number(status);
   transaction->record_option();
   // Whether an earlier timeout has expired depends on when its replacement runs.
   get_network_thread().post(

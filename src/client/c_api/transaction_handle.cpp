@@ -172,8 +172,8 @@ Task<Status> FDB_transaction::commit() {
   if (attempt_.special_keys.has_writes()) {
     // Tenant changes bypass the commit proxies, so they cannot be atomic with other writes.
     if (attempt_.has_writes) transaction_->fail_attempt({ErrorCode::unsupported_operation, {}});
-    const Status status = co_await run_interruptibly(
-        *transaction_, attempt_.special_keys.commit(*database_->database));
+    const Status status =
+        co_await transaction_->run_commit_step(attempt_.special_keys.commit(*database_->database));
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   const Status status = co_await transaction_->commit();

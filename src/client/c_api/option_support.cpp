@@ -1,0 +1,185 @@
+// No switch has a default, so the compiler reports an option that is missing here.
+
+#include "client/c_api/option_support.h"
+
+namespace cirrus::c_api {
+
+OptionSupport get_option_support(FDBNetworkOption option) {
+  switch (option) {
+    case FDB_NET_OPTION_TLS_CERT_BYTES:
+    case FDB_NET_OPTION_TLS_CERT_PATH:
+    case FDB_NET_OPTION_TLS_KEY_BYTES:
+    case FDB_NET_OPTION_TLS_KEY_PATH:
+    case FDB_NET_OPTION_TLS_VERIFY_PEERS:
+    case FDB_NET_OPTION_TLS_CA_BYTES:
+    case FDB_NET_OPTION_TLS_CA_PATH:
+    case FDB_NET_OPTION_TLS_PASSWORD:
+    case FDB_NET_OPTION_TLS_DISABLE_PLAINTEXT_CONNECTION:
+      return OptionSupport::implemented;
+    // Deprecated.
+    case FDB_NET_OPTION_LOCAL_ADDRESS:
+    case FDB_NET_OPTION_CLUSTER_FILE:
+    case FDB_NET_OPTION_TLS_PLUGIN:
+      return OptionSupport::ignored;
+    // Tracing, debugging and fault injection.
+    case FDB_NET_OPTION_TRACE_ENABLE:
+    case FDB_NET_OPTION_TRACE_ROLL_SIZE:
+    case FDB_NET_OPTION_TRACE_MAX_LOGS_SIZE:
+    case FDB_NET_OPTION_TRACE_LOG_GROUP:
+    case FDB_NET_OPTION_TRACE_FORMAT:
+    case FDB_NET_OPTION_TRACE_CLOCK_SOURCE:
+    case FDB_NET_OPTION_TRACE_FILE_IDENTIFIER:
+    case FDB_NET_OPTION_TRACE_SHARE_AMONG_CLIENT_THREADS:
+    case FDB_NET_OPTION_TRACE_INITIALIZE_ON_SETUP:
+    case FDB_NET_OPTION_TRACE_PARTIAL_FILE_SUFFIX:
+    case FDB_NET_OPTION_BUGGIFY_ENABLE:
+    case FDB_NET_OPTION_BUGGIFY_DISABLE:
+    case FDB_NET_OPTION_BUGGIFY_SECTION_ACTIVATED_PROBABILITY:
+    case FDB_NET_OPTION_BUGGIFY_SECTION_FIRED_PROBABILITY:
+    case FDB_NET_OPTION_DISABLE_CLIENT_STATISTICS_LOGGING:
+    case FDB_NET_OPTION_ENABLE_RUN_LOOP_PROFILING:
+    case FDB_NET_OPTION_CLIENT_BUGGIFY_ENABLE:
+    case FDB_NET_OPTION_CLIENT_BUGGIFY_DISABLE:
+    case FDB_NET_OPTION_CLIENT_BUGGIFY_SECTION_ACTIVATED_PROBABILITY:
+    case FDB_NET_OPTION_CLIENT_BUGGIFY_SECTION_FIRED_PROBABILITY:
+    case FDB_NET_OPTION_TRACE_IP:
+    case FDB_NET_OPTION_DISTRIBUTED_CLIENT_TRACER:
+      return OptionSupport::ignored;
+    // Tuning hints.
+    case FDB_NET_OPTION_KNOB:
+      return OptionSupport::ignored;
+    // The multi-version client; this library makes every connection itself.
+    case FDB_NET_OPTION_DISABLE_MULTI_VERSION_CLIENT_API:
+    case FDB_NET_OPTION_CALLBACKS_ON_EXTERNAL_THREADS:
+    case FDB_NET_OPTION_EXTERNAL_CLIENT_LIBRARY:
+    case FDB_NET_OPTION_EXTERNAL_CLIENT_DIRECTORY:
+    case FDB_NET_OPTION_DISABLE_LOCAL_CLIENT:
+    case FDB_NET_OPTION_CLIENT_THREADS_PER_VERSION:
+    case FDB_NET_OPTION_FUTURE_VERSION_CLIENT_LIBRARY:
+    case FDB_NET_OPTION_RETAIN_CLIENT_LIBRARY_COPIES:
+    case FDB_NET_OPTION_IGNORE_EXTERNAL_CLIENT_FAILURES:
+    case FDB_NET_OPTION_FAIL_INCOMPATIBLE_CLIENT:
+    case FDB_NET_OPTION_DISABLE_CLIENT_BYPASS:
+    case FDB_NET_OPTION_CLIENT_TMP_DIR:
+    case FDB_NET_OPTION_SUPPORTED_CLIENT_VERSIONS:
+    case FDB_NET_OPTION_EXTERNAL_CLIENT:
+    case FDB_NET_OPTION_EXTERNAL_CLIENT_TRANSPORT_ID:
+      return OptionSupport::ignored;
+  }
+  return OptionSupport::unknown;
+}
+
+OptionSupport get_option_support(FDBDatabaseOption option) {
+  switch (option) {
+    case FDB_DB_OPTION_MAX_WATCHES:
+    case FDB_DB_OPTION_SNAPSHOT_RYW_ENABLE:
+    case FDB_DB_OPTION_SNAPSHOT_RYW_DISABLE:
+    case FDB_DB_OPTION_TRANSACTION_TIMEOUT:
+    case FDB_DB_OPTION_TRANSACTION_RETRY_LIMIT:
+    case FDB_DB_OPTION_TRANSACTION_MAX_RETRY_DELAY:
+    case FDB_DB_OPTION_TRANSACTION_SIZE_LIMIT:
+    case FDB_DB_OPTION_TRANSACTION_BYPASS_UNREADABLE:
+    case FDB_DB_OPTION_TRANSACTION_USED_DURING_COMMIT_PROTECTION_DISABLE:
+      return OptionSupport::implemented;
+    case FDB_DB_OPTION_USE_CONFIG_DATABASE:
+      return OptionSupport::refused;
+    // Tuning hints.
+    case FDB_DB_OPTION_LOCATION_CACHE_SIZE:
+    case FDB_DB_OPTION_MACHINE_ID:
+    case FDB_DB_OPTION_DATACENTER_ID:
+      return OptionSupport::ignored;
+    // Tracing, debugging and fault injection.
+    case FDB_DB_OPTION_TRANSACTION_LOGGING_MAX_FIELD_LENGTH:
+    case FDB_DB_OPTION_TEST_CAUSAL_READ_RISKY:
+      return OptionSupport::ignored;
+    // Permit weaker guarantees, which are not used.
+    case FDB_DB_OPTION_TRANSACTION_CAUSAL_READ_RISKY:
+      return OptionSupport::ignored;
+    // Enable special keys whose reads fail with special_keys_no_module_found.
+    case FDB_DB_OPTION_TRANSACTION_REPORT_CONFLICTING_KEYS:
+      return OptionSupport::ignored;
+    // Always in effect.
+    case FDB_DB_OPTION_TRANSACTION_INCLUDE_PORT_IN_ADDRESS:
+    case FDB_DB_OPTION_TRANSACTION_AUTOMATIC_IDEMPOTENCY:
+      return OptionSupport::ignored;
+  }
+  return OptionSupport::unknown;
+}
+
+OptionSupport get_option_support(FDBTransactionOption option) {
+  switch (option) {
+    case FDB_TR_OPTION_NEXT_WRITE_NO_WRITE_CONFLICT_RANGE:
+    case FDB_TR_OPTION_READ_YOUR_WRITES_DISABLE:
+    case FDB_TR_OPTION_ACCESS_SYSTEM_KEYS:
+    case FDB_TR_OPTION_READ_SYSTEM_KEYS:
+    case FDB_TR_OPTION_TIMEOUT:
+    case FDB_TR_OPTION_RETRY_LIMIT:
+    case FDB_TR_OPTION_MAX_RETRY_DELAY:
+    case FDB_TR_OPTION_SIZE_LIMIT:
+    case FDB_TR_OPTION_SNAPSHOT_RYW_ENABLE:
+    case FDB_TR_OPTION_SNAPSHOT_RYW_DISABLE:
+    case FDB_TR_OPTION_USED_DURING_COMMIT_PROTECTION_DISABLE:
+    case FDB_TR_OPTION_SPECIAL_KEY_SPACE_ENABLE_WRITES:
+    case FDB_TR_OPTION_BYPASS_UNREADABLE:
+      return OptionSupport::implemented;
+    case FDB_TR_OPTION_INITIALIZE_NEW_DATABASE:
+    case FDB_TR_OPTION_BYPASS_STORAGE_QUOTA:
+    case FDB_TR_OPTION_IDEMPOTENCY_ID:
+    case FDB_TR_OPTION_FIRST_IN_BATCH:
+    case FDB_TR_OPTION_AUTHORIZATION_TOKEN:
+    case FDB_TR_OPTION_ENABLE_REPLICA_CONSISTENCY_CHECK:
+    case FDB_TR_OPTION_CONSISTENCY_CHECK_REQUIRED_REPLICAS:
+      return OptionSupport::refused;
+    // Permit weaker guarantees, which are not used.
+    case FDB_TR_OPTION_CAUSAL_WRITE_RISKY:
+    case FDB_TR_OPTION_CAUSAL_READ_RISKY:
+    case FDB_TR_OPTION_CAUSAL_READ_DISABLE:
+    case FDB_TR_OPTION_DURABILITY_DATACENTER:
+    case FDB_TR_OPTION_DURABILITY_RISKY:
+    case FDB_TR_OPTION_DURABILITY_DEV_NULL_IS_WEB_SCALE:
+    case FDB_TR_OPTION_USE_PROVISIONAL_PROXIES:
+    case FDB_TR_OPTION_USE_GRV_CACHE:
+      return OptionSupport::ignored;
+    // Always in effect.
+    case FDB_TR_OPTION_INCLUDE_PORT_IN_ADDRESS:
+    case FDB_TR_OPTION_RAW_ACCESS:
+    case FDB_TR_OPTION_AUTOMATIC_IDEMPOTENCY:
+    case FDB_TR_OPTION_LOCK_AWARE:
+    case FDB_TR_OPTION_READ_LOCK_AWARE:
+    case FDB_TR_OPTION_SKIP_GRV_CACHE:
+      return OptionSupport::ignored;
+    // Tracing, debugging and fault injection.
+    case FDB_TR_OPTION_CHECK_WRITES_ENABLE:
+    case FDB_TR_OPTION_DEBUG_DUMP:
+    case FDB_TR_OPTION_DEBUG_RETRY_LOGGING:
+    case FDB_TR_OPTION_TRANSACTION_LOGGING_ENABLE:
+    case FDB_TR_OPTION_DEBUG_TRANSACTION_IDENTIFIER:
+    case FDB_TR_OPTION_LOG_TRANSACTION:
+    case FDB_TR_OPTION_TRANSACTION_LOGGING_MAX_FIELD_LENGTH:
+    case FDB_TR_OPTION_SERVER_REQUEST_TRACING:
+    case FDB_TR_OPTION_SPAN_PARENT:
+      return OptionSupport::ignored;
+    // Enable special keys whose reads fail with special_keys_no_module_found.
+    case FDB_TR_OPTION_REPORT_CONFLICTING_KEYS:
+    case FDB_TR_OPTION_SPECIAL_KEY_SPACE_RELAXED:
+      return OptionSupport::ignored;
+    // Tuning hints.
+    case FDB_TR_OPTION_COMMIT_ON_FIRST_PROXY:
+    case FDB_TR_OPTION_READ_AHEAD_DISABLE:
+    case FDB_TR_OPTION_READ_SERVER_SIDE_CACHE_ENABLE:
+    case FDB_TR_OPTION_READ_SERVER_SIDE_CACHE_DISABLE:
+    case FDB_TR_OPTION_READ_PRIORITY_NORMAL:
+    case FDB_TR_OPTION_READ_PRIORITY_LOW:
+    case FDB_TR_OPTION_READ_PRIORITY_HIGH:
+    case FDB_TR_OPTION_PRIORITY_SYSTEM_IMMEDIATE:
+    case FDB_TR_OPTION_PRIORITY_BATCH:
+    case FDB_TR_OPTION_TAG:
+    case FDB_TR_OPTION_AUTO_THROTTLE_TAG:
+    case FDB_TR_OPTION_EXPENSIVE_CLEAR_COST_ESTIMATION_ENABLE:
+    case FDB_TR_OPTION_MAX_GRV_QUEUE_DELAY:
+      return OptionSupport::ignored;
+  }
+  return OptionSupport::unknown;
+}
+
+}  // namespace cirrus::c_api

@@ -1,0 +1,72 @@
+"""Each option is implemented, ignored or refused."""
+
+import subprocess
+import sys
+
+import fdb
+import pytest
+from test_python import expect_error
+
+INVALID_OPTION = 2007
+INVALID_CREDENTIAL = 2107
+UNSUPPORTED_OPERATION = 2108
+FIRST_IN_BATCH = 710
+
+
+def test_unknown_number_is_refused_in_each_scope(database):
+    with expect_error(INVALID_OPTION):
+        fdb.impl._capi.fdb_network_set_option(9999, None, 0)
+    for handle in (database, database.create_transaction()):
+        with expect_error(INVALID_OPTION):
+            handle._set_option(9999, None, 0)
+
+
+@pytest.mark.parametrize(
+    "set_option",
+    [
+        lambda tr: tr._set_option(FIRST_IN_BATCH, None, 0),
+        lambda tr: tr.options.set_authorization_token("token"),
+        lambda tr: tr.options.set_bypass_storage_quota(),
+        lambda tr: tr.db.options.set_use_config_database(),
+        lambda _: fdb.options.set_tls_verify_peers(b"Check.Valid=1,S.CN=server"),
+    ],
+)
+def test_option_with_missing_semantics_is_refused(database, set_option):
+    with expect_error(UNSUPPORTED_OPERATION):
+        set_option(database.create_transaction())
+
+
+def test_hints_are_accepted(tenant):
+    fdb.options.set_tls_verify_peers(b"Check.Valid=1")
+    tr = tenant.create_transaction()
+    tr.options.set_priority_batch()
+    tr.options.set_causal_read_risky()
+    tr[b"key"] = b"value"
+    tr.commit().wait()
+    assert tenant[b"key"] == b"value"
+
+
+def test_bypass_unreadable_returns_the_placeholder(tenant):
+    tr = tenant.create_transaction()
+    tr.options.set_bypass_unreadable()
+    operand = b"0123456789suffix" + bytes(4)
+    tr.set_versionstamped_value(b"key", operand)
+    assert tr[b"key"] == operand
+
+
+@pytest.mark.parametrize(
+    ("variable", "value", "code"),
+    [
+        ("FDB_TLS_VERIFY_PEERS", "S.CN=server", UNSUPPORTED_OPERATION),
+        ("FDB_NETWORK_OPTION_TLS_VERIFY_PEERS", "S.CN=server", UNSUPPORTED_OPERATION),
+        ("FDB_NETWORK_OPTION_TLS_DISABLE_PLAINTEXT_CONNECTION", "", INVALID_CREDENTIAL),
+    ],
+)
+def test_unmet_tls_requirement_prevents_opening(client_environment, variable, value, code):
+    result = subprocess.run(
+        [sys.executable, "-c", "import fdb; fdb.api_version(730); fdb.open()"],
+        env=client_environment | {variable: value},
+        capture_output=True,
+        text=True,
+    )
+    assert f"({code})" in result.stderr
