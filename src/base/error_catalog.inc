@@ -73,6 +73,7 @@ CIRRUS_ERROR(generation_ended, 10200, retryable, "The generation is fenced or re
 CIRRUS_ERROR(wrong_shard, 10201, retryable, "The storage node does not serve this key range")
 CIRRUS_ERROR(commit_expired, 10202, retryable, "The batch version is outside the commit's expiry")
 CIRRUS_ERROR(stream_trimmed, 10203, permanent, "The logs no longer retain this version")
+CIRRUS_ERROR(history_diverged, 10230, permanent, "A recovery has lost this committed version")
 CIRRUS_ERROR(stale_metadata, 10204, retryable, "The delta is based on an old metadata version")
 CIRRUS_ERROR(ballot_superseded, 10205, retryable, "A higher ballot has claimed the register")
 CIRRUS_ERROR(unavailable, 10206, retryable, "The service cannot answer yet")

@@ -27,10 +27,15 @@ void read_format_1(Reader& reader, Value& value) {
   } else if constexpr (kIsInstanceOf<Value, std::variant>) {
     [&]<typename... Alternatives>(std::variant<Alternatives...>& variant) {
       const uint64_t number = reader.read_varint() + 1;
-      const bool is_known =
-          (... || (number == Alternatives::kVariantNumber &&
-                   (read_format_1(reader, variant.template emplace<Alternatives>()), true)));
-      if (!is_known) reader.fail();
+      const auto read_if_selected = [&]<typename Alternative>() {
+        if constexpr (kFormat1FieldCount<Alternative> > 0) {
+          if (number != Alternative::kVariantNumber) return false;
+          read_format_1(reader, variant.template emplace<Alternative>());
+          return true;
+        }
+        return false;
+      };
+      if (!(... || read_if_selected.template operator()<Alternatives>())) reader.fail();
     }(value);
   } else if constexpr (HasFields<Value>) {
     visit_fields(value, [&]<uint32_t... kNumbers>(FieldNumberList<kNumbers...>, auto&... fields) {

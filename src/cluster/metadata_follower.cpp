@@ -12,19 +12,27 @@ MetadataFollower::MetadataFollower(rpc::Transport& transport, ViewHolder& views)
 
 Task<> MetadataFollower::follow_streams() {
   while (true) {
-    co_await follow_deltas();
-    CIRRUS_PROBE("metadata follower bootstraps from a snapshot");
-    co_await load_snapshot();
+    Status status = co_await follow_deltas();
+    if (status.has_error(ErrorCode::stream_trimmed)) status = co_await load_snapshot();
+    if (!status.is_ok()) discard_metadata(status.get_error());
   }
 }
 
-// Returns when the logs no longer retain the position.
-Task<> MetadataFollower::follow_deltas() {
+void MetadataFollower::discard_metadata(const Error& reason) {
+  transport_.get_runtime().log(Severity::warning, "metadata_discarded", "{}", reason.message);
+  metadata_ = {};
+  snapshot_version_ = 0;
+  position_.roll_back_to(0);
+  changed_.notify_all();
+}
+
+// Returns the error that ends the cursor.
+Task<Status> MetadataFollower::follow_deltas() {
   StreamCursor cursor(transport_, views_, kMetadataDeltaStream, position_.get(),
                       {.is_committed_only = true, .fails_at_first_trim = true});
   while (true) {
     const Result<CursorBatch> next = co_await cursor.read_next();
-    if (!next.is_ok()) co_return;
+    CIRRUS_CO_RETURN_IF_ERROR(next);
     for (const StreamEntry& entry : next->batch.entries) {
       const Status status = apply_entry(entry);
       if (!status.is_ok()) co_await transport_.get_runtime().terminate_process(status.get_error());
@@ -47,13 +55,15 @@ Status MetadataFollower::apply_entry(const StreamEntry& entry) {
 }
 
 // Adopts a retained snapshot after the position, and waits for one if there is none yet.
-Task<> MetadataFollower::load_snapshot() {
+Task<Status> MetadataFollower::load_snapshot() {
+  CIRRUS_PROBE("metadata follower bootstraps from a snapshot");
   Runtime& runtime = transport_.get_runtime();
   StreamCursor cursor(transport_, views_, kMetadataSnapshotStream, position_.get(),
                       {.is_committed_only = true, .skips_trimmed_versions = true});
   std::vector<StreamEntry> entries;
   while (entries.empty()) {
     Result<CursorBatch> next = co_await cursor.read_next();
+    CIRRUS_CO_RETURN_IF_ERROR(next);
     entries = std::move(next->batch.entries);
   }
   const StreamEntry& newest = entries.back();
@@ -68,6 +78,7 @@ Task<> MetadataFollower::load_snapshot() {
   position_.advance_to(newest.version);
   runtime.log(Severity::info, "metadata_snapshot_loaded", "version {}, metadata version {}",
               newest.version, metadata_.get_version());
+  co_return Status();
 }
 
 }  // namespace cirrus

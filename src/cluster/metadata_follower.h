@@ -19,6 +19,7 @@ class MetadataFollower {
 
   // A committed version; 0 until the follower has read the stream or a snapshot. It includes each
   // delta and each generation's start version as soon as the logs know them to be committed.
+  // It returns to 0, with empty metadata, if a recovery loses that version.
   Version get_position() const { return position_.get(); }
 
   MonotonicValue::Awaiter wait_for_position(Version version, Duration timeout = kNoTimeout) {
@@ -34,8 +35,9 @@ class MetadataFollower {
 
  private:
   Task<> follow_streams();
-  Task<> follow_deltas();
-  Task<> load_snapshot();
+  Task<Status> follow_deltas();
+  Task<Status> load_snapshot();
+  void discard_metadata(const Error& reason);
   Status apply_entry(const StreamEntry& entry);
 
   rpc::Transport& transport_;

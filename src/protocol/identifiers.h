@@ -36,6 +36,11 @@ inline constexpr StreamId kMetadataDeltaStream = 1;
 inline constexpr StreamId kMetadataSnapshotStream = 2;
 inline constexpr TeamId kFirstTeamId = 3;
 
+// The metadata streams share a log group, so that they end together if its disks are old.
+inline size_t get_log_group_index(StreamId stream, size_t group_count) {
+  return (stream == kMetadataSnapshotStream ? kMetadataDeltaStream : stream) % group_count;
+}
+
 // Services that have the same id in every process.
 inline constexpr rpc::ServiceId kNodeService = 1;
 inline constexpr rpc::ServiceId kCoordinatorService = 2;

@@ -35,12 +35,14 @@ inline TenantId make_tenant_id(uint64_t tenant_number) {
   return __builtin_bitreverse64(tenant_number);
 }
 
+inline uint64_t get_tenant_number(TenantId tenant) { return __builtin_bitreverse64(tenant); }
+
 // The first tenant numbers are outcome buckets, which hold the ids of recent commits. They have no
 // name, no client can address them, and no shard boundary lies inside one.
 inline constexpr uint32_t kOutcomeBucketCount = 64;
 
 inline bool is_outcome_bucket(TenantId tenant) {
-  return __builtin_bitreverse64(tenant) < kOutcomeBucketCount;
+  return get_tenant_number(tenant) < kOutcomeBucketCount;
 }
 
 inline Bytes make_absolute_key(TenantId tenant, BytesView relative_key) {

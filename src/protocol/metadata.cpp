@@ -18,8 +18,12 @@ class Metadata::Update {
   void operator()(const PutTenant& change) {
     const TenantInfo& tenant = change.tenant;
     if (!metadata_.tenants_.insert_or_assign(tenant.id, tenant).second) return;
-    CIRRUS_ASSERT(tenant.id == make_tenant_id(metadata_.next_tenant_number_));
-    ++metadata_.next_tenant_number_;
+    // A salvage restores tenants whose numbers were skipped.
+    const uint64_t next_number =
+        std::max(metadata_.next_tenant_number_, get_tenant_number(tenant.id) + 1);
+    metadata_.skipped_tenant_count_ += next_number - metadata_.next_tenant_number_;
+    --metadata_.skipped_tenant_count_;
+    metadata_.next_tenant_number_ = next_number;
     const bool is_name_new = metadata_.tenant_names_.emplace(tenant.name, tenant.id).second;
     CIRRUS_ASSERT(is_name_new);
     added_tenants_.push_back(tenant.id);
@@ -39,15 +43,33 @@ class Metadata::Update {
       if (member.retention_version == 0) member.retention_version = commit_version_;
     }
     if (!metadata_.teams_.insert_or_assign(change.team.id, std::move(team)).second) return;
-    CIRRUS_ASSERT(change.team.id == metadata_.next_team_id_);
-    ++metadata_.next_team_id_;
-    if (controls_ == nullptr) return;
-    TeamControl control{.kind = TeamControl::Kind::add_tenants};
-    for (const auto& [name, id] : metadata_.tenant_names_) control.tenants.push_back(id);
-    controls_->push_back({change.team.id, std::move(control)});
+    CIRRUS_ASSERT(change.team.id >= metadata_.next_team_id_, "team id {} is reused",
+                  change.team.id);
+    metadata_.next_team_id_ = change.team.id + 1;
+    add_all_tenants(change.team.id);
   }
 
-  void operator()(const RemoveTeam& change) { metadata_.teams_.erase(change.team); }
+  void operator()(const RemoveTeam& change) {
+    for (const auto shard : metadata_.shards_) {
+      CIRRUS_ASSERT(shard.value.owner != change.team && shard.value.destination != change.team,
+                    "team {} is removed while it holds a shard", change.team);
+    }
+    metadata_.teams_.erase(change.team);
+  }
+
+  void operator()(const Salvage& change) {
+    metadata_.salvage_version_ = commit_version_;
+    for (const AssignShard& assigned : change.shards) {
+      metadata_.shards_.assign(assigned.range, assigned.shard);
+    }
+    for (const TeamId team : change.abandoned_teams) {
+      (*this)(RemoveTeam{team});
+      metadata_.abandoned_teams_.push_back(team);
+      add_control(team, {TeamControl::Kind::end_stream});
+    }
+    for (const auto& [id, team] : metadata_.teams_) add_all_tenants(id);
+    for (const AddressedControl& entry : change.controls) add_control(entry.team, entry.control);
+  }
 
   void operator()(const AssignShard& change) {
     const KeyRange& range = change.range;
@@ -83,6 +105,13 @@ class Metadata::Update {
     if (new_shard.destination == old_destination) return;
     if (old_destination != kNoTeam) add_control(old_destination, {drop_range, range});
     if (new_shard.destination != kNoTeam) add_control(new_shard.destination, {fetch_range, range});
+  }
+
+  void add_all_tenants(TeamId team) {
+    if (controls_ == nullptr) return;
+    TeamControl control{.kind = TeamControl::Kind::add_tenants};
+    for (const auto& [name, id] : metadata_.tenant_names_) control.tenants.push_back(id);
+    add_control(team, std::move(control));
   }
 
   void add_control(TeamId team, TeamControl control) {
@@ -140,6 +169,9 @@ const Team* Metadata::find_team_of_node(NodeId node) const {
 
 void Metadata::serialize(Writer& writer) const {
   MetadataSnapshot snapshot{version_, next_tenant_number_, next_team_id_};
+  snapshot.skipped_tenant_count = skipped_tenant_count_;
+  snapshot.salvage_version = salvage_version_;
+  snapshot.abandoned_teams = abandoned_teams_;
   snapshot.unknown_fields = unknown_fields_;
   for (const auto& [name, id] : tenant_names_) snapshot.tenants.push_back(tenants_.at(id));
   for (const auto& [id, team] : teams_) snapshot.teams.push_back(team);
@@ -153,6 +185,9 @@ void Metadata::deserialize(Reader& reader) {
   version_ = snapshot.version;
   next_tenant_number_ = snapshot.next_tenant_number;
   next_team_id_ = snapshot.next_team_id;
+  skipped_tenant_count_ = snapshot.skipped_tenant_count;
+  salvage_version_ = snapshot.salvage_version;
+  abandoned_teams_ = snapshot.abandoned_teams;
   unknown_fields_ = snapshot.unknown_fields;
   for (const TenantInfo& tenant : snapshot.tenants) {
     const bool is_name_new = tenant_names_.emplace(tenant.name, tenant.id).second;

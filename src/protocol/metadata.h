@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <limits>
 #include <map>
 #include <variant>
@@ -10,6 +11,7 @@
 #include "base/hash_map.h"
 #include "base/range_map.h"
 #include "base/serialization.h"
+#include "protocol/history.h"
 #include "protocol/key_space.h"
 
 namespace cirrus {
@@ -66,7 +68,11 @@ struct Team {
   std::vector<TeamMember> members;
   // Commit proxies refuse growth of the team's shards with disk_full.
   bool is_full = false;
-  CIRRUS_STORED_FIELDS((1, id), (2, created_version), (3, members), (4, is_full));
+  // Set if the stream continues the first member's stranded copy of this version, and so cannot be
+  // replayed from an empty one.
+  std::optional<Version> seed_version;
+  CIRRUS_STORED_FIELDS((1, id), (2, created_version), (3, members), (4, is_full),
+                       (5, seed_version));
 
   const TeamMember* find_member(NodeId node) const;
 };
@@ -109,14 +115,6 @@ struct AssignShard {
   Shard shard;
   CIRRUS_STORED_FIELDS((1, range), (2, shard));
 };
-using MetadataChange = std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam, AssignShard>;
-
-// Changes that apply in order and atomically, and only to the metadata of `base_version`.
-struct MetadataDelta {
-  MetadataVersion base_version = 0;
-  std::vector<MetadataChange> changes;
-  CIRRUS_STORED_FIELDS((1, base_version), (2, changes));
-};
 
 // An entry in a team's stream. It takes effect at its version, before that version's mutations.
 struct TeamControl {
@@ -127,6 +125,7 @@ struct TeamControl {
     fetch_range,     // The stream now has the mutations of `range`; copy the rest from its owner.
     own_range,       // The team now owns the fetched `range`.
     drop_range,      // The team neither owns nor fetches `range`.
+    end_stream,      // A salvage has abandoned the team, which strands its copies.
   };
 
   Kind kind = Kind::add_tenants;
@@ -138,6 +137,27 @@ struct TeamControl {
 struct AddressedControl {
   TeamId team = kNoTeam;
   TeamControl control;
+  CIRRUS_STORED_FIELDS((1, team), (2, control));
+};
+
+// Completes a forced recovery. Unlike the other changes, it assigns shards without moving them, and
+// so lists the entries for the teams' streams itself.
+struct Salvage {
+  static constexpr uint32_t kVariantNumber = 6;
+  std::vector<TeamId> abandoned_teams;
+  std::vector<AssignShard> shards;
+  std::vector<AddressedControl> controls;
+  CIRRUS_STORED_FIELDS((1, abandoned_teams), (2, shards), (3, controls));
+};
+
+using MetadataChange =
+    std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam, AssignShard, Salvage>;
+
+// Changes that apply in order and atomically, and only to the metadata of `base_version`.
+struct MetadataDelta {
+  MetadataVersion base_version = 0;
+  std::vector<MetadataChange> changes;
+  CIRRUS_STORED_FIELDS((1, base_version), (2, changes));
 };
 
 // A shard extends to the next boundary.
@@ -155,8 +175,12 @@ struct MetadataSnapshot {
   std::vector<TenantInfo> tenants;
   std::vector<Team> teams;
   std::vector<ShardBoundary> shards;
+  uint64_t skipped_tenant_count = 0;
+  Version salvage_version = 0;
+  std::vector<TeamId> abandoned_teams;
   CIRRUS_STORED_FIELDS((1, version), (2, next_tenant_number), (3, next_team_id), (4, tenants),
-                       (5, teams), (6, shards));
+                       (5, teams), (6, shards), (7, skipped_tenant_count), (8, salvage_version),
+                       (9, abandoned_teams));
 };
 
 // The tenants, the teams and the shard map at one metadata version.
@@ -188,8 +212,16 @@ class Metadata {
   uint64_t get_next_tenant_number() const { return next_tenant_number_; }
   TeamId get_next_team_id() const { return next_team_id_; }
   uint64_t get_removed_tenant_count() const {
-    return next_tenant_number_ - kOutcomeBucketCount - tenants_.size();
+    return next_tenant_number_ - kOutcomeBucketCount - skipped_tenant_count_ - tenants_.size();
   }
+
+  // Whether storage nodes may hold other shards and tenants than this metadata says.
+  bool is_salvage_pending(const History& history) const {
+    return salvage_version_ < history.forced_timeline.start_version;
+  }
+
+  // Whether a salvage has removed the team, without moving its shards first.
+  bool is_abandoned(TeamId id) const { return std::ranges::count(abandoned_teams_, id) > 0; }
 
   void serialize(Writer& writer) const;
   void deserialize(Reader& reader);
@@ -199,7 +231,11 @@ class Metadata {
 
   MetadataVersion version_ = 0;
   uint64_t next_tenant_number_ = kOutcomeBucketCount;
+  // The count of lower numbers that no tenant has had.
+  uint64_t skipped_tenant_count_ = 0;
   TeamId next_team_id_ = kFirstTeamId;
+  Version salvage_version_ = 0;
+  std::vector<TeamId> abandoned_teams_;
   HashMap<TenantId, TenantInfo> tenants_;
   absl::btree_map<Bytes, TenantId> tenant_names_;
   std::map<TeamId, Team> teams_;

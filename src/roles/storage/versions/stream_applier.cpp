@@ -223,6 +223,8 @@ Task<> StreamApplier::apply_control(BytesView encoded, Version version) {
         state_.watches.notify_range(keys.begin, keys.end, version);
       }
       co_return;
+    case TeamControl::Kind::end_stream:
+      co_return state_.fail({ErrorCode::history_diverged, "a salvage has abandoned the team"});
     case TeamControl::Kind::create_range:
       state_.shards.modify(version).assign(range, {CopyState::complete, true});
       // The range has never had data, so no read of it needs the engine until rows are evicted.

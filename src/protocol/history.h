@@ -1,0 +1,56 @@
+#pragma once
+
+// A recovery from old disks loses committed versions that some nodes still hold. The register
+// records where each recovery continued, so that such a node can tell.
+
+#include <optional>
+#include <vector>
+
+#include "protocol/identifiers.h"
+
+namespace cirrus {
+
+// The versions of one generation. Its start version has a random part, and so identifies it.
+struct Timeline {
+  Version start_version = 0;
+  // The recovery version, at which the previous timeline ends.
+  Version fork_version = 0;
+  // Empty unless a log group ended below `fork_version`: the last version of each group.
+  std::vector<Version> group_fork_versions;
+  CIRRUS_STORED_FIELDS((1, start_version), (2, fork_version), (3, group_fork_versions));
+
+  // The last version of the previous timeline that survives in `stream`, or in all streams.
+  Version get_fork_version(std::optional<StreamId> stream) const;
+
+  friend bool operator==(const Timeline&, const Timeline&) = default;
+};
+
+// A committed version of one stream.
+struct HistoryPoint {
+  // The start version of its timeline; 0 for one from before the recorded history.
+  Version timeline = 0;
+  Version version = 0;
+  CIRRUS_FIELDS((1, timeline), (2, version));
+};
+
+struct History {
+  std::vector<Timeline> timelines;  // Oldest first.
+  // The start version of the last recovery that could not rule out lost commits.
+  Version branch_version = 0;
+  // Of the last recovery for which an operator accepted the loss of data.
+  Timeline forced_timeline;
+  CIRRUS_STORED_FIELDS((1, timelines), (2, branch_version), (3, forced_timeline));
+
+  // Requires: the caller has read `stream` through `version` under this history.
+  HistoryPoint locate_version(Version version, StreamId stream) const;
+
+  // Whether a reader of `stream` at `point` holds only versions that every recovery has kept.
+  bool contains(const HistoryPoint& point, StreamId stream) const;
+
+  // Whether a recovery has skipped `version` in `stream`, or in any stream.
+  bool is_lost(Version version, std::optional<StreamId> stream = std::nullopt) const;
+
+  friend bool operator==(const History&, const History&) = default;
+};
+
+}  // namespace cirrus
