@@ -139,6 +139,10 @@ Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcom
       co_return make_error(ErrorCode::commit_outcome_denied, "cannot look up the outcome: {}",
                            reply.get_error().to_string());
     }
+    if (reply.has_error(ErrorCode::wrong_cluster) && !follower_.check_cluster().is_ok()) {
+      co_return make_error(ErrorCode::commit_unknown_result_fatal,
+                           "the commit may have applied, but {}", reply.get_error().message);
+    }
     if (reply.is_ok() && reply->outcome == FindOutcomeReply::Outcome::committed) {
       CIRRUS_PROBE("client finds that a commit with a lost reply applied");
       co_return reply->commit;

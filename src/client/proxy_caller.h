@@ -59,6 +59,7 @@ class ProxyCaller {
         if (prepare_resend) prepare_resend(request);
       }
       co_await follower_.back_off(failure_count);
+      CIRRUS_CO_RETURN_IF_ERROR(follower_.check_cluster());
     }
   }
 

@@ -27,6 +27,11 @@ Task<Status> ViewFollower::wait_for_view(Duration timeout) {
   co_return Status();
 }
 
+Status ViewFollower::check_cluster() const {
+  const bool is_replaced = connection_error_.code == ErrorCode::wrong_cluster && !is_stream_live_;
+  return is_replaced ? connection_error_ : Status();
+}
+
 void ViewFollower::suspect_view() {
   is_view_suspected_ = true;
   view_suspected_.notify_all();
@@ -109,6 +114,7 @@ Task<> ViewFollower::read_views(Address controller) {
 void ViewFollower::adopt_view(ClientView view) {
   runtime_.log(Severity::debug, "client_view_changed", "generation {}, view {}.{}", view.generation,
                view.id.ballot, view.id.sequence);
+  transport_.bind_to_instance(view.instance_id);
   discovery_.update_coordinators(view.coordinators);
   view_ = std::move(view);
   check_count_ = 0;

@@ -22,6 +22,10 @@ class ViewFollower {
   // Fails with a permanent connection error, or after `timeout` with the last cause.
   Task<Status> wait_for_view(Duration timeout = kNoTimeout);
 
+  // Fails with wrong_cluster while the coordinators belong to another cluster or instance than the
+  // view. The follower never changes its instance, because the client's ids and versions cannot.
+  Status check_cluster() const;
+
   // Reports that a role in the view failed or stalled.
   void suspect_view();
 

@@ -24,7 +24,8 @@ class HealthAssessment {
 
   void assess_cluster(const Status& probe_status) {
     status_.is_available = probe_status.is_ok();
-    status_.is_fully_replicated = status_.controller && status_.view;
+    // Only a read version shows that the view is not that of a deposed controller.
+    status_.is_fully_replicated = status_.controller && status_.view && probe_status.is_ok();
     if (status_.controller && status_.controller->recovery.phase != RecoveryPhase::complete) {
       report_recovery(status_.controller->recovery);
     } else if (!probe_status.is_ok()) {
@@ -35,6 +36,7 @@ class HealthAssessment {
     if (status_.controller) check_coordinator_count(status_.controller->planned_coordinator_count);
     for (const Generation& generation : status_.view->state.generations) check_logs(generation);
     if (status_.controller) check_teams(status_.controller->teams);
+    if (status_.controller) check_metadata_position(status_.controller->metadata_position);
     check_disks();
   }
 
@@ -59,10 +61,27 @@ class HealthAssessment {
       add_problem("The last attempt failed: {}", recovery.last_error);
   }
 
+  // This and the other find_*_defect() functions return an empty string for a sound replica.
+  std::string_view find_node_defect(NodeId node) const {
+    const NodeReport* report = find_live_report(node);
+    if (report == nullptr) return "is down";
+    return report->is_stopping ? "is stopping" : "";
+  }
+
+  std::string_view find_coordinator_defect(NodeId node) const {
+    if (const std::string_view defect = find_node_defect(node); !defect.empty()) return defect;
+    const bool is_current = find_live_report(node)->register_stamp >= status_.view->register_stamp;
+    return is_current ? "" : "has not stored the current cluster state";
+  }
+
   void check_coordinators() {
+    const bool must_survive_zone_loss = status_.view->state.configuration.replica_count > 1;
+    std::set<std::string> zones;
     std::string missing;
     for (const NodeInfo& node : status_.view->state.coordinators) {
-      if (find_live_report(node.id) == nullptr) append_address(missing, node, "is down");
+      std::string defect(find_coordinator_defect(node.id));
+      if (defect.empty() && must_survive_zone_loss) defect = claim_zone(node.id, zones);
+      if (!defect.empty()) append_address(missing, node, defect);
     }
     if (missing.empty()) return;
     status_.is_fully_replicated = false;
@@ -83,8 +102,9 @@ class HealthAssessment {
   }
 
   std::string_view find_log_defect(const RoleInstance& log) const {
+    if (const std::string_view defect = find_node_defect(log.node.id); !defect.empty())
+      return defect;
     const NodeReport* report = find_live_report(log.node.id);
-    if (report == nullptr) return "is down";
     const auto role = std::ranges::find(report->roles, log.service, &RoleHealth::service);
     if (role == report->roles.end()) return "does not report the log";
     if (role->failure && role->failure->code == ErrorCode::data_corrupt) return "is damaged";
@@ -121,7 +141,12 @@ class HealthAssessment {
     }
   }
 
-  // Returns an empty string for a member with a current copy.
+  void check_metadata_position(Version position) {
+    if (position >= status_.view->get_generation().start_version) return;
+    status_.is_fully_replicated = false;
+    add_problem("The controller is still reading the teams and shards from the logs");
+  }
+
   std::string find_member_defect(TeamId team, const TeamMember& member) const {
     const NodeReport* report = find_live_report(member.node.id);
     if (report == nullptr) return "is down";
@@ -142,6 +167,7 @@ class HealthAssessment {
     for (const TeamMember& member : team.team.members) {
       std::string defect = find_member_defect(team.team.id, member);
       is_readable |= defect.empty();
+      if (defect.empty()) defect = find_node_defect(member.node.id);
       // A suspect node serves from memory, but the logs are not retained until it has flushed.
       if (defect.empty() && live_nodes_.at(member.node.id)->is_suspect) defect = "is suspect";
       if (defect.empty() &&

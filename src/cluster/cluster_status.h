@@ -30,7 +30,8 @@ struct ObservedNode : NodeStatus {
 struct ClusterStatus {
   // A proxy issued a read version, and every shard has a live replica.
   bool is_available = false;
-  // Every shard and every retained log has `replica_count` live replicas.
+  // Every shard, every retained log and the current cluster state are on the disks of live nodes in
+  // `replica_count` zones, and every coordinator can vote.
   bool is_fully_replicated = false;
   // One sentence for each cause of unavailability, missing redundancy or other degradation.
   std::vector<std::string> problems;

@@ -45,12 +45,22 @@ Task<Result<Address>> ControllerDiscovery::find_controller() {
     if (tally.has_answers_of_majority()) calls.shorten_timeout(kStragglerTimeout);
   }
 
+  CIRRUS_CO_RETURN_IF_ERROR(check_instance(tally.get_confirmed_instance_id()));
   if (const std::optional<Membership>& membership = tally.get_confirmed_membership()) {
     update_coordinators(get_addresses(membership->coordinators));
   }
   if (!nominee.has_value()) nominee = tally.find_likely_controller();
   if (!nominee.has_value()) co_return tally.describe_missing_controller();
   co_return nominee->address;
+}
+
+Status ControllerDiscovery::check_instance(uint64_t confirmed_id) const {
+  const uint64_t own_id = transport_.get_instance_id();
+  if (own_id == 0 || confirmed_id == 0 || own_id == confirmed_id) return {};
+  return make_error(ErrorCode::wrong_cluster,
+                    "cluster '{}' has been created again: this process has used instance {:x}, but "
+                    "the coordinators run instance {:x}; open the database again",
+                    cluster_file_.cluster_id, own_id, confirmed_id);
 }
 
 void ControllerDiscovery::update_coordinators(std::vector<Address> coordinators) {

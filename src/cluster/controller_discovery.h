@@ -18,8 +18,9 @@ class ControllerDiscovery {
 
   // Asks the coordinators once, and returns as soon as a majority agrees, or else the best answer
   // after a short timeout. The result is a hint. Fails with wrong_cluster or incompatible_protocol
-  // if every coordinator that answered refused the connection, and otherwise with unavailable and
-  // a message that names the cause.
+  // if every coordinator that answered refused the connection, with wrong_cluster if a majority
+  // runs another instance than that of the transport, and otherwise with unavailable and a message
+  // that names the cause.
   Task<Result<Address>> find_controller();
 
   // Adopts the coordinators of a view that is newer than all earlier ones.
@@ -28,6 +29,8 @@ class ControllerDiscovery {
   const ClusterFile& get_cluster_file() const { return cluster_file_; }
 
  private:
+  Status check_instance(uint64_t confirmed_id) const;
+
   rpc::Transport& transport_;
   ClusterFile cluster_file_;
   ChangeCallback on_change_;

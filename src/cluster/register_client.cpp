@@ -53,6 +53,8 @@ Task<Status> RegisterClient::claim_newest_value() {
                                        draw_identifier(transport_.get_runtime().get_random())}};
   const Status status = co_await run_vote(transport_, request, known_state_);
   CIRRUS_CO_RETURN_IF_ERROR(status);
+  CIRRUS_ASSERT(request.ballot.number > ballot_.number, "ballot {} is claimed after ballot {}",
+                request.ballot.number, ballot_.number);
   ballot_ = request.ballot;
   current_value_ = known_state_.value;
   co_return Status();
@@ -96,6 +98,8 @@ Task<Status> RegisterClient::prepare_coordinators(VoterSet coordinators) {
 Task<Status> RegisterClient::write_value(RegisterValue value) {
   const WriteStamp last_stamp = std::exchange(current_value_, std::nullopt)->stamp;
   value.stamp = {ballot_.number, last_stamp.sequence + 1};
+  CIRRUS_ASSERT(value.stamp > last_stamp, "ballot {} would replace a value of ballot {}",
+                ballot_.number, last_stamp.ballot);
   const VoteRequest request{
       .voter_sets = value.get_voter_sets(), .ballot = ballot_, .value = value};
   const Status status = co_await run_vote(transport_, request, known_state_);
@@ -107,6 +111,7 @@ Task<Status> RegisterClient::write_value(RegisterValue value) {
 
 // Requires: a majority of both sets has accepted the joint `current_value_` under this ballot.
 Task<Status> RegisterClient::finish_membership_change() {
+  CIRRUS_ASSERT(current_value_->is_joint() && current_value_->stamp.ballot == ballot_.number);
   RegisterValue value = *current_value_;
   const VoterSet old_coordinators =
       std::exchange(value.membership.coordinators, value.state.coordinators);

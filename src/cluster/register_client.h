@@ -28,6 +28,12 @@ class RegisterClient {
   // The ballot of the last successful claim. No other claim succeeds with the same ballot.
   uint64_t get_ballot() const { return ballot_.number; }
 
+  // Requires: the last claim or write has succeeded.
+  const RegisterValue& get_value() const {
+    CIRRUS_ASSERT(current_value_.has_value());
+    return *current_value_;
+  }
+
  private:
   Task<Status> find_newest_value();
   Task<Status> claim_newest_value();

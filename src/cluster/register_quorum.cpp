@@ -18,9 +18,9 @@ struct Vote {
   BootId boot_id = 0;
 };
 
-size_t count_members(const VoterSet& voters, const HashSet<NodeId>& nodes) {
+size_t count_members(const VoterSet& voters, const std::set<NodeInfo>& nodes) {
   return std::ranges::count_if(voters,
-                               [&](const NodeInfo& voter) { return nodes.contains(voter.id); });
+                               [&](const NodeInfo& voter) { return nodes.contains(voter); });
 }
 
 Error make_no_quorum_error(const QuorumCounter& quorum) {
@@ -56,7 +56,10 @@ Task<Result<std::vector<Vote>>> collect_votes(rpc::Transport& transport, VoteReq
       co_return make_error(ErrorCode::ballot_superseded, "the coordinators have changed");
     }
     if (reply->is_granted) {
-      quorum.record_success(voter.id);
+      CIRRUS_ASSERT(reply->state.promise.number >= request.ballot.number,
+                    "{} grants ballot {} without promising it", voter.address.to_string(),
+                    request.ballot.number);
+      quorum.record_success(voter);
       votes.push_back({voter, reply->boot_id});
       continue;
     }
@@ -88,7 +91,7 @@ Task<Status> confirm_votes(rpc::Transport& transport, std::vector<VoterSet> vote
       co_return make_no_quorum_error(quorum);
     }
     if (completion->result.is_ok()) {
-      quorum.record_success(completion->key.id);
+      quorum.record_success(completion->key);
     } else {
       quorum.record_failure(completion->key, completion->result.get_error().to_string());
     }
@@ -102,7 +105,7 @@ VoterSet QuorumCounter::get_voters() const {
   VoterSet distinct_voters;
   for (const VoterSet& voters : voter_sets_) {
     for (const NodeInfo& voter : voters) {
-      if (!contains_node(distinct_voters, voter.id)) distinct_voters.push_back(voter);
+      if (std::ranges::count(distinct_voters, voter) == 0) distinct_voters.push_back(voter);
     }
   }
   return distinct_voters;
@@ -111,7 +114,7 @@ VoterSet QuorumCounter::get_voters() const {
 void QuorumCounter::record_failure(const NodeInfo& voter, const std::string& cause) {
   failure_description_ +=
       fmt::format("{}{} ({})", failures_.empty() ? "" : ", ", voter.address.to_string(), cause);
-  failures_.insert(voter.id);
+  failures_.insert(voter);
 }
 
 bool QuorumCounter::is_reached() const {
@@ -127,6 +130,7 @@ bool QuorumCounter::is_unreachable() const {
 }
 
 Task<Status> run_vote(rpc::Transport& transport, VoteRequest request, RegisterState& known_state) {
+  CIRRUS_ASSERT(!request.voter_sets.empty(), "a vote without voters would always succeed");
   Result<std::vector<Vote>> votes = co_await collect_votes(transport, request, known_state);
   CIRRUS_CO_RETURN_IF_ERROR(votes);
   co_return co_await confirm_votes(transport, request.voter_sets, *std::move(votes));

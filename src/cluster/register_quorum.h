@@ -2,6 +2,7 @@
 
 // The round trips from which the operations on the register are built.
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,15 +11,16 @@
 
 namespace cirrus {
 
-// Counts answers against one or more voter sets.
+// Counts answers against one or more voter sets. A node that has moved is another voter at each
+// address, because its original may still vote at the old one.
 class QuorumCounter {
  public:
   explicit QuorumCounter(std::vector<VoterSet> voter_sets) : voter_sets_(std::move(voter_sets)) {}
 
-  // Each voter once, with its address in the first set that lists it.
+  // Each voter once.
   VoterSet get_voters() const;
 
-  void record_success(NodeId voter) { successes_.insert(voter); }
+  void record_success(const NodeInfo& voter) { successes_.insert(voter); }
   void record_failure(const NodeInfo& voter, const std::string& cause);
 
   bool is_reached() const;
@@ -29,8 +31,8 @@ class QuorumCounter {
 
  private:
   std::vector<VoterSet> voter_sets_;
-  HashSet<NodeId> successes_;
-  HashSet<NodeId> failures_;
+  std::set<NodeInfo> successes_;
+  std::set<NodeInfo> failures_;
   std::string failure_description_;
 };
 

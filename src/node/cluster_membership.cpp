@@ -53,6 +53,7 @@ Task<> ClusterMembership::join_instance(uint64_t instance_id) {
   const NodeIdentity joined{identity_.cluster_id, identity_.node_id, instance_id};
   co_await store(joined);
   identity_ = joined;
+  context_.transport.bind_to_instance(instance_id);
   joined_.notify_all();
   context_.runtime.log(Severity::info, "cluster_joined", "instance {:x}", instance_id);
 }

@@ -156,7 +156,8 @@ class Node {
                       .capabilities = options_.capabilities,
                       .is_stopping = is_stopping_,
                       .instance_id = membership_->get_identity().instance_id,
-                      .newest_generation = membership_->get_identity().newest_generation};
+                      .newest_generation = membership_->get_identity().newest_generation,
+                      .register_stamp = coordinator_->get_durable_stamp()};
     if (const std::shared_ptr<const ClusterView>& view = views_.get()) {
       report.view_id = view->id;
       report.newest_generation = std::max(report.newest_generation, view->get_generation().id);
@@ -229,6 +230,7 @@ Task<Error> run_node(Runtime& runtime, NodeOptions options) {
   }
   runtime.log(Severity::info, "node_started", "node {:x} at {} in zone {}", identity.node_id,
               options.public_address.to_string(), options.zone);
+  transport.bind_to_instance(identity.instance_id);
   transport.set_revoked_credentials(identity.revoked_credentials);
   node::Node node(transport, options, identity, disk->space);
   co_return co_await node.run(identity, is_new);

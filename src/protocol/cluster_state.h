@@ -97,6 +97,17 @@ struct VersionJump {
   friend bool operator==(const VersionJump&, const VersionJump&) = default;
 };
 
+// Where a node runs after `count` moves of its data directory. A copy of that directory at another
+// address is the node only if it has a higher count.
+struct NodeMove {
+  NodeId node = 0;
+  Address address;
+  uint32_t count = 0;
+  CIRRUS_STORED_FIELDS((1, node), (2, address), (3, count));
+
+  friend bool operator==(const NodeMove&, const NodeMove&) = default;
+};
+
 struct ClusterState {
   // Random at creation. A node that has joined one instance refuses every other.
   uint64_t instance_id = 0;
@@ -107,8 +118,10 @@ struct ClusterState {
   std::vector<Generation> generations;
   // Oldest first: the jumps within the outcome retention.
   std::vector<VersionJump> recent_jumps;
+  // The last move of each node that has moved, by node id.
+  std::vector<NodeMove> node_moves;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
-                       (5, generations), (6, recent_jumps));
+                       (5, generations), (6, recent_jumps), (8, node_moves));
 
   std::vector<Address> get_coordinator_addresses() const {
     std::vector<Address> addresses(coordinators.size());
@@ -120,6 +133,15 @@ struct ClusterState {
   Version subtract_service_versions(Version version, Version span) const;
 
   friend bool operator==(const ClusterState&, const ClusterState&) = default;
+};
+
+// Orders the values of the register.
+struct WriteStamp {
+  uint64_t ballot = 0;
+  uint64_t sequence = 0;
+  CIRRUS_FIELDS((1, ballot), (2, sequence));
+
+  friend auto operator<=>(const WriteStamp&, const WriteStamp&) = default;
 };
 
 // The roles whose loss ends the generation, apart from the logs.
@@ -157,7 +179,11 @@ struct ClusterView {
   bool is_log_space_low = false;
   CIRRUS_FIELDS((1, id), (2, state), (3, controller), (4, transaction_roles),
                 (5, read_version_proxies), (6, distributor), (7, rate_limiter),
-                (8, is_log_space_low));
+                (8, is_log_space_low), (9, register_stamp), (10, membership_number));
+
+  // Of the register value that holds `state`.
+  WriteStamp register_stamp;
+  uint64_t membership_number = 0;
 
   const Generation& get_generation() const { return state.generations.back(); }
 };

@@ -72,8 +72,9 @@ struct ClientView {
   std::vector<rpc::Endpoint> read_version_proxies;
   std::vector<rpc::Endpoint> commit_proxies;  // In the order of their proxy indexes.
   std::optional<rpc::Endpoint> distributor;
+  uint64_t instance_id = 0;
   CIRRUS_FIELDS((1, id), (2, generation), (3, limits), (4, coordinators), (5, read_version_proxies),
-                (6, commit_proxies), (7, distributor));
+                (6, commit_proxies), (7, distributor), (8, instance_id));
 };
 
 // Streams the current view, if one is published, and each change. The stream is not monitored: a

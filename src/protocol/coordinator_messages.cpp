@@ -20,6 +20,12 @@ std::vector<VoterSet> RegisterValue::get_voter_sets() const {
   return {membership.coordinators};
 }
 
+RegisterValue get_published_value(const ClusterView& view) {
+  return {view.register_stamp,
+          {view.state.instance_id, view.membership_number, view.state.coordinators},
+          view.state};
+}
+
 bool RegisterState::merge(const RegisterState& other) {
   const Ballot old_promise = promise;
   if (other.promise.number > promise.number) {

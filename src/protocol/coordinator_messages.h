@@ -38,15 +38,6 @@ struct Ballot {
   friend bool operator==(const Ballot&, const Ballot&) = default;
 };
 
-// Orders the values of the register.
-struct WriteStamp {
-  uint64_t ballot = 0;
-  uint64_t sequence = 0;
-  CIRRUS_FIELDS((1, ballot), (2, sequence));
-
-  friend auto operator<=>(const WriteStamp&, const WriteStamp&) = default;
-};
-
 struct RegisterValue {
   WriteStamp stamp;
   Membership membership;
@@ -58,7 +49,12 @@ struct RegisterValue {
 
   // The sets that must each give a majority to an operation on this value, the new one first.
   std::vector<VoterSet> get_voter_sets() const;
+
+  friend bool operator==(const RegisterValue&, const RegisterValue&) = default;
 };
+
+// Returns the value that `view` publishes, which a majority of the coordinators has accepted.
+RegisterValue get_published_value(const ClusterView& view);
 
 // What one coordinator has promised and accepted.
 struct RegisterState {
@@ -158,13 +154,16 @@ struct ElectionState {
 };
 
 struct GetElectionRequest {
-  static constexpr rpc::MessageSpec kSpec{"coordinator.get_election", rpc::Access::tenant};
+  static constexpr rpc::MessageSpec kSpec{.name = "coordinator.get_election",
+                                          .access = rpc::Access::tenant,
+                                          .is_open_to_other_instances = true};
   using Reply = ElectionState;
 };
 
 // Streams the current state and each change. The end of the stream withdraws its candidacy.
 struct WatchElectionRequest {
-  static constexpr rpc::MessageSpec kSpec{"coordinator.watch_election"};
+  static constexpr rpc::MessageSpec kSpec{.name = "coordinator.watch_election",
+                                          .is_open_to_other_instances = true};
   using Item = ElectionState;
 
   uint64_t watch_id = 0;

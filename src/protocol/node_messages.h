@@ -90,10 +90,14 @@ struct NodeReport {
   Duration disk_stall{};
   Duration cpu_time{};
   uint64_t resident_bytes = 0;
+
+  // Of the register value on the disk; zero until the node has caught up after its start.
+  WriteStamp register_stamp;
+  uint32_t move_count = 0;  // See NodeMove.
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
                 (6, credential_id), (7, is_stopping), (8, instance_id), (9, newest_generation),
                 (10, view_id), (11, roles), (12, storage), (13, disk_space), (14, disk_stall),
-                (15, cpu_time), (16, resident_bytes));
+                (15, cpu_time), (16, resident_bytes), (17, register_stamp), (18, move_count));
 };
 
 struct RoleMetrics {

@@ -21,11 +21,12 @@ enum class FrameKind : uint8_t {
   refusal,  // Payload: Error. The sender closes the connection.
   ping,
   pong,
-  request,  // Payload: RequestHeader, then the message. Call id 0 expects no reply.
-  reply,    // Payload: the Reply, or one Item of a stream.
-  failure,  // Payload: Error. Ends the call or stream.
-  credit,   // Payload: the count of item bytes that the stream's reader has consumed.
-  cancel,   // The reader has closed the stream.
+  request,   // Payload: RequestHeader, then the message. Call id 0 expects no reply.
+  reply,     // Payload: the Reply, or one Item of a stream.
+  failure,   // Payload: Error. Ends the call or stream.
+  credit,    // Payload: the count of item bytes that the stream's reader has consumed.
+  cancel,    // The reader has closed the stream.
+  instance,  // Payload: the cluster instance for which all later requests are meant.
 };
 
 struct [[gnu::packed]] FrameHeader {

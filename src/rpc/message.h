@@ -22,6 +22,9 @@ struct MessageSpec {
   // connection after `silence_timeout`. Long polls from idle clients opt out.
   bool is_monitored = true;
 
+  // Whether a process of another cluster instance may send it, to learn which instance runs here.
+  bool is_open_to_other_instances = false;
+
   // The message's identifier on the wire: the FNV-1a hash of its name.
   constexpr uint32_t get_type() const {
     uint32_t hash = 2166136261;

@@ -101,6 +101,8 @@ Status ServerChannel::handle_frame(const Frame& frame) {
     case FrameKind::credit:
     case FrameKind::cancel:
       return update_stream_window(frame);
+    case FrameKind::instance:
+      return record_peer_instance(frame);
     default:
       return make_error(ErrorCode::malformed_message, "a client sent a frame of kind {}",
                         static_cast<int>(frame.kind));
@@ -116,8 +118,8 @@ Status ServerChannel::deliver_request(const Frame& frame) {
     return make_error(ErrorCode::malformed_message, "request of {} bytes lacks a request header",
                       frame.payload.size());
   }
-  const auto service = services_.find(service_id);
-  if (service == services_.end()) {
+  const auto service = services_.handlers.find(service_id);
+  if (service == services_.handlers.end()) {
     return make_error(ErrorCode::unknown_service, "no service has id {:x}", service_id);
   }
   const auto handler = service->second->find(message_type);
@@ -129,9 +131,25 @@ Status ServerChannel::deliver_request(const Frame& frame) {
     return make_error(ErrorCode::permission_denied, "the credential may not send message {:x}",
                       message_type);
   }
+  if (!handler->second.is_open_to_other_instances) CIRRUS_RETURN_IF_ERROR(check_peer_instance());
   if (is_client_)
     CIRRUS_RETURN_IF_ERROR(admit_client_request(handler->second, frame.payload.size()));
   return handler->second.deliver(*this, frame.call_id, reader.get_remaining());
+}
+
+Status ServerChannel::record_peer_instance(const Frame& frame) {
+  const Result<uint64_t> instance_id = deserialize<uint64_t>(frame.payload);
+  if (instance_id.is_ok()) peer_instance_id_ = *instance_id;
+  return instance_id.to_status();
+}
+
+// The error is retryable, because the peer's own instance may still run at other addresses.
+Status ServerChannel::check_peer_instance() const {
+  const uint64_t instance_id = services_.instance_id;
+  if (peer_instance_id_ == instance_id || peer_instance_id_ == 0 || instance_id == 0) return {};
+  return make_error(ErrorCode::unknown_service,
+                    "the node belongs to cluster instance {:x}, not to instance {:x}", instance_id,
+                    peer_instance_id_);
 }
 
 Status ServerChannel::admit_client_request(const Handler& handler, size_t payload_size) {

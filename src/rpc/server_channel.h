@@ -14,13 +14,18 @@ class ServerChannel;
 struct Handler {
   Access access = Access::node;
   bool is_stream = false;
+  bool is_open_to_other_instances = false;
 
   // Decodes the message from `payload` and delivers it. An error becomes the reply.
   std::function<Status(ServerChannel& channel, uint32_t call_id, BytesView payload)> deliver;
 };
 
 using HandlerTable = HashMap<uint32_t, Handler>;
-using ServiceTable = HashMap<ServiceId, const HandlerTable*>;
+
+struct ServiceTable {
+  HashMap<ServiceId, const HandlerTable*> handlers;
+  uint64_t instance_id = 0;  // See Transport::bind_to_instance().
+};
 
 // The writer's side of a stream's flow control.
 struct StreamWindow {
@@ -72,6 +77,8 @@ class ServerChannel final : public Channel {
   bool should_pause_input() const override;
   void handle_buffer_growth(size_t byte_count) override;
   Status deliver_request(const Frame& frame);
+  Status record_peer_instance(const Frame& frame);
+  Status check_peer_instance() const;
   Status admit_client_request(const Handler& handler, size_t payload_size);
   Status update_stream_window(const Frame& frame);
 
@@ -79,6 +86,7 @@ class ServerChannel final : public Channel {
   ConnectionLimiter& limiter_;
   uint64_t connection_id_ = 0;
   Principal principal_;
+  uint64_t peer_instance_id_ = 0;
   bool is_client_ = false;  // Set after the hellos, unless the peer is a node.
   uint32_t delivered_request_bytes_ = 0;
   size_t pending_request_bytes_ = 0;  // Includes stream_bytes_.

@@ -26,12 +26,12 @@ class Service {
  public:
   Service(Transport& transport, ServiceId id)
       : transport_(transport), id_(id), tasks_(transport.get_runtime().get_scheduler()) {
-    const bool is_new = transport_.services_.emplace(id_, &handlers_).second;
+    const bool is_new = transport_.services_.handlers.emplace(id_, &handlers_).second;
     CIRRUS_ASSERT(is_new, "service {:x} exists already", id_);
   }
   Service(const Service&) = delete;
   Service& operator=(const Service&) = delete;
-  ~Service() { transport_.services_.erase(id_); }
+  ~Service() { transport_.services_.handlers.erase(id_); }
 
   template <typename Owner, typename Return, typename Parameter, typename... Handle>
   void add_handler(Owner* owner, Return (Owner::*method)(Parameter, Handle...)) {
@@ -54,7 +54,7 @@ class Service {
       return {};
     };
     const Handler handler{Message::kSpec.access, (kIsInstanceOf<Handle, StreamWriter> || ...),
-                          deliver};
+                          Message::kSpec.is_open_to_other_instances, deliver};
     const bool is_new = handlers_.emplace(kMessageType<Message>, handler).second;
     CIRRUS_ASSERT(is_new, "message {} has a handler already", Message::kSpec.name);
   }

@@ -28,10 +28,21 @@ Status Transport::listen(const Address& address, const Address& public_address) 
   return {};
 }
 
+void Transport::bind_to_instance(uint64_t instance_id) {
+  if (instance_id == get_instance_id()) return;
+  CIRRUS_ASSERT(get_instance_id() == 0, "instance {:x} cannot become instance {:x}",
+                get_instance_id(), instance_id);
+  services_.instance_id = instance_id;
+  for (const auto& [address, channel] : client_channels_) {
+    channel->send_frame(FrameKind::instance, 0, instance_id);
+  }
+}
+
 ClientChannel& Transport::get_channel(const Address& address) {
   boost::intrusive_ptr<ClientChannel>& channel = client_channels_[address];
   if (channel == nullptr || channel->is_closed()) {
     channel = new ClientChannel(runtime_, options_, local_address_.has_value());
+    if (get_instance_id() != 0) channel->send_frame(FrameKind::instance, 0, get_instance_id());
     tasks_.spawn(run_client_channel(channel, address));
   }
   return *channel;

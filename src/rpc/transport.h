@@ -45,6 +45,12 @@ class Transport {
     send_request(endpoint, message, nullptr);
   }
 
+  // Ids and versions have a meaning in one cluster instance only. From now on, a request between
+  // this process and one that is bound to another instance fails with unknown_service, on open
+  // connections too. Requires: the transport is not bound to another instance.
+  void bind_to_instance(uint64_t instance_id);
+  uint64_t get_instance_id() const { return services_.instance_id; }  // 0 until it is bound.
+
   // Refuses these credentials from now on, and closes their open connections.
   void set_revoked_credentials(const std::vector<CredentialId>& ids) {
     authenticator_.set_revoked_credentials(ids);

@@ -6,6 +6,19 @@
 namespace cirrus::controller {
 namespace {
 
+// A node may have restarted in another zone than the one in which it became a member.
+const std::string& get_current_zone(const NodeInfo& member, const NodeRegistry& registry) {
+  const NodeRecord* record = registry.find_node(member.id);
+  return record == nullptr ? member.zone : record->report.node.zone;
+}
+
+bool is_zone_taken(const NodeInfo& node, const std::vector<NodeInfo>& members,
+                   const NodeRegistry& registry) {
+  return std::ranges::any_of(members, [&](const NodeInfo& member) {
+    return get_current_zone(member, registry) == get_current_zone(node, registry);
+  });
+}
+
 const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
                                        const ClusterConfiguration& configuration,
                                        const NodeRegistry& registry) {
@@ -18,9 +31,10 @@ const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
   for (const auto& [id, record] : registry.get_records()) {
     const NodeInfo& node = record.report.node;
     const bool is_excluded = std::ranges::any_of(members, [&](const NodeInfo& member) {
-      return member.zone == node.zone || member.id == node.id || member.address == node.address;
+      return member.id == node.id || member.address == node.address;
     });
-    if (is_excluded || !registry.is_alive(record) || registry.is_suspect(record)) continue;
+    if (is_excluded || is_zone_taken(node, members, registry)) continue;
+    if (!registry.is_alive(record) || registry.is_suspect(record)) continue;
     if (configuration.is_drained(id) || record.report.is_stopping) continue;
     if (best == nullptr || get_rank(record) < get_rank(*best)) best = &record;
   }
@@ -80,12 +94,20 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
   const ClusterConfiguration& configuration = state.configuration;
   std::vector<NodeInfo> members;
   std::vector<NodeInfo> unsound_members;
+  std::vector<NodeInfo> redundant_members;
   for (NodeInfo member : state.coordinators) {
     member.address = registry.resolve_address(member);
     const bool is_sound =
         !configuration.is_drained(member.id) && !has_successor(member, registry) &&
         registry.get_unhealthy_duration(member.id) < options.coordinator_replacement_timeout;
-    (is_sound ? members : unsound_members).push_back(std::move(member));
+    if (!is_sound) {
+      unsound_members.push_back(std::move(member));
+    } else if (configuration.replica_count > 1 && is_zone_taken(member, members, registry)) {
+      // The loss of one zone must cost one vote only.
+      redundant_members.push_back(std::move(member));
+    } else {
+      members.push_back(std::move(member));
+    }
   }
 
   const size_t current_count = state.coordinators.size();
@@ -96,6 +118,9 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
   }
 
   keep_unsound_members(state, registry, options, std::move(unsound_members), members);
+  for (const NodeInfo& member : redundant_members) {
+    if (members.size() < configuration.replica_count) members.push_back(member);
+  }
 
   const bool has_same_nodes =
       std::ranges::is_permutation(members, state.coordinators, {}, &NodeInfo::id, &NodeInfo::id);

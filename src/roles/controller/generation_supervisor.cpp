@@ -18,12 +18,11 @@ GenerationSupervisor::GenerationSupervisor(const ControllerContext& context,
     : context_(context),
       publisher_(publisher),
       review_(context.registry, context.options, context.node.id, context.runtime.get_random()),
-      view_ballot_(context.store.get_ballot()),
       detector_(context.registry, publish_first_view(std::move(recovered.transaction_roles)),
                 std::move(recovered.boot_ids), commit_stall_timeout) {}
 
 const ClusterView& GenerationSupervisor::publish_first_view(TransactionRoles roles) {
-  view_.state = context_.store.get_state();
+  adopt_written_value();
   view_.controller = context_.node.address;
   view_.transaction_roles = std::move(roles);
   view_.is_log_space_low = is_log_space_low();
@@ -34,7 +33,17 @@ const ClusterView& GenerationSupervisor::publish_first_view(TransactionRoles rol
   return *publisher_.get_view();
 }
 
-void GenerationSupervisor::publish_view() { publisher_.publish(view_, view_ballot_); }
+void GenerationSupervisor::adopt_written_value() {
+  const RegisterValue& value = context_.store.get_value();
+  CIRRUS_ASSERT(!value.is_joint() && value.stamp.ballot == context_.store.get_ballot());
+  view_.state = value.state;
+  view_.register_stamp = value.stamp;
+  view_.membership_number = value.membership.number;
+}
+
+void GenerationSupervisor::publish_view() {
+  publisher_.publish(view_, view_.register_stamp.ballot);
+}
 
 Task<Fault> GenerationSupervisor::run() {
   co_await race(watch_roles(), probe_commits(), wait_for_better_placement(), maintain_view(),
@@ -152,8 +161,7 @@ Task<Status> GenerationSupervisor::update_register() {
                        state.generations.size(), state.coordinators.size(),
                        state.coordinators == view_.state.coordinators ? "" : " (changed)",
                        state.configuration.drained_nodes.size());
-  view_.state = std::move(state);
-  view_ballot_ = store.get_ballot();
+  adopt_written_value();
   publish_view();
   co_return Status();
 }

@@ -23,6 +23,7 @@ class GenerationSupervisor {
 
  private:
   const ClusterView& publish_first_view(TransactionRoles roles);
+  void adopt_written_value();
   void publish_view();
 
   Task<> watch_roles();
@@ -41,7 +42,6 @@ class GenerationSupervisor {
   ViewPublisher& publisher_;
   PlacementReview review_;
   ClusterView view_;
-  uint64_t view_ballot_;
   FaultDetector detector_;
   std::optional<Fault> fault_;
 };

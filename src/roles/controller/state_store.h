@@ -38,6 +38,9 @@ class StateStore {
   // The last value claimed or written. Only a written one may be published.
   const ClusterState& get_state() const { return state_; }
 
+  // The same, with its stamp and membership. Requires: is_claimed().
+  const RegisterValue& get_value() const { return client_.get_value(); }
+
  private:
   RegisterClient client_;
   ClusterState state_;

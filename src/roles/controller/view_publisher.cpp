@@ -18,7 +18,8 @@ ClientView make_client_view(const ClusterView& view) {
                          .limits = view.state.limits,
                          .coordinators = view.state.get_coordinator_addresses(),
                          .read_version_proxies = get_endpoints(view.read_version_proxies),
-                         .commit_proxies = get_endpoints(view.transaction_roles.commit_proxies)};
+                         .commit_proxies = get_endpoints(view.transaction_roles.commit_proxies),
+                         .instance_id = view.state.instance_id};
   if (view.distributor) client_view.distributor = view.distributor->get_endpoint();
   return client_view;
 }

@@ -29,10 +29,15 @@ class CoordinatorRole final : public Coordinator {
     update_membership();
     tasks_.spawn(follow_register());
     tasks_.spawn(catch_up());
+    tasks_.spawn(learn_published_values());
   }
 
   bool is_member() const override {
     return !voter_sets_.empty() && contains_node(voter_sets_.back(), context_.node.id);
+  }
+
+  WriteStamp get_durable_stamp() const override {
+    return register_.get_replica().is_caught_up() ? register_.get_durable_stamp() : WriteStamp{};
   }
 
   void observe_membership(const Membership& membership) override {
@@ -109,6 +114,18 @@ class CoordinatorRole final : public Coordinator {
       if (voter_sets != voter_sets_) continue;
       co_await voter_sets_changed_.wait(voter_sets.empty() ? kNoTimeout
                                                            : options_.adoption_retry_delay);
+    }
+  }
+
+  // A write needs only a majority, so the other members get its value from the view.
+  Task<> learn_published_values() {
+    while (!register_.get_replica().is_caught_up()) co_await register_.wait_for_change();
+    while (true) {
+      const ClusterView* view = context_.views.get().get();
+      if (view != nullptr && contains_node(view->state.coordinators, context_.node.id)) {
+        register_.learn_value(get_published_value(*view));
+      }
+      co_await context_.views.wait_for_change();
     }
   }
 

@@ -21,6 +21,9 @@ class Coordinator : public Role {
  public:
   virtual bool is_member() const = 0;
 
+  // The stamp of the value in the state file, or zero while the replica is not caught up.
+  virtual WriteStamp get_durable_stamp() const = 0;
+
   // Reports a membership that other coordinators have confirmed.
   virtual void observe_membership(const Membership& membership) = 0;
 };

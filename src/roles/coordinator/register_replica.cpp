@@ -9,18 +9,13 @@ namespace {
 // Forgetting a set is safe, but adopting it again needs more running peers than voting does.
 constexpr size_t kMaxAdoptedSetCount = 256;
 
-std::vector<NodeId> get_sorted_ids(const VoterSet& voters) {
-  std::vector<NodeId> ids;
-  ids.reserve(voters.size());
-  for (const NodeInfo& voter : voters) ids.push_back(voter.id);
-  std::ranges::sort(ids);
-  return ids;
-}
-
 }  // namespace
 
+// Sets differ by their addresses too, because a moved node's original may still run.
 bool RegisterReplica::can_vote_in(const VoterSet& voters) const {
-  return is_caught_up_ || std::ranges::count(adopted_sets_, get_sorted_ids(voters)) > 0;
+  return is_caught_up_ || std::ranges::any_of(adopted_sets_, [&](const VoterSet& adopted) {
+           return std::ranges::is_permutation(adopted, voters);
+         });
 }
 
 size_t RegisterReplica::get_required_peer_count(const VoterSet& voters) const {
@@ -31,7 +26,7 @@ size_t RegisterReplica::get_required_peer_count(const VoterSet& voters) const {
 
 void RegisterReplica::adopt(const VoterSet& voters, const RegisterState& peer_state) {
   if (std::exchange(is_damaged_, false)) ++change_count_;
-  if (!can_vote_in(voters)) adopted_sets_.push_back(get_sorted_ids(voters));
+  if (!can_vote_in(voters)) adopted_sets_.push_back(voters);
   if (adopted_sets_.size() > kMaxAdoptedSetCount) adopted_sets_.pop_front();
   merge_state(peer_state);
 }
@@ -40,7 +35,11 @@ void RegisterReplica::adopt(const VoterSet& voters, const RegisterState& peer_st
 // adoption from the predecessor would have found. So if the newest value names adopted sets only,
 // no later set had voted when this process started.
 void RegisterReplica::merge_state(const RegisterState& state) {
+  CIRRUS_ASSERT(!is_damaged_, "only an adoption may repair a damaged state file");
   if (state_.merge(state)) ++change_count_;
+  CIRRUS_ASSERT(get_stamp().ballot <= state_.promise.number,
+                "the value has ballot {}, above the promise {}", get_stamp().ballot,
+                state_.promise.number);
   if (is_caught_up_ || !state_.value.has_value()) return;
   is_caught_up_ =
       std::ranges::all_of(state_.value->get_voter_sets(),
@@ -58,6 +57,15 @@ bool RegisterReplica::claim(const Ballot& ballot) {
 bool RegisterReplica::write(const Ballot& ballot, const RegisterValue& value) {
   if (is_damaged_ || ballot.number < state_.promise.number) return false;
   merge_state({ballot, value});
+  CIRRUS_ASSERT(get_stamp() >= value.stamp);
+  return true;
+}
+
+bool RegisterReplica::learn(const RegisterValue& value) {
+  CIRRUS_ASSERT(is_caught_up_);
+  if (value.stamp <= get_stamp()) return false;
+  const bool is_promised = value.stamp.ballot <= state_.promise.number;
+  merge_state({is_promised ? state_.promise : Ballot{value.stamp.ballot}, value});
   return true;
 }
 

@@ -22,6 +22,9 @@ class RegisterReplica {
 
   const RegisterState& get_state() const { return state_; }
 
+  // That of the value; zero if there is none.
+  WriteStamp get_stamp() const { return state_.value ? state_.value->stamp : WriteStamp{}; }
+
   // Whether the state lacks votes of a damaged file. The file itself is repaired by the first
   // adoption, but that may come from an earlier set.
   bool is_damaged() const { return was_damaged_ && !is_caught_up_; }
@@ -46,6 +49,10 @@ class RegisterReplica {
   bool claim(const Ballot& ballot);
   bool write(const Ballot& ballot, const RegisterValue& value);
 
+  // Takes a value that a majority has accepted, whatever this replica has promised since. Returns
+  // whether it is newer than the current one. Requires: is_caught_up().
+  bool learn(const RegisterValue& value);
+
  private:
   void merge_state(const RegisterState& state);
 
@@ -55,7 +62,7 @@ class RegisterReplica {
   bool is_caught_up_;
   RegisterState state_;
   int64_t change_count_ = 0;
-  std::deque<std::vector<NodeId>> adopted_sets_;
+  std::deque<VoterSet> adopted_sets_;
 };
 
 }  // namespace cirrus::coordinator

@@ -32,6 +32,7 @@ RegisterServer::RegisterServer(RoleContext context, const CoordinatorOptions& op
     : context_(context),
       options_(options),
       replica_(std::move(replica)),
+      durable_stamp_(replica_.get_stamp()),
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(persist_changes());
 }
@@ -52,10 +53,16 @@ Task<Result<VoteReply>> RegisterServer::handle_vote(VoteRequest request) {
     co_return make_error(ErrorCode::unknown_service, "node {:x} has been replaced by node {:x}",
                          request.voter, context_.node.id);
   }
+  if (request.value.has_value() && request.value->stamp.ballot > request.ballot.number) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "a value of ballot {} cannot be written under ballot {}",
+                         request.value->stamp.ballot, request.ballot.number);
+  }
   for (const VoterSet& voters : request.voter_sets) {
     if (!contains_node(voters, context_.node.id) || replica_.can_vote_in(voters)) continue;
     const Status adopted = co_await adopt_from_peers(voters);
     CIRRUS_CO_RETURN_IF_ERROR(adopted);
+    CIRRUS_ASSERT(replica_.can_vote_in(voters));
   }
 
   const bool is_write = request.value.has_value();
@@ -87,6 +94,12 @@ Task<Status> RegisterServer::adopt_from_peers(VoterSet voters) {
                        "promise {}, {} coordinators, is_caught_up {}",
                        replica_.get_state().promise.number, voters.size(), replica_.is_caught_up());
   co_return Status();
+}
+
+void RegisterServer::learn_value(const RegisterValue& value) {
+  if (!replica_.learn(value)) return;
+  CIRRUS_PROBE("a coordinator learns a write that it has missed");
+  state_changed_.notify_all();
 }
 
 // Asks all peers rather than just enough of them, which also covers a second old disk unless the
@@ -123,6 +136,9 @@ Task<> RegisterServer::persist_changes() {
       co_await state_changed_.wait();
     }
     const int64_t change_count = replica_.get_change_count();
+    const WriteStamp stamp = replica_.get_stamp();
+    CIRRUS_ASSERT(stamp >= durable_stamp_, "the value of ballot {} would replace that of ballot {}",
+                  stamp.ballot, durable_stamp_.ballot);
     Task<Status> write = run_when_space_permits(
         context_.runtime, DiskLane::control,
         [&file_system = disk.get_file_system(), state = replica_.get_state()] {
@@ -131,6 +147,7 @@ Task<> RegisterServer::persist_changes() {
     const Status status = co_await std::move(write);
     if (!status.is_ok()) co_await context_.runtime.terminate_process(status.get_error());
     durable_change_count_.advance_to(change_count);
+    if (std::exchange(durable_stamp_, stamp) != stamp) context_.health_changed.notify_all();
   }
 }
 

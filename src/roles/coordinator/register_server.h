@@ -24,6 +24,11 @@ class RegisterServer {
   // Merges the states of enough of `voters`, which need not include this node.
   Task<Status> adopt_from_peers(VoterSet voters);
 
+  // See RegisterReplica::learn().
+  void learn_value(const RegisterValue& value);
+
+  WriteStamp get_durable_stamp() const { return durable_stamp_; }
+
  private:
   Result<ReadRegisterReply> handle_read(const ReadRegisterRequest& request);
   Task<Result<VoteReply>> handle_vote(VoteRequest request);
@@ -35,6 +40,7 @@ class RegisterServer {
   RoleContext context_;
   CoordinatorOptions options_;
   RegisterReplica replica_;
+  WriteStamp durable_stamp_;
   MonotonicValue durable_change_count_;
   Condition state_changed_;
   TaskGroup tasks_;
