@@ -21,6 +21,7 @@ cirrus_add_layer(cli SOURCES src/cli USES cirrus_node cirrus_workloads cirrus_li
 
 cirrus_add_program(cirruskv src/cli/main.cpp cirrus_cli)
 cirrus_add_program(cirruskv-sim src/simulator/main.cpp cirrus_simulator)
+target_link_options(cirruskv-sim PRIVATE LINKER:--wrap=memcmp,--wrap=bcmp) # For WorkCounter.
 include(cmake/c_api.cmake)
 
 include(cmake/tests.cmake)

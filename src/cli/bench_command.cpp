@@ -7,6 +7,7 @@
 #include "cli/connection.h"
 #include "protocol/key_space.h"
 #include "workloads/bench/report.h"
+#include "workloads/expensive_requests/request_catalog.h"
 #include "workloads/traffic/value_codec.h"
 
 namespace cirrus::cli {
@@ -28,6 +29,7 @@ struct JobArguments {
   std::optional<uint32_t> scan_row_count;
   std::optional<uint32_t> conflict_range_count;
   std::optional<uint32_t> clear_key_count;
+  std::string request_name;
   bool is_retry_immediate = false;
   bool is_redrawing_keys = false;
 };
@@ -81,6 +83,7 @@ void override_traffic_options(const JobArguments& arguments, traffic::TrafficOpt
   options.conflict_range_count =
       arguments.conflict_range_count.value_or(options.conflict_range_count);
   options.clear_key_count = arguments.clear_key_count.value_or(options.clear_key_count);
+  options.request_name = arguments.request_name;
   options.is_redrawing_keys = arguments.is_redrawing_keys;
 }
 
@@ -209,6 +212,12 @@ Status run_bench_command(const BenchArguments& arguments) {
   return {};
 }
 
+std::vector<std::string> list_request_names() {
+  std::vector<std::string> names;
+  for (const auto& request : traffic::list_expensive_requests({})) names.emplace_back(request.name);
+  return names;
+}
+
 // `prefix` is "--" for the measured workload and "--neighbor-" for its neighbor.
 void add_job_options(CLI::App& group, const std::string& prefix, JobArguments& job) {
   const auto add_option = [&](const char* name, auto& value, const char* description, auto minimum,
@@ -231,6 +240,8 @@ void add_job_options(CLI::App& group, const std::string& prefix, JobArguments& j
              200'000);
   add_option("clear-keys", job.clear_key_count, "Sequential keys in one clear", 0, 1'000'000'000);
   group.add_option(prefix + "dataset", job.dataset, "The prefix of the tenant names");
+  group.add_option(prefix + "request", job.request_name, "The only request of expensive-requests")
+      ->check(CLI::IsMember(list_request_names()).description(""));
   group.add_flag(prefix + "retry-immediately", job.is_retry_immediate,
                  "Restart after a conflict without on_error");
   group.add_flag(prefix + "redraw-keys", job.is_redrawing_keys, "Rewrite other keys on each retry");

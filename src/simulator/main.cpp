@@ -8,6 +8,7 @@
 #include "simulator/runner/run_summary.h"
 #include "simulator/runner/slab_allocator.h"
 #include "simulator/scripts/fault_script.h"
+#include "simulator/world/work_counter.h"
 #include "workloads/workload.h"
 
 namespace cirrus::simulator {
@@ -183,11 +184,27 @@ int run_simulator(const Arguments& arguments) {
 }  // namespace
 }  // namespace cirrus::simulator
 
+using cirrus::simulator::WorkCounter;
+
+// The linker's --wrap option defines these symbol names.
+int compare_uncounted(const void* left, const void* right, size_t size) asm("__real_memcmp");
+int compare_counted(const void* left, const void* right, size_t size) asm("__wrap_memcmp");
+[[gnu::alias("__wrap_memcmp")]] int test_equality_counted(const void* left, const void* right,
+                                                          size_t size) asm("__wrap_bcmp");
+
+int compare_counted(const void* left, const void* right, size_t size) {
+  WorkCounter::count_comparison();
+  return compare_uncounted(left, right, size);
+}
+
 // AddressSanitizer must see every allocation.
 #if !__has_feature(address_sanitizer)
 using cirrus::simulator::allocator;
-void* operator new(size_t size) { return allocator.allocate(size); }
-void* operator new[](size_t size) { return allocator.allocate(size); }
+void* operator new(size_t size) {
+  WorkCounter::count_allocation(size);
+  return allocator.allocate(size);
+}
+void* operator new[](size_t size) { return operator new(size); }
 void operator delete(void* pointer) noexcept { allocator.deallocate(pointer); }
 void operator delete[](void* pointer) noexcept { allocator.deallocate(pointer); }
 void operator delete(void* pointer, size_t /*size*/) noexcept { allocator.deallocate(pointer); }

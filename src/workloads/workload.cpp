@@ -24,6 +24,13 @@ std::unique_ptr<Workload> make_small_workload(traffic::CatalogEntry entry, uint6
   load.client_count = random.draw_between(2, 16);
   load.rate_per_second = static_cast<double>(random.draw_between(5, 25));
   load.is_retry_immediate = random.draw_boolean(0.2);
+  if (options.data_model == traffic::DataModel::expensive_requests) {
+    options.key_count = uint64_t{1} << random.draw_between(4, 11);
+    options.value_bytes = 1U << random.draw_between(6, 16);
+    options.scan_row_count = options.max_chunk_key_count;
+    load.client_count = 2;
+    load.rate_per_second = 0.3;
+  }
   return std::make_unique<traffic::TrafficWorkload>(options, load);
 }
 
@@ -31,7 +38,7 @@ std::unique_ptr<Workload> make_small_workload(traffic::CatalogEntry entry, uint6
 
 std::vector<std::string_view> get_workload_names() {
   return {"random-operations", "tenant-mix", "hot-range", "queue",
-          "list-append",       "wide-clear", "watches"};
+          "list-append",       "wide-clear", "watches",   "expensive-requests"};
 }
 
 Result<std::unique_ptr<Workload>> make_workload(std::string_view name, uint64_t seed) {

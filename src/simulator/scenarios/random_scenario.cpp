@@ -19,6 +19,10 @@ constexpr Duration kRecoveryLimit = 5s;
 // Bounds each wait for commits, for repair and for the workloads' final checks.
 constexpr Duration kLivenessTimeout = 120s;
 
+// Bounds one event-loop turn of a node. Work that is linear in the size of the largest requests
+// stays below it, and work that is quadratic in that size exceeds it.
+constexpr uint64_t kMaxTurnStepCount = 100'000'000;
+
 constexpr std::string_view kModelWorkload = "random-operations";
 
 struct RunPlan {
@@ -104,6 +108,7 @@ class RandomRun {
                              &RandomRun::fail_permanently, &RandomRun::finish_workloads}) {
       if (!has_failed()) (this->*phase)();
     }
+    check_turn_work();
     std::vector<std::string> violations = workloads_.get_violations();
     std::ranges::copy(violations_.get_messages(), std::back_inserter(violations));
     measurements_["commit_count"] = static_cast<double>(workloads_.get_commit_count());
@@ -129,6 +134,16 @@ class RandomRun {
   void check_exit(const TraceEvent& event) {
     if (event.name != Process::kExitEvent || injector_.has_disk_fault(*event.process)) return;
     violations_.add("{} exited without a disk fault: {}", event.process->get_name(), event.message);
+  }
+
+  void check_turn_work() {
+    const Process* node =
+        std::ranges::max(cluster_.get_nodes(), {}, &Process::get_max_turn_step_count);
+    const uint64_t step_count = node->get_max_turn_step_count();
+    measurements_["max_turn_step_count"] = static_cast<double>(step_count);
+    if (step_count <= kMaxTurnStepCount) return;
+    violations_.add("cost: one event-loop turn of {} took {} steps; the limit is {}",
+                    node->get_name(), step_count, kMaxTurnStepCount);
   }
 
   void inject_faults() {

@@ -3,6 +3,7 @@
 #include "runtime/disk_space.h"
 #include "simulator/world.h"
 #include "simulator/world/simulated_disk.h"
+#include "simulator/world/work_counter.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -221,7 +222,10 @@ void Process::run_turn() {
   const Duration idle_time = get_busy_until() - busy_until_;
   charge_cpu(cpu.turn_cost +
              std::min(idle_time * cpu.wakeup_cost_percent / 100, cpu.max_wakeup_cost));
+  const uint64_t start_step_count = WorkCounter::get_step_count();
   get_runtime().get_scheduler().run_turn(read_clock());
+  max_turn_step_count_ =
+      std::max(max_turn_step_count_, WorkCounter::get_step_count() - start_step_count);
   is_in_turn_ = false;
   is_running_ ? wake() : release_memory();
 }

@@ -112,6 +112,9 @@ class Process {
   Duration get_cpu_time() const { return cpu_time_; }
   Duration get_busy_until() const;
 
+  // The most WorkCounter steps that one turn has taken, in any start.
+  uint64_t get_max_turn_step_count() const { return max_turn_step_count_; }
+
   // Returns how long the network interface takes to handle its queue and one more packet of `cost`.
   Duration queue_packet(Duration cost);
   void share_network_interface(const Process& other) {
@@ -151,6 +154,7 @@ class Process {
 
   uint64_t resident_bytes_ = 0;
   Duration cpu_time_{};
+  uint64_t max_turn_step_count_ = 0;
   Duration busy_until_{};
   std::shared_ptr<Duration> interface_busy_until_ = std::make_shared<Duration>();
   Event turn_;

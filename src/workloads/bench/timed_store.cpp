@@ -64,6 +64,8 @@ class TimedSession final : public Session {
     return session_->on_error(std::move(error));
   }
 
+  Transaction* find_native_transaction() override { return session_->find_native_transaction(); }
+
  private:
   std::unique_ptr<Session> session_;
   LoadStatistics& statistics_;

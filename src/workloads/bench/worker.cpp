@@ -154,8 +154,9 @@ void run_worker(const BenchOptions& options, Job& job, const ClientLibrary* libr
     store = make_library_store(*library, runtime, tenant_names, options.key_mode);
 
   } else {
-    database.emplace(runtime, *options.cluster_file,
-                     DatabaseOptions{.transport = options.transport});
+    database.emplace(
+        runtime, *options.cluster_file,
+        DatabaseOptions{.transport = options.transport, .max_watch_count = UINT32_MAX});
     exit_on_error(runtime.run(
         database->wait_until_connected(std::min<Duration>(options.stall_timeout, 15s))));
     store = std::make_unique<NativeStore>(*database, tenant_names);

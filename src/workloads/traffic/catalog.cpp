@@ -1,5 +1,6 @@
 #include "workloads/traffic/catalog.h"
 
+#include "workloads/expensive_requests/expensive_traffic.h"
 #include "workloads/traffic/list_append_traffic.h"
 #include "workloads/traffic/own_writes_traffic.h"
 #include "workloads/traffic/sequential_traffic.h"
@@ -57,6 +58,9 @@ std::vector<CatalogEntry> get_catalog() {
       {"bulk-load", "Batches of 1,000 increasing keys, cleared 1,000,000 at a time", 32,
        {.data_model = DataModel::sequential, .dataset = "sequential", .max_write_key_count = 1'000,
         .clear_key_count = 1'000'000}},
+      {"expensive-requests", "Legal requests that cause much work for their size", 4,
+       {.data_model = DataModel::expensive_requests, .dataset = "expensive", .key_count = 100'000,
+        .value_bytes = 100'000, .scan_row_count = 100'000}},
   };
   // clang-format on
 }
@@ -75,6 +79,7 @@ std::unique_ptr<Traffic> make_traffic(const TrafficOptions& options) {
   if (options.data_model == DataModel::sequential) return make_sequential_traffic(options);
   if (options.data_model == DataModel::list_append) return make_list_append_traffic(options);
   if (options.data_model == DataModel::own_writes) return make_own_writes_traffic(options);
+  if (options.data_model == DataModel::expensive_requests) return make_expensive_traffic(options);
   return make_table_traffic(options);
 }
 

@@ -56,6 +56,7 @@ class NativeSession final : public Session {
   Task<Status> on_error(Error error) override {
     return cirrus::prepare_retry(*transaction_, std::move(error));
   }
+  Transaction* find_native_transaction() override { return &*transaction_; }
 
  private:
   Task<> read_value(const Bytes& key, std::optional<Bytes>& value) {

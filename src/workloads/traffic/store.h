@@ -11,6 +11,10 @@
 #include "client/read_options.h"
 #include "runtime/task.h"
 
+namespace cirrus {
+class Transaction;
+}
+
 namespace cirrus::traffic {
 
 // Runs one transaction at a time.
@@ -38,6 +42,9 @@ class Session {
 
   virtual Task<Status> commit() = 0;
   virtual Task<Status> on_error(Error error) = 0;
+
+  // For operations outside this subset. Null for other clients, and valid until begin().
+  virtual Transaction* find_native_transaction() { return nullptr; }
 };
 
 // A client's access to a fixed list of tenants, on one event loop.

@@ -6,7 +6,7 @@
 
 namespace cirrus::traffic {
 
-enum class DataModel : uint8_t { table, sequential, list_append, own_writes };
+enum class DataModel : uint8_t { table, sequential, list_append, own_writes, expensive_requests };
 
 // The transactions on the table of sessions, config keys and queues.
 enum class TransactionKind : uint8_t {
@@ -69,6 +69,8 @@ struct TrafficOptions {
 
   // Where list-append writes its history, if not empty.
   std::string history_path;
+  // The only request that expensive-requests sends, if not empty.
+  std::string request_name;
 
   // For the data models with one tenant. A run clears that tenant, so the prefix keeps `dataset`
   // from naming an application's.
