@@ -9,7 +9,7 @@ constexpr uint32_t kPrefetchCount = 16;
 BatchResolver::BatchResolver(const ResolverOptions& options, Version start_version,
                              Version read_window, Instant now)
     : version_(start_version),
-      conflicts_(start_version, read_window, options.key_table_slot_count),
+      conflicts_(start_version, read_window, options),
       retries_(options),
       sampler_(start_version, now) {}
 
@@ -61,7 +61,7 @@ Verdict BatchResolver::check_transaction(const ConflictRanges& transaction, bool
 std::vector<Metric> BatchResolver::get_metrics() const {
   return {{"transactions_total", static_cast<double>(transaction_count_)},
           {"rejections_total", static_cast<double>(rejection_count_)},
-          {"key_bytes", static_cast<double>(conflicts_.get_key_byte_size())}};
+          {"key_bytes", static_cast<double>(conflicts_.get_history_byte_size())}};
 }
 
 }  // namespace cirrus::resolver

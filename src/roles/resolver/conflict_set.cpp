@@ -9,18 +9,21 @@
 
 namespace cirrus::resolver {
 
-ConflictSet::ConflictSet(Version start_version, Version read_window, size_t key_table_slot_count)
+ConflictSet::ConflictSet(Version start_version, Version read_window, const ResolverOptions& options)
     : read_window_(read_window),
       version_(start_version),
       oldest_read_version_(start_version),
-      slots_(std::bit_ceil(key_table_slot_count)) {}
+      budget_{.max_tree_version_span = read_window / 2, .max_bytes = options.max_history_bytes},
+      slots_(std::bit_ceil(options.key_table_slot_count)) {}
 
 void ConflictSet::begin_batch(Version version, const KeyRange& owned_range) {
   CIRRUS_ASSERT(version > version_);
   if (owned_range != owned_range_) record_ownership(owned_range);
   const Version elapsed_versions = version - std::exchange(version_, version);
   oldest_read_version_ = std::max(oldest_read_version_, version - read_window_);
-  discard_old_writes();
+  while (!gained_ranges_.empty() && gained_ranges_.front().version <= oldest_read_version_) {
+    gained_ranges_.pop_front();
+  }
   sweep_tenants(elapsed_versions);
 }
 
@@ -31,13 +34,6 @@ void ConflictSet::record_ownership(const KeyRange& owned_range) {
     if (!range.is_empty()) gained_ranges_.push_back({range, version_});
   }
   owned_range_ = owned_range;
-}
-
-void ConflictSet::discard_old_writes() {
-  keys_.discard_through(oldest_read_version_);
-  while (!gained_ranges_.empty() && gained_ranges_.front().version <= oldest_read_version_) {
-    gained_ranges_.pop_front();
-  }
 }
 
 // Visits each tenant four times in a read window. A pass over all of them at once would delay every
@@ -61,7 +57,7 @@ void ConflictSet::sweep_tenants(Version elapsed_versions) {
 }
 
 ConflictSet::TenantWrites& ConflictSet::find_or_add_tenant(TenantId tenant) {
-  const auto [entry, is_new] = tenants_.try_emplace(tenant);
+  const auto [entry, is_new] = tenants_.try_emplace(tenant, budget_);
   if (is_new) sweep_order_.push_back(tenant);
   return entry->second;
 }
@@ -125,9 +121,9 @@ bool ConflictSet::is_range_gained(const ConflictRanges& transaction, KeyRangeVie
 void ConflictSet::record_write(TenantWrites& writes, TenantId tenant, KeyRangeView range) {
   if (range.begin >= range.end) return;
   if (!range.is_single_key()) {
-    return writes.ranges.append(keys_.store_range(range, version_), version_);
+    return writes.ranges.append(range, version_);
   }
-  writes.keys.append(keys_.store_range(range, version_), version_);
+  writes.keys.append(range, version_);
   const uint64_t key_hash = compute_checksum(range.begin, tenant);
   KeySlot& slot = get_slot(key_hash);
   const bool is_same_key = slot.key_hash == key_hash && slot.tenant == tenant;

@@ -6,6 +6,7 @@
 
 #include "base/hash_map.h"
 #include "protocol/resolver_messages.h"
+#include "roles/resolver/resolver.h"
 #include "roles/resolver/write_history.h"
 
 namespace cirrus::resolver {
@@ -15,7 +16,9 @@ namespace cirrus::resolver {
 class ConflictSet {
  public:
   // Read versions below `start_version` are too old.
-  ConflictSet(Version start_version, Version read_window, size_t key_table_slot_count);
+  ConflictSet(Version start_version, Version read_window, const ResolverOptions& options);
+  ConflictSet(const ConflictSet&) = delete;
+  ConflictSet& operator=(const ConflictSet&) = delete;
 
   // Keys that `owned_range` adds to the previous batch's count as written at the previous batch's
   // version, because another resolver holds their history. Requires: versions increase.
@@ -34,11 +37,13 @@ class ConflictSet {
   // Records the writes at the current batch's version.
   void record_writes(const ConflictRanges& transaction);
 
-  size_t get_key_byte_size() const { return keys_.get_byte_size(); }
+  size_t get_history_byte_size() const { return budget_.used_bytes; }
   size_t get_tenant_count() const { return tenants_.size(); }
 
  private:
   struct TenantWrites {
+    explicit TenantWrites(HistoryBudget& budget) : keys(budget), ranges(budget) {}
+
     WriteHistory keys;
     WriteHistory ranges;
   };
@@ -61,7 +66,6 @@ class ConflictSet {
   bool is_range_gained(const ConflictRanges& transaction, KeyRangeView read) const;
   void record_write(TenantWrites& writes, TenantId tenant, KeyRangeView range);
   void record_ownership(const KeyRange& owned_range);
-  void discard_old_writes();
   void sweep_tenants(Version elapsed_versions);
   TenantWrites& find_or_add_tenant(TenantId tenant);
 
@@ -72,7 +76,7 @@ class ConflictSet {
   Version oldest_read_version_;
   KeyRange owned_range_;
   std::deque<GainedRange> gained_ranges_;
-  KeyArena keys_;
+  HistoryBudget budget_;
   HashMap<TenantId, TenantWrites> tenants_;
   std::deque<TenantId> sweep_order_;  // Each key of tenants_ once.
   double due_visit_count_ = 0;

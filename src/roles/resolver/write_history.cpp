@@ -1,124 +1,127 @@
 #include "roles/resolver/write_history.h"
 
 #include <algorithm>
-#include <array>
 
-#include "base/range_union.h"
+#include "base/probe.h"
 
 namespace cirrus::resolver {
-
 namespace {
 
-constexpr std::array<uint64_t, 4> kBlockSizes = {16384, 2048, 256, 32};
-
-// Returns the size of the largest block that begins at `begin` and ends by `end`, or 1.
-uint64_t choose_block_size(uint64_t begin, uint64_t end) {
-  if (begin % kBlockSizes.back() != 0) return 1;
-  for (const uint64_t size : kBlockSizes) {
-    if (begin % size == 0 && begin + size <= end) return size;
-  }
-  return 1;
-}
-
-bool does_summary_intersect(const std::vector<KeyRangeView>& summary, KeyRangeView range) {
-  const auto written = std::ranges::upper_bound(summary, range.begin, {}, &KeyRangeView::end);
-  return written != summary.end() && written->begin < range.end;
-}
+constexpr size_t kMaxRecentWriteCount = 8192;
+constexpr size_t kMaxRecentBytes = 512 * kKibibyte;
+// Scanning this many writes costs about as much as searching a tree.
+constexpr size_t kShortScanWriteCount = 64;
+// Bounds the time of one append or query.
+constexpr size_t kWritesPerMove = 256;
+// A history holds at most half of the budget, and so four trees of the maximum size.
+constexpr size_t kTreesPerBudget = 8;
 
 }  // namespace
 
-StoredRange KeyArena::store_range(KeyRangeView range, Version version) {
-  const size_t max_size = range.begin.size() + range.end.size();
-  CIRRUS_ASSERT(max_size <= UINT16_MAX);
-  if (chunks_.empty() || chunks_.back().bytes.size() + max_size > kChunkBytes) {
-    chunks_.emplace_back().bytes.reserve(kChunkBytes);
+void WriteHistory::append(KeyRangeView range, Version version) {
+  recent_writes_.push_back({version, removed_bytes_ + recent_ranges_.size()});
+  Writer writer(recent_ranges_);
+  range.encode(writer);
+  last_version_ = version;
+  if (recent_writes_.size() > kMaxRecentWriteCount || recent_ranges_.size() > kMaxRecentBytes) {
+    move_writes_to_trees();
   }
-  Chunk& chunk = chunks_.back();
-  chunk.last_version = version;
-  StoredRange stored{chunk.bytes.data() + chunk.bytes.size(),
-                     static_cast<uint16_t>(range.end.size()),
-                     static_cast<uint16_t>(range.begin.size())};
-  chunk.bytes.append(range.end);
-  if (!range.end.starts_with(range.begin)) {
-    stored.begin_offset = stored.end_size;
-    chunk.bytes.append(range.begin);
-  }
-  return stored;
 }
 
-void KeyArena::discard_through(Version version) {
-  while (!chunks_.empty() && chunks_.front().last_version <= version) chunks_.pop_front();
+// Each long scan shortens the list, so the many reads of one transaction do not all repeat it.
+bool WriteHistory::search_writes(KeyRangeView range, Version read_version) {
+  const size_t first_index = find_first_after(read_version);
+  bool is_written = first_index == 0 && search_older_writes(range, read_version);
+  for (size_t index = first_index; index < recent_writes_.size() && !is_written; ++index) {
+    is_written = do_ranges_intersect(get_recent_range(index), range);
+  }
+  if (recent_writes_.size() - first_index > kShortScanWriteCount) move_writes_to_trees();
+  return is_written;
 }
 
-bool WriteHistory::search_from(uint64_t sequence, KeyRangeView range) {
-  const uint64_t end = first_sequence_ + writes_.size();
-  if (const Summary* summary = find_repeated_summary({sequence, end - sequence})) {
-    return does_summary_intersect(*summary, range);
+bool WriteHistory::search_older_writes(KeyRangeView range, Version read_version) const {
+  if (older_ == nullptr) return false;
+  if (older_->coarse_version > read_version &&
+      do_ranges_intersect({older_->coarse_range.begin, older_->coarse_range.end}, range)) {
+    return true;
   }
-  while (sequence < end) {
-    const uint64_t block_size = choose_block_size(sequence, end);
-    if (block_size == 1) {
-      if (do_ranges_intersect(writes_[sequence - first_sequence_].range.get_view(), range)) {
-        return true;
-      }
-    } else if (does_summary_intersect(get_summary({sequence, block_size}), range)) {
-      return true;
-    }
-    sequence += block_size;
-  }
-  return false;
+  return std::ranges::any_of(older_->trees, [&](const VersionTree& tree) {
+    return tree.intersects_after(range, read_version);
+  });
 }
 
 // Searches from the end, because most read versions are recent.
-uint64_t WriteHistory::find_first_after(Version version) const {
+size_t WriteHistory::find_first_after(Version version) const {
+  const size_t count = recent_writes_.size();
   size_t distance = 1;
-  while (distance < writes_.size() && writes_[writes_.size() - distance].version > version) {
-    distance *= 2;
-  }
-  const auto first = std::ranges::upper_bound(writes_.end() - std::min(distance, writes_.size()),
-                                              writes_.end(), version, {}, &Write::version);
-  return first_sequence_ + (first - writes_.begin());
+  while (distance < count && recent_writes_[count - distance].version > version) distance *= 2;
+  return std::ranges::upper_bound(recent_writes_.end() - std::min(distance, count),
+                                  recent_writes_.end(), version, {}, &RecentWrite::version) -
+         recent_writes_.begin();
 }
 
-const WriteHistory::Summary& WriteHistory::get_summary(Block block) {
-  if (summaries_ == nullptr) summaries_ = std::make_unique<Summaries>();
-  Summary& summary = summaries_->aligned_blocks[block];
-  if (summary.empty()) summary = build_summary(block);
-  return summary;
+KeyRangeView WriteHistory::get_recent_range(size_t index) const {
+  Reader reader(BytesView(recent_ranges_).substr(recent_writes_[index].offset - removed_bytes_));
+  return KeyRangeView::decode(reader);
 }
 
-const WriteHistory::Summary* WriteHistory::find_repeated_summary(Block block) {
-  // One query through aligned blocks costs about as much as sorting this many writes.
-  constexpr uint64_t kWritesPerQuery = 8;
-  if (summaries_ == nullptr || block.size < kBlockSizes.back()) return nullptr;
-  Summary& summary = summaries_->repeated_summary;
-  if (std::exchange(summaries_->repeated_block, block) != block) {
-    summaries_->repeat_count = 0;
-    summary = Summary();
-  }
-  if (++summaries_->repeat_count * kWritesPerQuery < block.size) return nullptr;
-  if (summary.empty()) summary = build_summary(block);
-  return &summary;
+void WriteHistory::remove_recent_writes(size_t count) {
+  recent_writes_.erase(recent_writes_.begin(), recent_writes_.begin() + count);
+  const size_t byte_count = recent_writes_.empty() ? recent_ranges_.size()
+                                                   : recent_writes_.front().offset - removed_bytes_;
+  recent_ranges_.erase(0, byte_count);
+  removed_bytes_ += byte_count;
 }
 
-WriteHistory::Summary WriteHistory::build_summary(Block block) const {
-  Summary ranges;
-  ranges.reserve(block.size);
-  for (uint64_t offset = 0; offset < block.size; ++offset) {
-    ranges.push_back(writes_[block.begin - first_sequence_ + offset].range.get_view());
+void WriteHistory::move_writes_to_trees() {
+  CIRRUS_PROBE("a resolver moves writes into a tree");
+  if (older_ == nullptr) older_ = std::make_unique<OlderWrites>();
+  const size_t count = std::min(kWritesPerMove, recent_writes_.size());
+  for (size_t index = 0; index < count; ++index) {
+    const Version version = recent_writes_[index].version;
+    find_or_add_tree(version).add_write(get_recent_range(index), version);
   }
-  return merge_ranges(std::move(ranges));
+  remove_recent_writes(count);
+  update_charged_bytes();
+  while (!older_->trees.empty() &&
+         budget_->used_bytes + older_->charged_bytes > budget_->max_bytes) {
+    coarsen_oldest_tree();
+  }
+}
+
+VersionTree& WriteHistory::find_or_add_tree(Version version) {
+  std::list<VersionTree>& trees = older_->trees;
+  if (trees.empty() || trees.back().get_byte_size() > budget_->max_bytes / kTreesPerBudget ||
+      version - trees.back().get_first_version() > budget_->max_tree_version_span) {
+    trees.emplace_back();
+  }
+  return trees.back();
+}
+
+void WriteHistory::coarsen_oldest_tree() {
+  CIRRUS_PROBE("a tenant's write history exceeds its share of a resolver's memory");
+  const VersionTree& tree = older_->trees.front();
+  extend_range(older_->coarse_range, tree.get_covering_range());
+  older_->coarse_version = tree.get_last_version();
+  older_->trees.pop_front();
+  update_charged_bytes();
+}
+
+void WriteHistory::update_charged_bytes() {
+  budget_->used_bytes -= std::exchange(older_->charged_bytes, 0);
+  for (const VersionTree& tree : older_->trees) older_->charged_bytes += tree.get_byte_size();
+  budget_->used_bytes += older_->charged_bytes;
 }
 
 void WriteHistory::discard_through(Version version) {
-  const uint64_t first_kept = find_first_after(version);
-  writes_.erase(writes_.begin(), writes_.begin() + (first_kept - first_sequence_));
-  first_sequence_ = first_kept;
-  if (summaries_ != nullptr) {
-    std::map<Block, Summary>& blocks = summaries_->aligned_blocks;
-    blocks.erase(blocks.begin(), blocks.lower_bound({first_kept, 0}));
-    summaries_->repeated_summary = Summary();
-  }
+  remove_recent_writes(find_first_after(version));
+  if (older_ == nullptr) return;
+  older_->trees.remove_if(
+      [&](const VersionTree& tree) { return tree.get_last_version() <= version; });
+  update_charged_bytes();
+  if (older_->coarse_version > version) return;
+  older_->coarse_range = {};
+  if (older_->trees.empty()) older_ = nullptr;
 }
 
 }  // namespace cirrus::resolver

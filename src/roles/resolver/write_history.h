@@ -1,101 +1,76 @@
 #pragma once
 
-#include <deque>
-#include <map>
-#include <memory>
+#include <list>
 #include <vector>
 
-#include "base/packed_list.h"
-#include "protocol/identifiers.h"
+#include "roles/resolver/version_tree.h"
 
 namespace cirrus::resolver {
 
-// A range in a KeyArena. The begin key of a single key is a prefix of its end key.
-struct StoredRange {
-  const char* end = nullptr;
-  uint16_t end_size = 0;
-  uint16_t begin_size = 0;
-  uint16_t begin_offset = 0;
-
-  KeyRangeView get_view() const { return {{end + begin_offset, begin_size}, {end, end_size}}; }
+// What the trees of all histories of one resolver share.
+struct HistoryBudget {
+  Version max_tree_version_span = 0;
+  size_t max_bytes = 0;
+  size_t used_bytes = 0;
 };
 
-// Owns the keys of recent writes, and frees them in bulk.
-class KeyArena {
- public:
-  // The result is valid until discard_through(version). Requires: versions do not decrease.
-  StoredRange store_range(KeyRangeView range, Version version);
-  void discard_through(Version version);
-  size_t get_byte_size() const { return chunks_.size() * kChunkBytes; }
-
- private:
-  static constexpr size_t kChunkBytes = 256 * kKibibyte;
-
-  struct Chunk {
-    Bytes bytes;
-    Version last_version = 0;
-  };
-
-  std::deque<Chunk> chunks_;
-};
-
-// Written ranges in version order. A query examines only the writes after its read version: a few
-// by scanning, and many through sorted summaries of aligned blocks, which are built on first use.
-// An append therefore never pays for ordering, and a query is logarithmic in the writes it covers.
+// One tenant's written ranges. The recent ones are a list of bounded size in version order, which
+// is all that most tenants need: appending sorts nothing, and a query scans the few writes after
+// its read version. Older ones move into a bounded number of trees, each of which expires whole.
+//
+// A history may hold as many bytes of the budget as remain free. Beyond that it replaces its oldest
+// trees with one range that covers them, which can cause false conflicts, never missed ones.
 class WriteHistory {
  public:
-  // Requires: versions do not decrease, and the keys of `range` stay valid while it is queried.
-  void append(StoredRange range, Version version) {
-    writes_.push_back({range, version});
-    last_version_ = version;
-  }
+  explicit WriteHistory(HistoryBudget& budget) : budget_(&budget) {}
+
+  // Requires: `range` is not empty, and versions are positive and do not decrease.
+  void append(KeyRangeView range, Version version);
 
   // Whether a write after `read_version` intersects the non-empty `range`.
   // Requires: read_version is at or above every discarded version.
   bool intersects_after(KeyRangeView range, Version read_version) {
-    return last_version_ > read_version && search_from(find_first_after(read_version), range);
+    return last_version_ > read_version && search_writes(range, read_version);
   }
 
   void discard_through(Version version);
-  void prefetch_end() const { __builtin_prefetch(writes_.data() + writes_.size()); }
-  bool is_empty() const { return writes_.empty(); }
+  bool is_empty() const { return recent_writes_.empty() && older_ == nullptr; }
+
+  void prefetch_end() const {
+    __builtin_prefetch(recent_writes_.data() + recent_writes_.size());
+    __builtin_prefetch(recent_ranges_.data() + recent_ranges_.size());
+  }
 
  private:
-  struct Write {
-    StoredRange range;
+  struct RecentWrite {
     Version version = 0;
+    uint64_t offset = 0;  // In recent_ranges_, plus removed_bytes_.
   };
 
-  // The union of a block's ranges: disjoint and sorted.
-  using Summary = std::vector<KeyRangeView>;
-
-  // The block of `size` writes that begins at the sequence number `begin`.
-  struct Block {
-    uint64_t begin = 0;
-    uint64_t size = 0;
-
-    friend auto operator<=>(const Block&, const Block&) = default;
+  struct OlderWrites {
+    std::list<VersionTree> trees;  // In version order.
+    // Stands for the trees that exceeded the budget.
+    KeyRange coarse_range;
+    Version coarse_version = 0;
+    size_t charged_bytes = 0;
   };
 
-  struct Summaries {
-    std::map<Block, Summary> aligned_blocks;
-    // The writes that the latest queries covered. The many ranges of one transaction cover the
-    // same writes, and get one summary of them all once that is cheaper than the aligned blocks.
-    Block repeated_block;
-    uint64_t repeat_count = 0;
-    Summary repeated_summary;
-  };
-
-  uint64_t find_first_after(Version version) const;
-  bool search_from(uint64_t sequence, KeyRangeView range);
-  const Summary& get_summary(Block block);
-  const Summary* find_repeated_summary(Block block);
-  Summary build_summary(Block block) const;
+  bool search_writes(KeyRangeView range, Version read_version);
+  bool search_older_writes(KeyRangeView range, Version read_version) const;
+  size_t find_first_after(Version version) const;
+  KeyRangeView get_recent_range(size_t index) const;
+  void remove_recent_writes(size_t count);
+  void move_writes_to_trees();
+  VersionTree& find_or_add_tree(Version version);
+  void coarsen_oldest_tree();
+  void update_charged_bytes();
 
   Version last_version_ = 0;
-  std::vector<Write> writes_;
-  uint64_t first_sequence_ = 0;           // The sequence number of writes_[0].
-  std::unique_ptr<Summaries> summaries_;  // Most tenants never need one.
+  std::vector<RecentWrite> recent_writes_;
+  Bytes recent_ranges_;  // Encoded.
+  uint64_t removed_bytes_ = 0;
+  std::unique_ptr<OlderWrites> older_;
+  HistoryBudget* budget_;
 };
 
 inline bool do_ranges_intersect(KeyRangeView left, KeyRangeView right) {

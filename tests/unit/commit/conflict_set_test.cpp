@@ -51,7 +51,8 @@ TEST_P(ConflictSetModel, AgreesWithTheModel) {
   const int64_t key_count = int64_t{1} << random.draw_between(4, 16);
   const double range_probability = random.draw_fraction();
   const KeyRange all_keys = {{}, Bytes(kAbsoluteKeyEnd)};
-  ConflictSet conflicts(0, read_window, size_t{1} << random.draw_between(0, 10));
+  ConflictSet conflicts(0, read_window,
+                        {.key_table_slot_count = size_t{1} << random.draw_between(0, 10)});
   ConflictModel model;
   int conflict_count = 0;
   for (Version version = 1; version < 3000; version += random.draw_between(1, 3)) {
@@ -82,18 +83,17 @@ TEST_P(ConflictSetModel, AgreesWithTheModel) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ConflictSetModel, testing::Range<uint64_t>(0, 40));
 
 TEST(WriteHistory, FindsEachWriteOfALongHistoryOnlyBeforeItsVersion) {
-  KeyArena arena;
-  WriteHistory history;
+  HistoryBudget budget{.max_tree_version_span = 1000, .max_bytes = kGibibyte};
+  WriteHistory history(budget);
   const auto make_range = [](Version version) {
     return make_single_key_range(encode_big_endian(Random(version).draw_bits()));
   };
   for (Version version = 1; version <= 100'000; ++version) {
     const KeyRange range = make_range(version);
-    history.append(arena.store_range({range.begin, range.end}, version), version);
+    history.append({range.begin, range.end}, version);
   }
   for (Version oldest_version = 0; oldest_version < 100'000; oldest_version += 30'001) {
     history.discard_through(oldest_version);
-    arena.discard_through(oldest_version);
     for (Version version = oldest_version + 1; version <= 100'000; version += 97) {
       const KeyRange range = make_range(version);
       ASSERT_TRUE(history.intersects_after({range.begin, range.end}, oldest_version));
@@ -101,13 +101,16 @@ TEST(WriteHistory, FindsEachWriteOfALongHistoryOnlyBeforeItsVersion) {
       ASSERT_FALSE(history.intersects_after({range.begin, range.end}, version));
     }
   }
-  EXPECT_LT(arena.get_byte_size(), 600 * kKibibyte);
+  EXPECT_LT(budget.used_bytes, 11'000 * 150);
+  history.discard_through(100'000);
+  EXPECT_EQ(budget.used_bytes, 0);
+  EXPECT_TRUE(history.is_empty());
 }
 
 TEST(WriteHistory, RepeatedQueriesAtOneVersionSeeExactlyTheLaterWrites) {
   constexpr Version kWritesPerRound = 300;
-  KeyArena arena;
-  WriteHistory history;
+  HistoryBudget budget{.max_tree_version_span = 500, .max_bytes = kGibibyte};
+  WriteHistory history(budget);
   const auto make_range = [](Version version) {
     return make_single_key_range(encode_big_endian(Random(version).draw_bits()));
   };
@@ -115,7 +118,7 @@ TEST(WriteHistory, RepeatedQueriesAtOneVersionSeeExactlyTheLaterWrites) {
   for (const Version read_version : {100, 100, 50, 700}) {
     for (Version count = 0; count < kWritesPerRound; ++count) {
       const KeyRange range = make_range(++last_version);
-      history.append(arena.store_range({range.begin, range.end}, last_version), last_version);
+      history.append({range.begin, range.end}, last_version);
     }
     for (Version version = 1; version <= last_version + 10; ++version) {
       const KeyRange range = make_range(version);
@@ -125,8 +128,54 @@ TEST(WriteHistory, RepeatedQueriesAtOneVersionSeeExactlyTheLaterWrites) {
   }
 }
 
+TEST(VersionTree, AgreesWithAnArrayOfVersionsForRangesOfAnyWidth) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Random random(seed);
+    std::vector<Version> versions(size_t{1} << random.draw_between(5, 14));
+    const auto draw_bounds = [&] {
+      const size_t begin = random.draw_below(versions.size());
+      const size_t max_width = size_t{1} << random.draw_below(random.draw_boolean(0.02) ? 14 : 3);
+      return std::pair(begin, std::min(versions.size(), begin + 1 + random.draw_below(max_width)));
+    };
+    const auto make_key = [](size_t index) {
+      return index == 0 ? Bytes() : encode_big_endian(index);
+    };
+    VersionTree tree;
+    for (Version version = 1; version <= 20'000; ++version) {
+      const auto [write_begin, write_end] = draw_bounds();
+      tree.add_write({make_key(write_begin), make_key(write_end)}, version);
+      std::fill(versions.begin() + write_begin, versions.begin() + write_end, version);
+      const auto [begin, end] = draw_bounds();
+      const Version last_version =
+          *std::max_element(versions.begin() + begin, versions.begin() + end);
+      ASSERT_FALSE(tree.intersects_after({make_key(begin), make_key(end)}, last_version));
+      ASSERT_TRUE(tree.intersects_after({make_key(begin), make_key(end)}, last_version - 1));
+    }
+  }
+}
+
+TEST(WriteHistory, ExceedingTheBudgetMissesNoConflictAndAffectsNoOtherHistory) {
+  constexpr Version kWriteCount = 50'000;
+  HistoryBudget budget{.max_tree_version_span = kWriteCount, .max_bytes = 2 * kMebibyte};
+  WriteHistory large_history(budget);
+  WriteHistory small_history(budget);
+  const auto make_key = [](Version version) { return "key/" + encode_big_endian(version); };
+  for (Version version = 1; version <= kWriteCount; ++version) {
+    const Bytes key = make_key(version);
+    large_history.append({key, key + "a"}, version);
+    if (version % 25 == 0) small_history.append({key, key + "a"}, version);
+    ASSERT_LE(budget.used_bytes, budget.max_bytes);
+  }
+  for (Version version = 1; version <= kWriteCount; ++version) {
+    const Bytes key = make_key(version);
+    ASSERT_TRUE(large_history.intersects_after({key, key + "a"}, version - 1));
+    ASSERT_EQ(small_history.intersects_after({key, key + "a"}, 0), version % 25 == 0);
+  }
+  EXPECT_FALSE(large_history.intersects_after({"other/a", "other/b"}, 0));
+}
+
 TEST(ConflictSet, IdleTenantsAreDiscardedAFewAtATime) {
-  ConflictSet conflicts(0, 1000, 16);
+  ConflictSet conflicts(0, 1000, {.key_table_slot_count = 16});
   KeyRangeList writes;
   writes.push_back({"key", get_key_after("key")});
   conflicts.begin_batch(1, {});
@@ -142,7 +191,7 @@ TEST(ConflictSet, IdleTenantsAreDiscardedAFewAtATime) {
 }
 
 TEST(ConflictSet, GainedRangeCountsAsWrittenAtTheHandover) {
-  ConflictSet conflicts(100, 1000, 16);
+  ConflictSet conflicts(100, 1000, {.key_table_slot_count = 16});
   conflicts.begin_batch(110, make_absolute_range(1, "m", "p"));
   conflicts.begin_batch(120, make_absolute_range(1, "f", "t"));
   const auto has_conflict = [&](const Bytes& key, Version read_version) {
