@@ -1,6 +1,7 @@
 #include "roles/commit_proxy/admission.h"
 
 #include "base/probe.h"
+#include "roles/commit_proxy/clear_routing.h"
 
 namespace cirrus::commit_proxy {
 
@@ -27,6 +28,7 @@ Status Admission::check_transaction(const CommitRequest& request,
                       escape_bytes(tenant->name));
   }
   CIRRUS_RETURN_IF_ERROR(check_versions(request));
+  if (summary.range_clear_count > 0) CIRRUS_RETURN_IF_ERROR(check_logged_size(request));
   return summary.can_grow ? check_growth(request, *tenant) : Status();
 }
 
@@ -42,6 +44,29 @@ Status Admission::check_versions(const CommitRequest& request) const {
     return make_error(ErrorCode::commit_expired, "expiry_version {} is outside [{}, {}]",
                       request.expiry_version, version_,
                       version_ + view_.state.limits.max_commit_expiry);
+  }
+  return {};
+}
+
+// A record must fit one frame, even if each mutation goes to both teams of a moving shard.
+Status Admission::check_logged_size(const CommitRequest& request) const {
+  constexpr size_t kMaxLoggedBytes = 4 * kMaxTransactionBytes;
+  size_t byte_count = 0;
+  const auto count_bytes = [&](const Shard&, const MutationView& mutation) {
+    byte_count += mutation.key.size() + mutation.value.size();
+    return byte_count <= kMaxLoggedBytes;
+  };
+  for (const MutationView& mutation : request.mutations) {
+    if (mutation.type == MutationType::clear_range) {
+      split_clear(metadata_.get_shards(), request.tenant, mutation, count_bytes);
+    } else {
+      count_bytes({}, mutation);
+    }
+    if (byte_count <= kMaxLoggedBytes) continue;
+    return make_error(ErrorCode::transaction_too_large,
+                      "the transaction's {} mutations take over {} bytes, with each range clear "
+                      "repeated for each of its shards; split the transaction or its ranges",
+                      request.mutations.size(), kMaxLoggedBytes);
   }
   return {};
 }

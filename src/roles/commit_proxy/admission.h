@@ -17,6 +17,7 @@ class Admission {
 
  private:
   Status check_versions(const CommitRequest& request) const;
+  Status check_logged_size(const CommitRequest& request) const;
   Status check_growth(const CommitRequest& request, const TenantInfo& tenant) const;
   Status check_teams(const CommitRequest& request, const TenantInfo& tenant) const;
 

@@ -14,9 +14,9 @@ Batch::Batch(const VersionGrant& grant, const Metadata& metadata,
 void Batch::add_transaction(TransactionPointer transaction, const Metadata& metadata) {
   CIRRUS_ASSERT(transactions_.size() <= UINT16_MAX);
   const auto index = static_cast<uint16_t>(transactions_.size());
-  CommitRequest& request = transaction->request;
+  const CommitRequest& request = transaction->request;
   if (transaction->summary.has_versionstamps) {
-    substitute_versionstamps(request, make_versionstamp(grant_.version, index));
+    substitute_versionstamps(*transaction, make_versionstamp(grant_.version, index));
   }
   resolve_requests_.add_transaction(index, request);
   record_.add_transaction(metadata.get_shards(), index, request.tenant, request.mutations);

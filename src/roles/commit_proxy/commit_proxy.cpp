@@ -6,6 +6,7 @@
 #include "roles/commit_proxy/admission.h"
 #include "roles/commit_proxy/batch.h"
 #include "roles/commit_proxy/commit_queue.h"
+#include "roles/commit_proxy/request_reducer.h"
 #include "roles/commit_proxy/system_writer.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
@@ -28,6 +29,8 @@ class CommitProxy final : public Role {
         proxy_index_(find_proxy_index(layout, service)),
         health_(context, RoleKind::commit_proxy, service),
         queue_(context, options, changed_),
+        reducer_(context.runtime.get_scheduler(), options,
+                 std::bind_front(&CommitQueue::add_transaction, &queue_)),
         pacer_(options.pacing, layout.roles.commit_proxies.size(),
                layout.generation.log_groups.size()),
         maintenance_(options),
@@ -63,7 +66,10 @@ class CommitProxy final : public Role {
   void handle_commit(CommitRequest request, rpc::Responder<CommitReply> responder) {
     // Pacing delays every tenant, so one tenant must not be able to raise it for the others.
     if (!queue_.is_dominant(request.tenant)) pacer_.count_transactions(1);
-    queue_.add_request(std::move(request), std::move(responder));
+    const Result<RequestSummary> summary = validate_request(request, responder.get_principal());
+    if (!summary.is_ok()) return responder.fail(summary.get_error());
+    reducer_.add_transaction(
+        std::make_unique<Transaction>(std::move(request), *summary, std::move(responder)));
   }
 
   void handle_await_commit(const AwaitCommitRequest& request,
@@ -259,6 +265,7 @@ class CommitProxy final : public Role {
   HealthReporter health_;
   Condition changed_;
   CommitQueue queue_;
+  RequestReducer reducer_;
   BatchPacer pacer_;
   Maintenance maintenance_;
   // Both are those of the newest update from the sequencer.

@@ -7,6 +7,7 @@
 
 namespace cirrus {
 
+// The sizes of batches, queues and windows count work; see compute_commit_work().
 struct CommitProxyOptions {
   PacingOptions pacing = {250us, 3ms, 40'000};
   // No batch starts while either limit is reached. A recovery copies the bytes in flight.
@@ -17,6 +18,12 @@ struct CommitProxyOptions {
   // A batch ends with the transaction that reaches either limit.
   size_t max_batch_transactions = 4096;
   size_t max_batch_bytes = 1 * kMebibyte;
+
+  // A transaction with more read conflict ranges, or more write conflict ranges, is checked with
+  // this many wider ones. That bounds its time at a resolver.
+  size_t max_conflict_range_count = 25'000;
+  // The mutations and conflict ranges that the proxy rewrites in one event-loop turn.
+  size_t reduction_slice_step_count = 4096;
 
   // Above this size the queue admits only tenants that hold less than an equal share of it.
   size_t max_queued_bytes = 64 * kMebibyte;

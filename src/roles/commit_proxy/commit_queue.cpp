@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/probe.h"
+#include "roles/commit_proxy/commit_work.h"
 #include "roles/commit_proxy/team_progress.h"
 
 namespace cirrus::commit_proxy {
@@ -33,15 +34,14 @@ CommitQueue::CommitQueue(RoleContext context, const CommitProxyOptions& options,
       window_(options),
       tasks_(context.runtime.get_scheduler()) {}
 
-void CommitQueue::add_request(CommitRequest request, rpc::Responder<CommitReply> responder) {
-  const Result<RequestSummary> summary = validate_request(request, responder.get_principal());
-  if (!summary.is_ok()) return responder.fail(summary.get_error());
-  const Status quota = meter_.admit_operation(request.tenant, summary->byte_count);
-  if (!quota.is_ok()) return responder.fail(quota.get_error());
+void CommitQueue::add_transaction(TransactionPointer transaction) {
+  const CommitRequest& request = transaction->request;
+  transaction->work_bytes =
+      compute_commit_work(request, context_.metadata.get_metadata().get_shards());
+  const Status quota = meter_.admit_operation(request.tenant, transaction->work_bytes);
+  if (!quota.is_ok()) return transaction->responder.fail(quota.get_error());
 
-  auto transaction =
-      std::make_unique<Transaction>(std::move(request), *summary, std::move(responder));
-  transaction->is_large = is_large(summary->byte_count);
+  transaction->is_large = is_large(transaction->work_bytes);
   if (!meter_.get_team_limits().empty()) return pace_transaction(std::move(transaction));
   pacer_.reset();
   push_transaction(std::move(transaction));
@@ -61,14 +61,14 @@ void CommitQueue::pace_transaction(TransactionPointer transaction) {
   } else if (*delay == Duration()) {
     push_transaction(std::move(transaction));
   } else {
-    delayed_bytes_ += transaction->summary.byte_count;
+    delayed_bytes_ += transaction->work_bytes;
     tasks_.spawn(push_after_delay(std::move(transaction), *delay));
   }
 }
 
 Task<> CommitQueue::push_after_delay(TransactionPointer transaction, Duration delay) {
   co_await sleep_for(delay);
-  delayed_bytes_ -= transaction->summary.byte_count;
+  delayed_bytes_ -= transaction->work_bytes;
   push_transaction(std::move(transaction));
 }
 
@@ -77,7 +77,7 @@ void CommitQueue::push_transaction(TransactionPointer transaction) {
   const Status status = check_capacity(*transaction);
   if (!status.is_ok()) return refuse_transaction(*transaction, status.get_error());
   const TenantId tenant = transaction->request.tenant;
-  const size_t byte_count = transaction->summary.byte_count;
+  const size_t byte_count = transaction->work_bytes;
   if (!queue_.can_pop()) is_filled_.notify_all();
   record_arrival(*transaction);
   const bool is_bulk = transaction->is_large || is_dominant(tenant);
@@ -96,7 +96,7 @@ void CommitQueue::record_arrival(const Transaction& transaction) {
     const std::optional<TenantId> tenant = dominant_.get_tenant();
     dominant_.end_period(now, tenant.has_value() && queue_.has_backlog(*tenant));
   }
-  dominant_.record_arrival(transaction.request.tenant, transaction.summary.byte_count);
+  dominant_.record_arrival(transaction.request.tenant, transaction.work_bytes);
   sharing_.record_request(transaction.request.tenant, now);
 }
 
@@ -107,7 +107,7 @@ bool CommitQueue::is_dominant(TenantId tenant) const {
 Status CommitQueue::check_capacity(const Transaction& transaction) const {
   if (close_error_.has_value()) return *close_error_;
   const CommitRequest& request = transaction.request;
-  const size_t byte_count = transaction.summary.byte_count;
+  const size_t byte_count = transaction.work_bytes;
   const TransactionPointer* oldest = queue_.find_oldest(request.tenant);
   if (!is_within_allowance(transaction) && !queue_.has_capacity(request.tenant, byte_count)) {
     CIRRUS_PROBE("the commit queue is full");
@@ -126,7 +126,7 @@ Status CommitQueue::check_capacity(const Transaction& transaction) const {
 bool CommitQueue::is_within_allowance(const Transaction& transaction) const {
   const size_t queued_bytes = queue_.get_queued_bytes(transaction.request.tenant);
   if (transaction.is_large) return queued_large_count_ == 0 && !is_large(queued_bytes);
-  return !is_large(queued_bytes + transaction.summary.byte_count) &&
+  return !is_large(queued_bytes + transaction.work_bytes) &&
          queue_.get_tenant_count() < kMaxTenantsBeyondCapacity;
 }
 
@@ -135,13 +135,13 @@ Duration CommitQueue::get_max_delay(const CommitRequest& request) const {
 }
 
 void CommitQueue::release_window(const Transaction& transaction) {
-  const size_t byte_count = transaction.summary.byte_count;
+  const size_t byte_count = transaction.work_bytes;
   if (transaction.is_bulk) queue_.release(transaction.request.tenant, byte_count);
 }
 
 void CommitQueue::refuse_transaction(Transaction& transaction, const Error& error) {
   meter_.count_shed_operation(transaction.request.tenant);
-  const size_t byte_count = transaction.summary.byte_count;
+  const size_t byte_count = transaction.work_bytes;
   if (!transaction.is_large || close_error_.has_value() ||
       tasks_.size() >= options_.max_held_replies) {
     return transaction.responder.fail(error);
@@ -170,7 +170,7 @@ std::vector<TransactionPointer> CommitQueue::take_batch(Version version, BatchCh
   while (queue_.can_pop() && charges.byte_count < options_.max_batch_bytes &&
          batch.size() - expired_count < options_.max_batch_transactions) {
     auto [transaction, next] = queue_.pop_with_next();
-    const size_t byte_count = transaction->summary.byte_count;
+    const size_t byte_count = transaction->work_bytes;
     if (transaction->is_large) --queued_large_count_;
     if (transaction->is_bulk)
       dequeued_bytes_.advance_to(dequeued_bytes_.get() + static_cast<int64_t>(byte_count));
@@ -205,7 +205,7 @@ std::vector<TransactionPointer> CommitQueue::take_batch(Version version, BatchCh
 // The team of the first key stands for the whole transaction.
 WindowCharge CommitQueue::make_charge(const Transaction& transaction) const {
   const CommitRequest& request = transaction.request;
-  WindowCharge charge{request.tenant, transaction.summary.byte_count};
+  WindowCharge charge{request.tenant, transaction.work_bytes};
   if (request.mutations.empty()) return charge;
   const Bytes key = make_absolute_key(request.tenant, request.mutations.begin()->key);
   if (key < kAbsoluteKeyEnd) {

@@ -34,7 +34,7 @@ class CommitQueue {
   // Notifies `is_filled` when has_ready_transactions() may have become true.
   CommitQueue(RoleContext context, const CommitProxyOptions& options, Condition& is_filled);
 
-  void add_request(CommitRequest request, rpc::Responder<CommitReply> responder);
+  void add_transaction(TransactionPointer transaction);
 
   // Removes the transactions of one batch, fairly by tenant. Those that have expired before
   // `version` use no capacity, because the caller only refuses them.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/probe.h"
+#include "roles/commit_proxy/clear_routing.h"
 
 namespace cirrus::commit_proxy {
 
@@ -48,19 +48,17 @@ void RecordBuilder::add_transaction(const RangeMap<Shard>& shards, uint32_t tran
   append_big_endian(key_buffer_, tenant);
   if (mutations.get_byte_size() >= kMebibyte) reserve_payload(shards, tenant, mutations);
   for (const MutationView& mutation : mutations) {
-    key_buffer_.resize(kTenantPrefixBytes);
-    const BytesView key = key_buffer_.append(mutation.key);
-    if (mutation.type != MutationType::clear_range) {
-      append_mutation(shards.find(key).value, transaction_index,
-                      {mutation.type, key, mutation.value});
+    if (mutation.type == MutationType::clear_range) {
+      split_clear(shards, tenant, mutation, [&](const Shard& shard, const MutationView& part) {
+        append_mutation(shard, transaction_index, part);
+        return true;
+      });
       continue;
     }
-    const Bytes end = make_absolute_key(tenant, mutation.value);
-    for (const auto& shard : shards.find_intersecting(key, end)) {
-      append_mutation(shard.value, transaction_index,
-                      {mutation.type, std::max<BytesView>(key, shard.begin),
-                       std::min<BytesView>(end, shard.end)});
-    }
+    key_buffer_.resize(kTenantPrefixBytes);
+    const BytesView key = key_buffer_.append(mutation.key);
+    append_mutation(shards.find(key).value, transaction_index,
+                    {mutation.type, key, mutation.value});
   }
 }
 

@@ -4,6 +4,18 @@ namespace cirrus::commit_proxy {
 
 namespace {
 
+// Bounds the memory of a commit in storage. FoundationDB counts at least 28 bytes for a mutation,
+// and so accepts fewer.
+constexpr size_t kMaxMutationCount = 400'000;
+// The client counts at least 3 bytes for each conflict range, so only empty ones can exceed this.
+constexpr size_t kMaxConflictRangeCount = kMaxTransactionBytes / 3;
+
+Status check_count(std::string_view name, size_t count, size_t max_count) {
+  if (count <= max_count) return {};
+  return make_error(ErrorCode::transaction_too_large, "the transaction has {} {}; the limit is {}",
+                    count, name, max_count);
+}
+
 // Adds the sizes of the keys to `key_bytes`. A single key counts once, as in the client.
 Status check_ranges(const KeyRangeList& ranges, size_t& key_bytes) {
   for (const KeyRangeView& range : ranges) {
@@ -26,6 +38,10 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
     return make_error(ErrorCode::permission_denied, "the credential cannot write tenant {:x}",
                       request.tenant);
   }
+  CIRRUS_RETURN_IF_ERROR(check_count("mutations", request.mutations.size(), kMaxMutationCount));
+  CIRRUS_RETURN_IF_ERROR(check_count("conflict ranges",
+                                     request.read_ranges.size() + request.write_ranges.size(),
+                                     kMaxConflictRangeCount));
   RequestSummary summary;
   size_t content_bytes = 0;
   CIRRUS_RETURN_IF_ERROR(check_ranges(request.read_ranges, content_bytes));
@@ -34,6 +50,8 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
     CIRRUS_RETURN_IF_ERROR(check_mutation(mutation));
     content_bytes += mutation.key.size() + mutation.value.size();
     summary.has_versionstamps |= is_versionstamped(mutation.type);
+    if (mutation.type == MutationType::clear_range) ++summary.range_clear_count;
+    if (mutation.type == MutationType::set_versionstamped_key) ++summary.versionstamped_key_count;
     summary.can_grow |= can_grow(mutation.type);
   }
   if (content_bytes > kMaxTransactionBytes) {
@@ -41,20 +59,11 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
                       "the transaction has {} bytes; the limit is {}", content_bytes,
                       kMaxTransactionBytes);
   }
-  summary.byte_count = sizeof(Transaction) + request.read_ranges.get_byte_size() +
-                       request.write_ranges.get_byte_size() + request.mutations.get_byte_size() +
-                       request.mutations.size() * kTenantPrefixBytes;
-  // Tiny mutations are mostly encoding overhead, and a record must fit one frame.
-  if (summary.byte_count > 4 * kMaxTransactionBytes) {
-    return make_error(ErrorCode::transaction_too_large,
-                      "the transaction's {} mutations take {} encoded bytes; the limit is {}",
-                      request.mutations.size(), summary.byte_count, 4 * kMaxTransactionBytes);
-  }
-  summary.byte_count += request.mutations.size() * kMutationOverheadBytes;
   return summary;
 }
 
-void substitute_versionstamps(CommitRequest& request, BytesView versionstamp) {
+void substitute_versionstamps(Transaction& transaction, BytesView versionstamp) {
+  CommitRequest& request = transaction.request;
   MutationList mutations;
   mutations.reserve_bytes(request.mutations.get_byte_size());
   for (const MutationView& mutation : request.mutations) {
@@ -62,7 +71,9 @@ void substitute_versionstamps(CommitRequest& request, BytesView versionstamp) {
       const Bytes key = substitute_versionstamp(mutation.key, versionstamp);
       mutations.push_back({MutationType::set, key, mutation.value});
       // The client cannot name this key among its write conflict ranges.
-      if (!request.do_mutations_conflict) request.write_ranges.push_back({key, get_key_after(key)});
+      if (!request.do_mutations_conflict && !transaction.are_all_writes_listed) {
+        request.write_ranges.push_back({key, get_key_after(key)});
+      }
     } else if (mutation.type == MutationType::set_versionstamped_value) {
       mutations.push_back(
           {MutationType::set, mutation.key, substitute_versionstamp(mutation.value, versionstamp)});

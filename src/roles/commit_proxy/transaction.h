@@ -7,12 +7,10 @@
 
 namespace cirrus::commit_proxy {
 
-// The storage work for a mutation, apart from its bytes.
-inline constexpr size_t kMutationOverheadBytes = 128;
-
 // What validation learns about a request.
 struct RequestSummary {
-  size_t byte_count = 0;  // In memory, plus kMutationOverheadBytes for each mutation.
+  uint32_t range_clear_count = 0;
+  uint32_t versionstamped_key_count = 0;
   bool has_versionstamps = false;
   bool can_grow = false;  // False if every mutation only removes data.
 };
@@ -20,9 +18,6 @@ struct RequestSummary {
 // Checks all that does not depend on the commit version or the metadata.
 Result<RequestSummary> validate_request(const CommitRequest& request,
                                         const rpc::Principal& principal);
-
-// Turns each versionstamped mutation into a `set`. Requires: the request is valid.
-void substitute_versionstamps(CommitRequest& request, BytesView versionstamp);
 
 // Whether the mutation can add data.
 inline bool can_grow(MutationType type) {
@@ -34,13 +29,19 @@ struct Transaction {
   CommitRequest request;
   RequestSummary summary;
   rpc::Responder<CommitReply> responder;
+  size_t work_bytes = 0;  // The result of compute_commit_work().
   Instant queue_time;
   // The time spent queued behind commits of the same tenant.
   Duration backlog_delay{};
   bool is_large = false;  // Whether it has at least min_bulk_bytes.
   bool is_bulk = false;   // Whether it counts against its tenant's window.
+  // Whether request.write_ranges contains even the versionstamped keys.
+  bool are_all_writes_listed = false;
 };
 
 using TransactionPointer = std::unique_ptr<Transaction>;
+
+// Turns each versionstamped mutation into a `set`.
+void substitute_versionstamps(Transaction& transaction, BytesView versionstamp);
 
 }  // namespace cirrus::commit_proxy

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "roles/commit_proxy/transaction.h"
+#include "roles/commit_proxy/commit_work.h"
 
 namespace cirrus::commit_proxy {
 
@@ -15,8 +15,7 @@ Duration compute_write_duration(const CommitRequest& request, const Metadata& me
     const TeamId team = metadata.get_shards().find(key).value.owner;
     const auto limit = std::ranges::lower_bound(limits, team, {}, &TeamLimit::team);
     if (limit == limits.end() || limit->team != team) continue;
-    seconds += static_cast<double>(key.size() + mutation.value.size() + kMutationOverheadBytes) /
-               limit->bytes_per_second;
+    seconds += static_cast<double>(compute_mutation_work(mutation)) / limit->bytes_per_second;
   }
   return from_seconds(seconds);
 }

@@ -5,6 +5,9 @@
 namespace cirrus::read_version_proxy {
 namespace {
 
+// Long shard boundaries would otherwise make a reply thousands of times as large as its request.
+constexpr size_t kMaxBoundaryBytes = 32 * kKibibyte;
+
 // A read then needs one request for a run of shards of one team, such as those that a queue has
 // emptied.
 std::vector<ShardLocation> join_adjacent(std::vector<ShardLocation> locations) {
@@ -30,10 +33,13 @@ Result<std::vector<ShardLocation>> locate_shards(const Metadata& metadata,
   remaining = remaining.intersect(tenant_range);
 
   std::vector<ShardLocation> locations;
-  while (!remaining.is_empty() && locations.size() < max_shard_count) {
+  size_t boundary_bytes = 0;
+  while (!remaining.is_empty() && locations.size() < max_shard_count &&
+         boundary_bytes < kMaxBoundaryBytes) {
     const auto shard = request.is_reverse ? metadata.get_shards().find_before(remaining.end)
                                           : metadata.get_shards().find(remaining.begin);
     const KeyRange range = shard.get_range().intersect(tenant_range);
+    boundary_bytes += range.begin.size() + range.end.size();
     locations.push_back({{Bytes(get_relative_key(range.begin)), Bytes(get_relative_key(range.end))},
                          metadata.get_ready_replicas(shard.value.owner)});
     if (locations.back().replicas.empty()) {

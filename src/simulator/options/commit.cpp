@@ -43,6 +43,8 @@ void randomize_options(Random& random, CommitProxyOptions& options) {
   }
   if (random.draw_boolean(0.2)) options.min_bulk_bytes = random.draw_between(1, 4) * kKibibyte;
   options.do_retries_go_first = random.draw_boolean(0.8);
+  if (random.draw_boolean(0.3)) options.max_conflict_range_count = 1 << random.draw_between(1, 8);
+  if (random.draw_boolean(0.3)) options.reduction_slice_step_count = 1 << random.draw_between(1, 8);
 }
 
 void randomize_options(Random& random, ResolverOptions& options) {
@@ -50,6 +52,7 @@ void randomize_options(Random& random, ResolverOptions& options) {
   if (random.draw_boolean(0.2)) options.max_waiter_count = random.draw_between(0, 8);
   if (random.draw_boolean(0.2)) options.max_wait = random.draw_duration(1ms, 200ms);
   if (random.draw_boolean(0.2)) options.max_reservation = random.draw_duration(100us, 20ms);
+  if (random.draw_boolean(0.3)) options.max_history_bytes = 1 << random.draw_between(10, 20);
 }
 
 void randomize_options(Random& random, RateLimiterOptions& options) {

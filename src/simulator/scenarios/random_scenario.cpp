@@ -19,9 +19,9 @@ constexpr Duration kRecoveryLimit = 5s;
 // Bounds each wait for commits, for repair and for the workloads' final checks.
 constexpr Duration kLivenessTimeout = 120s;
 
-// Bounds one event-loop turn of a node. Work that is linear in the size of the largest requests
-// stays below it, and work that is quadratic in that size exceeds it.
-constexpr uint64_t kMaxTurnStepCount = 100'000'000;
+// Bounds one event-loop turn of a node. Work that is linear in the 2,048 operations of the
+// largest requests stays well below it, and quadratic work exceeds it.
+constexpr uint64_t kMaxTurnStepCount = 2'000'000;
 
 constexpr std::string_view kModelWorkload = "random-operations";
 

@@ -171,7 +171,7 @@ std::vector<ExpensiveRequest> list_expensive_requests(const TrafficOptions& opti
        {2 + count / 100, large_value}, {}, kLongKeyBytes},
       {"overlapping-clears", repeat_operation<clear_from_key_and_set_it>, count, small_rows,
        {count, Bytes(kSuffix)}},
-      {"tiny-mutations", repeat_operation<clear_random_key>, 9 * count, {}, {}},
+      {"tiny-mutations", repeat_operation<clear_random_key>, 4 * count, {}, {}},
       {"versionstamped-keys", repeat_operation<set_versionstamped_key>, count, {},
        {count, Bytes(kSuffix)}},
       {"conflict-ranges", add_conflict_ranges, 4 * count, {}, {}},
