@@ -38,6 +38,7 @@ class HealthAssessment {
     if (status_.controller) check_teams(status_.controller->teams);
     if (status_.controller) check_metadata_position(status_.controller->metadata_position);
     check_disks();
+    check_unused_data();
   }
 
  private:
@@ -184,6 +185,23 @@ class HealthAssessment {
     status_.is_available &= is_readable;
     add_problem("Team {} ({} shards) has {} of {} replicas: {}", team.team.id, team.shard_count,
                 copy_count, replica_count, missing);
+  }
+
+  void check_unused_data() {
+    for (const ObservedNode& node : status_.nodes) {
+      if (!node.is_alive) continue;
+      const NodeReport& report = node.report;
+      if (report.storage && report.storage->is_stranded) {
+        add_problem(
+            "Node {} holds a stranded copy, which the logs cannot continue; if a team stays "
+            "without a replica, run `cirruskv recover --accept-data-loss`",
+            report.node.address.to_string());
+      }
+      if (report.quarantined_directory_count > 0) {
+        add_problem("Node {} keeps quarantined data in {}/quarantine-*",
+                    report.node.address.to_string(), escape_bytes(report.data_directory));
+      }
+    }
   }
 
   void check_disks() {

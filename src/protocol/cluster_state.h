@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/identifiers.h"
+#include "protocol/history.h"
 
 namespace cirrus {
 
@@ -80,10 +80,15 @@ struct Generation {
   Version recovery_version = 0;
   Version start_version = 0;
   std::vector<LogGroup> log_groups;
+  // False in disk format 1, where each metadata stream has the group of its own id.
+  bool is_metadata_in_one_group = false;
   CIRRUS_STORED_FIELDS((1, id), (2, begin_version), (3, recovery_version), (4, start_version),
-                       (5, log_groups));
+                       (5, log_groups), (6, is_metadata_in_one_group));
 
-  size_t get_group_index(StreamId stream) const { return stream % log_groups.size(); }
+  size_t get_group_index(StreamId stream) const {
+    return is_metadata_in_one_group ? get_log_group_index(stream, log_groups.size())
+                                    : stream % log_groups.size();
+  }
 
   friend bool operator==(const Generation&, const Generation&) = default;
 };
@@ -118,10 +123,11 @@ struct ClusterState {
   std::vector<Generation> generations;
   // Oldest first: the jumps within the outcome retention.
   std::vector<VersionJump> recent_jumps;
+  History history;
   // The last move of each node that has moved, by node id.
   std::vector<NodeMove> node_moves;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
-                       (5, generations), (6, recent_jumps), (8, node_moves));
+                       (5, generations), (6, recent_jumps), (7, history), (8, node_moves));
 
   std::vector<Address> get_coordinator_addresses() const {
     std::vector<Address> addresses(coordinators.size());

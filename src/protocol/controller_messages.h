@@ -190,8 +190,8 @@ struct ConfigureRequest {
   friend bool operator==(const ConfigureRequest&, const ConfigureRequest&) = default;
 };
 
-// Lets the recovery of `generation` proceed with one restarted log of a group instead of a
-// majority. Acknowledged commits are lost if that log's disk is an old copy.
+// Forces the recovery of `generation`, and starts it if none is running. One restarted log then
+// stands for its group, and a salvage follows. Commits that only absent disks hold are lost.
 struct RecoverFromFewerLogsRequest {
   static constexpr rpc::MessageSpec kSpec{"controller.recover_from_fewer_logs",
                                           rpc::Access::administrator};

@@ -59,10 +59,12 @@ struct StorageProgress {
   // that arrive before a refusal of growth could take effect, and for the output of one compaction.
   uint64_t unpersisted_bytes = 0;
   uint64_t compaction_bytes = 0;
+  // Whether the node holds an intact copy that the logs cannot continue.
+  bool is_stranded = false;
   CIRRUS_FIELDS((1, team), (2, joined_version), (3, has_complete_copy), (4, applied_version),
                 (5, committed_version), (6, durable_version), (7, retained_version),
                 (8, stored_bytes), (9, queued_bytes), (10, unpersisted_bytes),
-                (11, compaction_bytes));
+                (11, compaction_bytes), (12, is_stranded));
 };
 
 struct NodeReport {
@@ -90,6 +92,7 @@ struct NodeReport {
   Duration disk_stall{};
   Duration cpu_time{};
   uint64_t resident_bytes = 0;
+  uint32_t quarantined_directory_count = 0;
 
   // Of the register value on the disk; zero until the node has caught up after its start.
   WriteStamp register_stamp;
@@ -97,7 +100,8 @@ struct NodeReport {
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
                 (6, credential_id), (7, is_stopping), (8, instance_id), (9, newest_generation),
                 (10, view_id), (11, roles), (12, storage), (13, disk_space), (14, disk_stall),
-                (15, cpu_time), (16, resident_bytes), (17, register_stamp), (18, move_count));
+                (15, cpu_time), (16, resident_bytes), (20, quarantined_directory_count),
+                (17, register_stamp), (18, move_count));
 };
 
 struct RoleMetrics {

@@ -18,6 +18,9 @@ Status Admission::check_transaction(const CommitRequest& request,
   if (metadata_.get_teams().empty()) {
     return make_error(ErrorCode::unavailable, "the cluster has no storage team yet");
   }
+  if (metadata_.is_salvage_pending(view_.state.history)) {
+    return make_error(ErrorCode::unavailable, "the salvage after a forced recovery is running");
+  }
   const TenantInfo* tenant = metadata_.find_tenant(request.tenant);
   if (tenant == nullptr) {
     return make_error(ErrorCode::tenant_not_found, "no tenant has id {:x}", request.tenant);

@@ -168,6 +168,10 @@ Task<Status> GenerationSupervisor::update_register() {
 
 TrimPlan GenerationSupervisor::make_trim_plan() const {
   const MetadataFollower& follower = context_.metadata;
+  // The follower may still hold metadata that the recovery has lost.
+  if (follower.get_position() < view_.state.history.branch_version) {
+    return {{Metadata()}, context_.registry};
+  }
   return {{follower.get_metadata(), follower.get_position(), follower.get_snapshot_version()},
           context_.registry};
 }

@@ -4,6 +4,7 @@
 #include <array>
 #include <charconv>
 
+#include "cluster/quarantine.h"
 #include "protocol/disk_format_1.h"
 #include "roles/storage/memory_budget.h"
 #include "runtime/record_file.h"
@@ -48,8 +49,9 @@ void add_private_value(EngineBatch& batch, Bytes key, const auto& value) {
 }
 
 template <typename Value>
-Result<Value> read_private_value(Engine& engine, const Bytes& key, std::string_view name) {
-  const Result<std::optional<Bytes>> bytes = engine.get(key, ReadMode::blocking);
+Result<Value> read_private_value(Engine& engine, const Bytes& key, std::string_view name,
+                                 ReadMode mode = ReadMode::blocking) {
+  const Result<std::optional<Bytes>> bytes = engine.get(key, mode);
   CIRRUS_RETURN_IF_ERROR(bytes);
   const BytesView encoded = bytes->has_value() ? BytesView(**bytes) : BytesView();
   Result<Value> value = encoded.starts_with(kPrivateValuePrefix)
@@ -127,6 +129,11 @@ Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest
   CIRRUS_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
     const std::string path = get_path(name);
+    const auto preserved_id = manifest ? manifest->preserved_engine_id : std::nullopt;
+    if (preserved_id.has_value() && path == get_engine_directory(*preserved_id)) {
+      CIRRUS_RETURN_IF_ERROR(quarantine_directory(file_system, path, *preserved_id));
+      continue;
+    }
     const bool is_used = manifest && (std::ranges::count(kManifestNames, name) > 0 ||
                                       path == get_engine_directory(manifest->engine_id));
     if (!is_used) CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(path));
@@ -145,6 +152,12 @@ void add_shard_map(EngineBatch& batch, const ShardMap& shards) {
 void add_tenant_change(EngineBatch& batch, TenantId tenant, bool is_removal) {
   batch.add_copied_row(is_removal ? MutationType::clear : MutationType::set,
                        get_tenant_keys().begin + encode_big_endian(tenant), {});
+}
+
+Result<Version> read_stored_version(Engine& engine, ReadMode mode) {
+  const auto marker = read_private_value<VersionMarker>(engine, get_marker_key(), "marker", mode);
+  CIRRUS_RETURN_IF_ERROR(marker);
+  return marker->version;
 }
 
 uint64_t estimate_stored_bytes(Engine& engine) {

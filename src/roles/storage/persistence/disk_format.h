@@ -29,14 +29,17 @@ struct Membership {
 struct Manifest {
   Membership membership;
   uint64_t engine_id = 0;
-  CIRRUS_STORED_FIELDS((1, membership), (2, engine_id));
+  // The replaced engine, if it must be quarantined instead of removed.
+  std::optional<uint64_t> preserved_engine_id;
+  CIRRUS_STORED_FIELDS((1, membership), (2, engine_id), (3, preserved_engine_id));
 };
 
 // Written atomically with each batch: the engine holds the team's stream through `version`.
 struct VersionMarker {
   TeamId team = kNoTeam;
   Version version = 0;
-  CIRRUS_FIELDS((1, team), (2, version));
+  Version timeline = 0;  // See HistoryPoint.
+  CIRRUS_FIELDS((1, team), (2, version), (3, timeline));
 };
 
 // An open engine, and the state that it stores under private keys.
@@ -60,12 +63,16 @@ Result<std::optional<Manifest>> find_intact_engine(FileSystem& file_system,
                                                    const StorageOptions& options,
                                                    const EngineOpener& open_engine);
 
-// Removes all that `manifest` does not name. Without a manifest, removes the manifest file first.
+// Quarantines the preserved engine, and removes all else that `manifest` does not name. Without a
+// manifest, removes the manifest file first.
 Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest>& manifest);
 
 void add_version_marker(EngineBatch& batch, const VersionMarker& marker);
 void add_shard_map(EngineBatch& batch, const ShardMap& shards);
 void add_tenant_change(EngineBatch& batch, TenantId tenant, bool is_removal);
+
+// The version of the marker. May fail with would_block, depending on `mode`.
+Result<Version> read_stored_version(Engine& engine, ReadMode mode);
 
 uint64_t estimate_stored_bytes(Engine& engine);
 

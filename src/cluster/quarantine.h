@@ -1,0 +1,27 @@
+#pragma once
+
+// Files that the node no longer uses, but that may be the last copy of some data. Only an operator
+// deletes them. Both functions block.
+
+#include <algorithm>
+
+#include "runtime/file_system.h"
+
+namespace cirrus {
+
+inline constexpr std::string_view kQuarantinePrefix = "quarantine-";
+
+// Renames the directory `path` to `quarantine-<id>` in the data directory.
+inline Status quarantine_directory(FileSystem& file_system, const std::string& path, uint64_t id) {
+  CIRRUS_RETURN_IF_ERROR(file_system.rename(path, fmt::format("{}{:x}", kQuarantinePrefix, id)));
+  return file_system.sync_directory("");
+}
+
+inline Result<uint32_t> count_quarantined_directories(FileSystem& file_system) {
+  const Result<std::vector<std::string>> names = file_system.list_directory("");
+  CIRRUS_RETURN_IF_ERROR(names);
+  return static_cast<uint32_t>(std::ranges::count_if(
+      *names, [](const std::string& name) { return name.starts_with(kQuarantinePrefix); }));
+}
+
+}  // namespace cirrus
