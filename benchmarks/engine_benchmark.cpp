@@ -88,6 +88,7 @@ class Database {
     for (const MutationView& mutation : batch) views.push_back(mutation);
     const Status status = engine->write(views);
     CIRRUS_ASSERT(status.is_ok(), "{}", status.get_error().to_string());
+    while (*engine->run_compaction_step() || *engine->delete_obsolete_file()) continue;
   }
 
   Random random{1};

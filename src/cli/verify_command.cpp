@@ -20,7 +20,8 @@ Task<Status> verify_cluster(ClusterSession& session, const VerifyCommandOptions&
   const auto print_progress = [&](const VerifyReport& report) {
     if (session.runtime.get_time() - last_print_time < kProgressInterval) return;
     last_print_time = session.runtime.get_time();
-    fmt::print(stderr, "{} shards and {} rows so far\n", report.shard_count, report.row_count);
+    fmt::print(stderr, "{} bytes of files, {} shards and {} rows so far\n", report.file_bytes,
+               report.shard_count, report.row_count);
   };
   const VerifyOptions verify_options{.concurrent_shard_count = options.concurrent_shard_count,
                                      .range_timeout = from_seconds(options.timeout_seconds),
@@ -28,11 +29,14 @@ Task<Status> verify_cluster(ClusterSession& session, const VerifyCommandOptions&
   const Result<VerifyReport> report =
       co_await verify_replicas(session.transport, session.settings.cluster_file, verify_options);
   CIRRUS_CO_RETURN_IF_ERROR(report);
+  for (const std::string& text : report->damaged_replicas) fmt::print("DAMAGED {}\n", text);
   for (const std::string& text : report->mismatches) fmt::print("MISMATCH {}\n", text);
   for (const std::string& text : report->unverified_ranges) fmt::print("UNVERIFIED {}\n", text);
   if (!report->is_clean()) {
-    co_return make_error(ErrorCode::check_failed, "{} ranges differ and {} could not be compared",
-                         report->mismatches.size(), report->unverified_ranges.size());
+    co_return make_error(ErrorCode::check_failed,
+                         "{} replicas are damaged, {} ranges differ and {} could not be compared",
+                         report->damaged_replicas.size(), report->mismatches.size(),
+                         report->unverified_ranges.size());
   }
   fmt::print("All replicas agree: {} shards, {} rows.\n", report->shard_count, report->row_count);
   co_return Status();
@@ -42,11 +46,12 @@ Task<Status> verify_cluster(ClusterSession& session, const VerifyCommandOptions&
 
 void add_verify_command(CommandSet& commands) {
   auto options = std::make_shared<VerifyCommandOptions>();
-  CLI::App& command = commands.add("verify", "Compare all replicas of all data, online", [options] {
-    return run_with_cluster(options->connection, [&](ClusterSession& session) {
-      return verify_cluster(session, *options);
-    });
-  });
+  CLI::App& command =
+      commands.add("verify", "Check all replicas on disk and compare them, online", [options] {
+        return run_with_cluster(options->connection, [&](ClusterSession& session) {
+          return verify_cluster(session, *options);
+        });
+      });
   add_connection_options(command, options->connection);
   command.add_option("--concurrency", options->concurrent_shard_count, "Shards to compare at once")
       ->check(CLI::Range(1, 1024))

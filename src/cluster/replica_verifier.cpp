@@ -1,6 +1,8 @@
 #include "cluster/replica_verifier.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "cluster/controller_discovery.h"
 #include "protocol/controller_messages.h"
@@ -12,11 +14,20 @@ namespace cirrus {
 namespace {
 
 constexpr Duration kRequestTimeout = 5s;
+constexpr Duration kFileTimeout = 60s;
 constexpr Duration kRetryDelay = 200ms;
 
 bool is_same_digest(const RangeDigestReply& left, const RangeDigestReply& right) {
   return left.end_key == right.end_key && left.row_count == right.row_count &&
          left.digest == right.digest;
+}
+
+std::map<NodeId, NodeInfo> collect_replicas(const std::vector<ShardReplicas>& shards) {
+  std::map<NodeId, NodeInfo> nodes;
+  for (const ShardReplicas& shard : shards) {
+    for (const NodeInfo& node : shard.replicas) nodes.emplace(node.id, node);
+  }
+  return nodes;
 }
 
 class ReplicaVerifier {
@@ -26,8 +37,33 @@ class ReplicaVerifier {
         discovery_(transport, std::move(cluster_file)),
         options_(std::move(options)) {}
 
-  Task<Result<VerifyReport>> verify_shards() {
-    TaskGroup shard_tasks(transport_.get_runtime().get_scheduler());
+  Task<Result<VerifyReport>> verify_cluster() {
+    Result<std::vector<ShardReplicas>> shards = co_await list_all_shards();
+    CIRRUS_CO_RETURN_IF_ERROR(shards);
+    TaskGroup tasks(transport_.get_runtime().get_scheduler());
+    for (const auto& [id, node] : collect_replicas(*shards)) tasks.spawn(verify_files(node));
+    co_await tasks.join();
+    for (ShardReplicas& shard : *shards) {
+      co_await tasks.wait_until_at_most(std::max(options_.concurrent_shard_count, 1U) - 1);
+      if (!has_damaged_replica(shard)) tasks.spawn(verify_shard(std::move(shard)));
+    }
+    co_await tasks.join();
+    co_return std::move(report_);
+  }
+
+ private:
+  Instant get_deadline() const {
+    return transport_.get_runtime().get_time() + options_.range_timeout;
+  }
+
+  // Such a replica answers nothing until it is repaired.
+  bool has_damaged_replica(const ShardReplicas& shard) const {
+    return std::ranges::any_of(
+        shard.replicas, [this](const NodeInfo& node) { return damaged_nodes_.contains(node.id); });
+  }
+
+  Task<Result<std::vector<ShardReplicas>>> list_all_shards() {
+    std::vector<ShardReplicas> all_shards;
     Instant deadline = get_deadline();
     for (Bytes position; position < kAbsoluteKeyEnd;) {
       Result<std::vector<ShardReplicas>> shards = co_await list_shards(position);
@@ -38,18 +74,44 @@ class ReplicaVerifier {
       }
       for (ShardReplicas& shard : *shards) {
         shard.range.begin = std::exchange(position, shard.range.end);
-        co_await shard_tasks.wait_until_at_most(std::max(options_.concurrent_shard_count, 1U) - 1);
-        shard_tasks.spawn(verify_shard(std::move(shard)));
+        all_shards.push_back(std::move(shard));
       }
       deadline = get_deadline();
     }
-    co_await shard_tasks.join();
-    co_return std::move(report_);
+    co_return all_shards;
   }
 
- private:
-  Instant get_deadline() const {
-    return transport_.get_runtime().get_time() + options_.range_timeout;
+  Task<> verify_files(NodeInfo node) {
+    const Status status = co_await request_file_verifications(node);
+    if (status.is_ok()) co_return;
+    std::string text = fmt::format("the files of replica {}: {}", node.address.to_string(),
+                                   status.get_error().to_string());
+    if (status.has_error(ErrorCode::data_corrupt)) {
+      damaged_nodes_.insert(node.id);
+      co_return report_.damaged_replicas.push_back(std::move(text));
+    }
+    const Result<std::vector<ShardReplicas>> shards = co_await list_all_shards();
+    const bool has_left_team = shards.is_ok() && !collect_replicas(*shards).contains(node.id);
+    if (!has_left_team) report_.unverified_ranges.push_back(std::move(text));
+  }
+
+  Task<Status> request_file_verifications(const NodeInfo& node) {
+    Instant deadline = get_deadline();
+    for (VerifyFileRequest request;;) {
+      auto call = transport_.call(node.get_storage_endpoint(), request);
+      const Result<VerifyFileReply> reply = co_await call.get_result(kFileTimeout);
+      if (!reply.is_ok()) {
+        const bool is_late = transport_.get_runtime().get_time() >= deadline;
+        if (is_late || reply.has_error(ErrorCode::data_corrupt)) co_return reply.get_error();
+        co_await sleep_for(kRetryDelay);
+        continue;
+      }
+      report_.file_bytes += reply->byte_count;
+      if (options_.on_progress) options_.on_progress(report_);
+      if (reply->next_position == 0) co_return Status();
+      request.position = reply->next_position;
+      deadline = get_deadline();
+    }
   }
 
   // Also learns the current read version proxies.
@@ -145,6 +207,7 @@ class ReplicaVerifier {
   ControllerDiscovery discovery_;
   VerifyOptions options_;
   std::vector<rpc::Endpoint> proxies_;
+  std::set<NodeId> damaged_nodes_;
   VerifyReport report_;
 };
 
@@ -153,7 +216,7 @@ class ReplicaVerifier {
 Task<Result<VerifyReport>> verify_replicas(rpc::Transport& transport, ClusterFile cluster_file,
                                            VerifyOptions options) {
   ReplicaVerifier verifier(transport, std::move(cluster_file), std::move(options));
-  co_return co_await verifier.verify_shards();
+  co_return co_await verifier.verify_cluster();
 }
 
 }  // namespace cirrus

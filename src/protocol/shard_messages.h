@@ -67,4 +67,20 @@ struct RangeDigestRequest {
   CIRRUS_FIELDS((1, range), (2, version), (3, byte_limit));
 };
 
+struct VerifyFileReply {
+  uint64_t next_position = 0;  // 0 after the last file.
+  uint64_t byte_count = 0;
+  CIRRUS_FIELDS((1, next_position), (2, byte_count));
+};
+
+// Checks the checksums of one file of the node's copy on the disk. Fails with data_corrupt, and the
+// node then replaces its copy.
+struct VerifyFileRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.verify_file", rpc::Access::administrator};
+  using Reply = VerifyFileReply;
+
+  uint64_t position = 0;  // 0 for the first file.
+  CIRRUS_FIELDS((1, position));
+};
+
 }  // namespace cirrus

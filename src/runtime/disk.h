@@ -18,9 +18,13 @@ enum class DiskLane : uint8_t {
   log_background,  // Reads for lagging subscribers, preallocation, deletion.
   storage_write,
   storage_read,
-  storage_background,  // Flushes, checkpoints and transfers, which may take seconds.
+  storage_background,  // Opening, checkpoints and transfers, which may take seconds.
+  // Paced work, whose jobs may take minutes.
+  storage_compaction,
+  storage_deletion,
+  storage_verification,
 };
-inline constexpr size_t kDiskLaneCount = 6;
+inline constexpr size_t kDiskLaneCount = 9;
 
 class DiskJob {
  public:
@@ -44,6 +48,9 @@ class Disk {
 
   // How long the lane's oldest executing job has run; zero when the lane is idle.
   virtual Duration get_stall_duration(DiskLane lane) const = 0;
+
+  // How long the storage engine's oldest running read, write or sync call has taken.
+  virtual Duration get_engine_call_stall() const = 0;
 
   // Submits `function` now and returns its future result, which must not be void. The function
   // runs even if its caller is cancelled, so it must own all that it uses: capture values and

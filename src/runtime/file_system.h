@@ -10,6 +10,8 @@
 
 namespace cirrus {
 
+class IoCallTimer;
+
 // An open file. Written data survives a power loss only after sync().
 class File {
  public:
@@ -72,6 +74,9 @@ class FileSystem {
 
   // The path of the data directory itself, for messages and for libraries that open files.
   virtual const std::string& get_root_path() const = 0;
+
+  // Where such a library times its calls. Null unless the files are the operating system's.
+  virtual IoCallTimer* get_library_call_timer() { return nullptr; }
 };
 
 }  // namespace cirrus

@@ -10,14 +10,14 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   read_service_.add_handlers(service_);
   shard_service_.add_handlers(service_);
   checkpoint_sender_.add_handlers(service_);
-  service_.add_handler(this, &Replica::handle_suspect_damage);
+  scrubber_.add_handlers(service_);
   tasks_.spawn(applier_.follow_stream());
   tasks_.spawn(applier_.decay_recent_bytes());
   tasks_.spawn(persister_.persist_batches());
   tasks_.spawn(persister_.evict_rows());
   tasks_.spawn(persister_.adapt_budget());
   tasks_.spawn(fetcher_.fetch_incomplete_ranges());
-  tasks_.spawn(scrub_engine());
+  tasks_.spawn(scrubber_.scrub_continuously());
 }
 
 StorageProgress Replica::get_progress() const {
@@ -55,24 +55,6 @@ std::vector<Metric> Replica::get_metrics() const {
           make_metric("unpersisted_bytes", state_.rows.get_unpersisted_bytes()),
           make_metric("memory_rows", state_.rows.get_row_count()),
           make_metric("memory_bytes", state_.rows.get_memory_bytes())};
-}
-
-void Replica::handle_suspect_damage(const SuspectDamageMessage& /*message*/) {
-  damage_suspected_.notify_all();
-}
-
-// Finds damage in data that nobody reads, while the teammates' copies are still intact.
-Task<> Replica::scrub_engine() {
-  Runtime& runtime = state_.get_runtime();
-  const Duration interval = state_.options.scrub_interval;
-  while (true) {
-    co_await damage_suspected_.wait(
-        runtime.get_random().draw_duration(interval / 2, interval * 3 / 2));
-    const auto job = runtime.get_disk().run(DiskLane::storage_background,
-                                            [engine = state_.engine] { return engine->verify(); });
-    const Status& status = co_await job;
-    if (!status.is_ok()) co_return state_.fail(status.get_error());
-  }
 }
 
 }  // namespace cirrus::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/storage/persistence/engine_maintenance.h"
 #include "roles/storage/persistence/persister.h"
 #include "roles/storage/reads/read_service.h"
 #include "roles/storage/transfer/checkpoint_sender.h"
@@ -23,18 +24,16 @@ class Replica {
   std::vector<Metric> get_metrics() const;
 
  private:
-  void handle_suspect_damage(const SuspectDamageMessage& message);
-  Task<> scrub_engine();
-
   ReplicaState state_;
   RowReader reader_{state_};
   StreamApplier applier_{state_, reader_};
-  Persister persister_{state_};
+  Scrubber scrubber_{state_};
+  Persister persister_{state_, scrubber_};
+  EngineMaintenance maintenance_{state_};
   ShardFetcher fetcher_{state_, applier_};
   ShardService shard_service_{state_, reader_};
   CheckpointSender checkpoint_sender_{state_};
   ReadService read_service_{state_, reader_};
-  Condition damage_suspected_;
   TaskGroup tasks_;
   rpc::Service service_;
 };

@@ -52,7 +52,7 @@ struct StorageOptions {
   size_t checkpoint_chunk_bytes = 256 * kKibibyte;
   size_t checkpoint_bytes_per_second = 300 * kMebibyte;
 
-  // The mean time between verifications of all checksums in the engine.
+  // The duration of one pass of the scrubber over all files of the engine.
   Duration scrub_interval = 24h;
 };
 

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "runtime/file_system.h"
+#include "runtime/io_call_timer.h"
 #include "runtime/real/file_descriptor.h"
 
 namespace cirrus {
@@ -22,11 +23,13 @@ class PosixFileSystem final : public FileSystem {
   Status remove_recursively(const std::string& path) override;
   Result<DiskSpace> get_space() override;
   const std::string& get_root_path() const override { return root_path_; }
+  IoCallTimer* get_library_call_timer() override { return &library_call_timer_; }
 
  private:
   std::string get_full_path(const std::string& path) const { return root_path_ + "/" + path; }
 
   std::string root_path_;
+  IoCallTimer library_call_timer_;
   FileDescriptor root_lock_;
 };
 

@@ -7,6 +7,7 @@
 #include <deque>
 #include <thread>
 
+#include "runtime/io_call_timer.h"
 #include "runtime/real/thread_priority.h"
 
 namespace cirrus {
@@ -24,7 +25,10 @@ constexpr std::array<LaneLayout, kDiskLaneCount> kLaneLayouts{{{"control", 1},
                                                                {"log_background", 1},
                                                                {"storage_write", 1, true},
                                                                {"storage_read", 8},
-                                                               {"storage_backgr", 1, true}}};
+                                                               {"storage_backgr", 1, true},
+                                                               {"storage_compact", 1, true},
+                                                               {"storage_delete", 1, true},
+                                                               {"storage_verify", 1, true}}};
 
 }  // namespace
 
@@ -104,6 +108,10 @@ void ThreadedDisk::submit(DiskLane lane, std::unique_ptr<DiskJob> job) {
 Duration ThreadedDisk::get_stall_duration(DiskLane lane) const {
   const std::unique_ptr<Lane>& threads = lanes_[static_cast<size_t>(lane)];
   return threads == nullptr ? Duration::zero() : threads->get_stall_duration();
+}
+
+Duration ThreadedDisk::get_engine_call_stall() const {
+  return file_system_->get_library_call_timer()->get_stall_duration();
 }
 
 }  // namespace cirrus

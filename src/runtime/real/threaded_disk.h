@@ -18,6 +18,7 @@ class ThreadedDisk final : public Disk {
   FileSystem& get_file_system() override { return *file_system_; }
   void submit(DiskLane lane, std::unique_ptr<DiskJob> job) override;
   Duration get_stall_duration(DiskLane lane) const override;
+  Duration get_engine_call_stall() const override;
 
  private:
   class Lane;

@@ -9,6 +9,8 @@ StorageInvariants::StorageInvariants(MessageTap& tap, const LogInvariants& logs,
     : logs_(logs), violations_(violations) {
   const auto record = [this](const auto& call) { record_report(call.decode_request().report); };
   tap.subscribe<HeartbeatMessage>(TapPoint::request_sent, record);
+  tap.subscribe<HeartbeatMessage>(TapPoint::request_sent,
+                                  [this](const auto& call) { check_batch_duration(call.process); });
   tap.subscribe<RegisterNodeRequest>(TapPoint::request_sent, record);
   tap.subscribe(TapPoint::request_received, this, &StorageInvariants::record_proposal);
   tap.subscribe(TapPoint::reply_sent, this, &StorageInvariants::check_committed_proposal);
@@ -66,6 +68,20 @@ void StorageInvariants::record_report(const NodeReport& report) {
   team.first_version = std::min(team.first_version, version);
   Version& max_version = team.max_retained_versions[report.node.id];
   max_version = std::max(max_version, version);
+}
+
+void StorageInvariants::check_batch_duration(Process& process) {
+  constexpr Duration kMaxBatchDuration = 3s;
+  const Duration now = process.get_world().get_time();
+  const DiskDevice& device = process.get_device();
+  const Duration batch_duration =
+      process.get_runtime().get_disk().get_stall_duration(DiskLane::storage_write);
+  std::optional<Duration>& healthy_time = healthy_disk_times_.get_state(process);
+  if (device.slowdown > 1 || device.stalled_until > now) return healthy_time.reset();
+  if (healthy_time < now - batch_duration) healthy_time = now;
+  if (now - std::max(*healthy_time, device.stalled_until) <= kMaxBatchDuration) return;
+  violations_.add("storage: {} has been writing one batch for {:.1f} s on a healthy disk",
+                  process.get_name(), to_seconds(batch_duration));
 }
 
 void StorageInvariants::check_trim(const TappedCall<TrimMessage>& call) {

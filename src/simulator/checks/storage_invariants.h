@@ -12,7 +12,8 @@ namespace cirrus::simulator {
 
 // Checks that no log is trimmed past what a majority of each of its teams has made durable, that
 // a copy is deleted only while `replica_count` others are durable beyond every trim, and that the
-// source of a move does not keep refusing pages because its read window has advanced.
+// source of a move does not keep refusing pages because its read window has advanced. It also
+// checks that no background work holds up an engine batch on a healthy disk.
 class StorageInvariants {
  public:
   StorageInvariants(MessageTap& tap, const LogInvariants& logs, Violations& violations);
@@ -40,12 +41,15 @@ class StorageInvariants {
   void record_proposal(const TappedCall<ProposeDeltaRequest>& call);
   void check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call);
   void record_report(const NodeReport& report);
+  void check_batch_duration(Process& process);
   void check_trim(const TappedCall<TrimMessage>& call);
   void check_page(const TappedCall<storage::FetchPageRequest>& call);
 
   const LogInvariants& logs_;
   Violations& violations_;
   std::map<TeamId, TeamHistory> teams_;
+  // The first heartbeat of the running batch since which the disk has had no fault.
+  ProcessStates<std::optional<Duration>> healthy_disk_times_;
   ProcessStates<std::set<Duration>> page_refusal_times_;  // Since the last page that was served.
 };
 

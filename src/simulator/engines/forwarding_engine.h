@@ -20,7 +20,12 @@ class ForwardingEngine : public Engine {
   Status create_checkpoint(const std::string& directory) override {
     return engine_->create_checkpoint(directory);
   }
-  Status verify() override { return engine_->verify(); }
+  Result<bool> run_compaction_step() override { return engine_->run_compaction_step(); }
+  Result<bool> delete_obsolete_file() override { return engine_->delete_obsolete_file(); }
+  void stop_compaction() override { engine_->stop_compaction(); }
+  Result<VerifiedFile> verify_file(uint64_t position) override {
+    return engine_->verify_file(position);
+  }
   uint64_t estimate_bytes(const KeyRange& range) override { return engine_->estimate_bytes(range); }
   std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
     return engine_->find_split_keys(range, part_count);

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "runtime/checked_file.h"
+#include "simulator/world/simulated_file_system.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -121,8 +122,14 @@ class ModelEngine final : public Engine {
     CIRRUS_RETURN_IF_ERROR(head);
     head_ = *head;
     apply_batch(batch);
+    return {};
+  }
+
+  Result<bool> run_compaction_step() override {
     const bool is_mostly_garbage = head_.byte_count > kMinRewrittenJournalBytes + 2 * row_bytes_;
-    return is_mostly_garbage ? rewrite_journal() : Status();
+    if (!is_mostly_garbage) return false;
+    SimulatedFileSystem::charge_compaction(file_system_, head_.byte_count);
+    return rewrite_journal();
   }
 
   Status create_checkpoint(const std::string& directory) override {
@@ -130,10 +137,11 @@ class ModelEngine final : public Engine {
     return append_batch(file_system_, directory, {}, encode_rows()).to_status();
   }
 
-  Status verify() override {
+  Result<VerifiedFile> verify_file(uint64_t /*position*/) override {
     const Result<Journal> journal = read_journal(file_system_, directory_);
     if (journal.has_error(ErrorCode::file_not_found)) return make_missing_engine_error(directory_);
-    return journal.to_status();
+    CIRRUS_RETURN_IF_ERROR(journal);
+    return VerifiedFile{kFirstFilePosition, head_.byte_count, head_.byte_count};
   }
 
   uint64_t estimate_bytes(const KeyRange& range) override {
@@ -184,16 +192,21 @@ class ModelEngine final : public Engine {
     return batch;
   }
 
-  Status rewrite_journal() {
+  // Returns false if the disk lacks the space.
+  Result<bool> rewrite_journal() {
     const uint64_t old_number = head_.journal_number;
     const Result<JournalHead> head =
         append_batch(file_system_, directory_, {.journal_number = old_number + 1}, encode_rows());
     if (head.has_error(ErrorCode::disk_full)) {
-      return file_system_.remove_recursively(get_journal_path(directory_, old_number + 1));
+      CIRRUS_RETURN_IF_ERROR(
+          file_system_.remove_recursively(get_journal_path(directory_, old_number + 1)));
+      return false;
     }
     CIRRUS_RETURN_IF_ERROR(head);
     head_ = *head;
-    return file_system_.remove_recursively(get_journal_path(directory_, old_number));
+    CIRRUS_RETURN_IF_ERROR(
+        file_system_.remove_recursively(get_journal_path(directory_, old_number)));
+    return true;
   }
 
   FileSystem& file_system_;

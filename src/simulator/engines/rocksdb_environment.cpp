@@ -5,6 +5,7 @@
 
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/table_properties.h"
+#include "simulator/world/simulated_file_system.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -54,29 +55,6 @@ class FileInput final : public rocksdb::SequentialFile, public rocksdb::RandomAc
   uint64_t offset_ = 0;
 };
 
-class FileOutput final : public rocksdb::WritableFile {
- public:
-  FileOutput(std::unique_ptr<File> file, std::string path)
-      : file_(std::move(file)), path_(std::move(path)) {}
-
-  using WritableFile::Append;
-  rocksdb::Status Append(const rocksdb::Slice& bytes) override {
-    const uint64_t offset = std::exchange(size_, size_ + bytes.size());
-    const Status status = file_->write(offset, {bytes.data(), bytes.size()});
-    return status.has_error(ErrorCode::disk_full) ? rocksdb::Status::NoSpace(path_)
-                                                  : to_rocksdb_status(status);
-  }
-  rocksdb::Status Sync() override { return to_rocksdb_status(file_->sync()); }
-  rocksdb::Status Flush() override { return {}; }
-  rocksdb::Status Close() override { return {}; }
-  uint64_t GetFileSize() override { return size_; }
-
- private:
-  std::unique_ptr<File> file_;
-  std::string path_;
-  uint64_t size_ = 0;
-};
-
 class DirectoryHandle final : public rocksdb::Directory {
  public:
   DirectoryHandle(FileSystem& file_system, std::string path)
@@ -99,6 +77,41 @@ rocksdb::Status adapt_file(Result<std::unique_ptr<File>> file, std::unique_ptr<I
 }
 
 }  // namespace
+
+class RocksDbEnvironment::FileOutput final : public rocksdb::WritableFile {
+ public:
+  FileOutput(std::unique_ptr<File> file, RocksDbEnvironment* owner, std::string path, bool is_paced)
+      : file_(std::move(file)), owner_(*owner), path_(std::move(path)), is_paced_(is_paced) {}
+
+  using WritableFile::Append;
+  rocksdb::Status Append(const rocksdb::Slice& bytes) override {
+    if (is_paced_) SimulatedFileSystem::charge_compaction(owner_.files_, bytes.size());
+    const uint64_t offset = std::exchange(size_, size_ + bytes.size());
+    const Status status = file_->write(offset, {bytes.data(), bytes.size()});
+    if (!status.is_ok()) owner_.new_tables_.clear();
+    return status.has_error(ErrorCode::disk_full) ? rocksdb::Status::NoSpace(path_)
+                                                  : to_rocksdb_status(status);
+  }
+  rocksdb::Status Sync() override {
+    const Status status = file_->sync();
+    if (path_.ends_with(rocksdb_engine::kTableFileExtension)) owner_.new_tables_.insert(path_);
+    if (path_.find(rocksdb_engine::kManifestPrefix) != std::string::npos) {
+      if (!status.is_ok()) owner_.tables_of_failed_syncs_.merge(owner_.new_tables_);
+      owner_.new_tables_.clear();
+    }
+    return to_rocksdb_status(status);
+  }
+  rocksdb::Status Flush() override { return {}; }
+  rocksdb::Status Close() override { return {}; }
+  uint64_t GetFileSize() override { return size_; }
+
+ private:
+  std::unique_ptr<File> file_;
+  RocksDbEnvironment& owner_;
+  std::string path_;
+  bool is_paced_;
+  uint64_t size_ = 0;
+};
 
 std::string RocksDbEnvironment::make_relative_path(const std::string& path) const {
   const std::string& root_path = files_.get_root_path();
@@ -128,9 +141,12 @@ rocksdb::Status RocksDbEnvironment::NewRandomAccessFile(
 
 rocksdb::Status RocksDbEnvironment::NewWritableFile(const std::string& path,
                                                     std::unique_ptr<rocksdb::WritableFile>* result,
-                                                    const rocksdb::EnvOptions& /*options*/) {
+                                                    const rocksdb::EnvOptions& options) {
+  // A queued job stands for another thread, so its compaction takes none of the caller's time.
+  const bool is_paced = path.ends_with(rocksdb_engine::kTableFileExtension) &&
+                        options.rate_limiter != nullptr && !is_running_jobs_;
   return adapt_file<FileOutput>(files_.open_file(make_relative_path(path), OpenMode::truncate),
-                                result, path);
+                                result, this, path, is_paced);
 }
 
 rocksdb::Status RocksDbEnvironment::NewDirectory(const std::string& path,
@@ -140,6 +156,8 @@ rocksdb::Status RocksDbEnvironment::NewDirectory(const std::string& path,
 }
 
 rocksdb::Status RocksDbEnvironment::FileExists(const std::string& path) {
+  // A batch begins by looking for the file of its predecessor.
+  has_batch_begun_ |= path.ends_with(rocksdb_engine::kBatchFileExtension);
   const std::filesystem::path relative_path = make_relative_path(path);
   const Result<std::vector<std::string>> names = files_.list_directory(relative_path.parent_path());
   if (!names.is_ok() && !names.has_error(ErrorCode::file_not_found))
@@ -182,6 +200,10 @@ rocksdb::Status RocksDbEnvironment::CreateDir(const std::string& path) {
 }
 
 rocksdb::Status RocksDbEnvironment::DeleteFile(const std::string& path) {
+  const bool is_engine_table = path.ends_with(rocksdb_engine::kTableFileExtension) &&
+                               path.find("checkpoint") == std::string::npos;
+  CIRRUS_ASSERT(!is_engine_table || (has_batch_begun_ && !tables_of_failed_syncs_.contains(path)),
+                "table {} is deleted although it may hold the only copy of its rows", path);
   return to_rocksdb_status(files_.remove_recursively(make_relative_path(path)));
 }
 

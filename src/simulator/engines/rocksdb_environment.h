@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "runtime/file_system.h"
@@ -11,7 +12,8 @@
 namespace cirrus::simulator {
 
 // Gives RocksDB a FileSystem in place of the operating system's, a constant clock, and a queue in
-// place of its thread pools.
+// place of its thread pools. It asserts that no table is deleted while a MANIFEST on the disk may
+// need it: before the first batch, and after a failed sync of the MANIFEST.
 class RocksDbEnvironment final : public rocksdb::EnvWrapper {
  public:
   explicit RocksDbEnvironment(FileSystem& file_system)
@@ -100,6 +102,8 @@ class RocksDbEnvironment final : public rocksdb::EnvWrapper {
  private:
   static constexpr uint64_t kUnixTimeSeconds = 1'000'000'000;
 
+  class FileOutput;
+
   struct Job {
     void (*function)(void*);
     void (*cancel)(void*);
@@ -115,6 +119,10 @@ class RocksDbEnvironment final : public rocksdb::EnvWrapper {
   std::deque<Job> jobs_;
   bool is_running_jobs_ = false;
   bool has_job_failed_ = false;
+  bool has_batch_begun_ = false;
+  // The tables that the next MANIFEST record names, and those of the records whose sync has failed.
+  std::set<std::string> new_tables_;
+  std::set<std::string> tables_of_failed_syncs_;
 };
 
 }  // namespace cirrus::simulator

@@ -77,6 +77,24 @@ bool fail_write(FaultContext& context, Process& target) {
   return true;
 }
 
+// Equal for the files with one purpose, such as all tables. Faults draw a kind first, so that they
+// reach a rare one too.
+std::string get_file_kind(const std::string& path) {
+  std::string name = path.substr(path.rfind('/') + 1);
+  std::erase_if(name, [](unsigned char character) { return std::isdigit(character) != 0; });
+  return name;
+}
+
+bool fail_sync(FaultContext& context, Process& target) {
+  if (!allow_exit(context, target)) return false;
+  target.get_device().should_fail_sync =
+      [&context, kinds = std::set<std::string>()](const std::string& path) mutable {
+        return kinds.insert(get_file_kind(path)).second && context.random.draw_boolean(0.25);
+      };
+  context.end_fault_after(10s, [&target] { target.get_device().should_fail_sync = {}; });
+  return true;
+}
+
 // Fills one disk or all, sometimes with the space of the ballast. No node may exit over that.
 bool fill_disk(FaultContext& context, Process& target) {
   const bool is_shared = context.random.draw_boolean(0.3);
@@ -155,20 +173,44 @@ bool damage_file_in_outage(FaultContext& context, Process& /*target*/) {
   return true;
 }
 
-bool truncate_file(FaultContext& context, Process& target) {
+std::optional<std::string> draw_nonempty_file(Random& random, const DiskImage& image) {
+  std::map<std::string, std::vector<std::string>> paths_by_kind;
+  for (const std::string& path : image.list_files()) {
+    if (image.find(path)->content.get_bytes().size() == 0) continue;
+    paths_by_kind[get_file_kind(path)].push_back(path);
+  }
+  if (paths_by_kind.empty()) return std::nullopt;
+  const int64_t kind_index = random.draw_between(0, std::ssize(paths_by_kind) - 1);
+  return random.draw_element(std::next(paths_by_kind.begin(), kind_index)->second);
+}
+
+enum class Damage : uint8_t { truncation, overwritten_bytes, removal };
+
+// Damages any one file while its node is down.
+template <Damage kDamage>
+bool damage_file(FaultContext& context, Process& target) {
   DiskImage& image = target.get_device().image;
+  Random& random = context.random;
   if (!context.budget.try_damage(context.get_zone(target))) return false;
   context.processes_with_disk_faults.insert(target.get_name());
   target.lose_power();
   context.restart_later(target);
-  const std::vector<std::string> paths = image.list_files();
-  if (paths.empty()) return true;
-  const std::string& path = context.random.draw_element(paths);
-  FileContent& content = image.find(path)->content;
-  if (content.get_bytes().size() == 0) return true;
-  content.resize(content.get_bytes().draw_written_offset(context.random));
+  const std::optional<std::string> path = draw_nonempty_file(random, image);
+  if (!path.has_value()) return true;
+  FileContent& content = image.find(*path)->content;
+  const uint64_t offset = content.get_bytes().draw_written_offset(random);
+  context.world.log("file_damaged", fmt::format("{} at offset {}", *path, offset));
+  if (kDamage == Damage::truncation) content.resize(offset);
+  if (kDamage == Damage::overwritten_bytes) {
+    const size_t size =
+        std::min(uint64_t{1} << random.draw_below(13), content.get_bytes().size() - offset);
+    content.write(offset, random.draw_boolean() ? Bytes(size, '\0') : random.draw_bytes(size));
+  }
   content.sync();
-  context.world.log("file_truncated", fmt::format("{} to {}", path, content.get_bytes().size()));
+  if (kDamage == Damage::removal) {
+    image.remove(*path);
+    image.lose_power({.survival_probability = 1}, random);
+  }
   return true;
 }
 
@@ -178,13 +220,16 @@ constexpr auto kFaults = std::to_array<FaultKind>({
     {"hung_disk", FaultLevel::transient, hang_disk},
     {"hung_disk_power_loss", FaultLevel::transient, cut_power_of_hung_disks},
     {"write_error", FaultLevel::transient, fail_write},
+    {"sync_error", FaultLevel::transient, fail_sync},
     {"full_disk", FaultLevel::all, fill_disk},
     {"empty_disk", FaultLevel::all, wipe_disk},
     {"old_disk", FaultLevel::all, restore_old_disk},
     {"old_log_in_outage", FaultLevel::all, roll_back_log_in_outage},
     {"bit_flip", FaultLevel::all, flip_bits},
     {"bit_flip_in_outage", FaultLevel::all, damage_file_in_outage},
-    {"truncated_file", FaultLevel::all, truncate_file},
+    {"truncated_file", FaultLevel::all, damage_file<Damage::truncation>},
+    {"overwritten_bytes", FaultLevel::all, damage_file<Damage::overwritten_bytes>},
+    {"removed_file", FaultLevel::all, damage_file<Damage::removal>},
 });
 
 }  // namespace

@@ -24,6 +24,21 @@ Duration SimulatedDisk::get_stall_duration(DiskLane lane) const {
   return jobs.empty() ? Duration() : process_.get_world().get_time() - jobs.front().start_time;
 }
 
+Duration SimulatedDisk::get_engine_call_stall() const {
+  const Duration now = process_.get_world().get_time();
+  Duration stall{};
+  for (const DiskLane lane :
+       {DiskLane::storage_write, DiskLane::storage_read, DiskLane::storage_compaction}) {
+    const std::list<QueuedJob>& jobs = lanes_.at(static_cast<size_t>(lane));
+    if (jobs.empty()) continue;
+    const QueuedJob& job = jobs.front();
+    stall =
+        std::max(stall, now < job.calls_end_time ? (now - job.calls_start_time) % job.call_duration
+                                                 : now - job.due_time);
+  }
+  return stall;
+}
+
 void SimulatedDisk::start_job(DiskLane lane, QueuedJob& job) {
   World& world = process_.get_world();
   job.start_time = world.get_time();
@@ -32,9 +47,15 @@ void SimulatedDisk::start_job(DiskLane lane, QueuedJob& job) {
   schedule_job(job, latency + draw_read_delay(lane));
 }
 
-void SimulatedDisk::schedule_job(QueuedJob& job, Duration latency) {
-  EventQueue& events = process_.get_world().get_events();
-  events.schedule(job.event, events.get_time() + latency * process_.get_device().slowdown);
+void SimulatedDisk::schedule_job(QueuedJob& job, Duration latency, const DiskWork& work) {
+  World& world = process_.get_world();
+  latency *= process_.get_device().slowdown;
+  job.call_duration = latency / std::max<int64_t>(work.read_count + work.sync_count, 1) + 1ns;
+  job.calls_start_time = world.get_time();
+  job.calls_end_time = job.calls_start_time + latency;
+  job.due_time = job.calls_end_time + Duration(1s) * work.compacted_bytes /
+                                          world.get_options().disk.compaction_bytes_per_second;
+  world.get_events().schedule(job.event, job.due_time);
 }
 
 Duration SimulatedDisk::draw_latency(const DiskWork& work) {
@@ -61,8 +82,9 @@ void SimulatedDisk::advance_job(DiskLane lane, QueuedJob& job) {
     job.has_executed = true;
     file_system_.take_work();
     job.job->execute();
-    const Duration latency = draw_latency(file_system_.take_work());
-    return schedule_job(job, latency + draw_read_delay(lane));
+    const DiskWork work = file_system_.take_work();
+    const Duration latency = draw_latency(work);
+    return schedule_job(job, latency + draw_read_delay(lane), work);
   }
   const std::unique_ptr<DiskJob> finished_job = std::move(job.job);
   std::list<QueuedJob>& jobs = get_lane(lane);

@@ -19,6 +19,7 @@ class SimulatedDisk final : public Disk {
   FileSystem& get_file_system() override { return file_system_; }
   void submit(DiskLane lane, std::unique_ptr<DiskJob> job) override;
   Duration get_stall_duration(DiskLane lane) const override;
+  Duration get_engine_call_stall() const override;
 
   // Runs a random part of each started job, then disconnects the file system.
   void crash();
@@ -36,13 +37,19 @@ class SimulatedDisk final : public Disk {
     std::unique_ptr<DiskJob> job;
     Event event;
     Duration start_time{};
+    // Its calls, each of `call_duration`, last until `calls_end_time`. It then sleeps for its
+    // pacing until `due_time`. Only a hung call keeps it beyond that.
+    Duration call_duration = Duration::max();
+    Duration calls_start_time{};
+    Duration calls_end_time{};
+    Duration due_time{};
     bool has_executed = false;
   };
 
   std::list<QueuedJob>& get_lane(DiskLane lane) { return lanes_.at(static_cast<size_t>(lane)); }
   void start_job(DiskLane lane, QueuedJob& job);
   void advance_job(DiskLane lane, QueuedJob& job);
-  void schedule_job(QueuedJob& job, Duration latency);
+  void schedule_job(QueuedJob& job, Duration latency, const DiskWork& work = {});
   Duration draw_latency(const DiskWork& work);
   Duration draw_read_delay(DiskLane lane);
 

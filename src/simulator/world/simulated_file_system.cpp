@@ -10,8 +10,8 @@ uint64_t DiskDevice::get_available_bytes() const {
 
 class SimulatedFileSystem::SimulatedFile final : public File {
  public:
-  SimulatedFile(SimulatedFileSystem& owner, std::shared_ptr<Inode> inode)
-      : owner_(owner), inode_(std::move(inode)) {}
+  SimulatedFile(SimulatedFileSystem& owner, std::shared_ptr<Inode> inode, std::string path)
+      : owner_(owner), inode_(std::move(inode)), path_(std::move(path)) {}
 
   Result<Bytes> read(uint64_t offset, size_t size) override {
     CIRRUS_RETURN_IF_ERROR(owner_.check_connected());
@@ -36,10 +36,9 @@ class SimulatedFileSystem::SimulatedFile final : public File {
   }
 
   Status sync() override {
-    CIRRUS_RETURN_IF_ERROR(owner_.begin_write(0));
+    CIRRUS_RETURN_IF_ERROR(owner_.begin_sync(path_));
     if (owner_.device_.sync_observer) owner_.device_.sync_observer(inode_->content);
     inode_->content.sync();
-    ++owner_.work_.sync_count;
     return {};
   }
 
@@ -52,7 +51,14 @@ class SimulatedFileSystem::SimulatedFile final : public File {
 
   SimulatedFileSystem& owner_;
   std::shared_ptr<Inode> inode_;
+  std::string path_;
 };
+
+void SimulatedFileSystem::charge_compaction(FileSystem& file_system, uint64_t byte_count) {
+  if (auto* simulated = dynamic_cast<SimulatedFileSystem*>(&file_system)) {
+    simulated->work_.compacted_bytes += static_cast<int64_t>(byte_count);
+  }
+}
 
 Status SimulatedFileSystem::check_connected() const {
   if (remaining_modification_count_ > 0) return {};
@@ -73,6 +79,15 @@ Status SimulatedFileSystem::begin_write(uint64_t added_bytes) {
   if (added_bytes > 0 && added_bytes > device_.get_available_bytes()) {
     return make_error(ErrorCode::disk_full, "no space for {} more bytes", added_bytes);
   }
+  return {};
+}
+
+Status SimulatedFileSystem::begin_sync(const std::string& path) {
+  CIRRUS_RETURN_IF_ERROR(begin_write(0));
+  if (device_.should_fail_sync && device_.should_fail_sync(path)) {
+    return make_error(ErrorCode::io_error, "injected failure to sync {}", path);
+  }
+  ++work_.sync_count;
   return {};
 }
 
@@ -97,7 +112,7 @@ Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
     if (inode.has_error(ErrorCode::file_not_found)) inode = device_.image.create(path, false);
   }
   CIRRUS_RETURN_IF_ERROR(inode);
-  return std::make_unique<SimulatedFile>(*this, *std::move(inode));
+  return std::make_unique<SimulatedFile>(*this, *std::move(inode), path);
 }
 
 Status SimulatedFileSystem::create_directory(const std::string& path) {
@@ -110,9 +125,8 @@ Status SimulatedFileSystem::create_directory(const std::string& path) {
 Status SimulatedFileSystem::sync_directory(const std::string& path) {
   const Result<std::shared_ptr<Inode>> directory = find_inode(path, true);
   CIRRUS_RETURN_IF_ERROR(directory);
-  CIRRUS_RETURN_IF_ERROR(begin_write(0));
+  CIRRUS_RETURN_IF_ERROR(begin_sync(path));
   device_.image.sync_directory(**directory);
-  ++work_.sync_count;
   return {};
 }
 

@@ -31,6 +31,8 @@ struct DiskDevice {
   Duration stalled_until{};
   // The next write, resize or sync fails with io_error.
   bool should_fail_next_write = false;
+  // If it is set, it decides for each sync of a file or a directory whether that fails likewise.
+  std::function<bool(const std::string& path)> should_fail_sync;
 
   // Sees each file just before it is synced.
   std::function<void(const FileContent&)> sync_observer;
@@ -41,6 +43,7 @@ struct DiskWork {
   int64_t read_count = 0;
   int64_t sync_count = 0;
   int64_t byte_count = 0;
+  int64_t compacted_bytes = 0;
 };
 
 // One process's access to a DiskDevice. It needs no World, but is not thread-safe.
@@ -50,6 +53,9 @@ class SimulatedFileSystem final : public FileSystem {
 
   // After `count` more modifications, every operation fails with io_error and has no effect.
   void disconnect_after(uint64_t count) { remaining_modification_count_ = count; }
+
+  // Makes the running disk job take the time of a paced compaction of `byte_count`.
+  static void charge_compaction(FileSystem& file_system, uint64_t byte_count);
 
   // Returns the work done since the last call.
   DiskWork take_work() { return std::exchange(work_, {}); }
@@ -69,6 +75,7 @@ class SimulatedFileSystem final : public FileSystem {
   Status check_connected() const;
   Status begin_modification();
   Status begin_write(uint64_t added_bytes);
+  Status begin_sync(const std::string& path);
   Result<std::shared_ptr<Inode>> find_inode(const std::string& path, bool is_directory) const;
 
   DiskDevice& device_;

@@ -32,6 +32,8 @@ struct DiskModel {
   Duration max_sync_latency = 300us;
   Duration max_read_latency = 100us;
   int64_t bytes_per_second = 1000 * kMebibyte;
+  // A low rate gives the kilobytes of a simulated engine the compaction time of gigabytes.
+  int64_t compaction_bytes_per_second = 48 * kMebibyte;
 };
 
 // The CPU time that the event loop spends. A process starts no turn while it is busy.

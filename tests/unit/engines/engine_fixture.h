@@ -40,10 +40,27 @@ inline MutationList draw_batch(Random& random, uint64_t key_count, Rows& rows) {
   return batch;
 }
 
-inline Status write_list(Engine& engine, const MutationList& batch) {
+inline Status write_without_maintenance(Engine& engine, const MutationList& batch) {
   std::vector<MutationView> views;
   for (const MutationView& mutation : batch) views.push_back(mutation);
   return engine.write(views);
+}
+
+inline Status run_maintenance(Engine& engine) {
+  while (true) {
+    const Result<bool> has_compacted = engine.run_compaction_step();
+    const Result<bool> has_deleted = engine.delete_obsolete_file();
+    CIRRUS_RETURN_IF_ERROR(has_compacted);
+    CIRRUS_RETURN_IF_ERROR(has_deleted);
+    if (!*has_compacted && !*has_deleted) return {};
+  }
+}
+
+// As on a storage node, maintenance does not wait to learn whether the write has failed.
+inline Status write_list(Engine& engine, const MutationList& batch) {
+  const Status written = write_without_maintenance(engine, batch);
+  const Status maintained = run_maintenance(engine);
+  return written.is_ok() ? maintained : written;
 }
 
 inline Result<Rows> read_all_rows(Engine& engine) {

@@ -5,13 +5,15 @@
 #include <array>
 
 #include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/timed_file_system.h"
 #include "roles/storage/rocksdb/write_pacer.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
 
 Status read_first_bytes(const std::string& path) {
-  const std::unique_ptr<rocksdb::Env> environment = make_posix_environment();
+  IoCallTimer timer;
+  const std::unique_ptr<rocksdb::Env> environment = make_posix_environment(timer);
   std::unique_ptr<rocksdb::RandomAccessFile> file;
   CIRRUS_RETURN_IF_ERROR(to_status(environment->NewRandomAccessFile(path, &file, {})));
   std::array<char, 16> buffer{};
@@ -23,6 +25,36 @@ Status read_first_bytes(const std::string& path) {
 TEST(PosixEnvironment, UnreadableSectorIsDamageButAnotherReadErrorIsNot) {
   EXPECT_TRUE(read_first_bytes("/proc/self/mem").has_error(ErrorCode::data_corrupt));
   EXPECT_TRUE(read_first_bytes("/proc/self").has_error(ErrorCode::io_error));
+}
+
+// Takes 20 ms to refuse a new file, and then samples `timer`.
+class SlowFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  SlowFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  const char* Name() const override { return "SlowFileSystem"; }
+
+  rocksdb::IOStatus NewWritableFile(const std::string& path,
+                                    const rocksdb::FileOptions& /*options*/,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* /*result*/,
+                                    rocksdb::IODebugContext* /*debug_context*/) override {
+    std::this_thread::sleep_for(20ms);
+    sampled_stall = timer.get_stall_duration();
+    return rocksdb::IOStatus::NoSpace(path);
+  }
+
+  IoCallTimer timer;
+  Duration sampled_stall{};
+};
+
+TEST(TimedFileSystem, CallCountsAsAStallUntilItReturns) {
+  const auto disk = std::make_shared<SlowFileSystem>();
+  std::unique_ptr<rocksdb::FSWritableFile> file;
+  EXPECT_TRUE(make_timed_file_system(disk, disk->timer)
+                  ->NewWritableFile("file", {}, &file, nullptr)
+                  .IsNoSpace());
+  EXPECT_GE(disk->sampled_stall, 20ms);
+  EXPECT_EQ(disk->timer.get_stall_duration(), 0s);
 }
 
 TEST(WritePacer, SpacesWritesByTheCurrentRateAndBoundsTheBurstAfterAPause) {

@@ -28,7 +28,19 @@ class RocksDbCompaction : public testing::Test {
   void write_batch(MutationList batch) {
     batch.push_back({MutationType::set, "marker", "value"});
     ASSERT_TRUE(write_list(*engine_, batch).is_ok());
+    finish_background_work();
+  }
+
+  void finish_background_work() {
+    do {
+      environment_->run_background_jobs();
+    } while (*engine_->run_compaction_step() || *engine_->delete_obsolete_file());
     environment_->run_background_jobs();
+  }
+
+  std::shared_ptr<Engine> open_engine() {
+    return *open_rocksdb_engine_in(environment_, file_system_,
+                                   {"engine", true, 16 * kMebibyte, 256 * kKibibyte});
   }
 
   void load_rows() {
@@ -42,8 +54,7 @@ class RocksDbCompaction : public testing::Test {
   SimulatedFileSystem file_system_{device_};
   std::shared_ptr<RocksDbEnvironment> environment_ =
       std::make_shared<RocksDbEnvironment>(file_system_);
-  std::shared_ptr<Engine> engine_ = *open_rocksdb_engine_in(
-      environment_, file_system_, {"engine", true, 16 * kMebibyte, 256 * kKibibyte});
+  std::shared_ptr<Engine> engine_ = open_engine();
 };
 
 TEST_F(RocksDbCompaction, LargeClearFreesItsSpace) {
@@ -66,6 +77,38 @@ TEST_F(RocksDbCompaction, LargeClearFreesItsSpaceIfABatchOvertakesItsCompaction)
   ASSERT_TRUE(write_list(*engine_, batch).is_ok());
   for (int index = 0; index < 4; ++index) write_batch({});
   EXPECT_LT(device_.image.get_used_bytes(), loaded_bytes / 5);
+}
+
+TEST_F(RocksDbCompaction, LargeClearFreesItsSpaceAfterARestart) {
+  load_rows();
+  const uint64_t loaded_bytes = device_.image.get_used_bytes();
+  MutationList batch;
+  for (uint64_t number = 0; number < 1000; ++number) {
+    batch.push_back({MutationType::clear_range, make_key(number) + "a", make_key(number) + "b"});
+  }
+  batch.push_back({MutationType::clear_range, make_key(1000), make_key(49'000)});
+  ASSERT_TRUE(write_without_maintenance(*engine_, batch).is_ok());
+  engine_->stop_compaction();
+  environment_->run_background_jobs();
+  engine_.reset();
+  engine_ = open_engine();
+  ASSERT_GE(device_.image.get_used_bytes(), loaded_bytes);
+  write_batch({});
+  EXPECT_LT(device_.image.get_used_bytes(), loaded_bytes / 5);
+}
+
+TEST_F(RocksDbCompaction, WritesAfterALargeClearCompactNothing) {
+  load_rows();
+  MutationList batch;
+  batch.push_back({MutationType::clear_range, make_key(1000), make_key(30'000)});
+  file_system_.take_work();
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_TRUE(write_without_maintenance(*engine_, batch).is_ok());
+    environment_->run_background_jobs();
+  }
+  EXPECT_EQ(file_system_.take_work().compacted_bytes, 0);
+  finish_background_work();
+  EXPECT_GT(file_system_.take_work().compacted_bytes, 0);
 }
 
 TEST_F(RocksDbCompaction, ClearBetweenTwoRowsCanBeCompacted) {
@@ -156,6 +199,26 @@ TEST(CompactionPolicy, TriggerRisesWithTheBytesOfLargeEntries) {
                         .base_level_bytes = kGibibyte,
                         .lower_level_bytes = kGibibyte};
   EXPECT_EQ(choose_level0_trigger(shape, 1000, 100'000), 9);
+}
+
+TEST(CompactionPolicy, ReclamationMustFreeAnEighthOfItsInputOrABatch) {
+  using namespace rocksdb_engine;
+  TreeShape shape;
+  shape.lower_levels = {
+      {{.name = "upper", .byte_count = 100, .entry_count = 100, .first_key = "c", .last_key = "d"}},
+      {{.byte_count = 1'000'000, .entry_count = 1'000'000, .first_key = "a", .last_key = "b"},
+       {.byte_count = 700, .entry_count = 500, .first_key = "d", .last_key = "e"}}};
+  TableFile& upper = shape.lower_levels[0][0];
+  upper.cleared_bytes = 100;
+  EXPECT_TRUE(select_reclamation(shape, 1000).input_names.empty());
+  EXPECT_EQ(select_reclamation(shape, 99).output_level, 2);
+  upper.cleared_bytes = 101;
+  EXPECT_EQ(select_reclamation(shape, 1000).input_names, std::vector<std::string>{"upper"});
+  upper.cleared_bytes = 0;
+  upper.deletion_count = 90;
+  EXPECT_EQ(select_reclamation(shape, 1000).output_level, 2);
+  shape.lower_levels[1][1].is_being_compacted = true;
+  EXPECT_TRUE(select_reclamation(shape, 1000).input_names.empty());
 }
 
 TEST(CompactionPolicy, RateDoublesWithTheBacklog) {

@@ -2,6 +2,16 @@
 
 namespace cirrus {
 
+Status Engine::verify() {
+  uint64_t position = kFirstFilePosition;
+  do {
+    const Result<VerifiedFile> file = verify_file(position);
+    CIRRUS_RETURN_IF_ERROR(file);
+    position = file->next_position;
+  } while (position != kFirstFilePosition);
+  return {};
+}
+
 Status BatchOrderChecker::check_next(const MutationView& mutation) {
   bool is_valid = false;
   if (mutation.type == MutationType::clear_range) {

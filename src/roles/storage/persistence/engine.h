@@ -32,6 +32,15 @@ using MutationSpan = std::span<const MutationView>;
 // Callers use only the keys below this one.
 inline constexpr BytesView kEngineKeyEnd = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff";
 
+// The position at which a pass of Engine::verify_file() begins, and to which it finally returns.
+inline constexpr uint64_t kFirstFilePosition = 0;
+
+struct VerifiedFile {
+  uint64_t next_position = kFirstFilePosition;
+  uint64_t byte_count = 0;
+  uint64_t total_byte_count = 0;  // Of all files; positive.
+};
+
 // A thread-safe, single-version, ordered store for large, sorted batches. Damaged data yields
 // data_corrupt, never a wrong row. All members except the memory_only reads may block, so they
 // belong in Disk jobs, and so does destruction.
@@ -45,12 +54,25 @@ class Engine {
   virtual Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
                       RowVisitor visit) = 0;
 
-  // Applies `batch` atomically; it is durable on return. Waits while compaction is far behind.
+  // Applies `batch` atomically; it is durable on return. It does no background work, and waits for
+  // compaction only if the disk cannot keep up with the batches.
   // Requires: `clear_range` mutations come first, sorted and disjoint; `set` and `clear` mutations
   // follow, with strictly increasing keys, and take precedence. Else fails with invalid_argument.
   // After disk_full, and no other error, the call may be repeated with the same batch. A concurrent
   // read may see the batch's cleared ranges before its rows, so the caller serves those keys.
+  //
+  // Damage can make an engine open with an earlier state. So it changes and deletes no file with
+  // rows until the first call, by which the caller confirms that it has everything after that
+  // state.
   virtual Status write(MutationSpan batch) = 0;
+
+  // The background work, which may take minutes. The caller repeats each of the two on a thread of
+  // its own. They return whether they have done something, so that more may remain.
+  virtual Result<bool> run_compaction_step() = 0;
+  virtual Result<bool> delete_obsolete_file() { return false; }
+
+  // Cancels compactions for good, so that the engine can be closed soon. It does not wait for them.
+  virtual void stop_compaction() {}
 
   // Paces write(), so that it leaves the disk to the logs. It never blocks, and
   // an engine may ignore it. Until the first call there is no limit.
@@ -64,8 +86,13 @@ class Engine {
   // the caller should remove the rest itself.
   virtual bool remove_checkpoint_file(const std::string& /*directory*/) { return false; }
 
-  // Checks the checksums of all files.
-  virtual Status verify() = 0;
+  // Checks the checksums of the next file at `position`, which it reads from the disk and not from
+  // any cache. A pass covers every file that exists throughout it. A position stays valid when the
+  // engine is reopened.
+  virtual Result<VerifiedFile> verify_file(uint64_t position) = 0;
+
+  // One whole pass of verify_file().
+  Status verify();
 
   // Approximates the bytes of the keys and values in `range`.
   virtual uint64_t estimate_bytes(const KeyRange& range) = 0;

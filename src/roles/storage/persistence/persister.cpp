@@ -15,7 +15,10 @@ constexpr Duration kShortBudgetInterval = 20ms;
 
 }  // namespace
 
-Persister::Persister(ReplicaState& state) : state_(state) { schedule_batch(); }
+Persister::Persister(ReplicaState& state, const Scrubber& scrubber)
+    : state_(state), scrubber_(scrubber) {
+  schedule_batch();
+}
 
 // The jitter keeps the members of a team from writing at the same time.
 void Persister::schedule_batch() {
@@ -135,6 +138,7 @@ Task<> Persister::remove_deleted_rows() {
 Task<EngineBatch> Persister::collect_batch(Version version) {
   EngineBatch batch;
   add_version_marker(batch, {state_.team, version});
+  scrubber_.add_position(batch);
   if (state_.shards.get_change_version(version) > state_.durable.get()) {
     add_shard_map(batch, state_.shards.get_at(version));
   }

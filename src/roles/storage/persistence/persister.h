@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/storage/persistence/scrubber.h"
 #include "roles/storage/replica_state.h"
 
 namespace cirrus::storage {
@@ -8,7 +9,7 @@ namespace cirrus::storage {
 // batches, and keeps the row table within its budget.
 class Persister {
  public:
-  explicit Persister(ReplicaState& state);
+  Persister(ReplicaState& state, const Scrubber& scrubber);
 
   // Returns after it has reported a failure to the state.
   Task<> persist_batches();
@@ -28,6 +29,7 @@ class Persister {
   uint64_t choose_write_rate() const;
 
   ReplicaState& state_;
+  const Scrubber& scrubber_;
   Instant next_expiry_time_;
   Instant next_batch_time_;
   // The next batch begins at this share of the batch size.

@@ -85,11 +85,10 @@ class BatchFileWriter {
     return to_status(table_.Put(to_slice(mutation.key), to_slice(mutation.value)));
   }
 
-  Status write_cleared_range(KeyRange range) {
+  Status write_cleared_range(const KeyRange& range) {
     if (range.is_empty()) return {};
     file_.has_entries = true;
-    const KeyRange& cleared = file_.cleared_ranges.emplace_back(std::move(range));
-    return to_status(table_.DeleteRange(to_slice(cleared.begin), to_slice(cleared.end)));
+    return to_status(table_.DeleteRange(to_slice(range.begin), to_slice(range.end)));
   }
 
   Status write_cleared_keys() {

@@ -3,9 +3,7 @@
 #include <rocksdb/db.h>
 
 #include <string>
-#include <vector>
 
-#include "base/key_range.h"
 #include "roles/storage/persistence/engine.h"
 
 namespace cirrus::rocksdb_engine {
@@ -13,10 +11,9 @@ namespace cirrus::rocksdb_engine {
 struct BatchFile {
   bool has_entries = false;
   uint64_t byte_count = 0;
-  std::vector<KeyRange> cleared_ranges;  // One for each range tombstone.
 };
 
-// Writes `batch` as a synced table file for ingestion into `database`, which must not change
+// Writes `batch` as a synced table file for ingestion into `database`, whose rows must not change
 // meanwhile. Fails with invalid_argument unless the batch is in the order of Engine::write().
 Result<BatchFile> write_batch_file(rocksdb::DB& database, const rocksdb::Options& options,
                                    MutationSpan batch, const std::string& path);

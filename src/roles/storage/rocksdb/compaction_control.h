@@ -2,7 +2,8 @@
 
 #include <rocksdb/db.h>
 
-#include <vector>
+#include <atomic>
+#include <map>
 
 #include "base/time.h"
 #include "roles/storage/persistence/engine.h"
@@ -10,44 +11,50 @@
 
 namespace cirrus::rocksdb_engine {
 
-// Steers a database's compactions from the thread that writes its batches.
+// Steers a database's compactions. It derives each decision from the live tables, so a restart
+// loses none.
 class CompactionControl {
  public:
   CompactionControl(rocksdb::DB& database, uint64_t batch_bytes)
       : database_(database), batch_bytes_(batch_bytes), options_(database.GetOptions()) {}
 
-  // Waits while level 0 is too large, merges its small files, and adapts the options.
-  // `read_count` counts the reads since the previous call.
-  Status prepare_batch(uint64_t file_bytes, uint64_t read_count);
+  // These three are for the thread that writes batches, and compact nothing themselves.
 
-  // Starts to reclaim the space of large cleared ranges. Call it after a batch is ingested.
-  Status reclaim_cleared_ranges(const std::vector<KeyRange>& cleared_ranges);
+  // Until the first call, no compaction runs.
+  Status start();
+  // Adapts the rate limit, and waits while level 0 is full although that limit is lifted.
+  void prepare_batch(uint64_t file_bytes);
+  // Call it after a batch is ingested. `read_count` counts the reads since the previous call.
+  void finish_batch(uint64_t read_count);
+
+  // These two implement Engine::run_compaction_step() and Engine::stop_compaction().
+  Result<bool> run_step();
+  void stop();
 
  private:
-  struct Reclamation {
-    KeyRange range;
-    uint64_t initial_file_bytes = 0;
-    int remaining_attempt_count = 0;
-  };
-
   TreeShape read_shape() const;
   uint64_t read_background_error_count() const;
-  void adapt_rate(const TreeShape& shape, uint64_t file_bytes);
+  void measure_cleared_bytes(TreeShape& shape);
   Status set_options(int level0_trigger, bool is_compressing);
-  Status compact_files(const std::vector<std::string>& names, int output_level);
-  Status continue_reclamations();
-  Status compact_lower_levels(const KeyRange& range);
+  Result<bool> compact_files(const Compaction& compaction);
 
   rocksdb::DB& database_;
   uint64_t batch_bytes_;
   rocksdb::Options options_;  // As the database was opened.
+  std::atomic<bool> is_started_ = false;
+  std::atomic<bool> is_stopped_ = false;
+  std::atomic<uint64_t> read_count_ = 0;
+
+  // Of the thread that writes batches.
   Instant previous_batch_time_;
-  int level0_trigger_ = kMaxLevel0Trigger;
-  bool is_compressing_ = false;
   // RocksDB's count of failed compactions: as last read, and as of the last successful ingestion.
   uint64_t observed_error_count_ = 0;
   uint64_t tolerated_error_count_ = 0;
-  std::vector<Reclamation> reclamations_;
+
+  // Of the thread that calls run_step().
+  int level0_trigger_ = kMaxLevel0Trigger;
+  bool is_compressing_ = false;
+  std::map<std::string, uint64_t> cleared_bytes_by_name_;
 };
 
 }  // namespace cirrus::rocksdb_engine

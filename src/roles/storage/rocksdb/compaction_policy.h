@@ -21,6 +21,11 @@ struct TableFile {
   uint64_t byte_count = 0;
   uint64_t deletion_count = 0;
   bool is_being_compacted = false;
+  uint64_t entry_count = 0;
+  // The file bytes of all levels that lie in its range tombstones.
+  uint64_t cleared_bytes = 0;
+  Bytes first_key;
+  Bytes last_key;
 };
 
 struct TreeShape {
@@ -30,11 +35,22 @@ struct TreeShape {
   uint64_t base_level_bytes = 0;
   // Of all levels below level 0.
   uint64_t lower_level_bytes = 0;
+  std::vector<std::vector<TableFile>> lower_levels;  // From level 1; each in key order.
+};
+
+// Empty if there is nothing to do.
+struct Compaction {
+  std::vector<std::string> input_names;
+  int output_level = 0;
 };
 
 // Returns the newest files if they are small enough to be merged within level 0. Otherwise light
 // traffic would rewrite the base level after every few batches.
-std::vector<std::string> select_small_files(const TreeShape& shape, uint64_t batch_bytes);
+Compaction select_small_files(const TreeShape& shape, uint64_t batch_bytes);
+
+// Returns the file below level 0 whose tombstones free the most for each byte that moving it down
+// one level rewrites, unless no file frees enough. RocksDB 7.8 schedules by file sizes alone.
+Compaction select_reclamation(const TreeShape& shape, uint64_t batch_bytes);
 
 // Returns the count of level-0 files at which they should be compacted. A high count saves
 // rewrites of the base level, and costs space and read time. `read_count` is that of one batch

@@ -11,6 +11,7 @@ namespace cirrus::rocksdb_engine {
 
 inline constexpr std::string_view kTableFileExtension = ".sst";
 inline constexpr std::string_view kBatchFileExtension = ".ingest";
+inline constexpr std::string_view kManifestPrefix = "MANIFEST-";
 
 inline bool is_table_path(std::string_view path) {
   return path.ends_with(kTableFileExtension) || path.ends_with(kBatchFileExtension);

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "roles/storage/rocksdb/checked_scan.h"
+#include "roles/storage/rocksdb/cleared_ranges.h"
 #include "roles/storage/rocksdb/compaction_policy.h"
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/write_pacer.h"
@@ -30,12 +31,16 @@ class DiscardingLogger final : public rocksdb::Logger {
 };
 
 // RocksDB repeats a compaction whose error is cleared, a second later. Any other error stops the
-// database for good.
+// database for good. RocksDB reports a failed MANIFEST write here before it deletes any file.
 class BackgroundErrorPolicy final : public rocksdb::EventListener {
  public:
+  explicit BackgroundErrorPolicy(ObsoleteFiles& obsolete_files) : obsolete_files_(obsolete_files) {}
+
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
     if (reason == rocksdb::BackgroundErrorReason::kCompaction && is_table_out_of_space(*error)) {
       *error = rocksdb::Status::OK();
+    } else {
+      obsolete_files_.forbid_deletion();
     }
   }
 
@@ -43,6 +48,9 @@ class BackgroundErrorPolicy final : public rocksdb::EventListener {
                             bool* should_recover) override {
     *should_recover = false;
   }
+
+ private:
+  ObsoleteFiles& obsolete_files_;
 };
 
 rocksdb::BlockBasedTableOptions make_table_format() {
@@ -80,6 +88,7 @@ rocksdb::Options make_file_options(rocksdb::Env& environment) {
   files.compaction_readahead_size = 256 * kKibibyte;
   // Writeback in small steps keeps a log's syncs on the same disk short.
   files.bytes_per_sync = 256 * kKibibyte;
+  files.table_properties_collector_factories = {make_cleared_range_collectors()};
   return files;
 }
 
@@ -97,8 +106,9 @@ rocksdb::Options make_batch_file_options(rocksdb::Env& environment) {
   return files;
 }
 
-rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOptions& options) {
-  rocksdb::Options database = make_file_options(environment);
+rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files,
+                                       const EngineOptions& options) {
+  rocksdb::Options database = make_file_options(obsolete_files.get_environment());
   database.create_if_missing = options.create_if_missing;
   database.info_log = std::make_shared<DiscardingLogger>();
   database.statistics = make_block_load_statistics();
@@ -114,14 +124,16 @@ rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOp
 
   // A failed write ends the process, so RocksDB must not retry it.
   database.max_bgerror_resume_count = 0;
-  database.listeners.push_back(std::make_shared<BackgroundErrorPolicy>());
+  database.listeners.push_back(std::make_shared<BackgroundErrorPolicy>(obsolete_files));
 
   // Batches are ingested as files, so the memtable stays empty. Its size still decides up to which
   // size a level-0 file has its index pinned.
   const size_t batch_bytes = get_batch_bytes(options);
   database.write_buffer_size = 4 * batch_bytes;
 
-  // CompactionControl adapts the trigger, the compression and the rate limit, and throttles writes.
+  // CompactionControl starts compaction, adapts its trigger, compression and rate limit, and
+  // throttles writes.
+  database.disable_auto_compactions = true;
   database.level0_file_num_compaction_trigger = kMaxLevel0Trigger;
   database.level0_slowdown_writes_trigger = 4 * kMaxLevel0Trigger;
   database.level0_stop_writes_trigger = 4 * kMaxLevel0Trigger;

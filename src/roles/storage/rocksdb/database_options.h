@@ -3,11 +3,12 @@
 #include <rocksdb/options.h>
 
 #include "roles/storage/persistence/engine.h"
+#include "roles/storage/rocksdb/obsolete_files.h"
 
 namespace cirrus::rocksdb_engine {
 
 // journal/rocksdb-write-path.md has the measurements behind these settings.
-rocksdb::Options make_database_options(rocksdb::Env& environment, const EngineOptions& options);
+rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files, const EngineOptions& options);
 
 // The options for writing a batch as a level-0 file.
 rocksdb::Options make_batch_file_options(rocksdb::Env& environment);

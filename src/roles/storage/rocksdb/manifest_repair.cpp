@@ -5,9 +5,13 @@
 
 #include "base/probe.h"
 #include "base/serialization.h"
+#include "roles/storage/rocksdb/conversions.h"
+#include "runtime/checked_file.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
+
+constexpr std::string_view kOriginalPrefix = "original-";
 
 // RocksDB's log format: blocks of records, each with a masked CRC-32C of its type and payload.
 constexpr size_t kBlockBytes = 32 * kKibibyte;
@@ -28,36 +32,55 @@ size_t measure_record(BytesView block) {
   return is_valid ? kRecordHeaderBytes + payload_bytes : 0;
 }
 
-Status truncate_at_invalid_record(File& file) {
-  for (uint64_t block_offset = 0;; block_offset += kBlockBytes) {
-    const Result<Bytes> block = file.read(block_offset, kBlockBytes);
-    CIRRUS_RETURN_IF_ERROR(block);
-    for (size_t offset = 0; offset + kRecordHeaderBytes <= block->size();) {
-      const size_t record_bytes = measure_record(BytesView(*block).substr(offset));
-      if (record_bytes == 0) {
-        CIRRUS_PROBE("engine truncates a torn RocksDB manifest");
-        CIRRUS_RETURN_IF_ERROR(file.resize(block_offset + offset));
-        return file.sync();
-      }
-      offset += record_bytes;
-    }
-    if (block->size() < kBlockBytes) return {};
-  }
+Status truncate_at_invalid_record(FileSystem& file_system, const std::string& directory,
+                                  const std::string& name) {
+  const Result<std::unique_ptr<File>> file =
+      file_system.open_file(fmt::format("{}/{}", directory, name), OpenMode::existing);
+  CIRRUS_RETURN_IF_ERROR(file);
+  const Result<uint64_t> file_bytes = (*file)->get_size();
+  CIRRUS_RETURN_IF_ERROR(file_bytes);
+  const Result<Bytes> content = (*file)->read(0, *file_bytes);
+  CIRRUS_RETURN_IF_ERROR(content);
+  const size_t valid_bytes = measure_valid_records(*content);
+  if (valid_bytes == content->size()) return {};
+  CIRRUS_PROBE("engine truncates a torn RocksDB manifest");
+  const std::string copy_path = fmt::format("{}/{}{}", directory, kOriginalPrefix, name);
+  CIRRUS_RETURN_IF_ERROR(replace_file(file_system, copy_path, *content));
+  CIRRUS_RETURN_IF_ERROR((*file)->resize(valid_bytes));
+  return (*file)->sync();
+}
+
+Result<std::vector<std::string>> list_names(FileSystem& file_system, const std::string& directory,
+                                            std::string_view prefix) {
+  Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  CIRRUS_RETURN_IF_ERROR(names);
+  std::erase_if(*names, [prefix](const std::string& name) { return !name.starts_with(prefix); });
+  return names;
 }
 
 }  // namespace
 
-Status truncate_torn_manifest(FileSystem& file_system, const std::string& directory) {
-  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+size_t measure_valid_records(BytesView content) {
+  for (size_t block_offset = 0; block_offset < content.size(); block_offset += kBlockBytes) {
+    const BytesView block = content.substr(block_offset, kBlockBytes);
+    for (size_t offset = 0; offset + kRecordHeaderBytes <= block.size();) {
+      const size_t record_bytes = measure_record(block.substr(offset));
+      if (record_bytes == 0) return block_offset + offset;
+      offset += record_bytes;
+    }
+  }
+  return content.size();
+}
+
+Result<std::vector<std::string>> truncate_torn_manifests(FileSystem& file_system,
+                                                         const std::string& directory) {
+  const Result<std::vector<std::string>> names =
+      list_names(file_system, directory, kManifestPrefix);
   CIRRUS_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
-    if (!name.starts_with("MANIFEST-")) continue;
-    const Result<std::unique_ptr<File>> file =
-        file_system.open_file(fmt::format("{}/{}", directory, name), OpenMode::existing);
-    CIRRUS_RETURN_IF_ERROR(file);
-    CIRRUS_RETURN_IF_ERROR(truncate_at_invalid_record(**file));
+    CIRRUS_RETURN_IF_ERROR(truncate_at_invalid_record(file_system, directory, name));
   }
-  return {};
+  return list_names(file_system, directory, kOriginalPrefix);
 }
 
 }  // namespace cirrus::rocksdb_engine

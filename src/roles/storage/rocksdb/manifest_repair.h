@@ -6,9 +6,15 @@
 
 namespace cirrus::rocksdb_engine {
 
-// A power loss may garble the last, unsynced record of the MANIFEST, and RocksDB then refuses the
-// whole database. This truncates the file at its first invalid record. Each prefix describes a
-// state that the database once had; if that state's tables are gone, opening it still fails.
-Status truncate_torn_manifest(FileSystem& file_system, const std::string& directory);
+// Returns the size of the valid records at the start of a MANIFEST's `content`.
+size_t measure_valid_records(BytesView content);
+
+// A power loss may garble the unsynced records at the end of a MANIFEST, and RocksDB then refuses
+// the whole database. This truncates the file at its first invalid record. Each prefix describes a
+// state that the database once had; if that state's tables are gone, opening it still fails. The
+// record may be a synced one with damage instead, so a copy of the original file is kept.
+// Returns the names of all such copies in `directory`.
+Result<std::vector<std::string>> truncate_torn_manifests(FileSystem& file_system,
+                                                         const std::string& directory);
 
 }  // namespace cirrus::rocksdb_engine

@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <thread>
 
@@ -13,6 +14,7 @@
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/free_space_guard.h"
 #include "roles/storage/rocksdb/table_properties.h"
+#include "roles/storage/rocksdb/timed_file_system.h"
 #include "runtime/real/file_descriptor.h"
 
 namespace cirrus::rocksdb_engine {
@@ -21,6 +23,11 @@ namespace {
 rocksdb::IOStatus make_io_error(const std::string& path) {
   return errno == ENOENT ? rocksdb::IOStatus::PathNotFound(path)
                          : rocksdb::IOStatus::IOError(path, describe_errno(errno));
+}
+
+rocksdb::IOStatus make_read_error(const std::string& path) {
+  return errno == EIO ? rocksdb::IOStatus::Corruption(path, describe_errno(EIO))
+                      : make_io_error(path);
 }
 
 class TableInput final : public rocksdb::FSRandomAccessFile {
@@ -40,9 +47,7 @@ class TableInput final : public rocksdb::FSRandomAccessFile {
           TEMP_FAILURE_RETRY(preadv2(descriptor_.get(), &span, 1, offset + filled, flags));
       // Some kernels return 0 for an uncached page, and some file systems refuse the flag.
       if (count <= 0 && flags != 0) return rocksdb::IOStatus::TimedOut();
-      if (count < 0 && errno == EIO)
-        return rocksdb::IOStatus::Corruption(path_, describe_errno(EIO));
-      if (count < 0) return make_io_error(path_);
+      if (count < 0) return make_read_error(path_);
       if (count == 0) break;
       filled += count;
     }
@@ -55,6 +60,41 @@ class TableInput final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+// Reads the disk, and leaves the page cache as it is.
+class DirectInput final : public rocksdb::FSRandomAccessFile {
+ public:
+  DirectInput(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {
+    // Where the file system refuses the flag, evicting the file's clean pages has the same effect.
+    if (fcntl(descriptor_.get(), F_SETFL, O_DIRECT) != 0) {
+      posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+  }
+
+  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& /*options*/,
+                         rocksdb::Slice* result, char* buffer,
+                         rocksdb::IODebugContext* /*debug_context*/) const override {
+    const size_t skipped_bytes = offset % sizeof(Block);
+    const size_t block_count = (skipped_bytes + size + sizeof(Block) - 1) / sizeof(Block);
+    const auto blocks = std::make_unique_for_overwrite<Block[]>(block_count);
+    *result = {};
+    const ssize_t count = TEMP_FAILURE_RETRY(pread(
+        descriptor_.get(), blocks.get(), block_count * sizeof(Block), offset - skipped_bytes));
+    if (count < 0) return make_read_error(path_);
+    const BytesView bytes(reinterpret_cast<const char*>(blocks.get()), count);
+    *result = {buffer, bytes.copy(buffer, size, std::min(skipped_bytes, bytes.size()))};
+    return {};
+  }
+
+ private:
+  struct alignas(4 * kKibibyte) Block {
+    std::array<char, 4 * kKibibyte> bytes;
+  };
+
   FileDescriptor descriptor_;
   std::string path_;
 };
@@ -83,14 +123,19 @@ class AdaptedFileSystem final : public rocksdb::FileSystemWrapper {
   const char* Name() const override { return "AdaptedFileSystem"; }
 
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
-                                        const rocksdb::FileOptions& /*options*/,
+                                        const rocksdb::FileOptions& options,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                         rocksdb::IODebugContext* /*debug_context*/) override {
     FileDescriptor descriptor(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
     if (!descriptor.is_valid()) return make_io_error(path);
     struct stat status{};
     if (fstat(descriptor.get(), &status) != 0) return make_io_error(path);
-    auto file = std::make_unique<TableInput>(std::move(descriptor), path);
+    std::unique_ptr<rocksdb::FSRandomAccessFile> file;
+    if (options.use_direct_reads) {
+      file = std::make_unique<DirectInput>(std::move(descriptor), path);
+    } else {
+      file = std::make_unique<TableInput>(std::move(descriptor), path);
+    }
     const auto read = [&](uint64_t offset, size_t size, char* buffer) {
       rocksdb::Slice bytes;
       file->Read(offset, size, {}, &bytes, buffer, nullptr).PermitUncheckedError();
@@ -117,7 +162,8 @@ class AdaptedFileSystem final : public rocksdb::FileSystemWrapper {
                                rocksdb::IODebugContext* debug_context) override {
     const FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_WRONLY | O_CLOEXEC)));
     rocksdb::IOStatus status = target()->DeleteFile(path, options, debug_context);
-    if (file.is_valid() && is_table_path(path)) release_blocks_gradually(file);
+    const bool is_paced = is_table_path(path) && options.prio != rocksdb::IOPriority::kIOHigh;
+    if (file.is_valid() && is_paced) release_blocks_gradually(file);
     return status;
   }
 
@@ -136,8 +182,9 @@ class AdaptedFileSystem final : public rocksdb::FileSystemWrapper {
 
 }  // namespace
 
-std::unique_ptr<rocksdb::Env> make_posix_environment() {
-  return rocksdb::NewCompositeEnv(std::make_shared<AdaptedFileSystem>());
+std::unique_ptr<rocksdb::Env> make_posix_environment(IoCallTimer& timer) {
+  return rocksdb::NewCompositeEnv(
+      make_timed_file_system(std::make_shared<AdaptedFileSystem>(), timer));
 }
 
 }  // namespace cirrus::rocksdb_engine

@@ -12,6 +12,7 @@
 #include "roles/storage/rocksdb/compaction_control.h"
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/database_options.h"
+#include "roles/storage/rocksdb/file_verification.h"
 #include "roles/storage/rocksdb/manifest_repair.h"
 #include "roles/storage/rocksdb/posix_environment.h"
 #include "roles/storage/rocksdb/range_sizes.h"
@@ -32,14 +33,14 @@ constexpr uint64_t kReadCountPerScan = 4;
 
 class RocksDbEngine final : public Engine {
  public:
-  RocksDbEngine(std::shared_ptr<rocksdb::Env> environment, std::unique_ptr<rocksdb::DB> database,
-                rocksdb::ReadOptions memory_read_options,
+  RocksDbEngine(std::unique_ptr<ObsoleteFiles> obsolete_files,
+                std::unique_ptr<rocksdb::DB> database, rocksdb::ReadOptions memory_read_options,
                 std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, std::string root_path,
                 const EngineOptions& options)
-      : environment_(std::move(environment)),
+      : obsolete_files_(std::move(obsolete_files)),
         database_(std::move(database)),
         memory_read_options_(std::move(memory_read_options)),
-        batch_file_options_(make_batch_file_options(*environment_)),
+        batch_file_options_(make_batch_file_options(*database_->GetEnv())),
         root_path_(std::move(root_path)),
         compactions_(*database_, get_batch_bytes(options)),
         compression_ratio_(compute_compression_ratio(*database_)) {
@@ -64,19 +65,26 @@ class RocksDbEngine final : public Engine {
 
   Status write(MutationSpan batch) override {
     const std::scoped_lock lock(write_mutex_);
+    obsolete_files_->allow_deletion();
+    CIRRUS_RETURN_IF_ERROR(compactions_.start());
     const std::string path = fmt::format("{}/batch{}", database_->GetName(), kBatchFileExtension);
     const Result<BatchFile> file = write_batch_file(*database_, batch_file_options_, batch, path);
     CIRRUS_RETURN_IF_ERROR(file);
     if (!file->has_entries) return {};
 
-    CIRRUS_RETURN_IF_ERROR(compactions_.prepare_batch(file->byte_count, read_count_.exchange(0)));
+    compactions_.prepare_batch(file->byte_count);
     rocksdb::IngestExternalFileOptions ingestion;
     ingestion.move_files = true;
     ingestion.write_global_seqno = false;
     CIRRUS_RETURN_IF_ERROR(to_status(database_->IngestExternalFile({path}, ingestion)));
     compression_ratio_ = compute_compression_ratio(*database_);
-    return compactions_.reclaim_cleared_ranges(file->cleared_ranges);
+    compactions_.finish_batch(read_count_.exchange(0));
+    return {};
   }
+
+  Result<bool> run_compaction_step() override { return compactions_.run_step(); }
+  void stop_compaction() override { compactions_.stop(); }
+  Result<bool> delete_obsolete_file() override { return obsolete_files_->delete_next_file(); }
 
   void set_write_rate(uint64_t bytes_per_second) override {
     if (batch_file_options_.rate_limiter == nullptr) return;
@@ -88,7 +96,7 @@ class RocksDbEngine final : public Engine {
     CIRRUS_RETURN_IF_ERROR(to_status(rocksdb::Checkpoint::Create(database_.get(), &created)));
     const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
     const std::string path = root_path_ + "/" + directory;
-    if (environment_->FileExists(path).ok()) {
+    if (database_->GetEnv()->FileExists(path).ok()) {
       return make_error(ErrorCode::invalid_argument, "checkpoint directory {} exists", path);
     }
     constexpr uint64_t kNeverFlush = std::numeric_limits<uint64_t>::max();
@@ -98,16 +106,13 @@ class RocksDbEngine final : public Engine {
   bool remove_checkpoint_file(const std::string& directory) override {
     const std::string path = root_path_ + "/" + directory;
     std::vector<std::string> names;
-    environment_->GetChildren(path, &names).PermitUncheckedError();
+    database_->GetEnv()->GetChildren(path, &names).PermitUncheckedError();
     const auto name = std::ranges::find_if(names, is_table_path);
-    return name != names.end() && environment_->DeleteFile(path + "/" + *name).ok();
+    return name != names.end() && database_->GetEnv()->DeleteFile(path + "/" + *name).ok();
   }
 
-  Status verify() override {
-    rocksdb::ReadOptions options;
-    options.fill_cache = false;
-    options.readahead_size = 1 * kMebibyte;
-    return to_status(database_->VerifyChecksum(options));
+  Result<VerifiedFile> verify_file(uint64_t position) override {
+    return verify_file_before(*database_, position);
   }
 
   uint64_t estimate_bytes(const KeyRange& range) override {
@@ -128,7 +133,7 @@ class RocksDbEngine final : public Engine {
     return mode == ReadMode::memory_only ? memory_read_options_ : blocking_read_options_;
   }
 
-  std::shared_ptr<rocksdb::Env> environment_;
+  std::unique_ptr<ObsoleteFiles> obsolete_files_;
   std::unique_ptr<rocksdb::DB> database_;
   rocksdb::ReadOptions memory_read_options_;
   rocksdb::ReadOptions blocking_read_options_;
@@ -153,12 +158,17 @@ Result<std::shared_ptr<Engine>> open_engine(
   } else if (environment->FileExists(path + "/CURRENT").IsNotFound()) {
     return make_error(ErrorCode::data_corrupt, "directory {} holds no RocksDB database", path);
   }
-  CIRRUS_RETURN_IF_ERROR(truncate_torn_manifest(file_system, options.directory));
+  const auto original_names = truncate_torn_manifests(file_system, options.directory);
+  CIRRUS_RETURN_IF_ERROR(original_names);
+  auto obsolete_files = std::make_unique<ObsoleteFiles>(std::move(environment), path);
+  for (const std::string& name : *original_names) {
+    obsolete_files->add_file(fmt::format("{}/{}", path, name));
+  }
   rocksdb::DB* database = nullptr;
   CIRRUS_RETURN_IF_ERROR(to_repeatable_status(
-      rocksdb::DB::Open(make_database_options(*environment, options), path, &database)));
+      rocksdb::DB::Open(make_database_options(*obsolete_files, options), path, &database)));
   return std::make_shared<RocksDbEngine>(
-      std::move(environment), std::unique_ptr<rocksdb::DB>(database), memory_read_options,
+      std::move(obsolete_files), std::unique_ptr<rocksdb::DB>(database), memory_read_options,
       std::move(batch_rate_limiter), file_system.get_root_path(), options);
 }
 
@@ -169,9 +179,9 @@ Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
                                                     const EngineOptions& options) {
   rocksdb::ReadOptions page_cache_reads;
   page_cache_reads.io_timeout = std::chrono::microseconds(1);
-  return rocksdb_engine::open_engine(rocksdb_engine::make_posix_environment(), page_cache_reads,
-                                     std::make_shared<rocksdb_engine::WritePacer>(), file_system,
-                                     options);
+  return rocksdb_engine::open_engine(
+      rocksdb_engine::make_posix_environment(*file_system.get_library_call_timer()),
+      page_cache_reads, std::make_shared<rocksdb_engine::WritePacer>(), file_system, options);
 }
 
 Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::Env> environment,

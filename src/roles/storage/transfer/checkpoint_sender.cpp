@@ -56,11 +56,11 @@ Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, W
   retained_versions_.erase(retention);
 }
 
-// Each file has a job of its own, so that another transfer proceeds meanwhile.
+// Each file has a job of its own, so that obsolete tables are deleted meanwhile.
 Task<Status> CheckpointSender::remove_checkpoint(std::string directory) {
   Disk& disk = state_.get_runtime().get_disk();
   while (true) {
-    const auto removal = disk.run(DiskLane::storage_background,
+    const auto removal = disk.run(DiskLane::storage_deletion,
                                   [&file_system = disk.get_file_system(), engine = state_.engine,
                                    directory]() -> std::optional<Status> {
                                     if (engine->remove_checkpoint_file(directory))

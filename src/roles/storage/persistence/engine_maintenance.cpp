@@ -1,0 +1,32 @@
+#include "roles/storage/persistence/engine_maintenance.h"
+
+#include "runtime/ticks.h"
+
+namespace cirrus::storage {
+namespace {
+
+// Work arises with each batch, and when a compaction on the engine's own threads ends.
+constexpr Duration kPollInterval = 1s;
+
+}  // namespace
+
+EngineMaintenance::EngineMaintenance(ReplicaState& state)
+    : state_(state), tasks_(state.get_runtime().get_scheduler()) {
+  tasks_.spawn(repeat_step(DiskLane::storage_compaction, &Engine::run_compaction_step));
+  tasks_.spawn(repeat_step(DiskLane::storage_deletion, &Engine::delete_obsolete_file));
+}
+
+Task<> EngineMaintenance::repeat_step(DiskLane lane, Result<bool> (Engine::*run_step)()) {
+  Runtime& runtime = state_.get_runtime();
+  while (true) {
+    const Version durable_version = state_.durable.get();
+    const auto step = runtime.get_disk().run(lane, std::bind_front(run_step, state_.engine));
+    const Result<bool>& has_progress = co_await step;
+    if (!has_progress.is_ok()) co_return state_.fail(has_progress.get_error());
+    if (*has_progress) continue;
+    co_await state_.durable.wait_until_at_least(durable_version + 1,
+                                                get_time_until_tick(runtime, kPollInterval));
+  }
+}
+
+}  // namespace cirrus::storage
