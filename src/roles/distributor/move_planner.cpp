@@ -31,7 +31,29 @@ struct TeamLoad {
   bool is_evacuating = false;
   bool is_full = false;
   bool can_receive = false;
+  bool has_suspect = false;
 };
+
+// Unlike a loss or a drain, suspicion may be the effect of load, to which each evacuation adds. So
+// suspects are evacuated last and one zone at a time, and a repair cannot cascade.
+std::set<TeamId> select_current_evacuations(const std::set<TeamId>& incomplete_teams,
+                                            const Metadata& metadata, const NodeCensus& census) {
+  std::set<TeamId> teams_with_loss;
+  std::map<std::string_view, std::set<TeamId>> teams_by_suspect_zone;
+  for (const TeamId id : incomplete_teams) {
+    std::set<std::string_view> zones;
+    for (const TeamMember& member : metadata.find_team(id)->members) {
+      const MemberState state = census.get_member_state(id, member);
+      if (state == MemberState::lost || census.get_configuration().is_drained(member.node.id))
+        continue;
+      zones.insert(member.node.zone);
+      if (state == MemberState::leaving) teams_by_suspect_zone[member.node.zone].insert(id);
+    }
+    if (zones.size() < census.get_configuration().replica_count) teams_with_loss.insert(id);
+  }
+  if (!teams_with_loss.empty() || teams_by_suspect_zone.empty()) return teams_with_loss;
+  return teams_by_suspect_zone.begin()->second;
+}
 
 class MovePlanner {
  public:
@@ -40,9 +62,12 @@ class MovePlanner {
       : layout_(layout),
         options_(options),
         replica_count_(census.get_configuration().replica_count) {
-    const std::set<TeamId> evacuating_teams = find_teams_to_evacuate(metadata, census);
+    const std::set<TeamId> incomplete_teams = find_teams_to_evacuate(metadata, census);
     for (const auto& [id, team] : metadata.get_teams()) {
-      teams_[id] = assess_team(team, census, evacuating_teams.contains(id));
+      teams_[id] = assess_team(team, census, incomplete_teams.contains(id));
+    }
+    for (const TeamId id : select_current_evacuations(incomplete_teams, metadata, census)) {
+      teams_.at(id).is_evacuating = true;
     }
     for (const PlacedShard& shard : layout.shards) {
       if (shard.is_moving()) {
@@ -65,28 +90,35 @@ class MovePlanner {
     if (layout_.is_fully_measured) {
       balance(&Load::traffic, std::max(kTrafficTolerance * layout_.team_mean.traffic,
                                        2 * options_.min_busy_operations_per_second));
-      balance(&Load::weight, get_weight_tolerance());
+      if (!is_evacuation_running()) balance(&Load::weight, get_weight_tolerance());
       if (changes_.empty()) gather_tiny_shards();
     }
     return std::move(changes_);
   }
 
  private:
-  static TeamLoad assess_team(const Team& team, const NodeCensus& census, bool is_evacuating) {
+  static TeamLoad assess_team(const Team& team, const NodeCensus& census, bool is_incomplete) {
     using enum MemberState;
-    TeamLoad result{.id = team.id, .is_evacuating = is_evacuating, .is_full = team.is_full};
+    TeamLoad result{.id = team.id, .is_full = team.is_full};
     result.live_count = census.count_members(team, {serving, copying, leaving});
     result.surviving_count = census.count_surviving_members(team);
-    result.can_receive = !is_evacuating && can_receive_shards(team, census) &&
+    result.can_receive = !is_incomplete && can_receive_shards(team, census) &&
                          result.live_count == result.surviving_count;
     for (const TeamMember& member : team.members) {
       if (const NodeReport* report = census.find_live_node(member.node.id)) {
+        result.has_suspect |= !census.is_healthy(member.node.id);
         const int64_t bytes =
             census.get_usable_bytes(*report) - NodeCensus::get_reserved_bytes(*report);
         result.usable_bytes = std::min(result.usable_bytes, static_cast<double>(bytes));
       }
     }
     return result;
+  }
+
+  bool is_evacuation_running() const {
+    return std::ranges::any_of(teams_, [](const auto& entry) {
+      return entry.second.is_evacuating && entry.second.move_count > 0;
+    });
   }
 
   double get_weight_tolerance() const {
@@ -119,10 +151,11 @@ class MovePlanner {
     return has_move_capacity(team) && team.live_count > 0 && !team.idle_shards.empty();
   }
 
-  // A move never lowers the number of copies.
+  // A move never lowers the number of copies, and only an evacuation adds load to a suspect.
   bool can_move(const TeamLoad& source, const TeamLoad& destination, double byte_count) const {
     return destination.id != source.id && destination.can_receive &&
-           has_move_capacity(destination) && destination.usable_bytes >= byte_count &&
+           (source.is_evacuating || !destination.has_suspect) && has_move_capacity(destination) &&
+           destination.usable_bytes >= byte_count &&
            destination.live_count >= std::min(replica_count_, source.surviving_count);
   }
 

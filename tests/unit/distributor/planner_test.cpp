@@ -240,6 +240,28 @@ TEST_F(PlannerTest, EvacuatesATeamWhenThereIsNoSpare) {
   }
 }
 
+TEST_F(PlannerTest, EvacuatesSuspectsAfterLossesAndOneZoneAtATime) {
+  add_nodes(12);
+  run_rounds(3);
+  std::vector<Team> teams;
+  for (const auto& [id, team] : metadata.get_teams()) teams.push_back(team);
+  nodes[teams[0].members[0].node.id - 1].is_suspect = true;
+  nodes[teams[1].members[0].node.id - 1].is_suspect = true;
+  nodes[teams[2].members[0].node.id - 1].is_alive = false;
+  // Such nodes are no use as spares, so only evacuation can replace a suspect.
+  for (NodeStatus& node : nodes) node.report.disk_space.available_bytes = 3 * kGibibyte;
+  for (const TeamMember& member : teams[3].members) {
+    nodes[member.node.id - 1].report.disk_space.available_bytes = 1000 * kGibibyte;
+  }
+  for (int round = 0; round < 60; ++round) {
+    const size_t team_count = metadata.get_teams().size();
+    run_rounds(1);
+    ASSERT_GE(metadata.get_teams().size(), team_count - 1);
+    ASSERT_EQ(metadata.get_teams().size() == 4, metadata.find_team(teams[2].id) != nullptr);
+  }
+  EXPECT_EQ(metadata.get_teams().size(), 1);
+}
+
 TEST_F(PlannerTest, EvacuatesManySmallShardsInFewMoves) {
   options.min_split_bytes = options.max_split_bytes = 1000;
   options.max_moves_per_team = 8;
