@@ -88,8 +88,10 @@ struct NodeReport {
   std::optional<StorageProgress> storage;
 
   DiskSpace disk_space;
-  // How long the oldest running job of the control, log_write or storage_read lane has taken.
+  // How long the oldest running job of the control or log_write lane has taken.
   Duration disk_stall{};
+  // The same for a single read, write or sync call of the storage engine.
+  Duration engine_call_stall{};
   Duration cpu_time{};
   uint64_t resident_bytes = 0;
   uint32_t quarantined_directory_count = 0;
@@ -101,7 +103,7 @@ struct NodeReport {
                 (6, credential_id), (7, is_stopping), (8, instance_id), (9, newest_generation),
                 (10, view_id), (11, roles), (12, storage), (13, disk_space), (14, disk_stall),
                 (15, cpu_time), (16, resident_bytes), (20, quarantined_directory_count),
-                (17, register_stamp), (18, move_count));
+                (17, register_stamp), (18, move_count), (21, engine_call_stall));
 };
 
 struct RoleMetrics {
