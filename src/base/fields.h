@@ -66,6 +66,7 @@ auto visit_fields(Struct& value, auto visitor) {
 
 // NOLINTBEGIN(bugprone-macro-parentheses)
 #define CIRRUS_FIELD_NUMBER(number, name) number
+#define CIRRUS_FIELD_NAME(number, name) #name
 #define CIRRUS_FIELD_MEMBER(number, name) self.name
 #define CIRRUS_APPLY_TO_FIELD(unused, macro, field) macro field
 #define CIRRUS_MAP_FIELDS(macro, ...) \
@@ -74,6 +75,8 @@ auto visit_fields(Struct& value, auto visitor) {
 
 // Decoding skips unknown fields.
 #define CIRRUS_FIELDS(...)                                                       \
+  [[maybe_unused]] static constexpr const char* kFieldNames[] = {                \
+      CIRRUS_MAP_FIELDS(CIRRUS_FIELD_NAME, __VA_ARGS__)};                        \
   static auto apply_to_fields(auto& self, auto& visitor) {                       \
     return visitor(typename std::remove_cvref_t<decltype(self)>::FieldNumbers(), \
                    CIRRUS_MAP_FIELDS(CIRRUS_FIELD_MEMBER, __VA_ARGS__));         \

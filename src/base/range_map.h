@@ -7,15 +7,23 @@
 #include <utility>
 
 #include "base/key_range.h"
+#include "base/paged_map.h"
 
 namespace cirrus {
+
+// Specialize it for a large map that is copied: a copy then takes constant time, and a lookup
+// follows two more pointers.
+template <typename Value>
+inline constexpr bool kIsRangeMapPaged = false;
 
 // Assigns a value to every key in [empty key, end_key), as a sequence of adjacent ranges.
 // Mutation invalidates all entries and iterators.
 template <typename Value>
 class RangeMap {
   // Maps the begin key of each range to its value, and `end_key` to an unused value.
-  using Boundaries = absl::btree_map<Bytes, Value>;
+  using Boundaries =
+      std::conditional_t<kIsRangeMapPaged<Value>, PagedMap<Value>, absl::btree_map<Bytes, Value>>;
+  using LookupKey = std::conditional_t<kIsRangeMapPaged<Value>, BytesView, absl::string_view>;
 
  public:
   struct Entry {
@@ -51,8 +59,8 @@ class RangeMap {
   };
 
   explicit RangeMap(BytesView end_key, Value value = {}) {
-    boundaries_.emplace(Bytes(), std::move(value));
-    boundaries_.emplace(Bytes(end_key), Value{});
+    boundaries_.insert_or_assign(Bytes(), std::move(value));
+    boundaries_.insert_or_assign(Bytes(end_key), Value{});
   }
 
   size_t size() const { return boundaries_.size() - 1; }
@@ -77,8 +85,9 @@ class RangeMap {
   void assign(const KeyRange& range, Value value) {
     if (range.is_empty()) return;
     split_at(range.end);
-    boundaries_.erase(boundaries_.lower_bound(range.begin), boundaries_.lower_bound(range.end));
-    boundaries_.emplace(range.begin, std::move(value));
+    auto position = boundaries_.upper_bound(range.begin);
+    while (position->first < range.end) position = boundaries_.erase(position);
+    boundaries_.insert_or_assign(range.begin, std::move(value));
   }
 
   // Joins adjacent entries with equal values, in `range` and at both of its bounds.
@@ -92,7 +101,7 @@ class RangeMap {
   }
 
  private:
-  static absl::string_view to_lookup_key(BytesView key) { return {key.data(), key.size()}; }
+  static LookupKey to_lookup_key(BytesView key) { return {key.data(), key.size()}; }
 
   typename Boundaries::const_iterator find_boundary(BytesView key) const {
     return std::prev(boundaries_.upper_bound(to_lookup_key(key)));
@@ -100,7 +109,7 @@ class RangeMap {
 
   void split_at(const Bytes& key) {
     const auto position = find_boundary(key);
-    if (position->first != key) boundaries_.emplace(key, Value(position->second));
+    if (position->first != key) boundaries_.insert_or_assign(key, Value(position->second));
   }
 
   Boundaries boundaries_;

@@ -29,8 +29,8 @@ class MetadataFollower {
   // Resumes when the metadata version changes.
   Suspension wait_for_change(Duration timeout = kNoTimeout) { return changed_.wait(timeout); }
 
-  // The version of the newest committed snapshot, or 0. The logs must keep both metadata streams
-  // from this version on.
+  // The version of the first part of the newest complete snapshot, or 0. The logs must keep both
+  // metadata streams from this version on.
   Version get_snapshot_version() const { return snapshot_version_; }
 
  private:
@@ -38,6 +38,7 @@ class MetadataFollower {
   Task<Status> follow_deltas();
   Task<Status> load_snapshot();
   void discard_metadata(const Error& reason);
+  void log_undecodable_entry(Version version, const Error& error);
   Status apply_entry(const StreamEntry& entry);
 
   rpc::Transport& transport_;

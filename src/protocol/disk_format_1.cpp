@@ -36,7 +36,7 @@ Result<Bytes> convert_team_payload(BytesView payload) {
 
 Result<Bytes> convert_format_1_payload(StreamId stream, BytesView payload) {
   if (stream == kMetadataDeltaStream) return convert_record<MetadataStreamEntry>(payload);
-  if (stream == kMetadataSnapshotStream) return convert_record<MetadataSnapshot>(payload);
+  if (stream == kMetadataSnapshotStream) return convert_record<SnapshotPart>(payload);
   return convert_team_payload(payload);
 }
 

@@ -4,7 +4,7 @@
 
 #include "base/format_1_decoder.h"
 #include "protocol/coordinator_messages.h"
-#include "protocol/metadata.h"
+#include "protocol/metadata_snapshot.h"
 
 namespace cirrus {
 
@@ -37,7 +37,7 @@ template <> inline constexpr uint32_t kFormat1FieldCount<AssignShard> = 2;
 template <> inline constexpr uint32_t kFormat1FieldCount<MetadataDelta> = 2;
 template <> inline constexpr uint32_t kFormat1FieldCount<MetadataStreamEntry> = 2;
 template <> inline constexpr uint32_t kFormat1FieldCount<ShardBoundary> = 2;
-template <> inline constexpr uint32_t kFormat1FieldCount<MetadataSnapshot> = 6;
+template <> inline constexpr uint32_t kFormat1FieldCount<SnapshotPart> = 6;
 template <> inline constexpr uint32_t kFormat1FieldCount<TeamControl> = 3;
 // clang-format on
 

@@ -17,20 +17,21 @@ class Metadata::Update {
 
   void operator()(const PutTenant& change) {
     const TenantInfo& tenant = change.tenant;
-    if (!metadata_.tenants_.insert_or_assign(tenant.id, tenant).second) return;
+    if (!metadata_.put_tenant(tenant)) return;
     // A salvage restores tenants whose numbers were skipped.
     const uint64_t next_number =
         std::max(metadata_.next_tenant_number_, get_tenant_number(tenant.id) + 1);
     metadata_.skipped_tenant_count_ += next_number - metadata_.next_tenant_number_;
     --metadata_.skipped_tenant_count_;
     metadata_.next_tenant_number_ = next_number;
-    const bool is_name_new = metadata_.tenant_names_.emplace(tenant.name, tenant.id).second;
-    CIRRUS_ASSERT(is_name_new);
     added_tenants_.push_back(tenant.id);
   }
 
   void operator()(const RemoveTenant& change) {
-    metadata_.tenant_names_.erase(metadata_.tenants_.at(change.tenant).name);
+    const TenantInfo* tenant = metadata_.find_tenant(change.tenant);
+    CIRRUS_ASSERT(tenant != nullptr, "tenant {:x} is removed twice", change.tenant);
+    metadata_.tenant_names_.erase(tenant->name);
+    metadata_.restricted_tenants_.erase(tenant->name);
     metadata_.tenants_.erase(change.tenant);
     removed_tenants_.push_back(change.tenant);
   }
@@ -46,15 +47,22 @@ class Metadata::Update {
     CIRRUS_ASSERT(change.team.id >= metadata_.next_team_id_, "team id {} is reused",
                   change.team.id);
     metadata_.next_team_id_ = change.team.id + 1;
-    add_all_tenants(change.team.id);
+    if (!change.team.unannounced_name.has_value()) announce_all_tenants(change.team.id);
   }
 
-  void operator()(const RemoveTeam& change) {
-    for (const auto shard : metadata_.shards_) {
-      CIRRUS_ASSERT(shard.value.owner != change.team && shard.value.destination != change.team,
-                    "team {} is removed while it holds a shard", change.team);
+  void operator()(const RemoveTeam& change) { metadata_.teams_.erase(change.team); }
+
+  void operator()(const AnnounceTenants& change) {
+    std::optional<Bytes>& unannounced_name = metadata_.teams_.at(change.team).unannounced_name;
+    CIRRUS_ASSERT(unannounced_name.has_value());
+    const PagedMap<TenantId>& names = metadata_.tenant_names_;
+    TeamControl control{.kind = TeamControl::Kind::add_tenants};
+    auto position = names.lower_bound(*unannounced_name);
+    for (; position != names.end() && control.tenants.size() < change.max_count; ++position) {
+      control.tenants.push_back(position->second);
     }
-    metadata_.teams_.erase(change.team);
+    unannounced_name = position == names.end() ? std::nullopt : std::optional(position->first);
+    add_control(change.team, std::move(control));
   }
 
   void operator()(const Salvage& change) {
@@ -62,18 +70,25 @@ class Metadata::Update {
     for (const AssignShard& assigned : change.shards) {
       metadata_.shards_.assign(assigned.range, assigned.shard);
     }
+    for (const auto shard : metadata_.shards_) {
+      for (const TeamId team : {shard.value.owner, shard.value.destination}) {
+        CIRRUS_ASSERT(std::ranges::count(change.abandoned_teams, team) == 0,
+                      "team {} is abandoned while it holds a shard", team);
+      }
+    }
     for (const TeamId team : change.abandoned_teams) {
       (*this)(RemoveTeam{team});
       metadata_.abandoned_teams_.push_back(team);
       add_control(team, {TeamControl::Kind::end_stream});
     }
-    for (const auto& [id, team] : metadata_.teams_) add_all_tenants(id);
+    for (const auto& [id, team] : metadata_.teams_) announce_all_tenants(id);
     for (const AddressedControl& entry : change.controls) add_control(entry.team, entry.control);
   }
 
   void operator()(const AssignShard& change) {
     const KeyRange& range = change.range;
-    CIRRUS_ASSERT(metadata_.teams_.contains(change.shard.owner));
+    const Team* owner = metadata_.find_team(change.shard.owner);
+    CIRRUS_ASSERT(owner != nullptr && !owner->unannounced_name.has_value());
     CIRRUS_ASSERT(change.shard.owner != change.shard.destination);
     for (const auto entry : metadata_.shards_.find_intersecting(range.begin, range.end)) {
       add_range_controls(entry.get_range().intersect(range), entry.value, change.shard);
@@ -107,11 +122,9 @@ class Metadata::Update {
     if (new_shard.destination != kNoTeam) add_control(new_shard.destination, {fetch_range, range});
   }
 
-  void add_all_tenants(TeamId team) {
-    if (controls_ == nullptr) return;
-    TeamControl control{.kind = TeamControl::Kind::add_tenants};
-    for (const auto& [name, id] : metadata_.tenant_names_) control.tenants.push_back(id);
-    add_control(team, std::move(control));
+  void announce_all_tenants(TeamId team) {
+    metadata_.teams_.at(team).unannounced_name = Bytes();
+    (*this)(AnnounceTenants{team, UINT32_MAX});
   }
 
   void add_control(TeamId team, TeamControl control) {
@@ -135,10 +148,19 @@ void Metadata::apply(const MetadataDelta& delta, Version commit_version,
   ++version_;
 }
 
-const TenantInfo* Metadata::find_tenant(TenantId id) const {
-  const auto position = tenants_.find(id);
-  return position == tenants_.end() ? nullptr : &position->second;
+bool Metadata::put_tenant(const TenantInfo& tenant) {
+  if (tenant.is_locked || tenant.quota.storage_bytes != 0) {
+    restricted_tenants_.insert_or_assign(tenant.name, tenant.id);
+  } else {
+    restricted_tenants_.erase(tenant.name);
+  }
+  if (!tenants_.insert_or_assign(tenant.id, tenant)) return false;
+  const bool is_name_new = tenant_names_.insert_or_assign(tenant.name, tenant.id);
+  CIRRUS_ASSERT(is_name_new);
+  return true;
 }
+
+const TenantInfo* Metadata::find_tenant(TenantId id) const { return tenants_.find(id); }
 
 const TenantInfo* Metadata::find_tenant_by_name(const Bytes& name) const {
   const auto position = tenant_names_.find(name);
@@ -165,38 +187,6 @@ const Team* Metadata::find_team_of_node(NodeId node) const {
     if (team.find_member(node) != nullptr) return &team;
   }
   return nullptr;
-}
-
-void Metadata::serialize(Writer& writer) const {
-  MetadataSnapshot snapshot{version_, next_tenant_number_, next_team_id_};
-  snapshot.skipped_tenant_count = skipped_tenant_count_;
-  snapshot.salvage_version = salvage_version_;
-  snapshot.abandoned_teams = abandoned_teams_;
-  snapshot.unknown_fields = unknown_fields_;
-  for (const auto& [name, id] : tenant_names_) snapshot.tenants.push_back(tenants_.at(id));
-  for (const auto& [id, team] : teams_) snapshot.teams.push_back(team);
-  for (const auto entry : shards_) snapshot.shards.push_back({Bytes(entry.begin), entry.value});
-  writer.write(snapshot);
-}
-
-void Metadata::deserialize(Reader& reader) {
-  const auto snapshot = reader.read<MetadataSnapshot>();
-  *this = Metadata();
-  version_ = snapshot.version;
-  next_tenant_number_ = snapshot.next_tenant_number;
-  next_team_id_ = snapshot.next_team_id;
-  skipped_tenant_count_ = snapshot.skipped_tenant_count;
-  salvage_version_ = snapshot.salvage_version;
-  abandoned_teams_ = snapshot.abandoned_teams;
-  unknown_fields_ = snapshot.unknown_fields;
-  for (const TenantInfo& tenant : snapshot.tenants) {
-    const bool is_name_new = tenant_names_.emplace(tenant.name, tenant.id).second;
-    if (!is_name_new || !tenants_.emplace(tenant.id, tenant).second) return reader.fail();
-  }
-  for (const Team& team : snapshot.teams) teams_.emplace(team.id, team);
-  for (const auto& [begin, shard] : snapshot.shards) {
-    shards_.assign({begin, Bytes(kAbsoluteKeyEnd)}, shard);
-  }
 }
 
 }  // namespace cirrus

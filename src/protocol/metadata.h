@@ -1,14 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 #include <limits>
 #include <map>
 #include <variant>
 #include <vector>
 
-#include "base/hash_map.h"
+#include "base/paged_map.h"
 #include "base/range_map.h"
 #include "base/serialization.h"
 #include "protocol/history.h"
@@ -57,6 +55,8 @@ struct TeamMember {
                        (5, boot_id));
 
   bool is_released() const { return retention_version == kReleased; }
+
+  friend bool operator==(const TeamMember&, const TeamMember&) = default;
 };
 
 // Storage nodes in distinct zones that follow one stream and hold the same shards. During a
@@ -71,10 +71,15 @@ struct Team {
   // Set if the stream continues the first member's stranded copy of this version, and so cannot be
   // replayed from an empty one.
   std::optional<Version> seed_version;
-  CIRRUS_STORED_FIELDS((1, id), (2, created_version), (3, members), (4, is_full),
-                       (5, seed_version));
+  // Set while the team's stream lacks the tenants from this name on; the team then owns no shard.
+  // If a new team leaves it unset, its stream begins with all tenants.
+  std::optional<Bytes> unannounced_name;
+  CIRRUS_STORED_FIELDS((1, id), (2, created_version), (3, members), (4, is_full), (5, seed_version),
+                       (6, unannounced_name));
 
   const TeamMember* find_member(NodeId node) const;
+
+  friend bool operator==(const Team&, const Team&) = default;
 };
 
 // While a shard moves, its mutations go to both teams and its reads to the owner.
@@ -85,6 +90,9 @@ struct Shard {
 
   friend bool operator==(const Shard&, const Shard&) = default;
 };
+
+template <>
+inline constexpr bool kIsRangeMapPaged<Shard> = true;
 
 struct PutTenant {
   static constexpr uint32_t kVariantNumber = 1;
@@ -119,7 +127,7 @@ struct AssignShard {
 // An entry in a team's stream. It takes effect at its version, before that version's mutations.
 struct TeamControl {
   enum class Kind : uint8_t {
-    add_tenants,     // A new team's stream begins with all live tenants.
+    add_tenants,     // The team may have some of them already.
     remove_tenants,  // Reads of these tenants now fail with tenant_not_found.
     create_range,    // The team owns `range`, which is empty.
     fetch_range,     // The stream now has the mutations of `range`; copy the rest from its owner.
@@ -131,7 +139,7 @@ struct TeamControl {
   Kind kind = Kind::add_tenants;
   KeyRange range;
   std::vector<TenantId> tenants;
-  CIRRUS_FIELDS((1, kind), (2, range), (3, tenants));
+  CIRRUS_STORED_FIELDS((1, kind), (2, range), (3, tenants));
 };
 
 struct AddressedControl {
@@ -150,8 +158,16 @@ struct Salvage {
   CIRRUS_STORED_FIELDS((1, abandoned_teams), (2, shards), (3, controls));
 };
 
-using MetadataChange =
-    std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam, AssignShard, Salvage>;
+// Adds up to `max_count` tenants to the team's stream, and advances its `unannounced_name`.
+struct AnnounceTenants {
+  static constexpr uint32_t kVariantNumber = 7;
+  TeamId team = kNoTeam;
+  uint32_t max_count = 0;
+  CIRRUS_STORED_FIELDS((1, team), (2, max_count));
+};
+
+using MetadataChange = std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam, AssignShard,
+                                    Salvage, AnnounceTenants>;
 
 // Changes that apply in order and atomically, and only to the metadata of `base_version`.
 struct MetadataDelta {
@@ -160,30 +176,8 @@ struct MetadataDelta {
   CIRRUS_STORED_FIELDS((1, base_version), (2, changes));
 };
 
-// A shard extends to the next boundary.
-struct ShardBoundary {
-  Bytes begin;
-  Shard shard;
-  CIRRUS_FIELDS((1, begin), (2, shard));
-};
-
-// The encoding of a Metadata.
-struct MetadataSnapshot {
-  MetadataVersion version = 0;
-  uint64_t next_tenant_number = 0;
-  TeamId next_team_id = kNoTeam;
-  std::vector<TenantInfo> tenants;
-  std::vector<Team> teams;
-  std::vector<ShardBoundary> shards;
-  uint64_t skipped_tenant_count = 0;
-  Version salvage_version = 0;
-  std::vector<TeamId> abandoned_teams;
-  CIRRUS_STORED_FIELDS((1, version), (2, next_tenant_number), (3, next_team_id), (4, tenants),
-                       (5, teams), (6, shards), (7, skipped_tenant_count), (8, salvage_version),
-                       (9, abandoned_teams));
-};
-
-// The tenants, the teams and the shard map at one metadata version.
+// The tenants, the teams and the shard map at one metadata version. A copy shares the tenants and
+// the shards with the original, so its cost does not depend on their count.
 class Metadata {
  public:
   // Applies the delta that is bound to `commit_version`. If `controls` is given, appends the
@@ -203,7 +197,9 @@ class Metadata {
   // The storage endpoints of the team's ready members; none if the team does not exist.
   std::vector<rpc::Endpoint> get_ready_replicas(TeamId id) const;
 
-  const absl::btree_map<Bytes, TenantId>& get_tenant_names() const { return tenant_names_; }
+  const PagedMap<TenantId>& get_tenant_names() const { return tenant_names_; }
+  // Those that are locked or have a storage quota.
+  const PagedMap<TenantId>& get_restricted_tenants() const { return restricted_tenants_; }
   const std::map<TeamId, Team>& get_teams() const { return teams_; }
 
   // Covers all absolute keys. Every owner is kNoTeam until the first teams exist.
@@ -212,7 +208,7 @@ class Metadata {
   uint64_t get_next_tenant_number() const { return next_tenant_number_; }
   TeamId get_next_team_id() const { return next_team_id_; }
   uint64_t get_removed_tenant_count() const {
-    return next_tenant_number_ - kOutcomeBucketCount - skipped_tenant_count_ - tenants_.size();
+    return next_tenant_number_ - kOutcomeBucketCount - skipped_tenant_count_ - tenant_names_.size();
   }
 
   // Whether storage nodes may hold other shards and tenants than this metadata says.
@@ -223,11 +219,13 @@ class Metadata {
   // Whether a salvage has removed the team, without moving its shards first.
   bool is_abandoned(TeamId id) const { return std::ranges::count(abandoned_teams_, id) > 0; }
 
-  void serialize(Writer& writer) const;
-  void deserialize(Reader& reader);
-
  private:
   class Update;
+  friend class SnapshotAssembler;
+  friend class SnapshotSplitter;
+
+  // Returns whether the id is new.
+  bool put_tenant(const TenantInfo& tenant);
 
   MetadataVersion version_ = 0;
   uint64_t next_tenant_number_ = kOutcomeBucketCount;
@@ -236,20 +234,22 @@ class Metadata {
   TeamId next_team_id_ = kFirstTeamId;
   Version salvage_version_ = 0;
   std::vector<TeamId> abandoned_teams_;
-  HashMap<TenantId, TenantInfo> tenants_;
-  absl::btree_map<Bytes, TenantId> tenant_names_;
+  PagedHashMap<TenantInfo> tenants_;
+  PagedMap<TenantId> tenant_names_;
+  PagedMap<TenantId> restricted_tenants_;
   std::map<TeamId, Team> teams_;
   RangeMap<Shard> shards_{kAbsoluteKeyEnd};
   UnknownFields unknown_fields_;
 };
 
-// The entry of kMetadataDeltaStream. The entry of kMetadataSnapshotStream is a serialized
-// Metadata, which includes the delta of its own version.
+// The entry of kMetadataDeltaStream.
 struct MetadataStreamEntry {
   std::optional<MetadataDelta> delta;
-  // Whether the snapshot stream has an entry at this version.
+  // Whether the snapshot stream has the last part of a snapshot at this version, and how many
+  // versions earlier it has the first part.
   bool has_snapshot = false;
-  CIRRUS_FIELDS((1, delta), (2, has_snapshot));
+  Version snapshot_span = 0;
+  CIRRUS_FIELDS((1, delta), (2, has_snapshot), (3, snapshot_span));
 };
 
 }  // namespace cirrus

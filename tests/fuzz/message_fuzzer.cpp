@@ -5,7 +5,7 @@
 #include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
 #include "protocol/log_messages.h"
-#include "protocol/metadata.h"
+#include "protocol/metadata_snapshot.h"
 #include "protocol/storage_messages.h"
 #include "protocol/tenant_messages.h"
 
@@ -39,7 +39,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
                          ConfigureRequest, ControllerStatus, ClientView, ClusterView,
                          HeartbeatMessage, RecruitRoleRequest, RecruitLogRequest, VoteRequest,
                          RegisterState, ElectionState, AppendMessage, StreamBatch, MutationList,
-                         MetadataStreamEntry, Metadata, std::optional<Error>>(data[0],
-                                                                              {data + 1, size - 1});
+                         MetadataStreamEntry, SnapshotPart, std::optional<Error>>(
+      data[0], {data + 1, size - 1});
   return 0;
 }

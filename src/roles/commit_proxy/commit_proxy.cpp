@@ -112,7 +112,7 @@ class CommitProxy final : public Role {
   // A batch takes what has arrived by the time of its grant.
   Task<> request_grants() {
     while (true) {
-      while (!should_request_grant()) co_await changed_.wait(options_.snapshot_interval / 4);
+      while (!should_request_grant()) co_await changed_.wait(get_maintenance_delay());
       const Duration delay = pacer_.get_delay(get_time(), holder_.is_contended());
       if (delay > 0s) co_await sleep_for(delay);
       pacer_.record_batch_start(get_time());
@@ -144,7 +144,15 @@ class CommitProxy final : public Role {
            (queue_.has_ready_transactions() || is_maintenance_due());
   }
 
-  bool is_maintenance_due() const { return proxy_index_ == 0 && maintenance_.is_due(get_time()); }
+  bool is_maintenance_due() const {
+    return proxy_index_ == 0 && get_time() >= maintenance_.get_due_time();
+  }
+
+  // Maintenance that is due already waits for the end of a batch instead.
+  Duration get_maintenance_delay() const {
+    const Duration delay = maintenance_.get_due_time() - get_time();
+    return proxy_index_ == 0 && delay > 0s ? delay : kNoTimeout;
+  }
 
   void apply_update(ProxyUpdate update) {
     committed_version_.advance_to(update.committed_version);
@@ -184,8 +192,8 @@ class CommitProxy final : public Role {
       entry.delta = std::move(delta->delta);
     }
     if (grant.is_requested && is_maintenance_due()) {
-      maintenance_.write(metadata_, context_.views.get()->state, grant.version, get_time(), record);
-      entry.has_snapshot = true;
+      maintenance_.write(metadata_, context_.views.get()->state, grant.version, get_time(), record,
+                         entry);
     }
     if (entry.delta.has_value() || entry.has_snapshot) {
       record.add_payload(kMetadataDeltaStream, serialize(entry));

@@ -49,6 +49,9 @@ struct CommitProxyOptions {
   // otherwise exceed the byte rate.
   Duration snapshot_interval = 10s;
   size_t snapshot_bytes_per_second = 256 * kKibibyte;
+  // A batch carries at most one part of a snapshot, and the parts follow each other at this rate.
+  size_t snapshot_part_bytes = 32 * kKibibyte;
+  size_t peak_snapshot_bytes_per_second = 16 * kMebibyte;
 };
 
 // Batches commits through the sequencer, the resolvers and the logs, once its generation is

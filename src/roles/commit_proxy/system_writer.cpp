@@ -6,12 +6,20 @@
 #include "protocol/outcome_record.h"
 
 namespace cirrus::commit_proxy {
+namespace {
+
+Duration compute_write_duration(size_t byte_count, size_t bytes_per_second) {
+  return from_seconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
+}
+
+}  // namespace
 
 void apply_and_write_delta(const BoundDelta& delta, Metadata& metadata, RecordBuilder& record) {
   std::vector<AddressedControl> controls;
   metadata.apply(delta.delta, delta.commit_version, &controls);
-  for (const auto& [team, control] : controls) {
-    record.add_mutation({.owner = team}, {MutationType::control, {}, serialize(control)});
+  for (const AddressedControl& entry : controls) {
+    record.add_mutation({.owner = entry.team},
+                        {MutationType::control, {}, serialize(entry.control)});
   }
   // An empty tenant may still have reserved keys, such as its metadata version.
   MutationList clear;
@@ -25,12 +33,21 @@ void apply_and_write_delta(const BoundDelta& delta, Metadata& metadata, RecordBu
 }
 
 void Maintenance::write(const Metadata& metadata, const ClusterState& state, Version version,
-                        Instant now, RecordBuilder& record) {
-  const Bytes snapshot = serialize(metadata);
-  record.add_payload(kMetadataSnapshotStream, snapshot);
-  const double seconds = static_cast<double>(snapshot.size()) /
-                         static_cast<double>(options_.snapshot_bytes_per_second);
-  snapshot_time_ = now + std::max(options_.snapshot_interval, from_seconds(seconds));
+                        Instant now, RecordBuilder& record, MetadataStreamEntry& entry) {
+  if (!snapshot_.has_value()) snapshot_.emplace(SnapshotSplitter(metadata), version);
+  const SnapshotPart part = snapshot_->splitter.take_part(version, options_.snapshot_part_bytes);
+  const Bytes payload = serialize(part);
+  record.add_payload(kMetadataSnapshotStream, payload);
+  snapshot_->byte_count += payload.size();
+  due_time_ = now + compute_write_duration(payload.size(), options_.peak_snapshot_bytes_per_second);
+  if (part.is_last) {
+    entry.has_snapshot = true;
+    entry.snapshot_span = version - snapshot_->version;
+    due_time_ = now + std::max(options_.snapshot_interval,
+                               compute_write_duration(snapshot_->byte_count,
+                                                      options_.snapshot_bytes_per_second));
+    snapshot_.reset();
+  }
 
   const Version retention = state.limits.outcome_retention;
   const Version horizon = state.subtract_service_versions(version, retention);

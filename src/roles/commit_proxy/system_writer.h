@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/metadata_snapshot.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/commit_proxy/record_builder.h"
@@ -16,17 +17,25 @@ class Maintenance {
  public:
   explicit Maintenance(const CommitProxyOptions& options) : options_(options) {}
 
-  bool is_due(Instant now) const { return now >= snapshot_time_; }
+  Instant get_due_time() const { return due_time_; }
 
-  // Adds a snapshot, and clears outcome records if enough of them are past the retention.
+  // Adds one part of a snapshot, and marks `entry` if it is the last. Also clears outcome records
+  // if enough of them are past the retention.
   void write(const Metadata& metadata, const ClusterState& state, Version version, Instant now,
-             RecordBuilder& record);
+             RecordBuilder& record, MetadataStreamEntry& entry);
 
  private:
+  struct RunningSnapshot {
+    SnapshotSplitter splitter;
+    Version version = 0;
+    size_t byte_count = 0;
+  };
+
   void trim_outcomes(const Metadata& metadata, Version horizon, RecordBuilder& record);
 
   CommitProxyOptions options_;
-  Instant snapshot_time_;
+  Instant due_time_;
+  std::optional<RunningSnapshot> snapshot_;
   Version outcome_horizon_ = 0;
 };
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kConfirmationTimeout = 3s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr uint32_t kMaxAnnouncedTenantCount = 4096;
 
 }  // namespace
 
@@ -26,7 +27,21 @@ void ShardMover::supervise_moves() {
   }
 }
 
+// A team that lacks a tenant would answer its reads with tenant_not_found.
+Task<> ShardMover::announce_tenants(TeamId team_id) {
+  const auto plan_announcement = [team_id](const Metadata& metadata) {
+    const Team* team = metadata.find_team(team_id);
+    if (team == nullptr || !team->unannounced_name.has_value()) return Changes{};
+    return Changes{AnnounceTenants{team_id, kMaxAnnouncedTenantCount}};
+  };
+  while (!plan_announcement(context_.metadata.get_metadata()).empty()) {
+    CIRRUS_PROBE("tenants are announced to a new team");
+    static_cast<void>(co_await editor_.commit(plan_announcement));
+  }
+}
+
 Task<> ShardMover::supervise_move(KeyRange range, Shard shard) {
+  co_await announce_tenants(shard.destination);
   Confirmation confirmation;
   const Edit end_move = [&](const Metadata& metadata) {
     return plan_move_end(metadata, range, shard, confirmation);

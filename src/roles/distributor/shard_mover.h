@@ -28,6 +28,7 @@ class ShardMover {
     Version move_version = 0;
   };
 
+  Task<> announce_tenants(TeamId team_id);
   Task<> supervise_move(KeyRange range, Shard shard);
   Task<> collect_confirmations(const KeyRange& range, TeamId team, Confirmation& confirmation);
   Result<Changes> plan_move_end(const Metadata& metadata, const KeyRange& range, const Shard& shard,

@@ -112,7 +112,7 @@ class RateLimiter final : public Role {
       if (!team.is_full) continue;
       reasons.push_back(fmt::format("storage team {} is almost full; only clears commit", id));
     }
-    for (const auto& [name, id] : get_metadata().get_tenant_names()) {
+    for (const auto& [name, id] : get_metadata().get_restricted_tenants()) {
       if (!get_metadata().find_tenant(id)->is_over_storage_quota) continue;
       reasons.push_back(fmt::format("tenant \"{}\" exceeds its storage quota; only clears commit",
                                     escape_bytes(name)));

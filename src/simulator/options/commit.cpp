@@ -37,6 +37,8 @@ void randomize_options(Random& random, CommitProxyOptions& options) {
   if (random.draw_boolean(0.2)) options.max_batch_bytes = random.draw_between(1, 4 * kKibibyte);
   if (random.draw_boolean(0.1)) options.max_queued_bytes = random.draw_between(2, 64) * kKibibyte;
   if (random.draw_boolean(0.7)) options.snapshot_interval = random.draw_duration(200ms, 5s);
+  if (random.draw_boolean(0.7)) options.snapshot_part_bytes = random.draw_between(100, 2000);
+  if (random.draw_boolean(0.3)) options.peak_snapshot_bytes_per_second = 32 * kKibibyte;
   if (random.draw_boolean(0.2)) options.max_held_replies = random.draw_between(0, 3);
   if (random.draw_boolean(0.2)) {
     options.min_bulk_window_bytes = random.draw_between(4, 64) * kKibibyte;

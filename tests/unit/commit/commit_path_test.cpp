@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/metadata_snapshot.h"
 #include "unit/commit/pipeline.h"
 
 namespace cirrus {
@@ -295,8 +296,9 @@ TEST(CommitMaintenance, WritesSnapshotsAndTrimsEveryOutcomeBucket) {
   const std::vector<StreamEntry> snapshots = pipeline.read_stream(kMetadataSnapshotStream);
   ASSERT_GE(snapshots.size(), 4);
   EXPECT_LT(snapshots.front().version, Pipeline::kStartVersion + kVersionsPerSecond / 10);
-  EXPECT_NE(deserialize<Metadata>(snapshots.back().payload)->find_tenant(pipeline.tenant.id),
-            nullptr);
+  const auto snapshot =
+      *SnapshotAssembler().add_entry(snapshots.back().version, snapshots.back().payload);
+  EXPECT_NE(snapshot->metadata.find_tenant(pipeline.tenant.id), nullptr);
 
   std::set<TenantId> trimmed_buckets;
   for (const LoggedMutation& logged : pipeline.read_mutations(Pipeline::kFirstTeam, {})) {

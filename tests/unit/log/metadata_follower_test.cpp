@@ -1,3 +1,4 @@
+#include "protocol/metadata_snapshot.h"
 #include "unit/log/log_fixture.h"
 
 namespace cirrus::simulator {
@@ -15,7 +16,8 @@ class MetadataFollowing : public LogFixture {
     metadata_.apply(delta, last_version_ + 10);
     std::vector<StreamPayload> payloads = {
         {kMetadataDeltaStream, serialize(MetadataStreamEntry{delta, has_snapshot})}};
-    if (has_snapshot) payloads.push_back({kMetadataSnapshotStream, serialize(metadata_)});
+    const SnapshotPart part = SnapshotSplitter(metadata_).take_part(last_version_ + 10, SIZE_MAX);
+    if (has_snapshot) payloads.push_back({kMetadataSnapshotStream, serialize(part)});
     return make_record(std::move(payloads));
   }
 
@@ -30,7 +32,8 @@ class MetadataFollowing : public LogFixture {
 
   void expect_current_metadata(const MetadataFollower& follower, Version version) {
     EXPECT_TRUE(world_.run_until([&] { return follower.get_position() >= version; }, 1s));
-    EXPECT_EQ(follower.get_metadata().get_tenant_names(), metadata_.get_tenant_names());
+    EXPECT_TRUE(std::ranges::equal(follower.get_metadata().get_tenant_names(),
+                                   metadata_.get_tenant_names()));
   }
 
   Metadata metadata_;
@@ -65,6 +68,42 @@ TEST_F(MetadataFollowing, BootstrapsFromASnapshotAfterATrim) {
   const MetadataFollower& follower = start_follower();
   expect_current_metadata(follower, last_delta_version);
   EXPECT_EQ(follower.get_snapshot_version(), snapshot_version);
+}
+
+TEST_F(MetadataFollowing, RetainsAndReplaysTheDeltasBetweenThePartsOfASnapshot) {
+  options_.cache_bytes = 0;
+  start_first_generation();
+  const MetadataFollower& old_follower = start_follower();
+  commit_tenant("first");
+  commit_records(100);
+  SnapshotSplitter splitter(metadata_);
+  const auto make_part = [&] {
+    return StreamPayload{kMetadataSnapshotStream,
+                         serialize(splitter.take_part(last_version_ + 10, 1))};
+  };
+  commit_record({make_part()});
+  const Version snapshot_version = last_version_;
+  expect_current_metadata(old_follower, commit_tenant("second"));
+  EXPECT_EQ(old_follower.get_snapshot_version(), 0);
+
+  const MetadataStreamEntry entry{{}, true, last_version_ + 10 - snapshot_version};
+  commit_record({{kMetadataDeltaStream, serialize(entry)}, make_part()});
+  const Version last_delta_version = commit_tenant("third");
+  expect_current_metadata(old_follower, last_delta_version);
+  EXPECT_EQ(old_follower.get_snapshot_version(), snapshot_version);
+  trim_logs(snapshot_version - 1);
+  expect_current_metadata(start_follower(), last_delta_version);
+}
+
+TEST_F(MetadataFollowing, StopsAtUndecodableEntriesAndResumesAtTheNextSnapshot) {
+  start_first_generation();
+  const MetadataFollower& follower = start_follower();
+  commit_record({{kMetadataDeltaStream, "\xff"}, {kMetadataSnapshotStream, "\xff"}});
+  const Version undecodable_version = last_version_;
+  commit_tenant("first");
+  world_.run_for(1s);
+  EXPECT_LT(follower.get_position(), undecodable_version);
+  expect_current_metadata(follower, commit_tenant("second", true));
 }
 
 // A commit proxy waits for its node's metadata, and a generation ends after 2 s without a commit.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/cluster_state.h"
+#include "protocol/metadata_snapshot.h"
 
 namespace cirrus {
 namespace {
@@ -24,9 +25,16 @@ class MetadataTest : public testing::Test {
     std::vector<AddressedControl> controls;
     metadata.apply({metadata.get_version(), std::move(changes)}, ++version, &controls);
     Controls summary;
-    for (const auto& [team, control] : controls)
-      summary.emplace_back(team, control.kind, control.range);
+    for (const AddressedControl& entry : controls) {
+      summary.emplace_back(entry.team, entry.control.kind, entry.control.range);
+    }
     return summary;
+  }
+
+  TenantId create_tenant(const Bytes& name) {
+    const TenantId id = make_tenant_id(metadata.get_next_tenant_number());
+    apply({PutTenant{{id, name}}});
+    return id;
   }
 
   Metadata metadata;
@@ -60,14 +68,63 @@ TEST_F(MetadataTest, TenantChangesReachEveryTeamAndPrefixesAreNotReused) {
   EXPECT_NE(make_tenant_id(metadata.get_next_tenant_number()), id);
 }
 
-TEST_F(MetadataTest, ASnapshotRestoresEverything) {
-  apply({PutTenant{{.id = make_tenant_id(kOutcomeBucketCount), .name = "shop"}},
-         AssignShard{{"a", "m"}, {kFirst, kSecond}}});
-  const Result<Metadata> restored = deserialize<Metadata>(serialize(metadata));
-  EXPECT_EQ(serialize(*restored), serialize(metadata));
-  EXPECT_EQ(restored->get_shards().size(), 3);
-  EXPECT_EQ(restored->find_team(kFirst)->created_version, 101);
-  EXPECT_NE(restored->find_tenant_by_name("shop"), nullptr);
+Bytes encode_whole(const Metadata& metadata) {
+  return serialize(SnapshotSplitter(metadata).take_part(1, SIZE_MAX));
+}
+
+TEST_F(MetadataTest, ASnapshotOfBoundedPartsRestoresItsFirstVersionDespiteLaterChanges) {
+  constexpr size_t kPartBytes = kKibibyte;
+  for (int index = 0; index < 1000; ++index) {
+    apply({AssignShard{get_tenant_range(create_tenant(std::to_string(index))), {kFirst, kSecond}}});
+  }
+  const Bytes expected = encode_whole(metadata);
+  const Version first_version = version;
+  SnapshotSplitter splitter(metadata);
+  SnapshotAssembler assembler;
+  std::optional<Snapshot> snapshot;
+  while (!snapshot.has_value()) {
+    const Bytes payload = serialize(splitter.take_part(version, kPartBytes));
+    ASSERT_LT(payload.size(), 2 * kPartBytes);
+    snapshot = *assembler.add_entry(version, payload);
+    const TenantId tenant = std::prev(metadata.get_tenant_names().end())->second;
+    apply({RemoveTenant{tenant}, AssignShard{get_tenant_range(tenant), {kFirst}}});
+  }
+  EXPECT_EQ(snapshot->version, first_version);
+  EXPECT_EQ(encode_whole(snapshot->metadata), expected);
+  EXPECT_EQ(snapshot->metadata.get_shards().size(), 2001);
+  EXPECT_EQ(snapshot->metadata.find_team(kFirst)->created_version, 101);
+  EXPECT_NE(snapshot->metadata.find_tenant_by_name("999"), nullptr);
+}
+
+TEST_F(MetadataTest, ASnapshotWithAMissingPartIsSkipped) {
+  for (const char* name : {"a", "b", "c"}) create_tenant(name);
+  for (Version missing_version = 1; missing_version <= 4; ++missing_version) {
+    SnapshotSplitter splitter(metadata);
+    SnapshotAssembler assembler;
+    for (Version part_version = 1; part_version <= 4; ++part_version) {
+      const SnapshotPart part = splitter.take_part(part_version, 1);
+      ASSERT_EQ(part.is_last, part_version == 4);
+      if (part_version == missing_version) continue;
+      EXPECT_FALSE(assembler.add_entry(part_version, serialize(part))->has_value());
+    }
+    EXPECT_EQ((*assembler.add_entry(5, encode_whole(metadata)))->version, 5);
+  }
+}
+
+TEST_F(MetadataTest, ANewTeamLearnsOfTheTenantsInBoundedSteps) {
+  constexpr TeamId kThird = kSecond + 1;
+  const std::vector ids{create_tenant("a"), create_tenant("b"), create_tenant("c"),
+                        create_tenant("d")};
+  EXPECT_EQ(apply({PutTeam{{.id = kThird, .unannounced_name = ""}}}), Controls{});
+  const auto announce_tenants = [&] {
+    std::vector<AddressedControl> controls;
+    metadata.apply({metadata.get_version(), {AnnounceTenants{kThird, 2}}}, ++version, &controls);
+    return controls.at(0).control.tenants;
+  };
+  EXPECT_EQ(announce_tenants(), (std::vector{ids[0], ids[1]}));
+  apply({RemoveTenant{ids[2]}});
+  EXPECT_EQ(announce_tenants(), std::vector{ids[3]});
+  EXPECT_FALSE(metadata.find_team(kThird)->unannounced_name.has_value());
 }
 
 TEST(ClusterState, ServiceVersionsSkipJumps) {
