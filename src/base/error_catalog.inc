@@ -54,6 +54,7 @@ CIRRUS_ERROR(disk_full, 10000, permanent, "The disk has too little free space")
 CIRRUS_ERROR(data_corrupt, 10001, permanent, "Stored data failed validation")
 CIRRUS_ERROR(unsupported_format, 10002, permanent, "The disk format version is not supported")
 CIRRUS_ERROR(directory_in_use, 10003, permanent, "Another process holds the data directory")
+CIRRUS_ERROR(duplicate_node, 10010, permanent, "The data directory is a copy of another node's")
 CIRRUS_ERROR(would_block, 10004, retryable, "The data is not in memory")
 
 // Network. After request_not_sent and unknown_service, no handler has seen the request.

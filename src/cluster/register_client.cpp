@@ -76,8 +76,9 @@ Task<Status> RegisterClient::write(ClusterState state) {
     const Status prepared = co_await prepare_coordinators(state.coordinators);
     CIRRUS_CO_RETURN_IF_ERROR(prepared);
   }
-  const Status written =
-      co_await write_value({.membership = current_value_->membership, .state = std::move(state)});
+  RegisterValue value = *current_value_;
+  value.state = std::move(state);
+  const Status written = co_await write_value(std::move(value));
   if (!written.is_ok() || !current_value_->is_joint()) co_return written;
   co_return co_await finish_membership_change();
 }

@@ -57,8 +57,9 @@ Task<Status> create_cluster(rpc::Transport& transport, std::vector<Address> coor
                             ClusterConfiguration configuration, VersionLimits limits);
 
 // Makes the running nodes at `new_coordinators` the coordinators, without a majority of the
-// current ones, and copies to them the newest value that any of them or of `old_coordinators`
-// holds. That value may be stale, and the missing coordinators must never return.
+// current ones, and copies to them the newest value that any of them, of `old_coordinators` or of
+// the logs has accepted or seen in a view. That value may be stale, and the missing coordinators
+// must never return.
 Task<Status> force_coordinators(rpc::Transport& transport, std::vector<Address> old_coordinators,
                                 std::vector<Address> new_coordinators);
 

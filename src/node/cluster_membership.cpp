@@ -50,7 +50,8 @@ Task<Error> ClusterMembership::follow_coordinators() {
 }
 
 Task<> ClusterMembership::join_instance(uint64_t instance_id) {
-  const NodeIdentity joined{identity_.cluster_id, identity_.node_id, instance_id};
+  NodeIdentity joined = identity_;
+  joined.instance_id = instance_id;
   co_await store(joined);
   identity_ = joined;
   context_.transport.bind_to_instance(instance_id);
@@ -111,10 +112,7 @@ Task<> ClusterMembership::enforce_revocations() {
 Task<> ClusterMembership::record_views() {
   co_await wait_until_joined();
   for (NodeIdentity stored = identity_;;) {
-    if (const std::shared_ptr<const ClusterView>& view = context_.views.get()) {
-      identity_.newest_generation =
-          std::max(identity_.newest_generation, view->get_generation().id);
-    }
+    if (context_.views.get() != nullptr) apply_view(*context_.views.get());
     if (identity_ == stored) {
       co_await context_.views.wait_for_change();
       co_await wait_for_phase(TurnPhase::end_of_turn);
@@ -122,6 +120,21 @@ Task<> ClusterMembership::record_views() {
       stored = identity_;
       co_await store(stored);
     }
+  }
+}
+
+void ClusterMembership::apply_view(const ClusterView& view) {
+  CIRRUS_ASSERT(view.state.instance_id == identity_.instance_id,
+                "a node of instance {:x} has a view of instance {:x}", identity_.instance_id,
+                view.state.instance_id);
+  identity_.newest_generation = std::max(identity_.newest_generation, view.get_generation().id);
+  if (!identity_.published_value || identity_.published_value->stamp < view.register_stamp) {
+    identity_.published_value = get_published_value(view);
+  }
+  const auto move = std::ranges::find(view.state.node_moves, identity_.node_id, &NodeMove::node);
+  if (move != view.state.node_moves.end() && move->address == identity_.address) {
+    identity_.move_count = std::max(identity_.move_count, move->count);
+    identity_.previous_address.reset();
   }
 }
 

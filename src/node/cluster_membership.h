@@ -6,8 +6,8 @@
 
 namespace cirrus::node {
 
-// Keeps the node's records of its cluster current: the instance, the newest generation and the
-// revoked credentials in its identity, and the coordinators in its cluster file.
+// Keeps the node's records of its cluster current: the instance, the newest published state and
+// the revoked credentials in its identity, and the coordinators in its cluster file.
 class ClusterMembership {
  public:
   ClusterMembership(RoleContext context, const NodeOptions& options, NodeIdentity identity,
@@ -28,6 +28,7 @@ class ClusterMembership {
   void report_missing_controller();
   Task<> enforce_revocations();
   Task<> record_views();
+  void apply_view(const ClusterView& view);
   Task<> store(NodeIdentity identity);
 
   RoleContext context_;

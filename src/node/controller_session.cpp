@@ -63,15 +63,16 @@ Task<> ControllerSession::receive_views(Address controller, Duration& retry_dela
       context_.transport.open_stream({controller, kControllerService}, request);
   while (true) {
     Result<ClusterView> view = co_await views.read_next();
+    if (view.has_error(ErrorCode::duplicate_node)) {
+      refusal_.set_value(view.get_error());
+      co_await sleep_forever();
+    }
     if (!view.is_ok()) {
       context_.runtime.log(Severity::debug, "controller_session_ended", "{}",
                            view.get_error().to_string());
       co_return;
     }
-    // A controller of another cluster instance has no authority over this disk.
-    if (view->state.instance_id != request.report.instance_id || view->state.generations.empty()) {
-      co_return;
-    }
+    if (view->state.generations.empty()) co_return;
     retry_delay = kMinRetryDelay;
     is_registered_ = true;
     context_.views.update(*std::move(view));

@@ -15,6 +15,9 @@ class ControllerSession {
   // Whether the current session has delivered a view.
   bool is_registered() const { return is_registered_; }
 
+  // Returns when the controller refuses this process, because another one is the node.
+  Future<Error> wait_for_refusal() const { return refusal_; }
+
  private:
   Task<> follow_controllers();
   Task<> wait_for_other_controller(uint64_t term_id);
@@ -26,6 +29,7 @@ class ControllerSession {
   Elector& elector_;
   std::function<NodeReport()> make_report_;
   bool is_registered_ = false;
+  Future<Error> refusal_;
   TaskGroup tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_health.h"
 #include "cluster/link_service.h"
+#include "node/address_check.h"
 #include "node/cluster_membership.h"
 #include "node/controller_host.h"
 #include "node/controller_session.h"
@@ -43,16 +44,24 @@ class Node {
         resources_(context_.runtime, space),
         elector_(transport, info_.address, options.cluster_file.coordinators,
                  options.roles.coordinator.election_lease),
+        address_check_(context_, elector_),
         role_host_(context_, options.roles, identity.newest_generation),
         link_service_(transport),
         service_(transport, kNodeService) {}
 
   Task<Error> run(NodeIdentity identity, bool is_new_node) {
+    address_check_.add_handlers(service_);
+    if (identity.previous_address.has_value()) {
+      const Status status =
+          co_await address_check_.check_original_is_absent(*identity.previous_address);
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+    }
     auto coordinator = co_await open_coordinator(context_, options_.roles.coordinator, is_new_node);
     CIRRUS_CO_RETURN_IF_ERROR(coordinator);
     coordinator_ = *std::move(coordinator);
     membership_.emplace(context_, options_, std::move(identity), elector_, *coordinator_);
     service_.add_handler(this, &Node::handle_describe);
+    service_.add_handler(this, &Node::handle_read_published_value);
     CIRRUS_CO_RETURN_IF_ERROR(start_monitoring());
 
     std::optional<Error> error;
@@ -102,11 +111,14 @@ class Node {
       storage_ = *std::move(storage);
     }
     co_await membership_->wait_until_joined();
+    const Status confirmed = co_await address_check_.confirm_public_address();
+    CIRRUS_CO_RETURN_IF_ERROR(confirmed);
     service_.add_handler(this, &Node::handle_recruit_role);
     service_.add_handler(this, &Node::handle_recruit_log);
     controller_host_.emplace(context_, options_, elector_);
     session_.emplace(context_, elector_, [this] { return make_report(); });
-    while (true) co_await sleep_forever();
+    const Future<Error> refusal = session_->wait_for_refusal();
+    co_return co_await refusal;
   }
 
   Result<rpc::Empty> handle_recruit_role(const RecruitRoleRequest& request) {
@@ -127,6 +139,11 @@ class Node {
 
   Result<DescribeNodeReply> handle_describe(const DescribeNodeRequest& /*request*/) {
     return describe();
+  }
+
+  Result<ReadPublishedValueReply> handle_read_published_value(
+      const ReadPublishedValueRequest& /*request*/) {
+    return ReadPublishedValueReply{membership_->get_identity().published_value};
   }
 
   DescribeNodeReply describe() {
@@ -157,7 +174,8 @@ class Node {
                       .is_stopping = is_stopping_,
                       .instance_id = membership_->get_identity().instance_id,
                       .newest_generation = membership_->get_identity().newest_generation,
-                      .register_stamp = coordinator_->get_durable_stamp()};
+                      .register_stamp = coordinator_->get_durable_stamp(),
+                      .move_count = membership_->get_identity().move_count};
     if (const std::shared_ptr<const ClusterView>& view = views_.get()) {
       report.view_id = view->id;
       report.newest_generation = std::max(report.newest_generation, view->get_generation().id);
@@ -177,6 +195,7 @@ class Node {
   RoleContext context_;
   ResourceMonitor resources_;
   Elector elector_;
+  AddressCheck address_check_;
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<ClusterMembership> membership_;
   std::unique_ptr<LogHost> log_host_;
@@ -195,13 +214,14 @@ struct OpenedDisk {
   DiskSpace space;
 };
 
-Task<Result<OpenedDisk>> open_disk(Runtime& runtime, const std::string& cluster_id) {
+Task<Result<OpenedDisk>> open_disk(Runtime& runtime, const NodeOptions& options) {
   Disk& disk = runtime.get_disk();
   const NodeId unused_node_id = draw_identifier(runtime.get_random());
   return run_when_space_permits(
       runtime, DiskLane::control,
-      [&file_system = disk.get_file_system(), cluster_id, unused_node_id]() -> Result<OpenedDisk> {
-        auto loaded = load_identity(file_system, cluster_id, unused_node_id);
+      [&file_system = disk.get_file_system(), cluster_id = options.cluster_file.cluster_id,
+       address = options.public_address, unused_node_id]() -> Result<OpenedDisk> {
+        auto loaded = load_identity(file_system, cluster_id, address, unused_node_id);
         CIRRUS_RETURN_IF_ERROR(loaded);
         const Result<DiskSpace> space = file_system.get_space();
         CIRRUS_RETURN_IF_ERROR(space);
@@ -218,8 +238,7 @@ Task<Error> run_node(Runtime& runtime, NodeOptions options) {
   rpc::Transport transport(runtime, options.transport);
   CIRRUS_CO_RETURN_IF_ERROR(transport.listen(options.listen_address, options.public_address));
 
-  const Result<node::OpenedDisk> disk =
-      co_await node::open_disk(runtime, options.cluster_file.cluster_id);
+  const Result<node::OpenedDisk> disk = co_await node::open_disk(runtime, options);
   CIRRUS_CO_RETURN_IF_ERROR(disk);
   const auto& [identity, quarantine_directory, is_new] = disk->loaded;
   if (!quarantine_directory.empty()) {

@@ -74,13 +74,27 @@ Result<LoadedIdentity> format_directory(FileSystem& file_system, const NodeIdent
   return LoadedIdentity{identity, *std::move(quarantine_directory), true};
 }
 
+Error make_copy_error(const FileSystem& file_system, const NodeIdentity& identity,
+                      const Address& address) {
+  CIRRUS_PROBE("a data directory starts at another address");
+  return make_error(ErrorCode::duplicate_node,
+                    "data directory {0} belongs to node {1:x} at {2}, so it cannot run at {3}. For "
+                    "a new node, use an empty directory. If the node has left {2} for good, run "
+                    "`cirruskv move-node --data-directory {0} --public-address {3}`",
+                    file_system.get_root_path(), identity.node_id, identity.address->to_string(),
+                    address.to_string());
+}
+
 }  // namespace
 
 Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string& cluster_id,
-                                     NodeId unused_node_id) {
+                                     const Address& address, NodeId unused_node_id) {
   const Result<std::vector<NodeIdentity>> copies = read_intact_copies(file_system);
   CIRRUS_RETURN_IF_ERROR(copies);
-  if (copies->empty()) return format_directory(file_system, {cluster_id, unused_node_id});
+  if (copies->empty()) {
+    return format_directory(
+        file_system, {.cluster_id = cluster_id, .node_id = unused_node_id, .address = address});
+  }
 
   NodeIdentity identity = copies->front();
   // A node that has never joined a cluster holds no data, so a mistyped id can be corrected.
@@ -91,11 +105,40 @@ Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string&
                       file_system.get_root_path(), identity.cluster_id, cluster_id);
   }
   identity.cluster_id = cluster_id;
+  if (identity.address != address) {
+    if (identity.instance_id == 0) {
+      identity.node_id = unused_node_id;
+    } else if (identity.address.has_value()) {
+      return make_copy_error(file_system, identity, address);
+    } else {
+      // Counting the first address as a move makes the cluster refuse every other format 1 copy.
+      identity.move_count = 1;
+    }
+    identity.address = address;
+  }
   // This also converts an earlier disk format, so its binaries refuse the directory from here on.
   for (const char* name : kIdentityFileNames) {
     CIRRUS_RETURN_IF_ERROR(update_record_file(file_system, name, identity));
   }
-  return LoadedIdentity{std::move(identity)};
+  const bool is_new = identity.node_id == unused_node_id;
+  return LoadedIdentity{.identity = std::move(identity), .is_new = is_new};
+}
+
+Result<NodeIdentity> move_identity(FileSystem& file_system, const Address& address) {
+  const Result<std::vector<NodeIdentity>> copies = read_intact_copies(file_system);
+  CIRRUS_RETURN_IF_ERROR(copies);
+  if (copies->empty() || copies->front().instance_id == 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} is not the data directory of a node that has joined a cluster",
+                      file_system.get_root_path());
+  }
+  NodeIdentity identity = copies->front();
+  // Another copy of a format 1 directory may have taken count 1 by starting.
+  identity.move_count += identity.address.has_value() ? 1 : 2;
+  if (!identity.previous_address.has_value()) identity.previous_address = identity.address;
+  identity.address = address;
+  CIRRUS_RETURN_IF_ERROR(store_identity(file_system, identity));
+  return identity;
 }
 
 Status store_identity(FileSystem& file_system, const NodeIdentity& identity) {

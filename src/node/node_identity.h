@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/identifiers.h"
+#include "protocol/coordinator_messages.h"
 #include "runtime/file_system.h"
 
 namespace cirrus::node {
@@ -17,8 +17,18 @@ struct NodeIdentity {
   GenerationId newest_generation = 0;
   // From all views so far, so that they are refused before the first view after a restart.
   std::vector<uint64_t> revoked_credentials;
+
+  // The only public address at which the directory may run. Disk format 1 has none.
+  std::optional<Address> address;
+  uint32_t move_count = 0;  // See NodeMove.
+  // Where the node ran before its move; set until the register has recorded that move.
+  std::optional<Address> previous_address;
+
+  // From the newest view, for `cirruskv force-coordinators`.
+  std::optional<RegisterValue> published_value;
   CIRRUS_STORED_FIELDS((1, cluster_id), (2, node_id), (3, instance_id), (4, newest_generation),
-                       (5, revoked_credentials));
+                       (5, revoked_credentials), (6, address), (7, move_count),
+                       (8, previous_address), (9, published_value));
 
   friend bool operator==(const NodeIdentity&, const NodeIdentity&) = default;
 };
@@ -27,16 +37,20 @@ struct LoadedIdentity {
   NodeIdentity identity;
   // Where the data of a lost identity has been moved; empty if there was none.
   std::string quarantine_directory;
-  // Whether the load has formatted the directory.
+  // Whether the directory has become the node `unused_node_id`.
   bool is_new = false;
 };
 
 // Reads the identity from either of its two copies, and repairs the other. Without an intact copy,
 // the directory becomes the new node `unused_node_id`. Fails with wrong_cluster,
-// unsupported_format or, for another program's directory, invalid_argument; it then changes
-// nothing.
+// unsupported_format, duplicate_node for a node of another public `address`, or invalid_argument
+// for another program's directory; it then changes nothing.
 Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string& cluster_id,
-                                     NodeId unused_node_id);
+                                     const Address& address, NodeId unused_node_id);
+
+// Lets the directory run at `address`, and makes the cluster refuse its earlier copies once it has
+// done so. Returns the new identity.
+Result<NodeIdentity> move_identity(FileSystem& file_system, const Address& address);
 
 Status store_identity(FileSystem& file_system, const NodeIdentity& identity);
 

@@ -86,6 +86,16 @@ Status check_instances(const ClusterSnapshot& snapshot, RoleKind role) {
   return {};
 }
 
+// Requires: every coordinator has a report.
+Status check_register(const ClusterSnapshot& snapshot) {
+  for (const NodeInfo& node : snapshot.view->state.coordinators) {
+    if (snapshot.reports.at(node.id).register_stamp >= snapshot.view->register_stamp) continue;
+    return make_error(ErrorCode::unavailable, "the coordinator on {} lacks the published value",
+                      node.address.host);
+  }
+  return {};
+}
+
 Status check_team(const ClusterSnapshot& snapshot, const Team& team, Version minimum_version) {
   std::set<std::string> zones;
   for (const TeamMember& member : team.members) {
@@ -152,6 +162,7 @@ Status ClusterSnapshot::check_full_replication() const {
                               RoleKind::commit_proxy, RoleKind::resolver}) {
     CIRRUS_RETURN_IF_ERROR(check_instances(*this, role));
   }
+  CIRRUS_RETURN_IF_ERROR(check_register(*this));
   if (!metadata.has_value()) {
     return make_error(ErrorCode::unavailable, "the current metadata cannot be read");
   }

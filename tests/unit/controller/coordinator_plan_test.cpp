@@ -31,6 +31,16 @@ TEST_F(CoordinatorPlanTest, GrowsIntoFurtherZonesOnly) {
   EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3, 5, 6}));
 }
 
+TEST_F(CoordinatorPlanTest, SpreadsMembersThatShareAZone) {
+  for (int count = 0; count < 3; ++count)
+    state.coordinators.push_back(reports[add_node({}, "shared")].node);
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3}));
+  add_node();
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 4}));
+  add_node();
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 4, 5}));
+}
+
 TEST_F(CoordinatorPlanTest, ReplacesADeadMemberAfterTheTimeoutAndADrainedOneAtOnce) {
   add_coordinators(5);
   add_nodes(2);

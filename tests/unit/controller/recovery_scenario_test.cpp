@@ -1,3 +1,4 @@
+#include "node/node_identity.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -349,6 +350,8 @@ TEST_F(RecoveryScenario, FindsLogsAtNewAddresses) {
     Process& moved = *cluster->add_machine({kLogOnly}).nodes[0];
     moved.crash();
     moved.restore_disk(log->snapshot_disk());
+    SimulatedFileSystem file_system(moved.get_device());
+    ASSERT_TRUE(node::move_identity(file_system, moved.get_address()).is_ok());
     moved.restart();
   }
   EXPECT_LT(run_transactions(1s), 5s);

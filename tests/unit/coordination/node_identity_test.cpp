@@ -12,10 +12,13 @@ namespace {
 using node::load_identity;
 using node::NodeIdentity;
 
+const Address kAddress{"db1", 4500};
+const Address kOtherAddress{"db1", 4501};
+
 class Identity : public testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(load_identity(files_, "first", joined_.node_id).is_ok());
+    ASSERT_TRUE(load_identity(files_, "first", kAddress, joined_.node_id).is_ok());
     ASSERT_TRUE(node::store_identity(files_, joined_).is_ok());
     ASSERT_TRUE(files_.create_directory("storage").is_ok());
     ASSERT_TRUE(replace_file(files_, "storage/data", "rows").is_ok());
@@ -25,7 +28,7 @@ class Identity : public testing::Test {
     ASSERT_TRUE(replace_file(files_, path, content).is_ok());
   }
 
-  const NodeIdentity joined_{"first", 100, 5, 9};
+  const NodeIdentity joined_{"first", 100, 5, 9, {}, kAddress};
   DiskDevice device_;
   SimulatedFileSystem files_{device_};
 };
@@ -33,7 +36,7 @@ class Identity : public testing::Test {
 TEST_F(Identity, EachCopyRepairsTheOther) {
   for (const char* name : {"identity", "identity.copy", "identity"}) {
     overwrite(name, "damaged");
-    EXPECT_EQ(load_identity(files_, "first", 200)->identity, joined_);
+    EXPECT_EQ(load_identity(files_, "first", kAddress, 200)->identity, joined_);
   }
   EXPECT_NE(device_.image.find("storage/data"), nullptr);
 }
@@ -41,14 +44,14 @@ TEST_F(Identity, EachCopyRepairsTheOther) {
 TEST_F(Identity, OneUnreadableCopyIsRepairedAndTwoStopTheNode) {
   for (const char* name : {"identity", "identity.copy", "identity"}) {
     device_.image.find(name)->is_unreadable = true;
-    const auto loaded = load_identity(files_, "first", 200);
+    const auto loaded = load_identity(files_, "first", kAddress, 200);
     ASSERT_TRUE(loaded.is_ok()) << name;
     EXPECT_EQ(loaded->identity, joined_);
   }
   for (const char* name : {"identity", "identity.copy"}) {
     device_.image.find(name)->is_unreadable = true;
   }
-  EXPECT_TRUE(load_identity(files_, "first", 200).has_error(ErrorCode::io_error));
+  EXPECT_TRUE(load_identity(files_, "first", kAddress, 200).has_error(ErrorCode::io_error));
   EXPECT_NE(device_.image.find("storage/data"), nullptr);
 }
 
@@ -56,8 +59,9 @@ TEST_F(Identity, DataWithoutAnIdentityIsQuarantined) {
   overwrite("identity", "");
   overwrite("identity.copy", "damaged");
   overwrite("notes.txt", "an operator's file");
-  const auto loaded = load_identity(files_, "first", 200);
-  EXPECT_EQ(loaded->identity, (NodeIdentity{"first", 200}));
+  const auto loaded = load_identity(files_, "first", kAddress, 200);
+  EXPECT_EQ(loaded->identity,
+            (NodeIdentity{.cluster_id = "first", .node_id = 200, .address = kAddress}));
   EXPECT_EQ(device_.image.find("storage"), nullptr);
   EXPECT_NE(device_.image.find(loaded->quarantine_directory + "/storage/data"), nullptr);
   EXPECT_NE(device_.image.find("notes.txt"), nullptr);
@@ -67,7 +71,7 @@ TEST(ForeignDirectory, IsRefusedAndKept) {
   DiskDevice device;
   SimulatedFileSystem files(device);
   ASSERT_TRUE(files.create_directory("logs").is_ok());
-  EXPECT_TRUE(load_identity(files, "first", 100).has_error(ErrorCode::invalid_argument));
+  EXPECT_TRUE(load_identity(files, "first", kAddress, 100).has_error(ErrorCode::invalid_argument));
   EXPECT_EQ(*files.list_directory(""), std::vector<std::string>{"logs"});
 }
 
@@ -80,10 +84,10 @@ TEST_F(Identity, PowerLossDuringQuarantineNeverGivesOldDataANewIdentity) {
     device_.image = damaged_image.clone();
     SimulatedFileSystem interrupted(device_);
     interrupted.disconnect_after(attempt % 40);
-    static_cast<void>(load_identity(interrupted, "first", 200));
+    static_cast<void>(load_identity(interrupted, "first", kAddress, 200));
     device_.image.lose_power(PowerLossModel::draw(random), random);
 
-    ASSERT_TRUE(load_identity(files_, "first", 300).is_ok());
+    ASSERT_TRUE(load_identity(files_, "first", kAddress, 300).is_ok());
     ASSERT_EQ(device_.image.find("storage"), nullptr);
     ASSERT_EQ(std::ranges::count_if(device_.image.list_files(),
                                     [](const auto& path) { return path.ends_with("/data"); }),
@@ -92,9 +96,41 @@ TEST_F(Identity, PowerLossDuringQuarantineNeverGivesOldDataANewIdentity) {
 }
 
 TEST_F(Identity, OtherClusterIdIsRefusedOnceTheNodeHasJoined) {
-  EXPECT_TRUE(load_identity(files_, "second", 200).has_error(ErrorCode::wrong_cluster));
-  ASSERT_TRUE(node::store_identity(files_, {"first", 100}).is_ok());
-  EXPECT_EQ(load_identity(files_, "second", 200)->identity, (NodeIdentity{"second", 100}));
+  EXPECT_TRUE(load_identity(files_, "second", kAddress, 200).has_error(ErrorCode::wrong_cluster));
+  ASSERT_TRUE(
+      node::store_identity(files_, {.cluster_id = "first", .node_id = 100, .address = kAddress})
+          .is_ok());
+  EXPECT_EQ(load_identity(files_, "second", kAddress, 200)->identity,
+            (NodeIdentity{.cluster_id = "second", .node_id = 100, .address = kAddress}));
+}
+
+TEST_F(Identity, OtherAddressIsRefusedUntilAMove) {
+  EXPECT_TRUE(
+      load_identity(files_, "first", kOtherAddress, 200).has_error(ErrorCode::duplicate_node));
+  EXPECT_EQ(load_identity(files_, "first", kAddress, 200)->identity, joined_);
+
+  ASSERT_TRUE(node::move_identity(files_, kOtherAddress).is_ok());
+  const NodeIdentity moved = load_identity(files_, "first", kOtherAddress, 200)->identity;
+  EXPECT_EQ(moved.node_id, joined_.node_id);
+  EXPECT_EQ(moved.move_count, 1);
+  EXPECT_EQ(moved.previous_address, kAddress);
+  EXPECT_TRUE(load_identity(files_, "first", kAddress, 200).has_error(ErrorCode::duplicate_node));
+}
+
+TEST_F(Identity, CopyOfADirectoryWithoutAClusterBecomesANewNode) {
+  ASSERT_TRUE(
+      node::store_identity(files_, {.cluster_id = "first", .node_id = 100, .address = kAddress})
+          .is_ok());
+  EXPECT_TRUE(node::move_identity(files_, kOtherAddress).has_error(ErrorCode::invalid_argument));
+  EXPECT_EQ(load_identity(files_, "first", kOtherAddress, 200)->identity.node_id, 200);
+}
+
+TEST_F(Identity, FirstAddressOfAFormat1DirectoryCountsAsAMove) {
+  ASSERT_TRUE(node::store_identity(files_, {"first", 100, 5}).is_ok());
+  const NodeIdentity identity = load_identity(files_, "first", kOtherAddress, 200)->identity;
+  EXPECT_EQ(identity.node_id, 100);
+  EXPECT_EQ(identity.move_count, 1);
+  EXPECT_TRUE(load_identity(files_, "first", kAddress, 200).has_error(ErrorCode::duplicate_node));
 }
 
 TEST_F(Identity, NewerFormatIsRefusedAndKept) {
@@ -103,7 +139,8 @@ TEST_F(Identity, NewerFormatIsRefusedAndKept) {
   Writer(content).write_fixed(kDiskFormatVersion + 1);
   overwrite("identity", content + "payload");
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_TRUE(load_identity(files_, "first", 200).has_error(ErrorCode::unsupported_format));
+    EXPECT_TRUE(
+        load_identity(files_, "first", kAddress, 200).has_error(ErrorCode::unsupported_format));
   }
 }
 

@@ -1,0 +1,79 @@
+#include "node/address_check.h"
+
+#include "base/probe.h"
+#include "cluster/call_set.h"
+
+namespace cirrus::node {
+namespace {
+
+constexpr Duration kAnswerTimeout = 2s;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Duration kReportInterval = 10s;
+
+}  // namespace
+
+void AddressCheck::add_handlers(rpc::Service& service) {
+  service.add_handler(this, &AddressCheck::handle_identify);
+  service.add_handler(this, &AddressCheck::handle_identify_peer);
+}
+
+Result<IdentifyReply> AddressCheck::handle_identify(const IdentifyRequest& /*request*/) {
+  return IdentifyReply{context_.node.id, context_.boot_id};
+}
+
+Task<Result<IdentifyReply>> AddressCheck::handle_identify_peer(IdentifyPeerRequest request) {
+  co_return co_await context_.transport.call({request.address, kNodeService}, IdentifyRequest{});
+}
+
+Task<Status> AddressCheck::check_original_is_absent(Address previous_address) {
+  const Result<IdentifyReply> owner =
+      co_await context_.transport.call({previous_address, kNodeService}, IdentifyRequest{});
+  if (!owner.is_ok() || owner->node != context_.node.id || owner->boot_id == context_.boot_id) {
+    co_return Status();
+  }
+  CIRRUS_PROBE("a moved node finds its original running");
+  co_return make_error(ErrorCode::duplicate_node,
+                       "node {:x} has been moved to {}, but still runs at {}; stop it there, or "
+                       "use an empty data directory",
+                       context_.node.id, context_.node.address.to_string(),
+                       previous_address.to_string());
+}
+
+Task<Status> AddressCheck::confirm_public_address() {
+  while (!elector_.get_tally().get_membership().has_value()) co_await elector_.wait_for_change();
+  Instant report_time = context_.runtime.get_time() + kReportInterval;
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const Status status = co_await ask_coordinators();
+    if (status.is_ok() || status.has_error(ErrorCode::duplicate_node)) co_return status;
+    if (context_.runtime.get_time() >= report_time) {
+      report_time = context_.runtime.get_time() + kReportInterval;
+      context_.runtime.log(Severity::warning, "address_unconfirmed",
+                           "no coordinator reaches this process at its public address {}: {}",
+                           context_.node.address.to_string(), status.get_error().to_string());
+    }
+    co_await sleep_for(delay);
+  }
+}
+
+// A sole coordinator has nobody to ask, and succeeds.
+Task<Status> AddressCheck::ask_coordinators() {
+  const Address& address = context_.node.address;
+  CallSet<Address, IdentifyReply> calls(context_.runtime, kAnswerTimeout);
+  for (const Address& contact : elector_.get_tally().get_contacts()) {
+    if (contact == address) continue;
+    calls.add(contact,
+              context_.transport.call({contact, kNodeService}, IdentifyPeerRequest{address}));
+  }
+  Status status;
+  while (const auto completion = co_await calls.read_next()) {
+    const auto& [contact, owner] = *completion;
+    if (owner.is_ok()) co_return check_address_owner(*owner, context_.node, context_.boot_id);
+    status = owner.to_status();
+    // The coordinator's connection may have dated from before this node's restart.
+    if (owner.has_error(ErrorCode::connection_failed)) break;
+  }
+  co_return status;
+}
+
+}  // namespace cirrus::node
