@@ -72,6 +72,10 @@ struct CommitReply {
   CIRRUS_FIELDS((1, version), (2, batch_index), (3, is_early_conflict));
 };
 
+// Bounds the memory of a commit in storage. FoundationDB counts at least 28 bytes for a mutation,
+// and so accepts fewer.
+inline constexpr size_t kMaxMutationCount = 400'000;
+
 // All keys are tenant-relative. An error of class unknown_outcome means that the commit may
 // apply; the client then sends FindOutcomeRequest. After any other error it never applies.
 struct CommitRequest {

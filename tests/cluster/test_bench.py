@@ -51,6 +51,12 @@ def test_workloads_pass_their_checks(small_cluster, tmp_path):
     assert "final_list" in json.loads(history_path.read_text().splitlines()[-1])
 
 
+def test_expensive_requests_have_the_expected_results(small_cluster):
+    # Each client starts with another request, and the run ends only after all have finished.
+    sizes = ("--keys", 8000, "--value-bytes", 10000, "--scan-rows", 1000, "--clients", 14)
+    run_bench(small_cluster, "--workload", "expensive-requests", *sizes)
+
+
 def test_library_runs_in_both_key_modes(small_cluster):
     library = (
         "--library",

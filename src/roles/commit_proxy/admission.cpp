@@ -13,8 +13,7 @@ Admission::Admission(const Metadata& metadata, const ClusterView& view, const Ve
   for (const auto& [id, team] : metadata.get_teams()) has_full_team_ |= team.is_full;
 }
 
-Status Admission::check_transaction(const CommitRequest& request,
-                                    const RequestSummary& summary) const {
+Status Admission::check_transaction(const CommitRequest& request, const RequestSummary& summary) {
   if (metadata_.get_teams().empty()) {
     return make_error(ErrorCode::unavailable, "the cluster has no storage team yet");
   }
@@ -31,7 +30,7 @@ Status Admission::check_transaction(const CommitRequest& request,
                       escape_bytes(tenant->name));
   }
   CIRRUS_RETURN_IF_ERROR(check_versions(request));
-  if (summary.range_clear_count > 0) CIRRUS_RETURN_IF_ERROR(check_logged_size(request));
+  if (summary.range_clear_count > 0) CIRRUS_RETURN_IF_ERROR(reserve_logged_bytes(request));
   return summary.can_grow ? check_growth(request, *tenant) : Status();
 }
 
@@ -52,12 +51,17 @@ Status Admission::check_versions(const CommitRequest& request) const {
 }
 
 // A record must fit one frame, even if each mutation goes to both teams of a moving shard.
-Status Admission::check_logged_size(const CommitRequest& request) const {
+Status Admission::reserve_logged_bytes(const CommitRequest& request) {
   constexpr size_t kMaxLoggedBytes = 4 * kMaxTransactionBytes;
-  size_t byte_count = 0;
+  // The queue ends a batch long before this, unless it has measured the work with older metadata.
+  if (logged_bytes_ > kMaxTransactionBytes) {
+    return make_error(ErrorCode::server_overloaded,
+                      "range clears have filled the batch with {} bytes", logged_bytes_);
+  }
+  const size_t max_bytes = logged_bytes_ + kMaxLoggedBytes;
   const auto count_bytes = [&](const Shard&, const MutationView& mutation) {
-    byte_count += mutation.key.size() + mutation.value.size();
-    return byte_count <= kMaxLoggedBytes;
+    logged_bytes_ += mutation.key.size() + mutation.value.size();
+    return logged_bytes_ <= max_bytes;
   };
   for (const MutationView& mutation : request.mutations) {
     if (mutation.type == MutationType::clear_range) {
@@ -65,7 +69,7 @@ Status Admission::check_logged_size(const CommitRequest& request) const {
     } else {
       count_bytes({}, mutation);
     }
-    if (byte_count <= kMaxLoggedBytes) continue;
+    if (logged_bytes_ <= max_bytes) continue;
     return make_error(ErrorCode::transaction_too_large,
                       "the transaction's {} mutations take over {} bytes, with each range clear "
                       "repeated for each of its shards; split the transaction or its ranges",

@@ -13,11 +13,11 @@ class Admission {
   // `metadata` is that of the granted version.
   Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant);
 
-  Status check_transaction(const CommitRequest& request, const RequestSummary& summary) const;
+  Status check_transaction(const CommitRequest& request, const RequestSummary& summary);
 
  private:
   Status check_versions(const CommitRequest& request) const;
-  Status check_logged_size(const CommitRequest& request) const;
+  Status reserve_logged_bytes(const CommitRequest& request);
   Status check_growth(const CommitRequest& request, const TenantInfo& tenant) const;
   Status check_teams(const CommitRequest& request, const TenantInfo& tenant) const;
 
@@ -26,6 +26,7 @@ class Admission {
   Version version_;
   bool is_growth_paused_;
   bool has_full_team_ = false;
+  size_t logged_bytes_ = 0;  // Of the transactions with range clears.
 };
 
 }  // namespace cirrus::commit_proxy

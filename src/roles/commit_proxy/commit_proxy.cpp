@@ -202,7 +202,7 @@ class CommitProxy final : public Role {
   }
 
   void fill_batch(Batch& batch, BatchCharges& charges) {
-    const Admission admission(metadata_, *context_.views.get(), batch.get_grant());
+    Admission admission(metadata_, *context_.views.get(), batch.get_grant());
     for (TransactionPointer& transaction : queue_.take_batch(batch.get_grant().version, charges)) {
       const Status status = admission.check_transaction(transaction->request, transaction->summary);
       if (status.is_ok()) {

@@ -13,9 +13,9 @@ constexpr size_t kMutationWork = 4 * kLookupWork;
 // Storage produces the result of an atomic operation locally, so neither the network nor the logs
 // carry it. Few results have the maximum size.
 constexpr size_t kMaxResultWork = kMaxValueBytes / 64;
-// Either amount fills a tenant's window beside other tenants. Counting further would only take
-// time, and queue capacity from other tenants.
-constexpr size_t kMaxClearWork = 256 * kKibibyte;
+// Either amount fills a batch. Counting further would only take time, and queue capacity from other
+// tenants.
+constexpr size_t kMaxClearWork = kMebibyte;
 constexpr size_t kMaxCommitWork = 16 * kMebibyte;
 
 // Whether the result can be as large as the existing value, whatever the size of the operand.

@@ -4,9 +4,6 @@ namespace cirrus::commit_proxy {
 
 namespace {
 
-// Bounds the memory of a commit in storage. FoundationDB counts at least 28 bytes for a mutation,
-// and so accepts fewer.
-constexpr size_t kMaxMutationCount = 400'000;
 // The client counts at least 3 bytes for each conflict range, so only empty ones can exceed this.
 constexpr size_t kMaxConflictRangeCount = kMaxTransactionBytes / 3;
 

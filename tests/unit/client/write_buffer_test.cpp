@@ -27,5 +27,14 @@ TEST(WriteBuffer, LargeTransactionReusesTheSpareBufferWithoutItsMutations) {
   }
 }
 
+TEST(WriteBuffer, OverwrittenMutationsDoNotCountTowardTheLimit) {
+  WriteBuffer writes(nullptr);
+  for (size_t index = 0; index <= kMaxMutationCount; ++index) {
+    ASSERT_TRUE(writes.add_mutation({MutationType::set, "key", "value"}, 0).is_ok());
+  }
+  ASSERT_TRUE(writes.fit_size_limit(kMaxTransactionBytes).is_ok());
+  EXPECT_EQ(writes.get_request().mutations.size(), 1);
+}
+
 }  // namespace
 }  // namespace cirrus::client

@@ -123,6 +123,16 @@ TEST_F(RequestCost, ClearWhosePartsExceedTheSizeLimitIsRefused) {
   EXPECT_TRUE(commit(make_commit({}, {"key"})).is_ok());
 }
 
+TEST_F(RequestCost, ClearsWithLargePartsDoNotShareABatch) {
+  create_shards(101, 9990);
+  const std::vector<CommitRequest> requests = {make_wide_clears(1), make_wide_clears(1)};
+  world.run_for(100ms);
+  const auto first = start_call(*commit_proxies[0], requests[0]);
+  const auto second = start_call(*commit_proxies[0], requests[1]);
+  ASSERT_TRUE(world.run_until([&] { return first.is_ready() && second.is_ready(); }));
+  EXPECT_NE(first.get_value()->version, second.get_value()->version);
+}
+
 TEST_F(RequestCost, MutationCountIsLimited) {
   CommitRequest request = make_wide_clears(400'000);
   EXPECT_TRUE(commit(request).is_ok());
