@@ -66,6 +66,9 @@ rpc::ClientLimits compute_client_limits(size_t memory_bytes, size_t open_file_li
   // The listener keeps the top quarter of the descriptors for files. This leaves an eighth to
   // nodes.
   limits.max_connection_count = std::min(limits.max_connection_count, open_file_limit / 8 * 5);
+  // A handshake between its two steps holds about 48 KiB.
+  limits.max_handshake_count =
+      std::min(limits.max_handshake_count, limits.max_memory_bytes / (48 * kKibibyte));
   return limits;
 }
 
@@ -123,6 +126,7 @@ Result<NodeOptions> make_node_options(const ServerOptions& options) {
                       options.memory_bytes, kMinMemoryBytes / kMebibyte);
   }
   node.roles.storage.memory_bytes = options.memory_bytes;
+  node.roles.resolver.max_history_bytes = options.memory_bytes / 4;
   node.open_engine = open_rocksdb_engine;
   return node;
 }

@@ -17,6 +17,11 @@ bool should_resend(ErrorCode code) {
          code == ErrorCode::unavailable || code == ErrorCode::tenant_locked;
 }
 
+size_t get_byte_size(const CommitRequest& request) {
+  return request.read_ranges.get_byte_size() + request.mutations.get_byte_size() +
+         request.write_ranges.get_byte_size();
+}
+
 }  // namespace
 
 Committer::Committer(rpc::Transport& transport, ViewFollower& follower,
@@ -39,15 +44,25 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
   bool has_arrived_late = false;
   std::optional<Version> expiry = estimate_expiry(margin);
   request.accepts_early_conflict = true;
+  const size_t byte_count = get_byte_size(request);
+  const bool is_large = byte_count >= options_.transport.min_reserved_request_bytes;
   for (uint32_t failure_count = 0;; ++failure_count) {
+    std::optional<ProxyCaller::Reservation> reservation;
+    if (is_large) {
+      reservation = co_await proxies_.reserve_memory({request.tenant, byte_count});
+      // The wait must not use up the margin.
+      if (expiry.has_value()) expiry = estimate_expiry(margin);
+    }
     if (!expiry.has_value()) {
       const Result<Version> fetched_expiry = co_await fetch_expiry(margin, has_arrived_late);
       CIRRUS_CO_RETURN_IF_ERROR(fetched_expiry);
       expiry = *fetched_expiry;
     }
     request.expiry_version = *std::exchange(expiry, std::nullopt);
-    std::optional<size_t> proxy_index = proxies_.choose_instance();
-    if (proxy_index.has_value() && !proxies_.is_connection_checked(*proxy_index)) {
+    std::optional<size_t> proxy_index = is_large ? std::nullopt : proxies_.choose_instance();
+    if (reservation.has_value()) {
+      proxy_index = proxies_.find_instance(reservation->service);
+    } else if (proxy_index.has_value() && !proxies_.is_connection_checked(*proxy_index)) {
       co_await proxies_.check_connection(*proxy_index);
       proxy_index = proxies_.choose_instance();
     }
@@ -59,6 +74,7 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
     request.id = last_id_;
     const Version after_version = observation_.version;
     Result<CommitReply> reply = co_await proxies_.call_instance(*proxy_index, request);
+    reservation.reset();
     if (reply.is_ok() && reply->is_early_conflict) {
       runtime_.request_polling();
       tenant.conflicting_commit = watch_commit(*proxy_index, reply->version);

@@ -59,6 +59,27 @@ Task<> ProxyCaller::check_connection(size_t index) {
   checked_services_.insert(instance.service);
 }
 
+Task<std::optional<ProxyCaller::Reservation>> ProxyCaller::reserve_memory(
+    rpc::ReserveMemoryRequest request) {
+  const std::optional<size_t> index = choose_instance();
+  if (!index.has_value()) co_return std::nullopt;
+  const rpc::Endpoint instance = get_instances()[*index];
+  auto stream = transport_.open_stream({instance.address, rpc::kReservationService}, request);
+  while (is_listed(instance.service)) {
+    const Result<rpc::Empty> grant = co_await stream.read_next(options_.stall_timeout);
+    // The large request itself reports a missing permission.
+    if (grant.is_ok() || grant.get_error().get_class() == ErrorClass::permanent) {
+      co_return Reservation{instance.service, std::move(stream)};
+    }
+    if (!grant.has_error(ErrorCode::timed_out)) {
+      record_failure(instance.service, grant.get_error());
+      break;
+    }
+    follower_.suspect_view();
+  }
+  co_return std::nullopt;
+}
+
 std::span<const rpc::Endpoint> ProxyCaller::get_instances() const {
   const ClientView* view = follower_.get_view();
   if (view == nullptr) return {};
@@ -68,10 +89,11 @@ std::span<const rpc::Endpoint> ProxyCaller::get_instances() const {
   return {&*view->distributor, 1};
 }
 
-bool ProxyCaller::is_listed(rpc::ServiceId service) const {
-  return std::ranges::any_of(get_instances(), [service](const rpc::Endpoint& instance) {
-    return instance.service == service;
-  });
+std::optional<size_t> ProxyCaller::find_instance(rpc::ServiceId service) const {
+  const std::span<const rpc::Endpoint> instances = get_instances();
+  const auto position = std::ranges::find(instances, service, &rpc::Endpoint::service);
+  if (position == instances.end()) return std::nullopt;
+  return position - instances.begin();
 }
 
 void ProxyCaller::record_failure(rpc::ServiceId service, const Error& error) {

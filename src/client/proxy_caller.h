@@ -4,6 +4,7 @@
 #include <span>
 
 #include "client/view_follower.h"
+#include "rpc/memory_reservation.h"
 
 namespace cirrus::client {
 
@@ -23,6 +24,18 @@ class ProxyCaller {
   // reboot.
   bool is_connection_checked(size_t index) const;
   Task<> check_connection(size_t index);
+
+  // Memory for a large request on the node of one instance. Destruction releases it.
+  struct Reservation {
+    rpc::ServiceId service = 0;
+    rpc::Stream<rpc::Empty> stream;
+  };
+
+  // Chooses an instance and waits for memory on its node. Returns nothing if the instance fails.
+  Task<std::optional<Reservation>> reserve_memory(rpc::ReserveMemoryRequest request);
+
+  // Returns the index of the instance, or nothing if the view does not list it.
+  std::optional<size_t> find_instance(rpc::ServiceId service) const;
 
   // Sends `request` once. Fails with request_dropped if the instance leaves the view before it
   // replies. Requires: no suspension since `index` was chosen.
@@ -66,7 +79,7 @@ class ProxyCaller {
  private:
   std::span<const rpc::Endpoint> get_instances() const;
   size_t draw_instance() const;
-  bool is_listed(rpc::ServiceId service) const;
+  bool is_listed(rpc::ServiceId service) const { return find_instance(service).has_value(); }
   void record_failure(rpc::ServiceId service, const Error& error);
 
   rpc::Transport& transport_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "rpc/tls/tls_connection.h"
-
 namespace cirrus::rpc {
 namespace {
 
@@ -22,33 +20,30 @@ Authenticator::Authenticator(Runtime& runtime, std::shared_ptr<TlsContext> tls)
 }
 
 Task<Status> Authenticator::authenticate_server(PeerConnection& peer) {
-  const Status status = co_await authenticate(peer, false);
-  if (!status.is_ok() || !peer.credential.has_value()) co_return status;
+  if (tls_ == nullptr) co_return Status();
+  const Status status = co_await run_tls_handshake(runtime_, *tls_, peer, nullptr);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
   const Status validity = check_validity(*peer.credential);
   if (validity.is_ok() && peer.credential->principal.access == Access::node) co_return Status();
   co_return make_error(ErrorCode::connection_failed, "{} has no valid node credential ({})",
                        peer.socket->get_peer_address().to_string(), peer.credential->to_string());
 }
 
-Task<Status> Authenticator::authenticate_client(PeerConnection& peer) {
-  const Status status = co_await authenticate(peer, true);
-  if (!status.is_ok() || !peer.credential.has_value()) co_return status;
-  co_return check_validity(*peer.credential);
-}
-
-Task<Status> Authenticator::authenticate(PeerConnection& peer, bool is_server) {
+Task<Status> Authenticator::authenticate_client(PeerConnection& peer,
+                                                HandshakeQueue::Ticket& ticket) {
   if (tls_ == nullptr) co_return Status();
-  auto connection =
-      std::make_unique<TlsConnection>(runtime_.get_scheduler(), *peer.socket, *tls_, is_server);
-  Result<Credential> credential = co_await connection->run_handshake();
-  if (!connection->is_peer_plaintext()) {
-    peer.encrypted = std::move(connection);
-  } else if (is_server) {
+  // Nodes usually share one credential, which then has priority before its first handshake.
+  handshake_queue_.add_node_tag(tls_->get_handshake_tag());
+  const Status status = co_await run_tls_handshake(runtime_, *tls_, peer, &ticket);
+  if (peer.is_plaintext) {
     co_return make_error(ErrorCode::permission_denied,
                          "the cluster requires TLS; pass --credential or set CIRRUSKV_CREDENTIAL");
   }
-  CIRRUS_CO_RETURN_IF_ERROR(credential);
-  peer.credential = *std::move(credential);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  CIRRUS_CO_RETURN_IF_ERROR(check_validity(*peer.credential));
+  if (peer.credential->principal.access == Access::node) {
+    handshake_queue_.add_node_tag(ticket.get_tag());
+  }
   co_return Status();
 }
 
@@ -65,6 +60,11 @@ void Authenticator::set_revoked_credentials(const std::vector<CredentialId>& ids
   HashSet<CredentialId> revoked_ids(ids.begin(), ids.end());
   if (revoked_ids == revoked_ids_) return;
   revoked_ids_ = std::move(revoked_ids);
+  handle_trust_change();
+}
+
+void Authenticator::handle_trust_change() {
+  handshake_queue_.clear_node_tags();
   trust_changed_.notify_all();
 }
 
@@ -95,7 +95,7 @@ Task<> Authenticator::reload_credential() {
     }
     // `has_changed` is false if another transport that shares the context has reloaded it.
     const std::vector<Fingerprint> previous = std::exchange(authorities_, tls_->get_authorities());
-    if (authorities_ != previous) trust_changed_.notify_all();
+    if (authorities_ != previous) handle_trust_change();
   }
 }
 

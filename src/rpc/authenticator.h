@@ -5,20 +5,11 @@
 #include <vector>
 
 #include "base/hash_map.h"
-#include "rpc/tls/tls_context.h"
+#include "rpc/tls/tls_handshake.h"
 #include "runtime/runtime.h"
 #include "runtime/task_group.h"
 
 namespace cirrus::rpc {
-
-// A connection whose peer is known.
-struct PeerConnection {
-  std::unique_ptr<Connection> socket;
-  std::unique_ptr<Connection> encrypted;  // Null without TLS. It uses `socket`.
-  std::optional<Credential> credential;   // Empty without TLS.
-
-  Connection& get() const { return encrypted != nullptr ? *encrypted : *socket; }
-};
 
 // Decides who may be on the other end of a transport's connections, and for how long.
 class Authenticator {
@@ -26,10 +17,11 @@ class Authenticator {
   // Without `tls`, it accepts every peer as a node.
   Authenticator(Runtime& runtime, std::shared_ptr<TlsContext> tls);
 
-  // Each runs the handshake on `peer.socket`, and fills in the other members of `peer`. After an
-  // error, `peer.get()` is the connection on which the peer can read a refusal.
+  // Each runs the handshake on `peer.socket`, and fills in the other members of `peer`.
   Task<Status> authenticate_server(PeerConnection& peer);
-  Task<Status> authenticate_client(PeerConnection& peer);
+  Task<Status> authenticate_client(PeerConnection& peer, HandshakeQueue::Ticket& ticket);
+
+  HandshakeQueue& get_handshake_queue() { return handshake_queue_; }
 
   // Returns once the peer's credential has expired, has been revoked or has lost its authority.
   Task<Error> wait_until_invalid(const PeerConnection& peer);
@@ -37,7 +29,7 @@ class Authenticator {
   void set_revoked_credentials(const std::vector<CredentialId>& ids);
 
  private:
-  Task<Status> authenticate(PeerConnection& peer, bool is_server);
+  void handle_trust_change();
   Status check_validity(const Credential& credential) const;
   Task<> reload_credential();
 
@@ -46,6 +38,7 @@ class Authenticator {
   HashSet<CredentialId> revoked_ids_;
   std::vector<Fingerprint> authorities_;  // As of the last reload.
   Condition trust_changed_;
+  HandshakeQueue handshake_queue_;
   TaskGroup tasks_;
 };
 

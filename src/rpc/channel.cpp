@@ -50,6 +50,13 @@ Task<> Channel::wait_until_closed() {
   while (!is_closed()) co_await closed_.wait();
 }
 
+Task<> Channel::wait_until_idle(Duration timeout) {
+  do {
+    has_recent_output_ = false;
+    co_await sleep_for(timeout);
+  } while (has_recent_output_ || !output_.empty() || has_open_calls());
+}
+
 size_t Channel::finish_frame(size_t frame_offset, FrameKind kind, uint32_t call_id) {
   end_frame(output_, frame_offset, kind, call_id);
   report_buffer_growth();
@@ -213,9 +220,13 @@ Result<size_t> Channel::dispatch_frames(BytesView input) {
   return offset;
 }
 
-void Channel::refuse_input(Connection& connection, const Error& error) {
+void Channel::log_refusal(const Connection& connection, const Error& error) {
   runtime_.log(Severity::warning, "connection_refused", "peer {}: {}",
                connection.get_peer_address().to_string(), error.to_string());
+}
+
+void Channel::refuse_input(Connection& connection, const Error& error) {
+  log_refusal(connection, error);
   send_frame(FrameKind::refusal, 0, error);
   const Result<size_t> written = connection.write_some(BytesView(output_).substr(sent_byte_count_));
   if (written.is_ok()) sent_byte_count_ += *written;
@@ -252,6 +263,7 @@ Task<> Channel::write_frames(Connection& connection) {
     if (output_.size() > kMaxRetainedBufferBytes) last_large_output_time = runtime_.get_time();
     output_.clear();
     sent_byte_count_ = 0;
+    has_recent_output_ = true;
   }
 }
 

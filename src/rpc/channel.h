@@ -24,7 +24,7 @@ class FrameObserver {
 // Bounds what peers other than nodes can make a server hold.
 struct ClientLimits {
   // Connections that have not finished their TLS handshake and hello.
-  size_t max_handshake_count = 8192;
+  size_t max_handshake_count = 16'384;
   size_t max_connection_count = 32'768;
 
   // The unanswered requests, and apart from them the open streams, of one connection. Each counts
@@ -34,6 +34,11 @@ struct ClientLimits {
 
   // The pending requests and the buffers of all connections.
   size_t max_memory_bytes = 512 * kMebibyte;
+
+  // The memory reservations of one tenant. It is below the capacity of a commit proxy's queue, so
+  // that large commits wait in their clients. A commit expires within `reservation_timeout`.
+  size_t max_tenant_reserved_bytes = 24 * kMebibyte;
+  Duration reservation_timeout = 5s;
 };
 
 // An estimate of the handler's state for one pending request.
@@ -45,6 +50,13 @@ struct TransportOptions {
   // A connection with a monitored call is pinged after a fifth of this silence, and closed
   // after all of it. It also bounds connection set-up.
   Duration silence_timeout = 1500ms;
+
+  // A client closes a connection that has had no call for between one and two times this duration.
+  // Connections between nodes stay open.
+  Duration idle_timeout = 30s;
+
+  // A client reserves memory on the node before it sends a commit of this size.
+  size_t min_reserved_request_bytes = 128 * kKibibyte;
 
   // The largest frame payload: between nodes, and from a peer with less than node access.
   size_t max_frame_bytes = 128 * kMebibyte;
@@ -60,6 +72,9 @@ struct TransportOptions {
 
   // If set, every connection uses mutual TLS. Otherwise every peer has node access.
   std::shared_ptr<TlsContext> tls;
+
+  // Encoded fields to append to every struct that is sent, which imitates a later software version.
+  Bytes extra_fields;
 
   // If set, called once for each channel.
   std::function<std::unique_ptr<FrameObserver>()> make_frame_observer;
@@ -81,12 +96,13 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   size_t send_frame(FrameKind kind, uint32_t call_id, const Parts&... parts) {
     if (is_closed()) return 0;
     const size_t frame_offset = begin_frame(output_);
-    Writer writer(output_);
+    Writer writer(output_, options_.extra_fields);
     (write_part(writer, parts), ...);
     return finish_frame(frame_offset, kind, call_id);
   }
 
   bool is_closed() const { return close_error_.has_value(); }
+  const std::optional<Error>& get_close_error() const { return close_error_; }
   void close(const Error& error);
   Task<> wait_until_closed();
 
@@ -100,8 +116,12 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   // Reads and writes frames until the connection fails or the peer's credential becomes invalid.
   Task<> transfer(const PeerConnection& peer, Authenticator& authenticator);
 
+  // Returns in a turn in which no call is open and no frame has been sent for `timeout`.
+  Task<> wait_until_idle(Duration timeout);
+
   // Tells the peer why the connection ends, if the socket accepts the bytes at once.
   void refuse_input(Connection& connection, const Error& error);
+  void log_refusal(const Connection& connection, const Error& error);
 
   // Hands frames to `peer` in this process, without a socket.
   Task<> transfer_locally(Channel& peer);
@@ -109,6 +129,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   // An error closes the channel.
   virtual Status handle_frame(const Frame& frame) = 0;
   virtual void handle_close(const Error& error) = 0;
+  virtual bool has_open_calls() const = 0;
   virtual size_t get_max_input_frame_bytes() const { return options_.max_frame_bytes; }
   virtual bool should_pause_input() const { return false; }
   virtual void handle_buffer_growth(size_t /*byte_count*/) {}
@@ -147,6 +168,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   Instant last_large_input_time_;
   Bytes output_;
   size_t sent_byte_count_ = 0;
+  bool has_recent_output_ = false;
   size_t reported_buffer_bytes_ = 0;
   std::optional<Error> close_error_;
   Condition has_output_;

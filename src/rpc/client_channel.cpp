@@ -1,5 +1,6 @@
 #include "rpc/client_channel.h"
 
+#include "base/probe.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
@@ -41,8 +42,21 @@ void ClientChannel::unregister_call(PendingCall& call) {
 }
 
 Task<> ClientChannel::run(Address address, Authenticator& authenticator) {
-  return race(connect_and_transfer(address, authenticator), monitor_silence(address),
-              wait_until_closed());
+  PeerConnection peer;
+  co_await race(connect_and_transfer(address, peer, authenticator), monitor_silence(address, peer),
+                close_when_idle(), wait_until_closed());
+}
+
+bool ClientChannel::was_shed() const {
+  return was_handshake_aborted_ || get_close_error()->code == ErrorCode::server_overloaded;
+}
+
+// Only the client can close a connection without a race, because only it begins calls.
+Task<> ClientChannel::close_when_idle() {
+  if (is_node_) co_await sleep_forever();
+  co_await wait_until_idle(options_.idle_timeout);
+  CIRRUS_PROBE("a client closes an idle connection");
+  close(make_error(ErrorCode::connection_failed, "the connection was idle"));
 }
 
 Task<> ClientChannel::run_locally(Channel& server) {
@@ -50,11 +64,13 @@ Task<> ClientChannel::run_locally(Channel& server) {
   return race(transfer_locally(server), wait_until_closed());
 }
 
-Task<> ClientChannel::connect_and_transfer(Address address, Authenticator& authenticator) {
+Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer,
+                                           Authenticator& authenticator) {
   auto socket = co_await runtime_.get_network().connect(address);
   if (!socket.is_ok()) co_return close(socket.get_error());
-  PeerConnection peer{*std::move(socket)};
+  peer.socket = *std::move(socket);
   const Status authenticated = co_await authenticator.authenticate_server(peer);
+  was_handshake_aborted_ = authenticated.has_error(ErrorCode::connection_failed);
   if (!authenticated.is_ok()) co_return close(authenticated.get_error());
   const Result<Hello> hello = co_await exchange_hellos(peer.get(), is_node_);
   if (!hello.is_ok()) co_return close(hello.get_error());
@@ -64,11 +80,13 @@ Task<> ClientChannel::connect_and_transfer(Address address, Authenticator& authe
 
 // Counts silent checks rather than elapsed time, so that a pause of this process does not look
 // like the silence of every peer.
-Task<> ClientChannel::monitor_silence(Address address) {
+Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
   const auto is_idle = [this] { return is_established_ && monitored_call_count_ == 0; };
   for (int silent_check_count = 0; silent_check_count < kChecksPerSilenceTimeout;) {
     if (is_idle()) co_await monitoring_needed_.wait();
     co_await sleep_for(options_.silence_timeout / kChecksPerSilenceTimeout);
+    has_peer_progressed_ |=
+        std::exchange(peer.has_handshake_input, false) || peer.is_handshake_computing;
     if (std::exchange(has_peer_progressed_, false) || is_idle()) {
       silent_check_count = 0;
     } else if (++silent_check_count == 1) {
@@ -103,9 +121,9 @@ Status ClientChannel::handle_frame(const Frame& frame) {
 
 void ClientChannel::handle_close(const Error& error) {
   // Requests leave only after the hellos. From then on any of them may have been delivered,
-  // whatever ended the connection.
+  // unless the server has stated that it delivered none of the unanswered ones.
   Error call_error = error;
-  if (is_established_ || !is_refusal(error)) {
+  if (error.code != ErrorCode::request_not_sent && (is_established_ || !is_refusal(error))) {
     call_error.code = is_established_ ? ErrorCode::connection_failed : ErrorCode::request_not_sent;
   }
   for (const auto& [call_id, call] : std::exchange(calls_, {})) {

@@ -43,13 +43,20 @@ class ClientChannel final : public Channel {
   uint32_t register_call(PendingCall& call, bool is_monitored);
   void unregister_call(PendingCall& call);
 
+  bool is_established() const { return is_established_ && !is_closed(); }
+
+  // Whether the closed channel has reached a server that had no capacity for it.
+  bool was_shed() const;
+
   // Both return when the channel closes.
   Task<> run(Address address, Authenticator& authenticator);
   Task<> run_locally(Channel& server);
 
  private:
-  Task<> connect_and_transfer(Address address, Authenticator& authenticator);
-  Task<> monitor_silence(Address address);
+  Task<> connect_and_transfer(Address address, PeerConnection& peer, Authenticator& authenticator);
+  Task<> monitor_silence(Address address, PeerConnection& peer);
+  Task<> close_when_idle();
+  bool has_open_calls() const override { return !calls_.empty(); }
   Status handle_frame(const Frame& frame) override;
   void handle_close(const Error& error) override;
 
@@ -58,6 +65,7 @@ class ClientChannel final : public Channel {
   uint32_t last_call_id_ = 0;
   size_t monitored_call_count_ = 0;
   bool is_established_ = false;
+  bool was_handshake_aborted_ = false;
   Condition monitoring_needed_;
 };
 

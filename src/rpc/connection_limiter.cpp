@@ -7,15 +7,27 @@
 
 namespace cirrus::rpc {
 
-ConnectionLimiter::ConnectionLimiter(Runtime& runtime, const ClientLimits& limits)
-    : limits_(limits), tasks_(runtime.get_scheduler()) {
+ConnectionLimiter::ConnectionLimiter(Runtime& runtime, const ClientLimits& limits,
+                                     HandshakeQueue& handshake_queue)
+    : limits_(limits), handshake_queue_(handshake_queue), tasks_(runtime.get_scheduler()) {
   tasks_.spawn(enforce_memory_limit());
 }
 
-// Refusing the newest instead would let silent connections exclude the nodes.
+// Refusing the new connection would let others exclude the nodes. If most handshakes are queued,
+// the last one in the queue has the least to lose. Otherwise the oldest is likely to have a silent
+// peer.
 uint64_t ConnectionLimiter::begin_handshake(ServerChannel& channel) {
   handshakes_.emplace(++last_connection_id_, &channel);
-  if (handshakes_.size() > limits_.max_handshake_count) {
+  // Handshakes must not take the descriptors that remain for nodes.
+  const size_t max_socket_count =
+      limits_.max_connection_count + std::max<size_t>(limits_.max_connection_count / 8, 8);
+  if (handshakes_.size() <=
+      std::min(limits_.max_handshake_count, max_socket_count - client_count_)) {
+    return last_connection_id_;
+  }
+  if (2 * handshake_queue_.get_queued_count() > handshakes_.size()) {
+    handshake_queue_.reject_last();
+  } else {
     evict_connection(*handshakes_.begin(), {ErrorCode::server_overloaded, "too many handshakes"});
   }
   return last_connection_id_;

@@ -16,9 +16,9 @@ class ServerChannel;
 // another. A node's connection counts only during its handshake.
 class ConnectionLimiter {
  public:
-  ConnectionLimiter(Runtime& runtime, const ClientLimits& limits);
+  ConnectionLimiter(Runtime& runtime, const ClientLimits& limits, HandshakeQueue& handshake_queue);
 
-  // Returns the id of the new connection. At the limit, evicts the oldest handshake.
+  // Returns the id of the new connection. At a limit, ends another handshake.
   uint64_t begin_handshake(ServerChannel& channel);
 
   // Ends the handshake of a client. Fails with server_overloaded if no connection is available.
@@ -47,6 +47,7 @@ class ConnectionLimiter {
   void shrink_largest_group(size_t excess_bytes);
 
   const ClientLimits& limits_;
+  HandshakeQueue& handshake_queue_;
   uint64_t last_connection_id_ = 0;
   Connections handshakes_;
   std::map<GroupId, Connections> groups_;  // No group is empty.

@@ -2,7 +2,9 @@
 
 #include <array>
 
+#include "base/probe.h"
 #include "rpc/connection_limiter.h"
+#include "rpc/tls/handshake_records.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
@@ -44,14 +46,48 @@ Task<> ServerChannel::run(std::unique_ptr<Connection> socket, Authenticator& aut
 }
 
 Task<> ServerChannel::serve_peer(PeerConnection& peer, Authenticator& authenticator) {
-  const std::optional<Status> admitted =
-      co_await run_with_timeout(admit_peer(peer, authenticator), 4 * options_.silence_timeout);
+  HandshakeQueue::Ticket ticket(authenticator.get_handshake_queue());
+  std::optional<Status> admitted;
+  co_await race(store_result(admit_peer(peer, authenticator, ticket), admitted),
+                wait_for_handshake_timeout(*peer.socket, ticket));
   if (!admitted.has_value() || !admitted->is_ok()) co_return;
-  co_await race(transfer(peer, authenticator), wait_until_closed());
+  co_await race(transfer(peer, authenticator), close_when_idle(peer.get()), wait_until_closed());
 }
 
-Task<Status> ServerChannel::admit_peer(PeerConnection& peer, Authenticator& authenticator) {
-  const Status authenticated = co_await authenticator.authenticate_client(peer);
+// Time in the queue counts neither here nor, because of the keepalives, on the client.
+Task<> ServerChannel::wait_for_handshake_timeout(Connection& socket,
+                                                 const HandshakeQueue::Ticket& ticket) {
+  const Duration interval = options_.silence_timeout / 3;
+  for (Duration elapsed{}; elapsed < 4 * options_.silence_timeout;) {
+    co_await sleep_for(interval);
+    if (!ticket.is_awaiting_first_step()) {
+      elapsed += interval;
+      continue;
+    }
+    // It must not suspend, because the ServerHello could then fall within the record.
+    for (BytesView unsent = kKeepaliveRecord; !unsent.empty();) {
+      const Result<size_t> written = socket.write_some(unsent);
+      if (!written.is_ok() || *written == 0) co_return;
+      unsent.remove_prefix(*written);
+    }
+  }
+}
+
+// A running client closes first, so this concerns paused and foreign ones. Every delivered request
+// has been answered, so the refusal can state that any other one is safe to send again.
+Task<> ServerChannel::close_when_idle(Connection& connection) {
+  if (!is_client_) co_await sleep_forever();
+  const Duration timeout = 10 * options_.idle_timeout;
+  co_await wait_until_idle(timeout);
+  CIRRUS_PROBE("a server closes an idle connection");
+  refuse_input(connection, make_error(ErrorCode::request_not_sent,
+                                      "the connection was idle for {} s", to_seconds(timeout)));
+}
+
+Task<Status> ServerChannel::admit_peer(PeerConnection& peer, Authenticator& authenticator,
+                                       HandshakeQueue::Ticket& ticket) {
+  const Status authenticated = co_await authenticator.authenticate_client(peer, ticket);
+  if (authenticated.has_error(ErrorCode::server_overloaded)) co_return authenticated;
   if (!authenticated.is_ok()) co_return co_await refuse_peer(peer, authenticated.get_error());
   if (peer.credential.has_value()) principal_ = peer.credential->principal;
   const Result<Hello> hello = co_await exchange_hellos(peer.get(), false);
@@ -69,7 +105,10 @@ Task<Status> ServerChannel::admit_peer(PeerConnection& peer, Authenticator& auth
 }
 
 Task<Error> ServerChannel::refuse_peer(PeerConnection& peer, Error error) {
-  refuse_input(peer.get(), error);
+  // After a failed TLS handshake the peer has received an alert, and could not decode a frame.
+  const bool can_decode_frames =
+      options_.tls == nullptr || peer.encrypted != nullptr || peer.is_plaintext;
+  can_decode_frames ? refuse_input(peer.get(), error) : log_refusal(*peer.socket, error);
   co_await discard_input(*peer.socket);
   co_return error;
 }

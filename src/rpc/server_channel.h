@@ -68,7 +68,11 @@ class ServerChannel final : public Channel {
 
  private:
   Task<> serve_peer(PeerConnection& peer, Authenticator& authenticator);
-  Task<Status> admit_peer(PeerConnection& peer, Authenticator& authenticator);
+  Task<Status> admit_peer(PeerConnection& peer, Authenticator& authenticator,
+                          HandshakeQueue::Ticket& ticket);
+  Task<> wait_for_handshake_timeout(Connection& socket, const HandshakeQueue::Ticket& ticket);
+  Task<> close_when_idle(Connection& connection);
+  bool has_open_calls() const override { return pending_request_bytes_ > 0; }
   Task<Error> refuse_peer(PeerConnection& peer, Error error);
   Task<> close_when_evicted(const PeerConnection& peer);
   Status handle_frame(const Frame& frame) override;

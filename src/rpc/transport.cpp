@@ -1,9 +1,17 @@
 #include "rpc/transport.h"
 
+#include "base/backoff.h"
 #include "rpc/connection_limiter.h"
+#include "rpc/reservation_service.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
+namespace {
+
+constexpr Duration kMinReconnectDelay = 100ms;
+constexpr Duration kMaxReconnectDelay = 2s;
+
+}  // namespace
 
 Transport::Transport(Runtime& runtime, TransportOptions options)
     : runtime_(runtime),
@@ -23,7 +31,9 @@ Status Transport::listen(const Address& address, const Address& public_address) 
   Result<std::unique_ptr<Listener>> listener = runtime_.get_network().listen(address);
   CIRRUS_RETURN_IF_ERROR(listener);
   local_address_ = public_address;
-  limiter_ = std::make_unique<ConnectionLimiter>(runtime_, options_.client_limits);
+  limiter_ = std::make_unique<ConnectionLimiter>(runtime_, options_.client_limits,
+                                                 authenticator_.get_handshake_queue());
+  reservations_ = std::make_unique<ReservationService>(*this, options_.client_limits);
   tasks_.spawn(accept_connections(*std::move(listener)));
   return {};
 }
@@ -36,6 +46,15 @@ void Transport::bind_to_instance(uint64_t instance_id) {
   for (const auto& [address, channel] : client_channels_) {
     channel->send_frame(FrameKind::instance, 0, instance_id);
   }
+}
+
+std::vector<Address> Transport::list_connected_peers() const {
+  std::vector<Address> addresses;
+  for (const auto& [address, channel] : client_channels_) {
+    if (channel->is_established()) addresses.push_back(address);
+  }
+  std::ranges::sort(addresses);
+  return addresses;
 }
 
 ClientChannel& Transport::get_channel(const Address& address) {
@@ -56,12 +75,31 @@ Task<> Transport::run_client_channel(boost::intrusive_ptr<ClientChannel> channel
     server->close(error);
     channel->close(error);
   } else {
-    co_await channel->run(address, authenticator_);
+    co_await run_remote_channel(*channel, address);
   }
   const auto position = client_channels_.find(address);
   if (position != client_channels_.end() && position->second == channel) {
     client_channels_.erase(position);
   }
+}
+
+Task<> Transport::run_remote_channel(ClientChannel& channel, Address address) {
+  if (const auto position = backoffs_.find(address); position != backoffs_.end()) {
+    // Calls fail during a long backoff, so that their callers can try another node.
+    const Backoff backoff = position->second;
+    co_await sleep_for(std::min(backoff.end_time - runtime_.get_time(), kMinReconnectDelay));
+    if (runtime_.get_time() < backoff.end_time) co_return channel.close(backoff.cause);
+  }
+  co_await channel.run(address, authenticator_);
+  if (local_address_.has_value() || !channel.was_shed()) {
+    backoffs_.erase(address);
+    co_return;
+  }
+  Backoff& backoff = backoffs_[address];
+  backoff.end_time =
+      runtime_.get_time() + draw_backoff(runtime_.get_random(), backoff.failure_count++,
+                                         kMinReconnectDelay, kMaxReconnectDelay);
+  backoff.cause = *channel.get_close_error();
 }
 
 Task<> Transport::run_server_channel(std::unique_ptr<Connection> connection) {

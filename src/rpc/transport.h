@@ -9,9 +9,12 @@
 
 namespace cirrus::rpc {
 
+class ReservationService;
+
 // One process's connections. Messages to one address arrive in order and at most once; a
 // connection opens on demand, and after a failure the next message opens a new one. Callers pace
-// their own retries. Messages to the listening address stay within the process.
+// their own retries, except that a client backs off from a node that has shed its connection.
+// Messages to the listening address stay within the process.
 //
 // The Transport must outlive every Service, Responder and StreamWriter.
 class Transport {
@@ -56,10 +59,19 @@ class Transport {
     authenticator_.set_revoked_credentials(ids);
   }
 
+  // Returns the addresses to which a connection is established, in ascending order.
+  std::vector<Address> list_connected_peers() const;
+
   Runtime& get_runtime() { return runtime_; }
 
  private:
   friend class Service;
+
+  struct Backoff {
+    uint32_t failure_count = 0;
+    Instant end_time;
+    Error cause;
+  };
 
   template <typename Request>
   void send_request(const Endpoint& endpoint, const Request& request, PendingCall* call) {
@@ -72,6 +84,7 @@ class Transport {
 
   ClientChannel& get_channel(const Address& address);
   Task<> run_client_channel(boost::intrusive_ptr<ClientChannel> channel, Address address);
+  Task<> run_remote_channel(ClientChannel& channel, Address address);
   Task<> run_server_channel(std::unique_ptr<Connection> connection);
   Task<> accept_connections(std::unique_ptr<Listener> listener);
 
@@ -82,6 +95,8 @@ class Transport {
   ServiceTable services_;
   std::unique_ptr<ConnectionLimiter> limiter_;  // Null until listen().
   HashMap<Address, boost::intrusive_ptr<ClientChannel>> client_channels_;
+  HashMap<Address, Backoff> backoffs_;
+  std::unique_ptr<ReservationService> reservations_;  // Null until listen().
   TaskGroup tasks_;
 };
 

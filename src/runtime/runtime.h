@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cstdint>
+#include <functional>
 #include <string_view>
 
 #include "base/error.h"
@@ -36,6 +37,10 @@ class Runtime {
 
   // Requires: the process has a data directory.
   virtual Disk& get_disk() = 0;
+
+  // Runs the CPU-bound `job` outside the event loop. Jobs start in order. One that has started
+  // continues if its caller is cancelled, so it must own all that it uses.
+  virtual Task<> run_in_worker(std::function<void()> job) = 0;
 
   virtual ProcessUsage get_usage() const = 0;
 

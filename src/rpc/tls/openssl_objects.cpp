@@ -14,9 +14,7 @@ std::string capture_output(const auto& write) {
   const Owned<BIO> output(BIO_new(BIO_s_mem()));
   const int result = write(output.get());
   CIRRUS_ASSERT(result == 1, "{}", take_openssl_error());
-  char* data = nullptr;
-  const auto size = BIO_get_mem_data(output.get(), &data);
-  return {data, static_cast<size_t>(size)};
+  return read_memory(*output);
 }
 
 }  // namespace
@@ -25,6 +23,12 @@ std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
   ERR_clear_error();
   return reason != nullptr ? reason : "unknown TLS error";
+}
+
+Bytes read_memory(BIO& bio) {
+  Bytes content(BIO_ctrl_pending(&bio), '\0');
+  if (!content.empty()) BIO_read(&bio, content.data(), static_cast<int>(content.size()));
+  return content;
 }
 
 // A non-null password argument keeps OpenSSL from prompting on the terminal.

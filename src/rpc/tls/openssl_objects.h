@@ -28,6 +28,9 @@ using Owned = std::unique_ptr<Object, OpenSslDeleter>;
 // Returns the reason of this thread's oldest OpenSSL error, and clears the error queue.
 std::string take_openssl_error();
 
+// Removes and returns the content of a memory BIO.
+Bytes read_memory(BIO& bio);
+
 // Each ignores the PEM blocks of other kinds.
 std::vector<Owned<X509>> parse_certificates(BytesView pem);
 Owned<EVP_PKEY> parse_private_key(BytesView pem, const std::string& password = {});

@@ -3,9 +3,9 @@
 #include <openssl/err.h>
 
 #include <algorithm>
-#include <array>
+#include <bit>
 
-#include "rpc/tls/certificate.h"
+#include "rpc/tls/tls_handshake.h"
 
 namespace cirrus::rpc {
 namespace {
@@ -21,30 +21,21 @@ constexpr size_t kMaxInputBytes = 256 * kKibibyte;
 // Below the amount of data that is safe under one AES-GCM key.
 constexpr uint64_t kBytesPerKey = 64 * kGibibyte;
 
-// Other alerts, such as bad_record_mac and internal_error, concern one connection only.
-bool is_certificate_alert(unsigned long error) {
-  constexpr std::array kAlerts{SSL_AD_BAD_CERTIFICATE,     SSL_AD_UNSUPPORTED_CERTIFICATE,
-                               SSL_AD_CERTIFICATE_REVOKED, SSL_AD_CERTIFICATE_EXPIRED,
-                               SSL_AD_CERTIFICATE_UNKNOWN, SSL_AD_CERTIFICATE_REQUIRED,
-                               SSL_AD_UNKNOWN_CA,          SSL_AD_DECRYPT_ERROR};
-  return ERR_GET_LIB(error) == ERR_LIB_SSL &&
-         std::ranges::count(kAlerts, ERR_GET_REASON(error) - SSL_AD_REASON_OFFSET) > 0;
-}
-
 }  // namespace
 
-TlsConnection::TlsConnection(Scheduler& scheduler, Connection& socket, const TlsContext& context,
-                             bool is_server)
+TlsConnection::TlsConnection(Scheduler& scheduler, Connection& socket, Owned<SSL> session)
     : socket_(socket),
-      session_(SSL_new(context.get_openssl_context().get())),
-      input_(kInitialInputBytes, '\0'),
+      session_(std::move(session)),
+      input_(read_memory(*SSL_get_rbio(session_.get()))),
       tasks_(scheduler) {
+  const size_t unread_size = input_.size();
+  input_.resize(std::bit_ceil(std::max(unread_size, kInitialInputBytes)));
+  unread_input_ = {input_.data(), unread_size};
   BIO* bio = BIO_new(get_socket_method());
-  CIRRUS_ASSERT(session_ != nullptr && bio != nullptr, "{}", take_openssl_error());
+  CIRRUS_ASSERT(bio != nullptr, "{}", take_openssl_error());
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
-  is_server ? SSL_set_accept_state(session_.get()) : SSL_set_connect_state(session_.get());
   tasks_.spawn(forward_readability());
   tasks_.spawn(flush_when_writable());
 }
@@ -82,9 +73,6 @@ bool TlsConnection::fill_input() {
   if (!received.is_ok()) error_ = received.get_error();
   was_input_full_ = received.is_ok() && *received == input_.size();
   if (!received.is_ok() || *received == 0) return false;
-  if (!is_peer_plaintext_.has_value()) {
-    is_peer_plaintext_ = input_[0] != SSL3_RT_HANDSHAKE && input_[0] != SSL3_RT_ALERT;
-  }
   unread_input_ = {input_.data(), *received};
   // OpenSSL reads on until it has plaintext, so a peer that kept the socket full of key updates or
   // padding would otherwise never let the turn end.
@@ -103,24 +91,6 @@ int TlsConnection::queue_ciphertext(BIO* bio, const char* data, size_t size, siz
   static_cast<TlsConnection*>(BIO_get_data(bio))->ciphertext_.append(data, size);
   *written_size = size;
   return 1;
-}
-
-Task<Result<Credential>> TlsConnection::run_handshake() {
-  while (true) {
-    ERR_clear_error();
-    const int result = SSL_do_handshake(session_.get());
-    if (result != 1) record_failure(result);
-    // A plaintext peer cannot read an alert, so the caller tells it in its own protocol.
-    if (is_peer_plaintext()) {
-      ciphertext_.clear();
-      co_return make_error(ErrorCode::permission_denied, "{} does not use TLS",
-                           get_peer_address().to_string());
-    }
-    flush_ciphertext();
-    if (error_.has_value()) co_return *error_;
-    if (result == 1) co_return read_peer_credential(*session_);
-    co_await readable.wait();
-  }
 }
 
 Result<size_t> TlsConnection::read_some(std::span<char> buffer) {
@@ -154,7 +124,7 @@ Result<size_t> TlsConnection::write_some(BytesView bytes) {
   size_t size = 0;
   const int result =
       SSL_write_ex(session_.get(), bytes.data(), std::min(bytes.size(), kMaxWriteBytes), &size);
-  if (result != 1) error_ = describe_protocol_error();
+  if (result != 1) error_ = describe_tls_error(*session_, get_peer_address());
   byte_count_since_key_update_ += size;
   flush_ciphertext();
   if (error_.has_value()) return *error_;
@@ -164,31 +134,7 @@ Result<size_t> TlsConnection::write_some(BytesView bytes) {
 // SSL_want_read() is no substitute: it is also true after a fatal error in a handshake read.
 void TlsConnection::record_failure(int result) {
   if (error_.has_value() || SSL_get_error(session_.get(), result) == SSL_ERROR_WANT_READ) return;
-  error_ = describe_protocol_error();
-}
-
-// Only a rejection of this process's credential, or a foreign authority, is permanent. A server
-// whose certificate has expired counts as down, so that clients use another one.
-Error TlsConnection::describe_protocol_error() {
-  const std::string peer = get_peer_address().to_string();
-  const bool is_rejection = is_certificate_alert(ERR_peek_error());
-  const std::string reason = take_openssl_error();
-  const long verification = SSL_get_verify_result(session_.get());
-  if (verification == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY) {
-    return make_error(ErrorCode::permission_denied,
-                      "the certificate of {} is from an authority that this process does not "
-                      "trust; check that the credential belongs to this cluster",
-                      peer);
-  }
-  if (verification != X509_V_OK) {
-    return make_error(ErrorCode::connection_failed, "the certificate of {} is invalid: {}", peer,
-                      X509_verify_cert_error_string(verification));
-  }
-  if (is_rejection) {
-    return make_error(ErrorCode::permission_denied, "{} rejected this process's credential: {}",
-                      peer, reason);
-  }
-  return make_error(ErrorCode::connection_failed, "TLS with {} failed: {}", peer, reason);
+  error_ = describe_tls_error(*session_, get_peer_address());
 }
 
 void TlsConnection::flush_ciphertext() {

@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "rpc/tls/openssl_objects.h"
-#include "rpc/tls/tls_context.h"
 #include "runtime/network.h"
 #include "runtime/task_group.h"
 
@@ -12,16 +11,9 @@ namespace cirrus::rpc {
 // TLS over another Connection. Each write_some() makes at most one write to it.
 class TlsConnection final : public Connection {
  public:
-  // `socket` must outlive this object.
-  TlsConnection(Scheduler& scheduler, Connection& socket, const TlsContext& context,
-                bool is_server);
-
-  // Returns the peer's verified credential. A client learns that the server has rejected it only
-  // from its first read, which then fails with permission_denied.
-  Task<Result<Credential>> run_handshake();
-
-  // Whether the peer's first byte was not that of a TLS record.
-  bool is_peer_plaintext() const { return is_peer_plaintext_.value_or(false); }
+  // `session` has completed its handshake, and holds any further input in a memory BIO. `socket`
+  // must outlive this object.
+  TlsConnection(Scheduler& scheduler, Connection& socket, Owned<SSL> session);
 
   Result<size_t> read_some(std::span<char> buffer) override;
   Result<size_t> write_some(BytesView bytes) override;
@@ -34,7 +26,6 @@ class TlsConnection final : public Connection {
 
   // Records the failure of an OpenSSL call that returned `result`, unless it only lacks input.
   void record_failure(int result);
-  Error describe_protocol_error();
 
   // Reads from the socket if all earlier ciphertext is consumed. Returns whether there is any.
   bool fill_input();
@@ -52,7 +43,6 @@ class TlsConnection final : public Connection {
   Bytes ciphertext_;
   size_t sent_byte_count_ = 0;
   uint64_t byte_count_since_key_update_ = 0;
-  std::optional<bool> is_peer_plaintext_;
   std::optional<Error> error_;
   TaskGroup tasks_;
 };

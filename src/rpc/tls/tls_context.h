@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "rpc/tls/credential.h"
+#include "rpc/tls/handshake_queue.h"
 
 struct ssl_ctx_st;
 
@@ -39,6 +40,7 @@ class TlsContext {
 
   Credential get_credential() const;
   std::vector<Fingerprint> get_authorities() const;
+  HandshakeTag get_handshake_tag() const;
   std::shared_ptr<ssl_ctx_st> get_openssl_context() const;
 
  private:
@@ -49,6 +51,7 @@ class TlsContext {
   std::optional<uint64_t> content_checksum_;
   Credential credential_;
   std::vector<Fingerprint> authorities_;
+  HandshakeTag handshake_tag_;
   std::shared_ptr<ssl_ctx_st> openssl_context_;
 };
 

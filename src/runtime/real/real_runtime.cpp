@@ -13,6 +13,7 @@
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/tcp_network.h"
 #include "runtime/real/threaded_disk.h"
+#include "runtime/real/worker_pool.h"
 
 namespace cirrus {
 namespace {
@@ -64,7 +65,8 @@ class SignalWatcher final : EventPoller::Watcher {
 RealRuntime::RealRuntime()
     : Runtime(draw_system_seed(), std::chrono::steady_clock::now()),
       poller_(std::make_unique<EventPoller>()),
-      network_(std::make_unique<TcpNetwork>(*poller_)) {}
+      network_(std::make_unique<TcpNetwork>(get_scheduler(), *poller_)),
+      workers_(std::make_unique<WorkerPool>()) {}
 
 RealRuntime::~RealRuntime() = default;
 
@@ -90,6 +92,19 @@ void RealRuntime::run(Task<> task) {
     if (has_mail) poller_->get_mailbox()->run_posted_functions();
     scheduler.run_turn(scheduler.get_time());
   }
+  // The process may exit next, and the exit handlers of libraries must not overlap a job.
+  workers_->wait_until_idle();
+}
+
+Task<> RealRuntime::run_in_worker(std::function<void()> job) {
+  const auto shared_job = std::make_shared<std::function<void()>>(std::move(job));
+  const Future<bool> completion;
+  workers_->submit(
+      [weak_job = std::weak_ptr(shared_job), completion, mailbox = poller_->get_mailbox()] {
+        if (const auto awaited_job = weak_job.lock()) (*awaited_job)();
+        mailbox->post([completion] { completion.set_value(true); });
+      });
+  co_await completion;
 }
 
 void RealRuntime::post(std::function<void()> function) {

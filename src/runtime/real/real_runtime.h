@@ -11,6 +11,7 @@
 namespace cirrus {
 
 class EventPoller;
+class WorkerPool;
 
 // The Runtime of an operating-system process: epoll, TCP sockets and threads for disk jobs. A
 // process may run several, each on its own thread. Log events go to stderr as JSON lines.
@@ -43,6 +44,7 @@ class RealRuntime final : public Runtime {
 
   Network& get_network() override { return *network_; }
   Disk& get_disk() override;
+  Task<> run_in_worker(std::function<void()> job) override;
   ProcessUsage get_usage() const override;
 
  private:
@@ -52,6 +54,7 @@ class RealRuntime final : public Runtime {
   std::unique_ptr<EventPoller> poller_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
+  std::unique_ptr<WorkerPool> workers_;
 };
 
 }  // namespace cirrus

@@ -48,15 +48,23 @@ bool SocketAddress::is_loopback() const {
 
 Resolution resolve_blocking(const Address& address) { return call_getaddrinfo(address, 0); }
 
-Task<Resolution> resolve(Address address, std::shared_ptr<Mailbox> mailbox) {
-  if (Resolution numeric = call_getaddrinfo(address, AI_NUMERICHOST); numeric.is_ok()) {
-    co_return numeric;
-  }
+Result<SocketAddress> parse_numeric_address(const Address& address) {
+  const Resolution resolution = call_getaddrinfo(address, AI_NUMERICHOST);
+  CIRRUS_RETURN_IF_ERROR(resolution);
+  return resolution->front();
+}
+
+Task<HostResolver::Resolution> resolve(Address address, std::shared_ptr<Mailbox> mailbox) {
+  if (parse_numeric_address(address).is_ok()) co_return std::vector{address};
   const Future<Resolution> future;
   std::thread([address, mailbox, future] {
     mailbox->post([future, addresses = resolve_blocking(address)] { future.set_value(addresses); });
   }).detach();
-  co_return co_await future;
+  const Resolution& resolution = co_await future;
+  CIRRUS_CO_RETURN_IF_ERROR(resolution);
+  std::vector<Address> addresses;
+  for (const SocketAddress& resolved : *resolution) addresses.push_back(resolved.to_address());
+  co_return addresses;
 }
 
 }  // namespace cirrus

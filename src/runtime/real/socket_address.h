@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "runtime/address.h"
+#include "runtime/host_resolver.h"
 #include "runtime/real/event_poller.h"
 #include "runtime/task.h"
 
@@ -24,7 +25,10 @@ struct SocketAddress {
 // Returns at least one address. Blocks if the host is a name.
 Result<std::vector<SocketAddress>> resolve_blocking(const Address& address);
 
+// Fails if the host is a name.
+Result<SocketAddress> parse_numeric_address(const Address& address);
+
 // Resolves a host name on a thread of its own, so that a slow name server delays nothing else.
-Task<Result<std::vector<SocketAddress>>> resolve(Address address, std::shared_ptr<Mailbox> mailbox);
+Task<HostResolver::Resolution> resolve(Address address, std::shared_ptr<Mailbox> mailbox);
 
 }  // namespace cirrus

@@ -14,7 +14,9 @@ namespace {
 
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kListenBacklog = 65'535;  // The kernel lowers it to net.core.somaxconn.
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr uint32_t kMaxAcceptsPerTurn = 256;
 constexpr uint32_t kOneWayReadCount = 32;
 
 void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
@@ -131,6 +133,7 @@ class TcpListener final : public Listener, EventPoller::Watcher {
 
   Task<std::unique_ptr<Connection>> accept() override {
     while (true) {
+      if (++accept_count_ % kMaxAcceptsPerTurn == 0) co_await wait_for_phase(TurnPhase::next_turn);
       SocketAddress peer;
       FileDescriptor socket(
           accept4(socket_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -148,16 +151,25 @@ class TcpListener final : public Listener, EventPoller::Watcher {
 
   EventPoller& poller_;
   FileDescriptor socket_;
+  uint32_t accept_count_ = 0;
   Condition has_backlog_;
 };
 
 }  // namespace
 
+TcpNetwork::TcpNetwork(Scheduler& scheduler, EventPoller& poller)
+    : poller_(poller), resolver_(scheduler, [&poller](Address address) {
+        return resolve(std::move(address), poller.get_mailbox());
+      }) {}
+
 Task<Result<std::unique_ptr<Connection>>> TcpNetwork::connect(Address address) {
-  const auto candidates = co_await resolve(address, poller_.get_mailbox());
+  const auto candidates = co_await resolver_.resolve_address(address);
   CIRRUS_CO_RETURN_IF_ERROR(candidates);
   Status status;
-  for (const SocketAddress& candidate : *candidates) {
+  for (const Address& numeric_address : *candidates) {
+    const Result<SocketAddress> parsed = parse_numeric_address(numeric_address);
+    CIRRUS_CO_RETURN_IF_ERROR(parsed);
+    const SocketAddress& candidate = *parsed;
     FileDescriptor socket = create_socket(candidate);
     if (!socket.is_valid() ||
         (::connect(socket.get(), candidate.get(), candidate.size) != 0 && errno != EINPROGRESS)) {
@@ -177,7 +189,7 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address) {
   const SocketAddress& local = candidates->front();
   FileDescriptor socket = create_socket(local);
   if (!socket.is_valid() || bind(socket.get(), local.get(), local.size) != 0 ||
-      ::listen(socket.get(), SOMAXCONN) != 0) {
+      ::listen(socket.get(), kListenBacklog) != 0) {
     return make_socket_error("listen on", address, errno);
   }
   return std::make_unique<TcpListener>(poller_, std::move(socket));

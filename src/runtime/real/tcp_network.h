@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/host_resolver.h"
 #include "runtime/network.h"
 #include "runtime/real/event_poller.h"
 
@@ -7,13 +8,14 @@ namespace cirrus {
 
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(EventPoller& poller) : poller_(poller) {}
+  TcpNetwork(Scheduler& scheduler, EventPoller& poller);
 
   Task<Result<std::unique_ptr<Connection>>> connect(Address address) override;
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
 
  private:
   EventPoller& poller_;
+  HostResolver resolver_;
 };
 
 // Whether the host resolves, and only to loopback addresses. Blocks.

@@ -117,6 +117,18 @@ bool delay_traffic(FaultContext& context, Process& target) {
   return true;
 }
 
+// The process loses its connections, so it needs the slow name server at once.
+bool delay_name_lookups(FaultContext& context, Process& target) {
+  SimulatedNetwork& network = context.world.get_network();
+  Process* process =
+      context.random.draw_boolean() ? &target : context.random.draw_element(context.clients);
+  network.delay_name_lookups(*process, context.random.draw_duration(10ms, 3s));
+  network.reset_connections(*process);
+  context.end_fault_after(context.draw_duration(),
+                          [&network, process] { network.delay_name_lookups(*process, {}); });
+  return true;
+}
+
 constexpr auto kFaults = std::to_array<FaultKind>({
     {"isolation", FaultLevel::transient, isolate_node},
     {"partial_partition", FaultLevel::transient, partition_partially},
@@ -127,6 +139,7 @@ constexpr auto kFaults = std::to_array<FaultKind>({
     {"connection_reset", FaultLevel::transient, reset_connections},
     {"client_connection_reset", FaultLevel::transient, reset_client_connections},
     {"network_delay", FaultLevel::transient, delay_traffic},
+    {"slow_name_lookup", FaultLevel::transient, delay_name_lookups},
 });
 
 }  // namespace

@@ -84,6 +84,12 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.engine = random.draw_boolean(0.05) ? EngineKind::rocksdb : EngineKind::model;
   options.transport.stream_window_bytes =
       draw_one_of<size_t>(random, {2 * rpc::kCreditBytes, options.transport.stream_window_bytes});
+  options.transport.idle_timeout = draw_one_of<Duration>(random, {20ms, 300ms, 30s});
+  if (random.draw_boolean(0.3)) {
+    options.transport.min_reserved_request_bytes = draw_one_of<size_t>(random, {200, 5000});
+    options.transport.client_limits.max_tenant_reserved_bytes = 64 * kKibibyte;
+    options.transport.client_limits.reservation_timeout = random.draw_duration(100ms, 1s);
+  }
   RoleOptions& roles = options.roles;
   randomize_some(random, draw_one_of(random, {0.3, 0.8, 1.0}), roles.coordinator, roles.controller,
                  roles.sequencer, roles.read_version_proxy, roles.commit_proxy, roles.resolver,

@@ -10,6 +10,9 @@ namespace {
 
 constexpr int64_t kMillion = 1'000'000;
 
+// A process has one worker, and each job takes as long as a step of a TLS handshake.
+constexpr Duration kWorkerJobCost = 250us;
+
 Duration scale_duration(Duration duration, int64_t numerator, int64_t denominator) {
   if (numerator == denominator) return duration;
   return Duration(static_cast<int64_t>(__int128_t{duration.count()} * numerator / denominator));
@@ -22,12 +25,21 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
   explicit SimulatedRuntime(Process& process)
       : Runtime(process.world_.get_random().draw_bits(), process.read_clock()),
         process_(process),
-        disk_(process) {
+        disk_(process),
+        resolver_(get_scheduler(), [&process](Address address) {
+          return process.world_.get_network().look_up_name(process, std::move(address));
+        }) {
     set_minimum_severity(process.world_.get_trace().get_minimum_severity());
   }
 
   Network& get_network() override { return *this; }
   SimulatedDisk& get_disk() override { return disk_; }
+
+  Task<> run_in_worker(std::function<void()> job) override {
+    worker_busy_until_ = std::max(worker_busy_until_, get_time()) + kWorkerJobCost;
+    co_await sleep_for(worker_busy_until_ - get_time());
+    job();
+  }
 
   ProcessUsage get_usage() const override {
     return {static_cast<uint32_t>(process_.index_ + 1), process_.cpu_time_,
@@ -38,7 +50,9 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
   bool is_alive() const { return process_.is_running_ && process_.runtimes_.back().get() == this; }
 
   Task<Result<std::unique_ptr<Connection>>> connect(Address address) override {
-    return process_.world_.get_network().connect(process_, std::move(address));
+    const HostResolver::Resolution resolution = co_await resolver_.resolve_address(address);
+    CIRRUS_CO_RETURN_IF_ERROR(resolution);
+    co_return co_await process_.world_.get_network().connect(process_, resolution->front());
   }
 
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
@@ -58,6 +72,8 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
 
   Process& process_;
   SimulatedDisk disk_;
+  HostResolver resolver_;
+  Instant worker_busy_until_;
 };
 
 Process::Process(World& world, std::string name, size_t index)

@@ -103,6 +103,7 @@ void SimulatedNetwork::isolate(const ProcessList& processes) {
 void SimulatedNetwork::heal() {
   blocked_routes_.clear();
   route_delays_.clear();
+  lookup_delays_.clear();
   retransmit_all();
 }
 
@@ -118,6 +119,17 @@ void SimulatedNetwork::heal_one_way(const ProcessList& senders, const ProcessLis
 void SimulatedNetwork::delay_traffic(const Process& sender, const Process& receiver,
                                      Duration delay) {
   route_delays_[get_route_key(sender, receiver)] = delay;
+}
+
+void SimulatedNetwork::delay_name_lookups(const Process& process, Duration delay) {
+  lookup_delays_[process.get_index()] = delay;
+}
+
+Task<HostResolver::Resolution> SimulatedNetwork::look_up_name(const Process& client,
+                                                              Address address) {
+  const auto delay = lookup_delays_.find(client.get_index());
+  if (delay != lookup_delays_.end()) co_await sleep_for(delay->second);
+  co_return std::vector{std::move(address)};
 }
 
 void SimulatedNetwork::reset_connections(const Process& process, const Process* peer) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash_map.h"
+#include "runtime/host_resolver.h"
 #include "runtime/network.h"
 #include "simulator/world/pipe.h"
 
@@ -34,6 +35,9 @@ class SimulatedNetwork {
   // Adds `delay` to all that `sender` sends to `receiver`, until heal().
   void delay_traffic(const Process& sender, const Process& receiver, Duration delay);
 
+  // Makes each name lookup of `process` take `delay`, until heal().
+  void delay_name_lookups(const Process& process, Duration delay);
+
   // Fails the connections of `process`, or only those with `peer`, and drops their bytes in flight.
   void reset_connections(const Process& process, const Process* peer = nullptr);
 
@@ -41,6 +45,7 @@ class SimulatedNetwork {
   Duration draw_latency(const Process& sender, const Process& receiver);
 
   // The remaining members serve Process and its Runtime.
+  Task<HostResolver::Resolution> look_up_name(const Process& client, Address address);
   Task<Result<std::unique_ptr<Connection>>> connect(Process& client, Address address);
   Result<std::unique_ptr<Listener>> listen(Process& server, const Address& address);
 
@@ -77,6 +82,7 @@ class SimulatedNetwork {
   std::map<Address, SimulatedListener*> listeners_;
   HashSet<uint64_t> blocked_routes_;
   HashMap<uint64_t, Duration> route_delays_;
+  HashMap<size_t, Duration> lookup_delays_;  // By process index.
 };
 
 }  // namespace cirrus::simulator

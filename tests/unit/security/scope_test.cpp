@@ -81,6 +81,7 @@ class Scope : public testing::Test {
     using Reply = rpc::Empty;
 
     Message message;
+    CIRRUS_FIELDS((1, message));
   };
 
   template <typename... Messages>

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "rpc/socket_writes.h"
+#include "rpc/tls/tls_handshake.h"
 #include "runtime/combinators.h"
 #include "runtime/real/real_runtime.h"
 #include "unit/security/test_authority.h"
@@ -29,12 +30,15 @@ class MemoryConnection final : public Connection {
   Bytes input;
 };
 
-Task<> complete_handshakes(TlsConnection& client, TlsConnection& server) {
-  std::vector<Task<Result<Credential>>> handshakes;
-  handshakes.push_back(client.run_handshake());
-  handshakes.push_back(server.run_handshake());
-  const std::vector<Result<Credential>> credentials = co_await run_all(std::move(handshakes));
-  for (const Result<Credential>& credential : credentials) EXPECT_TRUE(credential.is_ok());
+Task<> complete_handshakes(Runtime& runtime, const TlsContext& context, PeerConnection& client,
+                           PeerConnection& server) {
+  HandshakeQueue queue;
+  HandshakeQueue::Ticket ticket(queue);
+  std::vector<Task<Status>> handshakes;
+  handshakes.push_back(run_tls_handshake(runtime, context, client, nullptr));
+  handshakes.push_back(run_tls_handshake(runtime, context, server, &ticket));
+  const std::vector<Status> statuses = co_await run_all(std::move(handshakes));
+  for (const Status& status : statuses) EXPECT_TRUE(status.is_ok());
 }
 
 Task<> fill_buffer(Connection& connection, std::span<char> buffer) {
@@ -49,13 +53,15 @@ TEST(TlsConnection, BoundsTheCiphertextThatOneTurnConsumes) {
   RealRuntime runtime;
   TestAuthority authority;
   const std::shared_ptr<TlsContext> context = authority.issue({Access::node});
-  MemoryConnection client_socket;
-  MemoryConnection server_socket;
+  PeerConnection client_end{std::make_unique<MemoryConnection>()};
+  PeerConnection server_end{std::make_unique<MemoryConnection>()};
+  auto& client_socket = dynamic_cast<MemoryConnection&>(*client_end.socket);
+  auto& server_socket = dynamic_cast<MemoryConnection&>(*server_end.socket);
   client_socket.peer = &server_socket;
   server_socket.peer = &client_socket;
-  TlsConnection client(runtime.get_scheduler(), client_socket, *context, false);
-  TlsConnection server(runtime.get_scheduler(), server_socket, *context, true);
-  runtime.run(complete_handshakes(client, server));
+  runtime.run(complete_handshakes(runtime, *context, client_end, server_end));
+  Connection& client = *client_end.encrypted;
+  Connection& server = *server_end.encrypted;
   const Bytes text = runtime.get_random().draw_bytes(4 * kMebibyte);
   ASSERT_TRUE(runtime.run(write_all(client, text)).is_ok());
 

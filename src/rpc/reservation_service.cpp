@@ -1,0 +1,63 @@
+#include "rpc/reservation_service.h"
+
+#include "base/probe.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::rpc {
+namespace {
+
+// A request occupies up to twice its size while it arrives, which leaves half of the clients'
+// memory to small requests.
+size_t compute_node_budget(const ClientLimits& limits) { return limits.max_memory_bytes / 4; }
+
+}  // namespace
+
+ReservationService::ReservationService(Transport& transport, const ClientLimits& limits)
+    : limits_(limits),
+      node_budget_(compute_node_budget(limits)),
+      service_(transport, kReservationService) {
+  service_.add_handler(this, &ReservationService::handle_reservation);
+}
+
+Task<> ReservationService::handle_reservation(ReserveMemoryRequest request,
+                                              StreamWriter<Empty> writer) {
+  if (!writer.get_principal().can_write(request.tenant)) {
+    co_return writer.fail(make_error(ErrorCode::permission_denied,
+                                     "the credential may not write to tenant {:x}",
+                                     request.tenant));
+  }
+  request.byte_count =
+      std::clamp<uint64_t>(request.byte_count, 1, limits_.max_tenant_reserved_bytes);
+  const uint64_t connection_id = writer.get_connection_id();
+  co_await race(wait_for_expiration(connection_id), hold_reservation(request, writer),
+                writer.wait_until_closed());
+  if (const auto budget = tenant_budgets_.find(request.tenant);
+      budget != tenant_budgets_.end() && !budget->second.has_permits()) {
+    tenant_budgets_.erase(budget);
+  }
+  if (!expirations_[connection_id].has_waiters()) expirations_.erase(connection_id);
+}
+
+Task<> ReservationService::wait_for_expiration(uint64_t connection_id) {
+  co_await expirations_[connection_id].wait();
+}
+
+Task<> ReservationService::hold_reservation(ReserveMemoryRequest request,
+                                            StreamWriter<Empty>& writer) {
+  const size_t tenant_bytes =
+      std::min(limits_.max_tenant_reserved_bytes, compute_node_budget(limits_) / 2);
+  Semaphore& tenant_budget =
+      tenant_budgets_.try_emplace(request.tenant, tenant_bytes).first->second;
+  Semaphore::Permit tenant_permit(tenant_budget, request.byte_count);
+  if (!tenant_permit.is_granted()) CIRRUS_PROBE("a large request waits for a memory reservation");
+  co_await tenant_permit.wait_until_granted();
+  Semaphore::Permit node_permit(node_budget_, request.byte_count);
+  co_await node_permit.wait_until_granted();
+  writer.write({});
+  co_await sleep_for(limits_.reservation_timeout);
+  // The client may be paused, and would then let each of its queued reservations expire in turn.
+  CIRRUS_PROBE("a memory reservation expires");
+  expirations_[writer.get_connection_id()].notify_all();
+}
+
+}  // namespace cirrus::rpc

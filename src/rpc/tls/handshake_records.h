@@ -1,0 +1,27 @@
+#pragma once
+
+// What the event loop needs to know of a handshake's TLS records, without any cryptography.
+
+#include "rpc/tls/handshake_queue.h"
+
+namespace cirrus::rpc {
+
+// A change_cipher_spec record, which has no meaning in TLS 1.3. A server sends it to show that it
+// is alive while a ClientHello is queued.
+inline constexpr BytesView kKeepaliveRecord("\x14\x03\x03\x00\x01\x01", 6);
+
+// Whether the first bytes of a connection, `input`, show that they are not a TLS record.
+bool is_plaintext(BytesView input);
+
+// Whether `input` begins with a complete record, or with the header of an oversized one.
+bool has_complete_record(BytesView input);
+
+// Returns an ALPN protocol list that carries `tag`. Servers select no protocol.
+Bytes encode_handshake_tag(const HandshakeTag& tag);
+
+// Empty if `client_hello` has no tag.
+HandshakeTag find_handshake_tag(BytesView client_hello);
+
+HandshakeTag compute_handshake_tag(BytesView private_key);
+
+}  // namespace cirrus::rpc

@@ -1,0 +1,33 @@
+#include "runtime/host_resolver.h"
+
+#include "base/probe.h"
+
+namespace cirrus {
+namespace {
+
+constexpr Duration kRefreshTimeout = 50ms;
+
+}  // namespace
+
+Task<HostResolver::Resolution> HostResolver::resolve_address(Address address) {
+  Entry& entry = entries_[address];
+  if (!entry.pending_lookup.has_value()) {
+    entry.pending_lookup.emplace();
+    tasks_.spawn(refresh_entry(address, entry));
+  }
+  const Future<Status> lookup = *entry.pending_lookup;
+  if (!co_await lookup.wait(entry.addresses.empty() ? kNoTimeout : kRefreshTimeout)) {
+    CIRRUS_PROBE("a connection uses a cached address during a slow lookup");
+  }
+  if (entry.addresses.empty()) co_return lookup.get_value().get_error();
+  co_return entry.addresses;
+}
+
+Task<> HostResolver::refresh_entry(Address address, Entry& entry) {
+  const Resolution resolution = co_await lookup_(std::move(address));
+  if (resolution.is_ok()) entry.addresses = *resolution;
+  entry.pending_lookup->set_value(resolution.is_ok() ? Status() : resolution.get_error());
+  entry.pending_lookup.reset();
+}
+
+}  // namespace cirrus

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "runtime/address.h"
+#include "runtime/future.h"
+#include "runtime/task_group.h"
+
+namespace cirrus {
+
+// Keeps a slow or failed name server from preventing connections. An address has at most one lookup
+// in flight. The lookup outlives its callers, so a late answer serves the next attempt.
+class HostResolver {
+ public:
+  using Resolution = Result<std::vector<Address>>;  // At least one numeric address.
+  using Lookup = std::function<Task<Resolution>(Address)>;
+
+  HostResolver(Scheduler& scheduler, Lookup lookup)
+      : lookup_(std::move(lookup)), tasks_(scheduler) {}
+
+  // Returns a fresh answer, or the previous one if the lookup fails or is slow.
+  Task<Resolution> resolve_address(Address address);
+
+ private:
+  struct Entry {
+    std::vector<Address> addresses;  // The last successful answer.
+    std::optional<Future<Status>> pending_lookup;
+  };
+
+  Task<> refresh_entry(Address address, Entry& entry);
+
+  Lookup lookup_;
+  std::map<Address, Entry> entries_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus
