@@ -57,7 +57,7 @@ class Writer {
       write_varint(static_cast<uint32_t>(value));
     } else {
       static_assert(HasFields<Value>, "the struct needs CIRRUS_FIELDS");
-      protobuf::Encoder(output_, extra_fields_).write_fields(value);
+      protobuf::encode(value, output_, extra_fields_);
     }
   }
 
