@@ -21,6 +21,8 @@ foreach(directory IN LISTS test_directories)
   add_dependencies(unit_tests test_${name})
   add_test(NAME ${name} COMMAND test_${name} --gtest_brief=1)
 endforeach()
+set_property(SOURCE tests/unit/protocol/golden_bytes_test.cpp PROPERTY COMPILE_DEFINITIONS
+             CIRRUS_FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/fixtures")
 
 add_custom_target(benchmarks)
 file(GLOB benchmark_sources CONFIGURE_DEPENDS benchmarks/*.cpp)

@@ -118,17 +118,17 @@ def remove_owner(entry):
     return entry
 
 
-def write_archive(archive_path):
+def write_archive(archive_path, write_directories, *extra_names):
     with tempfile.TemporaryDirectory() as temporary_directory:
         cluster = LocalCluster(Path(temporary_directory) / "cluster")
         try:
-            write_data_directories(cluster)
+            write_directories(cluster)
         finally:
             cluster.stop()
         with tarfile.open(archive_path, "x:xz") as archive:
-            for name in (cluster.cluster_file.name, *cluster.get_node_names()):
+            for name in (cluster.cluster_file.name, *cluster.get_node_names(), *extra_names):
                 archive.add(cluster.directory / name, name, filter=remove_owner)
 
 
 if __name__ == "__main__":
-    write_archive(sys.argv[1])
+    write_archive(sys.argv[1], write_data_directories)

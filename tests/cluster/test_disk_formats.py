@@ -1,14 +1,19 @@
 """Every version must open the data directories in tests/fixtures and read all their data."""
 
 import json
+import re
 import subprocess
 import tarfile
+from contextlib import contextmanager
 
 import data_directory_fixture as content
+import loaded_directory_fixture as loaded_content
 import pytest
 from harness import REPOSITORY, LocalCluster, make_command, wait_until
 
-ARCHIVE_PATHS = [REPOSITORY / "tests" / "fixtures" / "disk-format-1.tar.xz"]
+FIXTURE_DIRECTORY = REPOSITORY / "tests" / "fixtures"
+ARCHIVED_FORMATS = [1]
+CURRENT_FORMAT = 2
 
 
 def start_node(cluster, name, address):
@@ -23,36 +28,60 @@ def start_node(cluster, name, address):
 
 def move_coordinators(cluster, addresses):
     """The register holds the coordinators' old addresses, so an operator must replace them."""
-    wait_until(
-        lambda: all("node_started" in path.read_text() for path in cluster.directory.glob("*.log")),
-        "the start of all nodes",
-    )
     cluster.run("force-coordinators", "--accept-data-loss", *addresses)
 
 
-@pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
-def restored_cluster(request, tmp_path):
-    cluster = LocalCluster(tmp_path)
-    with tarfile.open(request.param) as archive:
-        archive.extractall(cluster.directory)
-    content.check_value_locations(cluster.directory)
+def extract_archive(archive_name, directory):
+    with tarfile.open(FIXTURE_DIRECTORY / archive_name) as archive:
+        archive.extractall(directory)
+    return LocalCluster(directory)
+
+
+@contextmanager
+def run_nodes(cluster):
+    """Yields the nodes' addresses, and kills the nodes afterwards."""
     names = sorted(path.name for path in cluster.directory.iterdir() if path.is_dir())
     addresses = {name: f"127.0.0.1:{cluster.base_port + index}" for index, name in enumerate(names)}
     cluster_id = cluster.cluster_file.read_text().splitlines()[-1].partition("@")[0]
     cluster.cluster_file.write_text(f"{cluster_id}@{','.join(addresses.values())}\n")
     processes = [start_node(cluster, name, address) for name, address in addresses.items()]
     try:
-        move_coordinators(cluster, addresses.values())
-        yield cluster
+        logs = list(cluster.directory.glob("*.log"))
+        wait_until(lambda: all("node_started" in log.read_text() for log in logs), "all starts")
+        yield addresses.values()
     finally:
         for process in processes:
             process.kill()
             process.wait()
 
 
+@pytest.fixture(params=ARCHIVED_FORMATS)
+def restored_cluster(request, tmp_path):
+    cluster = extract_archive(f"disk-format-{request.param}.tar.xz", tmp_path)
+    content.check_value_locations(cluster.directory)
+    with run_nodes(cluster) as addresses:
+        move_coordinators(cluster, addresses)
+        yield cluster
+
+
+def read_tenant(cluster, tenant_name):
+    arguments = ("--tenant", tenant_name, "--execute", r'getrange "" \xff 10000')
+    return cluster.run("shell", *arguments).stdout.splitlines()
+
+
+def check_absence_of_repairs(cluster, node_count):
+    """A node that misreads its files could still answer, after a repair from its teammates."""
+    nodes = cluster.get_status()["nodes"]
+    assert len(nodes) == node_count
+    for node in nodes:
+        events = {record["event"] for record in cluster.read_events(node["zone"])}
+        assert {"log_reopened", "storage_opened"} <= events
+        assert not {name for name in events if re.search("damaged|checkpoint|undecodable", name)}
+
+
 def test_archived_data_directories_open_whole(restored_cluster):
     cluster = restored_cluster
-    status = cluster.wait_until_healthy()
+    cluster.wait_until_healthy()
 
     tenants = json.loads(cluster.run("tenant", "list", "--json").stdout)
     assert {tenant["name"]: tenant["commits_per_second_quota"] for tenant in tenants} == {
@@ -60,20 +89,43 @@ def test_archived_data_directories_open_whole(restored_cluster):
         content.QUOTA_TENANT_NAME: content.COMMITS_PER_SECOND_QUOTA,
     }
 
-    def read_tenant(tenant_name):
-        arguments = ("--tenant", tenant_name, "--execute", r'getrange "" \xff 10000')
-        return cluster.run("shell", *arguments).stdout.splitlines()
-
     for tenant_name in content.TENANT_NAMES:
-        assert read_tenant(tenant_name) == content.make_expected_lines(tenant_name)
-    assert read_tenant(content.EMPTY_TENANT_NAME) == []
+        assert read_tenant(cluster, tenant_name) == content.make_expected_lines(tenant_name)
+    assert read_tenant(cluster, content.EMPTY_TENANT_NAME) == []
     cluster.run("shell", "--tenant", content.EMPTY_TENANT_NAME, "--execute", "set new value")
-    assert read_tenant(content.EMPTY_TENANT_NAME) == ["new value"]
+    assert read_tenant(cluster, content.EMPTY_TENANT_NAME) == ["new value"]
     assert "All replicas agree" in cluster.run("verify").stdout
+    check_absence_of_repairs(cluster, content.REPLICA_COUNT)
 
-    # A node that misreads its files could still answer, after a repair from its teammates.
-    assert len(status["nodes"]) == content.REPLICA_COUNT
-    for node in status["nodes"]:
-        events = {record["event"] for record in cluster.read_events(node["zone"])}
-        assert {"log_reopened", "storage_opened"} <= events
-        assert not {name for name in events if "damaged" in name or "checkpoint" in name}
+
+def read_format_version(path):
+    return int.from_bytes(path.read_bytes()[8:12], "little")
+
+
+@pytest.mark.parametrize("format_version", ARCHIVED_FORMATS)
+def test_directories_killed_under_load_survive_an_interrupted_upgrade(format_version, tmp_path):
+    cluster = extract_archive(f"disk-format-{format_version}-loaded.tar.xz", tmp_path)
+    counts = json.loads((tmp_path / loaded_content.ACKNOWLEDGED_COUNTS_NAME).read_text())
+    identity_paths = list(tmp_path.glob("*/identity*"))
+    assert set(map(read_format_version, identity_paths)) == {format_version}
+
+    # The kills leave files of both formats: before any recovery, and during the first one.
+    with run_nodes(cluster):
+        assert set(map(read_format_version, identity_paths)) == {CURRENT_FORMAT}
+    with run_nodes(cluster) as addresses:
+        move_coordinators(cluster, addresses)
+    with run_nodes(cluster):
+        for tenant_name, acknowledged_count in counts.items():
+            counter_line, *rows = read_tenant(cluster, tenant_name)
+            assert len(rows) >= acknowledged_count
+            assert rows == [loaded_content.make_row(tenant_name, i) for i in range(len(rows))]
+            cluster.run("shell", "--tenant", tenant_name, "--execute", f"add z {len(rows)}")
+            assert read_tenant(cluster, tenant_name)[-1] == counter_line.replace("counter", "z", 1)
+        wait_until(
+            lambda: any(
+                "shard_move_completed" in log.read_text() for log in tmp_path.glob("*.log")
+            ),
+            "the end of the archived shard move",
+        )
+        assert "All replicas agree" in cluster.run("verify").stdout
+        check_absence_of_repairs(cluster, loaded_content.NODE_COUNT)

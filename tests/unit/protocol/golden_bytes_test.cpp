@@ -1,0 +1,239 @@
+// Pins the encoding of every message and stored record in tests/fixtures/golden-bytes.txt.
+//
+// A sample derives the value of each field from the field's name. The pinned sample must be a
+// subset of the current one, so a field may be added, but not renumbered, retyped or removed. To
+// pin new fields and structs, run the test with CIRRUSKV_UPDATE_GOLDEN_BYTES=1.
+
+#include <gtest/gtest.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <fstream>
+
+#include "node/node_identity.h"
+#include "protocol/backpressure_messages.h"
+#include "protocol/controller_messages.h"
+#include "protocol/coordinator_messages.h"
+#include "protocol/link_messages.h"
+#include "protocol/log_messages.h"
+#include "protocol/metadata_snapshot.h"
+#include "protocol/node_messages.h"
+#include "protocol/proxy_messages.h"
+#include "protocol/rate_limiter_messages.h"
+#include "protocol/resolver_messages.h"
+#include "protocol/sequencer_messages.h"
+#include "protocol/shard_messages.h"
+#include "protocol/storage_messages.h"
+#include "protocol/tenant_messages.h"
+#include "roles/log/log_directory.h"
+#include "roles/log/log_entries.h"
+#include "roles/storage/persistence/disk_format.h"
+#include "roles/storage/transfer/transfer_messages.h"
+
+namespace cirrus {
+namespace {
+
+constexpr const char* kGoldenPath = CIRRUS_FIXTURE_DIRECTORY "/golden-bytes.txt";
+
+using Samples = std::map<std::string, Bytes>;
+
+void add_element(MutationList& list) { list.push_back({MutationType::add, "key", "value"}); }
+void add_element(KeyValueList& list) { list.push_back({"key", "value"}); }
+void add_element(KeyRangeList& list) { list.push_back({"begin", "end"}); }
+void add_element(PackedList<ConflictRanges>& list) { list.push_back({1, 2, {"r"}, {"w"}, 3, 4}); }
+
+template <typename Value>
+void fill_sample(Value& value, std::string_view name) {
+  const uint64_t hash = compute_checksum(name);
+  if constexpr (protobuf::Fixed64<Value>) {
+    value = std::bit_cast<Value>(hash >> 2);
+  } else if constexpr (std::same_as<Value, bool>) {
+    value = hash % 2 == 1;
+  } else if constexpr (protobuf::Varint<Value>) {
+    value = static_cast<Value>(hash % 128);
+  } else if constexpr (std::same_as<Value, Bytes>) {
+    value = name;
+  } else if constexpr (kIsInstanceOf<Value, PackedList>) {
+    while (value.size() <= hash % 3) add_element(value);
+  } else if constexpr (kIsInstanceOf<Value, std::optional>) {
+    fill_sample(value.emplace(), name);
+  } else if constexpr (std::same_as<Value, std::vector<MetadataChange>>) {
+    [&]<typename... Alternatives>(std::vector<std::variant<Alternatives...>>& changes) {
+      (fill_sample(std::get<Alternatives>(changes.emplace_back(Alternatives{})), name), ...);
+    }(value);
+  } else if constexpr (kIsInstanceOf<Value, std::vector>) {
+    fill_sample(value.emplace_back(), name);
+  } else if constexpr (!std::is_empty_v<Value>) {
+    visit_fields(value, [](auto /*numbers*/, auto&... fields) {
+      size_t index = 0;
+      (fill_sample(fields, Value::kFieldNames[index++]), ...);
+    });
+  }
+}
+
+template <typename Struct>
+Bytes encode_sample() {
+  Struct sample;
+  fill_sample(sample, "");
+  Bytes encoded = serialize(sample);
+  EXPECT_EQ(serialize(Reader(encoded).read<Struct>()), encoded);
+  return encoded;
+}
+
+template <typename Message>
+void add_message(Samples& samples) {
+  const std::string name(Message::kSpec.name);
+  samples[name] = encode_sample<Message>();
+  if constexpr (requires { typename Message::Reply; }) {
+    samples[name + ".reply"] = encode_sample<typename Message::Reply>();
+  } else if constexpr (requires { typename Message::Item; }) {
+    samples[name + ".item"] = encode_sample<typename Message::Item>();
+  }
+}
+
+template <typename... Messages>
+void add_messages(Samples& samples) {
+  (add_message<Messages>(samples), ...);
+}
+
+Samples make_samples() {
+  Samples samples{
+      {"error", encode_sample<Error>()},
+      {"stored.identity", encode_sample<node::NodeIdentity>()},
+      {"stored.register", encode_sample<RegisterState>()},
+      {"stored.log_manifest", encode_sample<log_role::LogManifest>()},
+      {"stored.frame_directory", encode_sample<log_role::FrameDirectory>()},
+      {"stored.metadata_entry", encode_sample<MetadataStreamEntry>()},
+      {"stored.metadata_snapshot", encode_sample<SnapshotPart>()},
+      {"stored.team_control", encode_sample<TeamControl>()},
+      {"stored.storage_manifest", encode_sample<storage::Manifest>()},
+      {"stored.version_marker", encode_sample<storage::VersionMarker>()},
+      {"stored.shard_map", encode_sample<storage::StoredShardMap>()},
+  };
+  add_messages<
+      AwaitAppliedRequest, RegisterNodeRequest, HeartbeatMessage, ListNodesRequest,
+      WatchClientViewRequest, ControllerStatusRequest, ListShardsRequest, ConfigureRequest,
+      RecoverFromFewerLogsRequest, ReadRegisterRequest, VoteRequest, ConfirmBootRequest,
+      CreateClusterRequest, ForceCoordinatorsRequest, GetElectionRequest, WatchElectionRequest,
+      CampaignMessage, PingRequest, PingPeersRequest, AppendMessage, ConfirmOpenRequest,
+      FenceRequest, RecruitLogRequest, TrimMessage, SubscribeRequest, DescribeNodeRequest,
+      RecruitRoleRequest, ReadVersionRequest, LocateRequest, FindTenantRequest, CommitRequest,
+      AwaitCommitRequest, ReportUsageRequest, DescribeLoadRequest, ResolveRequest,
+      AwaitRetryRequest, ResolverLoadRequest, OpenProxySessionRequest, RequestGrantMessage,
+      WatchCommitMessage, DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest,
+      ShardLoadsRequest, AwaitRangeDurableRequest, RangeDigestRequest, VerifyFileRequest,
+      GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
+      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, log_role::ReadTailRequest,
+      storage::FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage>(
+      samples);
+  return samples;
+}
+
+// Returns the field number and wire type, and the value, of each field; nothing for other bytes.
+std::optional<std::multimap<uint32_t, BytesView>> split_fields(BytesView message) try {
+  std::multimap<uint32_t, BytesView> fields;
+  for (protozero::pbf_reader reader(message.data(), message.size()); reader.next();) {
+    const uint32_t key = reader.tag_and_type();
+    const char* begin = reader.data().data();
+    if (reader.has_wire_type(protozero::pbf_wire_type::length_delimited)) {
+      begin = reader.get_view().data();
+    } else {
+      reader.skip();
+    }
+    fields.emplace(key, BytesView(begin, reader.data().data()));
+  }
+  return fields;
+} catch (const protozero::exception&) {
+  return std::nullopt;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion)
+bool is_subset(BytesView pinned, BytesView current) {
+  if (pinned == current) return true;
+  const auto pinned_fields = split_fields(pinned);
+  const auto current_fields = split_fields(current);
+  if (!pinned_fields.has_value() || !current_fields.has_value()) return false;
+  for (const auto& [key, value] : *pinned_fields) {
+    auto [candidate, end] = current_fields->equal_range(key);
+    while (candidate != end && !is_subset(value, candidate->second)) ++candidate;
+    if (candidate == end) return false;
+  }
+  return true;
+}
+
+Samples read_golden_file() {
+  Samples samples;
+  std::ifstream file(kGoldenPath);
+  for (std::string name, hex; std::getline(file, name, '=') && std::getline(file, hex);) {
+    samples[name] = boost::algorithm::unhex(hex);
+  }
+  return samples;
+}
+
+void write_golden_file(const Samples& samples) {
+  std::ofstream file(kGoldenPath);
+  for (const auto& [name, bytes] : samples) {
+    file << name << '=' << boost::algorithm::hex_lower(bytes) << '\n';
+  }
+}
+
+TEST(GoldenBytes, EveryPinnedFieldKeepsItsEncoding) {
+  const Samples samples = make_samples();
+  for (const auto& [name, pinned] : read_golden_file()) {
+    EXPECT_TRUE(samples.contains(name) && is_subset(pinned, samples.at(name))) << name;
+  }
+  if (std::getenv("CIRRUSKV_UPDATE_GOLDEN_BYTES") != nullptr && !HasFailure()) {
+    write_golden_file(samples);
+  }
+  EXPECT_EQ(read_golden_file().size(), samples.size()) << "set CIRRUSKV_UPDATE_GOLDEN_BYTES=1";
+}
+
+struct RenumberedKeyRange {
+  Bytes begin;
+  Bytes end;
+  CIRRUS_FIELDS((2, begin), (1, end));
+};
+
+TEST(GoldenBytes, DetectsExchangedFieldNumbers) {
+  EXPECT_FALSE(is_subset(encode_sample<KeyRange>(), encode_sample<RenumberedKeyRange>()));
+}
+
+// Stored records and older nodes know these enumerators by number.
+static_assert(static_cast<int>(RoleKind::rate_limiter) == 9);
+static_assert(static_cast<int>(TeamControl::Kind::drop_range) == 5);
+static_assert(static_cast<int>(storage::CopyState::complete) == 2);
+static_assert(static_cast<int>(Verdict::too_old) == 2);
+static_assert(static_cast<int>(FindOutcomeReply::Outcome::forgotten) == 2);
+
+// Structs that never gain a field.
+template <typename Value>
+constexpr bool kIsClosed =
+    std::same_as<Value, Address> || std::same_as<Value, KeyRange> || std::same_as<Value, Ballot> ||
+    std::same_as<Value, WriteStamp> || std::same_as<Value, ShardBoundary>;
+
+template <typename Value>
+void expect_retention(std::string_view name) {
+  if constexpr (protobuf::Repeated<Value>) {
+    expect_retention<typename Value::value_type>(name);
+  } else if constexpr (kIsInstanceOf<Value, std::variant>) {
+    [&]<typename... Alternatives>(const std::variant<Alternatives...>&) {
+      (expect_retention<Alternatives>(name), ...);
+    }(Value{});
+  } else if constexpr (HasFields<Value>) {
+    EXPECT_TRUE(RetainsUnknownFields<Value> || kIsClosed<Value>)
+        << "the type of " << name << " needs CIRRUS_STORED_FIELDS";
+    Value value;
+    visit_fields(value, []<typename... Fields>(auto /*numbers*/, Fields&... /*fields*/) {
+      size_t index = 0;
+      (expect_retention<Fields>(Value::kFieldNames[index++]), ...);
+    });
+  }
+}
+
+TEST(SharedRecords, RetainUnknownFieldsAtEveryLevel) {
+  expect_retention<RegisterState>("register");
+  expect_retention<MetadataDelta>("delta");
+  expect_retention<SnapshotPart>("snapshot");
+}
+
+}  // namespace
+}  // namespace cirrus
