@@ -16,3 +16,6 @@ function(cirrus_add_program name main_source layer)
   target_compile_definitions(${name} PRIVATE CIRRUS_VERSION="${PROJECT_VERSION}")
   target_link_libraries(${name} PRIVATE cirrus_allocator ${layer})
 endfunction()
+
+set_property(SOURCE src/base/software_version.cpp PROPERTY COMPILE_DEFINITIONS
+             CIRRUS_VERSION="${PROJECT_VERSION}")

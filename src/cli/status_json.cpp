@@ -35,6 +35,7 @@ Json convert_node(const ClusterStatus& status, const ObservedNode& node) {
       {"address", report.node.address.to_string()},
       {"id", fmt::format("{:016x}", report.node.id)},
       {"pid", report.process_id},
+      {"version", report.software_version},
       {"zone", report.node.zone},
       {"data_directory", report.data_directory},
       {"roles", std::move(roles)},

@@ -103,14 +103,16 @@ std::string format_nodes(const ClusterStatus& status) {
     zone_width = std::max(zone_width, node.report.node.zone.size());
   }
   const auto format_row = [&](const auto& address, const auto& zone, const auto&... columns) {
-    return fmt::format("{:{}}  {:{}}  {:5}  {:>9}  {:>9}  {}\n", address, address_width, zone,
+    return fmt::format("{:{}}  {:{}}  {:5}  {:7}  {:>9}  {:>9}  {}\n", address, address_width, zone,
                        zone_width, columns...);
   };
-  std::string text = format_row("ADDRESS", "ZONE", "STATE", "MEMORY", "FREE DISK", "ROLES");
+  std::string text =
+      format_row("ADDRESS", "ZONE", "STATE", "VERSION", "MEMORY", "FREE DISK", "ROLES");
   for (const ObservedNode& node : status.nodes) {
     const NodeReport& report = node.report;
     text +=
         format_row(report.node.address.to_string(), report.node.zone, get_node_state(status, node),
+                   report.software_version.empty() ? "-" : report.software_version,
                    node.is_alive ? format_bytes(report.resident_bytes) : "-",
                    node.is_alive ? format_bytes(report.disk_space.available_bytes) : "-",
                    format_roles(status, node));

@@ -99,11 +99,15 @@ struct NodeReport {
   // Of the register value on the disk; zero until the node has caught up after its start.
   WriteStamp register_stamp;
   uint32_t move_count = 0;  // See NodeMove.
+
+  std::string software_version;
+  bool lacks_metadata = false;  // The node's follower has not loaded the metadata yet.
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
                 (6, credential_id), (7, is_stopping), (8, instance_id), (9, newest_generation),
                 (10, view_id), (11, roles), (12, storage), (13, disk_space), (14, disk_stall),
                 (15, cpu_time), (16, resident_bytes), (20, quarantined_directory_count),
-                (17, register_stamp), (18, move_count), (21, engine_call_stall));
+                (17, register_stamp), (18, move_count), (21, engine_call_stall),
+                (22, software_version), (23, lacks_metadata));
 };
 
 struct RoleMetrics {

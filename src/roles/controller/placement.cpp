@@ -201,7 +201,12 @@ PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate)
 const Placement::Candidate* Placement::find_best_candidate(
     RoleKind kind, const std::vector<RoleInstance>& group) const {
   const auto get_rank = [&](const Candidate& candidate) {
-    return std::tuple(compute_cost(kind, candidate), *candidate.zone_load);
+    const PlacementCost cost = compute_cost(kind, candidate);
+    // The generation's first commit waits until each commit proxy's node has the metadata.
+    const bool would_delay =
+        kind == RoleKind::commit_proxy && candidate.record->report.lacks_metadata;
+    return std::tuple(cost.unfitness, cost.penalty, would_delay, cost.contention,
+                      *candidate.zone_load);
   };
   const Candidate* best = nullptr;
   for (const auto& [id, candidate] : candidates_) {
