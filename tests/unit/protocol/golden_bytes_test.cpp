@@ -13,6 +13,7 @@
 #include "protocol/backpressure_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
+#include "protocol/identity_messages.h"
 #include "protocol/link_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/metadata_snapshot.h"
@@ -114,17 +115,17 @@ Samples make_samples() {
       WatchClientViewRequest, ControllerStatusRequest, ListShardsRequest, ConfigureRequest,
       RecoverFromFewerLogsRequest, ReadRegisterRequest, VoteRequest, ConfirmBootRequest,
       CreateClusterRequest, ForceCoordinatorsRequest, GetElectionRequest, WatchElectionRequest,
-      CampaignMessage, PingRequest, PingPeersRequest, AppendMessage, ConfirmOpenRequest,
-      FenceRequest, RecruitLogRequest, TrimMessage, SubscribeRequest, DescribeNodeRequest,
-      RecruitRoleRequest, ReadVersionRequest, LocateRequest, FindTenantRequest, CommitRequest,
-      AwaitCommitRequest, ReportUsageRequest, DescribeLoadRequest, ResolveRequest,
-      AwaitRetryRequest, ResolverLoadRequest, OpenProxySessionRequest, RequestGrantMessage,
-      WatchCommitMessage, DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest,
-      ShardLoadsRequest, AwaitRangeDurableRequest, RangeDigestRequest, VerifyFileRequest,
-      GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
-      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, log_role::ReadTailRequest,
-      storage::FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage>(
-      samples);
+      CampaignMessage, IdentifyRequest, IdentifyPeerRequest, ReadPublishedValueRequest, PingRequest,
+      PingPeersRequest, AppendMessage, ConfirmOpenRequest, FenceRequest, RecruitLogRequest,
+      TrimMessage, SubscribeRequest, DescribeNodeRequest, RecruitRoleRequest, ReadVersionRequest,
+      LocateRequest, FindTenantRequest, CommitRequest, AwaitCommitRequest, ReportUsageRequest,
+      DescribeLoadRequest, ResolveRequest, AwaitRetryRequest, ResolverLoadRequest,
+      OpenProxySessionRequest, RequestGrantMessage, WatchCommitMessage, DurableVersionMessage,
+      ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest, AwaitRangeDurableRequest,
+      RangeDigestRequest, VerifyFileRequest, GetValueRequest, GetRangeRequest, FindOutcomeRequest,
+      WatchRequest, EstimateSizeRequest, ListTenantsRequest, ChangeTenantsRequest,
+      SetTenantQuotaRequest, log_role::ReadTailRequest, storage::FetchPageRequest,
+      storage::CopyCheckpointRequest, storage::SuspectDamageMessage>(samples);
   return samples;
 }
 
