@@ -14,21 +14,30 @@ Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptio
       co_await call_controller(session, ControllerStatusRequest{});
   CIRRUS_CO_RETURN_IF_ERROR(status);
   const RecoveryStatus& recovery = status->recovery;
-  if (recovery.phase == RecoveryPhase::complete) {
-    co_return make_error(ErrorCode::invalid_argument, "the cluster is not recovering");
+  const bool is_recovering = recovery.phase != RecoveryPhase::complete;
+  const auto stranded_count = std::ranges::count_if(status->nodes, [](const NodeStatus& node) {
+    return node.is_alive && node.report.storage && node.report.storage->is_stranded;
+  });
+  if (is_recovering) {
+    fmt::print("The recovery is waiting for {}.\n", recovery.waiting_for);
+  } else if (stranded_count > 0) {
+    fmt::print("{} storage nodes hold stranded copies.\n", stranded_count);
+  } else {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the cluster is not recovering, and no node holds a stranded copy");
   }
-  fmt::print("The recovery is waiting for {}.\n", recovery.waiting_for);
   if (!options.is_data_loss_accepted) {
-    co_return make_error(
-        ErrorCode::invalid_argument,
-        "proceeding with one restarted log of a group loses acknowledged commits "
-        "if its disk is an old copy; restore another log, or pass --accept-data-loss");
+    co_return make_error(ErrorCode::invalid_argument,
+                         "proceeding loses the acknowledged commits that only absent disks hold; "
+                         "start their nodes, or pass --accept-data-loss");
   }
+  const GenerationId generation = is_recovering || !status->view
+                                      ? recovery.previous_generation
+                                      : status->view->get_generation().id;
   const Result<rpc::Empty> reply =
-      co_await call_controller(session, RecoverFromFewerLogsRequest{recovery.previous_generation});
+      co_await call_controller(session, RecoverFromFewerLogsRequest{generation});
   CIRRUS_CO_RETURN_IF_ERROR(reply);
-  fmt::print("Generation {} may now be recovered from one log of each group.\n",
-             recovery.previous_generation);
+  fmt::print("Generation {} may now be recovered from one log of each group.\n", generation);
   co_return Status();
 }
 
@@ -37,7 +46,7 @@ Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptio
 void add_recover_command(CommandSet& commands) {
   auto options = std::make_shared<RecoverOptions>();
   CLI::App& command =
-      commands.add("recover", "Let a stuck recovery proceed with fewer logs", [options] {
+      commands.add("recover", "Continue with the logs and storage copies that are left", [options] {
         return run_with_cluster(options->connection, [&](ClusterSession& session) {
           return recover_from_fewer_logs(session, *options);
         });

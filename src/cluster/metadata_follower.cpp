@@ -40,7 +40,9 @@ void MetadataFollower::log_undecodable_entry(Version version, const Error& error
 // Returns the error that ends the cursor, or that of an undecodable entry.
 Task<Status> MetadataFollower::follow_deltas() {
   StreamCursor cursor(transport_, views_, kMetadataDeltaStream, position_.get(),
-                      {.is_committed_only = true, .fails_at_first_trim = true});
+                      {.is_committed_only = true,
+                       .fails_at_first_trim = true,
+                       .timeline = std::exchange(loaded_timeline_, std::nullopt)});
   while (true) {
     const Result<CursorBatch> next = co_await cursor.read_next();
     CIRRUS_CO_RETURN_IF_ERROR(next);
@@ -98,6 +100,9 @@ Task<Status> MetadataFollower::load_snapshot() {
   }
   snapshot_version_ = newest->version;
   position_.advance_to(newest->version);
+  loaded_timeline_ = cursor.get_view()
+                         ->state.history.locate_version(newest->version, kMetadataDeltaStream)
+                         .timeline;
   runtime.log(Severity::info, "metadata_snapshot_loaded", "version {}, metadata version {}",
               newest->version, metadata_.get_version());
   co_return Status();

@@ -46,6 +46,8 @@ class MetadataFollower {
   Metadata metadata_;
   MonotonicValue position_;
   Version snapshot_version_ = 0;
+  // Of a snapshot that has just been loaded. The view may have changed during its decoding.
+  std::optional<Version> loaded_timeline_;
   Condition changed_;
   TaskGroup tasks_;
 };

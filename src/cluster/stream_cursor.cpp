@@ -35,6 +35,7 @@ class StreamCursor::Implementation {
   Task<Result<CursorBatch>> read_next() {
     if (views_.get() == nullptr) co_await views_.wait_for_generation(0);
     while (true) {
+      CIRRUS_CO_RETURN_IF_ERROR(check_history());
       if (std::optional<CursorBatch> rollback = adopt_view()) co_return *std::move(rollback);
       if (!subscription_.has_value()) {
         if (const Duration delay = retry_time_ - runtime_.get_time(); delay > 0s) {
@@ -56,6 +57,8 @@ class StreamCursor::Implementation {
     }
   }
 
+  const std::shared_ptr<const ClusterView>& get_view() const { return view_; }
+
  private:
   struct Subscription {
     rpc::Stream<StreamBatch> stream;
@@ -70,6 +73,18 @@ class StreamCursor::Implementation {
     return options_.is_committed_only ? kCommittedOnlyHeartbeatInterval : kHeartbeatInterval;
   }
 
+  Status check_history() const {
+    if (view_ == views_.get() || (view_ == nullptr && !options_.timeline.has_value())) return {};
+    const Version version = std::min(position_, known_committed_version_);
+    const HistoryPoint point = view_ == nullptr
+                                   ? HistoryPoint{*options_.timeline, version}
+                                   : view_->state.history.locate_version(version, stream_);
+    if (views_.get()->state.history.contains(point, stream_)) return {};
+    return make_error(ErrorCode::history_diverged,
+                      "a recovery has lost the committed version {} of stream {}", version,
+                      stream_);
+  }
+
   // Returns a rollback if the newest view ends a generation of which uncommitted versions were
   // delivered. The recovery may have discarded them.
   std::optional<CursorBatch> adopt_view() {
@@ -77,7 +92,8 @@ class StreamCursor::Implementation {
     const GenerationId previous_generation = view_ == nullptr ? 0 : view_->get_generation().id;
     const bool is_first_view = view_ == nullptr;
     const bool is_in_ended_generation =
-        !is_first_view && position_ < view_->get_generation().begin_version;
+        !is_first_view && position_ < view_->get_generation().begin_version &&
+        view_->state.history.branch_version == views_.get()->state.history.branch_version;
     view_ = views_.get();
     if (!is_first_view && view_->get_generation().id == previous_generation) return std::nullopt;
 
@@ -212,5 +228,9 @@ StreamCursor::StreamCursor(rpc::Transport& transport, ViewHolder& views, StreamI
 StreamCursor::~StreamCursor() = default;
 
 Task<Result<CursorBatch>> StreamCursor::read_next() { return implementation_->read_next(); }
+
+const std::shared_ptr<const ClusterView>& StreamCursor::get_view() const {
+  return implementation_->get_view();
+}
 
 }  // namespace cirrus

@@ -18,6 +18,8 @@ struct StreamCursorOptions {
   bool fails_at_first_trim = false;
   // The reader's own node. A replica on it is tried first.
   NodeId local_node = 0;
+  // The timeline of the initial position, if it was not read under the current view.
+  std::optional<Version> timeline;
 };
 
 struct CursorBatch {
@@ -35,9 +37,13 @@ class StreamCursor {
                StreamCursorOptions options);
   ~StreamCursor();
 
-  // Waits through any outage. Fails only with stream_trimmed, when the logs no longer retain the
-  // position. Cancelling the task loses no batch.
+  // Waits through any outage. Fails with stream_trimmed when the logs no longer retain the
+  // position, and with history_diverged when a recovery has lost a version that was delivered as
+  // committed. Cancelling the task loses no batch.
   Task<Result<CursorBatch>> read_next();
+
+  // The view under which the last batch was read.
+  const std::shared_ptr<const ClusterView>& get_view() const;
 
  private:
   class Implementation;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/quarantine.h"
 #include "runtime/disk_space.h"
 #include "runtime/ticks.h"
 
@@ -9,6 +10,7 @@ namespace cirrus::node {
 namespace {
 
 constexpr Duration kSampleInterval = 500ms;
+constexpr Duration kQuarantineInterval = 2s;
 
 // A healthy disk can take seconds for one batch of the storage engine.
 constexpr Duration kStorageWriteAllowance = 30s;
@@ -21,6 +23,7 @@ ResourceMonitor::ResourceMonitor(Runtime& runtime, DiskSpace initial_space)
       usage_(runtime.get_usage()),
       tasks_(runtime.get_scheduler()) {
   tasks_.spawn(sample_periodically());
+  tasks_.spawn(watch_quarantine());
 }
 
 void ResourceMonitor::fill_report(NodeReport& report) const {
@@ -34,6 +37,7 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
        disk.get_stall_duration(DiskLane::storage_write) - kStorageWriteAllowance});
   report.cpu_time = usage_.cpu_time;
   report.resident_bytes = usage_.resident_bytes;
+  report.quarantined_directory_count = quarantined_directory_count_;
 }
 
 Task<> ResourceMonitor::sample_periodically() {
@@ -50,6 +54,18 @@ Task<> ResourceMonitor::sample_periodically() {
         });
     const Result<DiskSpace>& space = co_await measurement;
     if (space.is_ok()) space_ = *space;
+  }
+}
+
+Task<> ResourceMonitor::watch_quarantine() {
+  Disk& disk = runtime_.get_disk();
+  while (true) {
+    co_await sleep_until_tick(runtime_, kQuarantineInterval);
+    const auto listing = disk.run(DiskLane::control, [&file_system = disk.get_file_system()] {
+      return count_quarantined_directories(file_system);
+    });
+    const Result<uint32_t>& count = co_await listing;
+    if (count.is_ok()) quarantined_directory_count_ = *count;
   }
 }
 

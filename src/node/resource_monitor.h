@@ -19,10 +19,12 @@ class ResourceMonitor {
 
  private:
   Task<> sample_periodically();
+  Task<> watch_quarantine();
 
   Runtime& runtime_;
   DiskSpace space_;
   ProcessUsage usage_;
+  uint32_t quarantined_directory_count_ = 0;
   TaskGroup tasks_;
 };
 

@@ -91,13 +91,20 @@ class Controller final : public Role {
       supervisor_.emplace(
           context_, publisher_, std::move(recovered),
           apply_backoff(options_.commit_stall_timeout, stalled_generation_count_ / 2));
-      fault = co_await supervisor_->run();
+      co_await race(wait_for_fault(fault), wait_for_forced_recovery(fault));
       const bool has_stalled =
           !fault.is_cause_certain && !supervisor_->get_detector().has_committed();
       stalled_generation_count_ = has_stalled ? stalled_generation_count_ + 1 : 0;
       for (const NodeId node : fault.blamed_nodes) registry_.record_fault(node);
       supervisor_.reset();
     }
+  }
+
+  Task<> wait_for_fault(Fault& fault) { fault = co_await supervisor_->run(); }
+
+  Task<> wait_for_forced_recovery(Fault& fault) {
+    co_await recovery_forced_.wait();
+    fault = {"an operator forced a recovery"};
   }
 
   Task<RecoveredGeneration> run_recovery(std::string reason) {
@@ -108,7 +115,7 @@ class Controller final : public Role {
       CIRRUS_PROBE("consecutive generations commit nothing");
       co_await sleep_for(apply_backoff(kRepeatedStallDelay, stalled_generation_count_ - 2));
     }
-    recovery_.emplace(context_, recovery_status_);
+    recovery_.emplace(context_, recovery_status_, forced_generation_);
     RecoveredGeneration recovered = co_await recovery_->run();
     recovery_.reset();
     recovery_status_.duration = context_.runtime.get_time() - recovery_start_time_;
@@ -214,8 +221,14 @@ class Controller final : public Role {
   }
 
   Result<rpc::Empty> handle_recover_from_fewer_logs(RecoverFromFewerLogsRequest request) {
-    if (!recovery_) return make_error(ErrorCode::invalid_argument, "no recovery is running");
-    CIRRUS_RETURN_IF_ERROR(recovery_->allow_fewer_logs(request.generation));
+    const std::vector<Generation>& generations = store_.get_state().generations;
+    if (generations.empty() || request.generation != generations.back().id) {
+      return make_error(ErrorCode::invalid_argument, "generation {} is not the last generation",
+                        request.generation);
+    }
+    context_.runtime.log(Severity::warning, "recovery_forced", "generation {}", request.generation);
+    forced_generation_ = request.generation;
+    recovery_forced_.notify_all();
     return rpc::Empty{};
   }
 
@@ -227,6 +240,8 @@ class Controller final : public Role {
   ControllerContext context_;
   ViewPublisher publisher_;
 
+  GenerationId forced_generation_ = 0;
+  Condition recovery_forced_;
   std::optional<Recovery> recovery_;
   std::optional<GenerationSupervisor> supervisor_;
   RecoveryStatus recovery_status_;

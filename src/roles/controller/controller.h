@@ -38,6 +38,8 @@ struct ControllerOptions {
   Duration live_log_wait = 20ms;
   // How long to wait for every log of a group in which all that answered have restarted.
   Duration restarted_log_wait = 1s;
+  // The same, while a log that may return is missing. It may have commits that the others lack.
+  Duration absent_log_wait = 30s;
   // Both grow when they expire repeatedly.
   Duration link_check_timeout = 400ms;
   Duration recruit_timeout = 1500ms;

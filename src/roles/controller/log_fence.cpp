@@ -39,6 +39,13 @@ bool LogFence::is_live_log_pending() const {
   });
 }
 
+// A node registers only after it has opened its logs.
+bool LogFence::has_live_node_at(const Address& address) const {
+  return std::ranges::any_of(context_.registry.get_records(), [&](const auto& entry) {
+    return entry.second.report.node.address == address && context_.registry.is_alive(entry.first);
+  });
+}
+
 Task<> LogFence::fence_replica(FencedReplica& replica) {
   for (;;) {
     replica.instance.node.address = context_.registry.resolve_address(replica.instance.node);
@@ -50,6 +57,8 @@ Task<> LogFence::fence_replica(FencedReplica& replica) {
       co_return;
     }
     replica.error = reply.get_error();
+    replica.is_gone = reply.has_error(ErrorCode::unknown_service) &&
+                      has_live_node_at(replica.instance.node.address);
     co_await sleep_for(context_.options.fence_retry_interval);
   }
 }

@@ -4,19 +4,22 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
-#include "roles/controller/log_fence.h"
-#include "roles/controller/state_changes.h"
 
 namespace cirrus::controller {
 namespace {
 
 constexpr Duration kFirstRetryDelay = 10ms;
 
+// Only a forced change of coordinators skips this many ballots.
+constexpr uint64_t kMinForcedBallotGap = 100'000;
+
 }  // namespace
 
-Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status)
+Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status,
+                   const GenerationId& forced_generation)
     : context_(context),
       status_(status),
+      forced_generation_(forced_generation),
       recruiter_(context,
                  [this](std::string waiting_for) {
                    report_progress(RecoveryPhase::recruit, std::move(waiting_for));
@@ -51,14 +54,17 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   ClusterState state = context_.store.begin_change();
   const Result<GenerationRoles> roles = co_await recruiter_.select_roles(state.configuration);
   CIRRUS_CO_RETURN_IF_ERROR(roles);
-  const GenerationLayout layout{
-      .generation = {.id = context_.store.get_ballot(),
-                     .begin_version = point->begin_version,
-                     .recovery_version = point->recovery_version,
-                     .start_version = compute_start_version(point->recovery_version, state.limits),
-                     .log_groups = roles->log_groups},
-      .roles = roles->transaction_roles,
-      .limits = state.limits};
+  const RecoveryKind kind = classify_recovery(*point);
+  const Version start_version = draw_start_version(point->recovery_version, state.limits, kind,
+                                                   context_.runtime.get_random());
+  const GenerationLayout layout{.generation = {.id = context_.store.get_ballot(),
+                                               .begin_version = point->begin_version,
+                                               .recovery_version = point->recovery_version,
+                                               .start_version = start_version,
+                                               .log_groups = roles->log_groups,
+                                               .is_metadata_in_one_group = true},
+                                .roles = roles->transaction_roles,
+                                .limits = state.limits};
   RecoveredGeneration recovered{.transaction_roles = layout.roles};
   for (const PlacedRole& role : list_roles(roles->log_groups, layout.roles)) {
     const NodeId node = role.instance.node.id;
@@ -67,7 +73,7 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   status = co_await start_roles(layout, *point);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   record_lost_versions(*point, state);
-  status = co_await write_generation(std::move(state), layout.generation);
+  status = co_await write_generation(std::move(state), layout.generation, kind);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return recovered;
 }
@@ -92,7 +98,8 @@ Status Recovery::check_node_knowledge() const {
       CIRRUS_PROBE("a node knows a newer generation than the claimed register");
       return make_error(ErrorCode::unavailable,
                         "node {} knows generation {}, but the register ends at generation {}; "
-                        "start the coordinators that have current disks",
+                        "start the coordinators that have current disks, or run "
+                        "`cirruskv force-coordinators` with this node among the addresses",
                         report.node.address.to_string(), report.newest_generation,
                         status_.previous_generation);
     }
@@ -100,14 +107,51 @@ Status Recovery::check_node_knowledge() const {
   return {};
 }
 
+bool Recovery::is_forced() const {
+  return forced_generation_ != 0 && forced_generation_ == status_.previous_generation;
+}
+
+RecoveryKind Recovery::classify_recovery(const RecoveryPoint& point) const {
+  if (is_forced()) return RecoveryKind::forced;
+  CIRRUS_ASSERT(point.last_surviving_versions.empty(), "no operator has accepted the loss of data");
+  const bool is_register_forced =
+      context_.store.get_ballot() - status_.previous_generation >= kMinForcedBallotGap;
+  return point.is_continuous && !is_register_forced ? RecoveryKind::lossless
+                                                    : RecoveryKind::unproven;
+}
+
+// A forced recovery ends where the logs end. The salvage then restores what storage nodes hold.
 Version Recovery::get_known_committed_version() const {
   const std::vector<Generation>& generations = context_.store.get_state().generations;
   Version version = generations.empty() ? 0 : generations.back().start_version;
+  if (is_forced()) return version;
   for (const auto& [id, record] : context_.registry.get_records()) {
     if (context_.registry.is_foreign(record) || !record.report.storage) continue;
     version = std::max(version, record.report.storage->committed_version);
   }
   return version;
+}
+
+Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration elapsed) {
+  RecoveryConditions conditions{
+      .known_committed_version = get_known_committed_version(),
+      .has_restart_wait_ended = elapsed >= context_.options.restarted_log_wait,
+      .may_use_minority = is_forced(),
+      .should_maximize_sources = has_recruitment_failed_};
+  Result<RecoveryPoint> point = fence.choose_point(conditions);
+  if (point.is_ok()) return point;
+  conditions.has_absence_wait_ended = true;
+  point = fence.choose_point(conditions);
+  CIRRUS_RETURN_IF_ERROR(point);
+
+  const Instant now = context_.runtime.get_time();
+  if (!absence_deadline_.has_value()) absence_deadline_ = now + context_.options.absent_log_wait;
+  if (now >= *absence_deadline_) return point;
+  // A successor would begin this wait again, so it is no reason to resign.
+  last_progress_time_ = context_.registry.get_clock();
+  return make_error(ErrorCode::unavailable,
+                    "the absent logs, for at most {:.0f} s, because all others have restarted",
+                    to_seconds(context_.options.absent_log_wait));
 }
 
 Task<Result<RecoveryPoint>> Recovery::fence_logs() {
@@ -117,11 +161,7 @@ Task<Result<RecoveryPoint>> Recovery::fence_logs() {
   const Instant start_time = context_.runtime.get_time();
   for (;;) {
     const Duration elapsed = context_.runtime.get_time() - start_time;
-    Result<RecoveryPoint> point = fence.choose_point(
-        {.known_committed_version = get_known_committed_version(),
-         .has_restart_wait_ended = elapsed >= options.restarted_log_wait,
-         .may_use_minority = generation_with_fewer_logs_ == status_.previous_generation,
-         .should_maximize_sources = has_recruitment_failed_});
+    Result<RecoveryPoint> point = choose_point(fence, elapsed);
     if (point.is_ok()) {
       if (elapsed >= options.live_log_wait || !fence.is_live_log_pending()) co_return point;
       co_await context_.nodes_changed.wait(options.live_log_wait - elapsed);
@@ -152,12 +192,20 @@ void Recovery::record_lost_versions(const RecoveryPoint& point, ClusterState& st
   for (const auto& [index, version] : point.last_surviving_versions) {
     state.generations.back().log_groups[index].last_surviving_version = version;
     context_.runtime.log(Severity::error, "log_versions_lost",
-                         "group {} lacks the committed versions in ({}, {}]; run `cirruskv verify`",
-                         index, version, point.begin_version);
+                         "group {} lacks the committed versions in ({}, {}]", index, version,
+                         point.begin_version);
   }
 }
 
-Task<Status> Recovery::write_generation(ClusterState state, Generation generation) {
+Task<Status> Recovery::write_generation(ClusterState state, Generation generation,
+                                        RecoveryKind kind) {
+  if (!state.generations.empty()) {
+    const Generation& previous = state.generations.back();
+    CIRRUS_ASSERT(previous.id < generation.id && previous.start_version <= generation.begin_version,
+                  "generation {} does not follow generation {}", generation.id, previous.id);
+  }
+  CIRRUS_ASSERT(generation.begin_version <= generation.recovery_version &&
+                generation.recovery_version < generation.start_version);
   // Nodes that have registered since the fence may know more.
   CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
   if (get_known_committed_version() > generation.recovery_version) {
@@ -166,25 +214,13 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
                          get_known_committed_version(), generation.recovery_version);
   }
   report_progress(RecoveryPhase::publish, "a majority of the coordinators");
-  append_generation(state, std::move(generation));
+  append_generation(state, std::move(generation), kind);
   update_log_addresses(state, context_.registry);
   co_return co_await context_.store.write(std::move(state));
 }
 
 Duration Recovery::get_blocked_duration() const {
   return is_starting_roles_ ? Duration() : context_.registry.get_clock() - last_progress_time_;
-}
-
-Status Recovery::allow_fewer_logs(GenerationId generation) {
-  if (generation == 0 || generation != status_.previous_generation) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the recovery is replacing generation {}, not generation {}",
-                      status_.previous_generation, generation);
-  }
-  context_.runtime.log(Severity::warning, "recovery_from_fewer_logs_allowed", "generation {}",
-                       generation);
-  generation_with_fewer_logs_ = generation;
-  return {};
 }
 
 void Recovery::report_progress(RecoveryPhase phase, std::string waiting_for) {

@@ -2,8 +2,9 @@
 
 #include <map>
 
-#include "roles/controller/recovery_version.h"
+#include "roles/controller/log_fence.h"
 #include "roles/controller/recruiter.h"
+#include "roles/controller/state_changes.h"
 
 namespace cirrus::controller {
 
@@ -17,16 +18,15 @@ struct RecoveredGeneration {
 // One recovery: attempts that each claim, fence, choose, recruit and write, until one succeeds.
 class Recovery {
  public:
-  // Keeps `status` current, apart from its reason and duration.
-  Recovery(const ControllerContext& context, RecoveryStatus& status);
+  // Keeps `status` current, apart from its reason and duration. `forced_generation` is the one
+  // whose loss of data an operator has accepted, and may change during the recovery.
+  Recovery(const ControllerContext& context, RecoveryStatus& status,
+           const GenerationId& forced_generation);
 
   Task<RecoveredGeneration> run();
 
   // How long the recovery has lacked the coordinators, the old logs or the nodes to recruit.
   Duration get_blocked_duration() const;
-
-  // Fails with invalid_argument unless the recovery is waiting for the logs of `generation`.
-  Status allow_fewer_logs(GenerationId generation);
 
  private:
   Task<Result<RecoveredGeneration>> run_attempt();
@@ -34,17 +34,22 @@ class Recovery {
   Task<Result<RecoveryPoint>> fence_logs();
   Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
   void record_lost_versions(const RecoveryPoint& point, ClusterState& state);
-  Task<Status> write_generation(ClusterState state, Generation generation);
+  Task<Status> write_generation(ClusterState state, Generation generation, RecoveryKind kind);
 
+  bool is_forced() const;
+  RecoveryKind classify_recovery(const RecoveryPoint& point) const;
+  Result<RecoveryPoint> choose_point(const LogFence& fence, Duration elapsed);
   Status check_node_knowledge() const;
   Version get_known_committed_version() const;
   void report_progress(RecoveryPhase phase, std::string waiting_for);
 
   ControllerContext context_;
   RecoveryStatus& status_;
+  const GenerationId& forced_generation_;
   Recruiter recruiter_;
   Duration last_progress_time_;
-  GenerationId generation_with_fewer_logs_ = 0;
+  // When the recovery stops waiting for the absent logs of groups that have a majority.
+  std::optional<Instant> absence_deadline_;
   bool is_starting_roles_ = false;
   bool has_recruitment_failed_ = false;
 };

@@ -19,7 +19,13 @@ bool has_enough_replies(const FencedGroup& group, const RecoveryConditions& cond
   const size_t damaged_count = std::ranges::count_if(group, &FencedReplica::is_damaged);
   const size_t required_count = conditions.may_use_minority ? 1 : group.size() / 2 + 1;
   const bool is_complete = reply_count + damaged_count == group.size();
-  return reply_count >= required_count && (is_complete || conditions.has_restart_wait_ended);
+  const bool may_return = std::ranges::any_of(group, [](const FencedReplica& replica) {
+    return !replica.reply && !replica.is_damaged() && !replica.is_gone;
+  });
+  const bool has_wait_ended = may_return && !conditions.may_use_minority
+                                  ? conditions.has_absence_wait_ended
+                                  : conditions.has_restart_wait_ended;
+  return reply_count >= required_count && (is_complete || has_wait_ended);
 }
 
 Version get_group_version(const FencedGroup& group, const RecoveryConditions& conditions) {
@@ -87,6 +93,7 @@ Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& grou
                         "one log of group {} that has not restarted, or else a majority ({})",
                         index, describe_group(group));
     }
+    point.is_continuous &= std::ranges::any_of(group, is_continuous);
     const Version group_version = get_group_version(group, conditions);
     if (group_version < point.begin_version) {
       if (!conditions.may_use_minority || !conditions.has_restart_wait_ended) {

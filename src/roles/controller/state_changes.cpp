@@ -8,6 +8,14 @@ namespace {
 constexpr size_t kMaxDrainedNodeCount = 10'000;
 constexpr size_t kMaxRevokedCredentialCount = 10'000;
 
+// The random part of a start version, which makes it identify its timeline: about a second.
+constexpr Version kMaxStartJitter = Version{1} << 20;
+// The least count of skipped versions: about 13 days, and about 13 months.
+constexpr Version kUnprovenJump = Version{1} << 40;
+constexpr Version kForcedJump = Version{1} << 45;
+// Timelines of retired generations let a returning node tell an old copy from a diverged one.
+constexpr size_t kRetiredTimelineCount = 16;
+
 struct CountSetting {
   std::string_view name;
   std::optional<uint32_t> ConfigureRequest::* requested;
@@ -52,13 +60,36 @@ void set_requested_fields(const ConfigureRequest& request, ClusterConfiguration&
   }
 }
 
-}  // namespace
-
-Version compute_start_version(Version recovery_version, const VersionLimits& limits) {
-  return recovery_version + limits.max_versions_in_flight + limits.max_commit_expiry + 1;
+void append_timeline(ClusterState& state, const Generation& generation, RecoveryKind kind) {
+  History& history = state.history;
+  Timeline timeline{generation.start_version, generation.recovery_version};
+  if (kind != RecoveryKind::lossless) history.branch_version = generation.start_version;
+  if (kind == RecoveryKind::forced) {
+    for (const LogGroup& group : state.generations.back().log_groups) {
+      timeline.group_fork_versions.push_back(
+          group.last_surviving_version.value_or(timeline.fork_version));
+    }
+    history.forced_timeline = timeline;
+  }
+  while (history.timelines.size() > state.generations.size() + kRetiredTimelineCount) {
+    history.timelines.erase(history.timelines.begin());
+  }
+  history.timelines.push_back(std::move(timeline));
 }
 
-void append_generation(ClusterState& state, Generation generation) {
+}  // namespace
+
+Version draw_start_version(Version recovery_version, const VersionLimits& limits, RecoveryKind kind,
+                           Random& random) {
+  const Version minimum =
+      recovery_version + limits.max_versions_in_flight + limits.max_commit_expiry + 1;
+  if (kind == RecoveryKind::lossless) return minimum + random.draw_between(0, kMaxStartJitter);
+  const Version jump = kind == RecoveryKind::forced ? kForcedJump : kUnprovenJump;
+  return minimum + random.draw_between(jump, 2 * jump);
+}
+
+void append_generation(ClusterState& state, Generation generation, RecoveryKind kind) {
+  append_timeline(state, generation, kind);
   std::vector<VersionJump>& jumps = state.recent_jumps;
   if (!jumps.empty() && jumps.back().to_version == generation.recovery_version) {
     jumps.back().to_version = generation.start_version;

@@ -7,12 +7,22 @@
 
 namespace cirrus::controller {
 
-// Returns a version above every version that the previous generation may have granted, and above
-// the expiry of every commit that it may have accepted.
-Version compute_start_version(Version recovery_version, const VersionLimits& limits);
+// What a recovery knows about the commits before it.
+enum class RecoveryKind : uint8_t {
+  lossless,
+  unproven,  // The logs or the register may be from old disks.
+  forced,    // An operator has accepted the loss of data.
+};
 
-// Also records the generation's jump, and drops the jumps that no retention reaches.
-void append_generation(ClusterState& state, Generation generation);
+// Returns a version above every version that the previous generation may have granted, and above
+// the expiry of every commit that it may have accepted. Unless `kind` is lossless, it also skips
+// the versions that a lost history may have used.
+Version draw_start_version(Version recovery_version, const VersionLimits& limits, RecoveryKind kind,
+                           Random& random);
+
+// Also records the generation's timeline and jump, and drops those that no reader needs.
+void append_generation(ClusterState& state, Generation generation,
+                       RecoveryKind kind = RecoveryKind::lossless);
 
 void update_log_addresses(ClusterState& state, const NodeRegistry& registry);
 

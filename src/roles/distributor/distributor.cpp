@@ -1,6 +1,8 @@
 #include "roles/distributor/distributor.h"
 
+#include "roles/distributor/id_allocation.h"
 #include "roles/distributor/retention_planner.h"
+#include "roles/distributor/salvager.h"
 #include "roles/distributor/shard_mover.h"
 #include "roles/distributor/shard_planner.h"
 #include "roles/distributor/storage_queries.h"
@@ -27,6 +29,7 @@ class Distributor final : public Role {
         census_(options_),
         shard_planner_(options_),
         mover_(context, editor_, census_),
+        salvager_(context, editor_, census_, options.salvage_timeout),
         tenant_manager_(context, editor_, service, options.measurement_interval),
         tasks_(context.runtime.get_scheduler()) {
     tasks_.spawn(plan_periodically());
@@ -45,6 +48,8 @@ class Distributor final : public Role {
 
  private:
   const Metadata& get_metadata() const { return context_.metadata.get_metadata(); }
+
+  const History& get_history() const { return context_.views.get()->state.history; }
 
   Duration scale_interval(Duration minimum, Duration per_shard) const {
     return std::max<Duration>(minimum, per_shard * get_metadata().get_shards().size());
@@ -65,18 +70,26 @@ class Distributor final : public Role {
       if (reply.is_ok()) {
         census_.update(reply->nodes, context_.views.get()->state.configuration,
                        context_.runtime.get_time());
-        co_await commit_plan([this](const Metadata& metadata) {
-          return plan_team_changes(metadata, census_, context_.runtime.get_random());
-        });
-        co_await commit_plan([this](const Metadata& metadata) {
-          return plan_retention_changes(metadata, census_, get_trim_hold_timeout());
-        });
-        co_await commit_plan(
-            [this](const Metadata& metadata) { return shard_planner_.plan(metadata, census_); });
-        mover_.supervise_moves();
+        const bool is_salvage_pending = get_metadata().is_salvage_pending(get_history());
+        Task<> step = is_salvage_pending ? salvager_.run_step() : commit_plans();
+        co_await std::move(step);
       }
       co_await sleep_for(scale_interval(options_.planning_interval, kPlanningIntervalPerShard));
     }
+  }
+
+  Task<> commit_plans() {
+    co_await commit_plan([this](const Metadata& metadata) {
+      Random& random = context_.runtime.get_random();
+      return plan_team_changes(metadata, census_,
+                               choose_next_team_id(metadata, get_history(), random), random);
+    });
+    co_await commit_plan([this](const Metadata& metadata) {
+      return plan_retention_changes(metadata, census_, get_trim_hold_timeout());
+    });
+    co_await commit_plan(
+        [this](const Metadata& metadata) { return shard_planner_.plan(metadata, census_); });
+    mover_.supervise_moves();
   }
 
   Task<> commit_plan(std::function<Changes(const Metadata&)> plan) {
@@ -125,6 +138,7 @@ class Distributor final : public Role {
   NodeCensus census_;
   ShardPlanner shard_planner_;
   ShardMover mover_;
+  Salvager salvager_;
   TenantManager tenant_manager_;
   TaskGroup tasks_;
 };

@@ -15,6 +15,8 @@ struct DistributorOptions {
 
   // A storage node that is dead or suspect for this long is replaced. A reboot should fit.
   Duration failure_timeout = 30s;
+  // How long the salvage after a forced recovery waits for storage nodes that may hold more data.
+  Duration salvage_timeout = 30s;
 
   // The logs stop retaining the stream for a storage node that is dead or suspect for this long.
   Duration trim_hold_timeout = 60s;

@@ -93,6 +93,14 @@ const NodeReport* NodeCensus::find_live_node(NodeId id) const {
   return status.is_alive && status.report.storage.has_value() ? &status.report : nullptr;
 }
 
+std::vector<const NodeReport*> NodeCensus::list_live_nodes() const {
+  std::vector<const NodeReport*> reports;
+  for (const auto& [id, entry] : nodes_) {
+    if (const NodeReport* report = find_live_node(id)) reports.push_back(report);
+  }
+  return reports;
+}
+
 std::vector<const NodeReport*> NodeCensus::get_spares(const Metadata& metadata) const {
   std::set<NodeId> members;
   for (const auto& [id, team] : metadata.get_teams()) {

@@ -43,6 +43,7 @@ class NodeCensus {
 
   // Null unless the node is alive and runs the storage role.
   const NodeReport* find_live_node(NodeId id) const;
+  std::vector<const NodeReport*> list_live_nodes() const;
 
   // Healthy storage nodes that are in no team and not drained.
   std::vector<const NodeReport*> get_spares(const Metadata& metadata) const;

@@ -34,11 +34,18 @@ class TeamPlanner {
         census_(census),
         replica_count_(census.get_configuration().replica_count),
         spares_(census.get_spares(metadata)) {
+    // A stranded copy on a spare may be what a team without a source needs for its salvage.
+    const auto lacks_source = [&](const auto& entry) {
+      return count_sources(entry.second, census) == 0;
+    };
+    if (std::ranges::any_of(metadata.get_teams(), lacks_source)) {
+      std::erase_if(spares_, [](const NodeReport* spare) { return spare->storage->is_stranded; });
+    }
     // Random order gives the nodes of one machine different teammates, which spreads its repair.
     random.shuffle(spares_);
   }
 
-  Changes plan() {
+  Changes plan(TeamId next_team_id) {
     size_t reserved_spare_count = census_.get_configuration().spare_storage_count;
     for (const auto& [id, current_team] : metadata_.get_teams()) {
       Team team = current_team;
@@ -47,9 +54,9 @@ class TeamPlanner {
       add_replacements(team);
       update_fullness(team);
       reserved_spare_count += census_.count_members(team, {down});
-      if (serialize(team) != serialize(current_team)) changes_.emplace_back(PutTeam{team});
+      if (team != current_team) changes_.emplace_back(PutTeam{team});
     }
-    if (census_.have_registrations_settled()) form_teams(reserved_spare_count);
+    if (census_.have_registrations_settled()) form_teams(reserved_spare_count, next_team_id);
     return std::move(changes_);
   }
 
@@ -85,6 +92,7 @@ class TeamPlanner {
       if (!is_replicated) return is_failed_joiner && !kept_nodes.empty();
       return !kept_nodes.contains(member.node.id) && !(has_full_member && is_joining);
     });
+    CIRRUS_ASSERT(!team.members.empty(), "team {} would lose its last member", team.id);
   }
 
   void add_replacements(Team& team) {
@@ -141,12 +149,12 @@ class TeamPlanner {
     return best;
   }
 
-  void form_teams(size_t reserved_spare_count) {
+  void form_teams(size_t reserved_spare_count, TeamId next_team_id) {
     const bool is_new_cluster = metadata_.get_teams().empty();
     std::vector<TeamId> new_teams;
     while (spares_.size() >= replica_count_ + reserved_spare_count ||
            (is_new_cluster && new_teams.empty())) {
-      Team team{.id = static_cast<TeamId>(metadata_.get_next_team_id() + new_teams.size())};
+      Team team{.id = static_cast<TeamId>(next_team_id + new_teams.size())};
       std::set<std::string> zones;
       while (zones.size() < replica_count_) {
         const NodeReport* spare = take_spare(zones, 0);
@@ -155,6 +163,7 @@ class TeamPlanner {
         team.members.push_back({.node = spare->node, .is_ready = true, .boot_id = spare->boot_id});
       }
       if (zones.size() < replica_count_) break;
+      if (!is_new_cluster) team.unannounced_name = Bytes();
       new_teams.push_back(team.id);
       changes_.emplace_back(PutTeam{std::move(team)});
     }
@@ -182,8 +191,9 @@ class TeamPlanner {
 
 }  // namespace
 
-Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, Random& random) {
-  return TeamPlanner(metadata, census, random).plan();
+Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, TeamId next_team_id,
+                          Random& random) {
+  return TeamPlanner(metadata, census, random).plan(next_team_id);
 }
 
 std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCensus& census) {

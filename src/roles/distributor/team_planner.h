@@ -10,7 +10,8 @@ namespace cirrus::distributor {
 // Returns the changes that form teams from free nodes, add spares to teams that lack a member,
 // and remove members whose replacements are durable. On a new cluster they also divide the key
 // space among the first teams and create the default tenant.
-Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, Random& random);
+Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, TeamId next_team_id,
+                          Random& random);
 
 // Returns the teams that lack a member which no spare replaces, and whose shards must therefore
 // move. It never returns all teams: the nodes of the emptied ones then repair the others.

@@ -24,7 +24,10 @@ ListTenantsReply list_tenants(const Metadata& metadata, const ListTenantsRequest
   return reply;
 }
 
-Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenantsRequest& request) {
+Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenantsRequest& request,
+                                    uint64_t next_tenant_number) {
+  CIRRUS_ASSERT(next_tenant_number >= metadata.get_next_tenant_number(),
+                "tenant number {} has been used", next_tenant_number);
   const size_t tenant_count = request.deleted_tenants.size() + request.created_names.size();
   if (tenant_count > kMaxTenantsPerRequest) {
     return make_error(ErrorCode::transaction_too_large,
@@ -38,7 +41,6 @@ Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenant
     if (metadata.find_tenant(id) != nullptr) changes.emplace_back(RemoveTenant{id});
   }
 
-  uint64_t tenant_number = metadata.get_next_tenant_number();
   HashSet<BytesView> seen_names;
   for (const Bytes& name : request.created_names) {
     CIRRUS_RETURN_IF_ERROR(check_tenant_name(name));
@@ -54,7 +56,7 @@ Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenant
                         "a tenant was removed while tenant '{}' was being created",
                         escape_bytes(name));
     }
-    changes.emplace_back(PutTenant{{.id = make_tenant_id(tenant_number++),
+    changes.emplace_back(PutTenant{{.id = make_tenant_id(next_tenant_number++),
                                     .name = name,
                                     .creation_request_id = request.request_id}});
   }

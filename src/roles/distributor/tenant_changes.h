@@ -13,7 +13,8 @@ ListTenantsReply list_tenants(const Metadata& metadata, const ListTenantsRequest
 
 // Returns the removals and creations that remain to be applied, or the reason to refuse them. It
 // does not check that the removed tenants are empty.
-Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenantsRequest& request);
+Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenantsRequest& request,
+                                    uint64_t next_tenant_number);
 
 // Returns the changes that set the lock of each existing tenant in `tenants` to `is_locked`.
 Changes plan_tenant_locks(const Metadata& metadata, const std::vector<TenantId>& tenants,

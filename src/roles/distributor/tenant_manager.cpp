@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/probe.h"
+#include "roles/distributor/id_allocation.h"
 #include "roles/distributor/storage_queries.h"
 #include "roles/distributor/tenant_changes.h"
 
@@ -75,7 +76,7 @@ Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
   int64_t foreign_delta_count = 0;
   if (!request.deleted_tenants.empty()) {
     const Status locked = co_await editor_.commit([&](const Metadata& metadata) -> Result<Changes> {
-      CIRRUS_RETURN_IF_ERROR(plan_tenant_changes(metadata, request));
+      CIRRUS_RETURN_IF_ERROR(plan_changes(metadata, request));
       foreign_delta_count = editor_.get_foreign_delta_count();
       return plan_tenant_locks(metadata, request.deleted_tenants, true);
     });
@@ -89,7 +90,7 @@ Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
       CIRRUS_PROBE("another distributor may have unlocked a tenant during its deletion");
       return Error{ErrorCode::stale_metadata, {}};
     }
-    return plan_tenant_changes(metadata, request);
+    return plan_changes(metadata, request);
   });
 }
 
@@ -167,7 +168,7 @@ Task<> TenantManager::maintain_tenants(Duration interval) {
       scanned_version = metadata.get_version();
       std::vector<TenantId> locked_tenants;
       tenants_with_quota.clear();
-      for (const auto& [name, id] : metadata.get_tenant_names()) {
+      for (const auto& [name, id] : metadata.get_restricted_tenants()) {
         const TenantInfo& tenant = *metadata.find_tenant(id);
         if (tenant.is_locked) locked_tenants.push_back(id);
         if (tenant.quota.storage_bytes != 0) tenants_with_quota.push_back(id);
@@ -202,6 +203,12 @@ Task<> TenantManager::update_quota_flags(const std::vector<TenantId>& tenants) {
     }
     return changes;
   }));
+}
+
+Result<Changes> TenantManager::plan_changes(const Metadata& metadata,
+                                            const ChangeTenantsRequest& request) const {
+  return plan_tenant_changes(metadata, request,
+                             choose_next_tenant_number(metadata, context_.views.get()->state));
 }
 
 }  // namespace cirrus::distributor

@@ -24,6 +24,7 @@ class TenantManager {
   Task<> unlock_tenants(const std::vector<TenantId>& tenants);
   Task<> maintain_tenants(Duration interval);
   Task<> update_quota_flags(const std::vector<TenantId>& tenants);
+  Result<Changes> plan_changes(const Metadata& metadata, const ChangeTenantsRequest& request) const;
 
   RoleContext context_;
   MetadataEditor& editor_;

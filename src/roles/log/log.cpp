@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/probe.h"
+#include "cluster/quarantine.h"
 #include "roles/log/log_server.h"
 #include "roles/log/tail_copy.h"
 #include "runtime/disk_space.h"
@@ -193,8 +194,24 @@ class DiskLogHost final : public LogHost {
 
   LogMap::iterator remove_log(LogMap::iterator position) {
     recruitments_.erase(position->first);
-    tasks_.spawn(remove_files(position->first));
+    const std::shared_ptr<const ClusterView>& view = context_.views.get();
+    const bool must_keep =
+        view != nullptr && position->second->has_lost_commits(view->state.history);
+    tasks_.spawn(must_keep ? quarantine_files(position->first) : remove_files(position->first));
     return logs_.erase(position);
+  }
+
+  Task<> quarantine_files(LogId id) {
+    Task<Status> job = run_when_space_permits(
+        runtime_, DiskLane::log_background,
+        [&file_system = runtime_.get_disk().get_file_system(), directory = get_directory(id)] {
+          return quarantine_directory(file_system, directory.get_path(),
+                                      directory.get_id().service);
+        });
+    const Status status = co_await std::move(job);
+    if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
+    runtime_.log(Severity::error, "log_quarantined", "log {:x} of generation {} has lost commits",
+                 id.service, id.generation);
   }
 
   Task<> remove_files(LogId id) {

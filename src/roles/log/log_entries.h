@@ -6,14 +6,14 @@
 
 namespace cirrus::log_role {
 
-// Selects the streams whose id modulo `modulus` is `remainder`. Modulus 0 selects one stream.
+// Selects the streams of log group `remainder` of `modulus`. Modulus 0 selects one stream.
 struct StreamSelector {
   uint32_t modulus = 0;
   uint32_t remainder = 0;
   CIRRUS_FIELDS((1, modulus), (2, remainder));
 
   bool matches(StreamId stream) const {
-    return (modulus == 0 ? stream : stream % modulus) == remainder;
+    return (modulus == 0 ? stream : get_log_group_index(stream, modulus)) == remainder;
   }
 };
 

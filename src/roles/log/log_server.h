@@ -19,6 +19,13 @@ class LogServer final : public Role {
 
   void fence();
 
+  // Whether the log holds committed versions that a recovery has lost. The start record calls
+  // itself committed even if its generation is never published, so a later one must exist.
+  bool has_lost_commits(const History& history) const {
+    const Version version = store_->get_known_committed_version();
+    return version < store_->get_last_version() && history.is_lost(version);
+  }
+
   RoleHealth get_health() const override;
   std::vector<Metric> get_metrics() const override;
 

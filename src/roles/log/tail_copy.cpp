@@ -50,8 +50,12 @@ Task<Result<std::vector<LogRecord>>> fetch_initial_records(rpc::Transport& trans
       {group_count, request.group_index}, generation.begin_version, generation.recovery_version};
 
   // Streams map to groups by remainder, so an old and a new group share streams only if their
-  // indexes agree modulo the greatest common divisor of the two group counts.
-  const size_t stride = std::gcd(request.tail_sources.size(), size_t{group_count});
+  // indexes agree modulo the greatest common divisor of the two group counts. Disk format 1 kept
+  // the metadata snapshots in another group.
+  const bool has_metadata =
+      request.group_index == get_log_group_index(kMetadataDeltaStream, group_count);
+  const size_t stride =
+      has_metadata ? 1 : std::gcd(request.tail_sources.size(), size_t{group_count});
   std::vector<Task<Result<std::vector<LogEntry>>>> fetches;
   for (size_t index = request.group_index % stride; index < request.tail_sources.size();
        index += stride) {

@@ -11,6 +11,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   shard_service_.add_handlers(service_);
   checkpoint_sender_.add_handlers(service_);
   scrubber_.add_handlers(service_);
+  service_.add_handler(this, &Replica::handle_describe_copy);
   tasks_.spawn(applier_.follow_stream());
   tasks_.spawn(applier_.decay_recent_bytes());
   tasks_.spawn(persister_.persist_batches());
@@ -18,6 +19,26 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   tasks_.spawn(persister_.adapt_budget());
   tasks_.spawn(fetcher_.fetch_incomplete_ranges());
   tasks_.spawn(scrubber_.scrub_continuously());
+}
+
+CopyDescription Replica::describe_copy() const {
+  using enum CopyDescription::State;
+  const Version version = state_.committed.get();
+  const bool is_following = state_.is_following_stream && !state_.strand_reason;
+  CopyDescription copy{is_following ? following : changing, state_.team,
+                       state_.locate_version(version)};
+  for (const ShardRecord& shard : state_.shards.get_at(version).list_records()) {
+    copy.ranges.push_back({shard.range, shard.state.is_owned,
+                           shard.state.copy != CopyState::incomplete,
+                           shard.state.copy == CopyState::dropped});
+  }
+  copy.tenants = state_.tenants.list_tenants(version);
+  return copy;
+}
+
+Result<CopyDescription> Replica::handle_describe_copy(const DescribeCopyRequest& request) {
+  if (request.should_strand) strand("a salvage needs the copy");
+  return describe_copy();
 }
 
 StorageProgress Replica::get_progress() const {
@@ -28,7 +49,7 @@ StorageProgress Replica::get_progress() const {
   const uint64_t max_compaction_bytes =
       kCompactionBatchCount * MemoryBudget(state_.options.memory_bytes).get_batch_bytes();
   return {.team = state_.team,
-          .has_complete_copy = state_.has_complete_durable_copy &&
+          .has_complete_copy = !state_.strand_reason && state_.has_complete_durable_copy &&
                                state_.shards.get_latest().is_owned_data_complete(),
           .applied_version = state_.applied.get(),
           .committed_version = state_.committed.get(),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/salvage_messages.h"
 #include "roles/storage/persistence/engine_maintenance.h"
 #include "roles/storage/persistence/persister.h"
 #include "roles/storage/reads/read_service.h"
@@ -15,15 +16,24 @@ class Replica {
  public:
   Replica(const RoleContext& context, const StorageOptions& options, const StoredReplica& stored);
 
-  // Returns stream_trimmed, data_corrupt or the error of a failed write.
+  // Returns data_corrupt, the error of a failed write, or, once the copy is stranded,
+  // stream_trimmed or history_diverged.
   Task<Error> wait_for_failure() { co_return co_await state_.failure; }
 
   void request_durability(Version version) { state_.request_durability(version); }
 
+  // Stops following the stream, and fails once the committed versions are durable.
+  void strand(std::string reason) {
+    state_.strand({ErrorCode::history_diverged, std::move(reason)});
+  }
+
+  CopyDescription describe_copy() const;
   StorageProgress get_progress() const;
   std::vector<Metric> get_metrics() const;
 
  private:
+  Result<CopyDescription> handle_describe_copy(const DescribeCopyRequest& request);
+
   ReplicaState state_;
   RowReader reader_{state_};
   StreamApplier applier_{state_, reader_};

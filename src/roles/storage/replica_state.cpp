@@ -11,6 +11,7 @@ ReplicaState::ReplicaState(const RoleContext& role_context, const StorageOptions
       budget(options.memory_bytes),
       team(stored.marker.team),
       engine(stored.engine),
+      stored_timeline(stored.marker.timeline),
       rows(stored.marker.version, context.runtime.get_random().draw_bits()),
       shards(stored.marker.version, ShardMap(stored.shards)),
       tenants(stored.tenants),

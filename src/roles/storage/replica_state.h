@@ -48,6 +48,17 @@ struct ReplicaState {
     if (!failure.is_ready()) failure.set_value(error);
   }
 
+  // Ends the replica once its committed versions are durable. The first reason counts.
+  void strand(Error reason) {
+    if (!strand_reason.has_value()) strand_reason = std::move(reason);
+  }
+
+  // Requires: durable <= version <= committed.
+  HistoryPoint locate_version(Version version) const {
+    if (followed_view == nullptr) return {stored_timeline, version};
+    return followed_view->state.history.locate_version(version, team);
+  }
+
   // Requests persistence through `version` as soon as it leaves the read window.
   void request_durability(Version version) {
     if (version <= durable.get()) return;
@@ -64,6 +75,9 @@ struct ReplicaState {
   MemoryBudget budget;
   TeamId team;
   std::shared_ptr<Engine> engine;
+  Version stored_timeline;
+  // The view under which the stream was last read. A newer one may have another history.
+  std::shared_ptr<const ClusterView> followed_view;
 
   RowTable rows;
   ShardHistory shards;
@@ -97,6 +111,7 @@ struct ReplicaState {
   // About what the stream has delivered in the last second.
   double recent_stream_bytes = 0;
   ReplicaCounters counters;
+  std::optional<Error> strand_reason;
   Future<Error> failure;
 };
 

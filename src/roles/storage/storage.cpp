@@ -48,21 +48,25 @@ class StorageNode final : public StorageRole {
     StorageProgress progress{.team = membership_.team, .retained_version = retained_version_};
     if (replica_ != nullptr) progress = replica_->get_progress();
     progress.joined_version = membership_.joined_version;
+    progress.is_stranded = is_stranded();
     progress.has_complete_copy &= progress.applied_version >= membership_.joined_version &&
                                   progress.durable_version >= replaced_durable_version_;
     return progress;
   }
 
  private:
+  bool is_stranded() const { return closed_copy_.state == CopyDescription::State::stranded; }
+  const Metadata& get_metadata() const { return context_.metadata.get_metadata(); }
+  const History& get_history() const { return context_.views.get()->state.history; }
+
   // The copy is a valid prefix of its team's stream, so it serves any membership of that team.
   Task<> adopt_salvaged_copy() {
     const Membership salvaged = *store_.get_membership();
     co_await context_.metadata.wait_for_position(salvaged.joined_version);
     const Membership membership = find_membership();
-    if (membership.team != salvaged.team) co_return co_await store_.delete_copy();
     CIRRUS_PROBE("storage adopts a copy without a manifest");
-    co_await store_.confirm_membership(membership);
-    membership_ = membership;
+    membership_ = membership.team == salvaged.team ? membership : salvaged;
+    co_await store_.confirm_membership(membership_);
     const Status status = co_await open_stored_copy();
     if (!status.is_ok()) co_await handle_failure(status.get_error());
   }
@@ -72,12 +76,7 @@ class StorageNode final : public StorageRole {
     while (true) {
       if (membership_.team != kNoTeam) {
         co_await race(keep_replica_open(), wait_for_membership_change());
-        context_.runtime.log(Severity::info, "storage_left_team", "team {}", membership_.team);
-        close_replica();
-        membership_ = {};
-        retained_version_ = 0;
-        replaced_durable_version_ = 0;
-        co_await store_.delete_copy();
+        co_await leave_team();
       }
       co_await wait_for_membership_change();
       membership_ = find_membership();
@@ -87,17 +86,69 @@ class StorageNode final : public StorageRole {
     }
   }
 
+  Task<> leave_team() {
+    context_.runtime.log(Severity::info, "storage_left_team", "team {}", membership_.team);
+    const bool must_keep = may_be_last_copy();
+    if (must_keep && replica_ != nullptr) {
+      replica_->strand("the node has left its team");
+      co_await handle_failure(co_await wait_for_replica_failure());
+    }
+    close_replica();
+    membership_ = {};
+    retained_version_ = 0;
+    replaced_durable_version_ = 0;
+    if (must_keep) co_return co_await store_.close_copy();
+    closed_copy_ = {};
+    co_await store_.delete_copy();
+  }
+
+  // The distributor ends a membership, and a teammate supplies a checkpoint, only if other nodes
+  // have all that this copy has. That proof fails for a copy that has outlived its history.
+  bool may_be_last_copy() const {
+    const std::optional<Membership> membership = store_.get_membership();
+    if (!membership.has_value()) return false;
+    const HistoryPoint point = replica_ ? replica_->describe_copy().point : closed_copy_.point;
+    return !get_history().contains(point, membership->team) ||
+           get_history().is_lost(membership->joined_version, kMetadataDeltaStream) ||
+           get_metadata().is_abandoned(membership->team) || is_seed();
+  }
+
+  // Whether the stranded copy is the initial content of the node's team.
+  bool is_seed() const {
+    const Team* team = get_metadata().find_team_of_node(context_.node.id);
+    return team != nullptr && is_stranded() && team->seed_version == closed_copy_.point.version &&
+           find_membership().joined_version == team->created_version;
+  }
+
   Membership find_membership() const {
     const Team* team = context_.metadata.get_metadata().find_team_of_node(context_.node.id);
     if (team == nullptr) return {};
     return {team->id, team->find_member(context_.node.id)->joined_version};
   }
 
-  // After a restart the follower replays metadata from before the node joined, which must not
-  // make the node delete its copy.
+  // After a restart the follower replays metadata from before the node joined, and after a forced
+  // recovery the metadata awaits its salvage. Neither must make the node give up its copy.
+  Task<> wait_for_current_metadata() {
+    co_await context_.views.wait_for_generation(0);
+    while (true) {
+      Version version = membership_.joined_version;
+      if (is_stranded() && !get_history().contains(closed_copy_.point, closed_copy_.team)) {
+        version = context_.views.get()->get_generation().start_version;
+      }
+      if (context_.metadata.get_position() < version) {
+        co_await context_.metadata.wait_for_position(version, kMaxRebuildDelay);
+      } else if (get_metadata().is_salvage_pending(get_history())) {
+        co_await context_.metadata.wait_for_change();
+      } else {
+        co_return;
+      }
+    }
+  }
+
   Task<> wait_for_membership_change() {
-    co_await context_.metadata.wait_for_position(membership_.joined_version);
-    while (find_membership() == membership_) {
+    while (true) {
+      co_await wait_for_current_metadata();
+      if (find_membership() != membership_) co_return;
       request_recoverable_copy();
       co_await context_.metadata.wait_for_change();
     }
@@ -114,15 +165,28 @@ class StorageNode final : public StorageRole {
   Task<> keep_replica_open() {
     while (true) {
       if (replica_ == nullptr) co_await rebuild_replica();
-      const Error error = co_await replica_->wait_for_failure();
-      retained_version_ = replica_->get_progress().durable_version;
-      replaced_durable_version_ = std::max(replaced_durable_version_, retained_version_);
-      close_replica();
+      const Error error = co_await wait_for_replica_failure();
       const Status status = co_await reopen_if_stopped(error);
       if (status.is_ok()) continue;
       co_await handle_failure(status.get_error());
       co_await store_.close_copy();
     }
+  }
+
+  Task<Error> wait_for_replica_failure() {
+    const Error error = co_await replica_->wait_for_failure();
+    retained_version_ = replica_->get_progress().durable_version;
+    if (error.code == ErrorCode::history_diverged) {
+      retained_version_ =
+          std::min(retained_version_, context_.views.get()->get_generation().start_version);
+    }
+    replaced_durable_version_ = std::max(replaced_durable_version_, retained_version_);
+    if (error.code == ErrorCode::stream_trimmed || error.code == ErrorCode::history_diverged) {
+      closed_copy_ = replica_->describe_copy();
+      closed_copy_.state = CopyDescription::State::stranded;
+    }
+    close_replica();
+    co_return error;
   }
 
   Task<Status> open_stored_copy(bool should_verify = false) {
@@ -139,41 +203,60 @@ class StorageNode final : public StorageRole {
     co_return co_await open_stored_copy();
   }
 
-  // A trimmed position and damage call for a rebuild; any other error is a failed write.
+  // A stranded or damaged copy calls for a rebuild; any other error is a failed write.
   Task<> handle_failure(Error error) {
+    const bool is_damaged = error.code == ErrorCode::data_corrupt;
     const bool is_trimmed = error.code == ErrorCode::stream_trimmed;
-    if (!is_trimmed && error.code != ErrorCode::data_corrupt) {
-      co_await context_.runtime.terminate_process(error);
-    }
+    if (!is_damaged && !is_stranded()) co_await context_.runtime.terminate_process(error);
     should_recheck_copy_ = !is_trimmed;
-    context_.runtime.log(Severity::warning, is_trimmed ? "storage_trimmed" : "storage_damaged",
-                         "{}", error.to_string());
+    const char* stranded_event = is_trimmed ? "storage_trimmed" : "storage_diverged";
+    context_.runtime.log(Severity::warning, is_damaged ? "storage_damaged" : stranded_event, "{}",
+                         error.to_string());
   }
 
   // Prefers a checkpoint unless the team is new. Without a source and without any copy to lose,
   // the node tries the whole stream.
   Task<> rebuild_replica() {
-    co_await context_.metadata.wait_for_position(membership_.joined_version);
     for (Duration delay = kMinRebuildDelay;; delay = std::min(2 * delay, kMaxRebuildDelay)) {
-      if (find_membership() != membership_) co_await sleep_forever();
-      const Team team = *context_.metadata.get_metadata().find_team(membership_.team);
-      const Version team_age = context_.metadata.get_position() - team.created_version;
-      const bool has_copy = store_.get_membership().has_value();
-      if (has_copy || team_age > options_.max_replay_versions) {
-        co_await copy_from_teammate(team.members);
-        if (replica_ != nullptr) co_return;
-      }
-      if (!has_copy) {
-        const StoredReplica stored =
-            co_await store_.create_empty_copy(membership_, team.created_version - 1);
-        co_return open_replica(stored);
-      }
-      if (delay == kMaxRebuildDelay && std::exchange(should_recheck_copy_, false)) {
-        const Status status = co_await open_stored_copy(true);
-        if (status.is_ok()) co_return;
-      }
+      co_await wait_for_current_metadata();
+      if (find_membership() == membership_) co_await try_rebuild(delay == kMaxRebuildDelay);
+      if (replica_ != nullptr) co_return;
       co_await sleep_for(delay);
     }
+  }
+
+  Task<> try_rebuild(bool may_recheck_copy) {
+    const Team team = *get_metadata().find_team(membership_.team);
+    store_.set_copy_preserved(may_be_last_copy());
+    if (is_seed()) {
+      const Result<StoredReplica> stored =
+          co_await store_.convert_copy(membership_, make_initial_marker(team));
+      if (stored.is_ok()) co_return open_replica(*stored);
+      closed_copy_ = {};
+      co_await handle_failure(stored.get_error());
+    }
+    const bool is_team_new =
+        context_.metadata.get_position() - team.created_version <= options_.max_replay_versions;
+    const std::optional<Membership> stored = store_.get_membership();
+    // A copy of another team may hold this team's shards, unless this team is the later one.
+    const bool has_copy =
+        stored.has_value() &&
+        (stored->team == team.id || team.created_version < get_history().branch_version);
+    const bool may_replay = !has_copy && !team.seed_version.has_value();
+    if (!may_replay || !is_team_new) co_await copy_from_teammate(team.members);
+    if (replica_ != nullptr) co_return;
+    if (may_replay) {
+      open_replica(co_await store_.create_empty_copy(membership_, make_initial_marker(team)));
+    } else if (may_recheck_copy && stored == membership_ &&
+               get_history().contains(closed_copy_.point, team.id) &&
+               std::exchange(should_recheck_copy_, false)) {
+      static_cast<void>(co_await open_stored_copy(true));
+    }
+  }
+
+  VersionMarker make_initial_marker(const Team& team) const {
+    const Version version = team.created_version - 1;
+    return {team.id, version, get_history().locate_version(version, team.id).timeline};
   }
 
   Task<> copy_from_teammate(std::vector<TeamMember> members) {
@@ -196,6 +279,7 @@ class StorageNode final : public StorageRole {
     context_.runtime.log(Severity::info, "storage_opened", "team {} at version {}",
                          stored.marker.team, stored.marker.version);
     refusing_service_.reset();
+    closed_copy_ = {};
     replica_ = std::make_unique<Replica>(context_, options_, stored);
     replica_->request_durability(replaced_durable_version_);
     request_recoverable_copy();
@@ -204,7 +288,8 @@ class StorageNode final : public StorageRole {
 
   void close_replica() {
     replica_.reset();
-    if (!refusing_service_) refusing_service_.emplace(context_.transport, context_.node.id);
+    if (!refusing_service_)
+      refusing_service_.emplace(context_.transport, context_.node.id, closed_copy_);
     context_.health_changed.notify_all();
   }
 
@@ -212,13 +297,15 @@ class StorageNode final : public StorageRole {
   StorageOptions options_;
   ReplicaStore store_;
   Membership membership_;
+  // Describes the stored copy while it is stranded.
+  CopyDescription closed_copy_;
   // What the logs must keep while no replica is open.
   Version retained_version_ = 0;
   // The logs may be trimmed to this version of a failed copy, which a checkpoint may precede.
   Version replaced_durable_version_ = 0;
   uint64_t rebuild_count_ = 0;
-  // A read error may have been transient. If no teammate helps, the node verifies its own copy
-  // once.
+  // A read error may have been transient, and a view outdated. If no teammate helps, the node
+  // verifies its own copy once.
   bool should_recheck_copy_ = false;
 
   // Exactly one of the two serves the node's storage endpoint.

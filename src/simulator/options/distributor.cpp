@@ -6,6 +6,7 @@ void randomize_options(Random& random, DistributorOptions& options) {
   options.planning_interval = random.draw_duration(100ms, 500ms);
   options.measurement_interval = random.draw_duration(300ms, 2s);
   options.failure_timeout = random.draw_duration(1s, 8s);
+  options.salvage_timeout = 20s + options.failure_timeout;
   options.trim_hold_timeout = random.draw_boolean() ? 60s : random.draw_duration(2s, 10s);
   options.registration_quiet_period = random.draw_duration(0ms, 500ms);
   options.max_moves_per_team = random.draw_between(8, 32);

@@ -33,6 +33,11 @@ using Scenario = RunResult (*)(const RunRequest&);
 // Draws a cluster, its options, workloads and faults from the seed, and checks every promise.
 RunResult run_random_scenario(const RunRequest& request);
 
+// Loses or rolls back two of three zones, runs the documented commands, and checks that no intact
+// data is deleted, that replicas agree and that no tenant sees another. It takes a tenth of the
+// seeds of run_random_scenario().
+RunResult run_disaster_scenario(const RunRequest& request);
+
 // 300 storage nodes and 2,000 clients at 250,000 transactions/s for 30 s, under the CPU cost model,
 // through the loss of a log, lagging storage nodes and the replacement of a machine.
 RunResult run_fleet_scenario(const RunRequest& request);

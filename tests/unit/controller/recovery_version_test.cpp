@@ -31,10 +31,14 @@ TEST(RecoveryVersion, OldDiskCannotLowerTheVersion) {
   EXPECT_EQ(choose_version({{make_restarted(10), make_continuous(50), make_silent()}}), 50);
 }
 
-TEST(RecoveryVersion, MajorityOfRestartedReplicasWaitsBriefly) {
+TEST(RecoveryVersion, MajorityOfRestartedReplicasWaitsForALogThatMayReturn) {
   const std::vector<FencedGroup> groups{{make_restarted(10), make_restarted(50), make_silent()}};
   EXPECT_EQ(choose_version(groups), -1);
-  EXPECT_EQ(choose_version(groups, {.has_restart_wait_ended = true}), 50);
+  EXPECT_EQ(choose_version(groups, {.has_restart_wait_ended = true}), -1);
+  EXPECT_EQ(choose_version(groups, {.has_absence_wait_ended = true}), 50);
+  const FencedGroup with_wiped_log{make_restarted(10), make_restarted(50), {.is_gone = true}};
+  EXPECT_EQ(choose_version({with_wiped_log}), -1);
+  EXPECT_EQ(choose_version({with_wiped_log}, {.has_restart_wait_ended = true}), 50);
   EXPECT_EQ(choose_version({{make_restarted(10), make_restarted(50), make_damaged()}}), 50);
 }
 
@@ -112,9 +116,10 @@ TEST(RecoveryVersion, KeepsEveryCommittedVersionInRandomCases) {
         group.push_back(random.draw_element(choices));
       }
     }
-    const Result<RecoveryPoint> point = choose_recovery_point(
-        groups,
-        {.has_restart_wait_ended = trial % 2 == 0, .should_maximize_sources = trial % 3 == 0});
+    const Result<RecoveryPoint> point =
+        choose_recovery_point(groups, {.has_restart_wait_ended = trial % 2 == 0,
+                                       .has_absence_wait_ended = trial % 2 == 0,
+                                       .should_maximize_sources = trial % 3 == 0});
     if (!point.is_ok()) continue;
     ++decision_count;
     ASSERT_GE(point->recovery_version, kCommittedVersion);
@@ -124,8 +129,9 @@ TEST(RecoveryVersion, KeepsEveryCommittedVersionInRandomCases) {
 }
 
 TEST(StateChanges, StartVersionExceedsEveryGrantAndExpiry) {
-  const VersionLimits limits{.max_versions_in_flight = 30, .max_commit_expiry = 50};
-  EXPECT_GT(compute_start_version(100, limits), 100 + 30 + 50);
+  const VersionLimits limits{.max_versions_in_flight = 30'000'000, .max_commit_expiry = 50'000'000};
+  Random random(1);
+  EXPECT_GT(draw_start_version(100, limits, RecoveryKind::lossless, random), 80'000'100);
 }
 
 TEST(StateChanges, JumpsMergeAndExpire) {

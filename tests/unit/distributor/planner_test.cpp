@@ -66,7 +66,7 @@ class PlannerTest : public testing::Test {
             .durable_version = version};
       }
       census.update(nodes, configuration, now);
-      apply(plan_team_changes(metadata, census, random));
+      apply(plan_team_changes(metadata, census, metadata.get_next_team_id(), random));
       apply(plan_retention_changes(metadata, census, options.trim_hold_timeout));
       std::vector<ShardLoad> loads;
       for (const auto entry : metadata.get_shards()) loads.push_back(measure(entry.get_range()));
@@ -78,6 +78,9 @@ class PlannerTest : public testing::Test {
 
   void finish_moves() {
     Changes changes;
+    for (const auto& [id, team] : metadata.get_teams()) {
+      if (team.unannounced_name.has_value()) changes.emplace_back(AnnounceTenants{id, UINT32_MAX});
+    }
     for (const auto entry : metadata.get_shards()) {
       if (entry.value.destination == kNoTeam) continue;
       changes.emplace_back(AssignShard{entry.get_range(), {entry.value.destination}});
@@ -358,12 +361,16 @@ TEST_F(PlannerTest, SpreadsTheTrafficOfASmallBusyTenant) {
 
 TEST_F(PlannerTest, ARepeatedTenantCreationIsIdempotentAndNeverResurrects) {
   const ChangeTenantsRequest request{.request_id = 5, .created_names = {"shop", "shop"}};
-  apply(*plan_tenant_changes(metadata, request));
-  EXPECT_TRUE(plan_tenant_changes(metadata, request)->empty());
-  EXPECT_TRUE(plan_tenant_changes(metadata, {.request_id = 6, .created_names = {"shop"}})
+  const auto plan_changes = [this](const ChangeTenantsRequest& planned) {
+    return plan_tenant_changes(metadata, planned, metadata.get_next_tenant_number() + 10);
+  };
+  apply(*plan_changes(request));
+  EXPECT_EQ(metadata.get_removed_tenant_count(), 0);
+  EXPECT_TRUE(plan_changes(request)->empty());
+  EXPECT_TRUE(plan_changes({.request_id = 6, .created_names = {"shop"}})
                   .has_error(ErrorCode::tenant_already_exists));
   apply({RemoveTenant{metadata.find_tenant_by_name("shop")->id}});
-  EXPECT_TRUE(plan_tenant_changes(metadata, request).has_error(ErrorCode::not_committed));
+  EXPECT_TRUE(plan_changes(request).has_error(ErrorCode::not_committed));
 }
 
 TEST(ShardBoundary, NeverDividesAnOutcomeBucket) {

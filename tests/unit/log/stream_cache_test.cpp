@@ -5,13 +5,13 @@
 namespace cirrus::log_role {
 namespace {
 
-// Versions 11 to 14, each with one entry for each of the streams 0 to 3.
+// Versions 11 to 14, each with one entry for each of the streams 0, 1, 3 and 4.
 class StreamCachePage : public testing::Test {
  protected:
   StreamCachePage() {
     for (Version version = 11; version <= 14; ++version) {
       LogRecord record{version - 1, version, 10, {}};
-      for (StreamId stream = 0; stream < 4; ++stream) record.payloads.push_back({stream, "data"});
+      for (const StreamId stream : {0, 1, 3, 4}) record.payloads.push_back({stream, "data"});
       cache_.append(std::move(record));
     }
   }

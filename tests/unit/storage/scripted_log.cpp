@@ -40,9 +40,9 @@ Version ScriptedLog::append_delta(std::vector<MetadataChange> changes) {
   std::vector<AddressedControl> controls;
   metadata_.apply(delta, version_ + 1, &controls);
   std::map<StreamId, Bytes> payloads{{kMetadataDeltaStream, serialize(MetadataStreamEntry{delta})}};
-  for (const auto& [team, control] : controls) {
-    Writer writer(payloads[team]);
-    MutationView{MutationType::control, {}, serialize(control)}.encode(writer);
+  for (const AddressedControl& entry : controls) {
+    Writer writer(payloads[entry.team]);
+    MutationView{MutationType::control, {}, serialize(entry.control)}.encode(writer);
   }
   return append_payloads(payloads);
 }

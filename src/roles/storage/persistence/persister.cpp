@@ -137,7 +137,7 @@ Task<> Persister::remove_deleted_rows() {
 
 Task<EngineBatch> Persister::collect_batch(Version version) {
   EngineBatch batch;
-  add_version_marker(batch, {state_.team, version});
+  add_version_marker(batch, {state_.team, version, state_.locate_version(version).timeline});
   scrubber_.add_position(batch);
   if (state_.shards.get_change_version(version) > state_.durable.get()) {
     add_shard_map(batch, state_.shards.get_at(version));

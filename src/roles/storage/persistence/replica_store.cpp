@@ -1,10 +1,21 @@
 #include "roles/storage/persistence/replica_store.h"
 
 #include "base/probe.h"
+#include "cluster/quarantine.h"
 #include "roles/storage/transfer/checkpoint_receiver.h"
 #include "roles/storage/transfer/transfer_messages.h"
 
 namespace cirrus::storage {
+namespace {
+
+// For a job that starts afresh once there is disk space.
+Status write_first_batch(Engine& engine, const EngineBatch& batch) {
+  const Status status = write_batch(engine, batch);
+  if (!status.has_error(kEngineStopped)) return status;
+  return Error{ErrorCode::disk_full, status.get_error().message};
+}
+
+}  // namespace
 
 Task<Status> ReplicaStore::initialize() {
   const Result<Manifest> manifest = co_await run_job(read_manifest);
@@ -17,16 +28,18 @@ Task<Status> ReplicaStore::initialize() {
     CIRRUS_PROBE("the storage manifest is damaged");
     context_.runtime.log(Severity::warning, "storage_damaged", "{}",
                          manifest.get_error().to_string());
-    co_return co_await salvage_copy();
+    co_return co_await salvage_copy(true);
   }
   if (!manifest.has_error(ErrorCode::file_not_found)) co_return manifest.get_error();
-  co_await clean_directory();
-  co_return Status();
+  co_return co_await salvage_copy(false);
 }
 
-// The files may be the team's last copy, so even damaged ones are kept.
-Task<Status> ReplicaStore::salvage_copy() {
-  auto search = run_job([options = options_, open_engine = open_engine_](FileSystem& file_system) {
+// The files may be the team's last copy, so even damaged ones are kept. Without a manifest,
+// those are what an interrupted transfer or deletion has left.
+Task<Status> ReplicaStore::salvage_copy(bool is_manifest_damaged) {
+  auto search = run_job([options = options_, open_engine = open_engine_](
+                            FileSystem& file_system) -> Result<std::optional<Manifest>> {
+    CIRRUS_RETURN_IF_ERROR(file_system.create_directory(kStorageDirectory));
     return find_intact_engine(file_system, options, open_engine);
   });
   const Result<std::optional<Manifest>> manifest = co_await std::move(search);
@@ -35,15 +48,16 @@ Task<Status> ReplicaStore::salvage_copy() {
   is_copy_salvaged_ = manifest_.has_value();
   if (is_copy_salvaged_) co_return Status();
 
-  const std::string path =
-      fmt::format("quarantine-{:x}", context_.runtime.get_random().draw_bits());
-  auto move = run_job(
-      [path](FileSystem& file_system) { return file_system.rename(kStorageDirectory, path); });
-  co_await require_success(std::move(move));
-  context_.runtime.log(Severity::error, "storage_quarantined",
-                       "the manifests and the engine are damaged; the files are now in {}, and can "
-                       "be deleted once the cluster is fully replicated",
-                       path);
+  if (is_manifest_damaged) {
+    const uint64_t id = context_.runtime.get_random().draw_bits();
+    auto move = run_job([id](FileSystem& file_system) {
+      return quarantine_directory(file_system, kStorageDirectory, id);
+    });
+    co_await require_success(std::move(move));
+    context_.runtime.log(Severity::error, "storage_quarantined",
+                         "the manifests and the engine are damaged, and are now in {}{:x}",
+                         kQuarantinePrefix, id);
+  }
   co_await clean_directory();
   co_return Status();
 }
@@ -71,24 +85,21 @@ Task<Result<StoredReplica>> ReplicaStore::open_directory(uint64_t engine_id, Tea
   co_return stored;
 }
 
-Task<StoredReplica> ReplicaStore::create_empty_copy(Membership membership, Version version) {
+Task<StoredReplica> ReplicaStore::create_empty_copy(Membership membership, VersionMarker marker) {
   const Manifest manifest{membership, context_.runtime.get_random().draw_bits()};
   EngineOptions options = make_engine_options(options_, manifest.engine_id);
   options.create_if_missing = true;
-  auto job = run_job([open_engine = open_engine_, options, team = membership.team,
-                      version](FileSystem& file_system) -> Result<StoredReplica> {
+  auto job = run_job([open_engine = open_engine_, options,
+                      marker](FileSystem& file_system) -> Result<StoredReplica> {
     // An earlier attempt may have left some files.
     CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(options.directory));
     const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
     CIRRUS_RETURN_IF_ERROR(engine);
     EngineBatch batch;
-    add_version_marker(batch, {team, version});
+    add_version_marker(batch, marker);
     add_shard_map(batch, {});
-    const Status status = write_batch(**engine, batch);
-    if (status.has_error(kEngineStopped))
-      return Error{ErrorCode::disk_full, status.get_error().message};
-    CIRRUS_RETURN_IF_ERROR(status);
-    return StoredReplica{*engine, {team, version}};
+    CIRRUS_RETURN_IF_ERROR(write_first_batch(**engine, batch));
+    return StoredReplica{*engine, marker};
   });
   Result<StoredReplica> stored = co_await std::move(job);
   if (!stored.is_ok()) co_await context_.runtime.terminate_process(stored.get_error());
@@ -121,7 +132,38 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
   co_return stored;
 }
 
+Task<Result<StoredReplica>> ReplicaStore::convert_copy(Membership membership,
+                                                       VersionMarker marker) {
+  const Manifest manifest{membership, context_.runtime.get_random().draw_bits()};
+  auto job = run_job([open_engine = open_engine_,
+                      old_options = make_engine_options(options_, manifest_->engine_id),
+                      options = make_engine_options(options_, manifest.engine_id),
+                      marker](FileSystem& file_system) -> Result<StoredReplica> {
+    CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(options.directory));
+    const Result<std::shared_ptr<Engine>> old_engine = open_engine(file_system, old_options);
+    CIRRUS_RETURN_IF_ERROR(old_engine);
+    CIRRUS_RETURN_IF_ERROR((*old_engine)->create_checkpoint(options.directory));
+    const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
+    CIRRUS_RETURN_IF_ERROR(engine);
+    EngineBatch batch;
+    add_version_marker(batch, marker);
+    CIRRUS_RETURN_IF_ERROR(write_first_batch(**engine, batch));
+    return load_replica(*engine, marker.team);
+  });
+  Result<StoredReplica> stored = co_await std::move(job);
+  CIRRUS_CO_RETURN_IF_ERROR(stored);
+  engine_ = stored->engine;
+  co_await switch_to(manifest);
+  co_return stored;
+}
+
 Task<> ReplicaStore::switch_to(Manifest manifest) {
+  if (std::exchange(is_copy_preserved_, false)) {
+    manifest.preserved_engine_id = manifest_->engine_id;
+    context_.runtime.log(Severity::error, "storage_quarantined",
+                         "the copy of team {} may hold lost commits, and is now in {}{:x}",
+                         manifest_->membership.team, kQuarantinePrefix, manifest_->engine_id);
+  }
   manifest_ = manifest;
   auto job = run_job(
       [manifest](FileSystem& file_system) { return write_manifest(file_system, manifest); });

@@ -30,9 +30,14 @@ class ReplicaStore {
   // Requires: there is a copy. Fails if it is damaged.
   Task<Result<StoredReplica>> open_copy(bool should_verify);
 
-  // These two replace the copy, but only once the new one is complete and durable.
-  Task<StoredReplica> create_empty_copy(Membership membership, Version version);
+  // These three replace the copy, but only once the new one is complete and durable.
+  // convert_copy() gives the same rows a new marker.
+  Task<StoredReplica> create_empty_copy(Membership membership, VersionMarker marker);
   Task<Result<StoredReplica>> fetch_copy(Membership membership, NodeInfo source);
+  Task<Result<StoredReplica>> convert_copy(Membership membership, VersionMarker marker);
+
+  // Whether a replacement quarantines the copy instead of deleting it.
+  void set_copy_preserved(bool is_preserved) { is_copy_preserved_ = is_preserved; }
 
   // Returns once the engine that was last returned has no other user and is closed.
   Task<> close_copy();
@@ -51,7 +56,7 @@ class ReplicaStore {
   }
 
   Task<Result<StoredReplica>> open_directory(uint64_t engine_id, TeamId team, bool should_verify);
-  Task<Status> salvage_copy();
+  Task<Status> salvage_copy(bool is_manifest_damaged);
   Task<> switch_to(Manifest manifest);
   Task<> clean_directory();
   Task<> require_success(Task<Status> job);
@@ -61,6 +66,7 @@ class ReplicaStore {
   EngineOpener open_engine_;
   std::optional<Manifest> manifest_;
   bool is_copy_salvaged_ = false;
+  bool is_copy_preserved_ = false;
   std::shared_ptr<Engine> engine_;
 };
 

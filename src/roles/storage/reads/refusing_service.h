@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/salvage_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
 #include "rpc/service.h"
@@ -9,7 +10,9 @@ namespace cirrus::storage {
 // The storage endpoint of a node without an open copy. It sends clients to other replicas.
 class RefusingService {
  public:
-  RefusingService(rpc::Transport& transport, NodeId node) : service_(transport, node) {
+  RefusingService(rpc::Transport& transport, NodeId node, const CopyDescription& closed_copy)
+      : closed_copy_(closed_copy), service_(transport, node) {
+    service_.add_handler(this, &RefusingService::handle_describe_copy);
     refuse_requests<GetValueRequest, GetRangeRequest, FindOutcomeRequest, EstimateSizeRequest,
                     WatchRequest, RangeDigestRequest>();
   }
@@ -25,6 +28,11 @@ class RefusingService {
     handle.fail({ErrorCode::wrong_shard, "the storage node has no open copy of any shard"});
   }
 
+  Result<CopyDescription> handle_describe_copy(const DescribeCopyRequest& /*request*/) {
+    return closed_copy_;
+  }
+
+  const CopyDescription& closed_copy_;
   rpc::Service service_;
 };
 

@@ -91,6 +91,11 @@ Task<Status> ShardFetcher::fetch_page(KeyRange range) {
                          fetch_version, state_.committed.get());
   }
 
+  if (state_.followed_view->state.history.is_lost(fetch_version)) {
+    co_return make_error(ErrorCode::history_diverged, "the page has the lost version {}",
+                         fetch_version);
+  }
+
   const FetchedPage page{{range.begin, reply->end_key}, fetch_version, std::move(reply->rows)};
   const std::optional<Version> version = co_await applier_.install_page(page);
   if (!version.has_value()) {

@@ -26,7 +26,8 @@ void ShardMap::set_copy_state(const KeyRange& range, CopyState copy) {
 
 void ShardMap::set_owned(const KeyRange& range) {
   for (const ShardRecord& part : list_intersecting(range)) {
-    assign(part.range, {part.state.copy, true});
+    const CopyState copy = part.state.copy;
+    assign(part.range, {copy == CopyState::dropped ? CopyState::complete : copy, true});
   }
 }
 

@@ -13,6 +13,8 @@ enum class CopyState : uint8_t {
   absent,      // The stream does not carry the range's mutations.
   incomplete,  // The stream carries them, but the node holds none of the range's data yet.
   complete,
+  // Absent, but the rows remain until a salvage, because the range's new owner may be lost.
+  dropped,
 };
 
 struct ShardState {
@@ -44,6 +46,9 @@ class ShardMap {
   void set_copy_state(const KeyRange& range, CopyState copy);
   void set_owned(const KeyRange& range);
 
+  // Lists the parts of `range` that are not absent, in key order.
+  std::vector<ShardRecord> list_intersecting(const KeyRange& range) const;
+
   CopyState get_copy_state(BytesView key) const { return states_.find(key).value.copy; }
 
   // Whether all of [begin, end) has the state `copy`.
@@ -56,8 +61,6 @@ class ShardMap {
   std::vector<ShardRecord> list_records() const;
 
  private:
-  std::vector<ShardRecord> list_intersecting(const KeyRange& range) const;
-
   RangeMap<ShardState> states_{kAbsoluteKeyEnd};
   bool has_incomplete_range_ = false;
 };

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxParallelLoadCount = 256;
 constexpr Duration kDecayInterval = 100ms;
+constexpr Duration kPersistenceRequestInterval = 50ms;
 
 // The first slice of a narrow clear may only skip a span of deleted rows.
 constexpr size_t kMinClearSliceCount = 2;
@@ -25,12 +26,33 @@ void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
 
 Task<> StreamApplier::follow_stream() {
   StreamCursor cursor(state_.context.transport, state_.context.views, state_.team,
-                      state_.applied.get(), {.local_node = state_.context.node.id});
-  while (true) {
+                      state_.applied.get(),
+                      {.local_node = state_.context.node.id, .timeline = state_.stored_timeline});
+  while (!state_.strand_reason.has_value()) {
     const Result<CursorBatch> batch = co_await cursor.read_next();
-    if (!batch.is_ok()) co_return state_.fail(batch.get_error());
+    if (!batch.is_ok()) {
+      state_.strand(batch.get_error());
+      break;
+    }
+    if (state_.followed_view != cursor.get_view()) state_.followed_view = cursor.get_view();
     co_await apply_batch(*batch);
     co_await wait_for_memory();
+  }
+  co_await persist_committed_versions();
+  state_.fail(*state_.strand_reason);
+}
+
+// The node's memory may hold the last copy of these versions.
+Task<> StreamApplier::persist_committed_versions() {
+  FairSemaphore::Permit lock(writer_lock_, 0);
+  co_await lock.wait_until_granted();
+  const Version version = state_.committed.get();
+  roll_back(version);
+  state_.is_following_stream = false;
+  state_.window_start = version;
+  while (state_.durable.get() < version) {
+    state_.request_durability(version);
+    co_await state_.durable.wait_until_at_least(version, kPersistenceRequestInterval);
   }
 }
 
@@ -58,6 +80,7 @@ Task<> StreamApplier::apply_batch(const CursorBatch& batch) {
   for (const StreamEntry& entry : batch.batch.entries) {
     state_.applying_version = entry.version;
     co_await apply_mutations(entry.payload, entry.version);
+    if (state_.strand_reason.has_value()) co_return;
     state_.applied.advance_to(entry.version);
   }
   advance_versions(batch.batch.end_version, batch.batch.known_committed_version);
@@ -224,26 +247,49 @@ Task<> StreamApplier::apply_control(BytesView encoded, Version version) {
       }
       co_return;
     case TeamControl::Kind::end_stream:
-      co_return state_.fail({ErrorCode::history_diverged, "a salvage has abandoned the team"});
+      co_return state_.strand({ErrorCode::history_diverged, "a salvage has abandoned the team"});
     case TeamControl::Kind::create_range:
+      co_await clear_dropped_rows(range, version);
       state_.shards.modify(version).assign(range, {CopyState::complete, true});
       // The range has never had data, so no read of it needs the engine until rows are evicted.
       state_.rows.cache_range({range});
       break;
     case TeamControl::Kind::fetch_range:
+      co_await clear_dropped_rows(range, version);
       state_.shards.modify(version).assign(range, {CopyState::incomplete, false});
       break;
     case TeamControl::Kind::own_range:
       state_.shards.modify(version).set_owned(range);
       break;
     case TeamControl::Kind::drop_range:
-      state_.shards.modify(version).assign(range, {});
-      co_await clear_range(range.begin, range.end, version);
+      co_await drop_range(range, version);
       break;
   }
   state_.get_runtime().log(Severity::debug, "storage_shard_control", "kind {} for {} at version {}",
                            static_cast<int>(control->kind), range.to_string(), version);
   state_.shards_changed.notify_all();
+}
+
+// The new owner's copies justified a drop when it was committed. If a recovery that may have
+// had old disks has followed since, they may be gone.
+Task<> StreamApplier::drop_range(KeyRange range, Version version) {
+  const bool may_be_last_copy = version < state_.followed_view->state.history.branch_version;
+  for (const ShardRecord& part : state_.shards.get_latest().list_intersecting(range)) {
+    const bool must_keep = may_be_last_copy && part.state.copy != CopyState::incomplete;
+    state_.shards.modify(version).assign(part.range,
+                                         {must_keep ? CopyState::dropped : CopyState::absent});
+    if (must_keep) {
+      state_.watches.notify_range(part.range.begin, part.range.end, version);
+    } else {
+      co_await clear_range(part.range.begin, part.range.end, version);
+    }
+  }
+}
+
+Task<> StreamApplier::clear_dropped_rows(KeyRange range, Version version) {
+  if (state_.shards.get_latest().has_copy_state(range.begin, range.end, CopyState::absent))
+    co_return;
+  co_await clear_range(range.begin, range.end, version);
 }
 
 // Counts one more row in the current slice.

@@ -49,6 +49,7 @@ class StreamApplier {
   };
 
   Task<> wait_for_memory();
+  Task<> persist_committed_versions();
   Task<> apply_batch(const CursorBatch& batch);
   void roll_back(Version version);
   void advance_versions(Version applied_version, Version log_committed_version);
@@ -60,6 +61,8 @@ class StreamApplier {
   Task<> load_atomic_keys(MutationList::Iterator position);
   Task<> clear_range(BytesView begin, BytesView end, Version version);
   Task<> finish_deferred_clear();
+  Task<> drop_range(KeyRange range, Version version);
+  Task<> clear_dropped_rows(KeyRange range, Version version);
   Task<> apply_control(BytesView encoded, Version version);
   bool is_slice_full(BytesView value);
   Task<> yield_to_event_loop();

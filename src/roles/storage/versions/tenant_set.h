@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -25,6 +26,15 @@ class TenantSet {
   bool contains(TenantId tenant, Version version) const {
     const auto position = removal_versions_.find(tenant);
     return position != removal_versions_.end() && version < position->second;
+  }
+
+  std::vector<TenantId> list_tenants(Version version) const {
+    std::vector<TenantId> tenants;
+    for (const auto& [tenant, removal_version] : removal_versions_) {
+      if (version < removal_version) tenants.push_back(tenant);
+    }
+    std::ranges::sort(tenants);
+    return tenants;
   }
 
   void prefetch(TenantId tenant) const {

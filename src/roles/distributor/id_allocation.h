@@ -1,0 +1,34 @@
+#pragma once
+
+// The counters in the metadata go back when a recovery loses deltas, while storage nodes, clients
+// and credentials keep the lost ids. New ids therefore skip ahead.
+
+#include <algorithm>
+
+#include "protocol/cluster_state.h"
+#include "protocol/metadata.h"
+
+namespace cirrus::distributor {
+
+// No start version is used twice, and a cluster has far more versions than tenants. The instance
+// id separates the tenants of a recreated cluster.
+inline uint64_t choose_next_tenant_number(const Metadata& metadata, const ClusterState& state) {
+  const auto start_version = static_cast<uint64_t>(state.generations.back().start_version);
+  return std::max(metadata.get_next_tenant_number(), state.instance_id / 4 + start_version);
+}
+
+// Team ids have 32 bits and operators read them, so they skip only where commits may have been
+// lost: by more than the teams that a lost history can have formed, and by a random count.
+inline TeamId choose_next_team_id(const Metadata& metadata, const History& history,
+                                  Random& random) {
+  constexpr int64_t kMinSkippedIdCount = 10'000;
+  constexpr int64_t kMaxSkippedIdCount = 1'000'000;
+  const std::map<TeamId, Team>& teams = metadata.get_teams();
+  const bool is_counter_current =
+      teams.empty() || teams.rbegin()->second.created_version >= history.branch_version;
+  if (is_counter_current) return metadata.get_next_team_id();
+  return metadata.get_next_team_id() +
+         static_cast<TeamId>(random.draw_between(kMinSkippedIdCount, kMaxSkippedIdCount));
+}
+
+}  // namespace cirrus::distributor

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <set>
+
+#include "simulator/simulated_cluster.h"
+#include "workloads/violations.h"
+
+namespace cirrus::simulator {
+
+// A workload whose checks hold even if commits are lost. It keeps creating tenants and adding rows
+// to them, one commit at a time, and checks that no tenant id and no version is used twice.
+class RowLedger {
+ public:
+  RowLedger(SimulatedCluster& cluster, Violations& violations);
+
+  uint64_t get_commit_count() const { return rows_.size(); }
+  Version get_last_version() const { return rows_.empty() ? 0 : rows_.back().version; }
+
+  // Stops writing, and reads every tenant. Each must hold only its own rows, and all that were
+  // committed at versions outside (last_kept_version, first_new_version). It runs the world.
+  void check_rows(Version last_kept_version, Version first_new_version);
+
+ private:
+  struct Row {
+    TenantId tenant = 0;
+    Bytes key;
+    Version version = 0;
+  };
+
+  using RowSet = std::set<std::pair<TenantId, Bytes>>;
+
+  Task<Status> write_rows();
+  Task<> add_row(Bytes tenant_name, Bytes key);
+  Task<Result<RowSet>> read_rows();
+
+  World& world_;
+  Violations& violations_;
+  Process& process_;
+  Database& database_;
+  std::map<TenantId, Bytes> tenant_names_;  // No name is created twice.
+  std::vector<Row> rows_;
+  bool should_stop_ = false;
+  Future<Status> writer_;
+};
+
+}  // namespace cirrus::simulator
