@@ -14,8 +14,9 @@ std::optional<std::string> find_health_problem(const NodeObservation& observatio
   const NodeReport& report = observation.description.report;
   if (report.is_stopping) return "the node is stopping";
   if (!observation.is_registered) return "the node has no view from a current controller";
-  if (report.disk_stall >= kUnhealthyDiskStall) {
-    return fmt::format("a disk operation has taken {:.1f} s", to_seconds(report.disk_stall));
+  const Duration stall = std::max(report.disk_stall, report.engine_call_stall);
+  if (stall >= kUnhealthyDiskStall) {
+    return fmt::format("a disk operation has taken {:.1f} s", to_seconds(stall));
   }
   return std::nullopt;
 }

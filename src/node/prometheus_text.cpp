@@ -31,7 +31,7 @@ void PrometheusText::add_node(const DescribeNodeReply& node) {
   add("node_resident_bytes", static_cast<double>(report.resident_bytes));
   add("node_disk_capacity_bytes", static_cast<double>(report.disk_space.total_bytes));
   add("node_disk_available_bytes", static_cast<double>(report.disk_space.available_bytes));
-  add("node_disk_stall_seconds", to_seconds(report.disk_stall));
+  add("node_disk_stall_seconds", to_seconds(std::max(report.disk_stall, report.engine_call_stall)));
   add_roles(node.metrics);
 }
 

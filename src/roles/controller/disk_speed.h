@@ -26,6 +26,13 @@ class StallBalance {
   bool is_sustained_ = false;
 };
 
+// Returns the larger of `stall` and a previous `maximum` that has decayed for `interval`.
+inline Duration update_decaying_maximum(Duration maximum, Duration stall, Duration interval,
+                                        Duration decay_duration) {
+  const double retention = std::max(0.0, 1 - to_seconds(interval) / to_seconds(decay_duration));
+  return std::max(stall, from_seconds(to_seconds(maximum) * retention));
+}
+
 // What the stalls in one node's heartbeats say of its disk.
 class DiskSpeed {
  public:
@@ -33,8 +40,7 @@ class DiskSpeed {
   // if there are none.
   void record_stall(Duration stall, Duration peer_stall, Duration interval,
                     const ControllerOptions& options) {
-    const double retention = std::max(0.0, 1 - to_seconds(interval) / to_seconds(kDecayDuration));
-    recent_stall_ = std::max(stall, from_seconds(to_seconds(recent_stall_) * retention));
+    recent_stall_ = update_decaying_maximum(recent_stall_, stall, interval, kDecayDuration);
     const bool has_stall = stall >= options.slow_disk_stall;
     absolute_.record_sample(has_stall, interval, options.slow_disk_period);
     relative_.record_sample(has_stall && recent_stall_ >= kPeerFactor * peer_stall, interval,
@@ -56,6 +62,34 @@ class DiskSpeed {
 
   StallBalance absolute_;
   StallBalance relative_;
+  Duration recent_stall_{};
+};
+
+// What the single I/O calls of a storage engine say of its disk. The members of a team write the
+// same rows and share its reads, so load slows them alike, though not in the same second.
+class EngineSpeed {
+ public:
+  // `teammate_stall` is the greatest get_recent_stall() of the node's teammates, or zero.
+  void record_stall(Duration stall, Duration teammate_stall, Duration interval,
+                    const ControllerOptions& options) {
+    recent_stall_ = update_decaying_maximum(recent_stall_, std::min(stall, kMaxExcusedStall),
+                                            interval, kDecayDuration);
+    const Duration limit =
+        std::clamp(kTeammateFactor * teammate_stall, kMinStall, kMaxExcusedStall);
+    balance_.record_sample(stall >= limit, interval, options.slow_disk_period);
+  }
+
+  bool is_slower_than_teammates() const { return balance_.is_sustained(); }
+  Duration get_recent_stall() const { return recent_stall_; }
+
+ private:
+  static constexpr Duration kDecayDuration = 10s;
+  static constexpr int kTeammateFactor = 4;
+  static constexpr Duration kMinStall = 100ms;
+  // No load explains a longer call, so two hung disks in a team do not excuse each other.
+  static constexpr Duration kMaxExcusedStall = 5s;
+
+  StallBalance balance_;
   Duration recent_stall_{};
 };
 

@@ -51,6 +51,7 @@ void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   update_storage_stall(record, report, interval);
   record.report = std::move(report);
   update_disk_speed(record, interval);
+  update_engine_speed(record, interval);
   update_disk_space(record);
   update_cpu_usage(record);
   record.last_report_time = clock_;
@@ -85,6 +86,25 @@ Duration NodeRegistry::find_log_peer_stall(NodeId node) const {
     least_stall = std::min(least_stall.value_or(stall), stall);
   }
   return least_stall.value_or(Duration());
+}
+
+void NodeRegistry::update_engine_speed(NodeRecord& record, Duration interval) {
+  const auto get_team = [](const NodeRecord& node) {
+    return node.report.storage.has_value() ? node.report.storage->team : kNoTeam;
+  };
+  Duration teammate_stall{};
+  if (const TeamId team = get_team(record); team != kNoTeam) {
+    std::set<NodeId>& members = team_members_[team];
+    std::erase_if(members,
+                  [&](NodeId id) { return !is_alive(id) || get_team(*find_node(id)) != team; });
+    members.insert(record.report.node.id);
+    for (const NodeId id : members) {
+      if (id == record.report.node.id) continue;
+      teammate_stall = std::max(teammate_stall, find_node(id)->engine_speed.get_recent_stall());
+    }
+  }
+  record.engine_speed.record_stall(record.report.engine_call_stall, teammate_stall, interval,
+                                   options_);
 }
 
 void NodeRegistry::set_log_groups(std::span<const LogGroup> groups) {
@@ -159,7 +179,9 @@ bool NodeRegistry::is_alive(NodeId node) const {
 }
 
 bool NodeRegistry::is_suspect(const NodeRecord& record) const {
-  return record.disk_speed.is_slow() || record.storage_stall >= options_.storage_stall_timeout;
+  return record.disk_speed.is_slower_than_peers() ||
+         record.engine_speed.is_slower_than_teammates() ||
+         record.storage_stall >= options_.storage_stall_timeout;
 }
 
 bool NodeRegistry::has_hung_disk(NodeId node) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/controller_messages.h"
@@ -19,6 +20,7 @@ struct NodeRecord {
   Duration last_healthy_time{};
 
   DiskSpeed disk_speed;
+  EngineSpeed engine_speed;
   bool is_space_low = false;
   bool is_busy = false;  // In the last cpu_sample_period.
   Duration cpu_sample_time{};
@@ -70,7 +72,8 @@ class NodeRegistry {
   const NodeRecord* find_node(NodeId node) const;
   bool is_alive(const NodeRecord& record) const;
   bool is_alive(NodeId node) const;
-  // Whether the node has a slow disk, or a storage replica that does not follow the logs.
+  // Whether the node has a slower disk than its log peers or its teammates, or a storage replica
+  // that does not follow the logs.
   bool is_suspect(const NodeRecord& record) const;
   bool has_hung_disk(NodeId node) const;
 
@@ -91,12 +94,15 @@ class NodeRegistry {
   void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const;
   void update_disk_speed(NodeRecord& record, Duration interval) const;
   Duration find_log_peer_stall(NodeId node) const;
+  void update_engine_speed(NodeRecord& record, Duration interval);
   static void update_disk_space(NodeRecord& record);
   void update_cpu_usage(NodeRecord& record) const;
 
   const ControllerOptions& options_;
   std::map<NodeId, NodeRecord> records_;
   std::multimap<NodeId, NodeId> log_peers_;
+  // By their own reports. It may also list former members.
+  std::map<TeamId, std::set<NodeId>> team_members_;
   Duration clock_{};
   Duration last_registration_time_{};
   Duration last_commit_time_{};

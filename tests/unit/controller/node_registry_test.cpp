@@ -54,6 +54,25 @@ TEST_F(NodeRegistryTest, NodeOfAnotherInstanceIsDead) {
   EXPECT_FALSE(registry.is_alive(1));
 }
 
+TEST_F(NodeRegistryTest, EngineCallsAreComparedWithThoseOfTeammates) {
+  add_nodes(4, kStorage);
+  const auto find_suspects = [&](const std::vector<Duration>& stalls) {
+    for (auto& [id, report] : reports) {
+      report.storage = {.team = id == 4 ? kFirstTeamId + 1 : kFirstTeamId};
+      report.engine_call_stall = stalls[id - 1];
+    }
+    run_for(60s);
+    std::vector<NodeId> suspects;
+    for (const auto& [id, report] : reports) {
+      if (registry.is_suspect(get_record(id))) suspects.push_back(id);
+    }
+    return suspects;
+  };
+  EXPECT_EQ(find_suspects({2s, 900ms, 0ms, 90ms}), std::vector<NodeId>());
+  EXPECT_EQ(find_suspects({500ms, 100ms, 1ms, 500ms}), (std::vector<NodeId>{1, 4}));
+  EXPECT_EQ(find_suspects({1min, 1min, 1ms, 1ms}), (std::vector<NodeId>{1, 2}));
+}
+
 TEST_F(NodeRegistryTest, OnlyASustainedStallMakesADiskSlow) {
   add_node();
   for (int stall_index = 0; stall_index < 5; ++stall_index) {
