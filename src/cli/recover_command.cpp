@@ -9,22 +9,27 @@ struct RecoverOptions {
   bool is_data_loss_accepted = false;
 };
 
+bool has_team_without_replica(const ControllerStatus& status) {
+  return std::ranges::any_of(status.teams, [&](const TeamStatus& team) {
+    return std::ranges::none_of(status.nodes, [&](const NodeStatus& node) {
+      return node.is_alive && has_complete_copy(team.team.id, node.report);
+    });
+  });
+}
+
 Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptions& options) {
   const Result<ControllerStatus> status =
       co_await call_controller(session, ControllerStatusRequest{});
   CIRRUS_CO_RETURN_IF_ERROR(status);
   const RecoveryStatus& recovery = status->recovery;
   const bool is_recovering = recovery.phase != RecoveryPhase::complete;
-  const auto stranded_count = std::ranges::count_if(status->nodes, [](const NodeStatus& node) {
-    return node.is_alive && node.report.storage && node.report.storage->is_stranded;
-  });
   if (is_recovering) {
     fmt::print("The recovery is waiting for {}.\n", recovery.waiting_for);
-  } else if (stranded_count > 0) {
-    fmt::print("{} storage nodes hold stranded copies.\n", stranded_count);
+  } else if (has_team_without_replica(*status)) {
+    fmt::print("A team has no replica.\n");
   } else {
     co_return make_error(ErrorCode::invalid_argument,
-                         "the cluster is not recovering, and no node holds a stranded copy");
+                         "the cluster is not recovering, and every team has a replica");
   }
   if (!options.is_data_loss_accepted) {
     co_return make_error(ErrorCode::invalid_argument,

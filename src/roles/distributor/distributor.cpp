@@ -89,6 +89,8 @@ class Distributor final : public Role {
     });
     co_await commit_plan(
         [this](const Metadata& metadata) { return shard_planner_.plan(metadata, census_); });
+    co_await commit_plan(
+        [this](const Metadata& metadata) { return plan_purge(metadata, census_, get_history()); });
     mover_.supervise_moves();
   }
 

@@ -58,4 +58,13 @@ Changes plan_retention_changes(const Metadata& metadata, const NodeCensus& censu
   return changes;
 }
 
+Changes plan_purge(const Metadata& metadata, const NodeCensus& census, const History& history) {
+  if (metadata.get_purged_branch_version() >= history.branch_version) return {};
+  for (const auto& [id, team] : metadata.get_teams()) {
+    const size_t copy_count = census.count_members(team, {MemberState::serving});
+    if (copy_count <= census.get_configuration().replica_count / 2) return {};
+  }
+  return {PurgeDroppedRanges{history.branch_version}};
+}
+
 }  // namespace cirrus::distributor

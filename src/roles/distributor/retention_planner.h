@@ -12,4 +12,7 @@ namespace cirrus::distributor {
 Changes plan_retention_changes(const Metadata& metadata, const NodeCensus& census,
                                Duration hold_timeout);
 
+// Lets storage nodes delete the ranges that they have kept for a salvage, once none can be needed.
+Changes plan_purge(const Metadata& metadata, const NodeCensus& census, const History& history);
+
 }  // namespace cirrus::distributor

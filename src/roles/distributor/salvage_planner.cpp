@@ -90,7 +90,6 @@ class SalvagePlanner {
       }
     }
     remove_seeds_from_teams();
-    purge_dropped_ranges();
     for (const auto& [node, team] : seeded_teams_) add_seed_controls(node, team);
     salvage_.abandoned_teams.assign(abandoned_teams_.begin(), abandoned_teams_.end());
     create_lost_ranges();
@@ -148,23 +147,6 @@ class SalvagePlanner {
         plan_.changes.emplace_back(PutTeam{std::move(team)});
       }
     }
-  }
-
-  // Members that did not answer may have dropped ranges too, so each team drops all it lacks.
-  void purge_dropped_ranges() {
-    std::map<TeamId, Bytes> last_ends;
-    const auto drop_until = [&](TeamId team, BytesView end) {
-      const KeyRange range{last_ends[team], Bytes(end)};
-      if (team == kNoTeam || abandoned_teams_.contains(team) || range.is_empty()) return;
-      salvage_.controls.push_back({team, {drop_range, range}});
-    };
-    for (const auto shard : metadata_.get_shards()) {
-      for (const TeamId team : {shard.value.owner, shard.value.destination}) {
-        drop_until(team, shard.begin);
-        last_ends[team] = shard.end;
-      }
-    }
-    for (const auto& [id, team] : metadata_.get_teams()) drop_until(id, kAbsoluteKeyEnd);
   }
 
   void add_seed_controls(NodeId node, TeamId team) {

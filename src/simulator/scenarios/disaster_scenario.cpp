@@ -30,8 +30,8 @@ ClusterOptions draw_three_zones(const RunRequest& request) {
 }
 
 // Does what `cirruskv recover --accept-data-loss` does, if the recovery lacks logs or if
-// `has_stranded_team`.
-Task<Status> force_recovery(SimulatedCluster& cluster, bool has_stranded_team) {
+// `has_unavailable_team`.
+Task<Status> force_recovery(SimulatedCluster& cluster, bool has_unavailable_team) {
   rpc::Transport& transport = cluster.get_transport();
   ControllerDiscovery discovery(transport, cluster.get_cluster_file());
   const Result<Address> address = co_await discovery.find_controller();
@@ -41,7 +41,7 @@ Task<Status> force_recovery(SimulatedCluster& cluster, bool has_stranded_team) {
       co_await transport.call(controller, ControllerStatusRequest{});
   CIRRUS_CO_RETURN_IF_ERROR(status);
   RecoverFromFewerLogsRequest request{status->recovery.previous_generation};
-  if (status->recovery.phase == RecoveryPhase::complete && has_stranded_team) {
+  if (status->recovery.phase == RecoveryPhase::complete && has_unavailable_team) {
     request.generation = status->view->get_generation().id;
   } else if (status->recovery.phase != RecoveryPhase::fence || status->recovery.duration < 2s) {
     co_return Status();
@@ -175,33 +175,29 @@ class DisasterRun {
     return version;
   }
 
-  // Whether `status` would show a team without a replica, and a member with a stranded copy.
-  static bool has_stranded_team(const ClusterSnapshot& snapshot) {
+  // Whether `status` would show a team without a replica.
+  static bool has_unavailable_team(const ClusterSnapshot& snapshot) {
     if (!snapshot.metadata || snapshot.metadata->is_salvage_pending(snapshot.view->state.history)) {
       return false;
     }
     return std::ranges::any_of(snapshot.metadata->get_teams(), [&](const auto& entry) {
-      bool is_stranded = false;
-      for (const auto& [id, report] : snapshot.reports) {
-        if (has_complete_copy(entry.first, report)) return false;
-        is_stranded |=
-            entry.second.find_member(id) && report.storage && report.storage->is_stranded;
-      }
-      return is_stranded;
+      return std::ranges::none_of(snapshot.reports, [&](const auto& report) {
+        return has_complete_copy(entry.first, report.second);
+      });
     });
   }
 
   // Storage nodes and the distributor may restart at any step of the salvage.
   void recover_until_repaired() {
-    constexpr int kMinStrandedPollCount = 6;
+    constexpr int kMinUnavailablePollCount = 6;
     const Duration deadline = world_.get_time() + kRepairTimeout;
-    int stranded_poll_count = 0;
+    int unavailable_poll_count = 0;
     for (int64_t restart_count = random_.draw_between(0, 3); world_.get_time() < deadline;) {
       const ClusterSnapshot snapshot = cluster_.inspect_with_metadata();
       if (snapshot.check_full_replication().is_ok()) break;
-      stranded_poll_count = has_stranded_team(snapshot) ? stranded_poll_count + 1 : 0;
+      unavailable_poll_count = has_unavailable_team(snapshot) ? unavailable_poll_count + 1 : 0;
       world_.try_run(cluster_.get_client(),
-                     force_recovery(cluster_, stranded_poll_count == kMinStrandedPollCount),
+                     force_recovery(cluster_, unavailable_poll_count == kMinUnavailablePollCount),
                      kCommandTimeout);
       world_.run_for(random_.draw_duration(200ms, 1500ms));
       if (snapshot.metadata.has_value() && restart_count-- > 0) restart_node_without_log();

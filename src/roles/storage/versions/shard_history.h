@@ -13,7 +13,7 @@ enum class CopyState : uint8_t {
   absent,      // The stream does not carry the range's mutations.
   incomplete,  // The stream carries them, but the node holds none of the range's data yet.
   complete,
-  // Absent, but the rows remain until a salvage, because the range's new owner may be lost.
+  // Absent, but the rows remain until a purge, because the range's new owner may be lost.
   dropped,
 };
 

@@ -261,6 +261,11 @@ Task<> StreamApplier::apply_control(BytesView encoded, Version version) {
     case TeamControl::Kind::own_range:
       state_.shards.modify(version).set_owned(range);
       break;
+    case TeamControl::Kind::purge_ranges:
+      for (const ShardRecord& shard : state_.shards.get_latest().list_records()) {
+        if (shard.state.copy == CopyState::dropped) co_await drop_range(shard.range, version);
+      }
+      break;
     case TeamControl::Kind::drop_range:
       co_await drop_range(range, version);
       break;
