@@ -12,7 +12,6 @@ namespace cirrus::resolver {
 namespace {
 
 constexpr int kBatchCount = 2000;
-constexpr Version kVersionsPerBatch = 250;
 
 struct Traffic {
   int64_t tenant_count = 0;
@@ -58,10 +57,11 @@ void set_read_versions(ResolveRequest& request, const std::vector<size_t>& offse
   }
 }
 
-// Versions advance as they would at 2 million keys a second.
+// Versions advance as they would at `keys_per_second`.
 void resolve_batches(benchmark::State& state) {
   const Traffic traffic{state.range(0), state.range(1), state.range(2), state.range(3)};
   const int64_t transaction_count = std::max<int64_t>(1, 500 / traffic.key_count);
+  const Version versions_per_batch = 500 * kVersionsPerSecond / state.range(4);
   Random random(1);
   std::vector<EncodedBatch> batches(kBatchCount * 500 / (transaction_count * traffic.key_count));
   for (EncodedBatch& batch : batches) batch = encode_batch(traffic, transaction_count, random);
@@ -73,7 +73,7 @@ void resolve_batches(benchmark::State& state) {
     const EncodedBatch& batch = batches[batch_count++ % batches.size()];
     const Version version = resolver.get_version();
     ResolveRequest request{version,
-                           version + kVersionsPerBatch,
+                           version + versions_per_batch,
                            {{}, Bytes(kAbsoluteKeyEnd)},
                            *deserialize<PackedList<ConflictRanges>>(batch.bytes)};
     set_read_versions(request, batch.offsets, std::max<Version>(0, version - traffic.read_age));
@@ -84,15 +84,16 @@ void resolve_batches(benchmark::State& state) {
 }
 
 BENCHMARK(resolve_batches)
-    ->ArgNames({"tenants", "keys", "range_percent", "read_age_us"})
-    ->Args({4000, 1, 0, 2000})
-    ->Args({4000, 1, 15, 2000})
-    ->Args({100'000, 1, 15, 2000})
-    ->Args({1, 1, 0, 2000})
-    ->Args({1, 1, 15, 2000})
-    ->Args({4000, 1, 15, 100'000})
-    ->Args({1, 1000, 100, 2000})
-    ->Args({1, 10'000, 100, 2000})
+    ->ArgNames({"tenants", "keys", "range_percent", "read_age_us", "keys_per_second"})
+    ->Args({4000, 1, 15, 2000, 250'000})
+    ->Args({4000, 1, 0, 2000, 2'000'000})
+    ->Args({4000, 1, 15, 2000, 2'000'000})
+    ->Args({100'000, 1, 15, 2000, 2'000'000})
+    ->Args({1, 1, 0, 2000, 2'000'000})
+    ->Args({1, 1, 15, 2000, 2'000'000})
+    ->Args({4000, 1, 15, 100'000, 2'000'000})
+    ->Args({1, 1000, 100, 2000, 2'000'000})
+    ->Args({1, 10'000, 100, 2000, 2'000'000})
     ->MinTime(3);
 
 }  // namespace

@@ -35,3 +35,29 @@ In the first version, a transaction with 1,000 range reads and writes took 4.3 m
 took 69 ms: 16 times the time for 10 times the size. The weak case is old read versions at the full
 rate: with all of them 100 ms old, the table is overwritten between read and commit, every read goes to
 the summaries, and the rate was 0.21 M/s.
+
+## Replacing the summaries with trees
+
+The summaries were not logarithmic. Their largest block was fixed, so a query was linear in the backlog, and the first query
+at an old version sorted the whole backlog in one turn. Eight clients with 500,000 conflict ranges each ended the generation
+that way. The history had no memory limit either.
+
+| Option | Assessment |
+|---|---|
+| Larger blocks, merged incrementally | Not built. An estimated 40 binary searches for each read. |
+| Keep only a covering range for all old writes | Not built. A busy tenant's long transactions would abort without a conflict. It remains as the response to a full memory budget. |
+| A bounded list, and B-trees with the last version in each node for what overflows | Built, with two list lengths. |
+
+`resolver_benchmark` with 15% range reads, in transactions for each CPU second, at a load average of 90 to 130 on 32 cores.
+Where there are three figures, the runs of both versions were concurrent.
+
+| Case | Summaries | List of 8,192 | List of 65,536 (chosen) |
+|---|---|---|---|
+| 250,000 writes/s, read versions 2 ms old | 1.94, 2.21, 2.60 M | Not measured | 1.22, 1.28, 1.32 M |
+| 2 million writes/s, 2 ms old | 1.54, 1.75, 1.88 M | 0.45 M | 0.54, 0.63, 0.63 M |
+| 2 million writes/s, 100 ms old | 0.09, 0.09, 0.11 M | 0.21 M | 0.14, 0.15, 0.19 M |
+| 10,000 range reads and writes in each | 5.3, 6.0, 6.7 | 17 | 12, 13, 15 |
+
+The bound has a price: the common case is slower, and one resolver no longer checks 2 million transactions/s. The guess that
+a tree insertion costs 0.5 µs was wrong; with the short list, the descent was 43% of the profile. Storing key prefixes in the
+nodes should reduce its cache misses, and has not been tried.

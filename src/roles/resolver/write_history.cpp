@@ -7,11 +7,15 @@
 namespace cirrus::resolver {
 namespace {
 
-constexpr size_t kMaxRecentWriteCount = 8192;
-constexpr size_t kMaxRecentBytes = 512 * kKibibyte;
+// A tree costs ten times as much for each write as the list, so a longer list saves CPU time. One
+// transaction may have to move all of it, which takes about 100 ms.
+constexpr size_t kMaxRecentWriteCount = 65'536;
+constexpr size_t kMaxRecentBytes = 2 * kMebibyte;
 // Scanning this many writes costs about as much as searching a tree.
 constexpr size_t kShortScanWriteCount = 64;
-// Bounds the time of one append or query.
+// Scanning this many writes costs less than moving one.
+constexpr size_t kScannedWritesPerMovedWrite = 16;
+// Bounds the time of one append.
 constexpr size_t kWritesPerMove = 256;
 // A history holds at most half of the budget, and so four trees of the maximum size.
 constexpr size_t kTreesPerBudget = 8;
@@ -19,23 +23,28 @@ constexpr size_t kTreesPerBudget = 8;
 }  // namespace
 
 void WriteHistory::append(KeyRangeView range, Version version) {
-  recent_writes_.push_back({version, removed_bytes_ + recent_ranges_.size()});
+  recent_writes_.push_back({version, erased_bytes_ + recent_ranges_.size()});
   Writer writer(recent_ranges_);
   range.encode(writer);
   last_version_ = version;
-  if (recent_writes_.size() > kMaxRecentWriteCount || recent_ranges_.size() > kMaxRecentBytes) {
-    move_writes_to_trees();
+  if (recent_writes_.size() - first_index_ > kMaxRecentWriteCount ||
+      (recent_ranges_.size() > kMaxRecentBytes &&
+       recent_writes_.back().offset - recent_writes_[first_index_].offset > kMaxRecentBytes)) {
+    move_writes_to_trees(kWritesPerMove);
   }
 }
 
 // Each long scan shortens the list, so the many reads of one transaction do not all repeat it.
 bool WriteHistory::search_writes(KeyRangeView range, Version read_version) {
   const size_t first_index = find_first_after(read_version);
-  bool is_written = first_index == 0 && search_older_writes(range, read_version);
+  bool is_written = first_index == first_index_ && search_older_writes(range, read_version);
   for (size_t index = first_index; index < recent_writes_.size() && !is_written; ++index) {
     is_written = do_ranges_intersect(get_recent_range(index), range);
   }
-  if (recent_writes_.size() - first_index > kShortScanWriteCount) move_writes_to_trees();
+  const size_t scan_count = recent_writes_.size() - first_index;
+  if (scan_count > kShortScanWriteCount) {
+    move_writes_to_trees(std::max(kWritesPerMove, scan_count / kScannedWritesPerMovedWrite));
+  }
   return is_written;
 }
 
@@ -52,36 +61,40 @@ bool WriteHistory::search_older_writes(KeyRangeView range, Version read_version)
 
 // Searches from the end, because most read versions are recent.
 size_t WriteHistory::find_first_after(Version version) const {
-  const size_t count = recent_writes_.size();
+  const size_t count = recent_writes_.size() - first_index_;
   size_t distance = 1;
-  while (distance < count && recent_writes_[count - distance].version > version) distance *= 2;
+  while (distance < count && (recent_writes_.end() - distance)->version > version) distance *= 2;
   return std::ranges::upper_bound(recent_writes_.end() - std::min(distance, count),
                                   recent_writes_.end(), version, {}, &RecentWrite::version) -
          recent_writes_.begin();
 }
 
 KeyRangeView WriteHistory::get_recent_range(size_t index) const {
-  Reader reader(BytesView(recent_ranges_).substr(recent_writes_[index].offset - removed_bytes_));
+  Reader reader(BytesView(recent_ranges_).substr(recent_writes_[index].offset - erased_bytes_));
   return KeyRangeView::decode(reader);
 }
 
-void WriteHistory::remove_recent_writes(size_t count) {
-  recent_writes_.erase(recent_writes_.begin(), recent_writes_.begin() + count);
+// Erasing shifts the remaining writes, so it waits until a quarter of them are removed.
+void WriteHistory::remove_writes_before(size_t index) {
+  first_index_ = index;
+  if (4 * index < recent_writes_.size()) return;
+  recent_writes_.erase(recent_writes_.begin(),
+                       recent_writes_.begin() + std::exchange(first_index_, 0));
   const size_t byte_count = recent_writes_.empty() ? recent_ranges_.size()
-                                                   : recent_writes_.front().offset - removed_bytes_;
+                                                   : recent_writes_.front().offset - erased_bytes_;
   recent_ranges_.erase(0, byte_count);
-  removed_bytes_ += byte_count;
+  erased_bytes_ += byte_count;
 }
 
-void WriteHistory::move_writes_to_trees() {
+void WriteHistory::move_writes_to_trees(size_t max_count) {
   CIRRUS_PROBE("a resolver moves writes into a tree");
   if (older_ == nullptr) older_ = std::make_unique<OlderWrites>();
-  const size_t count = std::min(kWritesPerMove, recent_writes_.size());
-  for (size_t index = 0; index < count; ++index) {
+  const size_t end_index = std::min(first_index_ + max_count, recent_writes_.size());
+  for (size_t index = first_index_; index < end_index; ++index) {
     const Version version = recent_writes_[index].version;
     find_or_add_tree(version).add_write(get_recent_range(index), version);
   }
-  remove_recent_writes(count);
+  remove_writes_before(end_index);
   update_charged_bytes();
   while (!older_->trees.empty() &&
          budget_->used_bytes + older_->charged_bytes > budget_->max_bytes) {
@@ -114,7 +127,7 @@ void WriteHistory::update_charged_bytes() {
 }
 
 void WriteHistory::discard_through(Version version) {
-  remove_recent_writes(find_first_after(version));
+  remove_writes_before(find_first_after(version));
   if (older_ == nullptr) return;
   older_->trees.remove_if(
       [&](const VersionTree& tree) { return tree.get_last_version() <= version; });

@@ -44,7 +44,7 @@ class WriteHistory {
  private:
   struct RecentWrite {
     Version version = 0;
-    uint64_t offset = 0;  // In recent_ranges_, plus removed_bytes_.
+    uint64_t offset = 0;  // In recent_ranges_, plus erased_bytes_.
   };
 
   struct OlderWrites {
@@ -59,16 +59,17 @@ class WriteHistory {
   bool search_older_writes(KeyRangeView range, Version read_version) const;
   size_t find_first_after(Version version) const;
   KeyRangeView get_recent_range(size_t index) const;
-  void remove_recent_writes(size_t count);
-  void move_writes_to_trees();
+  void remove_writes_before(size_t index);
+  void move_writes_to_trees(size_t max_count);
   VersionTree& find_or_add_tree(Version version);
   void coarsen_oldest_tree();
   void update_charged_bytes();
 
   Version last_version_ = 0;
   std::vector<RecentWrite> recent_writes_;
-  Bytes recent_ranges_;  // Encoded.
-  uint64_t removed_bytes_ = 0;
+  size_t first_index_ = 0;  // The earlier elements are removed, but not yet erased.
+  Bytes recent_ranges_;     // Encoded.
+  uint64_t erased_bytes_ = 0;
   std::unique_ptr<OlderWrites> older_;
   HistoryBudget* budget_;
 };

@@ -155,7 +155,7 @@ TEST(VersionTree, AgreesWithAnArrayOfVersionsForRangesOfAnyWidth) {
 }
 
 TEST(WriteHistory, ExceedingTheBudgetMissesNoConflictAndAffectsNoOtherHistory) {
-  constexpr Version kWriteCount = 50'000;
+  constexpr Version kWriteCount = 100'000;
   HistoryBudget budget{.max_tree_version_span = kWriteCount, .max_bytes = 2 * kMebibyte};
   WriteHistory large_history(budget);
   WriteHistory small_history(budget);
