@@ -13,7 +13,7 @@ recoveries. Commits with 500,000 conflict ranges stalled a resolver for seconds;
 | Many conflict ranges | Slicing at the resolver: the version chain waits for the whole transaction anyway. Widening in the client: a server cannot rely on it. | The proxy widens them to 25,000 before the transaction has a version. Closing the gaps with the longest common prefix keeps other subspaces outside. |
 | Possible result of an atomic operation | Charging all 100,000 bytes: one small append would be a bulk transaction, and two would fill a window. | A sixty-fourth, so the smallest window holds about 8 MB of possible results. |
 | Mutation count | None: 10 MB holds 3.3 million mutations, at a few hundred bytes each in storage. | 400,000. FoundationDB 7.3 counts `sizeof(MutationRef)` for each, after its client has combined the writes of each key. |
-| Noticing excess work in the simulator | Thread CPU time: it does not replay. Counters in the roles: they miss the loop that nobody suspected. | Counting `memcmp` calls and allocations in each turn. About 270 seeds peaked at 575,000 steps; the limit is 2 million. |
+| Noticing excess work in the simulator | Thread CPU time: it does not replay. Counters in the roles: they miss the loop that nobody suspected. | Counting `memcmp` calls and allocations in each turn. 56 of 61 ordinary seeds stayed below 60,000 steps. Seeds with expensive requests reached 575,000, probably from the quadratic work of atomic operations in storage, so the first limit was 2 million. |
 
 ## Wrong guesses
 

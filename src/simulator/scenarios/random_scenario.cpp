@@ -19,8 +19,7 @@ constexpr Duration kRecoveryLimit = 5s;
 // Bounds each wait for commits, for repair and for the workloads' final checks.
 constexpr Duration kLivenessTimeout = 120s;
 
-// Bounds one event-loop turn of a node. Work that is linear in the 2,048 operations of the
-// largest requests stays well below it, and quadratic work exceeds it.
+// Bounds one event-loop turn of a node; see WorkCounter.
 constexpr uint64_t kMaxTurnStepCount = 2'000'000;
 
 constexpr std::string_view kModelWorkload = "random-operations";
@@ -127,6 +126,7 @@ class RandomRun {
     while (!is_done() && !has_failed()) {
       if (world_.get_time() >= deadline) return false;
       world_.run_for(50ms);
+      check_turn_work();
     }
     return true;
   }
@@ -141,14 +141,17 @@ class RandomRun {
         std::ranges::max(cluster_.get_nodes(), {}, &Process::get_max_turn_step_count);
     const uint64_t step_count = node->get_max_turn_step_count();
     measurements_["max_turn_step_count"] = static_cast<double>(step_count);
-    if (step_count <= kMaxTurnStepCount) return;
+    if (step_count <= kMaxTurnStepCount || has_failed()) return;
     violations_.add("cost: one event-loop turn of {} took {} steps; the limit is {}",
                     node->get_name(), step_count, kMaxTurnStepCount);
   }
 
   void inject_faults() {
     const Duration end_time = world_.get_time() + plan_.fault_phase_duration;
-    while (world_.get_time() < end_time && !has_failed()) injector_.run_step();
+    while (world_.get_time() < end_time && !has_failed()) {
+      injector_.run_step();
+      check_turn_work();
+    }
     if (!has_failed()) injector_.stop();
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -10,12 +11,16 @@ namespace cirrus::simulator {
 class WorkCounter {
  public:
   static void count_comparison() { ++step_count_; }
-  static void count_allocation(size_t byte_count) { step_count_ += 1 + byte_count / kBytesPerStep; }
+  static void count_allocation(size_t byte_count) {
+    step_count_ += 1 + std::min(byte_count, kMaxCountedBytes) / kBytesPerStep;
+  }
   static uint64_t get_step_count() { return step_count_; }
 
  private:
   // Filling this many bytes takes about as long as comparing two keys.
   static constexpr size_t kBytesPerStep = 128;
+  // Larger blocks are mostly buffers of a fixed size, which the turn does not fill.
+  static constexpr size_t kMaxCountedBytes = 262'144;
 
   static inline thread_local uint64_t step_count_ = 0;
 };
