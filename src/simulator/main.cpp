@@ -21,6 +21,7 @@ constinit SlabAllocator allocator;
 const std::map<std::string, Scenario> kScenarios = {
     {"random", run_random_scenario},
     {"disaster", run_disaster_scenario},
+    {"recreation", run_recreation_scenario},
     {"calibration", run_calibration_scenario},
     {"calibration-peak", run_peak_calibration_scenario},
     {"calibration-saturated-160", run_many_clients_calibration_scenario},

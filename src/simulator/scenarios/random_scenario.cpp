@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "simulator/checks/commit_prober.h"
+#include "simulator/checks/identity_invariants.h"
 #include "simulator/checks/register_invariants.h"
 #include "simulator/checks/replica_comparison.h"
 #include "simulator/checks/retry_invariants.h"
@@ -229,6 +230,7 @@ class RandomRun {
   std::map<std::string, double> measurements_;
   bool can_compare_replicas_ = true;
   MessageTap tap_;
+  IdentityInvariants identity_invariants_{tap_, violations_};
   RegisterInvariants register_invariants_{tap_, violations_};
   LogInvariants log_invariants_{tap_, violations_};
   StorageInvariants storage_invariants_{tap_, log_invariants_, violations_};
@@ -243,6 +245,9 @@ class RandomRun {
 }  // namespace
 
 RunResult run_random_scenario(const RunRequest& request) {
+  const bool is_unconstrained = request.fault_level == FaultLevel::all &&
+                                request.script_name.empty() && request.workload_names.empty();
+  if (is_unconstrained && request.seed % 50 == 25) return run_recreation_scenario(request);
   return RandomRun(request.seed, draw_plan(request)).run();
 }
 

@@ -38,6 +38,9 @@ RunResult run_random_scenario(const RunRequest& request);
 // seeds of run_random_scenario().
 RunResult run_disaster_scenario(const RunRequest& request);
 
+// Wipes a cluster and creates it again under running clients, which must fail without an effect.
+RunResult run_recreation_scenario(const RunRequest& request);
+
 // 300 storage nodes and 2,000 clients at 250,000 transactions/s for 30 s, under the CPU cost model,
 // through the loss of a log, lagging storage nodes and the replacement of a machine.
 RunResult run_fleet_scenario(const RunRequest& request);
