@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "base/software_version.h"
 #include "cluster/cluster_health.h"
 #include "cluster/link_service.h"
 #include "node/address_check.h"
@@ -183,6 +184,8 @@ class Node {
     for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
     if (const auto& tls = options_.transport.tls) report.credential_id = tls->get_credential().id;
     if (storage_ != nullptr) report.storage = storage_->get_progress();
+    report.software_version = get_software_version();
+    report.lacks_metadata = metadata_.get_position() == 0;
     resources_.fill_report(report);
     return report;
   }

@@ -101,6 +101,9 @@ Task<> SimulatedCluster::run_node_process(Runtime& runtime, Process& process) {
   options.zone = settings.machine->zone;
   options.capabilities = settings.capabilities;
   options.transport = options_.transport;
+  if (settings.version == SoftwareVersion::later) {
+    options.transport.extra_fields = kLaterVersionFields;
+  }
   if (options_.tap != nullptr) options.transport = options_.tap->attach(process, options.transport);
   options.roles = options_.roles;
   options.open_engine = make_engine_opener(options_, runtime.get_random().draw_bits());
@@ -124,6 +127,10 @@ ProcessList SimulatedCluster::get_nodes() const {
 
 void SimulatedCluster::update_cluster_file(const Process& node) {
   nodes_.at(node.get_name()).cluster_file = cluster_file_;
+}
+
+void SimulatedCluster::install_software(const Machine& machine, SoftwareVersion version) {
+  for (const Process* node : machine.nodes) nodes_.at(node->get_name()).version = version;
 }
 
 Database& SimulatedCluster::open_database(Process& process) {

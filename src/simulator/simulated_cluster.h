@@ -16,6 +16,10 @@ struct Machine {
   ProcessList nodes;
 };
 
+// A later version is this code with two more fields, 1000 and 1001, in every struct that it sends.
+enum class SoftwareVersion : uint8_t { current, later };
+inline constexpr BytesView kLaterVersionFields = "\xc0\x3e\x01\xca\x3e\x03new";
+
 // A cluster of production nodes in a World. A node that terminates itself is restarted, as a
 // service manager would do; after crash() or lose_power() it stays down until restart().
 //
@@ -48,6 +52,9 @@ class SimulatedCluster {
 
   // Gives a node the current cluster file for its next start, as an operator would.
   void update_cluster_file(const Process& node);
+
+  // Takes effect at the next start of each node.
+  void install_software(const Machine& machine, SoftwareVersion version);
 
   // Constructs a Database that a crash of `process` destroys.
   Database& open_database(Process& process);
@@ -86,6 +93,7 @@ class SimulatedCluster {
     const Machine* machine = nullptr;
     NodeCapabilities capabilities;
     ClusterFile cluster_file;
+    SoftwareVersion version = SoftwareVersion::current;
   };
 
   Task<> run_node_process(Runtime& runtime, Process& process);

@@ -97,6 +97,10 @@ def test_archived_data_directories_open_whole(restored_cluster):
     assert "All replicas agree" in cluster.run("verify").stdout
     check_absence_of_repairs(cluster, content.REPLICA_COUNT)
 
+    version = cluster.run("--version").stdout.split()[-1]
+    assert {node["version"] for node in cluster.get_status()["nodes"]} == {version}
+    assert cluster.run("status").stdout.count(f" {version} ") == content.REPLICA_COUNT
+
 
 def read_format_version(path):
     return int.from_bytes(path.read_bytes()[8:12], "little")

@@ -15,6 +15,20 @@ bool crash_node(FaultContext& context, Process& target) {
   return true;
 }
 
+// Restarts one zone with the later version, or less often with the current one.
+bool upgrade_zone(FaultContext& context, Process& target) {
+  if (!context.budget.try_restart({context.get_zone(target)})) return false;
+  const Machine& machine = context.cluster.get_machine(target);
+  context.cluster.install_software(machine, context.random.draw_boolean(0.8)
+                                                ? SoftwareVersion::later
+                                                : SoftwareVersion::current);
+  for (Process* node : machine.nodes) {
+    node->crash();
+    context.restart_later(*node);
+  }
+  return true;
+}
+
 bool cut_machine_power(FaultContext& context, Process& target) {
   if (!context.budget.try_restart({context.get_zone(target)})) return false;
   context.interrupt_power(context.cluster.get_machine(target).nodes);
@@ -61,6 +75,7 @@ bool advance_clock(FaultContext& context, Process& target) {
 
 constexpr auto kFaults = std::to_array<FaultKind>({
     {"crash", FaultLevel::transient, crash_node},
+    {"zone_upgrade", FaultLevel::transient, upgrade_zone},
     {"machine_power_loss", FaultLevel::transient, cut_machine_power},
     {"cluster_power_loss", FaultLevel::transient, cut_cluster_power},
     {"pause", FaultLevel::transient, pause_node},

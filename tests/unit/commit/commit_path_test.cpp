@@ -288,6 +288,29 @@ TEST_F(CommitPath, FindsTenantAsSoonAsItIsAcknowledged) {
                   .has_error(ErrorCode::tenant_not_found));
 }
 
+TEST_F(CommitPath, SpreadsALargeSnapshotOverPacedBatches) {
+  constexpr size_t kTenantCount = 2000;
+  std::vector<MetadataChange> changes;
+  for (size_t index = 0; index < kTenantCount; ++index) {
+    changes.emplace_back(PutTenant{
+        {make_tenant_id(kOutcomeBucketCount + 2 + index), fmt::format("{:1000}", index)}});
+  }
+  apply_delta(changes);
+  const CommitProxyOptions defaults;
+  world.run_for(defaults.snapshot_interval + 1s);
+
+  SnapshotAssembler assembler;
+  std::optional<Snapshot> snapshot;
+  const std::vector<StreamEntry> parts = read_stream(kMetadataSnapshotStream);
+  for (const StreamEntry& part : parts) {
+    EXPECT_LT(part.payload.size(), 2 * defaults.snapshot_part_bytes);
+    snapshot = *assembler.add_entry(part.version, part.payload);
+  }
+  ASSERT_TRUE(snapshot.has_value());
+  EXPECT_EQ(snapshot->metadata.get_tenant_names().size(), 2 + kTenantCount);
+  EXPECT_GT(parts.back().version - snapshot->version, kVersionsPerSecond / 10);
+}
+
 TEST(CommitMaintenance, WritesSnapshotsAndTrimsEveryOutcomeBucket) {
   RoleOptions options;
   options.commit_proxy.snapshot_interval = 1s;

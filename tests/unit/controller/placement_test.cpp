@@ -53,6 +53,17 @@ class PlacementTest : public RegistryFixture {
   std::optional<FaultDetector> detector;
 };
 
+TEST_F(PlacementTest, ACommitProxyAvoidsANodeThatLacksTheMetadata) {
+  for (const char* zone : {"a", "b", "c", "d"}) add_node({}, zone);
+  const auto place_proxy = [&] {
+    return place_generation()->transaction_roles.commit_proxies.at(0).node.id;
+  };
+  const NodeId least_loaded_node = place_proxy();
+  reports[least_loaded_node].lacks_metadata = true;
+  run_for(options.tick_interval);
+  EXPECT_NE(place_proxy(), least_loaded_node);
+}
+
 TEST_F(PlacementTest, LogsNeedDistinctZones) {
   for (const char* zone : {"a", "a", "b", "b"}) add_node({}, zone);
   EXPECT_TRUE(place_generation().has_error(ErrorCode::unavailable));

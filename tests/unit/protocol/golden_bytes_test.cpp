@@ -29,6 +29,7 @@
 #include "roles/log/log_entries.h"
 #include "roles/storage/persistence/disk_format.h"
 #include "roles/storage/transfer/transfer_messages.h"
+#include "rpc/memory_reservation.h"
 
 namespace cirrus {
 namespace {
@@ -125,7 +126,8 @@ Samples make_samples() {
       RangeDigestRequest, VerifyFileRequest, GetValueRequest, GetRangeRequest, FindOutcomeRequest,
       WatchRequest, EstimateSizeRequest, ListTenantsRequest, ChangeTenantsRequest,
       SetTenantQuotaRequest, log_role::ReadTailRequest, storage::FetchPageRequest,
-      storage::CopyCheckpointRequest, storage::SuspectDamageMessage>(samples);
+      storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest>(
+      samples);
   return samples;
 }
 
