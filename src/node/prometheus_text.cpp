@@ -13,11 +13,26 @@ std::string escape_label(std::string_view value) {
   return escaped;
 }
 
+// Returns the name of the histogram that the series `name` belongs to, or an empty string.
+std::string_view find_histogram_name(std::string_view name) {
+  for (const std::string_view suffix : {"_seconds_bucket", "_seconds_sum", "_seconds_count"}) {
+    if (name.ends_with(suffix)) return name.substr(0, name.rfind('_'));
+  }
+  return {};
+}
+
+std::string make_type_line(std::string_view name) {
+  const std::string_view histogram = find_histogram_name(name);
+  if (!histogram.empty()) return fmt::format("# TYPE cirruskv_{} histogram\n", histogram);
+  return fmt::format("# TYPE cirruskv_{} {}\n", name,
+                     name.ends_with("_total") ? "counter" : "gauge");
+}
+
 }  // namespace
 
 void PrometheusText::add(std::string_view name, double value, std::string_view labels) {
   const std::string braced_labels = labels.empty() ? "" : fmt::format("{{{}}}", labels);
-  lines_by_name_[std::string(name)] +=
+  lines_by_type_line_[make_type_line(name)] +=
       fmt::format("cirruskv_{}{} {}\n", name, braced_labels, value);
 }
 
@@ -41,7 +56,11 @@ void PrometheusText::add_roles(const std::vector<RoleMetrics>& roles) {
   for (const RoleMetrics& role : roles) {
     const std::string labels = fmt::format(R"(index="{}")", counts[role.kind]++);
     for (const Metric& metric : role.metrics) {
-      add(fmt::format("{}_{}", get_role_name(role.kind), metric.name), metric.value, labels);
+      // A histogram's bucket has the form `name{label}`.
+      const std::string name = metric.name.substr(0, metric.name.find('{'));
+      std::string own_label = metric.name.substr(name.size());
+      if (!own_label.empty()) own_label = "," + own_label.substr(1, own_label.size() - 2);
+      add(fmt::format("{}_{}", get_role_name(role.kind), name), metric.value, labels + own_label);
     }
   }
   for (const auto& [kind, count] : counts) {
@@ -61,10 +80,7 @@ void PrometheusText::add_cluster(const ClusterStatus& status) {
 
 std::string PrometheusText::to_string() const {
   std::string text;
-  for (const auto& [name, lines] : lines_by_name_) {
-    text += fmt::format("# TYPE cirruskv_{} {}\n{}", name,
-                        name.ends_with("_total") ? "counter" : "gauge", lines);
-  }
+  for (const auto& [type_line, lines] : lines_by_type_line_) text += type_line + lines;
   return text;
 }
 

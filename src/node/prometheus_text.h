@@ -11,7 +11,8 @@ namespace cirrus::node {
 // Builds a page in the Prometheus text format. Every name gets the prefix `cirruskv_`.
 class PrometheusText {
  public:
-  // A name that ends in `_total` is a counter, and any other a gauge.
+  // A name that ends in `_total` is a counter, a series of a DurationHistogram is part of a
+  // histogram, and any other is a gauge.
   void add(std::string_view name, double value, std::string_view labels = {});
 
   void add_node(const DescribeNodeReply& node);
@@ -22,7 +23,7 @@ class PrometheusText {
  private:
   void add_roles(const std::vector<RoleMetrics>& roles);
 
-  std::map<std::string, std::string, std::less<>> lines_by_name_;
+  std::map<std::string, std::string, std::less<>> lines_by_type_line_;
 };
 
 }  // namespace cirrus::node
