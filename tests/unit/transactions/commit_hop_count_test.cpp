@@ -1,0 +1,17 @@
+#include "unit/transactions/hop_count_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+using CommitHopCount = HopCountFixture;
+
+TEST_F(CommitHopCount, IsThatOfTheProtocol) {
+  for (const Duration pause : {0ms, 1100ms}) {
+    EXPECT_LE(measure_hop_count(Access::read, pause), 6 + kTolerance);
+    EXPECT_LE(measure_hop_count(Access::blind_write, pause), 9 + kTolerance);
+    EXPECT_LE(measure_hop_count(Access::read_and_rewrite, pause), 15 + kTolerance);
+  }
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
