@@ -21,6 +21,7 @@
 #include "protocol/proxy_messages.h"
 #include "protocol/rate_limiter_messages.h"
 #include "protocol/resolver_messages.h"
+#include "protocol/salvage_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
@@ -121,13 +122,13 @@ Samples make_samples() {
       TrimMessage, SubscribeRequest, DescribeNodeRequest, RecruitRoleRequest, ReadVersionRequest,
       LocateRequest, FindTenantRequest, CommitRequest, AwaitCommitRequest, ReportUsageRequest,
       DescribeLoadRequest, ResolveRequest, AwaitRetryRequest, ResolverLoadRequest,
-      OpenProxySessionRequest, RequestGrantMessage, WatchCommitMessage, DurableVersionMessage,
-      ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest, AwaitRangeDurableRequest,
-      RangeDigestRequest, VerifyFileRequest, GetValueRequest, GetRangeRequest, FindOutcomeRequest,
-      WatchRequest, EstimateSizeRequest, ListTenantsRequest, ChangeTenantsRequest,
-      SetTenantQuotaRequest, log_role::ReadTailRequest, storage::FetchPageRequest,
-      storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest>(
-      samples);
+      DescribeCopyRequest, OpenProxySessionRequest, RequestGrantMessage, WatchCommitMessage,
+      DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest,
+      AwaitRangeDurableRequest, RangeDigestRequest, VerifyFileRequest, GetValueRequest,
+      GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest, ListTenantsRequest,
+      ChangeTenantsRequest, SetTenantQuotaRequest, log_role::ReadTailRequest,
+      storage::FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
+      rpc::ReserveMemoryRequest>(samples);
   return samples;
 }
 
