@@ -12,9 +12,6 @@ namespace {
 constexpr Duration kSampleInterval = 500ms;
 constexpr Duration kQuarantineInterval = 2s;
 
-// A healthy disk can take seconds for one batch of the storage engine.
-constexpr Duration kStorageWriteAllowance = 30s;
-
 }  // namespace
 
 ResourceMonitor::ResourceMonitor(Runtime& runtime, DiskSpace initial_space)
@@ -31,10 +28,9 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
   report.process_id = usage_.process_id;
   report.data_directory = disk.get_file_system().get_root_path();
   report.disk_space = space_;
-  report.disk_stall = std::max(
-      {disk.get_stall_duration(DiskLane::control), disk.get_stall_duration(DiskLane::log_write),
-       disk.get_stall_duration(DiskLane::storage_read),
-       disk.get_stall_duration(DiskLane::storage_write) - kStorageWriteAllowance});
+  report.disk_stall = std::max(disk.get_stall_duration(DiskLane::control),
+                               disk.get_stall_duration(DiskLane::log_write));
+  report.engine_call_stall = disk.get_engine_call_stall();
   report.cpu_time = usage_.cpu_time;
   report.resident_bytes = usage_.resident_bytes;
   report.quarantined_directory_count = quarantined_directory_count_;
