@@ -1,12 +1,18 @@
 #!/usr/bin/env python3
-"""Measures the rebuild of a storage node, and its effect on a half-loaded tenant-mix.
+"""Measures the repair after the loss of a storage node, and its effect on tenant-mix.
 
-Starts one storage team and a spare on loopback, fills the team, and runs tenant-mix twice at the
-same rate. At the start of the second run it kills one member and wipes its disk. A directory from
-an earlier run is reused, which skips the loading.
+The scenario `rebuild` starts one storage team and a spare on loopback, fills the team, and runs
+tenant-mix twice at half load. As the second run starts, it kills one member and wipes its disk.
+
+The scenario `evacuation` starts three teams without a spare, kills one member under a fixed load,
+and later starts an empty node. It fails if a survivor becomes suspect, if the cluster is ever
+unavailable, if a transaction takes over 2 s, or if the cluster does not end fully replicated.
+
+A directory from an earlier run of the same scenario is reused, which skips the loading.
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import json
 import operator
@@ -21,10 +27,14 @@ import time
 from pathlib import Path
 from typing import Any
 
+REPLICA_COUNT = 3
 BALLAST_VALUE_BYTES = 100_000
+MIX_SEED = 1
 WARMUP_SECONDS = 3
 REBUILD_TIMEOUT_SECONDS = 600
 MAX_LAG_VERSIONS = 1_000_000
+MAX_TRANSACTION_SECONDS = 2
+PROGRESS_INTERVAL_SECONDS = 15
 
 
 class Cluster:
@@ -37,25 +47,35 @@ class Cluster:
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def start(self) -> None:
-        layout = ["--stateless-nodes", 4, "--log-nodes", 3, "--storage-nodes", 4]
+        layout = ["--stateless-nodes", 4, "--log-nodes", 3]
+        layout += ["--storage-nodes", self.options.storage_node_count]
         location = ["--directory", self.options.directory, "--base-port", self.options.base_port]
         self.run("local", "start", *location, *layout, "--", "--memory", self.options.memory)
 
     def stop(self) -> None:
         self.run("local", "stop", "--directory", self.options.directory)
 
+    def get_status(self) -> Any:
+        """The command also prints the status when its exit code reports an outage."""
+        command = [self.options.cirruskv, "status", "-C", self.cluster_file, "--json"]
+        return json.loads(subprocess.run(command, check=False, stdout=subprocess.PIPE).stdout)
+
     def list_nodes(self) -> list[Any]:
-        status = json.loads(self.run("status", "-C", self.cluster_file, "--json"))
-        return [node for node in status["nodes"] if node["alive"]]
+        return [node for node in self.get_status()["nodes"] if node["alive"]]
 
     def list_members(self) -> list[Any]:
         return [node for node in self.list_nodes() if "storage" in node["roles"]]
 
-    def load_ballast(self) -> None:
-        stored_bytes = min(node["storage"]["stored_bytes"] for node in self.list_members())
-        if stored_bytes >= self.options.gigabytes * 1e9:
+    def load_data(self) -> None:
+        mix = ["--keys", self.options.keys, "--seed", MIX_SEED]
+        self.run("bench", "-C", self.cluster_file, *mix, "--load-only", "--quiet")
+        stored_bytes = sum(node["storage"]["stored_bytes"] for node in self.list_members())
+        byte_count = (
+            self.options.gigabytes * 1e9 * (self.options.storage_node_count // REPLICA_COUNT)
+        )
+        if stored_bytes >= byte_count * REPLICA_COUNT:
             return
-        key_count = int(self.options.gigabytes * 1e9 / BALLAST_VALUE_BYTES)
+        key_count = int(byte_count / BALLAST_VALUE_BYTES)
         workload = ["--workload", "large-values", "--keys", key_count, "--duration", 1]
         self.run("bench", "-C", self.cluster_file, *workload, "--no-audit", "--quiet")
 
@@ -63,7 +83,7 @@ class Cluster:
         """Returns once the measurement has begun."""
         command = [self.options.cirruskv, "bench", "-C", self.cluster_file, "--json", "--no-audit"]
         command += ["--keys", self.options.keys, "--processes", 4, "--clients", 4000]
-        command += ["--warmup", WARMUP_SECONDS, *arguments]
+        command += ["--skip-load", "--seed", MIX_SEED, "--warmup", WARMUP_SECONDS, *arguments]
         process = subprocess.Popen(
             list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         )
@@ -125,14 +145,19 @@ def wait_until_refused(address: str) -> None:
             time.sleep(0.05)
 
 
+def destroy_node(node: Any) -> None:
+    """Kills the node and hides its files, whose deletion would load the survivors' disk."""
+    os.kill(node["pid"], signal.SIGKILL)
+    wait_until_refused(node["address"])
+    directory = Path(node["data_directory"])
+    directory.rename(directory.with_name("wiped"))
+
+
 def rebuild_member(cluster: Cluster) -> tuple[int, float]:
     """Returns the bytes on the new member's disk, and the seconds until it had caught up."""
     members = cluster.list_members()
     start_time = time.monotonic()
-    os.kill(members[0]["pid"], signal.SIGKILL)
-    wait_until_refused(members[0]["address"])
-    directory = Path(members[0]["data_directory"])
-    directory.rename(directory.with_name("wiped"))
+    destroy_node(members[0])
     cluster.start()
     while time.monotonic() - start_time < REBUILD_TIMEOUT_SECONDS:
         current = cluster.list_members()
@@ -166,13 +191,7 @@ def print_peak_memory(cluster: Cluster) -> None:
     print("peak resident MiB:", *(f"{kind} {size}" for kind, size in sorted(peaks.items())))
 
 
-def run_benchmark(cluster: Cluster) -> None:
-    disk = DiskMonitor(cluster.options.directory)
-    disk.start()
-    start_time = time.monotonic()
-    cluster.load_ballast()
-    print(f"loaded in {time.monotonic() - start_time:.0f} s")
-    time.sleep(cluster.options.settle)
+def measure_rebuild(cluster: Cluster, disk: DiskMonitor) -> None:
     peak = read_report(cluster.start_mix("--duration", 5))
     print_latency("closed loop", peak)
     half_load = ["--rate", peak["commits_per_second"] / 2, "--duration", cluster.options.duration]
@@ -187,20 +206,104 @@ def run_benchmark(cluster: Cluster) -> None:
     print_peak_memory(cluster)
 
 
-def main() -> None:
+def print_teams(seconds: float, status: Any) -> None:
+    members = (
+        node["storage"] for node in status["nodes"] if node["alive"] and "storage" in node["roles"]
+    )
+    sizes = {member["team"]: member["stored_bytes"] / 1e9 for member in members}
+    teams = (
+        f"team {team['id']}: {team['shard_count']}+{team['incoming_shard_count']} shards, "
+        f"{sizes.get(team['id'], 0):.1f} GB"
+        for team in status.get("teams", [])
+    )
+    print(f"{seconds:4.0f} s:", "; ".join(teams), flush=True)
+
+
+def measure_evacuation(cluster: Cluster, disk: DiskMonitor) -> None:
+    options = cluster.options
+    while any(team["incoming_shard_count"] for team in cluster.get_status()["teams"]):
+        time.sleep(1)
+    mix = cluster.start_mix("--rate", options.rate, "--duration", options.duration)
+    destroy_node(cluster.list_members()[0])
+    start_time = time.monotonic()
+    statuses: list[Any] = []
+    repair_seconds = next_print_seconds = 0.0
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        pending_report = executor.submit(read_report, mix)
+        restart = None
+        while not pending_report.done():
+            statuses.append(cluster.get_status())
+            seconds = time.monotonic() - start_time
+            if not statuses[-1]["fully_replicated"]:
+                repair_seconds = seconds
+            if restart is None and seconds >= options.replacement_delay:
+                restart = executor.submit(cluster.start)
+            if seconds >= next_print_seconds:
+                print_teams(seconds, statuses[-1])
+                next_print_seconds += PROGRESS_INTERVAL_SECONDS
+            time.sleep(0.5)
+    if restart is not None:
+        restart.result()
+
+    report = pending_report.result()
+    print_latency("with evacuation", report)
+    disk.print_last(options.duration)
+    print_peak_memory(cluster)
+    suspects = {node["address"] for each in statuses for node in each["nodes"] if node["suspect"]}
+    unavailable_count = sum(not status["available"] for status in statuses)
+    max_seconds = report["max_latency_ms"] / 1000
+    is_repaired = statuses[-1]["fully_replicated"]
+    print(
+        f"suspect nodes: {sorted(suspects)}; "
+        f"unavailable in {unavailable_count} of {len(statuses)} samples; "
+        f"generations: {len({status['generation'] for status in statuses})}; "
+        f"slowest transaction: {max_seconds:.2f} s; "
+        f"{'' if is_repaired else 'not '}fully replicated after {repair_seconds:.0f} s"
+    )
+    if suspects or unavailable_count or max_seconds > MAX_TRANSACTION_SECONDS or not is_repaired:
+        raise SystemExit("the repair missed a requirement")
+
+
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--directory", type=Path, required=True, help="needs 6 times --gigabytes")
+    parser.add_argument("--scenario", choices=["rebuild", "evacuation"], default="rebuild")
+    parser.add_argument(
+        "--directory", type=Path, required=True, help="needs 60 GB, or 32 GB for evacuation"
+    )
     parser.add_argument("--cirruskv", default=Path(__file__).parents[1] / "build/bin/cirruskv")
     parser.add_argument("--base-port", type=int, default=4500)
-    parser.add_argument("--gigabytes", type=float, default=10, help="stored on each member")
+    parser.add_argument(
+        "--gigabytes", type=float, default=10, help="of large values on each member"
+    )
     parser.add_argument("--keys", type=int, default=1_000_000, help="of tenant-mix")
-    parser.add_argument("--duration", type=float, default=50, help="seconds of each half-load run")
+    parser.add_argument("--duration", type=float, default=50, help="seconds of each open-loop run")
     parser.add_argument("--settle", type=float, default=0, help="idle seconds after the loading")
     parser.add_argument("--memory", default="2GiB", help="of each node")
-    cluster = Cluster(parser.parse_args())
+    parser.add_argument("--rate", type=float, default=60_000, help="transactions/s in evacuation")
+    parser.add_argument(
+        "--replacement-delay", type=float, default=150, help="seconds until the empty node starts"
+    )
+    parser.set_defaults(measure_repair=measure_rebuild, storage_node_count=4)
+    if parser.parse_args().scenario == "evacuation":
+        parser.set_defaults(measure_repair=measure_evacuation, storage_node_count=9)
+        parser.set_defaults(gigabytes=1.9, duration=330, settle=20, memory="256MiB")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    cluster = Cluster(options)
     cluster.start()
     try:
-        run_benchmark(cluster)
+        spare_count = options.storage_node_count % REPLICA_COUNT
+        cluster.run("configure", "-C", cluster.cluster_file, "--spare-storage-nodes", spare_count)
+        disk = DiskMonitor(options.directory)
+        disk.start()
+        start_time = time.monotonic()
+        cluster.load_data()
+        print(f"loaded in {time.monotonic() - start_time:.0f} s", flush=True)
+        time.sleep(options.settle)
+        options.measure_repair(cluster, disk)
     finally:
         cluster.stop()
         shutil.rmtree(cluster.options.directory / "wiped", ignore_errors=True)
