@@ -67,4 +67,17 @@ Changes plan_purge(const Metadata& metadata, const NodeCensus& census, const His
   return {PurgeDroppedRanges{history.branch_version}};
 }
 
+Changes remove_sourceless_moves(Changes changes, const Metadata& metadata, const NodeCensus& census,
+                                const History& history) {
+  if (metadata.get_purged_branch_version() >= history.branch_version) return changes;
+  std::erase_if(changes, [&](const MetadataChange& change) {
+    const auto* assigned = std::get_if<AssignShard>(&change);
+    if (assigned == nullptr || assigned->shard.destination == kNoTeam) return false;
+    const Team& owner = *metadata.find_team(assigned->shard.owner);
+    return std::ranges::none_of(
+        owner.members, [&](const TeamMember& member) { return census.has_copy(owner.id, member); });
+  });
+  return changes;
+}
+
 }  // namespace cirrus::distributor

@@ -89,10 +89,12 @@ class SalvagePlanner {
         salvage_.shards.push_back({shard.get_range(), {shard.value.owner}});
       }
     }
+    const TeamId lost_range_owner =
+        plan_.lost_ranges.empty() ? kNoTeam : choose_team_for_lost_ranges();
     remove_seeds_from_teams();
     for (const auto& [node, team] : seeded_teams_) add_seed_controls(node, team);
     salvage_.abandoned_teams.assign(abandoned_teams_.begin(), abandoned_teams_.end());
-    create_lost_ranges();
+    create_lost_ranges(lost_range_owner);
     plan_.changes.emplace_back(std::move(salvage_));
     return std::move(plan_);
   }
@@ -158,18 +160,20 @@ class SalvagePlanner {
     }
   }
 
-  TeamId find_working_team() const {
+  TeamId choose_team_for_lost_ranges() {
     if (!seeded_teams_.empty()) return seeded_teams_.begin()->second;
     for (const auto& [node, copy] : survey_) {
       if (copy.description.state == following) return copy.description.team;
     }
+    for (const auto& [node, copy] : survey_) {
+      if (copy.description.state == stranded) return seed_team(node);
+    }
     return kNoTeam;
   }
 
-  void create_lost_ranges() {
-    const TeamId team = find_working_team();
-    if (team == kNoTeam) {
-      // Without any data there is nothing to gain, so the teams stay as they are.
+  void create_lost_ranges(TeamId team) {
+    if (team == kNoTeam && !plan_.lost_ranges.empty()) {
+      // No node has a copy that could own them, so the teams stay as they are.
       salvage_ = {};
       plan_.lost_ranges.clear();
     }
