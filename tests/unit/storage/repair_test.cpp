@@ -28,6 +28,7 @@ class StorageRepair : public StorageFixture, public testing::WithParamInterface<
 
   // Returns the file's path.
   std::string flip_stored_bit(size_t index, BytesView pattern) {
+    std::string damaged_path;
     simulator::SimulatedFileSystem file_system(nodes_[index].process->get_device());
     const auto directories = file_system.list_directory("storage");
     for (const std::string& directory : *directories) {
@@ -39,10 +40,11 @@ class StorageRepair : public StorageFixture, public testing::WithParamInterface<
         const size_t offset = file->read(0, kMebibyte)->find(pattern);
         if (offset == Bytes::npos) continue;
         EXPECT_TRUE(file->write(offset, Bytes(1, static_cast<char>(pattern[0] ^ 1))).is_ok());
-        return path;
+        // A compaction's input may await deletion, so the first match need not be a live table.
+        damaged_path = std::move(path);
       }
     }
-    return {};
+    return damaged_path;
   }
 };
 
