@@ -1,6 +1,7 @@
 #include "simulator/simulated_cluster.h"
 
 #include "cluster/register_client.h"
+#include "node/node_identity.h"
 #include "simulator/cluster/message_tap.h"
 #include "simulator/engines/engine_openers.h"
 
@@ -82,11 +83,35 @@ const Machine& SimulatedCluster::add_machine(const MachineLayout& layout) {
     Process& process = world_.add_process(make_node_name(machine_index, machine.nodes.size()));
     machine.nodes.push_back(&process);
     process.share_network_interface(*machine.nodes.front());
-    nodes_[process.get_name()] = {&machine, capabilities, cluster_file_};
-    process.set_main(
-        [this, &process](Runtime& runtime) { return run_node_process(runtime, process); });
+    install_node(process, {&machine, capabilities, cluster_file_, process.get_address()});
   }
   return machine;
+}
+
+void SimulatedCluster::install_node(Process& process, NodeSettings settings) {
+  nodes_[process.get_name()] = std::move(settings);
+  process.set_main(
+      [this, &process](Runtime& runtime) { return run_node_process(runtime, process); });
+}
+
+Process& SimulatedCluster::copy_node(const Process& node, CopyKind kind) {
+  Process& copy = world_.add_process(fmt::format("{}copy{}", node.get_name(), nodes_.size()));
+  copy.crash();
+  copy.restore_disk(node.snapshot_disk());
+  if (kind == CopyKind::moved) {
+    SimulatedFileSystem file_system(copy.get_device());
+    const Result<node::NodeIdentity> identity =
+        node::move_identity(file_system, copy.get_address());
+    CIRRUS_ASSERT(identity.is_ok(), "{}", identity.get_error().to_string());
+  }
+  NodeSettings settings = nodes_.at(node.get_name());
+  if (kind != CopyKind::original_address) settings.public_address = copy.get_address();
+  install_node(copy, std::move(settings));
+  return copy;
+}
+
+void SimulatedCluster::replace_node(const Process& node, Process& copy) {
+  for (Machine& machine : machines_) std::ranges::replace(machine.nodes, &node, &copy);
 }
 
 Task<> SimulatedCluster::run_node_process(Runtime& runtime, Process& process) {
@@ -97,7 +122,7 @@ Task<> SimulatedCluster::run_node_process(Runtime& runtime, Process& process) {
     settings.cluster_file = cluster_file;
   };
   options.listen_address = process.get_address();
-  options.public_address = process.get_address();
+  options.public_address = settings.public_address;
   options.zone = settings.machine->zone;
   options.capabilities = settings.capabilities;
   options.transport = options_.transport;

@@ -20,6 +20,12 @@ struct Machine {
 enum class SoftwareVersion : uint8_t { current, later };
 inline constexpr BytesView kLaterVersionFields = "\xc0\x3e\x01\xca\x3e\x03new";
 
+enum class CopyKind : uint8_t {
+  own_address,
+  original_address,  // It listens at its own address, but has the public address of the original.
+  moved,             // Like own_address, after `cirruskv move-node`.
+};
+
 // A cluster of production nodes in a World. A node that terminates itself is restarted, as a
 // service manager would do; after crash() or lose_power() it stays down until restart().
 //
@@ -46,6 +52,11 @@ class SimulatedCluster {
     return *nodes_.at(node.get_name()).machine;
   }
   ProcessList get_nodes() const;
+
+  // Adds a stopped process on another host, with the settings of `node` and a copy of its disk. It
+  // belongs to no Machine until replace_node().
+  Process& copy_node(const Process& node, CopyKind kind);
+  void replace_node(const Process& node, Process& copy);
 
   // Lists the coordinators of the newest view that inspect() has seen.
   const ClusterFile& get_cluster_file() const { return cluster_file_; }
@@ -93,9 +104,11 @@ class SimulatedCluster {
     const Machine* machine = nullptr;
     NodeCapabilities capabilities;
     ClusterFile cluster_file;
+    Address public_address;
     SoftwareVersion version = SoftwareVersion::current;
   };
 
+  void install_node(Process& process, NodeSettings settings);
   Task<> run_node_process(Runtime& runtime, Process& process);
   void restart_after_exit(Process& process);
   ClusterSnapshot collect_snapshot(bool should_read_metadata);

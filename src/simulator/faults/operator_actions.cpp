@@ -1,3 +1,4 @@
+#include "node/node_identity.h"
 #include "simulator/faults/fault_catalog.h"
 #include "simulator/scripts/fault_script.h"
 
@@ -54,10 +55,40 @@ bool replace_machine(FaultContext& context, Process& target) {
   return true;
 }
 
+// The copy of any other directory becomes a new node.
+bool has_joined(const Process& node) {
+  DiskDevice device{node.snapshot_disk()};
+  SimulatedFileSystem file_system(device);
+  return node::move_identity(file_system, node.get_address()).is_ok();
+}
+
+// Runs copies of one data directory or of all, whatever state the originals are in.
+bool start_copies(FaultContext& context, Process& target) {
+  // No peer can confirm the address of a sole coordinator.
+  const bool keeps_address =
+      context.cluster.get_options().coordinator_count > 1 && context.random.draw_boolean();
+  const Duration duration = context.draw_duration();
+  ProcessList originals =
+      context.random.draw_boolean(0.2) ? context.get_nodes() : ProcessList{&target};
+  std::erase_if(originals, [](const Process* node) { return !has_joined(*node); });
+  for (const Process* original : originals) {
+    Process& copy = context.cluster.copy_node(
+        *original, keeps_address ? CopyKind::original_address : CopyKind::own_address);
+    context.processes_with_disk_faults.insert(copy.get_name());
+    copy.restart();
+    context.end_fault_after(duration, [&copy] {
+      copy.lose_power();
+      copy.wipe_disk();
+    });
+  }
+  return !originals.empty();
+}
+
 constexpr auto kActions = std::to_array<FaultKind>({
     {"reconfiguration", FaultLevel::transient, change_role_count},
     {"tenant_quota", FaultLevel::transient, throttle_tenant},
     {"machine_addition", FaultLevel::all, add_machine},
+    {"copied_nodes", FaultLevel::transient, start_copies},
     {"machine_replacement", FaultLevel::all, replace_machine},
 });
 

@@ -232,6 +232,17 @@ bool damage_coordinator(FaultContext& context, Violations& /*violations*/) {
   return true;
 }
 
+// The wait for full replication then requires the coordinator to have caught up.
+bool miss_write(FaultContext& context, Violations& violations) {
+  context.world.get_network().isolate({shuffle_coordinators(context).front()});
+  context.world.run_for(2s);
+  configure_cluster(context, violations, {});
+  // The vote request ends with its connection attempt.
+  context.world.run_for(2s);
+  context.world.get_network().heal();
+  return true;
+}
+
 bool has_five_coordinators(const ClusterOptions& options) { return options.coordinator_count == 5; }
 
 bool has_no_spare_coordinator(const ClusterOptions& options) {
@@ -242,6 +253,7 @@ bool has_no_spare_coordinator(const ClusterOptions& options) {
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"interrupted_change", interrupt_change, has_five_coordinators},
     {"join_during_change", join_during_change, has_five_coordinators},
+    {"missed_write", miss_write, has_five_coordinators},
     {"missed_change", miss_change, has_five_coordinators},
     {"isolated_new_coordinator", add_isolated_coordinator, has_no_spare_coordinator},
     {"old_register", roll_back_register},
