@@ -5,7 +5,6 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <array>
 #include <span>
 
 #include "base/assert.h"
@@ -79,7 +78,9 @@ int EventPoller::wait_for_events(std::span<epoll_event> events, Duration timeout
 }
 
 bool EventPoller::poll(std::optional<Duration> timeout, Duration spin_duration) {
-  std::array<epoll_event, 256> events;
+  // Takes every ready descriptor in one call. With fewer, the timers of an overloaded process would
+  // find peers silent whose input is waiting.
+  const std::span<epoll_event> events(*events_);
   const Duration wait = std::clamp<Duration>(timeout.value_or(kNoTimeout), 0s, 1h);
   const Duration spin = std::min(spin_duration, wait);
   int count = spin > 0s ? spin_for_events(events, spin) : 0;
@@ -89,7 +90,7 @@ bool EventPoller::poll(std::optional<Duration> timeout, Duration spin_duration) 
   if (count < 0 && errno == EINTR) return poll(Duration::zero());
 
   bool has_mail = false;
-  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+  for (const epoll_event& event : events.first(std::max(count, 0))) {
     if (event.data.ptr == nullptr) {
       has_mail = true;
     } else {

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -57,6 +58,8 @@ class EventPoller {
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
 
  private:
+  using EventArray = std::array<epoll_event, 65'536>;
+
   bool add_descriptor(int descriptor, uint32_t events, Watcher* watcher);
 
   // Both return the result of epoll_wait.
@@ -64,6 +67,8 @@ class EventPoller {
   int wait_for_events(std::span<epoll_event> events, Duration timeout);
 
   FileDescriptor epoll_descriptor_;
+  // Uninitialized, so only the pages in use are resident.
+  std::unique_ptr<EventArray> events_ = std::make_unique_for_overwrite<EventArray>();
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   // epoll_pwait2 has nanosecond timeouts, but needs Linux 5.11 and a container that allows it.
   bool has_precise_timeouts_ = true;

@@ -70,6 +70,44 @@ TEST_F(Tls, CarriesMessagesOfEverySizeAndThePrincipal) {
   EXPECT_TRUE(server_->last_principal->is_read_only);
 }
 
+// Imitates another authority: both certificates of `pem` get `key`, and are signed with it.
+std::shared_ptr<TlsContext> replace_keys(const std::string& pem, Owned<EVP_PKEY> key,
+                                         std::chrono::seconds authority_lifetime = 1h) {
+  const std::vector<Owned<X509>> certificates = parse_certificates(pem);
+  X509_gmtime_adj(X509_getm_notAfter(certificates.back().get()), authority_lifetime.count());
+  std::string content = encode_private_key(*key);
+  for (const Owned<X509>& certificate : certificates) {
+    X509_set_pubkey(certificate.get(), key.get());
+    X509_sign(certificate.get(), key.get(), nullptr);
+    content += encode_certificate(*certificate);
+  }
+  return *TlsContext::load({.certificate = {.content = content}});
+}
+
+TEST_F(Tls, AcceptsEachKeyType) {
+  for (EVP_PKEY* key : {EVP_RSA_gen(2048), EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-384"),
+                        EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519")}) {
+    SCOPED_TRACE(EVP_PKEY_get0_type_name(key));
+    const auto tls = replace_keys(authority_.issue_pem({Access::node}), Owned<EVP_PKEY>(key));
+    server_process_.restart();
+    start_server(tls);
+    EXPECT_TRUE(echo(add_client(tls)).is_ok());
+  }
+}
+
+TEST_F(Tls, ExpiryOfTheAuthorityEndsOpenStreams) {
+  Owned<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
+  const auto tls = replace_keys(authority_.issue_pem({Access::node}), std::move(key), 3s);
+  start_server(tls);
+  Transport& client = add_client(tls);
+  Stream<Empty> stream = client.open_stream(endpoint_, OpenStreamRequest{});
+  ASSERT_TRUE(echo(client).is_ok());
+
+  std::this_thread::sleep_for(3s);
+  world_.run_for(4s);
+  EXPECT_TRUE(stream.is_ready());
+}
+
 TEST_F(Tls, ServerRefusesAPlaintextClient) {
   start_server(authority_.issue({Access::node}));
   expect_refusal(add_client(nullptr), ErrorCode::permission_denied, "requires TLS");

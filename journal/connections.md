@@ -1,0 +1,68 @@
+# Connection storms, large commits and slow name lookups
+
+## Problem
+
+With 4,000 TLS clients that connect at once, `benchmarks/connection_storm.py --processes 4` on 690f78b connected none in
+120 s, caused 4 elections and blocked a connected tenant for 56 s (load average 112). Handshakes ran on the event loop,
+and a client restarted its own after 1.5 s, so the server only worked on handshakes that had been abandoned.
+
+384 commits of 9.5 MB at once exceeded the clients' memory limit. The limiter closed the connections with the most
+bytes, which were those closest to completion, and fewer than 10 commits succeeded in a minute.
+
+## The cost of a handshake
+
+CPU time in µs of one mutual handshake in memory, with OpenSSL 3.0.19 and P-256 certificates. Each figure is the mean of
+1,000 in one run at a load average of 60, so differences below 100 are noise.
+
+| Variant | Server | Client | Server, 4 threads |
+|---|---|---|---|
+| The system's groups | 4,270 | 4,480 | 3,500 |
+| X25519 | 560 | 580 | 1,100 |
+| P-256 | 580 | 590 | |
+| X25519, filtered provider | 410 to 740 | 430 to 790 | 660 |
+| That, without verifying the chain | 460 | 470 | 440 |
+
+- I expected the decoder of the peer's public key to dominate. The profile showed generic big-number arithmetic instead:
+  this machine's `openssl.cnf` prefers P-384, which has no optimized code in 3.0. The context now names its groups. A
+  system with OpenSSL's own defaults gains nothing from this.
+- The decoder came next, and its locks double the cost on four threads. `library_context.cpp` hides the key types and
+  encodings that TLS does not use.
+- The last row bounds the gain of a cache of verified certificates. I left it out: it is small, and a stale entry would
+  be a security defect. Resumption has the same risk, and does not help a client that meets a new proxy.
+
+## Who goes first
+
+A server learns a peer's scope only at the end of the handshake. Options:
+
+- A second port or a flag for nodes: any client could use it.
+- The source address: nodes and clients may share machines.
+- A signed token: verifying it costs a fifth of a handshake, so forged ones would need a queue of their own.
+- **A tag derived from the private key**, which the server associates with the node scope after one handshake. It costs a
+  hash lookup, and gives round-robin among credentials as well. A node with a credential that the server has not seen waits
+  for one round.
+
+Keepalives for queued clients are `change_cipher_spec` records. The first version closed the connection if such a write
+was short; the simulated network's short writes exposed that (14 of 300 clients failed).
+
+## Large commits
+
+- Pausing the socket would block the small requests behind a large one, and pings too.
+- Holding large frames back inside the transport would reorder messages, and the commit's expiry version would pass while
+  it waits.
+- **An explicit reservation**, an ordinary stream, comes before the expiry is chosen and adds nothing to the path of other
+  messages. It expires instead of closing the connection. Eviction remains for peers that do not reserve.
+
+379 of the 384 commits then succeeded in 60 s with no eviction, and another tenant's slowest transaction took 249 ms
+(load average 135).
+
+## Idle connections
+
+The client closes them, because only it knows that no request is on its way. A server waits ten times as long, and its
+refusal says that unanswered requests were not delivered. If that frame is lost, the client looks the outcome up as usual.
+
+## The benchmark
+
+Its first run with 20,000 clients connected none, although the connected tenant waited at most 0.38 s. The 20 client
+processes shared one scheduler autogroup and got about four cores in all, each client contacted every coordinator and the
+controller, and clients timed out in mid-handshake. A likely cause of the timeouts is that a turn took at most 256 events but ran
+all timers; a turn now takes all events. I did not measure these causes separately.
