@@ -66,7 +66,7 @@ void read_point(benchmark::State& state) {
   Bytes reply;
   size_t index = 0;
   for (auto iteration : state) {
-    reply = table.rows.find(keys[index++ % keys.size()], table.version)->get_bytes();
+    reply = **table.rows.find(keys[index++ % keys.size()], table.version);
     // Other work separates real reads, so their cache misses do not overlap.
     index += reply[0] == 'x';
   }
@@ -81,7 +81,7 @@ void read_range_of_12(benchmark::State& state) {
   size_t index = 0;
   for (auto iteration : state) {
     reply.clear();
-    table.rows.scan(keys[index++ % keys.size()], kAbsoluteKeyEnd, false, table.version,
+    table.rows.scan(keys[index++ % keys.size()], kAbsoluteKeyEnd, false, table.version, kRowCount,
                     [&](BytesView key, BytesView value) {
                       reply.push_back({key, value});
                       return reply.size() < 12;
@@ -137,10 +137,11 @@ void cycle_queue(benchmark::State& state) {
   const auto cycle = [&] {
     table.version += kVersionsPerItem;
     table.write("q" + encode_big_endian(++item), "item");
-    table.rows.scan("q", "r", false, table.version, [&](BytesView key, BytesView /*value*/) {
-      head = key;
-      return false;
-    });
+    table.rows.scan("q", "r", false, table.version, kRowCount,
+                    [&](BytesView key, BytesView /*value*/) {
+                      head = key;
+                      return false;
+                    });
     table.write(head, std::nullopt);
     if (item % kRowsPerBatch == 0) table.persist();
   };

@@ -1,34 +1,17 @@
 #include "client/write_index.h"
 
 namespace cirrus::client {
-namespace {
-
-// Whether two operations with operands of one size equal one operation with their combined operand.
-bool is_associative(MutationType type) {
-  return type != MutationType::append_if_fits && type != MutationType::compare_and_clear;
-}
-
-}  // namespace
 
 void KeyWrite::add_operation(MutationType type, BytesView operand) {
   if (is_independent) {
-    value = apply_atomic_operation(type, value, operand);
-  } else if (!operations.empty() && operations.back().type == type && is_associative(type) &&
-             operations.back().operand.size() == operand.size()) {
-    // Otherwise each read of a counter would repeat all its increments.
-    Bytes& combined = operations.back().operand;
-    combined = *apply_atomic_operation(type, combined, operand);
+    apply_atomic_operation_in_place(type, value, operand);
   } else {
-    operations.push_back({type, Bytes(operand)});
+    operations.push_back(type, operand);
   }
 }
 
 std::optional<Bytes> KeyWrite::apply_to(std::optional<Bytes> stored_value) const {
-  if (is_independent) return value;
-  for (const Operation& operation : operations) {
-    stored_value = apply_atomic_operation(operation.type, stored_value, operation.operand);
-  }
-  return stored_value;
+  return is_independent ? value : operations.apply_to(std::move(stored_value));
 }
 
 KeyRange get_versionstamp_range(BytesView key_parameter, Version read_version) {

@@ -4,22 +4,17 @@
 
 #include "base/key_range.h"
 #include "client/range_set.h"
-#include "protocol/mutation.h"
+#include "protocol/atomic_operation_list.h"
 
 namespace cirrus::client {
 
 // The combined effect of a transaction's writes on one key. The default has no effect.
 struct KeyWrite {
-  struct Operation {
-    MutationType type;
-    Bytes operand;
-  };
-
   // Whether the key's value is `value`, whatever the database holds.
   bool is_independent = false;
   std::optional<Bytes> value;
   // If dependent: the atomic operations to apply to the stored value.
-  std::vector<Operation> operations;
+  AtomicOperationList operations;
 
   void add_operation(MutationType type, BytesView operand);
   std::optional<Bytes> apply_to(std::optional<Bytes> stored_value) const;

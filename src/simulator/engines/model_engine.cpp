@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/checksum.h"
+#include "protocol/atomic_operation_list.h"
 #include "runtime/checked_file.h"
 #include "simulator/world/simulated_file_system.h"
 
@@ -116,7 +117,16 @@ class ModelEngine final : public Engine {
     MutationList batch;
     for (const MutationView& mutation : mutations) {
       CIRRUS_RETURN_IF_ERROR(order.check_next(mutation));
-      batch.push_back(mutation);
+      if (mutation.type != MutationType::merge) {
+        batch.push_back(mutation);
+        continue;
+      }
+      AtomicOperationList operations;
+      if (!operations.append_encoded(mutation.value)) return Error{ErrorCode::invalid_argument};
+      const std::optional<Bytes> value =
+          operations.apply_to(*get(mutation.key, ReadMode::blocking));
+      batch.push_back({value.has_value() ? MutationType::set : MutationType::clear, mutation.key,
+                       value.value_or(Bytes())});
     }
     const Result<JournalHead> head = append_batch(file_system_, directory_, head_, batch);
     CIRRUS_RETURN_IF_ERROR(head);

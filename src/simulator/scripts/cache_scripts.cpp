@@ -19,16 +19,16 @@ struct RewrittenRows {
   uint64_t started_round = 0;
 };
 
-Task<Result<uint64_t>> read_round(Transaction& transaction, size_t index, bool should_scan) {
+Task<Result<Bytes>> read_row(Transaction& transaction, size_t index, bool should_scan) {
   const Bytes key = ScriptClient::make_row_key(index);
   if (should_scan) {
     const Result<RangeResult> result = co_await transaction.get_range({key, key + "~"});
     CIRRUS_CO_RETURN_IF_ERROR(result);
-    co_return result->rows.empty() ? 0 : decode_big_endian(result->rows.begin()->value);
+    co_return result->rows.empty() ? Bytes() : Bytes(result->rows.begin()->value);
   }
   const Result<std::optional<Bytes>> value = co_await transaction.get(key);
   CIRRUS_CO_RETURN_IF_ERROR(value);
-  co_return decode_big_endian(value->value_or(""));
+  co_return value->value_or("");
 }
 
 // A point read soon leaves its load to the next one. A scan waits for its own, of a row that is
@@ -47,10 +47,12 @@ Task<> check_rewritten_rows(Database& database, const RewrittenRows& rows, bool 
     const Result<Version> read_version = co_await transaction.get_read_version();
     if (!read_version.is_ok()) continue;
     const uint64_t max_round = rows.started_round;
-    const Result<uint64_t> round = co_await read_round(transaction, index, should_scan);
-    if (!round.is_ok() || (min_round <= *round && *round <= max_round)) continue;
+    const Result<Bytes> value = co_await read_row(transaction, index, should_scan);
+    if (!value.is_ok()) continue;
+    const uint64_t round = decode_big_endian(*value);
+    if (min_round <= round && round <= max_round) continue;
     violations.add("wrong read: row {} is of round {} at read version {}; expected {} to {}", index,
-                   *round, *read_version, min_round, max_round);
+                   round, *read_version, min_round, max_round);
   }
 }
 
@@ -225,7 +227,7 @@ Task<Result<std::optional<Bytes>>> read_between_clear_and_write(Database& databa
   co_return co_await read.get(key);
 }
 
-// The replicas pause, so they meet a write while a wide clear still runs in the background.
+// The replicas pause, so they meet a write in the same batch as a wide clear.
 bool write_behind_wide_clear(FaultContext& context, Violations& violations) {
   constexpr size_t kRowCount = 600;
   ScriptClient client(context, "writer", {});
@@ -245,6 +247,52 @@ bool write_behind_wide_clear(FaultContext& context, Violations& violations) {
   return true;
 }
 
+constexpr size_t kAppendedRowCount = 24;
+
+// Appends `suffix` to each row. The operations on `busy_index` change nothing, but outweigh a
+// value.
+Task<Status> append_to_rows(Transaction& transaction, Bytes suffix, size_t busy_index) {
+  for (size_t index = 0; index < kAppendedRowCount; ++index) {
+    const Bytes key = ScriptClient::make_row_key(index);
+    transaction.apply_atomic(MutationType::append_if_fits, key, suffix);
+    if (index != busy_index) continue;
+    for (int count = 0; count < 800; ++count) {
+      transaction.apply_atomic(MutationType::compare_and_clear, key, "");
+    }
+  }
+  co_return Status();
+}
+
+// Appends to rows that are not in memory, and reads some of them while batches persist the
+// operands.
+bool append_to_cold_rows(FaultContext& context, Violations& violations) {
+  constexpr int kRoundCount = 20;
+  if (context.budget.has_damage()) return false;
+  Random& random = context.random;
+  ScriptClient client(context, "appender", {});
+  Bytes expected = random.draw_bytes(random.draw_between(1, 400));
+  if (!client.write_rows(0, kAppendedRowCount, expected).is_ok()) return true;
+  context.world.run_for(1500ms);
+  for (int round = 0; round < kRoundCount; ++round) {
+    if (round % (kRoundCount / 2) == 0) restart_storage_nodes(context);
+    const Bytes suffix = random.draw_bytes(2);
+    const size_t busy_index = random.draw_below(8 * kAppendedRowCount);
+    const Status appended = client.run_with_retries(
+        [&](Transaction& transaction) { return append_to_rows(transaction, suffix, busy_index); });
+    if (!appended.is_ok()) return true;
+    expected += suffix;
+    context.world.run_for(random.draw_duration(0ms, 400ms));
+
+    const size_t index = random.draw_below(kAppendedRowCount);
+    const Result<Bytes> value = client.run_with_retries(
+        [&](Transaction& transaction) { return read_row(transaction, index, round % 2 == 0); });
+    if (!value.is_ok() || *value == expected) continue;
+    violations.add("wrong read: row {} has {} bytes after {} appends; expected {} bytes", index,
+                   value->size(), round + 1, expected.size());
+  }
+  return true;
+}
+
 bool has_small_slices(const ClusterOptions& options) {
   return has_storage_only_nodes(options) && options.roles.storage.slice_row_count <= 2;
 }
@@ -257,6 +305,7 @@ bool has_moderate_memory(const ClusterOptions& options) {
 
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"write_behind_wide_clear", write_behind_wide_clear, has_small_slices},
+    {"cold_appends", append_to_cold_rows, has_short_read_window},
     {"memory_pressure", end_memory_pressure, has_moderate_memory, true},
     {"delayed_cold_reads", delay_cold_reads, has_little_memory},
     {"scan_across_clears", scan_across_clears, has_rocksdb},

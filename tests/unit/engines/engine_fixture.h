@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 
+#include "protocol/atomic_operation_list.h"
+#include "roles/storage/rocksdb/merge_operator.h"
 #include "simulator/engines/engine_openers.h"
 #include "simulator/world/simulated_file_system.h"
 
@@ -14,13 +16,32 @@ using Rows = std::map<Bytes, Bytes>;
 
 inline Bytes make_key(uint64_t number) { return fmt::format("key/{:08}", number); }
 
+inline Bytes draw_value(Random& random) {
+  return random.draw_boolean(0.02) ? Bytes(rocksdb_engine::kAbsentValue)
+                                   : random.draw_bytes(random.draw_below(200));
+}
+
+// Returns an append, sometimes followed by a deletion, and applies them to `rows`.
+inline AtomicOperationList draw_operations(Random& random, const Bytes& key, Rows& rows) {
+  AtomicOperationList operations;
+  const Bytes suffix = draw_value(random);
+  operations.push_back(MutationType::append_if_fits, suffix);
+  rows[key] += suffix;
+  if (random.draw_boolean(0.3)) {
+    operations.push_back(MutationType::compare_and_clear, rows.extract(key).mapped());
+  }
+  return operations;
+}
+
 // Returns a batch in engine order over `key_count` keys, and applies it to `rows`.
 inline MutationList draw_batch(Random& random, uint64_t key_count, Rows& rows) {
   MutationList batch;
+  std::vector<bool> is_cleared(2 * key_count);
   for (uint64_t begin = random.draw_below(2 * key_count); begin < key_count;) {
     const uint64_t end = begin + random.draw_below(key_count / 8);
     batch.push_back({MutationType::clear_range, make_key(begin), make_key(end)});
     rows.erase(rows.lower_bound(make_key(begin)), rows.lower_bound(make_key(end)));
+    for (uint64_t number = begin; number < end; ++number) is_cleared[number] = true;
     begin = end + random.draw_below(key_count);
   }
   const uint64_t max_stride = random.draw_boolean(0.3) ? 1 : 1 + random.draw_below(20);
@@ -32,8 +53,10 @@ inline MutationList draw_batch(Random& random, uint64_t key_count, Rows& rows) {
     if (random.draw_boolean(clear_probability)) {
       batch.push_back({MutationType::clear, key, {}});
       rows.erase(key);
+    } else if (!is_cleared[number] && random.draw_boolean(0.3)) {
+      batch.push_back({MutationType::merge, key, draw_operations(random, key, rows).get_encoded()});
     } else {
-      rows[key] = random.draw_bytes(random.draw_below(200));
+      rows[key] = draw_value(random);
       batch.push_back({MutationType::set, key, rows[key]});
     }
   }

@@ -9,6 +9,7 @@ namespace cirrus::storage {
 namespace {
 
 constexpr uint64_t kHashSeed = 7;
+constexpr size_t kManySteps = 1'000'000'000;
 
 using RowMap = std::map<Bytes, Bytes>;
 using Rows = std::vector<std::pair<Bytes, Bytes>>;
@@ -20,6 +21,15 @@ Rows select_rows(const RowMap& map, const KeyRange& range, bool is_reverse, size
   return rows;
 }
 
+OptionalValue find_value(const RowMap& rows, const Bytes& key) {
+  return rows.contains(key) ? OptionalValue(rows.at(key)) : std::nullopt;
+}
+
+void assign_value(RowMap& rows, const Bytes& key, const std::optional<Bytes>& value) {
+  rows.erase(key);
+  if (value.has_value()) rows[key] = *value;
+}
+
 void apply_batch(const EngineBatch& batch, RowMap& engine) {
   for (const MutationView& mutation : batch.to_sorted_mutations()) {
     const Bytes key(mutation.key);
@@ -27,19 +37,15 @@ void apply_batch(const EngineBatch& batch, RowMap& engine) {
       engine[key] = mutation.value;
     } else if (mutation.type == MutationType::clear) {
       engine.erase(key);
+    } else if (mutation.type == MutationType::merge) {
+      for (const KeyRange& range : batch.cleared_ranges) ASSERT_FALSE(range.contains(key));
+      AtomicOperationList operations;
+      ASSERT_TRUE(operations.append_encoded(mutation.value));
+      assign_value(engine, key, operations.apply_to(std::optional<Bytes>(find_value(engine, key))));
     } else {
       engine.erase(engine.lower_bound(key), engine.lower_bound(Bytes(mutation.value)));
     }
   }
-}
-
-LoadedRows load_rows(const RowMap& engine, KeyRange range, bool is_reverse, size_t row_limit) {
-  const Rows rows = select_rows(engine, range, is_reverse, row_limit);
-  if (rows.size() == row_limit && is_reverse) range.begin = rows.back().first;
-  if (rows.size() == row_limit && !is_reverse) range.end = get_key_after(rows.back().first);
-  LoadedRows loaded{range, {}, is_reverse};
-  for (const auto& [key, value] : rows) loaded.rows.push_back({key, value});
-  return loaded;
 }
 
 // Runs random operations in any order that a replica permits, and compares each read with a full
@@ -52,21 +58,17 @@ class RowTableModel {
         key_prefix_(random_.draw_below(2) * 30, 'k'),
         version_step_(random_.draw_boolean() ? 1 : kVersionsPerSecond / 100) {
     for (auto& weight : weights_) weight = random_.draw_between(1, 10);
-    for (uint64_t count = 0; count < key_count_; ++count) engine_[draw_key()] = "initial";
+    for (uint64_t count = 0; count < key_count_; ++count) engine_[draw_key()] = draw_value();
     history_[1] = engine_;
   }
 
   void run_step() {
     using Step = void (RowTableModel::*)();
-    static constexpr std::array<Step, 9> kSteps{&RowTableModel::write_version,
-                                                &RowTableModel::commit_or_roll_back,
-                                                &RowTableModel::persist,
-                                                &RowTableModel::evict,
-                                                &RowTableModel::start_load,
-                                                &RowTableModel::finish_load,
-                                                &RowTableModel::check_get,
-                                                &RowTableModel::check_scan,
-                                                &RowTableModel::continue_deferred_clear};
+    static constexpr std::array<Step, 8> kSteps{
+        &RowTableModel::write_version, &RowTableModel::commit_or_roll_back,
+        &RowTableModel::persist,       &RowTableModel::evict,
+        &RowTableModel::start_load,    &RowTableModel::finish_load,
+        &RowTableModel::check_get,     &RowTableModel::check_scan};
     const size_t index = random_.draw_below(kSteps.size());
     if (random_.draw_between(1, 10) <= weights_[index]) (this->*kSteps[index])();
   }
@@ -91,6 +93,11 @@ class RowTableModel {
     const Bytes key = fmt::format("{}{:03}", key_prefix_, random_.draw_below(key_count_));
     return random_.draw_boolean(0.1) ? get_key_after(key) : key;
   }
+  // A long value makes the atomic operations on it operands.
+  Bytes draw_value() {
+    return random_.draw_boolean(0.1) ? Bytes(random_.draw_below(600), 'v')
+                                     : random_.draw_bytes(random_.draw_below(3));
+  }
   KeyRange draw_range() {
     KeyRange range{draw_key(), {}};
     range.end = random_.draw_boolean(0.1) ? get_key_after(range.begin) : draw_key();
@@ -107,31 +114,39 @@ class RowTableModel {
       if (random_.draw_boolean(0.05)) {
         const KeyRange range = draw_range();
         rows.erase(rows.lower_bound(range.begin), rows.lower_bound(range.end));
-        clear_range(range, version);
+        table_.clear_range(range.begin, range.end, version, size_t{1} << random_.draw_below(9));
+        evict();
+      } else if (random_.draw_boolean(0.3)) {
+        apply_random_operation(key, version, rows);
       } else if (random_.draw_boolean(0.4)) {
         rows.erase(key);
         table_.write(key, std::nullopt, version);
       } else {
-        rows[key] = random_.draw_bytes(random_.draw_below(5));
+        rows[key] = draw_value();
         table_.write(key, rows[key], version);
       }
     }
     history_[version] = std::move(rows);
   }
 
-  void clear_range(const KeyRange& range, Version version) {
-    const DeferredClear& deferred_clear = table_.get_deferred_clear();
-    if (deferred_clear.intersects(range.begin, range.end)) table_.continue_deferred_clear(SIZE_MAX);
-    for (std::optional<Bytes> begin = range.begin; begin.has_value();) {
-      if (!deferred_clear.is_pending() && random_.draw_boolean(0.3)) {
-        return table_.defer_clear(*begin, range.end, version);
-      }
-      begin = table_.clear_range(*begin, range.end, version, random_.draw_between(1, 200));
-      evict();
-    }
+  void apply_random_operation(const Bytes& key, Version version, RowMap& rows) {
+    using enum MutationType;
+    constexpr std::array kTypes{add,      bit_xor,          append_if_fits, append_if_fits,
+                                byte_max, compare_and_clear};
+    const MutationType type = kTypes[random_.draw_below(kTypes.size())];
+    const Bytes operand = draw_value();
+    assign_value(rows, key, apply_atomic_operation(type, find_value(rows, key), operand));
+    table_.apply_atomic_operation({type, key, operand}, version);
   }
 
-  void continue_deferred_clear() { table_.continue_deferred_clear(random_.draw_below(8)); }
+  LoadedRows load_rows(KeyRange range, bool is_reverse, size_t row_limit) const {
+    const Rows rows = select_rows(engine_, range, is_reverse, row_limit);
+    if (rows.size() == row_limit && is_reverse) range.begin = rows.back().first;
+    if (rows.size() == row_limit && !is_reverse) range.end = get_key_after(rows.back().first);
+    LoadedRows loaded{range, {}, is_reverse, engine_version_};
+    for (const auto& [key, value] : rows) loaded.rows.push_back({key, value});
+    return loaded;
+  }
 
   void commit_or_roll_back() {
     committed_version_ = std::prev(history_.upper_bound(random_.draw_between(
@@ -144,8 +159,6 @@ class RowTableModel {
 
   // Advances an expiry pass or a batch by one step.
   void persist() {
-    const Version max_version =
-        std::min(committed_version_, table_.get_deferred_clear().version - 1);
     if (is_expiring_) {
       is_expiring_ = !table_.expire_changes(random_.draw_between(1, 40));
     } else if (batch_.has_value()) {
@@ -155,8 +168,9 @@ class RowTableModel {
     } else if (random_.draw_boolean(0.3)) {
       batch_.emplace();
       is_batch_written_ = false;
-    } else if (max_version > table_.get_oldest_version()) {
-      table_.begin_expiry(random_.draw_between(table_.get_oldest_version() + 1, max_version));
+    } else if (committed_version_ > table_.get_oldest_version()) {
+      table_.begin_expiry(
+          random_.draw_between(table_.get_oldest_version() + 1, committed_version_));
       is_expiring_ = true;
     }
   }
@@ -167,6 +181,7 @@ class RowTableModel {
       batch_.reset();
     } else if (table_.collect_batch(*batch_, random_.draw_between(1, 40))) {
       apply_batch(*batch_, engine_);
+      engine_version_ = table_.get_oldest_version();
       is_batch_written_ = true;
       ASSERT_EQ(engine_, get_expected(table_.get_oldest_version()));
       ASSERT_LT(table_.get_dirty_bytes(), kMebibyte);
@@ -179,17 +194,17 @@ class RowTableModel {
     if (loads_.size() == 3) return;
     const KeyRange range = draw_range();
     const bool is_reverse = random_.draw_boolean();
-    loads_.emplace_back(table_).loaded =
-        load_rows(engine_, range, is_reverse, random_.draw_between(1, 40));
+    loads_.emplace_back(table_).loaded = load_rows(range, is_reverse, random_.draw_between(1, 40));
   }
 
   void finish_load() {
     if (loads_.empty()) return;
     const auto load = std::next(loads_.begin(), random_.draw_between(0, loads_.size() - 1));
-    const LoadedRows& loaded = load->loaded;
+    LoadedRows& loaded = load->loaded;
+    loaded.engine_version = load->pin.get_engine_version().value_or(loaded.engine_version);
     const Version version = draw_read_version();
     Rows rows;
-    table_.scan_loaded(loaded, version, [&](BytesView key, BytesView value) {
+    table_.scan_loaded(loaded, version, kManySteps, [&](BytesView key, BytesView value) {
       rows.emplace_back(key, value);
       return true;
     });
@@ -197,24 +212,24 @@ class RowTableModel {
     if (random_.draw_boolean(0.8)) {
       table_.cache_range(loaded);
       const ScanResult cached =
-          table_.scan(loaded.range.begin, loaded.range.end, loaded.is_reverse, version,
+          table_.scan(loaded.range.begin, loaded.range.end, loaded.is_reverse, version, kManySteps,
                       [](BytesView /*key*/, BytesView /*value*/) { return true; });
       ASSERT_FALSE(cached.remaining_range.has_value());
     } else {
-      for (const KeyValueView& row : loaded.rows) table_.cache_value(row.key, row.value);
+      for (const KeyValueView& row : loaded.rows)
+        table_.cache_value(row.key, row.value, loaded.engine_version);
     }
     loads_.erase(load);
   }
 
   void check_get() {
-    const auto find_value = [](const RowMap& rows, const Bytes& key) {
-      return rows.contains(key) ? OptionalValue(rows.at(key)) : std::nullopt;
-    };
     const Bytes key = draw_key();
     const Version version = draw_read_version();
-    if (table_.find(key, version) == nullptr) table_.cache_value(key, find_value(engine_, key));
-    ASSERT_NE(table_.find(key, version), nullptr);
-    ASSERT_EQ(table_.find(key, version)->get_value(), find_value(get_expected(version), key));
+    if (!table_.find(key, version).has_value()) {
+      table_.cache_value(key, find_value(engine_, key), engine_version_);
+    }
+    ASSERT_TRUE(table_.find(key, version).has_value());
+    ASSERT_EQ(*table_.find(key, version), find_value(get_expected(version), key));
   }
 
   void check_scan() {
@@ -227,10 +242,14 @@ class RowTableModel {
       rows.emplace_back(key, value);
       return rows.size() < row_limit;
     };
-    const ScanResult result = table_.scan(range.begin, range.end, is_reverse, version, visit);
-    if (result.remaining_range.has_value()) {
-      table_.scan_loaded(load_rows(engine_, *result.remaining_range, is_reverse, SIZE_MAX), version,
-                         visit);
+    const size_t max_step_count = size_t{1} << random_.draw_below(12);
+    ScanResult result{.is_paused = true, .remaining_range = range};
+    while (const std::optional<KeyRange> rest = result.remaining_range) {
+      result = result.is_paused && random_.draw_boolean(0.9)
+                   ? table_.scan(rest->begin, rest->end, is_reverse, version, max_step_count, visit)
+                   : table_.scan_loaded(load_rows(*rest, is_reverse, SIZE_MAX), version,
+                                        max_step_count, visit);
+      ASSERT_FALSE(result.is_paused && result.remaining_range == rest);
     }
     ASSERT_EQ(rows, select_rows(get_expected(version), range, is_reverse, row_limit));
   }
@@ -239,9 +258,10 @@ class RowTableModel {
   uint64_t key_count_;
   Bytes key_prefix_;
   Version version_step_;
-  std::array<int64_t, 9> weights_{};
+  std::array<int64_t, 8> weights_{};
 
   RowMap engine_;
+  Version engine_version_ = 1;
   std::map<Version, RowMap> history_;
   Version committed_version_ = 1;
   RowTable table_{1, kHashSeed};
@@ -295,6 +315,58 @@ TEST(RowTable, EvictionFreesAllPersistedRowsAndNoOthers) {
   EXPECT_EQ(table.get_memory_bytes(), empty_bytes);
 }
 
+TEST(RowTable, AppendsTakeMemoryInProportionToTheirOperands) {
+  RowTable table(1, kHashSeed);
+  table.write("key", "", 2);
+  for (int count = 0; count < 100'000; ++count) {
+    ASSERT_TRUE(table.apply_atomic_operation({MutationType::append_if_fits, "key", "ab"}, 2));
+  }
+  EXPECT_LT(table.get_memory_bytes(), 100'000 * 256);
+  EXPECT_EQ(table.find("key", 2).value().value().size(), 100'000);
+}
+
+TEST(RowTable, AppendLeavesCachedValueEvictableAndPersistsItsOperand) {
+  RowTable table(1, kHashSeed);
+  table.cache_value("key", Bytes(90'000, 'v'), 1);
+  table.apply_atomic_operation({MutationType::append_if_fits, "key", "tail"}, 2);
+  table.evict(0, 100);
+  EXPECT_LT(table.get_memory_bytes(), kKibibyte);
+  const EngineBatch batch = persist_through(table, 2);
+  ASSERT_EQ(batch.rows.size(), 1);
+  EXPECT_EQ(batch.rows[0].type, MutationType::merge);
+  EXPECT_EQ(batch.rows[0].value, "\x09\x04tail");
+}
+
+TEST(RowTable, ClearsTakeMemoryInProportionToTheirCount) {
+  constexpr int kRowsPerClear = 100;
+  constexpr int kClearCount = 1000;
+  const auto make_key = [](int index) { return fmt::format("{:06}", index); };
+  RowTable table(1, kHashSeed);
+  for (int index = 0; index < kClearCount * kRowsPerClear; ++index) {
+    table.cache_value(make_key(index), "value", 1);
+  }
+  for (int index = 0; index < kClearCount * kRowsPerClear; index += kRowsPerClear) {
+    table.clear_range(make_key(index), make_key(index + kRowsPerClear), 2, kRowsPerClear);
+  }
+  EXPECT_LT(table.get_unpersisted_bytes(), kClearCount * (2 * kKibibyte));
+  EXPECT_EQ(table.find("099998", 2).value(), std::nullopt);
+  EXPECT_EQ(table.find("099998", 1).value(), "value");
+}
+
+TEST(RowTable, ScanOfDeletedRowsPausesAtItsStepLimit) {
+  RowTable table(1, kHashSeed);
+  table.cache_range({{"0", "9"}});
+  for (const OptionalValue value : {OptionalValue("value"), OptionalValue()}) {
+    for (int index = 1000; index < 2000; ++index) table.write(std::to_string(index), value, 2);
+  }
+  const auto visit = [](BytesView /*key*/, BytesView /*value*/) { return false; };
+  for (const bool is_reverse : {false, true}) {
+    EXPECT_TRUE(table.scan("0", "9", is_reverse, 2, 100, visit).is_paused);
+    EXPECT_TRUE(table.scan_loaded({{"0", "9"}, {}, is_reverse, 1}, 2, 100, visit).is_paused);
+  }
+  EXPECT_LT(table.get_step_count(), 4 * 110);
+}
+
 // The second load sees the clear in the engine. It must not lift the protection that the first,
 // stale load needs.
 TEST(RowTable, StaleLoadDoesNotRestoreClearedRow) {
@@ -304,8 +376,8 @@ TEST(RowTable, StaleLoadDoesNotRestoreClearedRow) {
   persist_through(table, 2);
   table.cache_range({{"a", "z"}});
   table.evict(0, 100);
-  table.cache_value("m", "stale");
-  EXPECT_EQ(table.find("m", 2)->get_value(), std::nullopt);
+  table.cache_value("m", "stale", 1);
+  EXPECT_EQ(table.find("m", 2).value(), std::nullopt);
 }
 
 }  // namespace

@@ -3,7 +3,8 @@
 namespace cirrus::storage {
 namespace {
 
-// A clear of "row/" takes at least 10 ms: an event-loop turn of 1 us for every four rows or fewer.
+// A visit of all rows takes at least 10 ms: an event-loop turn of 1 us for every four rows or
+// fewer.
 class WideClear : public StorageFixture {
  protected:
   void SetUp() override {
@@ -27,6 +28,17 @@ TEST_F(WideClear, DelaysNoLaterRead) {
 
   empty_cache(0);
   EXPECT_EQ(scan(0), "other=new row/39998=new");
+}
+
+TEST_F(WideClear, ManyOverlappingClearsDelayNoRead) {
+  const Duration start_time = world_.get_time();
+  for (int index = 0; index < 100; ++index) {
+    set(fmt::format("row/{:05}", index), "new");
+    write(MutationType::clear_range, fmt::format("row.{}", 999 - index),
+          fmt::format("row0{}", index));
+  }
+  EXPECT_EQ(scan(0), "other=old");
+  EXPECT_LT(world_.get_time() - start_time, 5ms);
 }
 
 TEST_F(WideClear, OverlappingClearKeepsBothVersionsReadable) {

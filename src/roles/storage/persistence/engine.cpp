@@ -18,7 +18,8 @@ Status BatchOrderChecker::check_next(const MutationView& mutation) {
     is_valid = !previous_key_.has_value() && cleared_end_ <= mutation.key &&
                mutation.key <= mutation.value;
     cleared_end_ = mutation.value;
-  } else if (mutation.type == MutationType::set || mutation.type == MutationType::clear) {
+  } else if (mutation.type == MutationType::set || mutation.type == MutationType::clear ||
+             mutation.type == MutationType::merge) {
     is_valid = previous_key_ < mutation.key;
     previous_key_ = mutation.key;
   }

@@ -56,9 +56,10 @@ class Engine {
 
   // Applies `batch` atomically; it is durable on return. It does no background work, and waits for
   // compaction only if the disk cannot keep up with the batches.
-  // Requires: `clear_range` mutations come first, sorted and disjoint; `set` and `clear` mutations
+  // Requires: `clear_range` mutations come first, sorted and disjoint; `set`, `clear` and `merge`
   // follow, with strictly increasing keys, and take precedence. Else fails with invalid_argument.
-  // After disk_full, and no other error, the call may be repeated with the same batch. A concurrent
+  // No `merge` may lie in a range that the same batch clears.
+  // After disk_full, and no other error, nothing is applied and the call may repeat. A concurrent
   // read may see the batch's cleared ranges before its rows, so the caller serves those keys.
   //
   // Damage can make an engine open with an earlier state. So it changes and deletes no file with

@@ -30,8 +30,7 @@ void Persister::schedule_batch() {
 
 Task<> Persister::persist_batches() {
   while (true) {
-    const Version version = std::min({choose_expiry_version(), state_.get_oldest_held_version(),
-                                      state_.rows.get_deferred_clear().version - 1});
+    const Version version = std::min(choose_expiry_version(), state_.get_oldest_held_version());
     const bool can_expire = version > state_.rows.get_oldest_version();
     if (can_expire) co_await expire_through(version);
     if (is_batch_due(can_expire)) {

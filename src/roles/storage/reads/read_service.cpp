@@ -7,7 +7,18 @@
 namespace cirrus::storage {
 namespace {
 
+constexpr size_t kFullReplyCount = 32;
+
 constexpr size_t kMaxSplitKeyCount = 10'000;
+// What one split key counts for among the pending reads of its tenant, for its memory and its work.
+constexpr size_t kHeldBytesPerSplitKey = kKibibyte;
+
+// A watch compares hashes, so that its memory does not depend on the size of its value.
+std::optional<uint64_t> hash_value(const std::optional<Bytes>& value, uint64_t seed) {
+  return value.has_value() ? std::optional(compute_checksum(*value, seed)) : std::nullopt;
+}
+
+size_t get_key_bytes(const KeyRange& range) { return range.begin.size() + range.end.size(); }
 
 ReadPoint get_read_point(const ReadContext& context) {
   return {context.version, context.is_known_committed};
@@ -45,7 +56,7 @@ ReadService::ReadService(ReplicaState& state, RowReader& reader)
     : state_(state),
       reader_(reader),
       meter_(state.context, OperationKind::read),
-      turns_(state.get_runtime().get_scheduler(), state.options.tenant_turn_budget),
+      turns_(reader.get_turns()),
       read_slots_(state.options.max_pending_read_count),
       watch_slots_(state.options.max_watch_count),
       tasks_(state.get_runtime().get_scheduler()) {
@@ -126,7 +137,7 @@ void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& res
   const TenantId tenant = request.context.tenant;
   if (!accept(meter_.admit_operation(tenant), responder)) return;
   if (turns_.can_run(tenant) && try_get_value(request, responder)) return;
-  if (std::optional<Slot> slot = acquire_read_slot(tenant, responder)) {
+  if (std::optional<Slot> slot = acquire_read_slot(tenant, request.key.size(), responder)) {
     tasks_.spawn(finish_get_value(std::move(request), std::move(responder), *std::move(slot)));
   }
 }
@@ -141,13 +152,11 @@ bool ReadService::try_get_value(const GetValueRequest& request, ValueResponder& 
   if (!accept(check_tenant_range(context.tenant, key, key_buffer_, context.version), responder)) {
     return true;
   }
-  const uint64_t engine_read_count = state_.counters.engine_read_count;
-  const Revision* revision = reader_.find_in_memory(key, context.version);
-  turns_.charge_engine_reads(context.tenant, state_.counters.engine_read_count - engine_read_count);
-  if (revision == nullptr) return false;
-  value_reply_.value = revision->get_value();
+  const KnownValue value = reader_.find_in_memory(key, context.version);
+  if (!value.has_value()) return false;
+  value_reply_.value = *value;
   responder.reply(value_reply_);
-  record_read(key, revision->value_size);
+  record_read(key, value->value_or(BytesView()).size());
   return true;
 }
 
@@ -160,7 +169,7 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
   if (!turns_.can_run(tenant)) co_await turns_.wait_for_turn(tenant);
   while (!try_get_value(request, responder)) {
     if (reader_.has_version(point)) {
-      status = co_await reader_.load_key(make_absolute_key(tenant, request.key));
+      status = co_await reader_.load_key(tenant, make_absolute_key(tenant, request.key));
     } else {
       status = co_await reader_.wait_for_version(point);
     }
@@ -174,7 +183,9 @@ void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponde
   assign_absolute_key(scan_.range.begin, context.tenant, request.range.begin);
   assign_absolute_key(scan_.range.end, context.tenant, request.range.end);
   scan_.point = get_read_point(context);
-  scan_.limits = {.byte_count = state_.options.max_reply_bytes};
+  // Each pending read may hold a partial reply, so a tenant with many gets shorter replies.
+  const size_t divisor = 1 + read_slots_.get_held_weight(context.tenant) / kFullReplyCount;
+  scan_.limits = {.byte_count = std::max<size_t>(state_.options.max_reply_bytes / divisor, 1)};
   if (request.row_limit != 0) scan_.limits.row_count = request.row_limit;
   if (request.byte_limit != 0) {
     scan_.limits.byte_count = std::min<size_t>(scan_.limits.byte_count, request.byte_limit);
@@ -189,10 +200,11 @@ void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponde
                 responder)) {
       return;
     }
-    scan_in_memory(context.tenant, scan_, range_reply_);
+    reader_.scan_in_memory(scan_, append_rows_to(range_reply_));
     if (scan_.is_finished()) return send_rows(scan_, range_reply_, responder);
   }
-  if (std::optional<Slot> slot = acquire_read_slot(context.tenant, responder)) {
+  if (std::optional<Slot> slot =
+          acquire_read_slot(context.tenant, get_key_bytes(scan_.range), responder)) {
     tasks_.spawn(
         finish_get_range(context, scan_, range_reply_, std::move(responder), *std::move(slot)));
   }
@@ -205,16 +217,10 @@ Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRan
   if (!turns_.can_run(context.tenant)) co_await turns_.wait_for_turn(context.tenant);
   status = co_await wait_until_readable(context, scan.range);
   if (!accept(status, responder)) co_return;
-  scan_in_memory(context.tenant, scan, reply);
   const auto append_row = append_rows_to(reply);
+  reader_.scan_in_memory(scan, append_row);
   status = co_await reader_.scan(scan, append_row);
   if (accept(status, responder)) send_rows(scan, reply, responder);
-}
-
-void ReadService::scan_in_memory(TenantId tenant, RangeScan& scan, GetRangeReply& reply) {
-  const uint64_t engine_read_count = state_.counters.engine_read_count;
-  reader_.scan_in_memory(scan, append_rows_to(reply));
-  turns_.charge_engine_reads(tenant, state_.counters.engine_read_count - engine_read_count);
 }
 
 void ReadService::send_rows(const RangeScan& scan, GetRangeReply& reply,
@@ -227,7 +233,7 @@ void ReadService::send_rows(const RangeScan& scan, GetRangeReply& reply,
 Task<> ReadService::handle_find_outcome(FindOutcomeRequest request,
                                         rpc::Responder<FindOutcomeReply> responder) {
   const TenantId tenant = responder.get_principal().tenant;
-  const std::optional<Slot> slot = acquire_read_slot(tenant, responder);
+  const std::optional<Slot> slot = acquire_read_slot(tenant, 0, responder);
   if (!slot.has_value()) co_return;
   const std::shared_ptr<const ClusterView> view = state_.context.views.get();
   if (view == nullptr)
@@ -250,20 +256,26 @@ Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,
   const Status status = state_.check_readable(range.begin, range.end, state_.applied.get());
   if (!accept(status, responder)) co_return;
   if (is_outcome_bucket(request.tenant)) co_return responder.fail({ErrorCode::tenant_not_found});
-  const std::optional<Slot> slot = acquire_read_slot(request.tenant, responder);
+  if (!accept(meter_.admit_operation(request.tenant), responder)) co_return;
+  const std::optional<Slot> slot =
+      acquire_read_slot(request.tenant, get_key_bytes(range), responder);
   if (!slot.has_value()) co_return;
 
-  const auto estimate = [engine = state_.engine, range, chunk_bytes = request.chunk_bytes] {
-    EstimateSizeReply reply{range.is_empty() ? 0 : engine->estimate_bytes(range)};
-    const size_t part_count = chunk_bytes == 0 ? 0 : reply.byte_count / chunk_bytes;
-    if (part_count < 2) return reply;
-    for (const Bytes& key :
-         engine->find_split_keys(range, std::min(part_count, kMaxSplitKeyCount))) {
-      reply.split_keys.emplace_back(get_relative_key(key));
-    }
-    return reply;
-  };
-  responder.reply(co_await reader_.run_engine_job(request.tenant, estimate));
+  const std::vector<uint64_t> sizes =
+      co_await sizes_.estimate_sizes(request.tenant, std::span(&range, 1));
+  EstimateSizeReply reply{sizes.front()};
+  const size_t part_count =
+      request.chunk_bytes == 0
+          ? 0
+          : std::min(reply.byte_count / request.chunk_bytes, kMaxSplitKeyCount);
+  if (part_count > 1) {
+    const std::optional<Slot> split_slot =
+        acquire_read_slot(request.tenant, part_count * kHeldBytesPerSplitKey, responder);
+    if (!split_slot.has_value()) co_return;
+    reply.split_keys = co_await sizes_.find_split_keys(request.tenant, range, part_count);
+    for (Bytes& key : reply.split_keys) key.erase(0, kTenantPrefixBytes);
+  }
+  responder.reply(reply);
 }
 
 Task<> ReadService::handle_watch(WatchRequest request, rpc::StreamWriter<WatchFired> writer) {
@@ -271,44 +283,53 @@ Task<> ReadService::handle_watch(WatchRequest request, rpc::StreamWriter<WatchFi
       !accept(check_value(request.value.value_or(Bytes())), writer)) {
     co_return;
   }
-  const std::optional<Slot> slot = watch_slots_.try_acquire(request.context.tenant);
+  const std::optional<Slot> slot =
+      watch_slots_.try_acquire(request.context.tenant, 1 + request.key.size() / kKibibyte);
   if (!slot.has_value()) {
     co_return writer.fail(make_error(ErrorCode::too_many_watches,
                                      "the storage node holds {} watches", get_watch_count()));
   }
-  co_await race(run_watch(request, writer), writer.wait_until_closed());
+  co_await race(run_watch(std::move(request), writer), writer.wait_until_closed());
 }
 
 // Compares the value at the watch's version and at each later change, once that has committed.
-Task<> ReadService::run_watch(const WatchRequest& request, rpc::StreamWriter<WatchFired>& writer) {
+Task<> ReadService::run_watch(WatchRequest request, rpc::StreamWriter<WatchFired>& writer) {
   const TenantId tenant = request.context.tenant;
-  const KeyRange range = make_single_key_range(make_absolute_key(tenant, request.key));
+  const KeyRange range =
+      make_single_key_range(make_absolute_key(tenant, std::exchange(request.key, {})));
+  const uint64_t seed = state_.get_runtime().get_random().draw_bits();
+  const std::optional<uint64_t> watched_hash = hash_value(std::exchange(request.value, {}), seed);
   const Status reached = co_await reader_.wait_for_version(get_read_point(request.context));
   if (!accept(reached, writer)) co_return;
-  WatchIndex::Registration registration(state_.watches, range.begin);
-  registration.add_version(request.context.version);
+  WatchIndex::Watch watch(state_.watches, range.begin);
   // The stream may be in the middle of a version that has changed the key already.
-  registration.add_version(std::max(state_.applied.get(), state_.applying_version));
+  const auto subscribe = [&] {
+    watch.subscribe(std::max(state_.applied.get(), state_.applying_version));
+  };
+  watch.add_version(request.context.version);
+  subscribe();
   while (true) {
-    while (!registration.has_version()) co_await registration.wait_for_version();
-    Version version = registration.take_version();
+    while (!watch.has_version()) co_await watch.wait_for_version();
+    Version version = watch.take_version();
     co_await state_.committed.wait_until_at_least(version);
     if (!turns_.can_run(tenant)) co_await turns_.wait_for_turn(tenant);
-    turns_.charge_read(tenant, request.value.has_value() ? request.value->size() : 0);
+    turns_.charge_read(tenant, range.begin.size());
+    subscribe();
     version = std::max(version, state_.get_oldest_readable_version());
 
     Status status = check_tenant_range(tenant, range.begin, range.end, version);
     if (status.is_ok()) {
       const Result<std::optional<Bytes>> value = co_await reader_.get(range.begin, {version});
       status = value.to_status();
-      if (value.is_ok() && *value != request.value) {
+      if (value.is_ok() && value->has_value()) turns_.charge_read(tenant, (*value)->size());
+      if (value.is_ok() && hash_value(*value, seed) != watched_hash) {
         writer.write({version});
         co_return writer.fail({ErrorCode::end_of_stream});
       }
     }
     if (status.has_error(ErrorCode::transaction_too_old)) {
       CIRRUS_PROBE("a watch retries at a later version");
-      registration.add_version(state_.committed.get() + 1);
+      watch.add_version(state_.committed.get() + 1);
     } else if (!accept(status, writer)) {
       co_return;
     }
@@ -329,9 +350,9 @@ Task<Status> ReadService::wait_until_readable(ReadContext context, const KeyRang
   co_return check_tenant_range(context.tenant, range.begin, range.end, context.version);
 }
 
-std::optional<ReadService::Slot> ReadService::acquire_read_slot(TenantId tenant,
+std::optional<ReadService::Slot> ReadService::acquire_read_slot(TenantId tenant, size_t held_bytes,
                                                                 rpc::ReplyHandle& handle) {
-  std::optional<Slot> slot = read_slots_.try_acquire(tenant);
+  std::optional<Slot> slot = read_slots_.try_acquire(tenant, 1 + held_bytes / kKibibyte);
   if (slot.has_value()) return slot;
   CIRRUS_PROBE("storage refuses a read because its queue is full");
   ++state_.counters.rejected_read_count;

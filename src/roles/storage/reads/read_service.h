@@ -3,8 +3,7 @@
 #include "cluster/tenant_meter.h"
 #include "cluster/tenant_slots.h"
 #include "protocol/storage_messages.h"
-#include "roles/storage/reads/row_reader.h"
-#include "roles/storage/reads/turn_scheduler.h"
+#include "roles/storage/reads/size_estimator.h"
 #include "rpc/service.h"
 
 namespace cirrus::storage {
@@ -46,7 +45,6 @@ class ReadService {
   void serve_range_read(const GetRangeRequest& request, RangeResponder& responder);
   Task<> finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
                           RangeResponder responder, Slot slot);
-  void scan_in_memory(TenantId tenant, RangeScan& scan, GetRangeReply& reply);
   void send_rows(const RangeScan& scan, GetRangeReply& reply, RangeResponder& responder);
 
   Task<> handle_find_outcome(FindOutcomeRequest request,
@@ -54,19 +52,22 @@ class ReadService {
   Task<> handle_estimate_size(EstimateSizeRequest request,
                               rpc::Responder<EstimateSizeReply> responder);
   Task<> handle_watch(WatchRequest request, rpc::StreamWriter<WatchFired> writer);
-  Task<> run_watch(const WatchRequest& request, rpc::StreamWriter<WatchFired>& writer);
+  Task<> run_watch(WatchRequest request, rpc::StreamWriter<WatchFired>& writer);
 
   Status check_tenant_range(TenantId tenant, BytesView begin, BytesView end, Version version) const;
   Task<Status> wait_until_readable(ReadContext context, const KeyRange& range);
 
-  // Fails the call if the tenant has too many pending reads.
-  std::optional<Slot> acquire_read_slot(TenantId tenant, rpc::ReplyHandle& handle);
+  // Fails the call if the tenant has too many pending reads. One counts once more for each KiB
+  // of `held_bytes`.
+  std::optional<Slot> acquire_read_slot(TenantId tenant, size_t held_bytes,
+                                        rpc::ReplyHandle& handle);
   void record_read(BytesView key, size_t byte_count);
 
   ReplicaState& state_;
   RowReader& reader_;
   TenantMeter meter_;
-  TurnScheduler turns_;
+  TurnScheduler& turns_;
+  SizeEstimator sizes_{state_, reader_};
   TenantSlots read_slots_;
   TenantSlots watch_slots_;
 

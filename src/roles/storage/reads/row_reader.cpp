@@ -1,5 +1,7 @@
 #include "roles/storage/reads/row_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "runtime/combinators.h"
 
@@ -16,22 +18,15 @@ constexpr Duration kLoadTimeout = 5s;
 // Larger loads run on a disk thread even if the engine has them in memory.
 constexpr ScanLimits kMaxInlineLoad{64, 64 * kKibibyte};
 
-Result<LoadedRows> load_rows(Engine& engine, const KeyRange& range, bool is_reverse,
-                             ScanLimits limits, ReadMode mode) {
-  LoadedRows loaded{range, {}, is_reverse};
-  const Status status =
-      engine.scan(range.begin, range.end, is_reverse, mode, [&](BytesView key, BytesView value) {
-        loaded.rows.push_back({key, value});
-        if (limits.deduct_row(key, value)) return true;
-        if (is_reverse) {
-          loaded.range.begin = key;
-        } else {
-          loaded.range.end = get_key_after(key);
-        }
-        return false;
-      });
-  CIRRUS_RETURN_IF_ERROR(status);
-  return loaded;
+ScanLimits get_first_load_limits(const RangeScan& scan) {
+  return {std::clamp(scan.limits.row_count, kMinLoadRowCount, kMaxLoadBytes),
+          std::min(scan.limits.byte_count, kMaxLoadBytes)};
+}
+
+// A load that does not finish its scan had rows that are deleted in memory, and more may follow.
+ScanLimits get_next_load_limits(ScanLimits limits) {
+  return {std::min(2 * limits.row_count, kMaxLoadBytes),
+          std::min(2 * limits.byte_count, kMaxLoadBytes)};
 }
 
 auto apply_limits(RangeScan& scan, RowVisitor visit) {
@@ -42,17 +37,41 @@ auto apply_limits(RangeScan& scan, RowVisitor visit) {
 
 }  // namespace
 
+auto RowReader::charge_steps_on_return(BytesView key) {
+  return absl::Cleanup(
+      [this, tenant = get_tenant_of_key(key), first = state_.rows.get_step_count()] {
+        turns_.charge_steps(tenant, state_.rows.get_step_count() - first);
+      });
+}
+
+template <typename Load>
+Result<typename Load::Output> RowReader::load_from_memory(TenantId tenant, const Load& load) {
+  ++state_.counters.engine_read_count;
+  turns_.charge_engine_read(tenant);
+  return run_load(*state_.engine, load, ReadMode::memory_only,
+                  RowTable::Pin(state_.rows).get_engine_version());
+}
+
 // A hung disk and damage both give the client a retryable error, because a teammate can answer.
-template <typename Function>
-Task<std::invoke_result_t<Function&>> RowReader::run_load(TenantId tenant, Function function) {
-  auto result =
-      co_await run_with_timeout(run_engine_job(tenant, std::move(function)), kLoadTimeout);
+template <typename Load>
+Task<Result<typename Load::Output>> RowReader::load_from_disk(TenantId tenant,
+                                                              const RowTable::Pin& pin,
+                                                              const Load& load) {
+  const std::optional<Version> version = pin.get_engine_version();
+  auto job = [engine = state_.engine, load, version] {
+    return run_load(*engine, load, ReadMode::blocking, version);
+  };
+  auto result = co_await run_with_timeout(run_engine_job(tenant, std::move(job)), kLoadTimeout);
   if (!result.has_value()) {
     CIRRUS_PROBE("a storage read times out on the disk");
     co_return make_error(ErrorCode::process_behind, "a disk read has taken over {} s",
                          to_seconds(kLoadTimeout));
   }
-  if (result->is_ok()) co_return *std::move(result);
+  if (result->is_ok()) {
+    if (version == pin.get_engine_version()) co_return *std::move(result);
+    CIRRUS_PROBE("a batch with operands overtakes a storage read");
+    co_return co_await load_from_disk(tenant, pin, load);
+  }
   CIRRUS_PROBE("storage detects damage during a read");
   state_.fail(result->get_error());
   co_return make_error(ErrorCode::process_behind, "the node must be repaired: {}",
@@ -87,12 +106,12 @@ Task<Status> RowReader::wait_until_readable(const KeyRange& range, ReadPoint poi
   co_return state_.check_readable(range.begin, range.end, point.version);
 }
 
-const Revision* RowReader::find_in_memory(BytesView key, Version version) {
-  if (const Revision* revision = state_.rows.find(key, version)) return revision;
-  ++state_.counters.engine_read_count;
-  const Result<std::optional<Bytes>> value = state_.engine->get(key, ReadMode::memory_only);
-  if (!value.is_ok()) return nullptr;
-  state_.rows.cache_value(key, *value);
+KnownValue RowReader::find_in_memory(BytesView key, Version version) {
+  const auto charge_steps = charge_steps_on_return(key);
+  if (const KnownValue value = state_.rows.find(key, version)) return value;
+  const auto loaded = load_from_memory(get_tenant_of_key(key), ValueLoad{Bytes(key)});
+  if (!loaded.is_ok()) return std::nullopt;
+  state_.rows.cache_value(key, loaded->value, loaded->engine_version);
   state_.notify_if_over_budget();
   return state_.rows.find(key, version);
 }
@@ -102,90 +121,95 @@ Task<Result<std::optional<Bytes>>> RowReader::get(Bytes key, ReadPoint point) {
   while (true) {
     const Status readable = co_await wait_until_readable(range, point);
     CIRRUS_CO_RETURN_IF_ERROR(readable);
-    if (const Revision* revision = state_.rows.find(key, point.version)) {
-      co_return std::optional<Bytes>(revision->get_value());
+    if (const KnownValue value = find_in_memory(key, point.version)) {
+      co_return std::optional<Bytes>(*value);
     }
-    const Status loaded = co_await load_key(key);
+    const Status loaded = co_await load_key(get_tenant_of_key(key), key);
     CIRRUS_CO_RETURN_IF_ERROR(loaded);
   }
 }
 
-Task<Status> RowReader::load_key(Bytes key) {
+Task<Status> RowReader::load_key(TenantId tenant, Bytes key) {
   const RowTable::Pin pin(state_.rows);
-  auto read = [engine = state_.engine, key] { return engine->get(key, ReadMode::blocking); };
-  const auto value = co_await run_load(get_tenant_of_key(key), std::move(read));
-  CIRRUS_CO_RETURN_IF_ERROR(value);
-  state_.rows.cache_value(key, *value);
+  const ValueLoad load{std::move(key)};
+  const auto loaded = co_await load_from_disk(tenant, pin, load);
+  CIRRUS_CO_RETURN_IF_ERROR(loaded);
+  state_.rows.cache_value(load.key, loaded->value, loaded->engine_version);
   state_.notify_if_over_budget();
   co_return Status();
 }
 
-ScanLimits RowReader::get_load_limits(const RangeScan& scan) {
-  return {std::max(scan.limits.row_count, kMinLoadRowCount),
-          std::min(scan.limits.byte_count, kMaxLoadBytes)};
-}
-
-void RowReader::scan_table(RangeScan& scan, RowVisitor visit) {
-  ScanResult result = state_.rows.scan(scan.range.begin, scan.range.end, scan.is_reverse,
-                                       scan.point.version, apply_limits(scan, visit));
+// Returns whether the scan has paused.
+bool RowReader::scan_table(RangeScan& scan, RowVisitor visit) {
+  const auto charge_steps = charge_steps_on_return(scan.range.begin);
+  ScanResult result =
+      state_.rows.scan(scan.range.begin, scan.range.end, scan.is_reverse, scan.point.version,
+                       turns_.get_step_budget(), apply_limits(scan, visit));
   scan.is_stopped = result.is_stopped;
   if (result.remaining_range.has_value()) {
     scan.range = *std::move(result.remaining_range);
   } else {
     scan.range.end.clear();
   }
+  return result.is_paused;
 }
 
 void RowReader::scan_in_memory(RangeScan& scan, RowVisitor visit) {
-  scan_table(scan, visit);
-  if (scan.is_finished()) return;
-  const ScanLimits limits = get_load_limits(scan);
-  ++state_.counters.engine_read_count;
-  const Result<LoadedRows> loaded =
-      load_rows(*state_.engine, scan.range, scan.is_reverse,
-                {std::min(limits.row_count, kMaxInlineLoad.row_count),
-                 std::min(limits.byte_count, kMaxInlineLoad.byte_count)},
-                ReadMode::memory_only);
+  if (scan_table(scan, visit) || scan.is_finished()) return;
+  const ScanLimits limits = get_first_load_limits(scan);
+  const RangeLoad load{scan.range,
+                       scan.is_reverse,
+                       {std::min(limits.row_count, kMaxInlineLoad.row_count),
+                        std::min(limits.byte_count, kMaxInlineLoad.byte_count)}};
+  const auto loaded = load_from_memory(get_tenant_of_key(scan.range.begin), load);
   if (loaded.is_ok()) consume_loaded_rows(*loaded, scan, visit);
 }
 
 Task<Status> RowReader::scan(RangeScan& scan, RowVisitor visit) {
-  while (!scan.is_finished()) {
+  ScanLimits load_limits = get_first_load_limits(scan);
+  for (bool is_paused = false; !scan.is_finished();) {
+    const TenantId tenant = get_tenant_of_key(scan.range.begin);
+    if (is_paused) co_await turns_.wait_for_turn(tenant);
     Status readable = co_await wait_until_readable(scan.range, scan.point);
     CIRRUS_CO_RETURN_IF_ERROR(readable);
-    scan_table(scan, visit);
-    if (scan.is_finished()) break;
+    is_paused = !scan.bypasses_cache && scan_table(scan, visit);
+    if (is_paused || scan.is_finished()) continue;
 
     const RowTable::Pin pin(state_.rows);
-    auto read = [engine = state_.engine, range = scan.range, is_reverse = scan.is_reverse,
-                 limits = get_load_limits(scan)] {
-      return load_rows(*engine, range, is_reverse, limits, ReadMode::blocking);
-    };
-    const auto loaded = co_await run_load(get_tenant_of_key(scan.range.begin), std::move(read));
+    const RangeLoad load{scan.range, scan.is_reverse, load_limits};
+    const auto loaded = co_await load_from_disk(tenant, pin, load);
     CIRRUS_CO_RETURN_IF_ERROR(loaded);
     readable = co_await wait_until_readable(scan.range, scan.point);
     CIRRUS_CO_RETURN_IF_ERROR(readable);
-    consume_loaded_rows(*loaded, scan, visit);
+    is_paused = consume_loaded_rows(*loaded, scan, visit);
+    load_limits = get_next_load_limits(load_limits);
   }
   co_return Status();
 }
 
-void RowReader::consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, RowVisitor visit) {
+// Returns whether the scan has paused.
+bool RowReader::consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, RowVisitor visit) {
+  const auto charge_steps = charge_steps_on_return(scan.range.begin);
   const size_t row_limit = scan.limits.row_count;
-  scan.is_stopped = state_.rows.scan_loaded(loaded, scan.point.version, apply_limits(scan, visit));
+  const ScanResult result = state_.rows.scan_loaded(
+      loaded, scan.point.version, turns_.get_step_budget(), apply_limits(scan, visit));
+  scan.is_stopped = result.is_stopped;
   if (scan.is_reverse) {
-    scan.range.end = loaded.range.begin;
+    scan.range.end = result.is_paused ? result.remaining_range->end : loaded.range.begin;
   } else {
-    scan.range.begin = loaded.range.end;
+    scan.range.begin = result.is_paused ? result.remaining_range->begin : loaded.range.end;
   }
   // Loaded rows that the scan has skipped are deleted in memory. Caching them adds no row, and lets
   // the next read of a queue's head skip them without the engine.
   const size_t new_row_count =
-      scan.is_stopped ? loaded.rows.size()
-                      : std::min(loaded.rows.size(), row_limit - scan.limits.row_count);
-  if (new_row_count > state_.options.max_cached_load_row_count) return;
-  state_.rows.cache_range(loaded);
-  state_.notify_if_over_budget();
+      result.is_stopped || result.is_paused
+          ? loaded.rows.size()
+          : std::min(loaded.rows.size(), row_limit - scan.limits.row_count);
+  if (!scan.bypasses_cache && new_row_count <= state_.options.max_cached_load_row_count) {
+    state_.rows.cache_range(loaded, turns_.get_step_budget());
+    state_.notify_if_over_budget();
+  }
+  return result.is_paused;
 }
 
 }  // namespace cirrus::storage

@@ -2,10 +2,15 @@
 
 #include <optional>
 
+#include "roles/storage/reads/engine_loads.h"
 #include "roles/storage/reads/fair_semaphore.h"
+#include "roles/storage/reads/turn_scheduler.h"
 #include "roles/storage/replica_state.h"
 
 namespace cirrus::storage {
+
+// The node's own disk reads queue under this id, so that they wait behind no tenant's backlog.
+inline constexpr TenantId kNodeTenant = std::numeric_limits<TenantId>::max();
 
 // What a read requires of its version.
 struct ReadPoint {
@@ -14,24 +19,14 @@ struct ReadPoint {
   bool is_known_committed = false;
 };
 
-// When a scan ends: after `row_count` rows, or after the row that reaches `byte_count`.
-struct ScanLimits {
-  size_t row_count = std::numeric_limits<size_t>::max();
-  size_t byte_count = std::numeric_limits<size_t>::max();
-
-  // Deducts one row, and returns whether the scan continues.
-  bool deduct_row(BytesView key, BytesView value) {
-    byte_count -= std::min(byte_count, key.size() + value.size());
-    return --row_count > 0 && byte_count > 0;
-  }
-};
-
 // A range read in progress. `range` and `limits` describe what remains.
 struct RangeScan {
   KeyRange range;
   ReadPoint point;
   ScanLimits limits;
   bool is_reverse = false;
+  // Reads every persisted row from the engine, and caches none.
+  bool bypasses_cache = false;
   // Set when a limit or the visitor has ended the scan.
   bool is_stopped = false;
 
@@ -39,10 +34,15 @@ struct RangeScan {
 };
 
 // Reads absolute keys at a version, from the row table and, where that has no answer, the engine.
+// It charges its work on the event loop, except for the returned rows, to the tenant of the keys.
 class RowReader {
  public:
   explicit RowReader(ReplicaState& state)
-      : state_(state), load_permits_(state.options.max_concurrent_load_count) {}
+      : state_(state),
+        load_permits_(state.options.max_concurrent_load_count),
+        turns_(state.get_runtime().get_scheduler(), state.options.tenant_turn_budget) {}
+
+  TurnScheduler& get_turns() { return turns_; }
 
   bool has_version(ReadPoint point) const { return point.version <= get_frontier(point).get(); }
 
@@ -50,16 +50,17 @@ class RowReader {
   Task<Status> wait_for_version(ReadPoint point);
 
   // These two never wait for the disk. They require has_version() and a successful
-  // ReplicaState::check_readable(). The first returns null, and the second leaves `scan`
-  // unfinished, if the data is not in memory.
-  const Revision* find_in_memory(BytesView key, Version version);
+  // ReplicaState::check_readable(). The second leaves `scan` unfinished if the data is not in
+  // memory, or takes more than one turn to read.
+  KnownValue find_in_memory(BytesView key, Version version);
   void scan_in_memory(RangeScan& scan, RowVisitor visit);
 
   Task<Result<std::optional<Bytes>>> get(Bytes key, ReadPoint point);
   Task<Status> scan(RangeScan& scan, RowVisitor visit);
 
-  // On success the row table has the key's value until the caller next suspends.
-  Task<Status> load_key(Bytes key);
+  // Waits behind the other disk reads of `tenant`. On success the row table has the key's value
+  // until the caller next suspends.
+  Task<Status> load_key(TenantId tenant, Bytes key);
 
   // Runs `function` on a disk thread, in the tenant's turn.
   template <typename Function>
@@ -77,14 +78,18 @@ class RowReader {
     return point.is_known_committed ? state_.applied : state_.committed;
   }
   Task<Status> wait_until_readable(const KeyRange& range, ReadPoint point);
-  static ScanLimits get_load_limits(const RangeScan& scan);
-  void scan_table(RangeScan& scan, RowVisitor visit);
-  void consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, RowVisitor visit);
-  template <typename Function>
-  Task<std::invoke_result_t<Function&>> run_load(TenantId tenant, Function function);
+  auto charge_steps_on_return(BytesView key);
+  bool scan_table(RangeScan& scan, RowVisitor visit);
+  bool consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, RowVisitor visit);
+  template <typename Load>
+  Result<typename Load::Output> load_from_memory(TenantId tenant, const Load& load);
+  template <typename Load>
+  Task<Result<typename Load::Output>> load_from_disk(TenantId tenant, const RowTable::Pin& pin,
+                                                     const Load& load);
 
   ReplicaState& state_;
   FairSemaphore load_permits_;
+  TurnScheduler turns_;
 };
 
 }  // namespace cirrus::storage

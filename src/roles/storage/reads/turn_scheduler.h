@@ -29,12 +29,20 @@ class TurnScheduler {
   }
 
   // Reads of the engine on the event loop cost far more than reads of the row table.
-  void charge_engine_reads(TenantId tenant, size_t read_count) {
+  void charge_engine_read(TenantId tenant) {
     constexpr size_t kEngineReadCost = 16;
-    if (read_count > 0) add_cost(tenant, read_count * kEngineReadCost);
+    add_cost(tenant, kEngineReadCost);
   }
 
+  // See RowTable::get_step_count().
+  void charge_steps(TenantId tenant, size_t step_count) {
+    if (step_count >= kStepsPerCost) add_cost(tenant, step_count / kStepsPerCost);
+  }
+  size_t get_step_budget() const { return turn_budget_ * kStepsPerCost; }
+
  private:
+  static constexpr size_t kStepsPerCost = 64;
+
   struct Queue {
     FairSemaphore head{1};
     size_t waiter_count = 0;

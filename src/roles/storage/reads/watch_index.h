@@ -8,17 +8,28 @@
 
 namespace cirrus::storage {
 
-// Tells each watch the versions at which its key may have changed.
+// Tells each watch the versions at which its key may have changed. A notification ends the watch's
+// subscription, so the stream spends no more on a watch than the watch spends in its tenant's
+// turns.
 class WatchIndex {
  public:
-  class Registration {
+  class Watch {
    public:
-    // `key` must outlive the registration.
-    Registration(WatchIndex& index, BytesView key)
-        : index_(index), position_(index.registrations_.emplace(key, this)) {}
-    Registration(const Registration&) = delete;
-    Registration& operator=(const Registration&) = delete;
-    ~Registration() { index_.registrations_.erase(position_); }
+    // `key` must outlive the watch.
+    Watch(WatchIndex& index, BytesView key) : index_(index), key_(key) {}
+    Watch(const Watch&) = delete;
+    Watch& operator=(const Watch&) = delete;
+    ~Watch() {
+      if (position_.has_value()) index_.subscriptions_.erase(*position_);
+    }
+
+    // Does nothing if the watch is subscribed. Otherwise it also adds `latest_version`, which must
+    // include every change so far.
+    void subscribe(Version latest_version) {
+      if (position_.has_value()) return;
+      position_ = index_.subscriptions_.emplace(key_, this);
+      add_version(latest_version);
+    }
 
     // Keeps only the first and the last of the versions that have not been taken.
     void add_version(Version version) {
@@ -38,28 +49,35 @@ class WatchIndex {
     }
 
    private:
+    friend class WatchIndex;
+
     WatchIndex& index_;
-    std::multimap<BytesView, Registration*>::iterator position_;
+    BytesView key_;
+    std::optional<std::multimap<BytesView, Watch*>::iterator> position_;
     Version first_version_ = kNever;
     Version last_version_ = 0;
     Condition changed_;
   };
 
   void notify_key(BytesView key, Version version) {
-    const auto [first, last] = registrations_.equal_range(key);
-    for (auto position = first; position != last; ++position)
-      position->second->add_version(version);
+    notify_while(key, version, [key](BytesView watched_key) { return watched_key == key; });
   }
 
   void notify_range(BytesView begin, BytesView end, Version version) {
-    for (auto position = registrations_.lower_bound(begin);
-         position != registrations_.end() && position->first < end; ++position) {
-      position->second->add_version(version);
-    }
+    notify_while(begin, version, [end](BytesView watched_key) { return watched_key < end; });
   }
 
  private:
-  std::multimap<BytesView, Registration*> registrations_;
+  void notify_while(BytesView begin, Version version, auto is_changed) {
+    auto position = subscriptions_.lower_bound(begin);
+    while (position != subscriptions_.end() && is_changed(position->first)) {
+      position->second->position_.reset();
+      position->second->add_version(version);
+      position = subscriptions_.erase(position);
+    }
+  }
+
+  std::multimap<BytesView, Watch*> subscriptions_;
 };
 
 }  // namespace cirrus::storage

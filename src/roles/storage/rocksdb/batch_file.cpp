@@ -4,9 +4,13 @@
 
 #include <span>
 
+#include "base/checksum.h"
 #include "base/probe.h"
+#include "protocol/atomic_operation_list.h"
+#include "protocol/key_space.h"
 #include "roles/storage/rocksdb/checked_scan.h"
 #include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/merge_operator.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
@@ -82,7 +86,29 @@ class BatchFileWriter {
       return {};
     }
     if (!cleared_keys_.empty()) CIRRUS_RETURN_IF_ERROR(write_cleared_keys());
-    return to_status(table_.Put(to_slice(mutation.key), to_slice(mutation.value)));
+    if (mutation.type == MutationType::merge) return write_operands(mutation.key, mutation.value);
+    return write_value(mutation.key, mutation.value);
+  }
+
+  Status write_value(BytesView key, BytesView value) {
+    return to_status(
+        table_.Put(to_slice(key), to_slice(encode_stored_value(value, value_buffer_))));
+  }
+
+  // A read needs all operands of its key, and a compaction may not reach their base for days. So on
+  // average, each kMaxValueBytes of operands pay for one replacement of them by a whole value.
+  Status write_operands(BytesView key, BytesView operands) {
+    if (compute_checksum(key, database_.GetLatestSequenceNumber()) % kMaxValueBytes >=
+        operands.size()) {
+      return to_status(table_.Merge(to_slice(key), to_slice(operands)));
+    }
+    AtomicOperationList operations;
+    const bool is_valid = operations.append_encoded(operands);
+    CIRRUS_ASSERT(is_valid, "the operands of key {} are malformed", escape_bytes(key));
+    Result<std::optional<Bytes>> stored_value = read_value(database_, {}, key);
+    CIRRUS_RETURN_IF_ERROR(stored_value);
+    const std::optional<Bytes> value = operations.apply_to(*std::move(stored_value));
+    return value.has_value() ? write_value(key, *value) : to_status(table_.Delete(to_slice(key)));
   }
 
   Status write_cleared_range(const KeyRange& range) {
@@ -115,6 +141,7 @@ class BatchFileWriter {
   rocksdb::DB& database_;
   rocksdb::SstFileWriter table_;
   std::vector<BytesView> cleared_keys_;  // Since the last `set`.
+  Bytes value_buffer_;
   BatchFile file_;
 };
 

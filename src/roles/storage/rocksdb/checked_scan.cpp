@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/merge_operator.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
@@ -42,11 +43,16 @@ Status scan_rows(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRangeVi
   options.iterate_lower_bound = &lower_bound;
   options.iterate_upper_bound = &upper_bound;
 
+  uint64_t absent_count = 0;
   uint64_t expected_count = unloaded_block_count;
   const std::unique_ptr<rocksdb::Iterator> rows(database.NewIterator(options));
   is_reverse ? rows->SeekToLast() : rows->Seek(lower_bound);
   while (unloaded_block_count == expected_count && rows->Valid()) {
-    if (!visit(to_view(rows->key()), to_view(rows->value()))) return {};
+    if (const std::optional<BytesView> value = decode_stored_value(to_view(rows->value()))) {
+      if (!visit(to_view(rows->key()), *value)) return {};
+    } else if (++absent_count == options.max_skippable_internal_keys) {
+      return Error{ErrorCode::would_block, {}};
+    }
     expected_count = unloaded_block_count;
     is_reverse ? rows->Prev() : rows->Next();
   }

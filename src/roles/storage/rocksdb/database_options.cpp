@@ -12,6 +12,7 @@
 #include "roles/storage/rocksdb/cleared_ranges.h"
 #include "roles/storage/rocksdb/compaction_policy.h"
 #include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/merge_operator.h"
 #include "roles/storage/rocksdb/write_pacer.h"
 
 namespace cirrus::rocksdb_engine {
@@ -110,6 +111,7 @@ rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files,
                                        const EngineOptions& options) {
   rocksdb::Options database = make_file_options(obsolete_files.get_environment());
   database.create_if_missing = options.create_if_missing;
+  enable_merges(database);
   database.info_log = std::make_shared<DiscardingLogger>();
   database.statistics = make_block_load_statistics();
   database.stats_dump_period_sec = 0;

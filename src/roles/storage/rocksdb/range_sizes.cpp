@@ -8,7 +8,12 @@
 namespace cirrus::rocksdb_engine {
 namespace {
 
-constexpr int kMaxBisectionStepCount = 64;
+constexpr int kMaxSeekCount = 64;
+// A step reads only indexes, and a seek reads a data block of each level.
+constexpr int kStepsPerSeek = 16;
+
+// The error of a split key, as a fraction of a part.
+constexpr uint64_t kToleranceDivisor = 8;
 
 // Returns a key in (low, high], about halfway. Requires: low < high.
 Bytes interpolate_key(BytesView low, BytesView high) {
@@ -19,17 +24,24 @@ Bytes interpolate_key(BytesView low, BytesView high) {
   return low < key && key <= high ? key : Bytes(high);
 }
 
-// Narrows [low, high], two existing keys, to the key with about `target_bytes` before it. Moving
-// each bound to an existing key skips the empty parts of the key space.
+// Returns an existing key in [low, high], two existing keys, with about `target_bytes` between
+// `begin` and it. Moving the bounds to existing keys skips the empty parts of the key space.
 Bytes bisect(rocksdb::DB& database, rocksdb::Iterator& rows, BytesView begin, Bytes low, Bytes high,
-             uint64_t target_bytes) {
-  for (int step = 0; step < kMaxBisectionStepCount && low < high; ++step) {
-    const Bytes middle = interpolate_key(low, high);
-    const bool is_too_low = get_file_bytes(database, begin, middle) < target_bytes;
-    rows.Seek(to_slice(middle));
-    if (!is_too_low && rows.Valid()) rows.Prev();
+             uint64_t target_bytes, uint64_t tolerance_bytes) {
+  for (int seek = 0; seek < kMaxSeekCount && low < high; ++seek) {
+    for (int step = 0; step < kStepsPerSeek && low < high; ++step) {
+      const Bytes middle = interpolate_key(low, high);
+      const uint64_t byte_count = get_file_bytes(database, begin, middle);
+      if (byte_count <= target_bytes + tolerance_bytes) low = middle;
+      if (byte_count + tolerance_bytes >= target_bytes) high = middle;
+    }
+    rows.Seek(to_slice(low));
     if (!rows.Valid()) break;
-    (is_too_low ? low : high) = to_view(rows.key());
+    low = to_view(rows.key());
+    if (low >= high) break;
+    rows.SeekForPrev(to_slice(high));
+    if (!rows.Valid()) break;
+    high = to_view(rows.key());
   }
   return low;
 }
@@ -76,7 +88,8 @@ std::vector<Bytes> find_split_keys_by_bisection(rocksdb::DB& database, const Key
   std::vector<Bytes> keys;
   for (size_t part = 1; part < part_count; ++part) {
     const Bytes& low = keys.empty() ? first_key : keys.back();
-    Bytes key = bisect(database, *rows, first_key, low, last_key, total_bytes * part / part_count);
+    Bytes key = bisect(database, *rows, first_key, low, last_key, total_bytes * part / part_count,
+                       total_bytes / part_count / kToleranceDivisor);
     if (key > low) keys.push_back(std::move(key));
   }
   return keys;

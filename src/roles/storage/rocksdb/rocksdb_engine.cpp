@@ -14,6 +14,7 @@
 #include "roles/storage/rocksdb/database_options.h"
 #include "roles/storage/rocksdb/file_verification.h"
 #include "roles/storage/rocksdb/manifest_repair.h"
+#include "roles/storage/rocksdb/merge_operator.h"
 #include "roles/storage/rocksdb/posix_environment.h"
 #include "roles/storage/rocksdb/range_sizes.h"
 #include "roles/storage/rocksdb/write_pacer.h"
@@ -50,11 +51,7 @@ class RocksDbEngine final : public Engine {
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
     read_count_.fetch_add(1, std::memory_order_relaxed);
-    Bytes value;
-    const rocksdb::Status status = database_->Get(get_read_options(mode), to_slice(key), &value);
-    if (status.ok()) return std::move(value);
-    if (status.IsNotFound()) return std::nullopt;
-    return to_status(status).get_error();
+    return read_value(*database_, get_read_options(mode), key);
   }
 
   Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,

@@ -8,7 +8,7 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "protocol/identifiers.h"
+#include "protocol/mutation.h"
 
 namespace cirrus::storage {
 
@@ -29,15 +29,27 @@ inline void prefetch_bytes(const void* address, size_t size) {
 
 using OptionalValue = std::optional<BytesView>;
 
-// A key's value from `version` until the next revision. The bytes follow it in one allocation.
+// A key's value from `version` until the next revision, or the operand of an atomic operation on
+// the value of the older revisions. The bytes follow it in one allocation.
 struct Revision {
   Revision* older = nullptr;
   Version version = kBaseVersion;
   uint32_t value_size = 0;
-  bool is_present = false;
+  bool is_present = false;  // True for every operand.
+  MutationType type = MutationType::set;
+  // For an operand: the weight of the operands that may follow before the value is stored whole.
+  uint16_t remaining_weight = 0;
 
+  bool is_operand() const { return type != MutationType::set; }
   BytesView get_bytes() const { return {reinterpret_cast<const char*>(this + 1), value_size}; }
   OptionalValue get_value() const { return is_present ? OptionalValue(get_bytes()) : std::nullopt; }
+
+  // Returns the first revision from this one on that is no operand, or null.
+  const Revision* find_base() const {
+    const Revision* revision = this;
+    while (revision != nullptr && revision->is_operand()) revision = revision->older;
+    return revision;
+  }
 };
 
 struct RowLeaf;
@@ -62,11 +74,11 @@ struct Row {
 
   BytesView get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
 
-  // Returns null if the value at `version` is not in memory.
-  Revision* find_revision(Version version) const {
-    Revision* revision = newest;
-    while (revision != nullptr && revision->version > version) revision = revision->older;
-    return revision;
+  // Returns the link to the newest revision at or before `version`. It is null if there is none.
+  Revision*& find_link(Version version) {
+    Revision** link = &newest;
+    while (*link != nullptr && (*link)->version > version) link = &(*link)->older;
+    return *link;
   }
 
   bool is_known_absent() const { return newest != nullptr && !newest->is_present; }

@@ -1,15 +1,18 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 
 #include "base/packed_list.h"
+#include "protocol/atomic_operation_list.h"
 #include "roles/storage/persistence/engine.h"
 #include "roles/storage/persistence/engine_batch.h"
-#include "roles/storage/rows/deferred_clear.h"
+#include "roles/storage/rows/byte_sample.h"
 #include "roles/storage/rows/empty_spans.h"
 #include "roles/storage/rows/row_index.h"
+#include "roles/storage/rows/wide_clears.h"
 
 namespace cirrus::storage {
 
@@ -18,12 +21,19 @@ struct LoadedRows {
   KeyRange range;
   KeyValueList rows;
   bool is_reverse = false;
+  Version engine_version = 0;  // See RowTable::Pin.
 };
+
+// A key's value, or nothing if it depends on what only the engine knows.
+using KnownValue = std::optional<OptionalValue>;
 
 struct ScanResult {
   // Whether the visitor ended the scan.
   bool is_stopped = false;
-  // Set if the scan reached keys that only the engine knows: the range that it has not visited.
+  // Whether the scan ended at its step limit.
+  bool is_paused = false;
+  // The range that the scan has not visited, if it paused or reached keys that only the engine
+  // knows.
   std::optional<KeyRange> remaining_range;
 };
 
@@ -32,6 +42,8 @@ struct ScanResult {
 //
 // Every version from get_oldest_version() on is readable. Where memory has no answer, the engine's
 // is correct, because a key that changed after the engine's version is always in memory.
+//
+// The amortized time and memory of a write are proportional to the size of its mutation.
 class RowTable {
  public:
   // Keeps in memory all that changes after the engine's current state, so that the result of an
@@ -44,6 +56,13 @@ class RowTable {
     Pin& operator=(const Pin&) = delete;
     ~Pin() { table_.pinned_versions_.erase(position_); }
 
+    // Returns the `engine_version` of every read since the construction: the version through which
+    // the result includes operands. Returns nothing once a batch with operands may have reached the
+    // engine; the caller must then find the version of the state that it reads.
+    std::optional<Version> get_engine_version() const {
+      return table_.merged_version_ <= *position_ ? std::optional(*position_) : std::nullopt;
+    }
+
    private:
     RowTable& table_;
     std::multiset<Version>::iterator position_;
@@ -51,6 +70,7 @@ class RowTable {
 
   RowTable(Version engine_version, uint64_t hash_seed)
       : shared_index_(std::make_shared<RowIndex>(hash_seed)),
+        new_rows_(hash_seed),
         engine_version_(engine_version),
         oldest_version_(engine_version) {}
 
@@ -58,44 +78,47 @@ class RowTable {
 
   void write(BytesView key, OptionalValue value, Version version);
 
-  // Clears a prefix of [begin, end) that has at most `max_row_count` rows in memory. Returns the
-  // key at which to continue, or nothing if the whole range is cleared.
-  // Requires: !get_deferred_clear().intersects(begin, end).
-  std::optional<Bytes> clear_range(BytesView begin, BytesView end, Version version,
-                                   size_t max_row_count);
+  // Returns false if the key's value is unknown and it has gathered many operands. To keep reads of
+  // it cheap, the caller should then load the value and write() it at the same version.
+  bool apply_atomic_operation(const MutationView& mutation, Version version);
 
-  // Clears [begin, end) for all readers now, at a cost that does not depend on its row count. Call
-  // continue_deferred_clear() until it returns true; anything but the expiry of `version` may run
-  // between the calls. Requires: begin < end, and no deferred clear is pending.
-  void defer_clear(BytesView begin, BytesView end, Version version);
-  bool continue_deferred_clear(size_t max_row_count);
-  const DeferredClear& get_deferred_clear() const { return deferred_clear_; }
+  // Deletes the rows one by one if there are at most `max_row_count` of them in memory, and recent
+  // clears have not visited too many. Otherwise it records a wide clear.
+  void clear_range(BytesView begin, BytesView end, Version version, size_t max_row_count);
 
   // Discards the writes above `version`. Requires: version >= get_oldest_version().
   void roll_back(Version version);
 
   // Reads. They require version >= get_oldest_version().
 
-  // Returns null if only the engine knows the value. The result lasts until the next change.
-  const Revision* find(BytesView key, Version version);
+  // The result lasts until the next read or change.
+  KnownValue find(BytesView key, Version version);
 
   KeyPrefetcher make_key_prefetcher() const { return index_.make_key_prefetcher(); }
 
   ScanResult scan(BytesView begin, BytesView end, bool is_reverse, Version version,
-                  RowVisitor visit);
+                  size_t max_step_count, RowVisitor visit);
+
+  // The work of all reads beyond the rows that they returned. A step passes one deleted row, one
+  // newer revision or one unit of operand weight.
+  uint64_t get_step_count() const { return step_count_; }
+
+  // Approximates the bytes of the keys and values in `range` that the engine does not have yet.
+  uint64_t estimate_new_bytes(const KeyRange& range);
 
   // The next three take the result of an engine read, which a Pin must have covered.
 
-  // Scans `loaded.range` without caching it. Returns whether the visitor ended the scan.
-  bool scan_loaded(const LoadedRows& loaded, Version version, RowVisitor visit) const;
-  void cache_value(BytesView key, OptionalValue value);
-  void cache_range(const LoadedRows& loaded);
+  // Scans `loaded.range` without caching it. It takes from memory only what the engine lacks.
+  ScanResult scan_loaded(const LoadedRows& loaded, Version version, size_t max_step_count,
+                         RowVisitor visit);
+  void cache_value(BytesView key, OptionalValue value, Version engine_version);
+  // Records the gaps as empty only for the first `max_row_count` rows in memory.
+  void cache_range(const LoadedRows& loaded, size_t max_row_count = SIZE_MAX);
 
   // Expiry: begin_expiry(), then expire_changes() until it returns true. It frees the revisions
   // that no reader needs any more, and leaves the changed rows dirty.
 
   // Makes `version`, which must be committed, the oldest readable one.
-  // Requires: version < get_deferred_clear().version.
   void begin_expiry(Version version);
   bool expire_changes(size_t max_change_count);
 
@@ -119,8 +142,7 @@ class RowTable {
   Version get_oldest_version() const { return oldest_version_; }
   size_t get_row_count() const { return index_.get_row_count(); }
   size_t get_memory_bytes() const {
-    return index_.get_memory_bytes() +
-           (changes_.size() + deferred_changes_.size()) * sizeof(Change);
+    return index_.get_memory_bytes() + changes_.size() * sizeof(Change);
   }
   // The memory that cannot be evicted: first for the unexpired changes, then for the dirty rows.
   uint64_t get_window_bytes() const { return written_bytes_ - expired_bytes_; }
@@ -138,6 +160,7 @@ class RowTable {
       row,
       covered_row,  // A range clear in the same version deletes the row in the engine.
       range,        // The next element of cleared_ranges_.
+      wide_clear,
     };
 
     Version version = 0;
@@ -148,58 +171,96 @@ class RowTable {
     Kind kind = Kind::row;
   };
 
-  struct ClearedRange {
-    KeyRange range;
-    size_t deferred_change_count = 0;  // Its elements of deferred_changes_.
+  class LoadedRowMerger;
+
+  // The rows that one version has written, as far as `changes_` has been indexed.
+  struct VersionWrites {
+    Version version = kNever;
+    uint64_t written_bytes = 0;
+    std::map<BytesView, Row*> rows;
   };
 
   Row& find_or_insert(BytesView key);
   Iterator insert_after(Iterator previous, BytesView key);
+  void write_row(Row& row, OptionalValue value, Version version);
+  void record_if_new(const Row& row, size_t value_size, Version version);
   void add_revision(Row& row, OptionalValue value, Version version, Change::Kind kind);
   void add_change(Version version, Row* row, size_t byte_count, Change::Kind kind);
-  size_t push_revision(Row& row, OptionalValue value, Version version);
-  void add_range_change(BytesView begin, BytesView end, Version version);
-  static size_t get_range_change_bytes(const KeyRange& range);
-  void apply_deferred_clear(Row& row);
-  void add_deferred_change(Row& row);
   void discard_above(Row& row, Version version);
-  void set_base_value(Row& row, OptionalValue value);
-  static void prefetch_changes(const std::deque<Change>& all_changes);
-  bool expire_range_step(size_t step_index);
+
+  void add_operand(Row& row, const MutationView& mutation, Version version,
+                   size_t remaining_weight);
+  AtomicOperationList list_operands(const Revision& newest, Version after_version);
+  KnownValue compute_value(const Revision& operand);
+  KnownValue get_value(const Revision* revision) {
+    if (revision == nullptr) return std::nullopt;
+    return revision->is_operand() ? compute_value(*revision)
+                                  : KnownValue(std::in_place, revision->get_value());
+  }
+  void set_base_value(Row& row, OptionalValue value, Version engine_version);
+  bool collect_operands(Row& row, Revision*& operand, EngineBatch& batch);
+
+  bool try_clear_rows(BytesView begin, BytesView end, Version version, size_t max_row_count);
+  void add_wide_clear(BytesView begin, BytesView end, Version version);
+  void index_version_writes(Version version);
+  static size_t get_range_change_bytes(const KeyRange& range);
+  bool apply_wide_clears(EngineBatch& batch, size_t max_row_count);
+  void apply_wide_clear(Row& row, Version version);
+
+  void prefetch_changes() const;
   void expire_row(const Change& change);
   void mark_dirty(Row& row, const Revision& revision);
+  size_t count_dirty_bytes(const Row& row, const Revision& newest) const;
   void collect_row(Row& row, EngineBatch& batch);
 
-  ScanResult scan_forward(BytesView begin, BytesView end, Version version, RowVisitor visit);
-  ScanResult scan_reverse(BytesView begin, BytesView end, Version version, RowVisitor visit);
+  Version find_wide_clear(BytesView key, Version version) {
+    return wide_clears_.is_empty() ? kBaseVersion
+                                   : wide_clears_.find_version(key, version, step_count_);
+  }
+  const Revision* find_revision(const Row& row, Version version);
+  bool is_gap_empty(const Row& row, Version version);
+  ScanResult scan_forward(BytesView begin, BytesView end, Version version, uint64_t step_limit,
+                          RowVisitor visit);
+  ScanResult scan_reverse(BytesView begin, BytesView end, Version version, uint64_t step_limit,
+                          RowVisitor visit);
   RowPrefetcher gather_rows(Iterator position) const;
   void prefetch_forward(Iterator position, BytesView end) const;
   void prefetch_reverse(Iterator position, BytesView begin) const;
-  Iterator skip_deleted_rows(Iterator position, BytesView end, Version version);
+  Iterator skip_deleted_rows(Iterator position, BytesView end, Version version,
+                             uint64_t step_limit);
 
   Version get_evictable_version() const;
   bool is_evictable(Iterator position) const;
   bool has_pending_clear(const Row& row) const;
   bool is_removable_deletion(Iterator position) const;
   Iterator remove_row(Iterator position);
+  bool evict_base_value(Row& row);
 
   // Shared with the batch in flight, which a disk job may read after the table is destroyed.
   std::shared_ptr<RowIndex> shared_index_;
   RowIndex& index_ = *shared_index_;
   EmptySpans empty_spans_;
+  // The unpersisted rows that were not known to exist before.
+  ByteSample new_rows_;
+
+  // A revision of the same version as a wide clear was written after it.
+  WideClears wide_clears_;
+  // The rows at the bounds of wide clears, with the version of the last one. They stay in memory,
+  // so that each gap is wholly inside or wholly outside a clear.
+  std::map<BytesView, Version> wide_clear_bounds_;
+  VersionWrites version_writes_;
+  // The rows that clears have visited, less an allowance for each mutation since.
+  size_t clear_cost_ = 0;
 
   Version engine_version_;
   Version oldest_version_;
+  // The version of the last batch that has operands.
+  Version merged_version_ = kBaseVersion;
   std::multiset<Version> pinned_versions_;
 
   // The changes above oldest_version_, in version order.
   std::deque<Change> changes_;
-  std::deque<ClearedRange> cleared_ranges_;
-  // The rows that deferred clears have deleted. They expire with their range, whose position in
-  // changes_ is before any later change of those rows.
-  std::deque<Change> deferred_changes_;
-  DeferredClear deferred_clear_;
-  ClearedRange* deferred_range_ = nullptr;  // Valid while deferred_clear_ is pending.
+  std::deque<KeyRange> cleared_ranges_;
   uint64_t written_bytes_ = 0;
   uint64_t expired_bytes_ = 0;
   uint64_t persisted_bytes_ = 0;
@@ -209,12 +270,18 @@ class RowTable {
   std::vector<KeyRange> dirty_ranges_;
   uint64_t dirty_bytes_ = 0;
   size_t collected_row_count_ = 0;
+  // The rows before this key show the expired wide clears.
+  Bytes wide_clear_cursor_;
 
   // Candidates for remove_deleted_rows().
   std::deque<Bytes> deleted_keys_;
 
   // Where the eviction sweep continues.
   Bytes sweep_key_;
+
+  uint64_t step_count_ = 0;
+  // The last value that a read has computed from operands.
+  std::optional<Bytes> computed_value_;
 };
 
 }  // namespace cirrus::storage

@@ -6,24 +6,15 @@
 
 namespace cirrus::storage {
 
-// A row with a revision at or before oldest_version_ needs nothing from the engine. Any other row
-// has not changed between the engine's pinned state and oldest_version_.
-void RowTable::set_base_value(Row& row, OptionalValue value) {
-  Revision** link = &row.newest;
-  for (; *link != nullptr; link = &(*link)->older) {
-    if ((*link)->version <= oldest_version_) return;
-  }
-  index_.push_revision(*link, kBaseVersion, value);
+void RowTable::cache_value(BytesView key, OptionalValue value, Version engine_version) {
+  set_base_value(find_or_insert(key), value, engine_version);
 }
 
-void RowTable::cache_value(BytesView key, OptionalValue value) {
-  set_base_value(find_or_insert(key), value);
-}
-
-void RowTable::cache_range(const LoadedRows& loaded) {
+void RowTable::cache_range(const LoadedRows& loaded, size_t max_row_count) {
   const BytesView begin = loaded.range.begin;
   const BytesView end = loaded.range.end;
-  for (const KeyValueView& row : loaded.rows) cache_value(row.key, row.value);
+  for (const KeyValueView& row : loaded.rows)
+    cache_value(row.key, row.value, loaded.engine_version);
 
   // The known gaps need a row at each bound, unless the key just before that bound has one.
   const auto find_bounding_row = [&](BytesView key) -> Row& {
@@ -32,13 +23,16 @@ void RowTable::cache_range(const LoadedRows& loaded) {
   };
   const Row& first = find_bounding_row(begin);
   const Row& last = find_bounding_row(end);
-  for (Iterator position = index_.find_at_or_after(first.get_key());; ++position) {
+  size_t count = 0;
+  for (Iterator position = index_.find_at_or_after(first.get_key());; ++position, ++count) {
     Row& row = *position;
-    if (loaded.range.contains(row.get_key())) set_base_value(row, std::nullopt);
-    if (&row == &last) break;
+    if (loaded.range.contains(row.get_key()))
+      set_base_value(row, std::nullopt, loaded.engine_version);
+    if (&row == &last || count == max_row_count) break;
     // A gap that is already known keeps its version, which protects it for earlier pins.
     if (row.gap_empty_since > oldest_version_) row.gap_empty_since = kBaseVersion;
   }
+  step_count_ += count;
 }
 
 Version RowTable::get_evictable_version() const {
@@ -52,7 +46,7 @@ bool RowTable::has_pending_clear(const Row& row) const {
 // A row is evictable once the engine has its last change and the clears of both adjacent gaps.
 bool RowTable::is_evictable(Iterator position) const {
   const Row& row = *position;
-  return position != index_.begin() && !deferred_clear_.is_bound(row.get_key()) &&
+  return position != index_.begin() && !wide_clear_bounds_.contains(row.get_key()) &&
          (row.newest == nullptr || row.newest->version <= get_evictable_version()) &&
          !has_pending_clear(row) && !has_pending_clear(*std::prev(position));
 }
@@ -61,7 +55,7 @@ bool RowTable::is_evictable(Iterator position) const {
 bool RowTable::is_removable_deletion(Iterator position) const {
   const Row& row = *position;
   if (position == index_.begin() || !row.is_known_absent()) return false;
-  if (deferred_clear_.is_bound(row.get_key())) return false;
+  if (wide_clear_bounds_.contains(row.get_key())) return false;
   const Version previous_gap = std::prev(position)->gap_empty_since;
   if (previous_gap == kNever && row.gap_empty_since == kNever) return is_evictable(position);
   const bool needs_engine_write = row.dirty_index != Row::kClean && row.may_be_stored;
@@ -106,7 +100,11 @@ size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
       ++removed_count;
       continue;
     }
-    if (row.use_count > 0) --row.use_count;
+    if (row.use_count > 0) {
+      --row.use_count;
+    } else if (evict_base_value(row)) {
+      ++removed_count;
+    }
     ++position;
   }
   sweep_key_ = position == index_.end() ? BytesView() : position->get_key();

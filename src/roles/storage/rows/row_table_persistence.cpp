@@ -10,19 +10,25 @@
 namespace cirrus::storage {
 
 void RowTable::begin_expiry(Version version) {
-  CIRRUS_ASSERT(version > oldest_version_ && version < deferred_clear_.version);
+  CIRRUS_ASSERT(version > oldest_version_);
   oldest_version_ = version;
+  if (version_writes_.version <= version) version_writes_ = {};
 }
 
 bool RowTable::expire_changes(size_t max_change_count) {
   for (size_t count = 0; count < max_change_count; ++count) {
+    if (wide_clears_.expire_next(oldest_version_)) continue;
     if (changes_.empty() || changes_.front().version > oldest_version_) return true;
     const Change& change = changes_.front();
-    if (change.kind != Change::Kind::range) {
-      if (count % RowPrefetcher::kCapacity == 0) prefetch_changes(changes_);
+    if (change.row != nullptr) {
+      if (count % RowPrefetcher::kCapacity == 0) prefetch_changes();
       expire_row(change);
-    } else if (!expire_range_step(count)) {
-      continue;
+    } else {
+      dirty_bytes_ += change.written_bytes - expired_bytes_;
+    }
+    if (change.kind == Change::Kind::range) {
+      dirty_ranges_.push_back(std::move(cleared_ranges_.front()));
+      cleared_ranges_.pop_front();
     }
     expired_bytes_ = change.written_bytes;
     changes_.pop_front();
@@ -30,24 +36,8 @@ bool RowTable::expire_changes(size_t max_change_count) {
   return false;
 }
 
-// Expires one deferred change of the oldest cleared range, or else the range and returns true.
-bool RowTable::expire_range_step(size_t step_index) {
-  auto& [range, deferred_change_count] = cleared_ranges_.front();
-  if (deferred_change_count > 0) {
-    if (step_index % RowPrefetcher::kCapacity == 0) prefetch_changes(deferred_changes_);
-    expire_row(deferred_changes_.front());
-    deferred_changes_.pop_front();
-    --deferred_change_count;
-    return false;
-  }
-  dirty_bytes_ += get_range_change_bytes(range) + sizeof(Change);
-  dirty_ranges_.push_back(std::move(range));
-  cleared_ranges_.pop_front();
-  return true;
-}
-
-void RowTable::prefetch_changes(const std::deque<Change>& all_changes) {
-  const auto changes = all_changes | std::views::take(RowPrefetcher::kCapacity);
+void RowTable::prefetch_changes() const {
+  const auto changes = changes_ | std::views::take(RowPrefetcher::kCapacity);
   for (const Change& change : changes) {
     __builtin_prefetch(change.row);
     __builtin_prefetch(change.revision);
@@ -64,21 +54,31 @@ void RowTable::expire_row(const Change& change) {
   mark_dirty(row, revision);
   if (change.kind == Change::Kind::covered_row) row.may_be_stored = false;
   if (!revision.is_present && !row.may_be_stored) deleted_keys_.emplace_back(row.get_key());
-  index_.clear_revisions(revision.older);
+  if (!revision.is_operand()) index_.clear_revisions(revision.older);
 }
 
 void RowTable::mark_dirty(Row& row, const Revision& revision) {
   const Revision* previous = revision.older;
   dirty_bytes_ += RowIndex::get_memory_bytes(row, revision);
   if (row.dirty_index != Row::kClean) {
-    while (previous->older != nullptr) previous = previous->older;
-    dirty_bytes_ -= RowIndex::get_memory_bytes(row, *previous);
+    dirty_bytes_ -= revision.is_operand() ? RowIndex::get_row_memory_bytes(row.key_size)
+                                          : count_dirty_bytes(row, *previous);
     return;
   }
   while (previous != nullptr && previous->version > engine_version_) previous = previous->older;
   row.may_be_stored = previous == nullptr || previous->is_present;
   row.dirty_index = static_cast<uint32_t>(dirty_rows_.size());
   dirty_rows_.push_back(&row);
+}
+
+// The share of dirty_bytes_ of a row whose last expired revision is `newest`.
+size_t RowTable::count_dirty_bytes(const Row& row, const Revision& newest) const {
+  size_t byte_count = RowIndex::get_memory_bytes(row, newest);
+  for (const Revision* revision = newest.older;
+       revision != nullptr && revision->version > engine_version_; revision = revision->older) {
+    byte_count += RowIndex::get_revision_memory_bytes(revision->value_size);
+  }
+  return byte_count;
 }
 
 Version RowTable::find_version_at_bytes(uint64_t byte_count) const {
@@ -93,6 +93,7 @@ bool RowTable::collect_batch(EngineBatch& batch, size_t max_row_count) {
     batch.cleared_ranges = std::exchange(dirty_ranges_, {});
     batch.rows.reserve(batch.rows.size() + dirty_rows_.size());
   }
+  if (!apply_wide_clears(batch, max_row_count)) return false;
   const size_t end_index =
       collected_row_count_ + std::min(max_row_count, dirty_rows_.size() - collected_row_count_);
   while (collected_row_count_ < end_index) {
@@ -112,9 +113,10 @@ bool RowTable::collect_batch(EngineBatch& batch, size_t max_row_count) {
 
 void RowTable::collect_row(Row& row, EngineBatch& batch) {
   row.dirty_index = Row::kClean;
-  const Revision& revision = *row.find_revision(oldest_version_);
-  if (revision.is_present) {
-    batch.rows.push_back({MutationType::set, row.get_key(), revision.get_bytes()});
+  Revision*& revision = row.find_link(oldest_version_);
+  if (revision->is_operand() && collect_operands(row, revision, batch)) return;
+  if (revision->is_present) {
+    batch.rows.push_back({MutationType::set, row.get_key(), revision->get_bytes()});
     return;
   }
   if (row.may_be_stored) batch.rows.push_back({MutationType::clear, row.get_key(), {}});
@@ -127,6 +129,11 @@ void RowTable::finish_batch() {
   dirty_rows_.clear();
   dirty_bytes_ = 0;
   collected_row_count_ = 0;
+  wide_clear_cursor_.clear();
+  wide_clears_.discard_expired(engine_version_);
+  new_rows_.erase_through(engine_version_);
+  std::erase_if(wide_clear_bounds_,
+                [this](const auto& bound) { return bound.second <= engine_version_; });
 }
 
 }  // namespace cirrus::storage

@@ -24,23 +24,31 @@ ScanResult make_incomplete_result(BytesView begin, BytesView end) {
   return {.remaining_range = KeyRange{Bytes(begin), Bytes(end)}};
 }
 
+ScanResult make_paused_result(BytesView begin, BytesView end) {
+  CIRRUS_PROBE("a scan pauses at its step limit");
+  return {.is_paused = true, .remaining_range = KeyRange{Bytes(begin), Bytes(end)}};
+}
+
+// What a reader sees of a row under a wide clear. The engine has no revision of its version.
+constexpr Revision kClearedRevision{.version = kNever};
+
+}  // namespace
+
 // Merges the engine's rows with the rows in memory, which the caller supplies in scan order. Each
 // function returns whether the scan continues.
-class LoadedRowMerger {
+class RowTable::LoadedRowMerger {
  public:
-  LoadedRowMerger(const LoadedRows& loaded, const DeferredClear& deferred_clear, Version version,
-                  RowVisitor visit)
-      : deferred_clear_(deferred_clear),
+  LoadedRowMerger(RowTable& table, const LoadedRows& loaded, Version version, RowVisitor visit)
+      : table_(table),
+        loaded_(loaded),
         next_(loaded.rows.begin()),
-        is_reverse_(loaded.is_reverse),
         version_(version),
         visit_(visit) {}
 
   // Visits the engine's rows before `limit` in scan order, which lie in the gap after `row`.
   bool visit_gap(const Row& row, BytesView limit) {
-    for (; has_next() && (is_reverse_ ? next_->key > limit : next_->key < limit); ++next_) {
-      if (!deferred_clear_.is_gap_empty(row, version_) && !visit_(next_->key, next_->value))
-        return false;
+    for (; has_next() && (loaded_.is_reverse ? next_->key > limit : next_->key < limit); ++next_) {
+      if (!is_gap_cleared(row) && !visit_(next_->key, next_->value)) return false;
     }
     return true;
   }
@@ -51,66 +59,112 @@ class LoadedRowMerger {
       value = next_->value;
       ++next_;
     }
-    const Revision* revision = deferred_clear_.find_revision(row, version_);
-    if (revision != nullptr) value = revision->get_value();
-    return !value.has_value() || visit_(row.get_key(), *value);
+    const Revision* revision = table_.find_revision(row, version_);
+    if (revision != nullptr && revision->version > loaded_.engine_version) {
+      value = apply_revision(*revision, value);
+    }
+    if (value.has_value()) return visit_(row.get_key(), *value);
+    ++table_.step_count_;
+    return true;
   }
 
  private:
   bool has_next() const { return next_ != std::default_sentinel; }
 
-  const DeferredClear& deferred_clear_;
+  bool is_gap_cleared(const Row& row) {
+    return (row.gap_empty_since > loaded_.engine_version && row.gap_empty_since <= version_) ||
+           table_.find_wide_clear(row.get_key(), version_) != kBaseVersion;
+  }
+
+  OptionalValue apply_revision(const Revision& revision, OptionalValue stored_value) {
+    const Revision* base = revision.find_base();
+    if (base != nullptr && base->version > loaded_.engine_version)
+      return *table_.get_value(&revision);
+    table_.computed_value_ = table_.list_operands(revision, loaded_.engine_version)
+                                 .apply_to(std::optional<Bytes>(stored_value));
+    return table_.computed_value_;
+  }
+
+  RowTable& table_;
+  const LoadedRows& loaded_;
   KeyValueList::Iterator next_;
-  bool is_reverse_;
   Version version_;
   RowVisitor visit_;
 };
 
-}  // namespace
+// Returns null if the row has no revision at `version`.
+const Revision* RowTable::find_revision(const Row& row, Version version) {
+  const Revision* revision = row.newest;
+  for (; revision != nullptr && revision->version > version; ++step_count_) {
+    revision = revision->older;
+  }
+  const Version write_version = revision == nullptr ? kBaseVersion : revision->version;
+  return find_wide_clear(row.get_key(), version) > write_version ? &kClearedRevision : revision;
+}
 
-const Revision* RowTable::find(BytesView key, Version version) {
+// Whether the gap between `row` and the next row in memory is known to have no key.
+bool RowTable::is_gap_empty(const Row& row, Version version) {
+  return row.gap_empty_since <= version || find_wide_clear(row.get_key(), version) != kBaseVersion;
+}
+
+KnownValue RowTable::find(BytesView key, Version version) {
   if (Row* row = index_.find(key)) {
     row->record_use();
-    return deferred_clear_.find_revision(*row, version);
+    return get_value(find_revision(*row, version));
   }
   const Row& previous = *index_.find_at_or_before(key);
-  return deferred_clear_.is_gap_empty(previous, version) ? &kAbsentRevision : nullptr;
+  return get_value(is_gap_empty(previous, version) ? &kClearedRevision : nullptr);
+}
+
+uint64_t RowTable::estimate_new_bytes(const KeyRange& range) {
+  uint64_t byte_count = 0;
+  for (const auto& [key, entry] : new_rows_.find_entries(range)) {
+    const Row* row = index_.find(key);
+    const Revision* revision = row == nullptr ? nullptr : find_revision(*row, kNever);
+    if (revision != nullptr && revision->is_present) byte_count += entry.represented_bytes;
+  }
+  return byte_count;
 }
 
 ScanResult RowTable::scan(BytesView begin, BytesView end, bool is_reverse, Version version,
-                          RowVisitor visit) {
+                          size_t max_step_count, RowVisitor visit) {
   if (begin >= end) return {};
-  return is_reverse ? scan_reverse(begin, end, version, visit)
-                    : scan_forward(begin, end, version, visit);
+  const uint64_t step_limit = step_count_ + max_step_count;
+  return is_reverse ? scan_reverse(begin, end, version, step_limit, visit)
+                    : scan_forward(begin, end, version, step_limit, visit);
 }
 
 // The gap after the last row in memory is always unknown, so the loop never passes that row.
 ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version version,
-                                  RowVisitor visit) {
+                                  uint64_t step_limit, RowVisitor visit) {
   Iterator position = index_.find_at_or_before(begin);
   prefetch_forward(position, end);
   if (position->get_key() < begin) {
     position->record_use();
-    if (!deferred_clear_.is_gap_empty(*position, version))
-      return make_incomplete_result(begin, end);
+    if (!is_gap_empty(*position, version)) return make_incomplete_result(begin, end);
     ++position;
   }
   size_t deleted_row_count = 0;
   for (size_t count = 1; position->get_key() < end; ++position, ++count) {
     if (count % RowPrefetcher::kCapacity == 0) prefetch_forward(position, end);
     if (deleted_row_count == kDeletedRowsBeforeSkip) {
-      position = skip_deleted_rows(position, end, version);
+      position = skip_deleted_rows(position, end, version, step_limit);
       if (position->get_key() >= end) return {};
+      deleted_row_count = 0;
     }
     Row& row = *position;
+    if (step_count_ > step_limit && count > 1) return make_paused_result(row.get_key(), end);
     row.record_use();
-    const Revision* revision = deferred_clear_.find_revision(row, version);
-    if (revision == nullptr) return make_incomplete_result(row.get_key(), end);
-    deleted_row_count = revision->is_present ? 0 : deleted_row_count + 1;
-    if (revision->is_present && !visit(row.get_key(), revision->get_bytes())) {
-      return {.is_stopped = true};
+    const KnownValue value = get_value(find_revision(row, version));
+    if (!value.has_value()) return make_incomplete_result(row.get_key(), end);
+    if (value->has_value()) {
+      if (!visit(row.get_key(), **value)) return {.is_stopped = true};
+      deleted_row_count = 0;
+    } else {
+      ++deleted_row_count;
+      ++step_count_;
     }
-    if (deferred_clear_.is_gap_empty(row, version)) continue;
+    if (is_gap_empty(row, version)) continue;
     if (is_last_possible_key(row.get_key(), end)) return {};
     return make_incomplete_result(get_key_after(row.get_key()), end);
   }
@@ -141,16 +195,17 @@ void RowTable::prefetch_reverse(Iterator position, BytesView begin) const {
 
 // Returns the first row at or after `position` that is not part of a run of old deletions, and
 // records the run so that the next scan crosses it in one step.
-RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end, Version version) {
-  EmptySpans::Span run{{Bytes(position->get_key()), {}}, kBaseVersion};
-  size_t step_count = 0;
-  for (; position->get_key() < end; ++step_count) {
+RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end, Version version,
+                                               uint64_t step_limit) {
+  Span run{{Bytes(position->get_key()), {}}, kBaseVersion};
+  const uint64_t first_step = step_count_;
+  for (; position->get_key() < end && step_count_ <= step_limit; ++step_count_) {
     if (const auto* span = empty_spans_.find(position->get_key(), version)) {
       const Iterator last = index_.find_at_or_before(span->range.end);
       if (last != position) {
         CIRRUS_PROBE("storage skips a span of deleted rows");
         run.range.begin = std::min(run.range.begin, span->range.begin);
-        run.since_version = std::max(run.since_version, span->since_version);
+        run.version = std::max(run.version, span->version);
         position = last;
         continue;
       }
@@ -159,10 +214,10 @@ RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end,
     if (!row.is_known_absent()) break;
     const Version empty_since = std::max(row.newest->version, row.gap_empty_since);
     if (empty_since > version - kSpanAge) break;
-    run.since_version = std::max(run.since_version, empty_since);
+    run.version = std::max(run.version, empty_since);
     ++position;
   }
-  if (step_count >= kDeletedRowsBeforeSkip) {
+  if (step_count_ - first_step >= kDeletedRowsBeforeSkip) {
     run.range.end = position->get_key();
     empty_spans_.insert(run);
   }
@@ -170,27 +225,29 @@ RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end,
 }
 
 ScanResult RowTable::scan_reverse(BytesView begin, BytesView end, Version version,
-                                  RowVisitor visit) {
+                                  uint64_t step_limit, RowVisitor visit) {
   Iterator position = index_.find_at_or_after(end);
   if (position != index_.end()) position->record_use();
   size_t deleted_row_count = 0;
   size_t count = 0;
   for (BytesView upper = end; upper > begin; upper = position->get_key()) {
+    if (step_count_ > step_limit) return make_paused_result(begin, upper);
     if (count++ % RowPrefetcher::kCapacity == 0) prefetch_reverse(position, begin);
     Row& row = *(--position);
     row.record_use();
-    if (!deferred_clear_.is_gap_empty(row, version) &&
-        !is_last_possible_key(row.get_key(), upper)) {
+    if (!is_gap_empty(row, version) && !is_last_possible_key(row.get_key(), upper)) {
       return make_incomplete_result(begin, upper);
     }
     if (row.get_key() < begin) break;
-    const Revision* revision = deferred_clear_.find_revision(row, version);
-    if (revision == nullptr) return make_incomplete_result(begin, upper);
-    if (revision->is_present && !visit(row.get_key(), revision->get_bytes())) {
-      return {.is_stopped = true};
+    const KnownValue value = get_value(find_revision(row, version));
+    if (!value.has_value()) return make_incomplete_result(begin, upper);
+    if (value->has_value()) {
+      if (!visit(row.get_key(), **value)) return {.is_stopped = true};
+      deleted_row_count = 0;
+      continue;
     }
-    deleted_row_count = revision->is_present ? 0 : deleted_row_count + 1;
-    if (deleted_row_count < kDeletedRowsBeforeSkip) continue;
+    ++step_count_;
+    if (++deleted_row_count < kDeletedRowsBeforeSkip) continue;
     if (const auto* span = empty_spans_.find(row.get_key(), version)) {
       position = index_.find_at_or_after(span->range.begin);
     }
@@ -198,27 +255,32 @@ ScanResult RowTable::scan_reverse(BytesView begin, BytesView end, Version versio
   return {};
 }
 
-bool RowTable::scan_loaded(const LoadedRows& loaded, Version version, RowVisitor visit) const {
+ScanResult RowTable::scan_loaded(const LoadedRows& loaded, Version version, size_t max_step_count,
+                                 RowVisitor visit) {
   const BytesView begin = loaded.range.begin;
   const BytesView end = loaded.range.end;
-  LoadedRowMerger merger(loaded, deferred_clear_, version, visit);
+  const uint64_t step_limit = step_count_ + max_step_count;
+  LoadedRowMerger merger(*this, loaded, version, visit);
   if (loaded.is_reverse) {
     Iterator position = index_.find_at_or_after(end);
     do {
+      if (step_count_ > step_limit) return make_paused_result(begin, position->get_key());
       const Row& row = *(--position);
-      if (!merger.visit_gap(row, row.get_key())) return true;
-      if (row.get_key() >= begin && !merger.visit_row(row)) return true;
+      if (!merger.visit_gap(row, row.get_key())) return {.is_stopped = true};
+      if (row.get_key() >= begin && !merger.visit_row(row)) return {.is_stopped = true};
     } while (position->get_key() > begin);
-    return false;
+    return {};
   }
   Iterator position = index_.find_at_or_before(begin);
   while (position != index_.end() && position->get_key() < end) {
     const Row& row = *position;
+    if (step_count_ > step_limit) return make_paused_result(row.get_key(), end);
     ++position;
-    if (row.get_key() >= begin && !merger.visit_row(row)) return true;
-    if (!merger.visit_gap(row, position == index_.end() ? end : position->get_key())) return true;
+    const BytesView gap_end = position == index_.end() ? end : position->get_key();
+    if (row.get_key() >= begin && !merger.visit_row(row)) return {.is_stopped = true};
+    if (!merger.visit_gap(row, gap_end)) return {.is_stopped = true};
   }
-  return false;
+  return {};
 }
 
 }  // namespace cirrus::storage

@@ -6,7 +6,6 @@ namespace cirrus::storage {
 namespace {
 
 constexpr Duration kAwaitTimeout = 1s;
-constexpr size_t kMaxCachedSizeCount = 10'000;
 constexpr size_t kMaxPageBytes = 8 * kMebibyte;
 constexpr size_t kDigestPageBytes = 256 * kKibibyte;
 
@@ -18,14 +17,6 @@ Status check_absolute_range(const KeyRange& range) {
   }
   return make_error(ErrorCode::invalid_argument, "{} is not a range of absolute keys",
                     range.to_string());
-}
-
-ShardLoad estimate_size(Engine& engine, const KeyRange& range) {
-  ShardLoad load{range, range.is_empty() ? 0 : engine.estimate_bytes(range)};
-  if (load.stored_bytes == 0) return load;
-  const std::vector<Bytes> keys = engine.find_split_keys(range, 2);
-  if (!keys.empty()) load.size_split_key = keys[keys.size() / 2];
-  return load;
 }
 
 }  // namespace
@@ -41,20 +32,8 @@ void ShardService::add_handlers(rpc::Service& service) {
 Task<Result<ShardLoadsReply>> ShardService::handle_shard_loads(ShardLoadsRequest request) {
   for (const KeyRange& range : request.ranges)
     CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(range));
-  const Version version = state_.durable.get();
-  if (version != sizes_version_ || sizes_.size() > kMaxCachedSizeCount) sizes_.clear();
-  sizes_version_ = version;
   ShardLoadsReply reply;
-  for (const KeyRange& range : request.ranges) {
-    if (!sizes_.contains(range)) {
-      const auto estimate = [engine = state_.engine, range] {
-        return estimate_size(*engine, range);
-      };
-      ShardLoad size = co_await reader_.run_engine_job(0, estimate);
-      sizes_[range] = std::move(size);
-    }
-    reply.shards.push_back(sizes_[range]);
-  }
+  reply.shards = co_await sizes_.measure_shards(std::move(request.ranges));
   state_.traffic.estimate_traffic(reply.shards, state_.get_runtime().get_time());
   co_return reply;
 }
@@ -113,6 +92,7 @@ Task<Result<RangeDigestReply>> ShardService::handle_range_digest(RangeDigestRequ
   while (!is_limit_reached()) {
     RangeScan scan{
         {reply.end_key, request.range.end}, {request.version}, {.byte_count = kDigestPageBytes}};
+    scan.bypasses_cache = true;
     const Status status = co_await reader_.scan(scan, add_row);
     CIRRUS_CO_RETURN_IF_ERROR(status);
     if (!scan.is_stopped) {

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <map>
-
 #include "protocol/backpressure_messages.h"
 #include "protocol/shard_messages.h"
-#include "roles/storage/reads/row_reader.h"
+#include "roles/storage/reads/size_estimator.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "rpc/service.h"
 
@@ -29,9 +27,7 @@ class ShardService {
 
   ReplicaState& state_;
   RowReader& reader_;
-  // The engine's estimates, which change only with the durable version.
-  std::map<KeyRange, ShardLoad> sizes_;
-  Version sizes_version_ = 0;
+  SizeEstimator sizes_{state_, reader_};
 };
 
 }  // namespace cirrus::storage

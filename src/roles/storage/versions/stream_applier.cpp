@@ -1,18 +1,13 @@
 #include "roles/storage/versions/stream_applier.h"
 
 #include "base/probe.h"
-#include "runtime/combinators.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::storage {
 namespace {
 
-constexpr size_t kMaxParallelLoadCount = 256;
 constexpr Duration kDecayInterval = 100ms;
 constexpr Duration kPersistenceRequestInterval = 50ms;
-
-// The first slice of a narrow clear may only skip a span of deleted rows.
-constexpr size_t kMinClearSliceCount = 2;
 
 void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
   KeyPrefetcher prefetcher = rows.make_key_prefetcher();
@@ -131,11 +126,13 @@ Task<> StreamApplier::apply_mutations(BytesView encoded, Version version) {
     if (count++ % RowPrefetcher::kCapacity == 0) prefetch_rows(state_.rows, position);
     ++state_.counters.mutation_count;
     if (is_slice_full(position->value)) co_await yield_to_event_loop();
-    if (defer_if_incomplete(*position, version)) continue;
-    if (try_apply_mutation(*position, version)) continue;
-    if (is_atomic_operation(position->type)) co_await load_atomic_keys(position);
-    co_await apply_slow_mutation(*position, version);
+    if (!defer_if_incomplete(*position, version)) apply_mutation(*position, version);
   }
+  if (keys_to_load_.empty()) co_return;
+  TaskGroup loads(state_.get_runtime().get_scheduler());
+  for (const Bytes& key : std::exchange(keys_to_load_, {}))
+    loads.spawn(store_whole_value(key, version));
+  co_await loads.join();
 }
 
 // Returns whether the mutation lies wholly in an incomplete range, so that nothing else remains.
@@ -153,109 +150,63 @@ bool StreamApplier::defer_if_incomplete(const MutationView& mutation, Version ve
   return !is_range;
 }
 
-// Applies a mutation of one key, unless it needs the disk.
-bool StreamApplier::try_apply_mutation(const MutationView& mutation, Version version) {
-  const bool is_clear = mutation.type == MutationType::clear ||
-                        (mutation.type == MutationType::clear_range &&
-                         KeyRangeView{mutation.key, mutation.value}.is_single_key());
+void StreamApplier::apply_mutation(const MutationView& mutation, Version version) {
+  if (mutation.type == MutationType::control) return apply_control(mutation.value, version);
+  state_.traffic.record(mutation.key, mutation.value.size(), true, state_.get_runtime().get_time());
+  const bool is_range = mutation.type == MutationType::clear_range;
+  if (is_range && !KeyRangeView{mutation.key, mutation.value}.is_single_key()) {
+    return clear_range(mutation.key, mutation.value, version);
+  }
   if (mutation.type == MutationType::set) {
     state_.rows.write(mutation.key, mutation.value, version);
-  } else if (is_clear) {
+  } else if (mutation.type == MutationType::clear || is_range) {
     state_.rows.write(mutation.key, std::nullopt, version);
-  } else if (is_atomic_operation(mutation.type)) {
-    const Revision* existing = reader_.find_in_memory(mutation.key, version);
-    if (existing == nullptr) return false;
-    state_.rows.write(mutation.key,
-                      apply_atomic_operation(mutation.type, existing->get_value(), mutation.value),
-                      version);
-  } else {
-    return false;
-  }
-  state_.watches.notify_key(mutation.key, version);
-  state_.traffic.record(mutation.key, mutation.value.size(), true, state_.get_runtime().get_time());
-  return true;
-}
-
-Task<> StreamApplier::apply_slow_mutation(MutationView mutation, Version version) {
-  if (mutation.type == MutationType::control) {
-    co_await apply_control(mutation.value, version);
-  } else if (mutation.type == MutationType::clear_range) {
-    state_.traffic.record(mutation.key, 0, true, state_.get_runtime().get_time());
-    co_await clear_range(mutation.key, mutation.value, version);
   } else {
     CIRRUS_ASSERT(is_atomic_operation(mutation.type), "the stream has mutation type {}",
                   static_cast<int>(mutation.type));
-    while (!try_apply_mutation(mutation, version)) {
-      const Status loaded = co_await reader_.load_key(Bytes(mutation.key));
-      if (!loaded.is_ok() && state_.failure.is_ready()) co_await sleep_forever();
-    }
+    if (!state_.rows.apply_atomic_operation(mutation, version)) keys_to_load_.emplace(mutation.key);
   }
+  state_.watches.notify_key(mutation.key, version);
 }
 
-// Loads the keys of the next atomic operations in parallel.
-Task<> StreamApplier::load_atomic_keys(MutationList::Iterator position) {
-  CIRRUS_PROBE("an atomic operation waits for the disk");
-  TaskGroup loads(state_.get_runtime().get_scheduler());
-  for (size_t count = 0; count < kMaxParallelLoadCount && position != std::default_sentinel;
-       ++count, ++position) {
-    if (!is_atomic_operation(position->type)) continue;
-    if (state_.rows.find(position->key, kNever - 1) != nullptr) continue;
-    loads.spawn(discard_result(reader_.load_key(Bytes(position->key))));
+Task<> StreamApplier::store_whole_value(Bytes key, Version version) {
+  CIRRUS_PROBE("the stream loads a value that has many operands");
+  while (!state_.rows.find(key, version).has_value()) {
+    const Status loaded = co_await reader_.load_key(kNodeTenant, key);
+    if (!loaded.is_ok() && state_.failure.is_ready()) co_await sleep_forever();
   }
-  co_await loads.join();
+  state_.rows.write(key, *state_.rows.find(key, version), version);
 }
 
-// The reads of all tenants wait for the stream, so a wide clear finishes in the background.
-Task<> StreamApplier::clear_range(BytesView begin, BytesView end, Version version) {
-  RowTable& rows = state_.rows;
-  const DeferredClear& deferred_clear = rows.get_deferred_clear();
-  if (deferred_clear.intersects(begin, end)) co_await finish_deferred_clear();
-  const size_t max_row_count = 4 * state_.options.slice_row_count;
-  std::optional<Bytes> next_key = rows.clear_range(begin, end, version, max_row_count);
-  for (size_t slice_count = 1; next_key.has_value(); ++slice_count) {
-    if (slice_count >= kMinClearSliceCount && !deferred_clear.is_pending()) {
-      CIRRUS_PROBE("storage defers a wide clear");
-      rows.defer_clear(*next_key, end, version);
-      tasks_.spawn(finish_deferred_clear());
-      break;
-    }
-    co_await yield_to_event_loop();
-    next_key = rows.clear_range(*next_key, end, version, max_row_count);
-  }
+void StreamApplier::clear_range(BytesView begin, BytesView end, Version version) {
+  state_.rows.clear_range(begin, end, version, state_.options.slice_row_count);
   state_.watches.notify_range(begin, end, version);
 }
 
-Task<> StreamApplier::finish_deferred_clear() {
-  while (!state_.rows.continue_deferred_clear(state_.options.slice_row_count)) {
-    co_await wait_for_phase(TurnPhase::next_turn);
-  }
-  state_.persistence_needed.notify_all();
-}
-
-Task<> StreamApplier::apply_control(BytesView encoded, Version version) {
+void StreamApplier::apply_control(BytesView encoded, Version version) {
   const Result<TeamControl> control = deserialize<TeamControl>(encoded);
   const KeyRange& range = control->range;
   switch (control->kind) {
     case TeamControl::Kind::add_tenants:
       for (const TenantId tenant : control->tenants) state_.tenants.add(tenant, version);
-      co_return;
+      return;
     case TeamControl::Kind::remove_tenants:
       for (const TenantId tenant : control->tenants) {
         state_.tenants.remove(tenant, version);
         const KeyRange keys = get_tenant_range(tenant);
         state_.watches.notify_range(keys.begin, keys.end, version);
       }
-      co_return;
+      return;
     case TeamControl::Kind::end_stream:
-      co_return state_.strand({ErrorCode::history_diverged, "a salvage has abandoned the team"});
+      return state_.strand({ErrorCode::history_diverged, "a salvage has abandoned the team"});
     case TeamControl::Kind::create_range:
-      co_await clear_dropped_rows(range, version);
+      clear_dropped_rows(range, version);
       state_.shards.modify(version).assign(range, {CopyState::complete, true});
       // The range has never had data, so no read of it needs the engine until rows are evicted.
       state_.rows.cache_range({range});
       break;
     case TeamControl::Kind::fetch_range:
-      co_await clear_dropped_rows(range, version);
+      clear_dropped_rows(range, version);
       state_.shards.modify(version).assign(range, {CopyState::incomplete, false});
       break;
     case TeamControl::Kind::own_range:
@@ -263,11 +214,11 @@ Task<> StreamApplier::apply_control(BytesView encoded, Version version) {
       break;
     case TeamControl::Kind::purge_ranges:
       for (const ShardRecord& shard : state_.shards.get_latest().list_records()) {
-        if (shard.state.copy == CopyState::dropped) co_await drop_range(shard.range, version);
+        if (shard.state.copy == CopyState::dropped) drop_range(shard.range, version);
       }
       break;
     case TeamControl::Kind::drop_range:
-      co_await drop_range(range, version);
+      drop_range(range, version);
       break;
   }
   state_.get_runtime().log(Severity::debug, "storage_shard_control", "kind {} for {} at version {}",
@@ -277,7 +228,7 @@ Task<> StreamApplier::apply_control(BytesView encoded, Version version) {
 
 // The new owner's copies justified a drop when it was committed. If a recovery that may have
 // had old disks has followed since, they may be gone.
-Task<> StreamApplier::drop_range(KeyRange range, Version version) {
+void StreamApplier::drop_range(const KeyRange& range, Version version) {
   const bool may_be_last_copy = version < state_.followed_view->state.history.branch_version;
   for (const ShardRecord& part : state_.shards.get_latest().list_intersecting(range)) {
     const bool must_keep = may_be_last_copy && part.state.copy != CopyState::incomplete;
@@ -286,15 +237,14 @@ Task<> StreamApplier::drop_range(KeyRange range, Version version) {
     if (must_keep) {
       state_.watches.notify_range(part.range.begin, part.range.end, version);
     } else {
-      co_await clear_range(part.range.begin, part.range.end, version);
+      clear_range(part.range.begin, part.range.end, version);
     }
   }
 }
 
-Task<> StreamApplier::clear_dropped_rows(KeyRange range, Version version) {
-  if (state_.shards.get_latest().has_copy_state(range.begin, range.end, CopyState::absent))
-    co_return;
-  co_await clear_range(range.begin, range.end, version);
+void StreamApplier::clear_dropped_rows(const KeyRange& range, Version version) {
+  if (state_.shards.get_latest().has_copy_state(range.begin, range.end, CopyState::absent)) return;
+  clear_range(range.begin, range.end, version);
 }
 
 // Counts one more row in the current slice.

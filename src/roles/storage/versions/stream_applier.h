@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <utility>
 
 #include "cluster/stream_cursor.h"
@@ -19,8 +20,7 @@ struct FetchedPage {
 // pages that shard moves fetch.
 class StreamApplier {
  public:
-  StreamApplier(ReplicaState& state, RowReader& reader)
-      : state_(state), reader_(reader), tasks_(state.get_runtime().get_scheduler()) {}
+  StreamApplier(ReplicaState& state, RowReader& reader) : state_(state), reader_(reader) {}
 
   // Returns after it has reported a failure to the state.
   Task<> follow_stream();
@@ -55,15 +55,13 @@ class StreamApplier {
   void advance_versions(Version applied_version, Version log_committed_version);
 
   Task<> apply_mutations(BytesView encoded, Version version);
-  bool try_apply_mutation(const MutationView& mutation, Version version);
+  void apply_mutation(const MutationView& mutation, Version version);
   bool defer_if_incomplete(const MutationView& mutation, Version version);
-  Task<> apply_slow_mutation(MutationView mutation, Version version);
-  Task<> load_atomic_keys(MutationList::Iterator position);
-  Task<> clear_range(BytesView begin, BytesView end, Version version);
-  Task<> finish_deferred_clear();
-  Task<> drop_range(KeyRange range, Version version);
-  Task<> clear_dropped_rows(KeyRange range, Version version);
-  Task<> apply_control(BytesView encoded, Version version);
+  Task<> store_whole_value(Bytes key, Version version);
+  void clear_range(BytesView begin, BytesView end, Version version);
+  void drop_range(const KeyRange& range, Version version);
+  void clear_dropped_rows(const KeyRange& range, Version version);
+  void apply_control(BytesView encoded, Version version);
   bool is_slice_full(BytesView value);
   Task<> yield_to_event_loop();
 
@@ -72,12 +70,13 @@ class StreamApplier {
   // Keeps a page from being installed in the middle of a version.
   FairSemaphore writer_lock_{1};
   size_t slice_row_count_ = 0;
+  // The keys whose operands the current version must replace with a whole value.
+  std::set<Bytes> keys_to_load_;
 
   // The mutations of incomplete ranges after min(committed, fetch_version_).
   std::deque<DeferredMutation> deferred_mutations_;
   size_t deferred_byte_count_ = 0;
   Version fetch_version_ = kNever;
-  TaskGroup tasks_;
 };
 
 }  // namespace cirrus::storage

@@ -1,0 +1,104 @@
+#include "roles/storage/reads/size_estimator.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace cirrus::storage {
+namespace {
+
+constexpr size_t kRangesPerJob = 32;
+constexpr size_t kPartsPerJob = 16;
+
+constexpr size_t kMaxNewMidpointCount = 64;
+constexpr size_t kMaxCachedMidpointCount = 10'000;
+// A midpoint is outdated once the size of its range has changed by this fraction.
+constexpr double kMidpointTolerance = 0.125;
+
+}  // namespace
+
+template <typename Function>
+Task<std::invoke_result_t<Function&>> SizeEstimator::run_job(TenantId tenant, Function function) {
+  FairSemaphore::Permit permit(job_permits_, tenant);
+  co_await permit.wait_until_granted();
+  co_return co_await reader_.run_engine_job(kNodeTenant, std::move(function));
+}
+
+Task<std::vector<uint64_t>> SizeEstimator::estimate_sizes(TenantId tenant,
+                                                          std::span<const KeyRange> ranges) {
+  std::vector<uint64_t> sizes;
+  while (sizes.size() < ranges.size()) {
+    const auto next_ranges = ranges.subspan(sizes.size()) | std::views::take(kRangesPerJob);
+    auto job = [engine = state_.engine,
+                group = std::vector(next_ranges.begin(), next_ranges.end())] {
+      std::vector<uint64_t> group_sizes;
+      group_sizes.reserve(group.size());
+      for (const KeyRange& range : group) {
+        group_sizes.push_back(range.is_empty() ? 0 : engine->estimate_bytes(range));
+      }
+      return group_sizes;
+    };
+    const std::vector<uint64_t> stored_sizes = co_await run_job(tenant, std::move(job));
+    for (const uint64_t stored_bytes : stored_sizes) {
+      sizes.push_back(stored_bytes + state_.rows.estimate_new_bytes(ranges[sizes.size()]));
+    }
+  }
+  co_return sizes;
+}
+
+// Halves the range until one job can divide each piece.
+Task<std::vector<Bytes>> SizeEstimator::find_split_keys(TenantId tenant, KeyRange range,
+                                                        size_t part_count) {
+  const bool is_last_level = part_count <= kPartsPerJob;
+  auto job = [engine = state_.engine, range, count = is_last_level ? part_count : 2] {
+    return engine->find_split_keys(range, count);
+  };
+  const std::vector<Bytes> keys = co_await run_job(tenant, std::move(job));
+  if (is_last_level || keys.empty()) co_return keys;
+
+  const KeyRange lower_half{range.begin, keys.front()};
+  const KeyRange upper_half{keys.front(), range.end};
+  std::vector<Bytes> all_keys = co_await find_split_keys(tenant, lower_half, part_count / 2);
+  std::vector<Bytes> upper_keys =
+      co_await find_split_keys(tenant, upper_half, (part_count + 1) / 2);
+  all_keys.push_back(keys.front());
+  std::ranges::move(upper_keys, std::back_inserter(all_keys));
+  co_return all_keys;
+}
+
+bool SizeEstimator::needs_midpoint(const ShardLoad& shard) const {
+  const auto position = midpoints_.find(shard.range);
+  if (position == midpoints_.end()) return shard.stored_bytes > 0;
+  const Midpoint& midpoint = position->second;
+  if (midpoint.durable_version == state_.durable.get()) return false;
+  const auto old_bytes = static_cast<double>(midpoint.range_bytes);
+  return std::abs(static_cast<double>(shard.stored_bytes) - old_bytes) >
+         kMidpointTolerance * old_bytes;
+}
+
+Task<std::vector<ShardLoad>> SizeEstimator::measure_shards(std::vector<KeyRange> ranges) {
+  const std::vector<uint64_t> sizes = co_await estimate_sizes(kNodeTenant, ranges);
+  if (midpoints_.size() > kMaxCachedMidpointCount) midpoints_.clear();
+  std::vector<ShardLoad> shards;
+  std::vector<size_t> outdated;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    shards.push_back({ranges[index], sizes[index]});
+    if (needs_midpoint(shards.back())) outdated.push_back(index);
+  }
+
+  std::ranges::stable_sort(outdated, std::greater(), [&](size_t index) { return sizes[index]; });
+  for (const size_t index : outdated | std::views::take(kMaxNewMidpointCount)) {
+    const KeyRange& range = ranges[index];
+    const uint64_t new_bytes = std::min(sizes[index], state_.rows.estimate_new_bytes(range));
+    Midpoint midpoint{{}, sizes[index] - new_bytes, state_.durable.get()};
+    const std::vector<Bytes> keys = co_await find_split_keys(kNodeTenant, range, 2);
+    if (!keys.empty()) midpoint.key = keys.front();
+    midpoints_[range] = std::move(midpoint);
+  }
+  for (ShardLoad& shard : shards) {
+    const auto midpoint = midpoints_.find(shard.range);
+    if (midpoint != midpoints_.end()) shard.size_split_key = midpoint->second.key;
+  }
+  co_return shards;
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <ranges>
+
+#include "base/checksum.h"
+#include "base/key_range.h"
+#include "protocol/identifiers.h"
+
+namespace cirrus::storage {
+
+// A sample of rows, each chosen with a probability proportional to its size. The choice depends on
+// the hash of the key, so repeated writes of a key do not raise it.
+class ByteSample {
+ public:
+  struct Entry {
+    Version version = 0;
+    size_t represented_bytes = 0;
+  };
+
+  explicit ByteSample(uint64_t hash_seed) : hash_seed_(hash_seed) {}
+
+  void add_row(BytesView key, size_t value_size, Version version) {
+    const size_t row_bytes = key.size() + value_size;
+    if (compute_checksum(key, hash_seed_) % kBytesPerEntry >= row_bytes) return;
+    entries_[Bytes(key)] = {version, std::max(row_bytes, kBytesPerEntry)};
+  }
+
+  // Returns pairs of a key and its Entry. Requires: range.begin <= range.end.
+  auto find_entries(const KeyRange& range) const {
+    return std::ranges::subrange(entries_.lower_bound(range.begin),
+                                 entries_.lower_bound(range.end));
+  }
+
+  void erase_through(Version version) {
+    std::erase_if(entries_, [=](const auto& entry) { return entry.second.version <= version; });
+  }
+
+ private:
+  static constexpr size_t kBytesPerEntry = 32 * kKibibyte;
+
+  uint64_t hash_seed_;
+  std::map<Bytes, Entry> entries_;
+};
+
+}  // namespace cirrus::storage
