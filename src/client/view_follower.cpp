@@ -4,6 +4,18 @@
 #include "base/probe.h"
 
 namespace cirrus::client {
+namespace {
+
+constexpr size_t kMaxConnectedNodesPerCheck = 3;
+constexpr size_t kMaxConnectingStreamCount = 2;
+// How long the open streams may stay silent before the follower opens another connection.
+constexpr Duration kConnectDelay = 600ms;
+
+Error make_no_view_error() {
+  return {ErrorCode::unavailable, "no node has sent a current view; see `cirruskv status`"};
+}
+
+}  // namespace
 
 ViewFollower::ViewFollower(rpc::Transport& transport, ClusterFile cluster_file,
                            const DatabaseOptions& options)
@@ -11,9 +23,9 @@ ViewFollower::ViewFollower(rpc::Transport& transport, ClusterFile cluster_file,
       runtime_(transport.get_runtime()),
       options_(options),
       discovery_(transport, std::move(cluster_file), options.on_cluster_file_change),
-      stream_task_(runtime_.get_scheduler()),
+      connection_error_(make_no_view_error()),
       tasks_(runtime_.get_scheduler()) {
-  tasks_.spawn(follow_controllers());
+  tasks_.spawn(run_checks());
 }
 
 Task<Status> ViewFollower::wait_for_view(Duration timeout) {
@@ -28,7 +40,7 @@ Task<Status> ViewFollower::wait_for_view(Duration timeout) {
 }
 
 Status ViewFollower::check_cluster() const {
-  const bool is_replaced = connection_error_.code == ErrorCode::wrong_cluster && !is_stream_live_;
+  const bool is_replaced = connection_error_.code == ErrorCode::wrong_cluster && !is_confirmed_;
   return is_replaced ? connection_error_ : Status();
 }
 
@@ -43,72 +55,115 @@ Suspension ViewFollower::back_off(uint32_t failure_count) {
                                          options_.max_backoff));
 }
 
-Task<> ViewFollower::follow_controllers() {
-  // Checks slow down while they find nothing new, to spare the coordinators in a long outage.
-  constexpr uint32_t kChecksPerDoubling = 16;
+Task<> ViewFollower::run_checks() {
+  // Checks slow down while they fail, to spare the coordinators in a long outage.
+  constexpr uint32_t kFailuresPerDoubling = 16;
   constexpr int kMaxSlowdown = 4;
-  // A deposed controller may still answer, so some checks ask the coordinators regardless.
-  constexpr uint32_t kChecksPerSearch = 8;
   Random& random = runtime_.get_random();
   const Duration max_delay = kMaxSlowdown * options_.stall_timeout;
-  while (true) {
-    is_view_suspected_ = false;
-    const bool is_search = ++check_count_ % kChecksPerSearch == 0 || !is_stream_live_;
-    if (is_search) {
-      co_await search_controller();
-    } else {
-      open_stream();
+  for (uint32_t failure_count = 0;;) {
+    if (!co_await check_view(std::exchange(is_view_suspected_, false))) {
+      co_await sleep_for(draw_backoff(random, failure_count++ / kFailuresPerDoubling,
+                                      options_.stall_timeout, max_delay));
+      if (!is_confirmed_) continue;
     }
-    co_await sleep_for(
-        draw_backoff(random, check_count_ / kChecksPerDoubling, options_.stall_timeout, max_delay));
-    if (!is_search && !is_stream_live_) continue;
-
-    // A controller that answers announces each change, so slow proxies are no reason to hurry.
-    if (is_stream_live_) co_await stream_ended_.wait(max_delay);
-    if (view_.has_value() && !is_view_suspected_) {
+    failure_count = 0;
+    // The source announces each change, so slow proxies are no reason to hurry.
+    co_await sleep_for(random.draw_duration(options_.stall_timeout / 2, options_.stall_timeout));
+    if (is_confirmed_) co_await stream_changed_.wait(max_delay);
+    if (!is_view_suspected_) {
       const Duration interval = options_.idle_view_check_interval;
       co_await view_suspected_.wait(random.draw_duration(interval / 2, interval));
     }
   }
 }
 
-Task<> ViewFollower::search_controller() {
-  Result<Address> controller = co_await discovery_.find_controller();
-  if (controller.is_ok()) {
-    controller_ = *std::move(controller);
-    co_return open_stream();
+Task<bool> ViewFollower::check_view(bool is_suspected) {
+  is_confirmed_ = false;
+  pending_nodes_.clear();
+  std::erase_if(streams_, [this](const auto& entry) { return entry.first != source_; });
+  for (const Address& node : choose_connected_nodes(is_suspected)) {
+    open_stream(node);
+    if (co_await wait_for_confirmation(options_.stall_timeout)) co_return true;
   }
-  connection_error_ = controller.get_error();
+
+  std::vector<Address> coordinators = discovery_.get_cluster_file().coordinators;
+  runtime_.get_random().shuffle(coordinators);
+  for (const Address& coordinator : coordinators) {
+    if (pending_nodes_.contains(coordinator)) continue;
+    do {
+      if (co_await wait_for_confirmation(kConnectDelay)) co_return true;
+    } while (count_connecting_streams() >= kMaxConnectingStreamCount);
+    open_stream(coordinator);
+  }
+  if (co_await wait_for_confirmation(kConnectDelay)) co_return true;
+
+  // This follows coordinators that have moved, and finds the cause of an outage.
+  const Result<Address> controller = co_await discovery_.find_controller();
+  connection_error_ = controller.is_ok() ? make_no_view_error() : controller.get_error();
   if (!view_.has_value()) view_changed_.notify_all();
+  if (controller.is_ok() && !is_confirmed_) open_stream(*controller);
+  co_return co_await wait_for_confirmation(kConnectDelay);
 }
 
-void ViewFollower::open_stream() {
-  is_stream_live_ = false;
-  stream_task_.cancel_all();
-  stream_task_.spawn(read_views(controller_));
+// An idle check moves the stream to a read version proxy, whose connection is needed anyway. After
+// a stall, those and the previous source are the likeliest to have failed.
+std::vector<Address> ViewFollower::choose_connected_nodes(bool is_suspected) const {
+  std::vector<Address> nodes = transport_.list_connected_peers();
+  runtime_.get_random().shuffle(nodes);
+  std::ranges::stable_sort(nodes, {}, [&](const Address& node) {
+    const bool is_proxy = view_.has_value() && std::ranges::count(view_->read_version_proxies, node,
+                                                                  &rpc::Endpoint::address) > 0;
+    const bool is_source = node == source_;
+    return is_suspected ? std::pair(is_source, is_proxy) : std::pair(!is_proxy, !is_source);
+  });
+  nodes.resize(std::min(nodes.size(), kMaxConnectedNodesPerCheck));
+  return nodes;
 }
 
-Task<> ViewFollower::read_views(Address controller) {
-  connection_error_ = make_error(ErrorCode::unavailable,
-                                 "the controller at {} has no view yet; see `cirruskv status`",
-                                 controller.to_string());
+Task<bool> ViewFollower::wait_for_confirmation(Duration timeout) {
+  const Instant deadline = runtime_.get_time() + timeout;
+  while (!is_confirmed_ && !pending_nodes_.empty() && runtime_.get_time() < deadline) {
+    co_await stream_changed_.wait(deadline - runtime_.get_time());
+  }
+  co_return is_confirmed_;
+}
+
+size_t ViewFollower::count_connecting_streams() const {
+  const std::vector<Address> connected_nodes = transport_.list_connected_peers();
+  return std::ranges::count_if(pending_nodes_, [&](const Address& node) {
+    return !std::ranges::binary_search(connected_nodes, node);
+  });
+}
+
+void ViewFollower::open_stream(const Address& node) {
+  pending_nodes_.insert(node);
+  TaskGroup& stream = streams_.try_emplace(node, runtime_.get_scheduler()).first->second;
+  stream.cancel_all();
+  stream.spawn(read_views(node));
+}
+
+Task<> ViewFollower::read_views(Address node) {
   rpc::Stream<ClientView> stream =
-      transport_.open_stream({controller, kControllerService}, WatchClientViewRequest{});
+      transport_.open_stream({node, kClientViewService}, WatchClientViewRequest{});
   while (true) {
     Result<ClientView> view = co_await stream.read_next();
-    is_stream_live_ = view.is_ok();
-    if (!view.is_ok()) {
-      CIRRUS_PROBE("client loses the view stream");
-      stream_ended_.notify_all();
-      if (view.has_error(ErrorCode::permission_denied)) {
-        connection_error_ = view.get_error();
-        view_changed_.notify_all();
-      }
-      suspect_view();
-      co_return;
-    }
+    pending_nodes_.erase(node);
+    // A stream from before the first view may lead to another instance.
+    if (!view.is_ok() || (view_.has_value() && view->instance_id != view_->instance_id)) break;
     if (!view_.has_value() || view->id > view_->id) adopt_view(*std::move(view));
+    if (is_confirmed_) continue;
+    is_confirmed_ = true;
+    source_ = node;
+    connection_error_ = make_no_view_error();
+    stream_changed_.notify_all();
   }
+  if (node == source_) {
+    CIRRUS_PROBE("client loses the view stream");
+    is_confirmed_ = false;
+    suspect_view();
+  }
+  if (!is_confirmed_) stream_changed_.notify_all();
 }
 
 void ViewFollower::adopt_view(ClientView view) {
@@ -117,7 +172,6 @@ void ViewFollower::adopt_view(ClientView view) {
   transport_.bind_to_instance(view.instance_id);
   discovery_.update_coordinators(view.coordinators);
   view_ = std::move(view);
-  check_count_ = 0;
   view_changed_.notify_all();
 }
 

@@ -1,17 +1,19 @@
 #pragma once
 
-#include <memory>
+#include <map>
 #include <optional>
+#include <set>
 
 #include "client/options.h"
 #include "cluster/controller_discovery.h"
-#include "protocol/controller_messages.h"
+#include "protocol/view_messages.h"
 
 namespace cirrus::client {
 
-// Keeps the newest ClientView. The controller's stream is not monitored. When requests fail or
-// stall, and at long intervals otherwise, the follower checks the controller by opening the stream
-// again. If no view arrives, it asks the coordinators for the controller.
+// Keeps the newest ClientView, which any node streams. The streams are not monitored. When requests
+// fail or stall, and at long intervals otherwise, the follower checks its view: it opens streams
+// until one delivers. It tries connected nodes first, then one coordinator after another, and last
+// the controller, so that no node has all clients and a failover causes few handshakes.
 class ViewFollower {
  public:
   ViewFollower(rpc::Transport& transport, ClusterFile cluster_file, const DatabaseOptions& options);
@@ -33,10 +35,15 @@ class ViewFollower {
   Suspension back_off(uint32_t failure_count);
 
  private:
-  Task<> follow_controllers();
-  Task<> search_controller();
-  void open_stream();
-  Task<> read_views(Address controller);
+  Task<> run_checks();
+  // Returns whether a node has confirmed the view.
+  Task<bool> check_view(bool is_suspected);
+  std::vector<Address> choose_connected_nodes(bool is_suspected) const;
+  // Also returns, with false, once no stream that this check has opened remains.
+  Task<bool> wait_for_confirmation(Duration timeout);
+  size_t count_connecting_streams() const;
+  void open_stream(const Address& node);
+  Task<> read_views(Address node);
   void adopt_view(ClientView view);
 
   rpc::Transport& transport_;
@@ -44,17 +51,18 @@ class ViewFollower {
   const DatabaseOptions& options_;
   ControllerDiscovery discovery_;
   std::optional<ClientView> view_;
-  Error connection_error_{ErrorCode::unavailable, "no coordinator has answered yet"};
+  Error connection_error_;
   bool is_view_suspected_ = false;
-  Address controller_;
-  // Whether the current stream has delivered a view and has not ended.
-  bool is_stream_live_ = false;
-  // The checks since the view last changed.
-  uint32_t check_count_ = 0;
-  Condition stream_ended_;
+  // The node that confirmed the view last.
+  Address source_;
+  // Whether it did so in the latest check, and its stream has not ended.
+  bool is_confirmed_ = false;
+  // The open streams of the latest check that have delivered nothing yet.
+  std::set<Address> pending_nodes_;
+  Condition stream_changed_;
   Condition view_changed_;
   Condition view_suspected_;
-  TaskGroup stream_task_;
+  std::map<Address, TaskGroup> streams_;
   TaskGroup tasks_;
 };
 

@@ -8,6 +8,7 @@
 #include "protocol/controller_messages.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/shard_messages.h"
+#include "protocol/view_messages.h"
 #include "runtime/combinators.h"
 
 namespace cirrus {
@@ -119,7 +120,7 @@ class ReplicaVerifier {
     const Result<Address> address = co_await discovery_.find_controller();
     CIRRUS_CO_RETURN_IF_ERROR(address);
     const rpc::Endpoint controller{*address, kControllerService};
-    auto views = transport_.open_stream(controller, WatchClientViewRequest{});
+    auto views = transport_.open_stream({*address, kClientViewService}, WatchClientViewRequest{});
     Result<ClientView> view = co_await views.read_next(kRequestTimeout);
     CIRRUS_CO_RETURN_IF_ERROR(view);
     proxies_ = std::move(view->read_version_proxies);

@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "runtime/combinators.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::node {
 namespace {
 
+constexpr Duration kFitnessCheckInterval = 100ms;
 constexpr uint32_t kDrainedPenalty = 1'000'000;
+constexpr uint32_t kSlowLinkPenalty = 2'000'000;
 
 // The controller should not share an event loop with the disk roles if another node is free.
 uint32_t get_penalty(const NodeCapabilities& capabilities) {
@@ -16,15 +19,17 @@ uint32_t get_penalty(const NodeCapabilities& capabilities) {
 
 }  // namespace
 
-ControllerHost::ControllerHost(RoleContext context, const NodeOptions& options, Elector& elector)
+ControllerHost::ControllerHost(RoleContext context, const NodeOptions& options, Elector& elector,
+                               const LinkMonitor& links)
     : context_(context),
       options_(options),
       elector_(elector),
+      links_(links),
       tasks_(context.runtime.get_scheduler()) {
   if (!options.capabilities.stateless) return;
   elector_.set_penalty(get_penalty(options.capabilities));
   tasks_.spawn(serve_terms());
-  tasks_.spawn(follow_drain_requests());
+  tasks_.spawn(follow_fitness());
 }
 
 void ControllerHost::withdraw() {
@@ -63,15 +68,18 @@ Task<> ControllerHost::resign_on_failure() {
   elector_.resign();
 }
 
-Task<> ControllerHost::follow_drain_requests() {
-  for (bool was_drained = false;;) {
-    co_await context_.views.wait_for_change();
-    const std::vector<NodeId>& drained_nodes =
-        context_.views.get()->state.configuration.drained_nodes;
-    const bool is_drained = std::ranges::count(drained_nodes, context_.node.id) > 0;
-    if (std::exchange(was_drained, is_drained) == is_drained) continue;
-    elector_.set_penalty(is_drained ? kDrainedPenalty : get_penalty(options_.capabilities));
-    if (is_drained) elector_.resign();
+Task<> ControllerHost::follow_fitness() {
+  for (uint32_t unfitness = 0;;) {
+    co_await context_.views.wait_for_change(
+        get_time_until_tick(context_.runtime, kFitnessCheckInterval));
+    const std::shared_ptr<const ClusterView>& view = context_.views.get();
+    const bool is_drained =
+        view != nullptr && view->state.configuration.is_drained(context_.node.id);
+    const uint32_t previous =
+        std::exchange(unfitness, (is_drained ? kDrainedPenalty : 0) +
+                                     (links_.is_link_slow() ? kSlowLinkPenalty : 0));
+    if (unfitness != previous) elector_.set_penalty(get_penalty(options_.capabilities) + unfitness);
+    if (unfitness > previous) elector_.resign();
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "node/elector.h"
+#include "node/link_monitor.h"
 #include "node/node.h"
 
 namespace cirrus::node {
@@ -10,7 +10,8 @@ namespace cirrus::node {
 // Makes the node a candidate, and runs the controller for each term that it wins.
 class ControllerHost {
  public:
-  ControllerHost(RoleContext context, const NodeOptions& options, Elector& elector);
+  ControllerHost(RoleContext context, const NodeOptions& options, Elector& elector,
+                 const LinkMonitor& links);
 
   // Null outside a term.
   const Role* get_controller() const { return controller_.get(); }
@@ -22,11 +23,12 @@ class ControllerHost {
   Task<> serve_terms();
   Task<> wait_until_term_ends(uint64_t term_id);
   Task<> resign_on_failure();
-  Task<> follow_drain_requests();
+  Task<> follow_fitness();
 
   RoleContext context_;
   const NodeOptions& options_;
   Elector& elector_;
+  const LinkMonitor& links_;
   std::unique_ptr<Role> controller_;
   TaskGroup tasks_;
 };

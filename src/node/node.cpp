@@ -4,10 +4,12 @@
 #include "cluster/cluster_health.h"
 #include "cluster/link_service.h"
 #include "node/address_check.h"
+#include "node/client_view_service.h"
 #include "node/cluster_membership.h"
 #include "node/controller_host.h"
 #include "node/controller_session.h"
 #include "node/monitoring.h"
+#include "node/peer_relay.h"
 #include "node/resource_monitor.h"
 #include "node/role_host.h"
 #include "rpc/service.h"
@@ -45,8 +47,10 @@ class Node {
         resources_(context_.runtime, space),
         elector_(transport, info_.address, options.cluster_file.coordinators,
                  options.roles.coordinator.election_lease),
+        links_(context_, elector_),
         address_check_(context_, elector_),
         role_host_(context_, options.roles, identity.newest_generation),
+        client_views_(context_, [this] { return is_view_current(); }),
         link_service_(transport),
         service_(transport, kNodeService) {}
 
@@ -116,7 +120,8 @@ class Node {
     CIRRUS_CO_RETURN_IF_ERROR(confirmed);
     service_.add_handler(this, &Node::handle_recruit_role);
     service_.add_handler(this, &Node::handle_recruit_log);
-    controller_host_.emplace(context_, options_, elector_);
+    controller_host_.emplace(context_, options_, elector_, links_);
+    relay_.emplace(context_, links_, [this] { return make_report(); });
     session_.emplace(context_, elector_, [this] { return make_report(); });
     const Future<Error> refusal = session_->wait_for_refusal();
     co_return co_await refusal;
@@ -168,11 +173,16 @@ class Node {
     return roles;
   }
 
+  bool is_view_current() const {
+    return session_.has_value() && (session_->is_registered() || relay_->is_view_current());
+  }
+
   NodeReport make_report() const {
     NodeReport report{.node = info_,
                       .boot_id = context_.boot_id,
                       .capabilities = options_.capabilities,
                       .is_stopping = is_stopping_,
+                      .is_link_slow = links_.is_link_slow(),
                       .instance_id = membership_->get_identity().instance_id,
                       .newest_generation = membership_->get_identity().newest_generation,
                       .register_stamp = coordinator_->get_durable_stamp(),
@@ -198,6 +208,7 @@ class Node {
   RoleContext context_;
   ResourceMonitor resources_;
   Elector elector_;
+  LinkMonitor links_;
   AddressCheck address_check_;
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<ClusterMembership> membership_;
@@ -206,8 +217,10 @@ class Node {
   RoleHost role_host_;
   std::optional<ControllerHost> controller_host_;
   std::optional<ControllerSession> session_;
+  std::optional<PeerRelay> relay_;
   bool is_stopping_ = false;
   std::optional<Monitoring> monitoring_;
+  ClientViewService client_views_;
   LinkService link_service_;
   rpc::Service service_;
 };

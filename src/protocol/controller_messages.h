@@ -63,28 +63,6 @@ struct ListNodesRequest {
   using Reply = ListNodesReply;
 };
 
-// The part of a ClusterView that clients need.
-struct ClientView {
-  ViewId id;
-  GenerationId generation = 0;
-  VersionLimits limits;
-  std::vector<Address> coordinators;
-  std::vector<rpc::Endpoint> read_version_proxies;
-  std::vector<rpc::Endpoint> commit_proxies;  // In the order of their proxy indexes.
-  std::optional<rpc::Endpoint> distributor;
-  uint64_t instance_id = 0;
-  CIRRUS_FIELDS((1, id), (2, generation), (3, limits), (4, coordinators), (5, read_version_proxies),
-                (6, commit_proxies), (7, distributor), (8, instance_id));
-};
-
-// Streams the current view, if one is published, and each change. The stream is not monitored: a
-// client that suspects its view to be stale asks the coordinators for the controller again.
-struct WatchClientViewRequest {
-  static constexpr rpc::MessageSpec kSpec{"controller.watch_client_view", rpc::Access::tenant,
-                                          false};
-  using Item = ClientView;
-};
-
 enum class RecoveryPhase : uint8_t { claim, fence, recruit, publish, complete };
 
 inline std::string_view get_phase_name(RecoveryPhase phase) {

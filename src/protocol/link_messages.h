@@ -1,6 +1,6 @@
 #pragma once
 
-// Requests with which the controller tests the network between nodes.
+// Requests that test the network between nodes.
 
 #include <vector>
 
@@ -8,12 +8,26 @@
 
 namespace cirrus {
 
-// Every node has this service.
+// Every node has these services.
 inline constexpr rpc::ServiceId kLinkService = 16;
+inline constexpr rpc::ServiceId kLinkMonitorService = 17;
 
 struct PingRequest {
   static constexpr rpc::MessageSpec kSpec{"link.ping"};
   using Reply = rpc::Empty;
+};
+
+struct LinkProbeReply {
+  std::string zone;
+  bool is_controller = false;
+  Duration round_trip{};  // From the answering node to its nearest other zone.
+  CIRRUS_FIELDS((1, zone), (2, is_controller), (3, round_trip));
+};
+
+// To kLinkMonitorService.
+struct LinkProbeRequest {
+  static constexpr rpc::MessageSpec kSpec{"link_monitor.probe"};
+  using Reply = LinkProbeReply;
 };
 
 struct PingPeersReply {

@@ -77,6 +77,8 @@ struct NodeReport {
   uint64_t credential_id = 0;
   // The node exits within seconds, or as soon as the view gives it no role.
   bool is_stopping = false;
+  // The node's network link has recently been much slower than those of other zones.
+  bool is_link_slow = false;
 
   // The cluster instance that the disk has joined, or 0, and the newest published generation that
   // it has recorded. Recovery stops if they contradict the register.
@@ -103,11 +105,11 @@ struct NodeReport {
   std::string software_version;
   bool lacks_metadata = false;  // The node's follower has not loaded the metadata yet.
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
-                (6, credential_id), (7, is_stopping), (8, instance_id), (9, newest_generation),
-                (10, view_id), (11, roles), (12, storage), (13, disk_space), (14, disk_stall),
-                (15, cpu_time), (16, resident_bytes), (20, quarantined_directory_count),
-                (17, register_stamp), (18, move_count), (21, engine_call_stall),
-                (22, software_version), (23, lacks_metadata));
+                (6, credential_id), (7, is_stopping), (25, is_link_slow), (8, instance_id),
+                (9, newest_generation), (10, view_id), (11, roles), (12, storage), (13, disk_space),
+                (14, disk_stall), (15, cpu_time), (16, resident_bytes),
+                (20, quarantined_directory_count), (17, register_stamp), (18, move_count),
+                (21, engine_call_stall), (22, software_version), (23, lacks_metadata));
 };
 
 struct RoleMetrics {

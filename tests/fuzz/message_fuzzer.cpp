@@ -8,6 +8,7 @@
 #include "protocol/metadata_snapshot.h"
 #include "protocol/storage_messages.h"
 #include "protocol/tenant_messages.h"
+#include "protocol/view_messages.h"
 
 namespace cirrus {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "protocol/view_messages.h"
 #include "roles/controller/coordinator_plan.h"
 #include "roles/controller/generation_supervisor.h"
 #include "rpc/service.h"
@@ -15,6 +16,7 @@ namespace controller {
 namespace {
 
 constexpr Duration kRepeatedStallDelay = 20ms;
+constexpr int kPartitionSpeedup = 15;
 
 std::vector<TeamStatus> summarize_teams(const Metadata& metadata) {
   std::map<TeamId, TeamStatus> teams;
@@ -42,7 +44,7 @@ class Controller final : public Role {
         tasks_(context.runtime.get_scheduler()) {
     service_.add_handler(this, &Controller::handle_register_node);
     service_.add_handler(this, &Controller::handle_heartbeat);
-    service_.add_handler(this, &Controller::handle_watch_client_view);
+    service_.add_handler(this, &Controller::handle_relayed_heartbeat);
     service_.add_handler(this, &Controller::handle_list_nodes);
     service_.add_handler(this, &Controller::handle_list_shards);
     service_.add_handler(this, &Controller::handle_get_status);
@@ -77,8 +79,10 @@ class Controller final : public Role {
 
   std::optional<Error> find_resignation_reason() const {
     if (!recovery_) return std::nullopt;
-    const Duration timeout =
+    Duration timeout =
         recovery_count_ > 0 ? options_.resignation_timeout : options_.successor_resignation_timeout;
+    // A relayed node proves that another candidate may reach what this controller cannot.
+    if (registry_.has_relayed_node()) timeout /= kPartitionSpeedup;
     if (recovery_->get_blocked_duration() < timeout) return std::nullopt;
     return make_error(ErrorCode::unavailable, "the recovery is waiting for {}",
                       recovery_status_.waiting_for);
@@ -160,9 +164,14 @@ class Controller final : public Role {
     if (has_failure) nodes_changed_.notify_all();
   }
 
-  Task<> handle_watch_client_view(WatchClientViewRequest /*request*/,
-                                  rpc::StreamWriter<ClientView> writer) {
-    co_await publisher_.serve_client(writer);
+  Result<RelayReceipt> handle_relayed_heartbeat(RelayedHeartbeatRequest request) {
+    const NodeRecord* record = registry_.find_node(request.report.node.id);
+    const bool had_session = record != nullptr && record->session != 0;
+    RelayReceipt receipt{registry_.record_relayed_heartbeat(
+        std::move(request.report), request.token, draw_identifier(context_.runtime.get_random()))};
+    if (publisher_.get_view() != nullptr) receipt.published_view_id = publisher_.get_view()->id;
+    if (had_session && record->session == 0) session_closed_.notify_all();
+    return receipt;
   }
 
   // Without its absent members, each new distributor would start their failure timeout again.

@@ -45,7 +45,27 @@ void NodeRegistry::record_heartbeat(NodeReport report) {
   apply_report(entry->second, std::move(report));
 }
 
+uint64_t NodeRegistry::record_relayed_heartbeat(NodeReport report, uint64_t token,
+                                                uint64_t unused_token) {
+  const NodeId node = report.node.id;
+  const auto expected = relay_tokens_.find(node);
+  const NodeRecord* known = find_node(node);
+  // Only a registration can change a node's address.
+  const bool is_acceptable =
+      known == nullptr || (!is_alive(*known) && known->report.node == report.node);
+  if (is_acceptable && expected != relay_tokens_.end() && expected->second == token) {
+    CIRRUS_PROBE("the controller applies a relayed heartbeat");
+    NodeRecord& record = records_[node];
+    // The session may still deliver older reports.
+    record.session = 0;
+    apply_report(record, std::move(report));
+  }
+  return relay_tokens_.try_emplace(node, unused_token).first->second;
+}
+
 void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
+  relay_tokens_.erase(report.node.id);
+  record.is_relayed = record.session == 0;
   const Duration interval =
       std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
   update_storage_stall(record, report, interval);
@@ -55,7 +75,7 @@ void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   update_disk_space(record);
   update_cpu_usage(record);
   record.last_report_time = clock_;
-  if (!is_suspect(record)) record.last_healthy_time = clock_;
+  if (!record.is_relayed && !is_suspect(record)) record.last_healthy_time = clock_;
 }
 
 void NodeRegistry::update_storage_stall(NodeRecord& record, const NodeReport& report,
@@ -178,6 +198,15 @@ bool NodeRegistry::is_alive(NodeId node) const {
   return record != nullptr && is_alive(*record);
 }
 
+bool NodeRegistry::is_relayed(const NodeRecord& record) const {
+  return record.is_relayed && clock_ - record.last_report_time < options_.node_silence_timeout &&
+         !is_foreign(record);
+}
+
+bool NodeRegistry::has_relayed_node() const {
+  return std::ranges::any_of(records_, [&](const auto& entry) { return is_relayed(entry.second); });
+}
+
 bool NodeRegistry::is_suspect(const NodeRecord& record) const {
   return record.disk_speed.is_slower_than_peers() ||
          record.engine_speed.is_slower_than_teammates() ||
@@ -208,11 +237,14 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
   std::vector<NodeStatus> nodes;
   nodes.reserve(records_.size());
   for (const auto& [id, record] : records_) {
+    const bool is_running = is_alive(record) || is_relayed(record);
     nodes.push_back({.report = record.report,
-                     .is_alive = is_alive(record),
-                     .is_suspect = is_alive(record) && is_suspect(record),
+                     .is_alive = is_running,
+                     .is_suspect = is_running && is_suspect(record),
                      .silence = clock_ - record.last_report_time,
-                     .unhealthy_duration = get_unhealthy_duration(id)});
+                     .unhealthy_duration = is_running && !is_suspect(record)
+                                               ? Duration()
+                                               : get_unhealthy_duration(id)});
   }
   return nodes;
 }

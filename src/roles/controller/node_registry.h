@@ -15,7 +15,8 @@ using SessionId = uint64_t;
 // Times are readings of NodeRegistry::get_clock().
 struct NodeRecord {
   NodeReport report;
-  SessionId session = 0;  // 0 while disconnected.
+  SessionId session = 0;    // 0 while disconnected.
+  bool is_relayed = false;  // Whether `report` came through a peer.
   Duration last_report_time{};
   Duration last_healthy_time{};
 
@@ -56,6 +57,11 @@ class NodeRegistry {
   // Ignores a report from any process but that of the open session.
   void record_heartbeat(NodeReport report);
 
+  // Applies the report of a node that is not alive, if `token` is the one that the previous call
+  // returned and no report has arrived since. Returns the token for the next report, which is
+  // `unused_token` if a new one is needed.
+  uint64_t record_relayed_heartbeat(NodeReport report, uint64_t token, uint64_t unused_token);
+
   // Makes placement avoid `node` for a time.
   void record_fault(NodeId node);
   uint32_t get_penalty(const NodeRecord& record) const;
@@ -72,6 +78,10 @@ class NodeRegistry {
   const NodeRecord* find_node(NodeId node) const;
   bool is_alive(const NodeRecord& record) const;
   bool is_alive(NodeId node) const;
+  // Whether the node runs, but reaches the controller only through peers. It then is not alive, so
+  // it gets no role, but list_nodes() shows it as alive, so its storage replica stays in use.
+  bool is_relayed(const NodeRecord& record) const;
+  bool has_relayed_node() const;
   // Whether the node has a slower disk than its log peers or its teammates, or a storage replica
   // that does not follow the logs.
   bool is_suspect(const NodeRecord& record) const;
@@ -100,6 +110,7 @@ class NodeRegistry {
 
   const ControllerOptions& options_;
   std::map<NodeId, NodeRecord> records_;
+  std::map<NodeId, uint64_t> relay_tokens_;
   std::multimap<NodeId, NodeId> log_peers_;
   // By their own reports. It may also list former members.
   std::map<TeamId, std::set<NodeId>> team_members_;

@@ -137,7 +137,8 @@ void PlacementReview::record_failed_nodes(const ClusterView* previous_view) {
     initial_penalties_[record.report.node.address] = kDeadNodePenalty;
   }
   for (const auto& [id, record] : registry_.get_records()) {
-    if (!registry_.is_alive(record) || registry_.has_hung_disk(id)) continue;
+    if (!registry_.is_alive(record) || registry_.has_hung_disk(id) || record.report.is_link_slow)
+      continue;
     initial_penalties_[record.report.node.address] = registry_.get_penalty(record);
   }
 }

@@ -1,5 +1,6 @@
 #include "simulator/checks/storage_invariants.h"
 
+#include "protocol/view_messages.h"
 #include "simulator/world.h"
 
 namespace cirrus::simulator {
@@ -12,6 +13,7 @@ StorageInvariants::StorageInvariants(MessageTap& tap, const LogInvariants& logs,
   tap.subscribe<HeartbeatMessage>(TapPoint::request_sent,
                                   [this](const auto& call) { check_batch_duration(call.process); });
   tap.subscribe<RegisterNodeRequest>(TapPoint::request_sent, record);
+  tap.subscribe<RelayedHeartbeatRequest>(TapPoint::request_sent, record);
   tap.subscribe(TapPoint::request_received, this, &StorageInvariants::record_proposal);
   tap.subscribe(TapPoint::reply_sent, this, &StorageInvariants::check_committed_proposal);
   tap.subscribe(TapPoint::request_sent, this, &StorageInvariants::check_trim);

@@ -1,5 +1,5 @@
 #include "protocol/storage_messages.h"
-#include "simulator/scripts/fault_script.h"
+#include "simulator/scripts/partial_fault.h"
 #include "simulator/scripts/tenant_flood.h"
 
 namespace cirrus::simulator {
@@ -160,6 +160,7 @@ constexpr auto kScripts = std::to_array<FaultScript>({
     {"forgotten_outcome", outlast_outcome_retention, has_short_retention},
     {"reboot_under_idle_client", reboot_under_idle_client, has_separate_proxies},
     {"tenant_flood", flood_from_one_tenant, has_small_queues},
+    kPartialFaultScript,
 });
 
 }  // namespace

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "cluster/role.h"
+#include "node/elector.h"
+#include "node/link_speed.h"
+#include "protocol/link_messages.h"
+#include "rpc/service.h"
+
+namespace cirrus::node {
+
+// Probes the controller. If that gives no prompt answer from another zone, it also probes the
+// coordinators, to tell a fault of this node's link from one of the controller.
+class LinkMonitor {
+ public:
+  LinkMonitor(RoleContext context, const Elector& elector);
+
+  // The elected controller, if it answered the last probe in time.
+  const std::optional<Address>& get_reachable_controller() const { return reachable_controller_; }
+
+  // `health_changed` is notified when this becomes true.
+  bool is_link_slow() const { return speed_.is_slow(context_.runtime.get_time()); }
+
+ private:
+  struct Measurement {
+    LinkProbeReply reply;
+    Duration round_trip;
+  };
+
+  Result<LinkProbeReply> handle_probe(const LinkProbeRequest& request);
+  Task<> probe_controller();
+  Task<> probe_coordinators();
+  // Returns the first answer of any of `peers`.
+  Task<std::optional<Measurement>> measure_round_trip(std::vector<Address> peers, Duration timeout);
+  void record_measurement(const Measurement& measurement);
+
+  RoleContext context_;
+  const Elector& elector_;
+  std::optional<Address> reachable_controller_;
+  bool should_probe_coordinators_ = false;
+  Duration round_trip_{};
+  LinkSpeed speed_;
+  rpc::Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::node

@@ -1,0 +1,85 @@
+#include "node/peer_relay.h"
+
+#include "base/probe.h"
+#include "cluster/call_set.h"
+#include "runtime/ticks.h"
+
+namespace cirrus::node {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 200ms;
+constexpr Duration kForwardTimeout = 300ms;
+constexpr Duration kRelayTimeout = 380ms;
+constexpr size_t kCandidateCount = 3;
+
+}  // namespace
+
+PeerRelay::PeerRelay(RoleContext context, const LinkMonitor& links,
+                     std::function<NodeReport()> make_report)
+    : context_(context),
+      links_(links),
+      make_report_(std::move(make_report)),
+      service_(context.transport, kRelayService),
+      tasks_(context.runtime.get_scheduler()) {
+  service_.add_handler(this, &PeerRelay::handle_relay);
+  tasks_.spawn(send_heartbeats());
+}
+
+Task<> PeerRelay::send_heartbeats() {
+  while (true) {
+    co_await sleep_until_tick(context_.runtime, kHeartbeatInterval);
+    if (links_.get_reachable_controller().has_value()) {
+      is_view_current_ = false;
+    } else {
+      co_await send_heartbeat();
+    }
+  }
+}
+
+Task<> PeerRelay::send_heartbeat() {
+  const RelayRequest request{{make_report_(), token_}};
+  CallSet<Address, RelayReply> calls(context_.runtime, kRelayTimeout);
+  for (const Address& peer : choose_peers()) {
+    calls.add(peer, context_.transport.call({peer, kRelayService}, request));
+  }
+  while (auto completion = co_await calls.read_next()) {
+    if (!completion->result.is_ok()) continue;
+    auto& [receipt, view] = *completion->result;
+    if (view.has_value() && !view->state.generations.empty()) {
+      CIRRUS_PROBE("a node receives a view from a peer");
+      context_.views.update(*std::move(view));
+    }
+    if (!receipt.has_value()) continue;
+    relay_ = completion->key;
+    token_ = receipt->next_token;
+    is_view_current_ = receipt->published_view_id != ViewId{} && context_.views.get() != nullptr &&
+                       context_.views.get()->id >= receipt->published_view_id;
+    co_return;
+  }
+  relay_.reset();
+  is_view_current_ = false;
+}
+
+// When the controller dies all nodes look for a relay, so they use existing connections only.
+std::vector<Address> PeerRelay::choose_peers() const {
+  if (relay_.has_value()) return {*relay_};
+  std::vector<Address> peers = context_.transport.list_connected_peers();
+  std::erase(peers, context_.node.address);
+  context_.runtime.get_random().shuffle(peers);
+  peers.resize(std::min(peers.size(), kCandidateCount));
+  return peers;
+}
+
+Task<Result<RelayReply>> PeerRelay::handle_relay(RelayRequest request) {
+  RelayReply reply;
+  if (const std::optional<Address>& controller = links_.get_reachable_controller()) {
+    auto call = context_.transport.call({*controller, kControllerService}, request.heartbeat);
+    const Result<RelayReceipt> receipt = co_await call.get_result(kForwardTimeout);
+    if (receipt.is_ok()) reply.receipt = *receipt;
+  }
+  const std::shared_ptr<const ClusterView>& view = context_.views.get();
+  if (view != nullptr && view->id > request.heartbeat.report.view_id) reply.view = *view;
+  co_return reply;
+}
+
+}  // namespace cirrus::node

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+
+#include "node/link_monitor.h"
+#include "protocol/view_messages.h"
+
+namespace cirrus::node {
+
+// While the controller is unreachable, sends the node's heartbeats and receives its views through
+// peers. It does the same for them. Requires: the node has joined a cluster instance.
+class PeerRelay {
+ public:
+  PeerRelay(RoleContext context, const LinkMonitor& links, std::function<NodeReport()> make_report);
+
+  // Whether the last relayed heartbeat showed that the node has the controller's view.
+  bool is_view_current() const { return is_view_current_; }
+
+ private:
+  Task<> send_heartbeats();
+  Task<> send_heartbeat();
+  std::vector<Address> choose_peers() const;
+  Task<Result<RelayReply>> handle_relay(RelayRequest request);
+
+  RoleContext context_;
+  const LinkMonitor& links_;
+  std::function<NodeReport()> make_report_;
+  std::optional<Address> relay_;  // The peer that delivered the last heartbeat.
+  uint64_t token_ = 0;
+  bool is_view_current_ = false;
+  rpc::Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::node

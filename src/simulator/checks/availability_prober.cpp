@@ -1,0 +1,107 @@
+#include "simulator/checks/availability_prober.h"
+
+#include <set>
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr Duration kProbeInterval = 250ms;
+
+Task<Result<Watch>> watch_key(Transaction& transaction, Bytes key) {
+  co_return transaction.watch(std::move(key));
+}
+
+Task<Status> increment_key(Transaction& transaction, Bytes key) {
+  transaction.apply_atomic(MutationType::add, key, "\x01");
+  co_return Status();
+}
+
+}  // namespace
+
+AvailabilityProber::AvailabilityProber(SimulatedCluster& cluster)
+    : world_(cluster.get_world()),
+      process_(world_.add_process(fmt::format("availability{}", world_.get_processes().size()))) {
+  const ClusterSnapshot snapshot = cluster.inspect_with_metadata();
+  Database& database = cluster.open_database(process_);
+  if (snapshot.metadata.has_value()) start_reads(database, *snapshot.metadata);
+  process_.spawn(
+      repeat_commit(database, "prober/commit", false, add_probe("a commit", kRecoveryLimit)));
+  // A watch leaves each failed replica after one renewal interval.
+  const Duration watch_limit =
+      kRecoveryLimit + (cluster.get_options().configuration.replica_count - 1) *
+                           database.get_options().watch_renewal_interval;
+  process_.spawn(repeat_commit(database, "prober/watch", true, add_probe("a watch", watch_limit)));
+  world_.run_for(kProbeInterval);
+}
+
+void AvailabilityProber::check_availability(Duration duration, Violations& violations) {
+  const Duration end_time = world_.get_time() + duration;
+  while (std::ranges::min(probes_, {}, &Probe::start_time).start_time < end_time) {
+    world_.run_for(50ms);
+    for (const Probe& probe : probes_) {
+      if (std::max(probe.max_latency, world_.get_time() - probe.start_time) <= probe.limit)
+        continue;
+      return violations.add("liveness: a tolerated failure blocked {} for more than {} s",
+                            probe.name, to_seconds(probe.limit));
+    }
+  }
+  for (const Probe& probe : probes_) {
+    world_.log("max_probe_latency",
+               fmt::format("{:.2f} s for {}", to_seconds(probe.max_latency), probe.name));
+  }
+}
+
+AvailabilityProber::Probe& AvailabilityProber::add_probe(std::string name, Duration limit) {
+  return probes_.emplace_back(std::move(name), limit, world_.get_time());
+}
+
+void AvailabilityProber::start_reads(Database& database, const Metadata& metadata) {
+  std::set<TeamId> teams;
+  for (const auto& [name, id] : metadata.get_tenant_names()) {
+    const KeyRange range = make_absolute_range(id, {}, kUserKeyEnd);
+    for (const auto& shard : metadata.get_shards().find_intersecting(range.begin, range.end)) {
+      if (!teams.insert(shard.value.owner).second) continue;
+      const BytesView key =
+          std::max<BytesView>(shard.begin, range.begin).substr(kTenantPrefixBytes);
+      Probe& probe =
+          add_probe(fmt::format("a read from team {}", shard.value.owner), kRecoveryLimit);
+      process_.spawn(repeat_read(database, name, Bytes(key), probe));
+    }
+  }
+}
+
+// A permanent error, as for a deleted tenant or a full disk, is an answer too.
+Task<> AvailabilityProber::repeat_read(Database& database, Bytes tenant_name, Bytes key,
+                                       Probe& probe) {
+  while (true) {
+    static_cast<void>(
+        co_await run_transaction(database, database.open_tenant(tenant_name),
+                                 [&](Transaction& transaction) { return transaction.get(key); }));
+    co_await finish_operation(probe);
+  }
+}
+
+Task<> AvailabilityProber::repeat_commit(Database& database, Bytes key, bool is_watched,
+                                         Probe& probe) {
+  const Tenant tenant = database.get_default_tenant();
+  while (true) {
+    Result<Watch> watch = Error{};
+    if (is_watched) {
+      watch = co_await run_transaction(
+          database, tenant, [&](Transaction& transaction) { return watch_key(transaction, key); });
+    }
+    const Status status = co_await run_transaction(database, tenant, [&](Transaction& transaction) {
+      return increment_key(transaction, key);
+    });
+    if (status.is_ok() && watch.is_ok()) static_cast<void>(co_await watch->wait_for_change());
+    co_await finish_operation(probe);
+  }
+}
+
+Task<> AvailabilityProber::finish_operation(Probe& probe) {
+  probe.max_latency = std::max(probe.max_latency, world_.get_time() - probe.start_time);
+  probe.start_time = world_.get_time() + kProbeInterval;
+  co_await sleep_for(kProbeInterval);
+}
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,132 @@
+// Views and heartbeats while the controller is dead, partly unreachable or on a slow link.
+
+#include "node/link_speed.h"
+#include "protocol/view_messages.h"
+#include "simulator/cluster/message_tap.h"
+#include "unit/controller/cluster_fixture.h"
+#include "unit/controller/registry_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+using RelayedHeartbeat = controller::RegistryFixture;
+
+TEST_F(RelayedHeartbeat, KeepsANodeListedButNotRecruitable) {
+  const NodeId node = add_node();
+  disconnect_node(node);
+  const uint64_t token = registry.record_relayed_heartbeat(reports[node], 0, 11);
+  EXPECT_FALSE(registry.list_nodes().front().is_alive);
+  registry.record_relayed_heartbeat(reports[node], token, 12);
+  EXPECT_TRUE(registry.list_nodes().front().is_alive);
+  EXPECT_FALSE(registry.is_alive(node));
+  run_for(options.node_silence_timeout);
+  EXPECT_FALSE(registry.list_nodes().front().is_alive);
+}
+
+TEST_F(RelayedHeartbeat, DelayedReportNeverReplacesANewerOne) {
+  const NodeId node = add_node();
+  const NodeReport old_report = reports[node];
+  const uint64_t token = registry.record_relayed_heartbeat(old_report, 0, 11);
+  reports[node].boot_id = 2;
+  sessions[node] = registry.open_session(reports[node]);
+  disconnect_node(node);
+  registry.record_relayed_heartbeat(old_report, token, 12);
+  EXPECT_EQ(get_record(node).report.boot_id, 2);
+}
+
+TEST(LinkSpeed, OnlyLastingCongestionOfTheOwnLinkCounts) {
+  node::LinkSpeed speed;
+  Instant now;
+  speed.record_round_trip(1s, 0ms, now += 1s);
+  speed.record_round_trip(0ms, 0ms, now += 1s);
+  for (int index = 0; index < 10; ++index) speed.record_round_trip(200ms, 100ms, now += 200ms);
+  EXPECT_FALSE(speed.is_slow(now));
+  for (int index = 0; index < 3; ++index) speed.record_round_trip(200ms, 0ms, now += 200ms);
+  speed.record_round_trip(0ms, 0ms, now += 1s);
+  EXPECT_TRUE(speed.is_slow(now));
+  EXPECT_FALSE(speed.is_slow(now + 60s));
+}
+
+class ViewDistribution : public ClusterFixture {
+ protected:
+  static constexpr Duration kOutageLimit = 2s;
+
+  ViewDistribution() {
+    ClusterOptions options{.machines = std::vector<MachineLayout>(6, {kStatelessOnly}),
+                           .tap = &tap_};
+    options.machines.insert(options.machines.end(), 3, {kLogOnly});
+    options.machines.insert(options.machines.end(), 3, {kStorageOnly});
+    start_cluster(options);
+    run_transactions(1s);
+  }
+  ~ViewDistribution() override { cluster.reset(); }
+
+  MessageTap tap_;
+};
+
+TEST_F(ViewDistribution, TeamThatCannotReachTheControllerFollowsARecovery) {
+  Process& controller = cluster->find_role(RoleKind::controller);
+  get_network().partition({&controller}, cluster->find_roles(RoleKind::storage));
+  get_network().reset_connections(cluster->find_role(RoleKind::log));
+  EXPECT_LT(run_transactions(5s), kOutageLimit);
+  EXPECT_GT(recovery_count, 0);
+  // The old generation is retired only if the team's reports arrive.
+  EXPECT_TRUE(cluster->wait_until_fully_replicated().is_ok());
+  EXPECT_EQ(&cluster->find_role(RoleKind::controller), &controller);
+}
+
+TEST_F(ViewDistribution, ControllerThatReachesNoLogResignsPromptly) {
+  get_network().partition({&cluster->find_role(RoleKind::controller)},
+                          cluster->find_roles(RoleKind::log));
+  EXPECT_LT(run_transactions(5s), kOutageLimit);
+}
+
+TEST_F(ViewDistribution, RolesLeaveASlowLink) {
+  for (const RoleKind role : {RoleKind::controller, RoleKind::commit_proxy}) {
+    const Process& slow_node = cluster->find_role(role);
+    for (const Process* peer : get_world().get_processes()) {
+      get_network().delay_traffic(slow_node, *peer, 100ms);
+    }
+    EXPECT_LT(run_transactions(3s), kOutageLimit);
+    EXPECT_FALSE(has_role(slow_node, role));
+    EXPECT_LT(run_transactions(1s), 100ms);
+  }
+}
+
+TEST_F(ViewDistribution, SlowNetworkMovesNoRole) {
+  for (const Process* node : cluster->get_nodes()) {
+    for (const Process* peer : cluster->get_nodes())
+      get_network().delay_traffic(*node, *peer, 40ms);
+  }
+  run_transactions(10s);
+  EXPECT_EQ(recovery_count, 0);
+}
+
+TEST_F(ViewDistribution, ClientsFollowAFailoverWithoutAnElectionQuery) {
+  int query_count = 0;
+  tap_.subscribe<GetElectionRequest>(TapPoint::request_received,
+                                     [&](const auto&) { ++query_count; });
+  for (const auto fail : {&Process::crash, &Process::pause}) {
+    (cluster->find_role(RoleKind::controller).*fail)();
+    EXPECT_LT(run_transactions(5s), kOutageLimit);
+  }
+  EXPECT_EQ(query_count, 0);
+}
+
+TEST_F(ViewDistribution, NewClientsDoNotAdoptTheViewOfAnIsolatedCoordinator) {
+  Process& isolated = find_worker(RoleKind::coordinator);
+  get_network().partition({&isolated}, get_other_nodes({&isolated}));
+  run_transactions(3s);
+  std::set<const Process*> sources;
+  tap_.subscribe<WatchClientViewRequest>(TapPoint::reply_sent,
+                                         [&](const auto& call) { sources.insert(&call.process); });
+  for (int index = 0; index < 40; ++index) {
+    EXPECT_TRUE(cluster->run(cluster->open_database(cluster->get_client()).wait_until_connected(1s))
+                    .is_ok());
+  }
+  EXPECT_FALSE(sources.contains(&isolated));
+  EXPECT_GE(sources.size(), 4);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
