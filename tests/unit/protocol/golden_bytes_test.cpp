@@ -26,6 +26,7 @@
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
 #include "protocol/tenant_messages.h"
+#include "protocol/view_messages.h"
 #include "roles/log/log_directory.h"
 #include "roles/log/log_entries.h"
 #include "roles/storage/persistence/disk_format.h"
@@ -128,7 +129,7 @@ Samples make_samples() {
       GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest, ListTenantsRequest,
       ChangeTenantsRequest, SetTenantQuotaRequest, log_role::ReadTailRequest,
       storage::FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
-      rpc::ReserveMemoryRequest>(samples);
+      rpc::ReserveMemoryRequest, RelayRequest, RelayedHeartbeatRequest, LinkProbeRequest>(samples);
   return samples;
 }
 
