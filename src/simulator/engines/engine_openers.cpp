@@ -51,10 +51,13 @@ class SeededEngine final : public ForwardingEngine {
 
   Status write(MutationSpan batch) override {
     Status status = ForwardingEngine::write(batch);
-    if (environment_ != nullptr && random_.draw_boolean(compaction_probability_)) {
-      environment_->run_background_jobs();
-    }
+    draw_background_jobs();
     return status;
+  }
+
+  Result<bool> delete_obsolete_file() override {
+    draw_background_jobs();
+    return ForwardingEngine::delete_obsolete_file();
   }
 
   // RocksDB waits for its queued file deletions before it lists the files of a checkpoint.
@@ -64,6 +67,12 @@ class SeededEngine final : public ForwardingEngine {
   }
 
  private:
+  void draw_background_jobs() {
+    if (environment_ != nullptr && random_.draw_boolean(compaction_probability_)) {
+      environment_->run_background_jobs();
+    }
+  }
+
   bool draw_miss(ReadMode mode) {
     return mode == ReadMode::memory_only && random_.draw_boolean(miss_probability_);
   }

@@ -85,12 +85,21 @@ std::string get_file_kind(const std::string& path) {
   return name;
 }
 
+// Fails one of the next syncs of some kinds of files. RocksDB's MANIFEST is often the only kind,
+// because few seeds have one, and its records decide which tables are deleted.
 bool fail_sync(FaultContext& context, Process& target) {
   if (!allow_exit(context, target)) return false;
-  target.get_device().should_fail_sync =
-      [&context, kinds = std::set<std::string>()](const std::string& path) mutable {
-        return kinds.insert(get_file_kind(path)).second && context.random.draw_boolean(0.25);
-      };
+  Random& random = context.random;
+  std::map<std::string, int64_t> countdowns_by_kind;
+  const bool is_aimed =
+      context.cluster.get_options().engine == EngineKind::rocksdb && random.draw_boolean();
+  if (is_aimed) countdowns_by_kind["MANIFEST-"] = random.draw_between(1, 4);
+  target.get_device().should_fail_sync = [&random, countdowns_by_kind,
+                                          is_aimed](const std::string& path) mutable {
+    const auto [entry, is_new] = countdowns_by_kind.try_emplace(get_file_kind(path));
+    if (is_new && !is_aimed && random.draw_boolean(0.3)) entry->second = random.draw_between(1, 4);
+    return --entry->second == 0;
+  };
   context.end_fault_after(10s, [&target] { target.get_device().should_fail_sync = {}; });
   return true;
 }

@@ -62,8 +62,8 @@ class RocksDbEngine final : public Engine {
 
   Status write(MutationSpan batch) override {
     const std::scoped_lock lock(write_mutex_);
-    obsolete_files_->allow_deletion();
     CIRRUS_RETURN_IF_ERROR(compactions_.start());
+    obsolete_files_->allow_deletion();
     const std::string path = fmt::format("{}/batch{}", database_->GetName(), kBatchFileExtension);
     const Result<BatchFile> file = write_batch_file(*database_, batch_file_options_, batch, path);
     CIRRUS_RETURN_IF_ERROR(file);
