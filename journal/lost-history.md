@@ -35,12 +35,16 @@ for skipping in the follower all had a race, so both streams now share a group.
 | 150 seeds | 1 | The same before any recovery was forced; the guess that only a forced one matters was wrong. The rows now stay after every unproven recovery, until a purge. `recover` also refused to run, because the copy was incomplete and not stranded. |
 | 400 seeds | 3 | Twice no copy held any range, and the salvage gave up. Once the evacuation of the dead team moved the ranges back, which cleared the kept rows. |
 | 491 seeds, those three included | 0 | |
+| 1,000 new seeds | 1 | Not fixed; see the first item below. |
 
 With real processes, the first fault now waits and loses nothing, all 8 tenants stay readable after the second, and the new tenant of
 the third is empty. The cost is disk space: the second team's 108 MB of tables became 217 MB until its quarantine is deleted.
 
 ## Left open
 
-- The names of lost tenants are in the memory of running nodes, but the salvage does not use them.
+- An old storage disk that gets the last view from a surviving controller replays a move before any recovery, and so clears a range
+  whose destination is old too. A likely fix: keep the rows of every drop below the member's retention version, which each restart
+  raises, and purge after each such restart.
+ are in the memory of running nodes, but the salvage does not use them.
 - No command imports a quarantined copy.
 - A surviving log disk from before the last generation cannot be used.
