@@ -126,13 +126,23 @@ Task<> StreamApplier::apply_mutations(BytesView encoded, Version version) {
     if (count++ % RowPrefetcher::kCapacity == 0) prefetch_rows(state_.rows, position);
     ++state_.counters.mutation_count;
     if (is_slice_full(position->value)) co_await yield_to_event_loop();
-    if (!defer_if_incomplete(*position, version)) apply_mutation(*position, version);
+    if (defer_if_incomplete(*position, version) || apply_mutation(*position, version)) continue;
+    co_await stop_at_undecodable_mutation(position->type, version);
   }
   if (keys_to_load_.empty()) co_return;
   TaskGroup loads(state_.get_runtime().get_scheduler());
   for (const Bytes& key : std::exchange(keys_to_load_, {}))
     loads.spawn(store_whole_value(key, version));
   co_await loads.join();
+}
+
+// Every teammate meets the same mutation, so neither a restart nor a new copy would help.
+Task<> StreamApplier::stop_at_undecodable_mutation(MutationType type, Version version) {
+  state_.get_runtime().log(Severity::error, "storage_stream_undecodable",
+                           "team {} cannot decode a mutation of type {} at version {}; upgrade "
+                           "this node if a later software version wrote it",
+                           state_.team, static_cast<int>(type), version);
+  co_await sleep_forever();
 }
 
 // Returns whether the mutation lies wholly in an incomplete range, so that nothing else remains.
@@ -150,23 +160,24 @@ bool StreamApplier::defer_if_incomplete(const MutationView& mutation, Version ve
   return !is_range;
 }
 
-void StreamApplier::apply_mutation(const MutationView& mutation, Version version) {
+bool StreamApplier::apply_mutation(const MutationView& mutation, Version version) {
   if (mutation.type == MutationType::control) return apply_control(mutation.value, version);
   state_.traffic.record(mutation.key, mutation.value.size(), true, state_.get_runtime().get_time());
   const bool is_range = mutation.type == MutationType::clear_range;
   if (is_range && !KeyRangeView{mutation.key, mutation.value}.is_single_key()) {
-    return clear_range(mutation.key, mutation.value, version);
+    clear_range(mutation.key, mutation.value, version);
+    return true;
   }
   if (mutation.type == MutationType::set) {
     state_.rows.write(mutation.key, mutation.value, version);
   } else if (mutation.type == MutationType::clear || is_range) {
     state_.rows.write(mutation.key, std::nullopt, version);
   } else {
-    CIRRUS_ASSERT(is_atomic_operation(mutation.type), "the stream has mutation type {}",
-                  static_cast<int>(mutation.type));
+    if (!is_atomic_operation(mutation.type)) return false;
     if (!state_.rows.apply_atomic_operation(mutation, version)) keys_to_load_.emplace(mutation.key);
   }
   state_.watches.notify_key(mutation.key, version);
+  return true;
 }
 
 Task<> StreamApplier::store_whole_value(Bytes key, Version version) {
@@ -183,22 +194,24 @@ void StreamApplier::clear_range(BytesView begin, BytesView end, Version version)
   state_.watches.notify_range(begin, end, version);
 }
 
-void StreamApplier::apply_control(BytesView encoded, Version version) {
+bool StreamApplier::apply_control(BytesView encoded, Version version) {
   const Result<TeamControl> control = deserialize<TeamControl>(encoded);
+  if (!control.is_ok()) return false;
   const KeyRange& range = control->range;
   switch (control->kind) {
     case TeamControl::Kind::add_tenants:
       for (const TenantId tenant : control->tenants) state_.tenants.add(tenant, version);
-      return;
+      return true;
     case TeamControl::Kind::remove_tenants:
       for (const TenantId tenant : control->tenants) {
         state_.tenants.remove(tenant, version);
         const KeyRange keys = get_tenant_range(tenant);
         state_.watches.notify_range(keys.begin, keys.end, version);
       }
-      return;
+      return true;
     case TeamControl::Kind::end_stream:
-      return state_.strand({ErrorCode::history_diverged, "a salvage has abandoned the team"});
+      state_.strand({ErrorCode::history_diverged, "a salvage has abandoned the team"});
+      return true;
     case TeamControl::Kind::create_range:
       clear_dropped_rows(range, version);
       state_.shards.modify(version).assign(range, {CopyState::complete, true});
@@ -220,10 +233,13 @@ void StreamApplier::apply_control(BytesView encoded, Version version) {
     case TeamControl::Kind::drop_range:
       drop_range(range, version);
       break;
+    default:
+      return false;
   }
   state_.get_runtime().log(Severity::debug, "storage_shard_control", "kind {} for {} at version {}",
                            static_cast<int>(control->kind), range.to_string(), version);
   state_.shards_changed.notify_all();
+  return true;
 }
 
 // The new owner's copies justified a drop when it was committed. If a recovery that may have

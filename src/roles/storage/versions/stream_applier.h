@@ -55,13 +55,15 @@ class StreamApplier {
   void advance_versions(Version applied_version, Version log_committed_version);
 
   Task<> apply_mutations(BytesView encoded, Version version);
-  void apply_mutation(const MutationView& mutation, Version version);
+  Task<> stop_at_undecodable_mutation(MutationType type, Version version);
+  // This and apply_control() return false, and change nothing, if they cannot decode the mutation.
+  bool apply_mutation(const MutationView& mutation, Version version);
   bool defer_if_incomplete(const MutationView& mutation, Version version);
   Task<> store_whole_value(Bytes key, Version version);
   void clear_range(BytesView begin, BytesView end, Version version);
   void drop_range(const KeyRange& range, Version version);
   void clear_dropped_rows(const KeyRange& range, Version version);
-  void apply_control(BytesView encoded, Version version);
+  bool apply_control(BytesView encoded, Version version);
   bool is_slice_full(BytesView value);
   Task<> yield_to_event_loop();
 
