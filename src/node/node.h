@@ -53,7 +53,8 @@ struct NodeOptions {
 };
 
 // Runs one node on the runtime's disk and network until it is cancelled. It returns only when the
-// node cannot run: for a disk of another cluster or a newer format, or an address in use.
+// node cannot run: for a disk of another cluster, of a newer format or of a node that runs
+// elsewhere, or for an address in use.
 Task<Error> run_node(Runtime& runtime, NodeOptions options);
 
 }  // namespace cirrus

@@ -4,9 +4,9 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
-#include "protocol/view_messages.h"
 #include "roles/controller/coordinator_plan.h"
 #include "roles/controller/generation_supervisor.h"
+#include "roles/controller/node_sessions.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
@@ -42,9 +42,7 @@ class Controller final : public Role {
         context_{context, options_, registry_, store_, nodes_changed_},
         service_(context.transport, kControllerService),
         tasks_(context.runtime.get_scheduler()) {
-    service_.add_handler(this, &Controller::handle_register_node);
-    service_.add_handler(this, &Controller::handle_heartbeat);
-    service_.add_handler(this, &Controller::handle_relayed_heartbeat);
+    sessions_.add_handlers(service_);
     service_.add_handler(this, &Controller::handle_list_nodes);
     service_.add_handler(this, &Controller::handle_list_shards);
     service_.add_handler(this, &Controller::handle_get_status);
@@ -134,46 +132,6 @@ class Controller final : public Role {
     co_return recovered;
   }
 
-  Task<> handle_register_node(RegisterNodeRequest request, rpc::StreamWriter<ClusterView> writer) {
-    const NodeInfo node = request.report.node;
-    const SessionId session = registry_.open_session(std::move(request.report));
-    context_.runtime.log(Severity::debug, "node_registered", "{}", node.address.to_string());
-    nodes_changed_.notify_all();
-    co_await race(publisher_.serve_node(writer), wait_until_disconnected(node.id));
-    writer.fail(make_error(ErrorCode::unavailable, "another registration replaced this session"));
-    context_.runtime.log(Severity::info, "node_disconnected", "{}", node.address.to_string());
-    registry_.close_session(node.id, session);
-    session_closed_.notify_all();
-    nodes_changed_.notify_all();
-  }
-
-  // A delayed registration from a closed connection replaces the node's current session and then
-  // ends. The replaced stream must end too, so that the node registers again.
-  Task<> wait_until_disconnected(NodeId node) {
-    for (;;) {
-      const NodeRecord* record = registry_.find_node(node);
-      if (record == nullptr || record->session == 0) co_return;
-      co_await session_closed_.wait();
-    }
-  }
-
-  void handle_heartbeat(HeartbeatMessage message) {
-    const bool has_failure = std::ranges::any_of(
-        message.report.roles, [](const RoleHealth& role) { return role.failure.has_value(); });
-    registry_.record_heartbeat(std::move(message.report));
-    if (has_failure) nodes_changed_.notify_all();
-  }
-
-  Result<RelayReceipt> handle_relayed_heartbeat(RelayedHeartbeatRequest request) {
-    const NodeRecord* record = registry_.find_node(request.report.node.id);
-    const bool had_session = record != nullptr && record->session != 0;
-    RelayReceipt receipt{registry_.record_relayed_heartbeat(
-        std::move(request.report), request.token, draw_identifier(context_.runtime.get_random()))};
-    if (publisher_.get_view() != nullptr) receipt.published_view_id = publisher_.get_view()->id;
-    if (had_session && record->session == 0) session_closed_.notify_all();
-    return receipt;
-  }
-
   // Without its absent members, each new distributor would start their failure timeout again.
   Result<ListNodesReply> handle_list_nodes(ListNodesRequest /*request*/) {
     ListNodesReply reply{registry_.list_nodes()};
@@ -245,9 +203,9 @@ class Controller final : public Role {
   NodeRegistry registry_;
   StateStore store_;
   Condition nodes_changed_;
-  Condition session_closed_;
   ControllerContext context_;
   ViewPublisher publisher_;
+  NodeSessions sessions_{context_, publisher_};
 
   GenerationId forced_generation_ = 0;
   Condition recovery_forced_;

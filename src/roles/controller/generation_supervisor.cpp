@@ -150,7 +150,7 @@ Task<Status> GenerationSupervisor::update_register() {
     co_return make_error(ErrorCode::generation_ended, "the register has another generation");
   }
   make_trim_plan().retire_generations(state);
-  update_log_addresses(state, context_.registry);
+  update_addresses(state, context_.registry);
   state.coordinators = plan_coordinators(state, context_.registry, context_.options);
   if (!store.is_write_needed(state)) co_return Status();
 

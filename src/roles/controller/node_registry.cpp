@@ -17,14 +17,46 @@ void NodeRegistry::advance_clock(Duration elapsed) {
   clock_ += std::min(elapsed, 2 * options_.tick_interval);
 }
 
-bool NodeRegistry::is_foreign(const NodeRecord& record) const {
-  return instance_id_ != 0 && record.report.instance_id != 0 &&
-         record.report.instance_id != instance_id_;
+void NodeRegistry::learn_moves(std::span<const NodeMove> moves) {
+  has_learned_moves_ = true;
+  for (const NodeMove& move : moves) {
+    NodeMove& known_move = moves_[move.node];
+    if (move.count >= known_move.count) known_move = move;
+  }
+  const auto is_superseded = [this](const auto& entry) {
+    return !check_address(entry.second.report).is_ok();
+  };
+  if (std::erase_if(records_, is_superseded) > 0) session_replaced_.notify_all();
+}
+
+std::vector<NodeMove> NodeRegistry::list_moves() const {
+  std::vector<NodeMove> moves;
+  moves.reserve(moves_.size());
+  for (const auto& [id, move] : moves_) moves.push_back(move);
+  return moves;
+}
+
+Status NodeRegistry::check_address(const NodeReport& report) const {
+  const auto entry = moves_.find(report.node.id);
+  if (entry == moves_.end()) return {};
+  const NodeMove& move = entry->second;
+  if (move.address == report.node.address || move.count < report.move_count) return {};
+  CIRRUS_PROBE("a node registers at an address that it has left");
+  return make_error(has_learned_moves_ ? ErrorCode::duplicate_node : ErrorCode::unavailable,
+                    "node {:x} runs at {} since its move {}, so data directory {} at {} is a stale "
+                    "copy; use an empty data directory",
+                    move.node, move.address.to_string(), move.count, report.data_directory,
+                    report.node.address.to_string());
 }
 
 SessionId NodeRegistry::open_session(NodeReport report) {
+  CIRRUS_ASSERT(check_address(report).is_ok(), "node {:x} has left {}", report.node.id,
+                report.node.address.to_string());
+  if (report.move_count > 0 && report.move_count > moves_[report.node.id].count) {
+    moves_[report.node.id] = {report.node.id, report.node.address, report.move_count};
+  }
   NodeRecord& record = records_[report.node.id];
-  record.session = ++last_session_;
+  if (std::exchange(record.session, ++last_session_) != 0) session_replaced_.notify_all();
   record.last_report_time = clock_;
   record.cpu_sample_time = clock_;
   record.sampled_cpu_time = report.cpu_time;
@@ -51,13 +83,14 @@ uint64_t NodeRegistry::record_relayed_heartbeat(NodeReport report, uint64_t toke
   const auto expected = relay_tokens_.find(node);
   const NodeRecord* known = find_node(node);
   // Only a registration can change a node's address.
-  const bool is_acceptable =
-      known == nullptr || (!is_alive(*known) && known->report.node == report.node);
+  const bool is_acceptable = known == nullptr
+                                 ? check_address(report).is_ok()
+                                 : !is_alive(*known) && known->report.node == report.node;
   if (is_acceptable && expected != relay_tokens_.end() && expected->second == token) {
     CIRRUS_PROBE("the controller applies a relayed heartbeat");
     NodeRecord& record = records_[node];
     // The session may still deliver older reports.
-    record.session = 0;
+    if (std::exchange(record.session, 0) != 0) session_replaced_.notify_all();
     apply_report(record, std::move(report));
   }
   return relay_tokens_.try_emplace(node, unused_token).first->second;
@@ -189,8 +222,7 @@ const NodeRecord* NodeRegistry::find_node(NodeId node) const {
 }
 
 bool NodeRegistry::is_alive(const NodeRecord& record) const {
-  return record.session != 0 && clock_ - record.last_report_time < options_.node_silence_timeout &&
-         !is_foreign(record);
+  return record.session != 0 && clock_ - record.last_report_time < options_.node_silence_timeout;
 }
 
 bool NodeRegistry::is_alive(NodeId node) const {
@@ -199,8 +231,7 @@ bool NodeRegistry::is_alive(NodeId node) const {
 }
 
 bool NodeRegistry::is_relayed(const NodeRecord& record) const {
-  return record.is_relayed && clock_ - record.last_report_time < options_.node_silence_timeout &&
-         !is_foreign(record);
+  return record.is_relayed && clock_ - record.last_report_time < options_.node_silence_timeout;
 }
 
 bool NodeRegistry::has_relayed_node() const {
@@ -219,7 +250,7 @@ bool NodeRegistry::has_hung_disk(NodeId node) const {
 
 Duration NodeRegistry::get_unhealthy_duration(NodeId node) const {
   const NodeRecord* record = find_node(node);
-  if (record == nullptr || is_foreign(*record)) return clock_;
+  if (record == nullptr) return clock_;
   if (is_alive(*record) && !is_suspect(*record)) return {};
   return clock_ - record->last_healthy_time;
 }

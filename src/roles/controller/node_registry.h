@@ -46,13 +46,19 @@ class NodeRegistry {
   Duration get_clock() const { return clock_; }
   void advance_clock(Duration elapsed);
 
-  // Nodes that have joined another cluster instance count as dead.
-  void set_instance_id(uint64_t instance_id) { instance_id_ = instance_id; }
-  bool is_foreign(const NodeRecord& record) const;
+  // Adds the moves of the register, and forgets the processes that they supersede.
+  void learn_moves(std::span<const NodeMove> moves);
+  // Those of the register and of all sessions so far.
+  std::vector<NodeMove> list_moves() const;
 
-  // A node's new session replaces its previous one.
+  // Fails if the node has moved away from the address of `report`: with duplicate_node, or with
+  // unavailable before the first learn_moves().
+  Status check_address(const NodeReport& report) const;
+
+  // A node's new session replaces its previous one. Requires: check_address() succeeds.
   SessionId open_session(NodeReport report);
   void close_session(NodeId node, SessionId session);
+  Suspension wait_for_replaced_session() { return session_replaced_.wait(); }
 
   // Ignores a report from any process but that of the open session.
   void record_heartbeat(NodeReport report);
@@ -118,7 +124,9 @@ class NodeRegistry {
   Duration last_registration_time_{};
   Duration last_commit_time_{};
   SessionId last_session_ = 0;
-  uint64_t instance_id_ = 0;
+  Condition session_replaced_;
+  std::map<NodeId, NodeMove> moves_;
+  bool has_learned_moves_ = false;
 };
 
 }  // namespace cirrus::controller

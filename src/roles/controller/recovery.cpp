@@ -83,7 +83,7 @@ Task<Status> Recovery::claim_register() {
   const Status status = co_await context_.store.claim();
   CIRRUS_CO_RETURN_IF_ERROR(status);
   const ClusterState& state = context_.store.get_state();
-  context_.registry.set_instance_id(state.instance_id);
+  context_.registry.learn_moves(state.node_moves);
   status_.previous_generation = state.generations.empty() ? 0 : state.generations.back().id;
   co_return check_node_knowledge();
 }
@@ -93,7 +93,6 @@ Task<Status> Recovery::claim_register() {
 Status Recovery::check_node_knowledge() const {
   for (const auto& [id, record] : context_.registry.get_records()) {
     const NodeReport& report = record.report;
-    if (context_.registry.is_foreign(record)) continue;
     if (report.newest_generation > status_.previous_generation) {
       CIRRUS_PROBE("a node knows a newer generation than the claimed register");
       return make_error(ErrorCode::unavailable,
@@ -126,7 +125,7 @@ Version Recovery::get_known_committed_version() const {
   Version version = generations.empty() ? 0 : generations.back().start_version;
   if (is_forced()) return version;
   for (const auto& [id, record] : context_.registry.get_records()) {
-    if (context_.registry.is_foreign(record) || !record.report.storage) continue;
+    if (!record.report.storage) continue;
     version = std::max(version, record.report.storage->committed_version);
   }
   return version;
@@ -215,7 +214,7 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
   }
   report_progress(RecoveryPhase::publish, "a majority of the coordinators");
   append_generation(state, std::move(generation), kind);
-  update_log_addresses(state, context_.registry);
+  update_addresses(state, context_.registry);
   co_return co_await context_.store.write(std::move(state));
 }
 

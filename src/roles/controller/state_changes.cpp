@@ -102,7 +102,8 @@ void append_generation(ClusterState& state, Generation generation, RecoveryKind 
   state.generations.push_back(std::move(generation));
 }
 
-void update_log_addresses(ClusterState& state, const NodeRegistry& registry) {
+void update_addresses(ClusterState& state, const NodeRegistry& registry) {
+  state.node_moves = registry.list_moves();
   for (Generation& generation : state.generations) {
     for (LogGroup& group : generation.log_groups) {
       for (RoleInstance& log : group.replicas)

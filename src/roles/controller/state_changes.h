@@ -24,7 +24,8 @@ Version draw_start_version(Version recovery_version, const VersionLimits& limits
 void append_generation(ClusterState& state, Generation generation,
                        RecoveryKind kind = RecoveryKind::lossless);
 
-void update_log_addresses(ClusterState& state, const NodeRegistry& registry);
+// Records the moves of nodes, and the current address of each log.
+void update_addresses(ClusterState& state, const NodeRegistry& registry);
 
 // Fails with invalid_argument.
 Status check_configure_request(const ConfigureRequest& request,

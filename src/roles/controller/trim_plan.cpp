@@ -8,7 +8,7 @@ namespace {
 
 const StorageProgress* find_progress(const NodeRegistry& registry, NodeId node, TeamId team) {
   const NodeRecord* record = registry.find_node(node);
-  if (record == nullptr || registry.is_foreign(*record)) return nullptr;
+  if (record == nullptr) return nullptr;
   const std::optional<StorageProgress>& progress = record->report.storage;
   return progress && progress->team == team ? &*progress : nullptr;
 }

@@ -25,6 +25,7 @@ struct FaultScript {
 };
 
 std::span<const FaultScript> get_coordinator_scripts();
+std::span<const FaultScript> get_move_scripts();
 std::span<const FaultScript> get_recovery_scripts();
 std::span<const FaultScript> get_storage_scripts();
 std::span<const FaultScript> get_cache_scripts();

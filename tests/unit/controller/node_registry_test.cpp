@@ -46,12 +46,25 @@ TEST_F(NodeRegistryTest, NewNodeAtTheSameAddressSupersedesADeadOne) {
   EXPECT_NE(registry.find_node(2), nullptr);
 }
 
-TEST_F(NodeRegistryTest, NodeOfAnotherInstanceIsDead) {
-  add_node();
-  reports[1].instance_id = 7;
-  registry.set_instance_id(8);
-  run_for(100ms);
+TEST_F(NodeRegistryTest, OnlyAHigherMoveCountChangesTheAddressOfANode) {
+  const NodeReport original = reports[add_node()];
+  NodeReport first_copy = original;
+  first_copy.node.address.port = 100;
+  first_copy.move_count = 1;
+  NodeReport second_copy = first_copy;
+  second_copy.node.address.port = 200;
+  registry.open_session(second_copy);
+  EXPECT_TRUE(registry.check_address(first_copy).has_error(ErrorCode::unavailable));
+
+  const std::vector<NodeMove> moves{{1, first_copy.node.address, 1}};
+  registry.learn_moves(moves);
+  EXPECT_EQ(registry.list_moves(), moves);
   EXPECT_FALSE(registry.is_alive(1));
+  EXPECT_TRUE(registry.check_address(first_copy).is_ok());
+  EXPECT_TRUE(registry.check_address(original).has_error(ErrorCode::duplicate_node));
+  EXPECT_TRUE(registry.check_address(second_copy).has_error(ErrorCode::duplicate_node));
+  second_copy.move_count = 2;
+  EXPECT_TRUE(registry.check_address(second_copy).is_ok());
 }
 
 TEST_F(NodeRegistryTest, EngineCallsAreComparedWithThoseOfTeammates) {

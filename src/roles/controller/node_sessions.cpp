@@ -1,0 +1,68 @@
+#include "roles/controller/node_sessions.h"
+
+#include <algorithm>
+
+#include "protocol/identity_messages.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::controller {
+
+void NodeSessions::add_handlers(rpc::Service& service) {
+  service.add_handler(this, &NodeSessions::handle_register_node);
+  service.add_handler(this, &NodeSessions::handle_heartbeat);
+  service.add_handler(this, &NodeSessions::handle_relayed_heartbeat);
+}
+
+Task<> NodeSessions::handle_register_node(RegisterNodeRequest request,
+                                          rpc::StreamWriter<ClusterView> writer) {
+  const NodeInfo node = request.report.node;
+  Status admitted = co_await check_new_process(request.report);
+  if (admitted.is_ok()) admitted = context_.registry.check_address(request.report);
+  if (admitted.has_error(ErrorCode::duplicate_node)) {
+    context_.runtime.log(Severity::warning, "node_refused", "{}", admitted.get_error().message);
+  }
+  if (!admitted.is_ok()) co_return writer.fail(admitted.get_error());
+
+  const SessionId session = context_.registry.open_session(std::move(request.report));
+  context_.runtime.log(Severity::debug, "node_registered", "{}", node.address.to_string());
+  context_.nodes_changed.notify_all();
+  co_await race(publisher_.serve_node(writer), wait_until_replaced(node.id, session));
+  writer.fail(make_error(ErrorCode::unavailable, "another registration replaced this session"));
+  context_.runtime.log(Severity::info, "node_disconnected", "{}", node.address.to_string());
+  context_.registry.close_session(node.id, session);
+  context_.nodes_changed.notify_all();
+}
+
+// Of two processes with one id and one address, the node is the one that answers there.
+Task<Status> NodeSessions::check_new_process(const NodeReport& report) {
+  const NodeRecord* record = context_.registry.find_node(report.node.id);
+  if (record == nullptr || record->report.boot_id == report.boot_id) co_return Status();
+  const Result<IdentifyReply> owner =
+      co_await context_.transport.call({report.node.address, kNodeService}, IdentifyRequest{});
+  CIRRUS_CO_RETURN_IF_ERROR(owner);
+  co_return check_address_owner(*owner, report.node, report.boot_id);
+}
+
+Task<> NodeSessions::wait_until_replaced(NodeId node, SessionId session) {
+  while (true) {
+    const NodeRecord* record = context_.registry.find_node(node);
+    if (record == nullptr || record->session != session) co_return;
+    co_await context_.registry.wait_for_replaced_session();
+  }
+}
+
+void NodeSessions::handle_heartbeat(HeartbeatMessage message) {
+  const bool has_failure = std::ranges::any_of(
+      message.report.roles, [](const RoleHealth& role) { return role.failure.has_value(); });
+  context_.registry.record_heartbeat(std::move(message.report));
+  if (has_failure) context_.nodes_changed.notify_all();
+}
+
+Result<RelayReceipt> NodeSessions::handle_relayed_heartbeat(RelayedHeartbeatRequest request) {
+  RelayReceipt receipt{context_.registry.record_relayed_heartbeat(
+      std::move(request.report), request.token, draw_identifier(context_.runtime.get_random()))};
+  if (publisher_.get_view() != nullptr) receipt.published_view_id = publisher_.get_view()->id;
+  return receipt;
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "protocol/view_messages.h"
+#include "roles/controller/controller_context.h"
+#include "roles/controller/view_publisher.h"
+#include "rpc/service.h"
+
+namespace cirrus::controller {
+
+// Serves the registrations and heartbeats. At most one process has the session of a node id, and
+// only that process receives views.
+class NodeSessions {
+ public:
+  NodeSessions(const ControllerContext& context, ViewPublisher& publisher)
+      : context_(context), publisher_(publisher) {}
+
+  void add_handlers(rpc::Service& service);
+
+ private:
+  Task<> handle_register_node(RegisterNodeRequest request, rpc::StreamWriter<ClusterView> writer);
+  void handle_heartbeat(HeartbeatMessage message);
+  Result<RelayReceipt> handle_relayed_heartbeat(RelayedHeartbeatRequest request);
+
+  Task<Status> check_new_process(const NodeReport& report);
+  Task<> wait_until_replaced(NodeId node, SessionId session);
+
+  ControllerContext context_;
+  ViewPublisher& publisher_;
+};
+
+}  // namespace cirrus::controller
