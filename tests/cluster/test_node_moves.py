@@ -1,4 +1,4 @@
-"""A copy of a data directory runs only after `cirruskv move-node`, and then replaces its original."""
+"""A copied data directory runs only after `cirruskv move-node`, and then replaces its original."""
 
 import shutil
 import subprocess
