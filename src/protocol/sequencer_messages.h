@@ -1,73 +1,10 @@
 #pragma once
 
-// Messages to the sequencer.
-
-#include <optional>
-#include <vector>
+// Messages to the sequencer, except those of the commit proxies.
 
 #include "protocol/metadata.h"
 
 namespace cirrus {
-
-// One link of the version chain. No later version commits until the proxy has logged this one.
-struct VersionGrant {
-  Version previous_version = 0;
-  Version version = 0;
-  // False for a batch that the sequencer starts by itself, which takes no transactions.
-  bool is_requested = false;
-  // A log is short of disk space, so the batch takes no transaction that can grow the database.
-  bool is_growth_paused = false;
-  bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
-  CIRRUS_FIELDS((1, previous_version), (2, version), (3, is_requested), (4, is_growth_paused),
-                (5, is_contended));
-};
-
-struct BoundDelta {
-  MetadataDelta delta;
-  Version commit_version = 0;
-  CIRRUS_FIELDS((1, delta), (2, commit_version));
-};
-
-// Updates arrive in order, so `delta` and `resolver_boundaries` apply to this grant and to every
-// later one. The proxy whose update has both a delta and a grant writes that delta to the logs.
-struct ProxyUpdate {
-  Version committed_version = 0;
-  std::optional<BoundDelta> delta;
-  // If not empty: resolver i owns the absolute keys in [boundaries[i], boundaries[i + 1]).
-  std::vector<Bytes> resolver_boundaries;
-  std::optional<VersionGrant> grant;
-  CIRRUS_FIELDS((1, committed_version), (2, delta), (3, resolver_boundaries), (4, grant));
-};
-
-// A commit proxy's session. The sequencer grants no version before every proxy has opened one, and
-// the end of a session ends the generation.
-struct OpenProxySessionRequest {
-  static constexpr rpc::MessageSpec kSpec{"sequencer.open_proxy_session"};
-  using Item = ProxyUpdate;
-
-  uint32_t proxy_index = 0;
-  MetadataVersion metadata_version = 0;  // Of the metadata at the generation's start version.
-  CIRRUS_FIELDS((1, proxy_index), (2, metadata_version));
-};
-
-// One-way. The grant arrives on the proxy's session.
-struct RequestGrantMessage {
-  static constexpr rpc::MessageSpec kSpec{"sequencer.request_grant"};
-
-  uint32_t proxy_index = 0;
-  bool is_contended = false;  // Whether many transactions are waiting for keys.
-  CIRRUS_FIELDS((1, proxy_index), (2, is_contended));
-};
-
-// One-way. A proxy is told when its own batches commit; this asks for all commits through
-// `version`.
-struct WatchCommitMessage {
-  static constexpr rpc::MessageSpec kSpec{"sequencer.watch_commit"};
-
-  uint32_t proxy_index = 0;
-  Version version = 0;
-  CIRRUS_FIELDS((1, proxy_index), (2, version));
-};
 
 // One-way, from a log after each sync, and periodically while nothing commits.
 struct DurableVersionMessage {

@@ -2,7 +2,7 @@
 
 #include "protocol/cluster_state.h"
 #include "protocol/metadata.h"
-#include "protocol/sequencer_messages.h"
+#include "protocol/proxy_session_messages.h"
 #include "roles/commit_proxy/transaction.h"
 
 namespace cirrus::commit_proxy {

@@ -97,10 +97,10 @@ class CommitProxy final : public Role {
 
   Task<> read_session() {
     const RoleInstance& sequencer = layout_.roles.sequencer;
-    rpc::Stream<ProxyUpdate> session = context_.transport.open_stream(
+    rpc::Stream<SessionUpdate> session = context_.transport.open_stream(
         sequencer.get_endpoint(), OpenProxySessionRequest{proxy_index_, metadata_.get_version()});
     while (true) {
-      Result<ProxyUpdate> update = co_await session.read_next();
+      Result<SessionUpdate> update = co_await session.read_next();
       if (!update.is_ok()) {
         report_peer_failure(sequencer, RoleKind::sequencer, update.get_error());
         co_return;
@@ -154,44 +154,51 @@ class CommitProxy final : public Role {
     return proxy_index_ == 0 && delay > 0s ? delay : kNoTimeout;
   }
 
-  void apply_update(ProxyUpdate update) {
+  void apply_update(SessionUpdate update) {
     committed_version_.advance_to(update.committed_version);
-    if (!update.resolver_boundaries.empty()) {
-      resolver_boundaries_ = std::move(update.resolver_boundaries);
-      changed_.notify_all();
-    }
-    if (update.grant.has_value()) {
-      start_batch(*update.grant, std::move(update.delta));
-    } else if (update.delta.has_value()) {
-      metadata_.apply(update.delta->delta, update.delta->commit_version);
-    }
+    std::visit([this](auto& event) { apply_event(std::move(event)); }, update.event);
+  }
+
+  void apply_event(CommitNotice /*event*/) {}
+  void apply_event(const BatchGrant& event) { start_batch(event.grant, true, {}); }
+  void apply_event(const EmptyGrant& event) { start_batch(event.grant, false, {}); }
+
+  void apply_event(const DeltaGrant& event) {
+    if (event.writer_index == proxy_index_) return start_batch(event.grant, false, event);
+    metadata_.apply(event.delta, event.grant.version);
+  }
+
+  void apply_event(BoundaryChange event) {
+    resolver_boundaries_ = std::move(event.boundaries);
+    changed_.notify_all();
   }
 
   // Does all that depends on the metadata of the granted version, without a suspension.
-  void start_batch(const VersionGrant& grant, std::optional<BoundDelta> delta) {
+  void start_batch(const VersionGrant& grant, bool is_requested, std::optional<DeltaGrant> delta) {
     if (grant.is_contended) context_.runtime.request_polling();
-    RecordBuilder record = write_system_entries(grant, std::move(delta));
+    RecordBuilder record = write_system_entries(grant, is_requested, std::move(delta));
     Batch batch(grant, metadata_, resolver_boundaries_, get_outcome_bucket(proxy_index_),
                 std::move(record));
     BatchCharges charges;
-    if (grant.is_requested) {
+    if (is_requested) {
       is_grant_requested_ = false;
       ++open_batch_count_;
       fill_batch(batch, charges);
       open_bytes_ += charges.byte_count;
       changed_.notify_all();
     }
-    batch_tasks_.spawn(run_batch(std::move(batch), std::move(charges)));
+    batch_tasks_.spawn(run_batch(std::move(batch), std::move(charges), is_requested));
   }
 
-  RecordBuilder write_system_entries(const VersionGrant& grant, std::optional<BoundDelta> delta) {
+  RecordBuilder write_system_entries(const VersionGrant& grant, bool is_requested,
+                                     std::optional<DeltaGrant> delta) {
     RecordBuilder record;
     MetadataStreamEntry entry;
     if (delta.has_value()) {
       apply_and_write_delta(*delta, metadata_, record);
       entry.delta = std::move(delta->delta);
     }
-    if (grant.is_requested && is_maintenance_due()) {
+    if (is_requested && is_maintenance_due()) {
       maintenance_.write(metadata_, context_.views.get()->state, grant.version, get_time(), record,
                          entry);
     }
@@ -213,11 +220,11 @@ class CommitProxy final : public Role {
     }
   }
 
-  Task<> run_batch(Batch batch, BatchCharges charges) {
+  Task<> run_batch(Batch batch, BatchCharges charges, bool is_requested) {
     const bool is_resolved = co_await resolve_batch(batch);
     if (!is_resolved) co_return batch.abort(make_ended_error());
     append_batch(batch);
-    if (!batch.get_grant().is_requested) co_return;
+    if (!is_requested) co_return;
 
     co_await committed_version_.wait_until_at_least(batch.get_grant().version);
     batch.acknowledge();

@@ -1,7 +1,7 @@
 #include "roles/commit_proxy/reply_holder.h"
 
 #include "base/probe.h"
-#include "protocol/sequencer_messages.h"
+#include "protocol/proxy_session_messages.h"
 
 namespace cirrus::commit_proxy {
 

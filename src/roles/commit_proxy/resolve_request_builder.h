@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "protocol/proxy_messages.h"
+#include "protocol/proxy_session_messages.h"
 #include "protocol/resolver_messages.h"
-#include "protocol/sequencer_messages.h"
 
 namespace cirrus::commit_proxy {
 

@@ -14,9 +14,9 @@ Duration compute_write_duration(size_t byte_count, size_t bytes_per_second) {
 
 }  // namespace
 
-void apply_and_write_delta(const BoundDelta& delta, Metadata& metadata, RecordBuilder& record) {
+void apply_and_write_delta(const DeltaGrant& delta, Metadata& metadata, RecordBuilder& record) {
   std::vector<AddressedControl> controls;
-  metadata.apply(delta.delta, delta.commit_version, &controls);
+  metadata.apply(delta.delta, delta.grant.version, &controls);
   for (const AddressedControl& entry : controls) {
     record.add_mutation({.owner = entry.team},
                         {MutationType::control, {}, serialize(entry.control)});

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/metadata_snapshot.h"
-#include "protocol/sequencer_messages.h"
+#include "protocol/proxy_session_messages.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/commit_proxy/record_builder.h"
 
@@ -9,7 +9,7 @@ namespace cirrus::commit_proxy {
 
 // Applies a delta to `metadata`, and adds its entries for the teams' streams to `record`. Call it
 // before adding the version's transactions.
-void apply_and_write_delta(const BoundDelta& delta, Metadata& metadata, RecordBuilder& record);
+void apply_and_write_delta(const DeltaGrant& delta, Metadata& metadata, RecordBuilder& record);
 
 // The periodic writes of a generation: metadata snapshots, and the removal of old outcome records.
 // Both are due at once in a new generation.

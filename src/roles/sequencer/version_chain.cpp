@@ -38,7 +38,7 @@ VersionGrant VersionChain::grant_version(uint32_t proxy_index, BatchKind kind, I
     granted_version_ = get_version_limit();
   }
   open_batches_.push_back({granted_version_, proxy_index, kind});
-  return {previous_version, granted_version_, kind == BatchKind::transactions};
+  return {previous_version, granted_version_};
 }
 
 std::vector<OpenBatch> VersionChain::record_durable_version(rpc::ServiceId log, Version version,

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "protocol/node_messages.h"
-#include "protocol/sequencer_messages.h"
+#include "protocol/proxy_session_messages.h"
 
 namespace cirrus::sequencer {
 

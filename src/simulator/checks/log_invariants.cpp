@@ -37,11 +37,12 @@ void LogInvariants::record_shortage(const TappedCall<DurableVersionMessage>& cal
 void LogInvariants::check_grant(const TappedCall<OpenProxySessionRequest>& call) {
   for (const auto& [services, version] : nodes_.get_state(call.process).shortage_versions) {
     if (services.first != call.service) continue;
-    const Result<ProxyUpdate> update = call.decode_item();
-    if (!update.is_ok() || !update->grant.has_value() || update->grant->is_growth_paused) return;
+    const Result<SessionUpdate> update = call.decode_item();
+    const BatchGrant* batch = update.is_ok() ? std::get_if<BatchGrant>(&update->event) : nullptr;
+    if (batch == nullptr || batch->grant.is_growth_paused) return;
     if (update->committed_version <= version) continue;
     violations_.add("log: version {} may grow the database, but a log has lacked space since {}",
-                    update->grant->version, version);
+                    batch->grant.version, version);
   }
 }
 

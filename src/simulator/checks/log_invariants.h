@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/log_messages.h"
+#include "protocol/proxy_session_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/log/log_scan.h"
 #include "simulator/cluster/message_tap.h"

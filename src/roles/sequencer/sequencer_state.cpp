@@ -1,0 +1,192 @@
+#include "roles/sequencer/sequencer_state.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "roles/sequencer/resolver_boundaries.h"
+
+namespace cirrus::sequencer {
+namespace {
+
+constexpr size_t kMaxQueuedProposals = 64;
+constexpr Duration kContentionDuration = 100ms;
+
+}  // namespace
+
+SequencerState::SequencerState(const SequencerOptions& options, const GenerationLayout& layout,
+                               Instant now)
+    : options_(options),
+      chain_(layout.generation, layout.limits.max_versions_in_flight, now),
+      resolver_count_(layout.roles.resolvers.size()) {
+  for (const RoleInstance& proxy : layout.roles.commit_proxies) proxies_.push_back({proxy.node.id});
+}
+
+void SequencerState::record_publication(Instant now) {
+  is_published_ = true;
+  timer_deadline_ = now + options_.start_timeout;
+  start_if_ready(now);
+}
+
+void SequencerState::open_session(const OpenProxySessionRequest& request, Instant now) {
+  if (metadata_version_.value_or(request.metadata_version) != request.metadata_version) {
+    output_.failure = {make_error(
+        ErrorCode::stale_metadata, "commit proxy {} starts at metadata version {}, not {}",
+        request.proxy_index, request.metadata_version, *metadata_version_)};
+    return;
+  }
+  metadata_version_ = request.metadata_version;
+  proxies_[request.proxy_index].has_session = true;
+  start_if_ready(now);
+}
+
+void SequencerState::start_if_ready(Instant now) {
+  if (!is_published_ || !std::ranges::all_of(proxies_, &Proxy::has_session)) return;
+  is_granting_ = true;
+  timer_deadline_ = now;
+  send_event(std::nullopt, CommitNotice{});
+  send_event(std::nullopt, BoundaryChange{make_even_boundaries(resolver_count_)});
+  issue_grants(now);
+}
+
+void SequencerState::request_grant(const RequestGrantMessage& message, Instant now) {
+  if (message.proxy_index >= proxies_.size()) return;
+  if (message.is_contended) contention_end_ = now + kContentionDuration;
+  requesting_proxies_.push_back(message.proxy_index);
+  issue_grants(now);
+}
+
+void SequencerState::watch_commit(const WatchCommitMessage& message) {
+  if (!is_granting_ || message.proxy_index >= proxies_.size()) return;
+  proxies_[message.proxy_index].watched_version = message.version;
+  if (message.version <= chain_.get_committed_version()) {
+    send_event(message.proxy_index, CommitNotice{});
+  }
+}
+
+void SequencerState::propose_delta(ProposalId id, MetadataDelta delta, Instant now) {
+  if (proposals_.size() >= kMaxQueuedProposals) {
+    output_.proposal_results.push_back(
+        {id, make_error(ErrorCode::server_overloaded, "{} deltas are waiting for a version",
+                        proposals_.size())});
+    return;
+  }
+  proposals_.push_back({id, std::move(delta)});
+  issue_grants(now);
+}
+
+// Metadata deltas have priority over transactions.
+void SequencerState::issue_grants(Instant now) {
+  while (is_granting_ && chain_.can_grant()) {
+    if (!proposals_.empty()) {
+      bind_delta(std::move(proposals_.front()), now);
+      proposals_.pop_front();
+    } else if (!requesting_proxies_.empty()) {
+      const uint32_t index = requesting_proxies_.front();
+      send_event(index, BatchGrant{grant_version(index, BatchKind::transactions, now)});
+      requesting_proxies_.pop_front();
+    } else {
+      return;
+    }
+  }
+}
+
+void SequencerState::bind_delta(Proposal proposal, Instant now) {
+  if (proposal.delta.base_version != *metadata_version_) {
+    CIRRUS_PROBE("a stale delta is refused");
+    output_.proposal_results.push_back(
+        {proposal.id, make_error(ErrorCode::stale_metadata,
+                                 "base_version {} differs from the metadata version {}",
+                                 proposal.delta.base_version, *metadata_version_)});
+    return;
+  }
+  ++*metadata_version_;
+  const uint32_t writer_index = choose_proxy();
+  const VersionGrant grant = grant_version(writer_index, BatchKind::delta, now);
+  send_event(std::nullopt, DeltaGrant{grant, std::move(proposal.delta), writer_index});
+  uncommitted_deltas_.push_back({proposal.id, grant.version});
+}
+
+VersionGrant SequencerState::grant_version(uint32_t proxy_index, BatchKind kind, Instant now) {
+  if (chain_.get_open_batches().empty()) progress_time_ = now;
+  VersionGrant grant = chain_.grant_version(proxy_index, kind, now);
+  grant.is_growth_paused = !logs_short_of_space_.empty();
+  grant.is_contended = is_contended(now);
+  ++batch_count_;
+  timer_deadline_ = now + options_.idle_batch_interval;
+  return grant;
+}
+
+void SequencerState::send_event(std::optional<uint32_t> proxy_index, SessionEvent event) {
+  output_.updates.push_back({proxy_index, {chain_.get_committed_version(), std::move(event)}});
+}
+
+void SequencerState::record_durable_version(const DurableVersionMessage& message, Instant now) {
+  std::erase(logs_short_of_space_, message.log);
+  if (message.has_space_shortage) logs_short_of_space_.push_back(message.log);
+  const std::vector<OpenBatch> batches =
+      chain_.record_durable_version(message.log, message.durable_version, message.is_writing);
+  if (batches.empty()) return;
+  progress_time_ = now;
+  announce_commits(batches, now);
+  issue_grants(now);
+}
+
+void SequencerState::announce_commits(const std::vector<OpenBatch>& batches, Instant now) {
+  for (uint32_t index = 0; index < proxies_.size(); ++index) {
+    const auto is_awaited = [&](const OpenBatch& batch) {
+      return batch.version <= proxies_[index].watched_version ||
+             (batch.proxy_index == index && batch.kind == BatchKind::transactions);
+    };
+    if (std::ranges::any_of(batches, is_awaited)) send_event(index, CommitNotice{});
+  }
+  for (const OpenBatch& batch : batches) {
+    if (batch.kind == BatchKind::empty) continue;
+    timer_deadline_ = std::min(timer_deadline_, now + options_.follow_up_delay);
+  }
+  while (!uncommitted_deltas_.empty() &&
+         uncommitted_deltas_.front().commit_version <= chain_.get_committed_version()) {
+    const auto [id, commit_version] = uncommitted_deltas_.front();
+    output_.proposal_results.push_back({id, ProposeDeltaReply{commit_version}});
+    uncommitted_deltas_.pop_front();
+  }
+}
+
+void SequencerState::run_timers(Instant now) {
+  if (!is_granting_) {
+    if (now >= timer_deadline_) report_missing_sessions();
+    return;
+  }
+  // A recovery would have to wait for the same writes.
+  if (chain_.is_waiting_for_disks()) progress_time_ = now;
+  if (!chain_.get_open_batches().empty() && now - progress_time_ >= options_.stall_timeout) {
+    return report_stall();
+  }
+  if (now < timer_deadline_) return;
+  timer_deadline_ = now + options_.idle_batch_interval;
+  if (!chain_.can_grant()) return;
+  const uint32_t proxy_index = choose_proxy();
+  send_event(proxy_index, EmptyGrant{grant_version(proxy_index, BatchKind::empty, now)});
+}
+
+void SequencerState::report_missing_sessions() {
+  CIRRUS_PROBE("a commit proxy opens no session");
+  const auto index = std::ranges::find(proxies_, false, &Proxy::has_session) - proxies_.begin();
+  output_.failure = {
+      make_error(ErrorCode::timed_out, "commit proxy {} has not opened its session", index)};
+  for (const Proxy& proxy : proxies_) {
+    if (!proxy.has_session) output_.failure->suspected_nodes.push_back(proxy.node);
+  }
+}
+
+void SequencerState::report_stall() {
+  CIRRUS_PROBE("the commit chain stalls");
+  const OpenBatch& batch = chain_.get_open_batches().front();
+  std::vector<NodeId> suspects = chain_.find_lagging_logs();
+  if (suspects.empty()) suspects.push_back(proxies_[batch.proxy_index].node);
+  output_.failure = {
+      make_error(ErrorCode::timed_out, "version {} of commit proxy {} is not durable after {} s",
+                 batch.version, batch.proxy_index, to_seconds(options_.stall_timeout)),
+      std::move(suspects)};
+}
+
+}  // namespace cirrus::sequencer

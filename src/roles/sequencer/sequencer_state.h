@@ -1,0 +1,108 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "protocol/sequencer_messages.h"
+#include "roles/sequencer/sequencer.h"
+#include "roles/sequencer/version_chain.h"
+
+namespace cirrus::sequencer {
+
+using ProposalId = uint64_t;
+
+struct AddressedUpdate {
+  std::optional<uint32_t> proxy_index;  // Absent for all proxies.
+  SessionUpdate update;
+};
+
+struct ProposalResult {
+  ProposalId id = 0;
+  Result<ProposeDeltaReply> result;
+};
+
+struct SequencerFailure {
+  Error error;
+  std::vector<NodeId> suspected_nodes;
+};
+
+// What the caller must send. The order within each list matters.
+struct SequencerOutput {
+  std::vector<AddressedUpdate> updates;
+  std::vector<ProposalResult> proposal_results;
+  std::optional<SequencerFailure> failure;  // Ends the generation.
+};
+
+// All decisions of a sequencer, without I/O. Call take_output() after each input.
+class SequencerState {
+ public:
+  SequencerState(const SequencerOptions& options, const GenerationLayout& layout, Instant now);
+
+  // Grants begin once the generation is published and every proxy has a session.
+  void record_publication(Instant now);
+  // Requires: the index is valid, and the proxy has no session yet.
+  void open_session(const OpenProxySessionRequest& request, Instant now);
+
+  void request_grant(const RequestGrantMessage& message, Instant now);
+  void watch_commit(const WatchCommitMessage& message);
+  void propose_delta(ProposalId id, MetadataDelta delta, Instant now);
+  void record_durable_version(const DurableVersionMessage& message, Instant now);
+
+  // Starts the empty batches, and detects a lost message of the commit chain.
+  void run_timers(Instant now);
+  Instant get_timer_deadline() const { return timer_deadline_; }
+
+  SequencerOutput take_output() { return std::exchange(output_, {}); }
+
+  const VersionChain& get_chain() const { return chain_; }
+  uint64_t get_batch_count() const { return batch_count_; }
+  bool is_contended(Instant now) const { return now < contention_end_; }
+
+ private:
+  struct Proxy {
+    NodeId node = 0;
+    bool has_session = false;
+    Version watched_version = 0;  // It is told of all commits through this one.
+  };
+
+  struct Proposal {
+    ProposalId id = 0;
+    MetadataDelta delta;
+  };
+
+  struct UncommittedDelta {
+    ProposalId id = 0;
+    Version commit_version = 0;
+  };
+
+  void start_if_ready(Instant now);
+  void issue_grants(Instant now);
+  void bind_delta(Proposal proposal, Instant now);
+  uint32_t choose_proxy() const { return batch_count_ % proxies_.size(); }
+  VersionGrant grant_version(uint32_t proxy_index, BatchKind kind, Instant now);
+  void send_event(std::optional<uint32_t> proxy_index, SessionEvent event);
+  void announce_commits(const std::vector<OpenBatch>& batches, Instant now);
+  void report_missing_sessions();
+  void report_stall();
+
+  SequencerOptions options_;
+  VersionChain chain_;
+  std::vector<Proxy> proxies_;
+  std::deque<uint32_t> requesting_proxies_;
+  std::vector<rpc::ServiceId> logs_short_of_space_;
+  std::deque<Proposal> proposals_;
+  std::deque<UncommittedDelta> uncommitted_deltas_;
+  std::optional<MetadataVersion> metadata_version_;
+  size_t resolver_count_;
+  bool is_published_ = false;
+  bool is_granting_ = false;
+  uint64_t batch_count_ = 0;
+  // Of the next empty batch, or before the first grant that of the sessions.
+  Instant timer_deadline_;
+  Instant progress_time_;
+  Instant contention_end_;
+  SequencerOutput output_;
+};
+
+}  // namespace cirrus::sequencer
