@@ -193,17 +193,20 @@ RoleHealth LogServer::get_health() const {
 }
 
 std::vector<Metric> LogServer::get_metrics() const {
-  return {make_metric("generation", id_.generation),
-          make_metric("trimmed_version", store_->get_trimmed_version()),
-          make_metric("durable_version", store_->get_durable_version()),
-          make_metric("known_committed_version", store_->get_known_committed_version()),
-          make_metric("disk_bytes", store_->get_disk_byte_count()),
-          make_metric("cache_bytes", store_->get_cache().get_byte_count()),
-          make_metric("subscriber_count", subscriptions_.get_subscriber_count()),
-          make_metric("records_total", record_count_),
-          make_metric("syncs_total", store_->get_sync_count()),
-          make_metric("batches_sent_total", subscriptions_.get_batch_count()),
-          make_metric("disk_batches_sent_total", subscriptions_.get_disk_batch_count())};
+  std::vector<Metric> metrics = {
+      make_metric("generation", id_.generation),
+      make_metric("trimmed_version", store_->get_trimmed_version()),
+      make_metric("durable_version", store_->get_durable_version()),
+      make_metric("known_committed_version", store_->get_known_committed_version()),
+      make_metric("disk_bytes", store_->get_disk_byte_count()),
+      make_metric("cache_bytes", store_->get_cache().get_byte_count()),
+      make_metric("subscriber_count", subscriptions_.get_subscriber_count()),
+      make_metric("records_total", record_count_),
+      make_metric("syncs_total", store_->get_sync_count()),
+      make_metric("batches_sent_total", subscriptions_.get_batch_count()),
+      make_metric("disk_batches_sent_total", subscriptions_.get_disk_batch_count())};
+  store_->get_sync_durations().append_metrics("sync", metrics);
+  return metrics;
 }
 
 }  // namespace cirrus::log_role

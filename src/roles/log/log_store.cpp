@@ -83,8 +83,10 @@ Task<> LogStore::write_groups() {
       continue;
     }
     select_segment();
+    const Instant start_time = runtime_.get_time();
     const Result<WrittenFrame> frame = co_await write_next_group();
     if (!frame.is_ok()) co_await runtime_.terminate_process(frame.get_error());
+    sync_durations_.record_duration(runtime_.get_time() - start_time);
     record_frame(*frame);
   }
   active_segment_ = {};

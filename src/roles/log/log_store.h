@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "cluster/duration_histogram.h"
 #include "roles/log/log_scan.h"
 #include "roles/log/segment_pool.h"
 #include "roles/log/space_gauge.h"
@@ -48,6 +49,7 @@ class LogStore {
   uint64_t get_spare_byte_count() const { return segments_.get_spare_byte_count(); }
   const SpaceGauge& get_space_gauge() const { return space_gauge_; }
   uint64_t get_sync_count() const { return sync_count_; }
+  const DurationHistogram& get_sync_durations() const { return sync_durations_; }
   StreamCache& get_cache() { return cache_; }
   const StreamCache& get_cache() const { return cache_; }
 
@@ -87,6 +89,7 @@ class LogStore {
   uint64_t write_offset_ = 0;
   uint64_t segment_frame_count_ = 0;
   uint64_t sync_count_ = 0;
+  DurationHistogram sync_durations_;
   SpaceGauge space_gauge_;
   SegmentPool segments_;
   TaskGroup tasks_;
