@@ -19,6 +19,7 @@
 #include "protocol/metadata_snapshot.h"
 #include "protocol/node_messages.h"
 #include "protocol/proxy_messages.h"
+#include "protocol/proxy_session_messages.h"
 #include "protocol/rate_limiter_messages.h"
 #include "protocol/resolver_messages.h"
 #include "protocol/salvage_messages.h"
@@ -60,13 +61,14 @@ void fill_sample(Value& value, std::string_view name) {
     while (value.size() <= hash % 3) add_element(value);
   } else if constexpr (kIsInstanceOf<Value, std::optional>) {
     fill_sample(value.emplace(), name);
-  } else if constexpr (std::same_as<Value, std::vector<MetadataChange>>) {
+  } else if constexpr (std::same_as<Value, std::vector<MetadataChange>> ||
+                       std::same_as<Value, std::vector<SessionEvent>>) {
     [&]<typename... Alternatives>(std::vector<std::variant<Alternatives...>>& changes) {
       (fill_sample(std::get<Alternatives>(changes.emplace_back(Alternatives{})), name), ...);
     }(value);
   } else if constexpr (kIsInstanceOf<Value, std::vector>) {
     fill_sample(value.emplace_back(), name);
-  } else if constexpr (!std::is_empty_v<Value>) {
+  } else if constexpr (!std::is_empty_v<Value> && !std::same_as<Value, SessionEvent>) {
     visit_fields(value, [](auto /*numbers*/, auto&... fields) {
       size_t index = 0;
       (fill_sample(fields, Value::kFieldNames[index++]), ...);
@@ -99,9 +101,16 @@ void add_messages(Samples& samples) {
   (add_message<Messages>(samples), ...);
 }
 
+// A SessionUpdate holds only one alternative.
+struct SessionEvents {
+  std::vector<SessionEvent> events;
+  CIRRUS_FIELDS((1, events));
+};
+
 Samples make_samples() {
   Samples samples{
       {"error", encode_sample<Error>()},
+      {"session_events", encode_sample<SessionEvents>()},
       {"stored.identity", encode_sample<node::NodeIdentity>()},
       {"stored.register", encode_sample<RegisterState>()},
       {"stored.log_manifest", encode_sample<log_role::LogManifest>()},
