@@ -367,6 +367,16 @@ TEST(RowTable, ScanOfDeletedRowsPausesAtItsStepLimit) {
   EXPECT_LT(table.get_step_count(), 4 * 110);
 }
 
+TEST(EngineBatch, MergeInClearedRangeBecomesItsResult) {
+  AtomicOperationList operations;
+  operations.push_back(MutationType::append_if_fits, "new");
+  EngineBatch batch{.cleared_ranges = {{"a", "z"}}};
+  batch.add_copied_row(MutationType::merge, "m", operations.get_encoded());
+  const MutationView mutation = batch.to_sorted_mutations().back();
+  EXPECT_EQ(mutation.type, MutationType::set);
+  EXPECT_EQ(mutation.value, "new");
+}
+
 // The second load sees the clear in the engine. It must not lift the protection that the first,
 // stale load needs.
 TEST(RowTable, StaleLoadDoesNotRestoreClearedRow) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/range_union.h"
+#include "protocol/atomic_operation_list.h"
 #include "roles/storage/rows/key_prefix.h"
 
 namespace cirrus::storage {
@@ -17,6 +18,21 @@ std::vector<MutationView> make_range_clears(const std::vector<KeyRange>& ranges)
     clears.push_back({MutationType::clear_range, range.begin, range.end});
   }
   return clears;
+}
+
+bool is_cleared(MutationSpan sorted_clears, BytesView key) {
+  const auto clear = std::ranges::upper_bound(sorted_clears, key, {}, &MutationView::value);
+  return clear != sorted_clears.end() && clear->key <= key;
+}
+
+// The result's value is a new element of `values`.
+MutationView apply_to_absent_value(const MutationView& merge, std::deque<Bytes>& values) {
+  AtomicOperationList operations;
+  const bool is_valid = operations.append_encoded(merge.value);
+  CIRRUS_ASSERT(is_valid);
+  std::optional<Bytes> value = operations.apply_to(std::nullopt);
+  if (!value.has_value()) return {MutationType::clear, merge.key, {}};
+  return {MutationType::set, merge.key, values.emplace_back(*std::move(value))};
 }
 
 struct SortableRow {
@@ -48,7 +64,13 @@ std::vector<MutationView> EngineBatch::to_sorted_mutations() const {
 
   std::vector<MutationView> sorted = make_range_clears(cleared_ranges);
   sorted.reserve(sorted.size() + rows.size());
-  for (const SortableRow& row : order) sorted.push_back(*row.mutation);
+  const MutationSpan clears = sorted;
+  for (const SortableRow& row : order) {
+    MutationView& mutation = sorted.emplace_back(*row.mutation);
+    if (mutation.type == MutationType::merge && is_cleared(clears, mutation.key)) {
+      mutation = apply_to_absent_value(mutation, *copied_bytes);
+    }
+  }
   return sorted;
 }
 

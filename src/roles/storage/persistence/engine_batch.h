@@ -13,11 +13,12 @@ namespace cirrus::storage {
 struct EngineBatch {
   void add_copied_row(MutationType type, Bytes key, Bytes value);
 
-  // Returns disjoint range clears in key order, followed by the rows in key order.
+  // Returns disjoint range clears in key order, followed by the rows in key order. A merge in a
+  // cleared range is replaced by its result.
   std::vector<MutationView> to_sorted_mutations() const;
 
   std::vector<KeyRange> cleared_ranges;  // In any order; they may overlap.
-  std::vector<MutationView> rows;        // In any order; `set` or `clear`.
+  std::vector<MutationView> rows;        // In any order; `set`, `clear` or `merge`.
 
   // These keep the bytes of `rows` alive.
   std::shared_ptr<const void> row_owner;
