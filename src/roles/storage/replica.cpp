@@ -5,6 +5,7 @@ namespace cirrus::storage {
 Replica::Replica(const RoleContext& context, const StorageOptions& options,
                  const StoredReplica& stored)
     : state_(context, options, stored),
+      persister_(state_, scrubber_, stored.stored_bytes),
       tasks_(context.runtime.get_scheduler()),
       service_(context.transport, context.node.id) {
   read_service_.add_handlers(service_);
@@ -15,7 +16,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   tasks_.spawn(applier_.follow_stream());
   tasks_.spawn(applier_.decay_recent_bytes());
   tasks_.spawn(persister_.persist_batches());
-  tasks_.spawn(persister_.evict_rows());
+  tasks_.spawn(state_.memory.evict_rows());
   tasks_.spawn(persister_.adapt_budget());
   tasks_.spawn(fetcher_.fetch_incomplete_ranges());
   tasks_.spawn(scrubber_.scrub_continuously());
@@ -23,10 +24,11 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
 
 CopyDescription Replica::describe_copy() const {
   using enum CopyDescription::State;
-  const Version version = state_.committed.get();
-  const bool is_following = state_.is_following_stream && !state_.strand_reason;
+  const Version version = state_.versions.get_committed();
+  const bool is_following =
+      state_.versions.is_following_stream() && !state_.termination.is_stranded();
   CopyDescription copy{is_following ? following : changing, state_.team,
-                       state_.locate_version(version)};
+                       state_.versions.locate_version(version)};
   for (const ShardRecord& shard : state_.shards.get_at(version).list_records()) {
     copy.ranges.push_back({shard.range, shard.state.is_owned,
                            shard.state.copy != CopyState::incomplete,
@@ -42,35 +44,34 @@ Result<CopyDescription> Replica::handle_describe_copy(const DescribeCopyRequest&
 }
 
 StorageProgress Replica::get_progress() const {
-  const Version durable_version = state_.durable.get();
+  const Version durable_version = state_.versions.get_durable();
   // A full read window is no backlog, because the node can shrink it at any time.
   const uint64_t window_bytes = state_.rows.get_window_bytes();
-  const uint64_t max_window_bytes = state_.budget.get_max_window_bytes();
+  const uint64_t max_window_bytes = state_.memory.get_budget().get_max_window_bytes();
   const uint64_t max_compaction_bytes =
       kCompactionBatchCount * MemoryBudget(state_.options.memory_bytes).get_batch_bytes();
   return {.team = state_.team,
-          .has_complete_copy = !state_.strand_reason && state_.has_complete_durable_copy &&
+          .has_complete_copy = !state_.termination.is_stranded() &&
+                               persister_.has_complete_copy() &&
                                state_.shards.get_latest().is_owned_data_complete(),
-          .applied_version = state_.applied.get(),
-          .committed_version = state_.committed.get(),
+          .applied_version = state_.versions.get_applied(),
+          .committed_version = state_.versions.get_committed(),
           .durable_version = durable_version,
           .retained_version = std::min(durable_version, checkpoint_sender_.get_retained_version()),
-          .stored_bytes = state_.stored_bytes,
+          .stored_bytes = persister_.get_stored_bytes(),
           .queued_bytes = window_bytes - std::min(window_bytes, max_window_bytes),
-          .unpersisted_bytes = state_.rows.get_unpersisted_bytes() +
-                               static_cast<uint64_t>(state_.recent_stream_bytes),
-          .compaction_bytes = std::min(state_.stored_bytes, max_compaction_bytes)};
+          .unpersisted_bytes = state_.rows.get_unpersisted_bytes() + applier_.get_recent_bytes(),
+          .compaction_bytes = std::min(persister_.get_stored_bytes(), max_compaction_bytes)};
 }
 
 std::vector<Metric> Replica::get_metrics() const {
-  const ReplicaCounters& counters = state_.counters;
-  return {make_metric("reads_total", counters.read_count),
-          make_metric("engine_reads_total", counters.engine_read_count),
-          make_metric("disk_reads_total", counters.disk_read_count),
-          make_metric("rejected_reads_total", counters.rejected_read_count),
-          make_metric("mutations_total", counters.mutation_count),
-          make_metric("persisted_rows_total", counters.persisted_row_count),
-          make_metric("fetched_bytes_total", counters.fetched_bytes),
+  return {make_metric("reads_total", read_service_.get_read_count()),
+          make_metric("engine_reads_total", reader_.get_engine_read_count()),
+          make_metric("disk_reads_total", reader_.get_disk_read_count()),
+          make_metric("rejected_reads_total", read_service_.get_rejected_read_count()),
+          make_metric("mutations_total", applier_.get_mutation_count()),
+          make_metric("persisted_rows_total", persister_.get_persisted_row_count()),
+          make_metric("fetched_bytes_total", fetcher_.get_fetched_bytes()),
           make_metric("pending_reads", read_service_.get_pending_read_count()),
           make_metric("watches", read_service_.get_watch_count()),
           make_metric("unpersisted_bytes", state_.rows.get_unpersisted_bytes()),

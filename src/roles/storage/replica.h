@@ -18,13 +18,13 @@ class Replica {
 
   // Returns data_corrupt, the error of a failed write, or, once the copy is stranded,
   // stream_trimmed or history_diverged.
-  Task<Error> wait_for_failure() { co_return co_await state_.failure; }
+  Task<Error> wait_for_failure() { return state_.termination.wait_for_failure(); }
 
-  void request_durability(Version version) { state_.request_durability(version); }
+  void request_durability(Version version) { state_.versions.request_durability(version); }
 
   // Stops following the stream, and fails once the committed versions are durable.
   void strand(std::string reason) {
-    state_.strand({ErrorCode::history_diverged, std::move(reason)});
+    state_.termination.strand({ErrorCode::history_diverged, std::move(reason)});
   }
 
   CopyDescription describe_copy() const;
@@ -38,7 +38,7 @@ class Replica {
   RowReader reader_{state_};
   StreamApplier applier_{state_, reader_};
   Scrubber scrubber_{state_};
-  Persister persister_{state_, scrubber_};
+  Persister persister_;
   EngineMaintenance maintenance_{state_};
   ShardFetcher fetcher_{state_, applier_};
   ShardService shard_service_{state_, reader_};

@@ -8,21 +8,14 @@ ReplicaState::ReplicaState(const RoleContext& role_context, const StorageOptions
                            const StoredReplica& stored)
     : context(role_context),
       options(storage_options),
-      budget(options.memory_bytes),
       team(stored.marker.team),
       engine(stored.engine),
-      stored_timeline(stored.marker.timeline),
-      rows(stored.marker.version, context.runtime.get_random().draw_bits()),
+      versions(stored.marker, options.max_lag_versions),
       shards(stored.marker.version, ShardMap(stored.shards)),
       tenants(stored.tenants),
+      rows(stored.marker.version, context.runtime.get_random().draw_bits()),
       traffic(options.traffic_sample_interval, context.runtime.get_random().draw_bits(),
-              context.runtime.get_time()),
-      applied(stored.marker.version),
-      committed(stored.marker.version),
-      durable(stored.marker.version),
-      window_start(stored.marker.version),
-      has_complete_durable_copy(shards.get_latest().is_owned_data_complete()),
-      stored_bytes(stored.stored_bytes) {}
+              context.runtime.get_time()) {}
 
 Status ReplicaState::check_readable(BytesView begin, BytesView end, Version version) const {
   if (version < get_oldest_readable_version()) {

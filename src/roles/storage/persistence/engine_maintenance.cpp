@@ -19,12 +19,12 @@ EngineMaintenance::EngineMaintenance(ReplicaState& state)
 Task<> EngineMaintenance::repeat_step(DiskLane lane, Result<bool> (Engine::*run_step)()) {
   Runtime& runtime = state_.get_runtime();
   while (true) {
-    const Version durable_version = state_.durable.get();
+    const Version durable_version = state_.versions.get_durable();
     const auto step = runtime.get_disk().run(lane, std::bind_front(run_step, state_.engine));
     const Result<bool>& has_progress = co_await step;
-    if (!has_progress.is_ok()) co_return state_.fail(has_progress.get_error());
+    if (!has_progress.is_ok()) co_return state_.termination.fail(has_progress.get_error());
     if (*has_progress) continue;
-    co_await state_.durable.wait_until_at_least(durable_version + 1,
+    co_await state_.versions.wait_until_durable(durable_version + 1,
                                                 get_time_until_tick(runtime, kPollInterval));
   }
 }

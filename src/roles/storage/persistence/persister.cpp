@@ -15,8 +15,11 @@ constexpr Duration kShortBudgetInterval = 20ms;
 
 }  // namespace
 
-Persister::Persister(ReplicaState& state, const Scrubber& scrubber)
-    : state_(state), scrubber_(scrubber) {
+Persister::Persister(ReplicaState& state, const Scrubber& scrubber, uint64_t stored_bytes)
+    : state_(state),
+      scrubber_(scrubber),
+      stored_bytes_(stored_bytes),
+      has_complete_copy_(state.shards.get_latest().is_owned_data_complete()) {
   schedule_batch();
 }
 
@@ -30,20 +33,20 @@ void Persister::schedule_batch() {
 
 Task<> Persister::persist_batches() {
   while (true) {
-    const Version version = std::min(choose_expiry_version(), state_.get_oldest_held_version());
+    const Version version = std::min(choose_expiry_version(), state_.versions.get_oldest_held());
     const bool can_expire = version > state_.rows.get_oldest_version();
     if (can_expire) co_await expire_through(version);
     if (is_batch_due(can_expire)) {
       const Status status = co_await persist_batch();
-      if (!status.is_ok()) co_return state_.fail(status.get_error());
+      if (!status.is_ok()) co_return state_.termination.fail(status.get_error());
     } else if (!can_expire) {
       // The removal of deleted rows also frees memory, and a paused stream would never wake this.
-      state_.memory_freed.notify_all();
-      co_await state_.persistence_needed.wait();
+      state_.memory.notify_memory_freed();
+      co_await state_.versions.wait_for_persistence_work();
       continue;
     }
-    state_.memory_freed.notify_all();
-    state_.notify_if_over_budget();
+    state_.memory.notify_memory_freed();
+    state_.memory.request_eviction();
     co_await remove_deleted_rows();
   }
 }
@@ -52,16 +55,17 @@ Task<> Persister::persist_batches() {
 Version Persister::choose_expiry_version() {
   const RowTable& rows = state_.rows;
   const Instant now = state_.get_runtime().get_time();
-  const bool is_window_full = rows.get_window_bytes() > state_.budget.get_max_window_bytes();
+  const bool is_window_full = state_.memory.is_window_full();
   if (!is_window_full && now < next_expiry_time_) return rows.get_oldest_version();
-  const Version step_version = rows.find_version_at_bytes(state_.budget.get_batch_bytes() / 8);
+  const Version step_version =
+      rows.find_version_at_bytes(state_.memory.get_budget().get_batch_bytes() / 8);
   if (is_window_full) {
     CIRRUS_PROBE("storage shrinks its read window for lack of memory");
-    return std::min(step_version, state_.committed.get());
+    return std::min(step_version, state_.versions.get_committed());
   }
-  if (step_version < state_.window_start) return step_version;
+  if (step_version < state_.versions.get_window_start()) return step_version;
   next_expiry_time_ = now + kExpiryInterval;
-  return state_.window_start;
+  return state_.versions.get_window_start();
 }
 
 Task<> Persister::expire_through(Version version) {
@@ -74,14 +78,13 @@ Task<> Persister::expire_through(Version version) {
 bool Persister::is_batch_due(bool is_expiring) const {
   const RowTable& rows = state_.rows;
 
-  if (rows.get_oldest_version() == state_.durable.get()) return false;
+  if (rows.get_oldest_version() == state_.versions.get_durable()) return false;
   const auto batch_bytes = static_cast<uint64_t>(
-      static_cast<double>(state_.budget.get_batch_bytes()) * batch_size_fraction_);
+      static_cast<double>(state_.memory.get_budget().get_batch_bytes()) * batch_size_fraction_);
   const bool have_writes_paused = rows.get_dirty_bytes() > 0 && rows.get_window_bytes() == 0;
   // Expiry takes no memory, so it first fills the batch. With a batch for each step of expiry,
   // their fixed cost would keep a lagging member from catching up.
-  const bool is_out_of_memory =
-      !is_expiring && rows.get_unpersisted_bytes() > state_.budget.get_max_unpersisted_bytes();
+  const bool is_out_of_memory = !is_expiring && state_.memory.needs_persistence();
   return have_writes_paused || state_.get_runtime().get_time() >= next_batch_time_ ||
          rows.get_dirty_bytes() >= batch_bytes || is_out_of_memory ||
          rows.get_replay_bytes() >= state_.options.max_replay_bytes || is_durability_awaited();
@@ -90,11 +93,11 @@ bool Persister::is_batch_due(bool is_expiring) const {
 // Whether a batch now would complete a shard move or let the logs of an old generation retire.
 bool Persister::is_durability_awaited() const {
   const Version version = state_.rows.get_oldest_version();
-  const auto& requested = state_.requested_durable_versions;
-  if (!requested.empty() && *requested.begin() <= version) return true;
+  if (state_.versions.has_durability_request_through(version)) return true;
   const std::vector<Generation>& generations = state_.context.views.get()->state.generations;
   return std::ranges::any_of(generations, [&](const Generation& generation) {
-    return state_.durable.get() < generation.begin_version && generation.begin_version <= version;
+    return state_.versions.get_durable() < generation.begin_version &&
+           generation.begin_version <= version;
   });
 }
 
@@ -108,12 +111,10 @@ Task<Status> Persister::persist_batch() {
   state_.get_runtime().log(Severity::debug, "storage_persisted", "{} rows through version {}",
                            row_count, version);
   state_.rows.finish_batch();
-  state_.has_complete_durable_copy = state_.shards.get_at(version).is_owned_data_complete();
-  state_.stored_bytes = *stored_bytes;
-  state_.counters.persisted_row_count += row_count;
-  state_.durable.advance_to(version);
-  auto& requested = state_.requested_durable_versions;
-  requested.erase(requested.begin(), requested.upper_bound(version));
+  has_complete_copy_ = state_.shards.get_at(version).is_owned_data_complete();
+  stored_bytes_ = *stored_bytes;
+  persisted_row_count_ += row_count;
+  state_.versions.mark_durable(version);
   schedule_batch();
   co_return Status();
 }
@@ -136,9 +137,10 @@ Task<> Persister::remove_deleted_rows() {
 
 Task<EngineBatch> Persister::collect_batch(Version version) {
   EngineBatch batch;
-  add_version_marker(batch, {state_.team, version, state_.locate_version(version).timeline});
+  add_version_marker(batch,
+                     {state_.team, version, state_.versions.locate_version(version).timeline});
   scrubber_.add_position(batch);
-  if (state_.shards.get_change_version(version) > state_.durable.get()) {
+  if (state_.shards.get_change_version(version) > state_.versions.get_durable()) {
     add_shard_map(batch, state_.shards.get_at(version));
   }
   state_.shards.discard_before(version);
@@ -155,7 +157,7 @@ Task<EngineBatch> Persister::collect_batch(Version version) {
 // Writes are slow while memory has room, and ever faster as unpersisted changes fill it.
 uint64_t Persister::choose_write_rate() const {
   const double load = static_cast<double>(state_.rows.get_unpersisted_bytes()) /
-                      static_cast<double>(state_.budget.get_max_unpersisted_bytes());
+                      static_cast<double>(state_.memory.get_budget().get_max_unpersisted_bytes());
   const double headroom = std::clamp(2 * (1 - load), 0.1, 1.0);
   const auto rate = static_cast<double>(state_.options.min_write_bytes_per_second);
   return static_cast<uint64_t>(rate / (headroom * headroom));
@@ -164,35 +166,11 @@ uint64_t Persister::choose_write_rate() const {
 Task<> Persister::adapt_budget() {
   while (true) {
     const uint64_t resident_bytes = state_.get_runtime().get_usage().resident_bytes;
-    const size_t previous_limit = state_.budget.get_max_unpersisted_bytes();
-    state_.budget.adapt_to_resident_bytes(resident_bytes);
-    if (state_.budget.get_max_unpersisted_bytes() != previous_limit) {
-      // A paused stream and idle persistence otherwise wait for each other.
-      state_.memory_freed.notify_all();
-      state_.persistence_needed.notify_all();
-    }
+    // A paused stream and idle persistence otherwise wait for each other.
+    if (state_.memory.adapt_to_resident_bytes(resident_bytes)) state_.versions.wake_persistence();
     state_.engine->set_write_rate(choose_write_rate());
-    state_.notify_if_over_budget();
     const bool is_half_full = resident_bytes > state_.options.memory_bytes / 2;
     co_await sleep_for(is_half_full ? kShortBudgetInterval : kBudgetInterval);
-  }
-}
-
-Task<> Persister::evict_rows() {
-  RowTable& rows = state_.rows;
-  const size_t slice_row_count = state_.options.slice_row_count;
-  while (true) {
-    co_await state_.eviction_needed.wait();
-    const size_t max_bytes = state_.budget.get_row_table_bytes();
-    const size_t target_bytes = max_bytes - max_bytes / 1024;
-    // After a whole sweep without progress, only persistence or time can free a row.
-    size_t fruitless_row_count = 0;
-    while (rows.get_memory_bytes() > target_bytes && fruitless_row_count < rows.get_row_count()) {
-      const size_t removed_count = rows.evict(target_bytes, 4 * slice_row_count);
-      fruitless_row_count = removed_count > 0 ? 0 : fruitless_row_count + 4 * slice_row_count;
-      co_await wait_for_phase(TurnPhase::next_turn);
-    }
-    if (rows.get_memory_bytes() > max_bytes) co_await sleep_for(50ms);
   }
 }
 

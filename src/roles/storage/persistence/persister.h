@@ -5,16 +5,20 @@
 
 namespace cirrus::storage {
 
-// Expires the versions that leave the read window, writes their net effect to the engine in large
-// batches, and keeps the row table within its budget.
+// Expires the versions that leave the read window, and writes their net effect to the engine in
+// large batches, at a pace that follows the free memory.
 class Persister {
  public:
-  Persister(ReplicaState& state, const Scrubber& scrubber);
+  Persister(ReplicaState& state, const Scrubber& scrubber, uint64_t stored_bytes);
 
   // Returns after it has reported a failure to the state.
   Task<> persist_batches();
-  Task<> evict_rows();
   Task<> adapt_budget();
+
+  // These describe the engine.
+  bool has_complete_copy() const { return has_complete_copy_; }
+  uint64_t get_stored_bytes() const { return stored_bytes_; }
+  uint64_t get_persisted_row_count() const { return persisted_row_count_; }
 
  private:
   Version choose_expiry_version();
@@ -30,6 +34,9 @@ class Persister {
 
   ReplicaState& state_;
   const Scrubber& scrubber_;
+  uint64_t stored_bytes_;
+  bool has_complete_copy_;
+  uint64_t persisted_row_count_ = 0;
   Instant next_expiry_time_;
   Instant next_batch_time_;
   // The next batch begins at this share of the batch size.

@@ -73,7 +73,7 @@ Task<Result<VerifiedFile>> Scrubber::verify_file(uint64_t position) {
     co_await pacer_.wait_for_bytes(file->byte_count);
   } else {
     CIRRUS_PROBE("the scrubber finds damage");
-    state_.fail(file.get_error());
+    state_.termination.fail(file.get_error());
   }
   co_return file;
 }

@@ -10,8 +10,6 @@ namespace {
 constexpr size_t kFullReplyCount = 32;
 
 constexpr size_t kMaxSplitKeyCount = 10'000;
-// What one split key counts for among the pending reads of its tenant, for its memory and its work.
-constexpr size_t kHeldBytesPerSplitKey = kKibibyte;
 
 // A watch compares hashes, so that its memory does not depend on the size of its value.
 std::optional<uint64_t> hash_value(const std::optional<Bytes>& value, uint64_t seed) {
@@ -253,7 +251,8 @@ Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,
   }
   const KeyRange range =
       make_absolute_range(request.tenant, request.range.begin, request.range.end);
-  const Status status = state_.check_readable(range.begin, range.end, state_.applied.get());
+  const Status status =
+      state_.check_readable(range.begin, range.end, state_.versions.get_applied());
   if (!accept(status, responder)) co_return;
   if (is_outcome_bucket(request.tenant)) co_return responder.fail({ErrorCode::tenant_not_found});
   if (!accept(meter_.admit_operation(request.tenant), responder)) co_return;
@@ -269,9 +268,12 @@ Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,
           ? 0
           : std::min(reply.byte_count / request.chunk_bytes, kMaxSplitKeyCount);
   if (part_count > 1) {
-    const std::optional<Slot> split_slot =
-        acquire_read_slot(request.tenant, part_count * kHeldBytesPerSplitKey, responder);
-    if (!split_slot.has_value()) co_return;
+    const std::optional<Slot> split_slot = split_slots_.try_acquire(request.tenant);
+    if (!split_slot.has_value()) {
+      co_return responder.fail(make_error(
+          ErrorCode::server_overloaded, "the storage node has {} pending requests for split points",
+          split_slots_.get_used_count()));
+    }
     reply.split_keys = co_await sizes_.find_split_keys(request.tenant, range, part_count);
     for (Bytes& key : reply.split_keys) key.erase(0, kTenantPrefixBytes);
   }
@@ -303,15 +305,13 @@ Task<> ReadService::run_watch(WatchRequest request, rpc::StreamWriter<WatchFired
   if (!accept(reached, writer)) co_return;
   WatchIndex::Watch watch(state_.watches, range.begin);
   // The stream may be in the middle of a version that has changed the key already.
-  const auto subscribe = [&] {
-    watch.subscribe(std::max(state_.applied.get(), state_.applying_version));
-  };
+  const auto subscribe = [&] { watch.subscribe(state_.versions.get_last_started()); };
   watch.add_version(request.context.version);
   subscribe();
   while (true) {
     while (!watch.has_version()) co_await watch.wait_for_version();
     Version version = watch.take_version();
-    co_await state_.committed.wait_until_at_least(version);
+    co_await state_.versions.wait_until_committed(version);
     if (!turns_.can_run(tenant)) co_await turns_.wait_for_turn(tenant);
     turns_.charge_read(tenant, range.begin.size());
     subscribe();
@@ -329,7 +329,7 @@ Task<> ReadService::run_watch(WatchRequest request, rpc::StreamWriter<WatchFired
     }
     if (status.has_error(ErrorCode::transaction_too_old)) {
       CIRRUS_PROBE("a watch retries at a later version");
-      watch.add_version(state_.committed.get() + 1);
+      watch.add_version(state_.versions.get_committed() + 1);
     } else if (!accept(status, writer)) {
       co_return;
     }
@@ -355,14 +355,14 @@ std::optional<ReadService::Slot> ReadService::acquire_read_slot(TenantId tenant,
   std::optional<Slot> slot = read_slots_.try_acquire(tenant, 1 + held_bytes / kKibibyte);
   if (slot.has_value()) return slot;
   CIRRUS_PROBE("storage refuses a read because its queue is full");
-  ++state_.counters.rejected_read_count;
+  ++rejected_read_count_;
   handle.fail(make_error(ErrorCode::server_overloaded, "the storage node has {} pending reads",
                          get_pending_read_count()));
   return std::nullopt;
 }
 
 void ReadService::record_read(BytesView key, size_t byte_count) {
-  ++state_.counters.read_count;
+  ++read_count_;
   turns_.charge_read(get_tenant_of_key(key), byte_count);
   state_.traffic.record(key, byte_count, false, state_.get_runtime().get_time());
 }

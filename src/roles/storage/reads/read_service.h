@@ -17,10 +17,14 @@ class ReadService {
 
   void add_handlers(rpc::Service& service);
 
+  uint64_t get_read_count() const { return read_count_; }
+  uint64_t get_rejected_read_count() const { return rejected_read_count_; }
   size_t get_pending_read_count() const { return read_slots_.get_used_count(); }
   size_t get_watch_count() const { return watch_slots_.get_used_count(); }
 
  private:
+  static constexpr size_t kMaxSplitRequestCount = 4;
+
   using Slot = TenantSlots::Slot;
   using ValueResponder = rpc::Responder<GetValueReply>;
   using RangeResponder = rpc::Responder<GetRangeReply>;
@@ -68,8 +72,11 @@ class ReadService {
   TenantMeter meter_;
   TurnScheduler& turns_;
   SizeEstimator sizes_{state_, reader_};
+  TenantSlots split_slots_{kMaxSplitRequestCount};
   TenantSlots read_slots_;
   TenantSlots watch_slots_;
+  uint64_t read_count_ = 0;
+  uint64_t rejected_read_count_ = 0;
 
   // The groups that are being gathered.
   std::vector<QueuedRead<GetValueRequest>> value_reads_;

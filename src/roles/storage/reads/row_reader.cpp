@@ -46,7 +46,7 @@ auto RowReader::charge_steps_on_return(BytesView key) {
 
 template <typename Load>
 Result<typename Load::Output> RowReader::load_from_memory(TenantId tenant, const Load& load) {
-  ++state_.counters.engine_read_count;
+  ++engine_read_count_;
   turns_.charge_engine_read(tenant);
   return run_load(*state_.engine, load, ReadMode::memory_only,
                   RowTable::Pin(state_.rows).get_engine_version());
@@ -73,7 +73,7 @@ Task<Result<typename Load::Output>> RowReader::load_from_disk(TenantId tenant,
     co_return co_await load_from_disk(tenant, pin, load);
   }
   CIRRUS_PROBE("storage detects damage during a read");
-  state_.fail(result->get_error());
+  state_.termination.fail(result->get_error());
   co_return make_error(ErrorCode::process_behind, "the node must be repaired: {}",
                        result->get_error().to_string());
 }
@@ -81,17 +81,21 @@ Task<Result<typename Load::Output>> RowReader::load_from_disk(TenantId tenant,
 Task<Status> RowReader::wait_for_version(ReadPoint point) {
   const Instant deadline = state_.get_runtime().get_time() + state_.options.version_wait_timeout;
   while (!has_version(point)) {
-    if (state_.is_lagging) {
+    if (state_.versions.is_lagging()) {
       CIRRUS_PROBE("storage refuses a read because it lags");
       co_return make_error(ErrorCode::process_behind, "read version {} is above version {}",
-                           point.version, state_.applied.get());
+                           point.version, state_.versions.get_applied());
     }
     const Duration timeout = deadline - state_.get_runtime().get_time();
     if (timeout <= Duration::zero()) {
       co_return make_error(ErrorCode::future_version, "read version {} is above version {}",
-                           point.version, get_frontier(point).get());
+                           point.version, get_frontier(point));
     }
-    co_await get_frontier(point).wait_until_at_least(point.version, timeout);
+    if (point.is_known_committed) {
+      co_await state_.versions.wait_until_applied(point.version, timeout);
+    } else {
+      co_await state_.versions.wait_until_committed(point.version, timeout);
+    }
   }
   co_return Status();
 }
@@ -112,7 +116,7 @@ KnownValue RowReader::find_in_memory(BytesView key, Version version) {
   const auto loaded = load_from_memory(get_tenant_of_key(key), ValueLoad{Bytes(key)});
   if (!loaded.is_ok()) return std::nullopt;
   state_.rows.cache_value(key, loaded->value, loaded->engine_version);
-  state_.notify_if_over_budget();
+  state_.memory.request_eviction();
   return state_.rows.find(key, version);
 }
 
@@ -135,7 +139,7 @@ Task<Status> RowReader::load_key(TenantId tenant, Bytes key) {
   const auto loaded = co_await load_from_disk(tenant, pin, load);
   CIRRUS_CO_RETURN_IF_ERROR(loaded);
   state_.rows.cache_value(load.key, loaded->value, loaded->engine_version);
-  state_.notify_if_over_budget();
+  state_.memory.request_eviction();
   co_return Status();
 }
 
@@ -207,7 +211,7 @@ bool RowReader::consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, R
           : std::min(loaded.rows.size(), row_limit - scan.limits.row_count);
   if (!scan.bypasses_cache && new_row_count <= state_.options.max_cached_load_row_count) {
     state_.rows.cache_range(loaded, turns_.get_step_budget());
-    state_.notify_if_over_budget();
+    state_.memory.request_eviction();
   }
   return result.is_paused;
 }

@@ -43,8 +43,10 @@ class RowReader {
         turns_(state.get_runtime().get_scheduler(), state.options.tenant_turn_budget) {}
 
   TurnScheduler& get_turns() { return turns_; }
+  uint64_t get_engine_read_count() const { return engine_read_count_; }
+  uint64_t get_disk_read_count() const { return disk_read_count_; }
 
-  bool has_version(ReadPoint point) const { return point.version <= get_frontier(point).get(); }
+  bool has_version(ReadPoint point) const { return point.version <= get_frontier(point); }
 
   // Fails with future_version or process_behind.
   Task<Status> wait_for_version(ReadPoint point);
@@ -67,15 +69,16 @@ class RowReader {
   Task<std::invoke_result_t<Function&>> run_engine_job(TenantId tenant, Function function) {
     FairSemaphore::Permit permit(load_permits_, tenant);
     co_await permit.wait_until_granted();
-    ++state_.counters.disk_read_count;
+    ++disk_read_count_;
     const auto job =
         state_.get_runtime().get_disk().run(DiskLane::storage_read, std::move(function));
     co_return std::move(co_await job);
   }
 
  private:
-  MonotonicValue& get_frontier(ReadPoint point) const {
-    return point.is_known_committed ? state_.applied : state_.committed;
+  Version get_frontier(ReadPoint point) const {
+    return point.is_known_committed ? state_.versions.get_applied()
+                                    : state_.versions.get_committed();
   }
   Task<Status> wait_until_readable(const KeyRange& range, ReadPoint point);
   auto charge_steps_on_return(BytesView key);
@@ -90,6 +93,8 @@ class RowReader {
   ReplicaState& state_;
   FairSemaphore load_permits_;
   TurnScheduler turns_;
+  uint64_t engine_read_count_ = 0;
+  uint64_t disk_read_count_ = 0;
 };
 
 }  // namespace cirrus::storage

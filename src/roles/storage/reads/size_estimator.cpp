@@ -1,6 +1,7 @@
 #include "roles/storage/reads/size_estimator.h"
 
 #include <algorithm>
+#include <deque>
 #include <ranges>
 
 namespace cirrus::storage {
@@ -8,11 +9,18 @@ namespace {
 
 constexpr size_t kRangesPerJob = 32;
 constexpr size_t kPartsPerJob = 16;
+// A client abandons a request that no replica answers within 1.5 s.
+constexpr Duration kMaxSplitDuration = 1s;
 
 constexpr size_t kMaxNewMidpointCount = 64;
 constexpr size_t kMaxCachedMidpointCount = 10'000;
 // A midpoint is outdated once the size of its range has changed by this fraction.
 constexpr double kMidpointTolerance = 0.125;
+
+struct Piece {
+  KeyRange range;
+  size_t part_count = 0;
+};
 
 }  // namespace
 
@@ -45,23 +53,25 @@ Task<std::vector<uint64_t>> SizeEstimator::estimate_sizes(TenantId tenant,
   co_return sizes;
 }
 
-// Halves the range until one job can divide each piece.
+// Halves the pieces, largest first, until one job can divide each.
 Task<std::vector<Bytes>> SizeEstimator::find_split_keys(TenantId tenant, KeyRange range,
                                                         size_t part_count) {
-  const bool is_last_level = part_count <= kPartsPerJob;
-  auto job = [engine = state_.engine, range, count = is_last_level ? part_count : 2] {
-    return engine->find_split_keys(range, count);
-  };
-  const std::vector<Bytes> keys = co_await run_job(tenant, std::move(job));
-  if (is_last_level || keys.empty()) co_return keys;
-
-  const KeyRange lower_half{range.begin, keys.front()};
-  const KeyRange upper_half{keys.front(), range.end};
-  std::vector<Bytes> all_keys = co_await find_split_keys(tenant, lower_half, part_count / 2);
-  std::vector<Bytes> upper_keys =
-      co_await find_split_keys(tenant, upper_half, (part_count + 1) / 2);
-  all_keys.push_back(keys.front());
-  std::ranges::move(upper_keys, std::back_inserter(all_keys));
+  const Instant deadline = state_.get_runtime().get_time() + kMaxSplitDuration;
+  std::deque<Piece> pieces{{std::move(range), part_count}};
+  std::vector<Bytes> all_keys;
+  for (; !pieces.empty() && state_.get_runtime().get_time() < deadline; pieces.pop_front()) {
+    const Piece& piece = pieces.front();
+    const bool is_halved = piece.part_count > kPartsPerJob;
+    auto job = [engine = state_.engine, piece, is_halved] {
+      return engine->find_split_keys(piece.range, is_halved ? 2 : piece.part_count);
+    };
+    const std::vector<Bytes> keys = co_await run_job(tenant, std::move(job));
+    all_keys.insert(all_keys.end(), keys.begin(), keys.end());
+    if (!is_halved || keys.empty()) continue;
+    pieces.push_back({{piece.range.begin, keys.front()}, piece.part_count / 2});
+    pieces.push_back({{keys.front(), piece.range.end}, (piece.part_count + 1) / 2});
+  }
+  std::ranges::sort(all_keys);
   co_return all_keys;
 }
 
@@ -69,7 +79,7 @@ bool SizeEstimator::needs_midpoint(const ShardLoad& shard) const {
   const auto position = midpoints_.find(shard.range);
   if (position == midpoints_.end()) return shard.stored_bytes > 0;
   const Midpoint& midpoint = position->second;
-  if (midpoint.durable_version == state_.durable.get()) return false;
+  if (midpoint.durable_version == state_.versions.get_durable()) return false;
   const auto old_bytes = static_cast<double>(midpoint.range_bytes);
   return std::abs(static_cast<double>(shard.stored_bytes) - old_bytes) >
          kMidpointTolerance * old_bytes;
@@ -89,7 +99,7 @@ Task<std::vector<ShardLoad>> SizeEstimator::measure_shards(std::vector<KeyRange>
   for (const size_t index : outdated | std::views::take(kMaxNewMidpointCount)) {
     const KeyRange& range = ranges[index];
     const uint64_t new_bytes = std::min(sizes[index], state_.rows.estimate_new_bytes(range));
-    Midpoint midpoint{{}, sizes[index] - new_bytes, state_.durable.get()};
+    Midpoint midpoint{{}, sizes[index] - new_bytes, state_.versions.get_durable()};
     const std::vector<Bytes> keys = co_await find_split_keys(kNodeTenant, range, 2);
     if (!keys.empty()) midpoint.key = keys.front();
     midpoints_[range] = std::move(midpoint);

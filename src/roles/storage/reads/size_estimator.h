@@ -16,7 +16,7 @@ class SizeEstimator {
   // Includes the rows that are not persisted yet.
   Task<std::vector<uint64_t>> estimate_sizes(TenantId tenant, std::span<const KeyRange> ranges);
 
-  // See Engine::find_split_keys().
+  // See Engine::find_split_keys(). After a second it returns the keys that it has found.
   Task<std::vector<Bytes>> find_split_keys(TenantId tenant, KeyRange range, size_t part_count);
 
   // Sets the sizes of all shards, and the size split keys of at least the largest ones. Later calls

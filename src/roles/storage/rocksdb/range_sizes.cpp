@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "protocol/key_space.h"
 #include "roles/storage/rocksdb/conversions.h"
 
 namespace cirrus::rocksdb_engine {
@@ -10,7 +11,7 @@ namespace {
 
 constexpr int kMaxSeekCount = 64;
 // A step reads only indexes, and a seek reads a data block of each level.
-constexpr int kStepsPerSeek = 16;
+constexpr int kStepsPerSeek = 32;
 
 // The error of a split key, as a fraction of a part.
 constexpr uint64_t kToleranceDivisor = 8;
@@ -24,16 +25,18 @@ Bytes interpolate_key(BytesView low, BytesView high) {
   return low < key && key <= high ? key : Bytes(high);
 }
 
-// Returns an existing key in [low, high], two existing keys, with about `target_bytes` between
+// Returns a key in [low, high], two existing keys, with about `target_bytes` between
 // `begin` and it. Moving the bounds to existing keys skips the empty parts of the key space.
 Bytes bisect(rocksdb::DB& database, rocksdb::Iterator& rows, BytesView begin, Bytes low, Bytes high,
              uint64_t target_bytes, uint64_t tolerance_bytes) {
   for (int seek = 0; seek < kMaxSeekCount && low < high; ++seek) {
     for (int step = 0; step < kStepsPerSeek && low < high; ++step) {
-      const Bytes middle = interpolate_key(low, high);
+      Bytes middle = interpolate_key(low, high);
       const uint64_t byte_count = get_file_bytes(database, begin, middle);
-      if (byte_count <= target_bytes + tolerance_bytes) low = middle;
-      if (byte_count + tolerance_bytes >= target_bytes) high = middle;
+      const bool is_close = byte_count <= target_bytes + tolerance_bytes &&
+                            byte_count + tolerance_bytes >= target_bytes;
+      if (is_close && middle.size() <= kMaxKeyBytes) return middle;
+      (byte_count < target_bytes ? low : high) = std::move(middle);
     }
     rows.Seek(to_slice(low));
     if (!rows.Valid()) break;

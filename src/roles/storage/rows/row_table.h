@@ -226,6 +226,7 @@ class RowTable {
   RowPrefetcher gather_rows(Iterator position) const;
   void prefetch_forward(Iterator position, BytesView end) const;
   void prefetch_reverse(Iterator position, BytesView begin) const;
+  Version find_empty_version(const Row& row, Version version);
   Iterator skip_deleted_rows(Iterator position, BytesView end, Version version,
                              uint64_t step_limit);
 

@@ -193,6 +193,17 @@ void RowTable::prefetch_reverse(Iterator position, BytesView begin) const {
   prefetcher.prefetch_values();
 }
 
+// Returns a version from which on neither `row` nor its gap has a key, or kNever. It ignores the
+// wide clears above `version`.
+Version RowTable::find_empty_version(const Row& row, Version version) {
+  const Version write_version = row.newest == nullptr ? kBaseVersion : row.newest->version;
+  const Version clear_version = find_wide_clear(row.get_key(), version);
+  if (clear_version > write_version) return clear_version;
+  if (!row.is_known_absent()) return kNever;
+  return clear_version == kBaseVersion ? std::max(write_version, row.gap_empty_since)
+                                       : write_version;
+}
+
 // Returns the first row at or after `position` that is not part of a run of old deletions, and
 // records the run so that the next scan crosses it in one step.
 RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end, Version version,
@@ -210,9 +221,7 @@ RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end,
         continue;
       }
     }
-    const Row& row = *position;
-    if (!row.is_known_absent()) break;
-    const Version empty_since = std::max(row.newest->version, row.gap_empty_since);
+    const Version empty_since = find_empty_version(*position, version);
     if (empty_since > version - kSpanAge) break;
     run.version = std::max(run.version, empty_since);
     ++position;

@@ -35,13 +35,13 @@ void CheckpointSender::add_handlers(rpc::Service& service) {
 
 Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, Writer writer) {
   // A node with an old disk learns that its position is trimmed before it follows the stream.
-  if (request.team != state_.team || !state_.is_following_stream ||
+  if (request.team != state_.team || !state_.versions.is_following_stream() ||
       transfer_count_ >= kMaxTransferCount) {
     co_return writer.fail(make_error(
         ErrorCode::unavailable, "the node cannot send a checkpoint of team {} now", request.team));
   }
   Runtime& runtime = state_.get_runtime();
-  const auto retention = retained_versions_.insert(state_.durable.get());
+  const auto retention = retained_versions_.insert(state_.versions.get_durable());
   const std::string directory = get_checkpoint_directory(runtime.get_random().draw_bits());
   runtime.log(Severity::info, "storage_checkpoint_started", "team {} at or after version {}",
               state_.team, *retention);
@@ -51,7 +51,7 @@ Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, W
   writer.fail(status.is_ok() ? Error{ErrorCode::end_of_stream} : status.get_error());
 
   const Status removed = co_await remove_checkpoint(directory);
-  if (!removed.is_ok()) state_.fail(removed.get_error());
+  if (!removed.is_ok()) state_.termination.fail(removed.get_error());
   if (status.is_ok()) co_await sleep_for(kRetentionHandover);
   retained_versions_.erase(retention);
 }
@@ -82,7 +82,7 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory, Writer& wr
                                  });
   const Result<std::vector<std::string>>& names = co_await creation;
   if (!names.is_ok()) {
-    if (!names.has_error(ErrorCode::disk_full)) state_.fail(names.get_error());
+    if (!names.has_error(ErrorCode::disk_full)) state_.termination.fail(names.get_error());
     co_return names.get_error();
   }
   for (const std::string& name : *names) {

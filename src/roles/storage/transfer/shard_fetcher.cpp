@@ -14,11 +14,13 @@ constexpr Duration kRetryDelay = 50ms;
 Task<> ShardFetcher::fetch_incomplete_ranges() {
   while (true) {
     while (!state_.shards.get_latest().has_incomplete_range())
-      co_await state_.shards_changed.wait();
+      co_await applier_.wait_for_shard_change();
     co_await wait_for_memory();
     const std::optional<KeyRange> range = choose_range();
-    if (!range.has_value() || !state_.is_following_stream || state_.is_lagging) {
-      co_await state_.committed.wait_until_at_least(state_.committed.get() + 1, kRetryDelay);
+    if (!range.has_value() || !state_.versions.is_following_stream() ||
+        state_.versions.is_lagging()) {
+      co_await state_.versions.wait_until_committed(state_.versions.get_committed() + 1,
+                                                    kRetryDelay);
       continue;
     }
     const Status status = co_await fetch_page(*range);
@@ -36,7 +38,7 @@ Task<> ShardFetcher::fetch_incomplete_ranges() {
 std::optional<KeyRange> ShardFetcher::choose_range() const {
   std::vector<KeyRange> ranges;
   for (ShardRecord& record : state_.shards.get_latest().list_records()) {
-    if (state_.shards.is_incomplete_since(record.range, state_.committed.get())) {
+    if (state_.shards.is_incomplete_since(record.range, state_.versions.get_committed())) {
       ranges.push_back(std::move(record.range));
     }
   }
@@ -48,8 +50,8 @@ std::optional<KeyRange> ShardFetcher::choose_range() const {
 
 // Only committed pages can leave a full window, and a paused stream commits none.
 Task<> ShardFetcher::wait_for_memory() {
-  if (state_.rows.get_window_bytes() <= state_.budget.get_max_window_bytes()) co_return;
-  co_await state_.committed.wait_until_at_least(last_page_version_);
+  if (!state_.memory.is_window_full()) co_return;
+  co_await state_.versions.wait_until_committed(last_page_version_);
 }
 
 // Also clips `range` to the shard that it begins in. The owner may be the node's own team.
@@ -85,13 +87,13 @@ Task<Status> ShardFetcher::fetch_page(KeyRange range) {
   // The source may have chosen a version that this node has yet to apply.
   const Version fetch_version = reply->version;
   const bool is_applied =
-      co_await state_.committed.wait_until_at_least(fetch_version, kPageTimeout);
+      co_await state_.versions.wait_until_committed(fetch_version, kPageTimeout);
   if (!is_applied) {
     co_return make_error(ErrorCode::process_behind, "the page has version {}, above {}",
-                         fetch_version, state_.committed.get());
+                         fetch_version, state_.versions.get_committed());
   }
 
-  if (state_.followed_view->state.history.is_lost(fetch_version)) {
+  if (state_.versions.get_followed_history().is_lost(fetch_version)) {
     co_return make_error(ErrorCode::history_diverged, "the page has the lost version {}",
                          fetch_version);
   }
@@ -102,10 +104,10 @@ Task<Status> ShardFetcher::fetch_page(KeyRange range) {
     co_return make_error(ErrorCode::unavailable, "the page of version {} is obsolete",
                          fetch_version);
   }
-  state_.counters.fetched_bytes += page.rows.get_byte_size();
+  fetched_bytes_ += page.rows.get_byte_size();
   last_page_version_ = *version;
   const bool is_last_page = page.range.end == range.end;
-  if (is_last_page) state_.request_durability(*version);
+  if (is_last_page) state_.versions.request_durability(*version);
   state_.get_runtime().log(is_last_page ? Severity::info : Severity::debug,
                            is_last_page ? "storage_range_fetched" : "storage_page_fetched",
                            "{} as of version {}, readable from version {}", page.range.to_string(),

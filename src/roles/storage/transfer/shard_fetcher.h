@@ -13,6 +13,8 @@ class ShardFetcher {
 
   Task<> fetch_incomplete_ranges();
 
+  uint64_t get_fetched_bytes() const { return fetched_bytes_; }
+
  private:
   std::optional<KeyRange> choose_range() const;
   Task<> wait_for_memory();
@@ -24,6 +26,7 @@ class ShardFetcher {
   // Rotates over the sources and the ranges after each failure.
   size_t failure_count_ = 0;
   Version last_page_version_ = 0;
+  uint64_t fetched_bytes_ = 0;
   BytePacer pacer_{state_.get_runtime(), state_.options.fetch_bytes_per_second};
 };
 

@@ -1,7 +1,5 @@
 #include "roles/storage/transfer/shard_service.h"
 
-#include <absl/cleanup/cleanup.h>
-
 namespace cirrus::storage {
 namespace {
 
@@ -40,7 +38,7 @@ Task<Result<ShardLoadsReply>> ShardService::handle_shard_loads(ShardLoadsRequest
 
 bool ShardService::is_range_durable(const AwaitRangeDurableRequest& request) const {
   // While a batch is in flight, the map of the durable version is no longer in the history.
-  const Version version = state_.durable.get();
+  const Version version = state_.versions.get_durable();
   const KeyRange& range = request.range;
   return version >= request.move_version && state_.shards.get_change_version(version) <= version &&
          state_.shards.get_at(version).has_copy_state(range.begin, range.end, CopyState::complete);
@@ -55,24 +53,24 @@ Task<Result<rpc::Empty>> ShardService::handle_await_range_durable(
   }
   const Instant deadline = state_.get_runtime().get_time() + kAwaitTimeout;
   while (!is_range_durable(request)) {
-    if (request.move_version <= state_.applied.get())
-      state_.request_durability(request.move_version);
+    if (request.move_version <= state_.versions.get_applied())
+      state_.versions.request_durability(request.move_version);
     const Duration timeout = deadline - state_.get_runtime().get_time();
     if (timeout <= Duration::zero()) {
       co_return make_error(ErrorCode::unavailable, "{} is not durable at version {}",
-                           request.range.to_string(), state_.durable.get());
+                           request.range.to_string(), state_.versions.get_durable());
     }
-    co_await state_.durable.wait_until_at_least(state_.durable.get() + 1, timeout);
+    co_await state_.versions.wait_until_durable(state_.versions.get_durable() + 1, timeout);
   }
   co_return rpc::Empty{};
 }
 
 Task<Result<rpc::Empty>> ShardService::handle_await_applied(AwaitAppliedRequest request) {
   const bool is_applied =
-      co_await state_.applied.wait_until_at_least(request.version, kAwaitTimeout);
+      co_await state_.versions.wait_until_applied(request.version, kAwaitTimeout);
   if (is_applied) co_return rpc::Empty{};
   co_return make_error(ErrorCode::unavailable, "version {} is above the applied version {}",
-                       request.version, state_.applied.get());
+                       request.version, state_.versions.get_applied());
 }
 
 Task<Result<RangeDigestReply>> ShardService::handle_range_digest(RangeDigestRequest request) {
@@ -109,10 +107,7 @@ Task<Result<FetchPageReply>> ShardService::handle_fetch_page(FetchPageRequest re
   // A node that is short of memory keeps only its newest committed version, and would otherwise
   // lose even that one during the read.
   FetchPageReply reply{std::max(request.version, state_.get_oldest_readable_version())};
-  const absl::Cleanup release_version = [this, hold = state_.held_versions.insert(reply.version)] {
-    state_.held_versions.erase(hold);
-    state_.persistence_needed.notify_all();
-  };
+  const VersionTracker::Hold hold(state_.versions, reply.version);
   const auto add_row = [&](BytesView key, BytesView value) {
     reply.rows.push_back({key, value});
     reply.end_key.assign(key).push_back('\0');

@@ -20,51 +20,51 @@ void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
 }  // namespace
 
 Task<> StreamApplier::follow_stream() {
-  StreamCursor cursor(state_.context.transport, state_.context.views, state_.team,
-                      state_.applied.get(),
-                      {.local_node = state_.context.node.id, .timeline = state_.stored_timeline});
-  while (!state_.strand_reason.has_value()) {
+  StreamCursor cursor(
+      state_.context.transport, state_.context.views, state_.team, state_.versions.get_applied(),
+      {.local_node = state_.context.node.id,
+       .timeline = state_.versions.locate_version(state_.versions.get_applied()).timeline});
+  while (!state_.termination.is_stranded()) {
     const Result<CursorBatch> batch = co_await cursor.read_next();
     if (!batch.is_ok()) {
-      state_.strand(batch.get_error());
+      state_.termination.strand(batch.get_error());
       break;
     }
-    if (state_.followed_view != cursor.get_view()) state_.followed_view = cursor.get_view();
+    state_.versions.set_followed_view(cursor.get_view());
     co_await apply_batch(*batch);
     co_await wait_for_memory();
   }
   co_await persist_committed_versions();
-  state_.fail(*state_.strand_reason);
+  state_.termination.fail(state_.termination.get_strand_reason());
 }
 
 // The node's memory may hold the last copy of these versions.
 Task<> StreamApplier::persist_committed_versions() {
   FairSemaphore::Permit lock(writer_lock_, 0);
   co_await lock.wait_until_granted();
-  const Version version = state_.committed.get();
+  const Version version = state_.versions.get_committed();
   roll_back(version);
-  state_.is_following_stream = false;
-  state_.window_start = version;
-  while (state_.durable.get() < version) {
-    state_.request_durability(version);
-    co_await state_.durable.wait_until_at_least(version, kPersistenceRequestInterval);
+  state_.versions.stop_following();
+  while (state_.versions.get_durable() < version) {
+    state_.versions.request_durability(version);
+    co_await state_.versions.wait_until_durable(version, kPersistenceRequestInterval);
   }
 }
 
 Task<> StreamApplier::decay_recent_bytes() {
   while (true) {
     co_await sleep_until_tick(state_.get_runtime(), kDecayInterval);
-    state_.recent_stream_bytes *= 1 - to_seconds(kDecayInterval);
+    recent_bytes_ *= 1 - to_seconds(kDecayInterval);
   }
 }
 
 // Waits only while persistence can free memory. Uncommitted data is bounded by the commit path,
 // and only the stream can tell that it has committed.
 Task<> StreamApplier::wait_for_memory() {
-  while (state_.rows.get_unpersisted_bytes() > state_.budget.get_max_unpersisted_bytes() &&
-         state_.durable.get() < state_.committed.get()) {
+  while (state_.memory.needs_persistence() &&
+         state_.versions.get_durable() < state_.versions.get_committed()) {
     CIRRUS_PROBE("storage pauses its stream for lack of memory");
-    co_await state_.memory_freed.wait();
+    co_await state_.memory.wait_for_freed_memory();
   }
 }
 
@@ -73,58 +73,45 @@ Task<> StreamApplier::apply_batch(const CursorBatch& batch) {
   co_await lock.wait_until_granted();
   if (batch.rollback_version.has_value()) roll_back(*batch.rollback_version);
   for (const StreamEntry& entry : batch.batch.entries) {
-    state_.applying_version = entry.version;
+    state_.versions.start_version(entry.version);
     co_await apply_mutations(entry.payload, entry.version);
-    if (state_.strand_reason.has_value()) co_return;
-    state_.applied.advance_to(entry.version);
+    if (state_.termination.is_stranded()) co_return;
+    state_.versions.mark_applied(entry.version);
   }
   advance_versions(batch.batch.end_version, batch.batch.known_committed_version);
 }
 
 void StreamApplier::roll_back(Version version) {
-  CIRRUS_ASSERT(version >= state_.committed.get(), "rollback to {} is below committed version {}",
-                version, state_.committed.get());
   state_.get_runtime().log(Severity::info, "storage_rollback", "from version {} to {}",
-                           state_.applied.get(), version);
+                           state_.versions.get_applied(), version);
   state_.rows.roll_back(version);
   state_.shards.roll_back(version);
   state_.tenants.roll_back(version);
   while (!deferred_mutations_.empty() && deferred_mutations_.back().version > version) {
     deferred_mutations_.pop_back();
   }
-  state_.applied.roll_back_to(std::min(version, state_.applied.get()));
-  state_.shards_changed.notify_all();
+  state_.versions.roll_back(version);
+  shards_changed_.notify_all();
 }
 
 void StreamApplier::advance_versions(Version applied_version, Version log_committed_version) {
-  state_.applied.advance_to(applied_version);
-  const Version applied = state_.applied.get();
-  state_.committed.advance_to(std::min(applied, log_committed_version));
-  const Version committed = state_.committed.get();
-
-  const ClusterState& cluster = state_.context.views.get()->state;
-  const Version window_start =
-      cluster.subtract_service_versions(log_committed_version, cluster.limits.read_window);
-  state_.window_start = std::max(
-      state_.window_start, std::min({window_start, committed, state_.get_oldest_held_version()}));
-  state_.is_lagging = applied < cluster.subtract_service_versions(log_committed_version,
-                                                                  state_.options.max_lag_versions);
-  if (!std::exchange(state_.is_following_stream, true)) state_.context.health_changed.notify_all();
-
+  if (!state_.versions.is_following_stream()) state_.context.health_changed.notify_all();
+  state_.versions.mark_applied(applied_version);
+  state_.versions.mark_committed(log_committed_version, state_.context.views.get()->state);
+  const Version committed = state_.versions.get_committed();
   while (!deferred_mutations_.empty() &&
          deferred_mutations_.front().version <= std::min(committed, fetch_version_)) {
     deferred_mutations_.pop_front();
   }
-  state_.persistence_needed.notify_all();
-  state_.notify_if_over_budget();
+  state_.memory.request_eviction();
 }
 
 Task<> StreamApplier::apply_mutations(BytesView encoded, Version version) {
-  state_.recent_stream_bytes += static_cast<double>(encoded.size());
+  recent_bytes_ += static_cast<double>(encoded.size());
   size_t count = 0;
   for (MutationList::Iterator position(encoded); position != std::default_sentinel; ++position) {
     if (count++ % RowPrefetcher::kCapacity == 0) prefetch_rows(state_.rows, position);
-    ++state_.counters.mutation_count;
+    ++mutation_count_;
     if (is_slice_full(position->value)) co_await yield_to_event_loop();
     if (defer_if_incomplete(*position, version) || apply_mutation(*position, version)) continue;
     co_await stop_at_undecodable_mutation(position->type, version);
@@ -184,7 +171,7 @@ Task<> StreamApplier::store_whole_value(Bytes key, Version version) {
   CIRRUS_PROBE("the stream loads a value that has many operands");
   while (!state_.rows.find(key, version).has_value()) {
     const Status loaded = co_await reader_.load_key(kNodeTenant, key);
-    if (!loaded.is_ok() && state_.failure.is_ready()) co_await sleep_forever();
+    if (!loaded.is_ok() && state_.termination.has_failed()) co_await sleep_forever();
   }
   state_.rows.write(key, *state_.rows.find(key, version), version);
 }
@@ -210,7 +197,7 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
       }
       return true;
     case TeamControl::Kind::end_stream:
-      state_.strand({ErrorCode::history_diverged, "a salvage has abandoned the team"});
+      state_.termination.strand({ErrorCode::history_diverged, "a salvage has abandoned the team"});
       return true;
     case TeamControl::Kind::create_range:
       clear_dropped_rows(range, version);
@@ -238,14 +225,14 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
   }
   state_.get_runtime().log(Severity::debug, "storage_shard_control", "kind {} for {} at version {}",
                            static_cast<int>(control->kind), range.to_string(), version);
-  state_.shards_changed.notify_all();
+  shards_changed_.notify_all();
   return true;
 }
 
 // The new owner's copies justified a drop when it was committed. If a recovery that may have
 // had old disks has followed since, they may be gone.
 void StreamApplier::drop_range(const KeyRange& range, Version version) {
-  const bool may_be_last_copy = version < state_.followed_view->state.history.branch_version;
+  const bool may_be_last_copy = version < state_.versions.get_followed_history().branch_version;
   for (const ShardRecord& part : state_.shards.get_latest().list_intersecting(range)) {
     const bool must_keep = may_be_last_copy && part.state.copy != CopyState::incomplete;
     state_.shards.modify(version).assign(part.range,
@@ -271,12 +258,12 @@ bool StreamApplier::is_slice_full(BytesView value) {
 
 Task<> StreamApplier::yield_to_event_loop() {
   slice_row_count_ = 0;
-  state_.notify_if_over_budget();
+  state_.memory.request_eviction();
   co_await wait_for_phase(TurnPhase::next_turn);
 }
 
 Version StreamApplier::begin_fetch() {
-  fetch_version_ = state_.committed.get();
+  fetch_version_ = state_.versions.get_committed();
   return fetch_version_;
 }
 
@@ -299,7 +286,7 @@ Task<std::optional<Version>> StreamApplier::install_page(const FetchedPage& page
     }
   }
 
-  const Version version = state_.applied.get() + 1;
+  const Version version = state_.versions.get_applied() + 1;
   state_.shards.modify(version).set_copy_state(page.range, CopyState::complete);
   for (const KeyValueView& row : page.rows) {
     state_.rows.write(row.key, row.value, version);

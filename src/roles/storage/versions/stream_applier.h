@@ -25,8 +25,12 @@ class StreamApplier {
   // Returns after it has reported a failure to the state.
   Task<> follow_stream();
 
-  // Decays the state's recent_stream_bytes with a time constant of one second.
+  // About what the stream has delivered in the last second, while decay_recent_bytes() runs.
+  uint64_t get_recent_bytes() const { return static_cast<uint64_t>(recent_bytes_); }
   Task<> decay_recent_bytes();
+
+  uint64_t get_mutation_count() const { return mutation_count_; }
+  Suspension wait_for_shard_change() { return shards_changed_.wait(); }
 
   // Returns the committed version at which to fetch a page, and keeps the later mutations of
   // incomplete ranges until end_fetch().
@@ -79,6 +83,10 @@ class StreamApplier {
   std::deque<DeferredMutation> deferred_mutations_;
   size_t deferred_byte_count_ = 0;
   Version fetch_version_ = kNever;
+  Condition shards_changed_;
+
+  double recent_bytes_ = 0;
+  uint64_t mutation_count_ = 0;
 };
 
 }  // namespace cirrus::storage
