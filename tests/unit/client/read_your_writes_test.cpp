@@ -234,7 +234,9 @@ TEST(KeyWrite, CombinedOperationsEqualSeparateOnes) {
 TEST(KeyWrite, KeepsManyIncrementsAsOneOperation) {
   KeyWrite write;
   for (int count = 0; count < 100; ++count) write.add_operation(MutationType::add, "\x01");
-  EXPECT_EQ(write.operations.size(), 1);
+  AtomicOperationList expected;
+  expected.push_back(MutationType::add, Bytes(1, 100));
+  EXPECT_EQ(write.operations.get_encoded(), expected.get_encoded());
 }
 
 TEST(WriteIndex, VersionstampedKeyMakesOnlyLaterStampsUnreadable) {
