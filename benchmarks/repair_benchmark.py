@@ -268,7 +268,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scenario", choices=["rebuild", "evacuation"], default="rebuild")
     parser.add_argument(
-        "--directory", type=Path, required=True, help="needs 60 GB, or 32 GB for evacuation"
+        "--directory", type=Path, required=True, help="needs 60 GB, or 36 GB for evacuation"
     )
     parser.add_argument("--cirruskv", default=Path(__file__).parents[1] / "build/bin/cirruskv")
     parser.add_argument("--base-port", type=int, default=4500)
@@ -286,7 +286,7 @@ def parse_options() -> argparse.Namespace:
     parser.set_defaults(measure_repair=measure_rebuild, storage_node_count=4)
     if parser.parse_args().scenario == "evacuation":
         parser.set_defaults(measure_repair=measure_evacuation, storage_node_count=9)
-        parser.set_defaults(gigabytes=1.9, duration=330, settle=20, memory="256MiB")
+        parser.set_defaults(gigabytes=1.5, duration=330, settle=20, memory="256MiB")
     return parser.parse_args()
 
 
