@@ -82,7 +82,8 @@ Task<std::optional<LinkMonitor::Measurement>> LinkMonitor::measure_round_trip(
 void LinkMonitor::record_measurement(const Measurement& measurement) {
   const bool was_slow = is_link_slow();
   round_trip_ = measurement.round_trip;
-  speed_.record_round_trip(round_trip_, measurement.reply.round_trip, context_.runtime.get_time());
+  speed_.record_sample({context_.runtime.get_time(), round_trip_, measurement.reply.round_trip,
+                        context_.runtime.get_network().transferred_byte_count});
   if (was_slow || !is_link_slow()) return;
   CIRRUS_PROBE("a node detects that its link is slow");
   context_.runtime.log(

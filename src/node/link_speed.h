@@ -6,21 +6,33 @@
 
 namespace cirrus::node {
 
-// Decides from round trips to other zones whether this node's own network link is congested.
+// Decides from round trips to other zones whether this node's own network link is slow.
 class LinkSpeed {
  public:
   static constexpr Duration kMinSlowRoundTrip = 40ms;
 
-  // `peer_round_trip` is the same measurement by the peer that answered. It is as long if the whole
-  // network is slow.
-  void record_round_trip(Duration round_trip, Duration peer_round_trip, Instant now) {
-    if (round_trip < std::max(kMinSlowRoundTrip, kSlowdownFactor * peer_round_trip)) {
-      congestion_start_time_.reset();
-    } else if (!congestion_start_time_.has_value()) {
-      congestion_start_time_ = now - round_trip;
-    } else if (now - *congestion_start_time_ >= kMinCongestionDuration) {
-      slow_until_ = now + kSlowStateDuration;
+  struct Sample {
+    Instant time;
+    Duration round_trip{};
+    // The same measurement by the peer that answered. It is as long if the whole network is slow.
+    Duration peer_round_trip{};
+    uint64_t transferred_byte_count = 0;  // Since the process started.
+  };
+
+  void record_sample(const Sample& sample) {
+    if (sample.round_trip < std::max(kMinSlowRoundTrip, kSlowdownFactor * sample.peer_round_trip)) {
+      return first_slow_sample_.reset();
     }
+    if (!first_slow_sample_.has_value()) first_slow_sample_ = sample;
+    const Sample first = *first_slow_sample_;
+    const Duration elapsed = sample.time - first.time;
+    if (elapsed < std::max(kMinSampleDistance, kMinCongestionDuration - first.round_trip)) return;
+    const auto byte_count =
+        static_cast<double>(sample.transferred_byte_count - first.transferred_byte_count);
+    if (byte_count < kMinBusyBytesPerSecond * to_seconds(elapsed)) {
+      slow_until_ = sample.time + kSlowStateDuration;
+    }
+    first_slow_sample_ = sample;
   }
 
   bool is_slow(Instant now) const { return now < slow_until_; }
@@ -28,10 +40,13 @@ class LinkSpeed {
  private:
   static constexpr int kSlowdownFactor = 4;
   static constexpr Duration kMinCongestionDuration = 500ms;
+  static constexpr Duration kMinSampleDistance = 100ms;
+  // A link that carries this much is overloaded, and its roles would overload any other.
+  static constexpr double kMinBusyBytesPerSecond = 1.5e6;
   // A link is fast again as soon as its roles have left.
   static constexpr Duration kSlowStateDuration = 60s;
 
-  std::optional<Instant> congestion_start_time_;
+  std::optional<Sample> first_slow_sample_;
   Instant slow_until_ = Instant::min();
 };
 

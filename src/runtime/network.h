@@ -43,6 +43,9 @@ class Network {
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address) = 0;
 
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
+
+  // The bytes that the RPC channels of this process have sent and received.
+  uint64_t transferred_byte_count = 0;
 };
 
 }  // namespace cirrus

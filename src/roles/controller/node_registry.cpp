@@ -200,7 +200,10 @@ void NodeRegistry::record_fault(NodeId node) {
 }
 
 uint32_t NodeRegistry::get_penalty(const NodeRecord& record) const {
-  return clock_ < record.penalty_expiry ? record.fault_count : 0;
+  // The link may be fast again, so repeated faults of another node must outweigh it.
+  constexpr uint32_t kSlowLinkPenalty = 2;
+  return (clock_ < record.penalty_expiry ? record.fault_count : 0) +
+         (record.report.is_link_slow ? kSlowLinkPenalty : 0);
 }
 
 void NodeRegistry::remove_expired_nodes() {

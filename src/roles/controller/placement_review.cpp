@@ -39,6 +39,14 @@ bool differs_from_cluster_size(const ClusterView& view, const RoleCounts& counts
          is_different(counts.log_groups, view.get_generation().log_groups.size());
 }
 
+bool uses_slow_link(const NodeRegistry& registry, const GenerationRoles& roles) {
+  return std::ranges::any_of(list_roles(roles.log_groups, roles.transaction_roles),
+                             [&](const PlacedRole& role) {
+                               const NodeRecord* record = registry.find_node(role.instance.node.id);
+                               return record != nullptr && record->report.is_link_slow;
+                             });
+}
+
 }  // namespace
 
 bool PlacementReview::has_lost_replaceable_role(const ClusterView& view) const {
@@ -137,8 +145,7 @@ void PlacementReview::record_failed_nodes(const ClusterView* previous_view) {
     initial_penalties_[record.report.node.address] = kDeadNodePenalty;
   }
   for (const auto& [id, record] : registry_.get_records()) {
-    if (!registry_.is_alive(record) || registry_.has_hung_disk(id) || record.report.is_link_slow)
-      continue;
+    if (!registry_.is_alive(record) || registry_.has_hung_disk(id)) continue;
     initial_penalties_[record.report.node.address] = registry_.get_penalty(record);
   }
 }
@@ -168,7 +175,12 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   }
 
   Placement proposed(registry_, view.state.configuration, controller_);
-  if (!proposed.place_generation(random_).is_ok()) return std::nullopt;
+  const Result<GenerationRoles> proposed_roles = proposed.place_generation(random_);
+  if (!proposed_roles.is_ok()) return std::nullopt;
+  if (uses_slow_link(registry_, {view.get_generation().log_groups, view.transaction_roles}) &&
+      !uses_slow_link(registry_, *proposed_roles)) {
+    return Fault{"a role is on a node with a slow network link"};
+  }
   if (differs_from_configuration(view)) return Fault{"the configured role counts changed"};
 
   const Placement current = make_placement(view);

@@ -5,6 +5,8 @@
 #include <numeric>
 
 #include "base/probe.h"
+#include "cluster/call_set.h"
+#include "protocol/link_messages.h"
 #include "roles/log/log_entries.h"
 #include "runtime/combinators.h"
 
@@ -14,9 +16,24 @@ namespace {
 // Each round over the replicas of a group doubles the timeout.
 constexpr size_t kRoundCount = 4;
 
+// The controller has reached each replica, but this node's link to one may be cut or slow.
+Task<> move_nearest_replica_first(rpc::Transport& transport, std::vector<rpc::Endpoint>& replicas,
+                                  Duration timeout) {
+  CallSet<size_t, rpc::Empty> pings(transport.get_runtime(), timeout);
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    pings.add(index, transport.call({replicas[index].address, kLinkService}, PingRequest{}));
+  }
+  while (const auto ping = co_await pings.read_next()) {
+    if (ping->result.is_ok()) co_return std::swap(replicas.front(), replicas[ping->key]);
+  }
+}
+
 Task<Result<std::vector<LogEntry>>> fetch_from_group(rpc::Transport& transport,
                                                      std::vector<rpc::Endpoint> replicas,
                                                      EntryQuery query, Duration timeout) {
+  if (query.position < query.end_version && replicas.size() > 1) {
+    co_await move_nearest_replica_first(transport, replicas, timeout);
+  }
   std::vector<LogEntry> entries;
   Error last_error{ErrorCode::invalid_argument, "the tail source has no replica"};
   for (size_t failure_count = 0; query.position < query.end_version;) {

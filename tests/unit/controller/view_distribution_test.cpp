@@ -37,12 +37,19 @@ TEST_F(RelayedHeartbeat, DelayedReportNeverReplacesANewerOne) {
 TEST(LinkSpeed, OnlyLastingCongestionOfTheOwnLinkCounts) {
   node::LinkSpeed speed;
   Instant now;
-  speed.record_round_trip(1s, 0ms, now += 1s);
-  speed.record_round_trip(0ms, 0ms, now += 1s);
-  for (int index = 0; index < 10; ++index) speed.record_round_trip(200ms, 100ms, now += 200ms);
+  uint64_t byte_count = 0;
+  const auto record_samples = [&](int count, Duration round_trip, Duration peer_round_trip,
+                                  uint64_t sample_bytes) {
+    for (int index = 0; index < count; ++index) {
+      speed.record_sample({now += 200ms, round_trip, peer_round_trip, byte_count += sample_bytes});
+    }
+    speed.record_sample({now += 200ms, 0ms, 0ms, byte_count});
+  };
+  record_samples(1, 1s, 0ms, 0);
+  record_samples(10, 200ms, 100ms, 0);
+  record_samples(10, 200ms, 0ms, kMebibyte);
   EXPECT_FALSE(speed.is_slow(now));
-  for (int index = 0; index < 3; ++index) speed.record_round_trip(200ms, 0ms, now += 200ms);
-  speed.record_round_trip(0ms, 0ms, now += 1s);
+  record_samples(3, 200ms, 0ms, 200 * kKibibyte);
   EXPECT_TRUE(speed.is_slow(now));
   EXPECT_FALSE(speed.is_slow(now + 60s));
 }
