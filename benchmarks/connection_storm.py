@@ -24,7 +24,7 @@ from connection_storm_clients import Statistics, run_clients
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 TARGET_LATENCY_SECONDS = 2
-CONNECT_TIMEOUT_SECONDS = 120
+CONNECT_TIMEOUT_SECONDS = 60
 
 
 class Benchmark:
@@ -127,6 +127,8 @@ class Benchmark:
         client_count = arguments.processes * arguments.handles
         storm = self.measure_phase(client_count, 0)
 
+        if storm["connected_clients"] < client_count:
+            return {"storm": storm}
         nodes = json.loads(self.run_command("status", "--json"))["nodes"]
         controller = next(node for node in nodes if "controller" in node["roles"])
         os.kill(controller["pid"], signal.SIGKILL)

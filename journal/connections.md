@@ -65,4 +65,26 @@ refusal says that unanswered requests were not delivered. If that frame is lost,
 Its first run with 20,000 clients connected none, although the connected tenant waited at most 0.38 s. The 20 client
 processes shared one scheduler autogroup and got about four cores in all, each client contacted every coordinator and the
 controller, and clients timed out in mid-handshake. A likely cause of the timeouts is that a turn took at most 256 events but ran
-all timers; a turn now takes all events. I did not measure these causes separately.
+all timers; a client's turn now takes all events. I did not measure these causes separately.
+
+With views from any node, one run connected all clients and three connected too few or lost the controller. They led to
+these changes, which I also measured only together:
+
+- Clients held 2.5 connections to coordinators each, because they tried another after 600 ms. With TLS they now wait for
+  the first handshake, so a silent coordinator costs a new client 1.5 s or more.
+- Taking all events was a mistake on nodes: round trips reached 0.2 s and a controller stopped. Nodes take 256 again.
+- A recovery moved proxies, and every client drew new ones. Placement now keeps proxies on their nodes among equal
+  candidates, and clients choose by rendezvous hashing.
+
+Every run since, with 20,000 clients on 32 cores that other benchmarks and builds also used. Times are in seconds, and
+each pair is the slowest transaction of the quiet tenant and of any connected client.
+
+| Load average | Connected | Storm | Elections after the kill | Failover |
+|---|---|---|---|---|
+| 93 | All in 19 | 1.1, 2.4 | 1 | 1.1, 2.6 |
+| 122 | All in 19 | 0.6, 2.1 | 1 | 2.7, 3.5 |
+| 143 | 19,600 in 60 | 6.9, 30 | Not run | |
+| 175 | All in 32 | 5.0, 26 | 1 | 8.5, 15 |
+
+No storm caused an election, but no run met the target of 2 s. A node still serves the sockets of nodes and clients in
+one queue.

@@ -2,13 +2,18 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "protocol/link_messages.h"
 
 namespace cirrus::client {
 
 ProxyCaller::ProxyCaller(rpc::Transport& transport, ViewFollower& follower,
                          const DatabaseOptions& options, RoleKind role)
-    : transport_(transport), follower_(follower), options_(options), role_(role) {}
+    : transport_(transport),
+      follower_(follower),
+      options_(options),
+      role_(role),
+      hash_seed_(transport.get_runtime().get_random().draw_bits()) {}
 
 std::optional<size_t> ProxyCaller::choose_instance() {
   const std::span<const rpc::Endpoint> instances = get_instances();
@@ -25,25 +30,26 @@ std::optional<size_t> ProxyCaller::choose_instance() {
   if (!avoided_until_.empty()) {
     erase_if(avoided_until_, [now](const auto& entry) { return entry.second <= now; });
   }
+  if (is_expired) hash_seed_ = transport_.get_runtime().get_random().draw_bits();
   if (is_expired || index_ >= instances.size() || instances[index_].service != service_ ||
       avoided_until_.contains(service_)) {
-    index_ = draw_instance();
+    index_ = find_preferred_instance();
     service_ = instances[index_].service;
   }
   return index_;
 }
 
-// No choice depends on the previous one. In an outage all clients end up at the instance that
-// hangs, and would otherwise stay together afterwards.
-size_t ProxyCaller::draw_instance() const {
+// Rendezvous hashing of the addresses lets a client keep its connection across a recovery. No
+// choice depends on the previous one: in an outage all clients end up at the instance that hangs,
+// and would otherwise stay together afterwards.
+size_t ProxyCaller::find_preferred_instance() const {
   const std::span<const rpc::Endpoint> instances = get_instances();
-  std::vector<size_t> candidates;
-  for (size_t index = 0; index < instances.size(); ++index) {
-    if (!avoided_until_.contains(instances[index].service)) candidates.push_back(index);
-  }
-  Random& random = transport_.get_runtime().get_random();
-  if (candidates.empty()) return random.draw_below(instances.size());
-  return candidates[random.draw_below(candidates.size())];
+  const auto get_rank = [this](const rpc::Endpoint& instance) {
+    return std::pair(
+        avoided_until_.contains(instance.service),
+        compute_checksum(encode_big_endian(hash_seed_) + instance.address.to_string()));
+  };
+  return std::ranges::min_element(instances, {}, get_rank) - instances.begin();
 }
 
 bool ProxyCaller::is_connection_checked(size_t index) const {

@@ -78,7 +78,7 @@ class ProxyCaller {
 
  private:
   std::span<const rpc::Endpoint> get_instances() const;
-  size_t draw_instance() const;
+  size_t find_preferred_instance() const;
   bool is_listed(rpc::ServiceId service) const { return find_instance(service).has_value(); }
   void record_failure(rpc::ServiceId service, const Error& error);
 
@@ -86,6 +86,7 @@ class ProxyCaller {
   ViewFollower& follower_;
   const DatabaseOptions& options_;
   RoleKind role_;
+  uint64_t hash_seed_;
   // The chosen instance.
   size_t index_ = 0;
   rpc::ServiceId service_ = 0;

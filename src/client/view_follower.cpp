@@ -89,11 +89,17 @@ Task<bool> ViewFollower::check_view(bool is_suspected) {
 
   std::vector<Address> coordinators = discovery_.get_cluster_file().coordinators;
   runtime_.get_random().shuffle(coordinators);
+  // A slow TLS handshake is usually a queued one, and a second would double a connection storm.
+  const size_t max_connecting_count =
+      options_.transport.tls != nullptr ? 1 : kMaxConnectingStreamCount;
   for (const Address& coordinator : coordinators) {
     if (pending_nodes_.contains(coordinator)) continue;
-    do {
+    // The last wait begins after the connection is established, so that its view has time to
+    // arrive.
+    for (bool is_connecting = true; is_connecting;) {
+      is_connecting = count_connecting_streams() >= max_connecting_count;
       if (co_await wait_for_confirmation(kConnectDelay)) co_return true;
-    } while (count_connecting_streams() >= kMaxConnectingStreamCount);
+    }
     open_stream(coordinator);
   }
   if (co_await wait_for_confirmation(kConnectDelay)) co_return true;

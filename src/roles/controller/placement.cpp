@@ -41,6 +41,17 @@ uint32_t choose_count(uint32_t configured_count, uint32_t storage_node_count,
   return std::max(1U, std::min(needed_count, max_count));
 }
 
+// Lower is better. Each client of a proxy that moves to another node needs a new connection.
+int rank_client_connections(RoleKind kind, const NodeReport& report) {
+  int rank = 0;
+  for (const RoleHealth& role : report.roles) {
+    if (role.kind != RoleKind::commit_proxy && role.kind != RoleKind::read_version_proxy) continue;
+    if (role.kind == kind) return -1;
+    rank = 1;
+  }
+  return rank;
+}
+
 }  // namespace
 
 std::string describe_role(const PlacedRole& role) {
@@ -208,7 +219,8 @@ const Placement::Candidate* Placement::find_best_candidate(
     const bool would_delay =
         kind == RoleKind::commit_proxy && candidate.record->report.lacks_metadata;
     return std::tuple(cost.unfitness, cost.penalty, would_delay, cost.contention,
-                      *candidate.zone_load);
+                      *candidate.zone_load,
+                      rank_client_connections(kind, candidate.record->report));
   };
   const Candidate* best = nullptr;
   for (const auto& [id, candidate] : candidates_) {

@@ -78,9 +78,7 @@ int EventPoller::wait_for_events(std::span<epoll_event> events, Duration timeout
 }
 
 bool EventPoller::poll(std::optional<Duration> timeout, Duration spin_duration) {
-  // Takes every ready descriptor in one call. With fewer, the timers of an overloaded process would
-  // find peers silent whose input is waiting.
-  const std::span<epoll_event> events(*events_);
+  const std::span<epoll_event> events = std::span(*events_).first(max_event_count_);
   const Duration wait = std::clamp<Duration>(timeout.value_or(kNoTimeout), 0s, 1h);
   const Duration spin = std::min(spin_duration, wait);
   int count = spin > 0s ? spin_for_events(events, spin) : 0;

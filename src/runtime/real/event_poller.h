@@ -55,6 +55,10 @@ class EventPoller {
   // whether the mailbox has functions. It does not sleep during the first `spin_duration`.
   bool poll(std::optional<Duration> timeout, Duration spin_duration = {});
 
+  // By default poll() takes every ready descriptor. With fewer, the timers of an overloaded client
+  // would find peers silent whose input is waiting.
+  void set_max_event_count(size_t count) { max_event_count_ = count; }
+
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
 
  private:
@@ -69,6 +73,7 @@ class EventPoller {
   FileDescriptor epoll_descriptor_;
   // Uninitialized, so only the pages in use are resident.
   std::unique_ptr<EventArray> events_ = std::make_unique_for_overwrite<EventArray>();
+  size_t max_event_count_ = events_->size();
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   // epoll_pwait2 has nanosecond timeouts, but needs Linux 5.11 and a container that allows it.
   bool has_precise_timeouts_ = true;

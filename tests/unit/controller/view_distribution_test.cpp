@@ -125,8 +125,9 @@ TEST_F(ViewDistribution, NewClientsDoNotAdoptTheViewOfAnIsolatedCoordinator) {
   get_network().partition({&isolated}, get_other_nodes({&isolated}));
   run_transactions(3s);
   std::set<const Process*> sources;
-  tap_.subscribe<WatchClientViewRequest>(TapPoint::reply_sent,
-                                         [&](const auto& call) { sources.insert(&call.process); });
+  tap_.subscribe<WatchClientViewRequest>(TapPoint::reply_sent, [&](const auto& call) {
+    if (call.decode_item().is_ok()) sources.insert(&call.process);
+  });
   for (int index = 0; index < 40; ++index) {
     EXPECT_TRUE(cluster->run(cluster->open_database(cluster->get_client()).wait_until_connected(1s))
                     .is_ok());
