@@ -84,7 +84,8 @@ each pair is the slowest transaction of the quiet tenant and of any connected cl
 | 93 | All in 19 | 1.1, 2.4 | 1 | 1.1, 2.6 |
 | 122 | All in 19 | 0.6, 2.1 | 1 | 2.7, 3.5 |
 | 143 | 19,600 in 60 | 6.9, 30 | Not run | |
+| 149 | 16,523 in 60, with 3 elections | 15, 45 | Not run | |
 | 175 | All in 32 | 5.0, 26 | 1 | 8.5, 15 |
 
-No storm caused an election, but no run met the target of 2 s. A node still serves the sockets of nodes and clients in
+No run met the target of 2 s, and none had the machine to itself. A node still serves the sockets of nodes and clients in
 one queue.
