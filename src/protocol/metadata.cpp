@@ -85,12 +85,6 @@ class Metadata::Update {
     for (const AddressedControl& entry : change.controls) add_control(entry.team, entry.control);
   }
 
-  void operator()(const PurgeDroppedRanges& change) {
-    metadata_.purged_branch_version_ = change.branch_version;
-    for (const auto& [id, team] : metadata_.teams_)
-      add_control(id, {TeamControl::Kind::purge_ranges});
-  }
-
   void operator()(const AssignShard& change) {
     const KeyRange& range = change.range;
     const Team* owner = metadata_.find_team(change.shard.owner);

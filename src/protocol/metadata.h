@@ -134,7 +134,7 @@ struct TeamControl {
     own_range,       // The team now owns the fetched `range`.
     drop_range,      // The team neither owns nor fetches `range`.
     end_stream,      // A salvage has abandoned the team, which strands its copies.
-    purge_ranges,    // The rows of dropped ranges are not needed for a salvage any more.
+    restore_range,   // The team owns the rows that its seed has of `range`, even dropped ones.
   };
 
   Kind kind = Kind::add_tenants;
@@ -167,15 +167,8 @@ struct AnnounceTenants {
   CIRRUS_STORED_FIELDS((1, team), (2, max_count));
 };
 
-// Confirms, after a recovery that may have had old disks, that every shard is replicated.
-struct PurgeDroppedRanges {
-  static constexpr uint32_t kVariantNumber = 8;
-  Version branch_version = 0;  // Of that recovery.
-  CIRRUS_STORED_FIELDS((1, branch_version));
-};
-
 using MetadataChange = std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam, AssignShard,
-                                    Salvage, AnnounceTenants, PurgeDroppedRanges>;
+                                    Salvage, AnnounceTenants>;
 
 // Changes that apply in order and atomically, and only to the metadata of `base_version`.
 struct MetadataDelta {
@@ -224,9 +217,6 @@ class Metadata {
     return salvage_version_ < history.forced_timeline.start_version;
   }
 
-  // Of the last PurgeDroppedRanges.
-  Version get_purged_branch_version() const { return purged_branch_version_; }
-
   // Whether a salvage has removed the team, without moving its shards first.
   bool is_abandoned(TeamId id) const { return std::ranges::count(abandoned_teams_, id) > 0; }
 
@@ -244,7 +234,6 @@ class Metadata {
   uint64_t skipped_tenant_count_ = 0;
   TeamId next_team_id_ = kFirstTeamId;
   Version salvage_version_ = 0;
-  Version purged_branch_version_ = 0;
   std::vector<TeamId> abandoned_teams_;
   PagedHashMap<TenantInfo> tenants_;
   PagedMap<TenantId> tenant_names_;

@@ -16,7 +16,6 @@ SnapshotPart SnapshotSplitter::take_part(Version version, size_t max_bytes) {
     part.next_team_id = metadata_.next_team_id_;
     part.skipped_tenant_count = metadata_.skipped_tenant_count_;
     part.salvage_version = metadata_.salvage_version_;
-    part.purged_branch_version = metadata_.purged_branch_version_;
     part.abandoned_teams = metadata_.abandoned_teams_;
     part.unknown_fields = metadata_.unknown_fields_;
     for (const auto& [id, team] : metadata_.teams_) part.teams.push_back(team);
@@ -45,7 +44,6 @@ Result<std::optional<Snapshot>> SnapshotAssembler::add_entry(Version version, By
     metadata.next_team_id_ = part->next_team_id;
     metadata.skipped_tenant_count_ = part->skipped_tenant_count;
     metadata.salvage_version_ = part->salvage_version;
-    metadata.purged_branch_version_ = part->purged_branch_version;
     metadata.abandoned_teams_ = part->abandoned_teams;
     metadata.unknown_fields_ = part->unknown_fields;
     for (const Team& team : part->teams) metadata.teams_.emplace(team.id, team);

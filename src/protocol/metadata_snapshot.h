@@ -27,7 +27,6 @@ struct SnapshotPart {
   std::vector<ShardBoundary> shards;
   uint64_t skipped_tenant_count = 0;
   Version salvage_version = 0;
-  Version purged_branch_version = 0;
   std::vector<TeamId> abandoned_teams;
 
   // The commit version of the preceding part, or 0 in the first part.
@@ -35,8 +34,7 @@ struct SnapshotPart {
   bool is_last = true;
   CIRRUS_STORED_FIELDS((1, version), (2, next_tenant_number), (3, next_team_id), (4, tenants),
                        (5, teams), (6, shards), (7, skipped_tenant_count), (8, salvage_version),
-                       (9, abandoned_teams), (10, previous_part_version), (11, is_last),
-                       (12, purged_branch_version));
+                       (9, abandoned_teams), (10, previous_part_version), (11, is_last));
 };
 
 class SnapshotSplitter {

@@ -13,8 +13,9 @@ struct HeldRange {
   KeyRange range;
   bool is_owned = false;
   bool is_complete = false;
-  bool is_dropped = false;  // The rows are those of the earlier version at which the range left.
-  CIRRUS_FIELDS((1, range), (2, is_owned), (3, is_complete), (4, is_dropped));
+  // If not 0, the range left the team at this version, and the rows are those of that version.
+  Version dropped_version = 0;
+  CIRRUS_FIELDS((1, range), (2, is_owned), (3, is_complete), (5, dropped_version));
 };
 
 // A node's copy of a team's data, at its committed version.

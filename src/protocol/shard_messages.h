@@ -48,6 +48,16 @@ struct AwaitRangeDurableRequest {
   CIRRUS_FIELDS((1, team), (2, range), (3, move_version));
 };
 
+// Succeeds if the node has all of `ranges` on its disk, and follows its stream beyond `version`.
+struct ConfirmCopyRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.confirm_copy"};
+  using Reply = rpc::Empty;
+
+  std::vector<KeyRange> ranges;
+  Version version = 0;
+  CIRRUS_FIELDS((1, ranges), (2, version));
+};
+
 struct RangeDigestReply {
   Bytes end_key;  // The digest covers [range.begin, end_key).
   uint64_t row_count = 0;

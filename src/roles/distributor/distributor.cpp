@@ -87,12 +87,8 @@ class Distributor final : public Role {
     co_await commit_plan([this](const Metadata& metadata) {
       return plan_retention_changes(metadata, census_, get_trim_hold_timeout());
     });
-    co_await commit_plan([this](const Metadata& metadata) {
-      return remove_sourceless_moves(shard_planner_.plan(metadata, census_), metadata, census_,
-                                     get_history());
-    });
     co_await commit_plan(
-        [this](const Metadata& metadata) { return plan_purge(metadata, census_, get_history()); });
+        [this](const Metadata& metadata) { return shard_planner_.plan(metadata, census_); });
     mover_.supervise_moves();
   }
 

@@ -58,26 +58,4 @@ Changes plan_retention_changes(const Metadata& metadata, const NodeCensus& censu
   return changes;
 }
 
-Changes plan_purge(const Metadata& metadata, const NodeCensus& census, const History& history) {
-  if (metadata.get_purged_branch_version() >= history.branch_version) return {};
-  for (const auto& [id, team] : metadata.get_teams()) {
-    const size_t copy_count = census.count_members(team, {MemberState::serving});
-    if (copy_count <= census.get_configuration().replica_count / 2) return {};
-  }
-  return {PurgeDroppedRanges{history.branch_version}};
-}
-
-Changes remove_sourceless_moves(Changes changes, const Metadata& metadata, const NodeCensus& census,
-                                const History& history) {
-  if (metadata.get_purged_branch_version() >= history.branch_version) return changes;
-  std::erase_if(changes, [&](const MetadataChange& change) {
-    const auto* assigned = std::get_if<AssignShard>(&change);
-    if (assigned == nullptr || assigned->shard.destination == kNoTeam) return false;
-    const Team& owner = *metadata.find_team(assigned->shard.owner);
-    return std::ranges::none_of(
-        owner.members, [&](const TeamMember& member) { return census.has_copy(owner.id, member); });
-  });
-  return changes;
-}
-
 }  // namespace cirrus::distributor

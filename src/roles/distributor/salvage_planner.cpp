@@ -27,21 +27,21 @@ KeyRange round_to_shard(KeyRange range) {
   return range;
 }
 
+// Dropped rows are the last resort, because a seed also drops rows that are outdated.
 RangeMap<Source> find_sources(const History& history, const CopySurvey& survey) {
-  std::set<std::pair<Version, NodeId>> copies;
+  std::set<std::tuple<Version, Version, NodeId, KeyRange>> candidates;
   for (const auto& [node, copy] : survey) {
     if (copy.description.state != stranded) continue;
-    copies.emplace(get_data_version(copy.description, history), node);
+    const Version version = get_data_version(copy.description, history);
+    for (const HeldRange& held : copy.description.ranges) {
+      if (!held.is_complete) continue;
+      candidates.emplace(held.dropped_version == 0 ? version : 0, held.dropped_version, node,
+                         round_to_shard(held.range));
+    }
   }
   RangeMap<Source> sources(kAbsoluteKeyEnd);
-  for (const bool is_dropped : {true, false}) {
-    for (const auto& [version, node] : copies) {
-      for (const HeldRange& held : survey.at(node).description.ranges) {
-        const KeyRange range = round_to_shard(held.range);
-        if (!held.is_complete || held.is_dropped != is_dropped || range.is_empty()) continue;
-        sources.assign(range, {node, is_dropped ? 0 : version});
-      }
-    }
+  for (const auto& [version, dropped_version, node, range] : candidates) {
+    sources.assign(range, {node, version});
   }
   return sources;
 }
@@ -50,7 +50,7 @@ RangeMap<Source> find_sources(const History& history, const CopySurvey& survey) 
 bool has_assigned_ranges(const Metadata& metadata, const CopyDescription& copy) {
   RangeMap<Shard> shards(kAbsoluteKeyEnd);
   for (const HeldRange& held : copy.ranges) {
-    if (held.is_dropped) continue;
+    if (held.dropped_version != 0) continue;
     shards.assign(held.range, held.is_owned ? Shard{copy.team} : Shard{kNoTeam, copy.team});
   }
   for (const auto held : shards) {
@@ -154,7 +154,7 @@ class SalvagePlanner {
   void add_seed_controls(NodeId node, TeamId team) {
     for (const HeldRange& held : survey_.at(node).description.ranges) {
       for (const auto source : used_sources_.find_intersecting(held.range.begin, held.range.end)) {
-        const TeamControl::Kind kind = source.value.node == node ? own_range : drop_range;
+        const TeamControl::Kind kind = source.value.node == node ? restore_range : drop_range;
         salvage_.controls.push_back({team, {kind, source.get_range().intersect(held.range)}});
       }
     }

@@ -14,6 +14,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   scrubber_.add_handlers(service_);
   service_.add_handler(this, &Replica::handle_describe_copy);
   tasks_.spawn(applier_.follow_stream());
+  tasks_.spawn(applier_.delete_dropped_rows());
   tasks_.spawn(applier_.decay_recent_bytes());
   tasks_.spawn(persister_.persist_batches());
   tasks_.spawn(state_.memory.evict_rows());
@@ -29,10 +30,12 @@ CopyDescription Replica::describe_copy() const {
       state_.versions.is_following_stream() && !state_.termination.is_stranded();
   CopyDescription copy{is_following ? following : changing, state_.team,
                        state_.versions.locate_version(version)};
-  for (const ShardRecord& shard : state_.shards.get_at(version).list_records()) {
-    copy.ranges.push_back({shard.range, shard.state.is_owned,
-                           shard.state.copy != CopyState::incomplete,
-                           shard.state.copy == CopyState::dropped});
+  for (const auto& [range, state] : state_.shards.get_at(version).list_records()) {
+    if (state.copy != CopyState::absent) {
+      copy.ranges.push_back({range, state.is_owned, state.copy == CopyState::complete});
+    }
+    if (state.dropped_version != 0)
+      copy.ranges.push_back({range, false, true, state.dropped_version});
   }
   copy.tenants = state_.tenants.list_tenants(version);
   return copy;

@@ -4,6 +4,7 @@
 #include "roles/storage/persistence/replica_store.h"
 #include "roles/storage/reads/refusing_service.h"
 #include "roles/storage/replica.h"
+#include "roles/storage/transfer/copy_confirmation.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::storage {
@@ -78,6 +79,7 @@ class StorageNode final : public StorageRole {
         co_await race(keep_replica_open(), wait_for_membership_change());
         co_await leave_team();
       }
+      co_await delete_unused_copy();
       co_await wait_for_membership_change();
       membership_ = find_membership();
       context_.runtime.log(Severity::info, "storage_joined_team", "team {} at version {}",
@@ -88,23 +90,54 @@ class StorageNode final : public StorageRole {
 
   Task<> leave_team() {
     context_.runtime.log(Severity::info, "storage_left_team", "team {}", membership_.team);
-    const bool must_keep = may_be_last_copy();
-    if (must_keep && replica_ != nullptr) {
-      replica_->strand("the node has left its team");
-      co_await handle_failure(co_await wait_for_replica_failure());
+    if (replica_ != nullptr) {
+      co_await race(strand_replica(), wait_until_redundant(replica_->describe_copy()));
     }
     close_replica();
     membership_ = {};
     retained_version_ = 0;
     replaced_durable_version_ = 0;
-    if (must_keep) co_return co_await store_.close_copy();
-    closed_copy_ = {};
-    co_await store_.delete_copy();
+    co_await store_.close_copy();
   }
 
-  // The distributor ends a membership, and a teammate supplies a checkpoint, only if other nodes
-  // have all that this copy has. That proof fails for a copy that has outlived its history.
-  bool may_be_last_copy() const {
+  // It may wait for disk space without limit.
+  Task<> strand_replica() {
+    replica_->strand("the node has left its team");
+    co_await handle_failure(co_await wait_for_replica_failure());
+  }
+
+  Task<> wait_until_redundant(CopyDescription copy) {
+    while (true) {
+      const bool is_redundant = co_await check_redundancy(copy);
+      if (is_redundant) co_return;
+      co_await sleep_for(kConfirmationInterval);
+    }
+  }
+
+  // Returns early if the node joins a team, whose copy then replaces this one.
+  Task<> delete_unused_copy() {
+    while (store_.get_membership().has_value()) {
+      const bool is_redundant = co_await check_redundancy(closed_copy_);
+      if (is_redundant) {
+        closed_copy_ = {};
+        co_return co_await store_.delete_copy();
+      }
+      if (find_membership() != membership_) co_return;
+      co_await sleep_for(kConfirmationInterval);
+    }
+  }
+
+  Task<bool> check_redundancy(CopyDescription copy) {
+    if (must_quarantine_copy()) co_return false;
+    const bool is_confirmed =
+        co_await confirm_other_copies(context_, std::move(copy.ranges), copy.point.version);
+    // A salvage may have chosen the copy meanwhile.
+    co_return is_confirmed && !must_quarantine_copy() &&
+        !get_metadata().is_salvage_pending(get_history());
+  }
+
+  // Other copies prove nothing for one that has outlived its history.
+  bool must_quarantine_copy() const {
     const std::optional<Membership> membership = store_.get_membership();
     if (!membership.has_value()) return false;
     const HistoryPoint point = replica_ ? replica_->describe_copy().point : closed_copy_.point;
@@ -219,15 +252,27 @@ class StorageNode final : public StorageRole {
   Task<> rebuild_replica() {
     for (Duration delay = kMinRebuildDelay;; delay = std::min(2 * delay, kMaxRebuildDelay)) {
       co_await wait_for_current_metadata();
-      if (find_membership() == membership_) co_await try_rebuild(delay == kMaxRebuildDelay);
+      const bool is_redundant = co_await check_redundancy(closed_copy_);
+      if (find_membership() == membership_ && (is_redundant || must_quarantine_copy())) {
+        co_await try_rebuild();
+      }
+      if (replica_ == nullptr && delay == kMaxRebuildDelay) co_await recheck_copy();
       if (replica_ != nullptr) co_return;
       co_await sleep_for(delay);
     }
   }
 
-  Task<> try_rebuild(bool may_recheck_copy) {
+  Task<> recheck_copy() {
+    if (store_.get_membership() == membership_ &&
+        get_history().contains(closed_copy_.point, membership_.team) &&
+        std::exchange(should_recheck_copy_, false)) {
+      static_cast<void>(co_await open_stored_copy(true));
+    }
+  }
+
+  Task<> try_rebuild() {
     const Team team = *get_metadata().find_team(membership_.team);
-    store_.set_copy_preserved(may_be_last_copy());
+    store_.set_copy_preserved(must_quarantine_copy());
     if (is_seed()) {
       const Result<StoredReplica> stored =
           co_await store_.convert_copy(membership_, make_initial_marker(team));
@@ -244,13 +289,8 @@ class StorageNode final : public StorageRole {
         (stored->team == team.id || team.created_version < get_history().branch_version);
     const bool may_replay = !has_copy && !team.seed_version.has_value();
     if (!may_replay || !is_team_new) co_await copy_from_teammate(team.members);
-    if (replica_ != nullptr) co_return;
-    if (may_replay) {
+    if (replica_ == nullptr && may_replay) {
       open_replica(co_await store_.create_empty_copy(membership_, make_initial_marker(team)));
-    } else if (may_recheck_copy && stored == membership_ &&
-               get_history().contains(closed_copy_.point, team.id) &&
-               std::exchange(should_recheck_copy_, false)) {
-      static_cast<void>(co_await open_stored_copy(true));
     }
   }
 

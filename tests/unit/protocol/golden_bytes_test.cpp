@@ -134,9 +134,9 @@ Samples make_samples() {
       DescribeLoadRequest, ResolveRequest, AwaitRetryRequest, ResolverLoadRequest,
       DescribeCopyRequest, OpenProxySessionRequest, RequestGrantMessage, WatchCommitMessage,
       DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest,
-      AwaitRangeDurableRequest, RangeDigestRequest, VerifyFileRequest, GetValueRequest,
-      GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest, ListTenantsRequest,
-      ChangeTenantsRequest, SetTenantQuotaRequest, log_role::ReadTailRequest,
+      AwaitRangeDurableRequest, ConfirmCopyRequest, RangeDigestRequest, VerifyFileRequest,
+      GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
+      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, log_role::ReadTailRequest,
       storage::FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
       rpc::ReserveMemoryRequest, RelayRequest, RelayedHeartbeatRequest, LinkProbeRequest>(samples);
   return samples;

@@ -22,6 +22,7 @@ Status check_absolute_range(const KeyRange& range) {
 void ShardService::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ShardService::handle_shard_loads);
   service.add_handler(this, &ShardService::handle_await_range_durable);
+  service.add_handler(this, &ShardService::handle_confirm_copy);
   service.add_handler(this, &ShardService::handle_await_applied);
   service.add_handler(this, &ShardService::handle_range_digest);
   service.add_handler(this, &ShardService::handle_fetch_page);
@@ -63,6 +64,20 @@ Task<Result<rpc::Empty>> ShardService::handle_await_range_durable(
     co_await state_.versions.wait_until_durable(state_.versions.get_durable() + 1, timeout);
   }
   co_return rpc::Empty{};
+}
+
+Result<rpc::Empty> ShardService::handle_confirm_copy(const ConfirmCopyRequest& request) {
+  bool has_copy = state_.versions.is_following_stream() && !state_.termination.is_stranded() &&
+                  state_.versions.get_committed() >= request.version;
+  for (const KeyRange& range : request.ranges) {
+    CIRRUS_RETURN_IF_ERROR(check_absolute_range(range));
+    has_copy &=
+        is_range_durable({.range = range}) &&
+        state_.shards.get_latest().has_copy_state(range.begin, range.end, CopyState::complete);
+  }
+  if (has_copy) return rpc::Empty{};
+  return make_error(ErrorCode::unavailable, "the node has no copy of the ranges at version {}",
+                    request.version);
 }
 
 Task<Result<rpc::Empty>> ShardService::handle_await_applied(AwaitAppliedRequest request) {

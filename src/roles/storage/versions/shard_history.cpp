@@ -24,10 +24,24 @@ void ShardMap::set_copy_state(const KeyRange& range, CopyState copy) {
   }
 }
 
+void ShardMap::begin_fetch(const KeyRange& range) {
+  const std::vector<ShardRecord> dropped_parts = list_intersecting(range);
+  assign(range, {CopyState::incomplete});
+  for (const ShardRecord& part : dropped_parts) {
+    assign(part.range, {CopyState::incomplete, false, part.state.dropped_version});
+  }
+}
+
 void ShardMap::set_owned(const KeyRange& range) {
   for (const ShardRecord& part : list_intersecting(range)) {
-    const CopyState copy = part.state.copy;
-    assign(part.range, {copy == CopyState::dropped ? CopyState::complete : copy, true});
+    assign(part.range, {part.state.copy, true, part.state.dropped_version});
+  }
+}
+
+void ShardMap::drop_range(const KeyRange& range, Version version) {
+  for (const ShardRecord& part : list_intersecting(range)) {
+    const bool is_complete = part.state.copy == CopyState::complete;
+    assign(part.range, {.dropped_version = is_complete ? version : part.state.dropped_version});
   }
 }
 
@@ -51,7 +65,7 @@ std::vector<ShardRecord> ShardMap::list_records() const {
 std::vector<ShardRecord> ShardMap::list_intersecting(const KeyRange& range) const {
   std::vector<ShardRecord> records;
   for (const auto entry : states_.find_intersecting(range.begin, range.end)) {
-    if (entry.value.copy == CopyState::absent) continue;
+    if (entry.value == ShardState()) continue;
     records.push_back({entry.get_range().intersect(range), entry.value});
   }
   return records;

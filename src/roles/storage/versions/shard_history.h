@@ -11,16 +11,17 @@ namespace cirrus::storage {
 
 enum class CopyState : uint8_t {
   absent,      // The stream does not carry the range's mutations.
-  incomplete,  // The stream carries them, but the node holds none of the range's data yet.
+  incomplete,  // The stream carries them, but the node has yet to fetch the range's data.
   complete,
-  // Absent, but the rows remain until a purge, because the range's new owner may be lost.
-  dropped,
 };
 
 struct ShardState {
   CopyState copy = CopyState::absent;
   bool is_owned = false;
-  CIRRUS_FIELDS((1, copy), (2, is_owned));
+  // If not 0, the range left the team at this version and is not complete. Its rows of that version
+  // remain, unreadable, until another node confirms a copy.
+  Version dropped_version = 0;
+  CIRRUS_FIELDS((1, copy), (2, is_owned), (3, dropped_version));
 
   friend bool operator==(const ShardState&, const ShardState&) = default;
 };
@@ -44,9 +45,11 @@ class ShardMap {
 
   void assign(const KeyRange& range, ShardState state);
   void set_copy_state(const KeyRange& range, CopyState copy);
+  void begin_fetch(const KeyRange& range);
   void set_owned(const KeyRange& range);
+  void drop_range(const KeyRange& range, Version version);
 
-  // Lists the parts of `range` that are not absent, in key order.
+  // Lists the parts of `range` that are not absent or have dropped rows, in key order.
   std::vector<ShardRecord> list_intersecting(const KeyRange& range) const;
 
   CopyState get_copy_state(BytesView key) const { return states_.find(key).value.copy; }
@@ -57,7 +60,7 @@ class ShardMap {
   bool has_incomplete_range() const { return has_incomplete_range_; }
   bool is_owned_data_complete() const;
 
-  // Lists the ranges that are not absent, in key order.
+  // Like list_intersecting(), for all keys.
   std::vector<ShardRecord> list_records() const;
 
  private:

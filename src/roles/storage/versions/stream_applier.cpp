@@ -1,6 +1,7 @@
 #include "roles/storage/versions/stream_applier.h"
 
 #include "base/probe.h"
+#include "roles/storage/transfer/copy_confirmation.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::storage {
@@ -206,19 +207,17 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
       state_.rows.cache_range({range});
       break;
     case TeamControl::Kind::fetch_range:
-      clear_dropped_rows(range, version);
-      state_.shards.modify(version).assign(range, {CopyState::incomplete, false});
+      state_.shards.modify(version).begin_fetch(range);
       break;
     case TeamControl::Kind::own_range:
       state_.shards.modify(version).set_owned(range);
       break;
-    case TeamControl::Kind::purge_ranges:
-      for (const ShardRecord& shard : state_.shards.get_latest().list_records()) {
-        if (shard.state.copy == CopyState::dropped) drop_range(shard.range, version);
-      }
+    case TeamControl::Kind::restore_range:
+      state_.shards.modify(version).assign(range, {CopyState::complete, true});
       break;
     case TeamControl::Kind::drop_range:
-      drop_range(range, version);
+      state_.shards.modify(version).drop_range(range, version);
+      state_.watches.notify_range(range.begin, range.end, version);
       break;
     default:
       return false;
@@ -229,25 +228,43 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
   return true;
 }
 
-// The new owner's copies justified a drop when it was committed. If a recovery that may have
-// had old disks has followed since, they may be gone.
-void StreamApplier::drop_range(const KeyRange& range, Version version) {
-  const bool may_be_last_copy = version < state_.versions.get_followed_history().branch_version;
-  for (const ShardRecord& part : state_.shards.get_latest().list_intersecting(range)) {
-    const bool must_keep = may_be_last_copy && part.state.copy != CopyState::incomplete;
-    state_.shards.modify(version).assign(part.range,
-                                         {must_keep ? CopyState::dropped : CopyState::absent});
-    if (must_keep) {
-      state_.watches.notify_range(part.range.begin, part.range.end, version);
-    } else {
-      clear_range(part.range.begin, part.range.end, version);
-    }
+void StreamApplier::clear_dropped_rows(const KeyRange& range, Version version,
+                                       Version max_dropped_version) {
+  for (const auto& [part, state] : state_.shards.get_latest().list_intersecting(range)) {
+    if (state.dropped_version == 0 || state.dropped_version > max_dropped_version) continue;
+    state_.shards.modify(version).assign(part, {state.copy, state.is_owned});
+    clear_range(part.begin, part.end, version);
   }
 }
 
-void StreamApplier::clear_dropped_rows(const KeyRange& range, Version version) {
-  if (state_.shards.get_latest().has_copy_state(range.begin, range.end, CopyState::absent)) return;
-  clear_range(range.begin, range.end, version);
+// Each shard is confirmed by itself, so that an unavailable team delays no other deletion.
+Task<> StreamApplier::delete_dropped_rows() {
+  while (true) {
+    const std::vector<HeldRange> shards = list_dropped_shards();
+    if (shards.empty()) co_await shards_changed_.wait();
+    for (const HeldRange& shard : shards) {
+      const std::vector<HeldRange> ranges{shard};
+      const bool is_confirmed =
+          co_await confirm_other_copies(state_.context, ranges, shard.dropped_version);
+      if (!is_confirmed) continue;
+      FairSemaphore::Permit lock(writer_lock_, 0);
+      co_await lock.wait_until_granted();
+      clear_dropped_rows(shard.range, state_.versions.get_applied() + 1, shard.dropped_version);
+    }
+    co_await sleep_for(kConfirmationInterval);
+  }
+}
+
+std::vector<HeldRange> StreamApplier::list_dropped_shards() const {
+  std::vector<HeldRange> dropped;
+  const RangeMap<Shard>& shards = state_.context.metadata.get_metadata().get_shards();
+  for (const auto& [range, state] : state_.shards.get_latest().list_records()) {
+    if (state.dropped_version == 0) continue;
+    for (const auto shard : shards.find_intersecting(range.begin, range.end)) {
+      dropped.push_back({shard.get_range().intersect(range), false, true, state.dropped_version});
+    }
+  }
+  return dropped;
 }
 
 // Counts one more row in the current slice.
@@ -287,6 +304,7 @@ Task<std::optional<Version>> StreamApplier::install_page(const FetchedPage& page
   }
 
   const Version version = state_.versions.get_applied() + 1;
+  clear_dropped_rows(page.range, version);
   state_.shards.modify(version).set_copy_state(page.range, CopyState::complete);
   for (const KeyValueView& row : page.rows) {
     state_.rows.write(row.key, row.value, version);

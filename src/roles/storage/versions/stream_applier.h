@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/stream_cursor.h"
+#include "protocol/salvage_messages.h"
 #include "roles/storage/reads/row_reader.h"
 
 namespace cirrus::storage {
@@ -24,6 +25,9 @@ class StreamApplier {
 
   // Returns after it has reported a failure to the state.
   Task<> follow_stream();
+
+  // Clears the rows of each range that has left the team, once another node confirms a copy.
+  Task<> delete_dropped_rows();
 
   // About what the stream has delivered in the last second, while decay_recent_bytes() runs.
   uint64_t get_recent_bytes() const { return static_cast<uint64_t>(recent_bytes_); }
@@ -65,8 +69,9 @@ class StreamApplier {
   bool defer_if_incomplete(const MutationView& mutation, Version version);
   Task<> store_whole_value(Bytes key, Version version);
   void clear_range(BytesView begin, BytesView end, Version version);
-  void drop_range(const KeyRange& range, Version version);
-  void clear_dropped_rows(const KeyRange& range, Version version);
+  void clear_dropped_rows(const KeyRange& range, Version version,
+                          Version max_dropped_version = kNever);
+  std::vector<HeldRange> list_dropped_shards() const;
   bool apply_control(BytesView encoded, Version version);
   bool is_slice_full(BytesView value);
   Task<> yield_to_event_loop();

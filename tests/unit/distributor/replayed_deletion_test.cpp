@@ -1,0 +1,109 @@
+#include "protocol/controller_messages.h"
+#include "protocol/sequencer_messages.h"
+#include "runtime/combinators.h"
+#include "unit/distributor/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// One member each of two teams returns on an old disk, and all their teammates are lost. A dead
+// member of a third team keeps the logs from being trimmed, so the two replay all that happened.
+class ReplayedDeletion : public testing::Test {
+ protected:
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(9);
+    options.roles.distributor.failure_timeout = 1h;
+    options.roles.distributor.trim_hold_timeout = 1h;
+    options.roles.distributor.max_moves_per_team = 0;
+    options.roles.distributor.salvage_timeout = 5s;
+    return options;
+  }
+
+  void SetUp() override {
+    ASSERT_EQ(describe(cluster.set_value("key", "value")), "ok");
+    cluster.get_world().run_for(10s);
+    const Metadata metadata = get_metadata();
+    range = get_tenant_range(metadata.find_tenant_by_name("default")->id);
+    for (const auto& [id, team] : metadata.get_teams()) {
+      teams.insert(id == get_owner() ? teams.begin() : teams.end(), team);
+    }
+    ASSERT_EQ(teams.size(), 3);
+    get_first_member(2).crash();
+    cluster.get_world().run_for(40s);
+    for (const size_t index : {0, 1}) old_disks.push_back(get_first_member(index).snapshot_disk());
+  }
+
+  Metadata get_metadata() { return *cluster.inspect_with_metadata().metadata; }
+  TeamId get_owner() { return get_metadata().get_shards().find(range.begin).value.owner; }
+  Process& get_first_member(size_t team_index) {
+    return cluster.get_process(teams[team_index].members[0].node.address);
+  }
+
+  template <typename Request>
+  void send_request(const rpc::Endpoint& endpoint, const Request& request) {
+    using Outcome = Result<typename Request::Reply>;
+    const Outcome reply =
+        cluster.run(make_task<Outcome>(cluster.get_transport().call(endpoint, request)));
+    ASSERT_EQ(describe(reply.to_status()), "ok");
+    cluster.get_world().run_for(20s);
+  }
+
+  rpc::Endpoint get_controller() {
+    return {cluster.inspect().view->controller, kControllerService};
+  }
+
+  void move_range(TeamId destination) {
+    const AssignShard move{range, {get_owner(), destination}};
+    send_request(cluster.inspect().view->transaction_roles.sequencer.get_endpoint(),
+                 ProposeDeltaRequest{{get_metadata().get_version(), {move}}});
+    ASSERT_EQ(get_owner(), destination);
+  }
+
+  void expect_recovery_from_old_disks() {
+    const Metadata metadata = get_metadata();
+    for (const size_t index : {0, 1}) {
+      for (const TeamMember& member : metadata.find_team(teams[index].id)->members) {
+        cluster.get_process(member.node.address).lose_power();
+      }
+      get_first_member(index).crash();
+      get_first_member(index).restore_disk(old_disks[index]);
+    }
+    // The second start finds on its disk what the first one has replayed.
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      for (const size_t index : {0, 1}) get_first_member(index).restart();
+      cluster.get_world().run_for(40s);
+    }
+    send_request(get_controller(),
+                 RecoverFromFewerLogsRequest{cluster.inspect().view->get_generation().id});
+    const Result<std::optional<Bytes>> value = cluster.get_value("key");
+    ASSERT_EQ(describe(value.to_status()), "ok");
+    EXPECT_EQ(*value, "value");
+  }
+
+  SimulatedCluster cluster{1, make_options()};
+  KeyRange range;
+  std::vector<Team> teams;  // The first one owns `range` on the old disks.
+  std::vector<DiskImage> old_disks;
+};
+
+TEST_F(ReplayedDeletion, OfAMovedShardKeepsTheLastCopy) {
+  move_range(teams[1].id);
+  expect_recovery_from_old_disks();
+}
+
+TEST_F(ReplayedDeletion, OfAReturnedShardKeepsTheLastCopy) {
+  move_range(teams[1].id);
+  move_range(teams[0].id);
+  expect_recovery_from_old_disks();
+}
+
+TEST_F(ReplayedDeletion, OfAMembershipKeepsTheLastCopy) {
+  const NodeId node = teams[0].members[0].node.id;
+  cluster.add_machine({kStorageOnly});
+  send_request(get_controller(), ConfigureRequest{.nodes_to_drain = {node}});
+  ASSERT_EQ(get_metadata().find_team_of_node(node), nullptr);
+  expect_recovery_from_old_disks();
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
