@@ -65,3 +65,10 @@ the storage nodes' event loops waited for a core 30 to 50% of the time, and the 
 
 **The limit of 2 s is missed in all three.** The latency rose gradually, as the backlog of an open loop does, and not in one stall. Whether the cluster keeps up
 with cores of its own is not measured. A fourth run was abandoned when its threads waited three quarters of the time.
+
+## A scan after scattered deletes: unsolved
+
+Reading the first 10 rows right after 5 million scattered single deletes took 7.2, 13.5, 12.5 and 11.6 s on the same overloaded machine, against a goal
+of 5 s. That is with growing loads, and with compaction of files that are mostly tombstones. In one run the read threads of all replicas used 10 s of CPU
+time, so the load alone does not explain it. A profile shows RocksDB's iterator stepping through entries, and no seeks. It does not tell tombstones from
+rows whose deletion is still in memory, nor how much of the work retries repeat.
