@@ -40,7 +40,10 @@ With the spans they finish 28,057 in 10 s.
 ## Split points
 
 Short jobs in rotation protected the other tenants, but a queue of requests outlasts the 1.5 s after which a client abandons one. So a node refuses
-what it cannot start at once. 2,457 points on 230 MB take 0.2 s.
+what it cannot start at once. 2,457 points on 230 MB take 0.2 to 0.35 s.
+
+A team finishes about three such calls a second, with one thread or eight. With 64 threads no call finished in 15 s, with or without the client's resend
+of a refused shard. Probably they advance together, one shard at a time, and need about 20 s; that is not confirmed.
 
 ## Results
 

@@ -177,10 +177,16 @@ Task<Result<EstimateSizeReply>> estimate_size(Attempt& attempt, KeyRange range,
   const Status status = co_await attempt.bind_tenant();
   CIRRUS_CO_RETURN_IF_ERROR(status);
   EstimateSizeRequest request{attempt.get_tenant()->id, {}, chunk_bytes};
+  constexpr Duration kResendDelay = 20ms;
   EstimateSizeReply total;
   while (!range.is_empty()) {
     Result<EstimateSizeReply> reply =
         co_await attempt.read_shard({range.begin, range.end}, request);
+    // A retry of the transaction would begin at the first shard again, and might never finish.
+    if (reply.has_error(ErrorCode::server_overloaded) && !total.split_keys.empty()) {
+      co_await sleep_for(kResendDelay);
+      continue;
+    }
     CIRRUS_CO_RETURN_IF_ERROR(reply);
     total.byte_count += reply->byte_count;
     std::ranges::move(reply->split_keys, std::back_inserter(total.split_keys));
