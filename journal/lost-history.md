@@ -35,16 +35,26 @@ for skipping in the follower all had a race, so both streams now share a group.
 | 150 seeds | 1 | The same before any recovery was forced; the guess that only a forced one matters was wrong. The rows now stay after every unproven recovery, until a purge. `recover` also refused to run, because the copy was incomplete and not stranded. |
 | 400 seeds | 3 | Twice no copy held any range, and the salvage gave up. Once the evacuation of the dead team moved the ranges back, which cleared the kept rows. |
 | 491 seeds, those three included | 0 | |
-| 1,000 new seeds | 1 | Not fixed; see the first item below. |
+| 1,000 new seeds | 1 | A move replayed before any recovery; see below. |
 
 With real processes, the first fault now waits and loses nothing, all 8 tenants stay readable after the second, and the new tenant of
 the third is empty. The cost is disk space: the second team's 108 MB of tables became 217 MB until its quarantine is deleted.
 
+## Replayed deletions
+
+Keeping the rows of drops from before a version jump left three holes: a move replayed before any recovery, a replayed return move, and a
+replayed removal from the team. In each, the proof behind the deletion was old by the time it was carried out.
+
+| Option | Verdict |
+|---|---|
+| A hard-linked checkpoint from each start, until full replication | Rejected: a node seeds one team, so the salvage would have to merge two engines, and each restart needs another checkpoint. |
+| Keep what is dropped below the member's retention version, and let the distributor purge | Rejected: the purge is a stream entry, which is replayed too, and the distributor counts dead nodes as alive for 1.5 s. |
+| Stop the replay at a deletion | Rejected: one unavailable team would stop the others. |
+| Never delete on an order; ask the current owners first | Built. It needs no notion of "old", so every move of every seed runs it, and the purge delta and the filter of sourceless moves are gone. |
+
+One confirmation suffices. A majority would block a former member from rejoining a team with one survivor.
+
 ## Left open
 
-- An old storage disk that gets the last view from a surviving controller replays a move before any recovery, and so clears a range
-  whose destination is old too. A likely fix: keep the rows of every drop below the member's retention version, which each restart
-  raises, and purge after each such restart.
- are in the memory of running nodes, but the salvage does not use them.
 - No command imports a quarantined copy.
 - A surviving log disk from before the last generation cannot be used.
