@@ -104,3 +104,15 @@ applied request increments it, so that draining a drained node also invalidates 
 value, because a write with an unknown outcome makes the controller apply its queue twice. A command now costs two register writes.
 
 **Test.** `Operations.DelayedUndrainDoesNotUndoALaterDrain`.
+
+## A hung disk was preferred to an unfit node
+
+**Symptom.** Seed 163 at 61964eb: with four machines and one hung disk, every recovery attempt recruited a log on that disk.
+
+**Root cause.** The only other candidate had had a slow link 12 s earlier, which keeps a node unfit for 60 s. Placement compared
+unfitness first, and a hung disk was only a penalty. A drained node, or one low on space, had the same effect without a time limit. That the
+hung disk was the controller's own, the first guess, did not matter.
+
+**Fix.** A hung disk ranks last for a log. It is still no unfitness, as a stall of 0.5 s would then cause a recovery.
+
+**Test.** `PlacementTest.LogPrefersAnUnfitNodeToAHungDisk`.

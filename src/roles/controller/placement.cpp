@@ -218,7 +218,9 @@ const Placement::Candidate* Placement::find_best_candidate(
     // The generation's first commit waits until each commit proxy's node has the metadata.
     const bool would_delay =
         kind == RoleKind::commit_proxy && candidate.record->report.lacks_metadata;
-    return std::tuple(cost.unfitness, cost.penalty, would_delay, cost.contention,
+    // An unfit node can run a log, and one with a hung disk cannot.
+    const bool would_block = kind == RoleKind::log && candidate.has_hung_disk;
+    return std::tuple(would_block, cost.unfitness, cost.penalty, would_delay, cost.contention,
                       *candidate.zone_load,
                       rank_client_connections(kind, candidate.record->report));
   };

@@ -88,6 +88,18 @@ TEST_F(PlacementTest, AvoidsUnfitNodesUnlessNoOtherExists) {
   EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{5, 6, 7}));
 }
 
+TEST_F(PlacementTest, LogPrefersAnUnfitNodeToAHungDisk) {
+  add_nodes(4);
+  view.state.configuration.drained_nodes = {4};
+  reports[1].disk_stall = options.hung_disk_stall;
+  run_for(options.tick_interval);
+  start_generation();
+  EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{2, 3, 4}));
+  EXPECT_FALSE(is_recovery_proposed_within(10s));
+  reports[1].disk_stall = {};
+  EXPECT_TRUE(is_recovery_proposed_within(5s));
+}
+
 TEST_F(PlacementTest, SmallClusterHasOneOfEachRole) {
   add_nodes(15);
   const RoleCounts counts = Placement(registry, view.state.configuration, 0).get_role_counts();
