@@ -44,6 +44,9 @@ The refusal is retryable, since a stale address may lead to another instance whi
 of the coordinators makes the error permanent. The client does not follow to the new instance: a watch or an unresolved commit
 cannot be carried over, and an application should learn that all of its data is gone.
 
+A new process with an old tenant credential connects, if the authority was kept, so tenant ids derive from the instance id.
+The first test of that failed for the tenant `default`, which the team planner still numbered from the metadata's counter.
+
 ## Stale coordinators
 
 Resending the write fails if the member has promised a rival's higher ballot, and adoption needs more peers than may be left.

@@ -1,6 +1,7 @@
 """libfdb_c.so against a cluster with TLS. Network options are per process, so each run is one."""
 
 import os
+import shutil
 import subprocess
 import sys
 
@@ -30,10 +31,8 @@ def secure_cluster(tmp_path_factory):
     cluster = LocalCluster(tmp_path_factory.mktemp("secure"))
     cluster.start("--combined-nodes", 3, "--tls")
     cluster.run("tenant", "create", "shop")
-    authority = ("--authority", cluster.directory / "authority.pem")
-    for name, *arguments in (("writer.pem",), ("reader.pem", "--read-only")):
-        output = ("--output", cluster.directory / name)
-        cluster.run("credential", "issue", *authority, *output, "--tenant", "shop", *arguments)
+    cluster.issue_credential("writer.pem", "--tenant", "shop")
+    cluster.issue_credential("reader.pem", "--tenant", "shop", "--read-only")
     yield cluster
     cluster.stop()
 
@@ -66,3 +65,26 @@ def test_unusable_credential_fails_the_open(secure_cluster):
 
 def test_missing_credential_is_refused(secure_cluster):
     assert run_program(secure_cluster) == [PERMISSION_DENIED] * 2
+
+
+def test_tenant_credential_reaches_no_tenant_of_a_recreated_cluster(secure_cluster, tmp_path):
+    old_credentials = [
+        secure_cluster.directory / "writer.pem",
+        secure_cluster.issue_credential("default.pem", "--tenant", "default"),
+    ]
+    for name in ("cirruskv.cluster", "authority.pem", "node.pem", "administrator.pem"):
+        shutil.copy(secure_cluster.directory / name, tmp_path)
+    recreated = LocalCluster(tmp_path)
+    try:
+        recreated.start("--combined-nodes", 3, "--tls")
+        # "other" is the first created tenant, as "shop" was in the old cluster.
+        for tenant in ("other", "shop"):
+            recreated.run("tenant", "create", tenant)
+        new_credential = recreated.issue_credential("new.pem", "--tenant", "shop")
+        assert run_program(recreated, CIRRUSKV_CREDENTIAL=new_credential) == ["ok", "ok"]
+        for path in old_credentials:
+            for tenant in ("default", "other", "shop"):
+                outcomes = run_program(recreated, CIRRUSKV_CREDENTIAL=path, CIRRUSKV_TENANT=tenant)
+                assert outcomes == [PERMISSION_DENIED] * 2, f"{path.name} in tenant {tenant}"
+    finally:
+        recreated.stop()

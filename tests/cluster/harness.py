@@ -147,6 +147,13 @@ class LocalCluster:
             text=True,
         )
 
+    def issue_credential(self, name, *arguments):
+        """Returns the path of a new credential. `arguments` go to `cirruskv credential issue`."""
+        path = self.directory / name
+        authority = self.directory / "authority.pem"
+        self.run("credential", "issue", "--authority", authority, "--output", path, *arguments)
+        return path
+
     def get_status(self):
         return json.loads(self.run("status", "--json", check=False).stdout)
 

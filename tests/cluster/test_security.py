@@ -17,13 +17,6 @@ def secure_cluster(make_cluster):
     return cluster
 
 
-def issue_credential(cluster, name, *arguments):
-    path = cluster.directory / name
-    authority = cluster.directory / "authority.pem"
-    cluster.run("credential", "issue", "--authority", authority, "--output", path, *arguments)
-    return path
-
-
 def get_refusal(cluster, credential, *arguments):
     result = cluster.run(*arguments, "--credential", credential, check=False)
     assert result.returncode == 1, result.stdout
@@ -62,7 +55,7 @@ def test_init_leads_to_a_secure_cluster(tmp_path):
 
 
 def test_tenant_credential_cannot_administer(secure_cluster):
-    credential = issue_credential(secure_cluster, "shop.pem", "--tenant", "shop")
+    credential = secure_cluster.issue_credential("shop.pem", "--tenant", "shop")
     for command in (
         ["tenant", "list"],
         ["tenant", "create", "other"],
@@ -95,13 +88,13 @@ def test_unusable_credential_files(secure_cluster, tmp_path):
 
 
 def test_credential_expires(secure_cluster):
-    credential = issue_credential(secure_cluster, "a.pem", "--administrator", "--valid-for", "1s")
+    credential = secure_cluster.issue_credential("a.pem", "--administrator", "--valid-for", "1s")
     time.sleep(1.1)
     assert "has expired" in get_refusal(secure_cluster, credential, "tenant", "list")
 
 
 def test_revocation_survives_a_restart_and_spares_credentials_in_use(secure_cluster):
-    credential = issue_credential(secure_cluster, "second.pem", "--administrator")
+    credential = secure_cluster.issue_credential("second.pem", "--administrator")
     secure_cluster.run("tenant", "list", "--credential", credential)
     credential_id = run_cirruskv("credential", "show", credential).stdout.split()[1].rstrip(",")
     assert credential_id in (secure_cluster.directory / "issued-credentials.txt").read_text()
@@ -132,7 +125,7 @@ def test_node_credential_is_replaced_without_a_restart(secure_cluster):
     wait_for_event("credential_not_reloaded")
     secure_cluster.run("tenant", "create", "during")
 
-    issue_credential(secure_cluster, "new.pem", "--node").replace(node_file)
+    secure_cluster.issue_credential("new.pem", "--node").replace(node_file)
     wait_for_event("credential_reloaded")
     wait_until(
         lambda: secure_cluster.run("credential", "revoke", old_file, check=False).returncode == 0,
@@ -181,7 +174,7 @@ def test_authority_is_replaced_as_the_documentation_describes(secure_cluster, tm
 
 
 def test_shell_starts_in_the_tenant_of_its_credential(secure_cluster):
-    credential = issue_credential(secure_cluster, "shop.pem", "--tenant", "shop")
+    credential = secure_cluster.issue_credential("shop.pem", "--tenant", "shop")
     secure_cluster.run("shell", "--credential", credential, "--execute", "set seat alice")
     result = secure_cluster.run("shell", "--tenant", "shop", "--execute", "get seat")
     assert result.stdout == "alice\n"

@@ -81,8 +81,9 @@ class Distributor final : public Role {
   Task<> commit_plans() {
     co_await commit_plan([this](const Metadata& metadata) {
       Random& random = context_.runtime.get_random();
-      return plan_team_changes(metadata, census_,
-                               choose_next_team_id(metadata, get_history(), random), random);
+      const NextIds next_ids{choose_next_team_id(metadata, get_history(), random),
+                             choose_next_tenant_number(metadata, context_.views.get()->state)};
+      return plan_team_changes(metadata, census_, next_ids, random);
     });
     co_await commit_plan([this](const Metadata& metadata) {
       return plan_retention_changes(metadata, census_, get_trim_hold_timeout());

@@ -29,9 +29,10 @@ size_t count_sources(const Team& team, const NodeCensus& census) {
 
 class TeamPlanner {
  public:
-  TeamPlanner(const Metadata& metadata, const NodeCensus& census, Random& random)
+  TeamPlanner(const Metadata& metadata, const NodeCensus& census, NextIds next_ids, Random& random)
       : metadata_(metadata),
         census_(census),
+        next_ids_(next_ids),
         replica_count_(census.get_configuration().replica_count),
         spares_(census.get_spares(metadata)) {
     // A stranded copy on a spare may be what a team without a source needs for its salvage.
@@ -45,7 +46,7 @@ class TeamPlanner {
     random.shuffle(spares_);
   }
 
-  Changes plan(TeamId next_team_id) {
+  Changes plan() {
     size_t reserved_spare_count = census_.get_configuration().spare_storage_count;
     for (const auto& [id, current_team] : metadata_.get_teams()) {
       Team team = current_team;
@@ -56,7 +57,7 @@ class TeamPlanner {
       reserved_spare_count += census_.count_members(team, {down});
       if (team != current_team) changes_.emplace_back(PutTeam{team});
     }
-    if (census_.have_registrations_settled()) form_teams(reserved_spare_count, next_team_id);
+    if (census_.have_registrations_settled()) form_teams(reserved_spare_count);
     return std::move(changes_);
   }
 
@@ -149,12 +150,12 @@ class TeamPlanner {
     return best;
   }
 
-  void form_teams(size_t reserved_spare_count, TeamId next_team_id) {
+  void form_teams(size_t reserved_spare_count) {
     const bool is_new_cluster = metadata_.get_teams().empty();
     std::vector<TeamId> new_teams;
     while (spares_.size() >= replica_count_ + reserved_spare_count ||
            (is_new_cluster && new_teams.empty())) {
-      Team team{.id = static_cast<TeamId>(next_team_id + new_teams.size())};
+      Team team{.id = static_cast<TeamId>(next_ids_.team_id + new_teams.size())};
       std::set<std::string> zones;
       while (zones.size() < replica_count_) {
         const NodeReport* spare = take_spare(zones, 0);
@@ -178,12 +179,13 @@ class TeamPlanner {
                             : encode_big_endian(UINT64_MAX / teams.size() * (index + 1));
       changes_.emplace_back(AssignShard{{std::exchange(begin, end), end}, {teams[index]}});
     }
-    changes_.emplace_back(PutTenant{{.id = make_tenant_id(metadata_.get_next_tenant_number()),
-                                     .name = Bytes(kDefaultTenantName)}});
+    changes_.emplace_back(PutTenant{
+        {.id = make_tenant_id(next_ids_.tenant_number), .name = Bytes(kDefaultTenantName)}});
   }
 
   const Metadata& metadata_;
   const NodeCensus& census_;
+  NextIds next_ids_;
   size_t replica_count_;
   std::vector<const NodeReport*> spares_;
   Changes changes_;
@@ -191,9 +193,9 @@ class TeamPlanner {
 
 }  // namespace
 
-Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, TeamId next_team_id,
+Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, NextIds next_ids,
                           Random& random) {
-  return TeamPlanner(metadata, census, random).plan(next_team_id);
+  return TeamPlanner(metadata, census, next_ids, random).plan();
 }
 
 std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCensus& census) {

@@ -7,10 +7,16 @@
 
 namespace cirrus::distributor {
 
+// The first unused ones; see id_allocation.h.
+struct NextIds {
+  TeamId team_id = kNoTeam;
+  uint64_t tenant_number = 0;
+};
+
 // Returns the changes that form teams from free nodes, add spares to teams that lack a member,
 // and remove members whose replacements are durable. On a new cluster they also divide the key
 // space among the first teams and create the default tenant.
-Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, TeamId next_team_id,
+Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, NextIds next_ids,
                           Random& random);
 
 // Returns the teams that lack a member which no spare replaces, and whose shards must therefore

@@ -66,7 +66,9 @@ class PlannerTest : public testing::Test {
             .durable_version = version};
       }
       census.update(nodes, configuration, now);
-      apply(plan_team_changes(metadata, census, metadata.get_next_team_id(), random));
+      apply(plan_team_changes(metadata, census,
+                              {metadata.get_next_team_id(), metadata.get_next_tenant_number()},
+                              random));
       apply(plan_retention_changes(metadata, census, options.trim_hold_timeout));
       std::vector<ShardLoad> loads;
       for (const auto entry : metadata.get_shards()) loads.push_back(measure(entry.get_range()));
