@@ -52,6 +52,9 @@ replayed removal from the team. In each, the proof behind the deletion was old b
 | Stop the replay at a deletion | Rejected: one unavailable team would stop the others. |
 | Never delete on an order; ask the current owners first | Built. It needs no notion of "old", so every move of every seed runs it, and the purge delta and the filter of sourceless moves are gone. |
 
+One of the next 450 seeds found an older defect: a node restarted between two surveys, and obeyed the order to strand its copy before it had
+replayed the logs.
+
 One confirmation suffices. A majority would block a former member from rejoining a team with one survivor.
 
 ## Left open

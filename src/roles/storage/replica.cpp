@@ -42,7 +42,12 @@ CopyDescription Replica::describe_copy() const {
 }
 
 Result<CopyDescription> Replica::handle_describe_copy(const DescribeCopyRequest& request) {
-  if (request.should_strand) strand("a salvage needs the copy");
+  // A node that has restarted since the survey must first replay what only the logs hold.
+  const VersionTracker& versions = state_.versions;
+  if (request.should_strand && versions.is_following_stream() &&
+      versions.get_committed() >= versions.get_followed_history().forced_timeline.start_version) {
+    strand("a salvage needs the copy");
+  }
   return describe_copy();
 }
 

@@ -1,0 +1,53 @@
+"""Forces a recovery from one old log disk, while the storage nodes have later commits."""
+
+import shutil
+
+from harness import wait_until
+
+
+def run_shell(cluster, tenant, script):
+    return cluster.run("shell", "--tenant", tenant, "--execute", script).stdout
+
+
+def wait_until_persisted(cluster):
+    def list_versions(field):
+        nodes = cluster.get_status()["nodes"]
+        return [node["storage"][field] for node in nodes if "storage" in node["roles"]]
+
+    # Reports trail the last commit by a heartbeat.
+    version = max(list_versions("applied_version")) + 1_000_000
+    wait_until(lambda: min(list_versions("durable_version")) >= version, "persistence")
+
+
+def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_path):
+    cluster = make_cluster("--stateless-nodes", 5, "--log-nodes", 3, "--storage-nodes", 3)
+    cluster.wait_until_healthy()
+    run_shell(cluster, "default", "set early before-the-copy")
+    logs = cluster.find_nodes("log")
+    shutil.copytree(cluster.directory / logs[0], tmp_path / "old-log")
+    cluster.run("tenant", "create", "late")
+    run_shell(cluster, "late", "set key after-the-copy")
+    wait_until_persisted(cluster)
+
+    cluster.kill_nodes(*logs)
+    for name in logs:
+        shutil.rmtree(cluster.directory / name)
+    (tmp_path / "old-log").rename(cluster.directory / logs[0])
+    restart = cluster.spawn("local", "start", "--directory", cluster.directory)
+    try:
+        wait_until(
+            lambda: sum(node["alive"] for node in cluster.get_status()["nodes"]) == 11, "11 nodes"
+        )
+        assert not cluster.get_status()["available"]
+        cluster.run("recover", "--accept-data-loss")
+        cluster.wait_until_healthy()
+    finally:
+        restart.communicate(timeout=120)
+
+    assert "before-the-copy" in run_shell(cluster, "default", "get early")
+    (recovered,) = set(cluster.run("tenant", "list").stdout.split()) - {"default"}
+    assert recovered.startswith("recovered-")
+    assert "after-the-copy" in run_shell(cluster, recovered, "get key")
+    cluster.run("tenant", "create", "new")
+    assert "after-the-copy" not in run_shell(cluster, "new", "get key")
+    assert "All replicas agree" in cluster.run("verify").stdout
