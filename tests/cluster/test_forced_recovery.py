@@ -9,16 +9,6 @@ def run_shell(cluster, tenant, script):
     return cluster.run("shell", "--tenant", tenant, "--execute", script).stdout
 
 
-def wait_until_persisted(cluster):
-    def list_versions(field):
-        nodes = cluster.get_status()["nodes"]
-        return [node["storage"][field] for node in nodes if "storage" in node["roles"]]
-
-    # Reports trail the last commit by a heartbeat.
-    version = max(list_versions("applied_version")) + 1_000_000
-    wait_until(lambda: min(list_versions("durable_version")) >= version, "persistence")
-
-
 def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_path):
     cluster = make_cluster("--stateless-nodes", 5, "--log-nodes", 3, "--storage-nodes", 3)
     cluster.wait_until_healthy()
@@ -27,7 +17,8 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_
     shutil.copytree(cluster.directory / logs[0], tmp_path / "old-log")
     cluster.run("tenant", "create", "late")
     run_shell(cluster, "late", "set key after-the-copy")
-    wait_until_persisted(cluster)
+    # Storage nodes learn that a version has committed only from a later one.
+    run_shell(cluster, "late", "set next 1; set next 2; get next")
 
     cluster.kill_nodes(*logs)
     for name in logs:
