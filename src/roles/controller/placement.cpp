@@ -22,8 +22,7 @@ constexpr uint32_t kLightRoleLoad = 1;
 constexpr uint32_t kDrainedUnfitness = 1;
 constexpr uint32_t kLowSpaceUnfitness = 2;
 constexpr uint32_t kSlowDiskUnfitness = 4;
-constexpr uint32_t kSlowLinkUnfitness = 8;
-constexpr uint32_t kStoppingUnfitness = 16;
+constexpr uint32_t kStoppingUnfitness = 8;
 
 // Above that of any history of faults.
 constexpr uint32_t kHungDiskPenalty = 1'000'000;
@@ -190,14 +189,14 @@ void Placement::add_role(const PlacedRole& role) {
 
 bool Placement::is_fit(RoleKind kind, NodeId node) const {
   const auto entry = candidates_.find(node);
-  return entry != candidates_.end() && compute_cost(kind, entry->second).unfitness == 0;
+  return entry != candidates_.end() && !entry->second.record->report.is_link_slow &&
+         compute_cost(kind, entry->second).unfitness == 0;
 }
 
 PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate) {
   const NodeRecord& record = *candidate.record;
   PlacementCost cost{.penalty = candidate.penalty, .contention = candidate.load};
   if (candidate.is_drained) cost.unfitness += kDrainedUnfitness;
-  if (record.report.is_link_slow) cost.unfitness += kSlowLinkUnfitness;
   if (record.report.is_stopping) cost.unfitness += kStoppingUnfitness;
   if (kind == RoleKind::log) {
     if (record.is_space_low) cost.unfitness += kLowSpaceUnfitness;

@@ -162,8 +162,11 @@ Task<Result<RecoveryPoint>> Recovery::fence_logs() {
     const Duration elapsed = context_.runtime.get_time() - start_time;
     Result<RecoveryPoint> point = choose_point(fence, elapsed);
     if (point.is_ok()) {
-      if (elapsed >= options.live_log_wait || !fence.is_live_log_pending()) co_return point;
-      co_await context_.nodes_changed.wait(options.live_log_wait - elapsed);
+      // The recruits may have been cut off from the logs that answered first.
+      const Duration source_wait =
+          has_recruitment_failed_ ? options.link_check_timeout : options.live_log_wait;
+      if (elapsed >= source_wait || !fence.is_live_log_pending()) co_return point;
+      co_await context_.nodes_changed.wait(source_wait - elapsed);
       continue;
     }
     report_progress(RecoveryPhase::fence, point.get_error().message);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "simulator/checks/availability_prober.h"
 #include "simulator/checks/commit_prober.h"
 #include "simulator/checks/identity_invariants.h"
 #include "simulator/checks/register_invariants.h"
@@ -10,12 +11,12 @@
 #include "simulator/scenarios/random_options.h"
 #include "simulator/scenarios/scenario.h"
 #include "simulator/scenarios/workload_driver.h"
+#include "simulator/scripts/partial_fault.h"
 
 namespace cirrus::simulator {
 namespace {
 
-// Commits must resume within this time of a tolerated failure.
-constexpr Duration kRecoveryLimit = 5s;
+constexpr Duration kRecoveryLimit = AvailabilityProber::kRecoveryLimit;
 
 // Bounds each wait for commits, for repair and for the workloads' final checks.
 constexpr Duration kLivenessTimeout = 120s;
@@ -34,6 +35,7 @@ struct RunPlan {
   std::optional<FaultScript> script;
   // An early script meets no damaged disk, and a late one a cluster with more history.
   bool is_script_early = false;
+  bool has_partial_fault = false;
   bool has_permanent_failures = false;
 };
 
@@ -68,6 +70,7 @@ RunPlan draw_plan(const RunRequest& request) {
   }
   if (plan.workload_names.empty()) plan.workload_names.emplace_back(kModelWorkload);
   if (!request.workload_names.empty()) plan.workload_names = request.workload_names;
+  plan.has_partial_fault = random.draw_boolean(0.4) && request.fault_level == FaultLevel::all;
   return plan;
 }
 
@@ -103,9 +106,10 @@ class RandomRun {
   ~RandomRun() { world_.shut_down(); }
 
   RunResult run() {
-    for (const auto phase : {&RandomRun::run_early_script, &RandomRun::inject_faults,
-                             &RandomRun::wait_for_recovery, &RandomRun::run_late_script,
-                             &RandomRun::fail_permanently, &RandomRun::finish_workloads}) {
+    for (const auto phase :
+         {&RandomRun::run_early_script, &RandomRun::inject_faults, &RandomRun::wait_for_recovery,
+          &RandomRun::run_late_script, &RandomRun::fail_partially, &RandomRun::fail_permanently,
+          &RandomRun::finish_workloads}) {
       if (!has_failed()) (this->*phase)();
     }
     check_turn_work();
@@ -194,6 +198,11 @@ class RandomRun {
     return status.is_ok() ? "the cluster is fully replicated" : status.get_error().message;
   }
 
+  void fail_partially() {
+    if (plan_.has_partial_fault && injector_.try_run_script(kPartialFaultScript, violations_))
+      wait_for_recovery();
+  }
+
   // Healing everything would hide livelocks, so the last failures stay in place.
   void fail_permanently() {
     if (!plan_.has_permanent_failures) return;
@@ -202,12 +211,12 @@ class RandomRun {
     if (!cluster_.wait_until_fully_replicated(kLivenessTimeout).is_ok()) {
       return wait_for_repair("a repair");
     }
+    AvailabilityProber availability(cluster_);
     prober_.reset_max_latency();
     can_compare_replicas_ = injector_.inject_permanent_failures();
-    const auto is_late = [&] { return prober_.get_max_latency() > kRecoveryLimit; };
-    wait_until(is_late, kRecoveryLimit + 1s);
+    availability.check_availability(kRecoveryLimit + 1s, violations_);
     measurements_["max_outage_seconds"] = to_seconds(prober_.get_max_latency());
-    if (is_late()) {
+    if (prober_.get_max_latency() > kRecoveryLimit) {
       violations_.add("liveness: a tolerated failure blocked commits for more than {} s: {}",
                       to_seconds(kRecoveryLimit), describe_shortfall());
     }
