@@ -34,19 +34,27 @@ class SeededEngine final : public ForwardingEngine {
     return ForwardingEngine::get(key, mode);
   }
 
-  Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
-              RowVisitor visit) override {
-    if (!draw_miss(mode)) return ForwardingEngine::scan(begin, end, is_reverse, mode, visit);
-    uint64_t remaining_row_count = random_.draw_below(4);
+  Result<KeyRange> scan_part(KeyRangeView range, bool is_reverse, ReadMode mode,
+                             RowVisitor visit) override {
+    const bool is_miss = draw_miss(mode);
+    if (!is_miss && !random_.draw_boolean(kEarlyEndProbability)) {
+      return ForwardingEngine::scan_part(range, is_reverse, mode, visit);
+    }
+    uint64_t remaining_row_count = random_.draw_below(4) + (is_miss ? 0 : 1);
     bool is_stopped_by_visitor = false;
-    CIRRUS_RETURN_IF_ERROR(
-        ForwardingEngine::scan(begin, end, is_reverse, mode, [&](BytesView key, BytesView value) {
-          if (remaining_row_count == 0) return false;
-          --remaining_row_count;
+    KeyRange unread;
+    const Result<KeyRange> result =
+        ForwardingEngine::scan_part(range, is_reverse, mode, [&](BytesView key, BytesView value) {
+          if (remaining_row_count-- == 0) {
+            unread = get_unread_range(range, is_reverse, key);
+            return false;
+          }
           is_stopped_by_visitor = !visit(key, value);
           return !is_stopped_by_visitor;
-        }));
-    return is_stopped_by_visitor ? Status() : Error{ErrorCode::would_block, {}};
+        });
+    CIRRUS_RETURN_IF_ERROR(result);
+    if (is_miss && !is_stopped_by_visitor) return Error{ErrorCode::would_block, {}};
+    return unread.is_empty() ? *result : unread;
   }
 
   Status write(MutationSpan batch) override {
@@ -67,6 +75,8 @@ class SeededEngine final : public ForwardingEngine {
   }
 
  private:
+  static constexpr double kEarlyEndProbability = 0.05;
+
   void draw_background_jobs() {
     if (environment_ != nullptr && random_.draw_boolean(compaction_probability_)) {
       environment_->run_background_jobs();

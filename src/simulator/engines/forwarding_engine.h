@@ -12,9 +12,9 @@ class ForwardingEngine : public Engine {
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
     return engine_->get(key, mode);
   }
-  Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
-              RowVisitor visit) override {
-    return engine_->scan(begin, end, is_reverse, mode, visit);
+  Result<KeyRange> scan_part(KeyRangeView range, bool is_reverse, ReadMode mode,
+                             RowVisitor visit) override {
+    return engine_->scan_part(range, is_reverse, mode, visit);
   }
   Status write(MutationSpan batch) override { return engine_->write(batch); }
   Status create_checkpoint(const std::string& directory) override {

@@ -100,16 +100,17 @@ class ModelEngine final : public Engine {
     return row->second;
   }
 
-  Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode /*mode*/,
-              RowVisitor visit) override {
-    if (begin >= end) return {};
+  Result<KeyRange> scan_part(KeyRangeView range, bool is_reverse, ReadMode /*mode*/,
+                             RowVisitor visit) override {
+    const auto [begin, end] = range;
+    if (begin >= end) return KeyRange();
     auto first = rows_.lower_bound(to_key(begin));
     auto last = rows_.lower_bound(to_key(end));
     while (first != last) {
       const auto row = is_reverse ? --last : first++;
       if (!visit(row->first, row->second)) break;
     }
-    return {};
+    return KeyRange();
   }
 
   Status write(MutationSpan mutations) override {

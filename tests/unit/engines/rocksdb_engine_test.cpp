@@ -181,6 +181,33 @@ TEST_F(RocksDbCompaction, QueueHeadIsFoundWithoutSteppingOverDequeuedItems) {
   }
 }
 
+TEST_F(RocksDbCompaction, ScanAmongScatteredTombstonesEndsEarlyAndResumes) {
+  write_rows(0, 50'000, 1, MutationType::set);
+  // No batch has 64 adjacent clears, which would become a range tombstone.
+  std::array<MutationList, 3> batches;
+  for (uint64_t number = 1; number < 49'999; ++number) {
+    const size_t index = (number % 32 == 0 ? 1 : 0) + (number % 1024 == 0 ? 1 : 0);
+    batches.at(index).push_back({MutationType::clear, make_key(number), {}});
+  }
+  for (const MutationList& batch : batches) {
+    ASSERT_TRUE(write_without_maintenance(*engine_, batch).is_ok());
+  }
+  for (const bool is_reverse : {false, true}) {
+    std::vector<Bytes> keys;
+    const auto add_key = [&](BytesView key, BytesView /*value*/) {
+      keys.emplace(is_reverse ? keys.begin() : keys.end(), key);
+      return true;
+    };
+    const KeyRange unread =
+        *engine_->scan_part({"key", "kez"}, is_reverse, ReadMode::blocking, add_key);
+    ASSERT_FALSE(unread.is_empty());
+    ASSERT_TRUE(
+        engine_->scan(unread.begin, unread.end, is_reverse, ReadMode::blocking, add_key).is_ok());
+    EXPECT_EQ(keys, (std::vector{make_key(0), make_key(49'999)}));
+  }
+  finish_background_work();
+}
+
 TEST(CompactionPolicy, TriggerFallsWithReadsTombstonesAndSpace) {
   using namespace rocksdb_engine;
   constexpr uint64_t kBatchBytes = 1000;

@@ -15,10 +15,10 @@ class UncachedEngine final : public simulator::ForwardingEngine {
     if (mode == ReadMode::memory_only) return Error{ErrorCode::would_block};
     return ForwardingEngine::get(key, mode);
   }
-  Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
-              RowVisitor visit) override {
+  Result<KeyRange> scan_part(KeyRangeView range, bool is_reverse, ReadMode mode,
+                             RowVisitor visit) override {
     if (mode == ReadMode::memory_only) return Error{ErrorCode::would_block};
-    return ForwardingEngine::scan(begin, end, is_reverse, mode, visit);
+    return ForwardingEngine::scan_part(range, is_reverse, mode, visit);
   }
 };
 

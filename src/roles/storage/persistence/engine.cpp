@@ -2,6 +2,20 @@
 
 namespace cirrus {
 
+Status Engine::scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
+                    RowVisitor visit) {
+  Result<KeyRange> remaining = scan_part({begin, end}, is_reverse, mode, visit);
+  while (remaining.is_ok() && !remaining->is_empty()) {
+    remaining = scan_part({remaining->begin, remaining->end}, is_reverse, mode, visit);
+  }
+  return remaining.to_status();
+}
+
+KeyRange get_unread_range(KeyRangeView range, bool is_reverse, BytesView next_key) {
+  return is_reverse ? KeyRange{Bytes(range.begin), get_key_after(next_key)}
+                    : KeyRange{Bytes(next_key), Bytes(range.end)};
+}
+
 Status Engine::verify() {
   uint64_t position = kFirstFilePosition;
   do {

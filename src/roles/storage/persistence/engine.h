@@ -50,9 +50,14 @@ class Engine {
 
   virtual Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) = 0;
 
-  // Visits the rows of [begin, end) of one consistent state. It may fail after some rows.
-  virtual Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
-                      RowVisitor visit) = 0;
+  // Visits the rows of `range` of one consistent state. It may fail after some rows. To bound its
+  // work among deleted rows, it may also end early, and then returns the part that it has not
+  // read. Otherwise the result is empty.
+  virtual Result<KeyRange> scan_part(KeyRangeView range, bool is_reverse, ReadMode mode,
+                                     RowVisitor visit) = 0;
+
+  // Repeats scan_part() until nothing remains, so a concurrent write may show in the later rows.
+  Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode, RowVisitor visit);
 
   // Applies `batch` atomically; it is durable on return. It does no background work, and waits for
   // compaction only if the disk cannot keep up with the batches.
@@ -102,6 +107,9 @@ class Engine {
   // parts of equal bytes.
   virtual std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) = 0;
 };
+
+// The part of `range` that remains if a scan ends before it visits `next_key`.
+KeyRange get_unread_range(KeyRangeView range, bool is_reverse, BytesView next_key);
 
 // Checks the precondition of Engine::write(), one mutation at a time.
 class BatchOrderChecker {

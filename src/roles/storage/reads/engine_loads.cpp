@@ -10,19 +10,17 @@ Result<ValueLoad::Output> ValueLoad::read(Engine& engine, ReadMode mode) const {
 
 Result<LoadedRows> RangeLoad::read(Engine& engine, ReadMode mode) const {
   LoadedRows loaded{range, {}, is_reverse};
+  Bytes& bound = is_reverse ? loaded.range.begin : loaded.range.end;
   ScanLimits remaining = limits;
-  const Status status =
-      engine.scan(range.begin, range.end, is_reverse, mode, [&](BytesView key, BytesView value) {
+  const Result<KeyRange> unread = engine.scan_part(
+      {range.begin, range.end}, is_reverse, mode, [&](BytesView key, BytesView value) {
         loaded.rows.push_back({key, value});
         if (remaining.deduct_row(key, value)) return true;
-        if (is_reverse) {
-          loaded.range.begin = key;
-        } else {
-          loaded.range.end = get_key_after(key);
-        }
+        bound = is_reverse ? Bytes(key) : get_key_after(key);
         return false;
       });
-  CIRRUS_RETURN_IF_ERROR(status);
+  CIRRUS_RETURN_IF_ERROR(unread);
+  if (!unread->is_empty()) bound = is_reverse ? unread->end : unread->begin;
   return loaded;
 }
 

@@ -34,10 +34,10 @@ std::shared_ptr<rocksdb::Statistics> make_block_load_statistics() {
   return std::make_shared<BlockLoadStatistics>();
 }
 
-Status scan_rows(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRangeView range,
-                 bool is_reverse, ReadMode mode, RowVisitor visit) {
+Result<KeyRange> scan_rows(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRangeView range,
+                           bool is_reverse, ReadMode mode, RowVisitor visit) {
   const auto [begin, end] = range;
-  if (begin >= end) return {};
+  if (begin >= end) return KeyRange();
   const rocksdb::Slice lower_bound = to_slice(begin);
   const rocksdb::Slice upper_bound = to_slice(end);
   options.iterate_lower_bound = &lower_bound;
@@ -49,16 +49,21 @@ Status scan_rows(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRangeVi
   is_reverse ? rows->SeekToLast() : rows->Seek(lower_bound);
   while (unloaded_block_count == expected_count && rows->Valid()) {
     if (const std::optional<BytesView> value = decode_stored_value(to_view(rows->value()))) {
-      if (!visit(to_view(rows->key()), *value)) return {};
+      if (!visit(to_view(rows->key()), *value)) return KeyRange();
     } else if (++absent_count == options.max_skippable_internal_keys) {
-      return Error{ErrorCode::would_block, {}};
+      return get_unread_range(range, is_reverse, to_view(rows->key()));
     }
     expected_count = unloaded_block_count;
     is_reverse ? rows->Prev() : rows->Next();
   }
-  if (unloaded_block_count == expected_count || !rows->status().ok()) {
-    return to_status(rows->status());
+  const bool has_all_blocks = unloaded_block_count == expected_count;
+  if (has_all_blocks && mode == ReadMode::blocking && rows->status().IsIncomplete()) {
+    Bytes key;  // Despite the property's name, this is a user key: the last one examined.
+    CIRRUS_RETURN_IF_ERROR(to_status(rows->GetProperty("rocksdb.iterator.internal-key", &key)));
+    return get_unread_range(range, is_reverse, key);
   }
+  CIRRUS_RETURN_IF_ERROR(to_status(rows->status()));
+  if (has_all_blocks) return KeyRange();
   CIRRUS_PROBE("RocksDB's iterator drops an error");
   if (mode == ReadMode::memory_only) return Error{ErrorCode::would_block, {}};
   return make_error(ErrorCode::data_corrupt, "RocksDB cannot load a block of the range [{}, {})",

@@ -17,8 +17,9 @@ namespace cirrus::rocksdb_engine {
 // The database's options must have these statistics.
 std::shared_ptr<rocksdb::Statistics> make_block_load_statistics();
 
-// Implements Engine::scan(). `options` are those for `mode`.
-Status scan_rows(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRangeView range,
-                 bool is_reverse, ReadMode mode, RowVisitor visit);
+// Implements Engine::scan_part(). `options` are those for `mode`; their
+// `max_skippable_internal_keys` ends a blocking scan early, and fails a memory_only one.
+Result<KeyRange> scan_rows(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRangeView range,
+                           bool is_reverse, ReadMode mode, RowVisitor visit);
 
 }  // namespace cirrus::rocksdb_engine

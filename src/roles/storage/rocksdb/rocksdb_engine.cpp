@@ -26,8 +26,10 @@ namespace {
 // Below this many file bytes, block boundaries distort an estimate, so the range is read instead.
 constexpr uint64_t kMaxScannedFileBytes = 64 * kKibibyte;
 
-// A memory_only scan gives up after this many consecutive tombstones, to spare the event loop.
+// A scan ends after this many consecutive tombstones and deleted rows: on the event loop, and on a
+// disk thread.
 constexpr uint64_t kMaxSkippedEntryCount = 1000;
+constexpr uint64_t kMaxBlockingSkippedEntryCount = 32'000;
 
 // A scan seeks in each level-0 file, which costs as much as this many checks of a filter.
 constexpr uint64_t kReadCountPerScan = 4;
@@ -46,6 +48,7 @@ class RocksDbEngine final : public Engine {
         compactions_(*database_, get_batch_bytes(options)),
         compression_ratio_(compute_compression_ratio(*database_)) {
     memory_read_options_.max_skippable_internal_keys = kMaxSkippedEntryCount;
+    blocking_read_options_.max_skippable_internal_keys = kMaxBlockingSkippedEntryCount;
     batch_file_options_.rate_limiter = std::move(batch_rate_limiter);
   }
 
@@ -54,10 +57,10 @@ class RocksDbEngine final : public Engine {
     return read_value(*database_, get_read_options(mode), key);
   }
 
-  Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode,
-              RowVisitor visit) override {
+  Result<KeyRange> scan_part(KeyRangeView range, bool is_reverse, ReadMode mode,
+                             RowVisitor visit) override {
     read_count_.fetch_add(kReadCountPerScan, std::memory_order_relaxed);
-    return scan_rows(*database_, get_read_options(mode), {begin, end}, is_reverse, mode, visit);
+    return scan_rows(*database_, get_read_options(mode), range, is_reverse, mode, visit);
   }
 
   Status write(MutationSpan batch) override {

@@ -11,24 +11,34 @@ void RowTable::cache_value(BytesView key, OptionalValue value, Version engine_ve
 }
 
 void RowTable::cache_range(const LoadedRows& loaded, size_t max_row_count) {
-  const BytesView begin = loaded.range.begin;
-  const BytesView end = loaded.range.end;
-  for (const KeyValueView& row : loaded.rows)
-    cache_value(row.key, row.value, loaded.engine_version);
+  std::vector<KeyValueView> rows;  // In descending order, and removed once they are cached.
+  rows.reserve(loaded.rows.size());
+  for (const KeyValueView& row : loaded.rows) rows.push_back(row);
+  if (!loaded.is_reverse) std::ranges::reverse(rows);
+  if (!rows.empty()) find_or_insert(rows.front().key);
 
   // The known gaps need a row at each bound, unless the key just before that bound has one.
   const auto find_bounding_row = [&](BytesView key) -> Row& {
     Row* previous = key.ends_with('\0') ? index_.find(key.substr(0, key.size() - 1)) : nullptr;
     return previous != nullptr ? *previous : find_or_insert(key);
   };
-  const Row& first = find_bounding_row(begin);
-  const Row& last = find_bounding_row(end);
+  const Row& first = find_bounding_row(loaded.range.begin);
+  const Row& last = find_bounding_row(loaded.range.end);
   size_t count = 0;
   for (Iterator position = index_.find_at_or_after(first.get_key());; ++position, ++count) {
     Row& row = *position;
-    if (loaded.range.contains(row.get_key()))
-      set_base_value(row, std::nullopt, loaded.engine_version);
+    OptionalValue value;
+    if (!rows.empty() && rows.back().key == row.get_key()) {
+      value = rows.back().value;
+      rows.pop_back();
+    }
+    if (loaded.range.contains(row.get_key())) {
+      set_base_value(row, value, loaded.engine_version);
+    }
     if (&row == &last || count == max_row_count) break;
+    if (!rows.empty() && rows.back().key < std::next(position)->get_key()) {
+      position = std::prev(insert_after(position, rows.back().key));
+    }
     // A gap that is already known keeps its version, which protects it for earlier pins.
     if (row.gap_empty_since > oldest_version_) row.gap_empty_since = kBaseVersion;
   }

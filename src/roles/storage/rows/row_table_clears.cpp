@@ -81,8 +81,10 @@ void RowTable::add_wide_clear(BytesView begin, BytesView end, Version version) {
   const Span clear{{Bytes(begin), Bytes(end)}, version};
   wide_clears_.add(clear);
   empty_spans_.insert(clear);
-  for (const BytesView bound : {begin, end})
-    wide_clear_bounds_[index_.find(bound)->get_key()] = version;
+  for (const BytesView bound : {begin, end}) {
+    wide_clear_bounds_.insert_or_assign(wide_clear_bounds_.end(), index_.find(bound)->get_key(),
+                                        version);
+  }
   add_change(version, nullptr, kWideClearSizeFactor * get_range_change_bytes(clear.range),
              Change::Kind::wide_clear);
   version_writes_.written_bytes = written_bytes_;

@@ -211,6 +211,7 @@ RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end,
   Span run{{Bytes(position->get_key()), {}}, kBaseVersion};
   const uint64_t first_step = step_count_;
   for (; position->get_key() < end && step_count_ <= step_limit; ++step_count_) {
+    if (step_count_ % RowPrefetcher::kCapacity == 0) gather_rows(position).prefetch_revisions();
     if (const auto* span = empty_spans_.find(position->get_key(), version)) {
       const Iterator last = index_.find_at_or_before(span->range.end);
       if (last != position) {
@@ -270,10 +271,12 @@ ScanResult RowTable::scan_loaded(const LoadedRows& loaded, Version version, size
   const BytesView end = loaded.range.end;
   const uint64_t step_limit = step_count_ + max_step_count;
   LoadedRowMerger merger(*this, loaded, version, visit);
+  size_t count = 0;
   if (loaded.is_reverse) {
     Iterator position = index_.find_at_or_after(end);
     do {
       if (step_count_ > step_limit) return make_paused_result(begin, position->get_key());
+      if (count++ % RowPrefetcher::kCapacity == 0) prefetch_reverse(position, begin);
       const Row& row = *(--position);
       if (!merger.visit_gap(row, row.get_key())) return {.is_stopped = true};
       if (row.get_key() >= begin && !merger.visit_row(row)) return {.is_stopped = true};
@@ -284,6 +287,7 @@ ScanResult RowTable::scan_loaded(const LoadedRows& loaded, Version version, size
   while (position != index_.end() && position->get_key() < end) {
     const Row& row = *position;
     if (step_count_ > step_limit) return make_paused_result(row.get_key(), end);
+    if (++count % RowPrefetcher::kCapacity == 0) prefetch_forward(position, end);
     ++position;
     const BytesView gap_end = position == index_.end() ? end : position->get_key();
     if (row.get_key() >= begin && !merger.visit_row(row)) return {.is_stopped = true};

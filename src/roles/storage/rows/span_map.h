@@ -20,7 +20,7 @@ class SpanMap {
 
   // Returns the first span that ends after `key`, or null.
   const Span* find_first_from(BytesView key) const {
-    const auto position = spans_by_end_.upper_bound(key);
+    const auto position = is_after_all(key) ? spans_by_end_.end() : spans_by_end_.upper_bound(key);
     return position == spans_by_end_.end() ? nullptr : &position->second;
   }
 
@@ -33,9 +33,10 @@ class SpanMap {
   // Both keep the parts of other spans that lie outside the range, which must not be empty.
   void assign(const Span& span) {
     erase(span.range);
-    spans_by_end_.emplace(span.range.end, span);
+    spans_by_end_.emplace_hint(spans_by_end_.end(), span.range.end, span);
   }
   void erase(const KeyRange& range) {
+    if (is_after_all(range.begin)) return;
     auto position = spans_by_end_.upper_bound(range.begin);
     while (position != spans_by_end_.end() && position->second.range.begin < range.end) {
       Span& span = position->second;
@@ -66,6 +67,9 @@ class SpanMap {
   void clear() { spans_by_end_.clear(); }
 
  private:
+  // The clears of a commit usually ascend, which is the longest path through the tree.
+  bool is_after_all(BytesView key) const { return empty() || spans_by_end_.rbegin()->first <= key; }
+
   std::map<Bytes, Span, std::less<>> spans_by_end_;
 };
 
