@@ -94,3 +94,14 @@ Status reported full replication 0.15 s after their return. The test then wiped 
 **Fix.** The controller reports the size of the set that it plans, and a smaller set is not fully replicated.
 
 **Test.** `Operations.FullReplicationAwaitsTheCoordinatorsOfNewZones`.
+
+## Forced coordinators did not find themselves
+
+**Symptom.** All three coordinators were moved to new addresses. `force-coordinators` succeeded, and no controller was elected.
+
+**Root cause.** A node learned of new coordinators only from those in its cluster file, and none of them was left.
+
+**Fix.** A node also asks its own replica once that has accepted another membership. Asking it from the start was rejected on paper: the
+old disk of a sole coordinator would confirm its own membership, whatever the cluster file says.
+
+**Test.** `test_all_coordinators_move_at_once`.

@@ -20,6 +20,7 @@ class ElectionTally {
 
   // The addresses to ask. Old ones are dropped only when a membership is confirmed.
   const std::set<Address>& get_contacts() const { return contacts_; }
+  void add_contact(const Address& address) { contacts_.insert(address); }
 
   // The newest membership that any answer has named.
   const std::optional<Membership>& get_membership() const { return membership_; }

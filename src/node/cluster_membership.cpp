@@ -31,8 +31,14 @@ Task<> ClusterMembership::wait_until_joined() {
 }
 
 Task<Error> ClusterMembership::follow_coordinators() {
+  uint64_t own_membership_number = coordinator_.get_membership_number();
   while (true) {
     CIRRUS_CO_RETURN_IF_ERROR(check_cluster());
+    // After a forced change, no previous coordinator may be left to name the new ones.
+    if (own_membership_number != coordinator_.get_membership_number()) {
+      own_membership_number = coordinator_.get_membership_number();
+      elector_.add_contact(context_.node.address);
+    }
     report_missing_controller();
     const ElectionTally& tally = elector_.get_tally();
     const uint64_t instance_id = tally.get_confirmed_instance_id();

@@ -26,6 +26,11 @@ Elector::Elector(rpc::Transport& transport, const Address& address,
   tasks_.spawn(run_campaign());
 }
 
+void Elector::add_contact(const Address& address) {
+  tally_.add_contact(address);
+  request_update();
+}
+
 void Elector::set_penalty(std::optional<uint32_t> penalty) {
   campaign_.set_penalty(penalty);
   request_update();

@@ -21,6 +21,9 @@ class Elector {
   // Resumes after each answer of a coordinator, and when the controller changes.
   Suspension wait_for_change(Duration timeout = kNoTimeout) { return changed_.wait(timeout); }
 
+  // Also asks `address` for the coordinators, until a membership is confirmed.
+  void add_contact(const Address& address);
+
   // See Campaign.
   void set_penalty(std::optional<uint32_t> penalty);
   void resign();

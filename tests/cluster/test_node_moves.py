@@ -8,9 +8,9 @@ from harness import get_error_output, make_command, run_cirruskv, wait_until
 NODE_NAME = "combined-0"
 
 
-def make_server_arguments(cluster, data_directory, address):
+def make_server_arguments(cluster, data_directory, address, zone=NODE_NAME):
     return (
-        *("server", "--cluster-file", cluster.cluster_file, "--zone", NODE_NAME),
+        *("server", "--cluster-file", cluster.cluster_file, "--zone", zone),
         *("--data-directory", data_directory, "--listen", address),
     )
 
@@ -46,6 +46,28 @@ def test_copy_is_refused_until_it_is_moved_and_the_original_afterwards(small_clu
             assert cluster.run("shell", "--execute", "get key").stdout == "value\n"
         finally:
             server.kill()
+
+
+def test_all_coordinators_move_at_once(small_cluster):
+    cluster = small_cluster
+    cluster.run("shell", "--execute", "set key value")
+    cluster.stop()
+    addresses = [f"127.0.0.1:{cluster.base_port + offset}" for offset in (10, 11, 12)]
+    servers = []
+    try:
+        for name, address in zip(cluster.get_node_names(), addresses, strict=True):
+            directory = cluster.directory / name
+            run_cirruskv("move-node", "--public-address", address, "--data-directory", directory)
+            arguments = make_server_arguments(cluster, directory, address, zone=name)
+            servers.append(subprocess.Popen(make_command(*arguments)))
+        force = ("force-coordinators", "--accept-data-loss", *addresses)
+        wait_until(lambda: cluster.run(*force, check=False).returncode == 0, "the forced change")
+        cluster.wait_until_healthy()
+        assert cluster.run("shell", "--execute", "get key").stdout == "value\n"
+    finally:
+        for server in servers:
+            server.kill()
+            server.wait()
 
 
 def test_move_needs_a_data_directory(tmp_path):

@@ -32,6 +32,11 @@ class CoordinatorRole final : public Coordinator {
     tasks_.spawn(learn_published_values());
   }
 
+  uint64_t get_membership_number() const override {
+    const std::optional<RegisterValue>& value = register_.get_replica().get_state().value;
+    return value.has_value() ? value->membership.number : 0;
+  }
+
   bool is_member() const override {
     return !voter_sets_.empty() && contains_node(voter_sets_.back(), context_.node.id);
   }

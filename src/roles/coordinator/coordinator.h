@@ -21,6 +21,9 @@ class Coordinator : public Role {
  public:
   virtual bool is_member() const = 0;
 
+  // The number of the membership in the replica's value, or 0 if it has none.
+  virtual uint64_t get_membership_number() const = 0;
+
   // The stamp of the value in the state file, or zero while the replica is not caught up.
   virtual WriteStamp get_durable_stamp() const = 0;
 
