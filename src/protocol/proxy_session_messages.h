@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/metadata.h"
+#include "protocol/resolver_messages.h"
 
 namespace cirrus {
 
@@ -24,11 +25,12 @@ struct CommitNotice {
   static constexpr uint32_t kVariantNumber = 1;
 };
 
-// Answers the proxy's oldest unanswered RequestGrantMessage.
+// Answers the proxy's oldest unanswered SubmitBatchMessage.
 struct BatchGrant {
   static constexpr uint32_t kVariantNumber = 2;
   VersionGrant grant;
-  CIRRUS_FIELDS((1, grant));
+  std::vector<Rejection> rejections;
+  CIRRUS_FIELDS((1, grant), (2, rejections));
 };
 
 // A version without transactions, which the sequencer has started by itself.
@@ -47,14 +49,17 @@ struct DeltaGrant {
   CIRRUS_FIELDS((1, grant), (2, delta), (3, writer_index));
 };
 
-// From the next grant on, resolver i owns the absolute keys in [boundaries[i], boundaries[i + 1]).
-struct BoundaryChange {
+// Follows each conflict of a BatchGrant, when that transaction should retry. The session then
+// reports every commit through `min_read_version`.
+struct RetryRelease {
   static constexpr uint32_t kVariantNumber = 5;
-  std::vector<Bytes> boundaries;
-  CIRRUS_FIELDS((1, boundaries));
+  Version batch_version = 0;
+  uint32_t batch_index = 0;
+  Version min_read_version = 0;
+  CIRRUS_FIELDS((1, batch_version), (2, batch_index), (3, min_read_version));
 };
 
-using SessionEvent = std::variant<CommitNotice, BatchGrant, EmptyGrant, DeltaGrant, BoundaryChange>;
+using SessionEvent = std::variant<CommitNotice, BatchGrant, EmptyGrant, DeltaGrant, RetryRelease>;
 
 struct SessionUpdate {
   Version committed_version = 0;
@@ -73,23 +78,30 @@ struct OpenProxySessionRequest {
   CIRRUS_FIELDS((1, proxy_index), (2, metadata_version));
 };
 
-// One-way. The grant arrives on the proxy's session.
-struct RequestGrantMessage {
-  static constexpr rpc::MessageSpec kSpec{"sequencer.request_grant"};
+struct SubmittedTransaction {
+  ConflictRanges ranges;
+  Version expiry_version = 0;
+  // Further written keys, each preceded by its size, as in set_versionstamped_key.
+  BytesView versionstamped_keys;
 
-  uint32_t proxy_index = 0;
-  bool is_contended = false;  // Whether many transactions are waiting for keys.
-  CIRRUS_FIELDS((1, proxy_index), (2, is_contended));
+  void encode(Writer& writer) const {
+    ranges.encode(writer);
+    writer.write(expiry_version);
+    writer.write_bytes(versionstamped_keys);
+  }
+  static SubmittedTransaction decode(Reader& reader) {
+    return {ConflictRanges::decode(reader), reader.read<Version>(), reader.read_bytes()};
+  }
 };
 
-// One-way. A proxy is told when its own batches commit; this asks for all commits through
-// `version`.
-struct WatchCommitMessage {
-  static constexpr rpc::MessageSpec kSpec{"sequencer.watch_commit"};
+// One-way. The version and the verdicts arrive on the proxy's session.
+struct SubmitBatchMessage {
+  static constexpr rpc::MessageSpec kSpec{"sequencer.submit_batch"};
 
   uint32_t proxy_index = 0;
-  Version version = 0;
-  CIRRUS_FIELDS((1, proxy_index), (2, version));
+  PackedList<SubmittedTransaction> transactions;  // By batch index.
+  bool is_contended = false;                      // Whether many transactions are waiting for keys.
+  CIRRUS_FIELDS((1, proxy_index), (2, transactions), (3, is_contended));
 };
 
 }  // namespace cirrus

@@ -28,6 +28,7 @@ struct ConflictRanges {
   // Both only guide the scheduling of retries. The id is the same for all attempts.
   uint64_t retry_id = 0;
   uint32_t conflict_count = 0;
+  bool has_unlisted_writes = false;  // Whether it may mutate keys outside `writes`.
 
   void encode(Writer& writer) const {
     writer.write(tenant);
@@ -36,17 +37,20 @@ struct ConflictRanges {
     writer.write_bytes(writes.encoded);
     writer.write(retry_id);
     writer.write(conflict_count);
+    writer.write(has_unlisted_writes);
   }
   static ConflictRanges decode(Reader& reader) {
     return {reader.read<TenantId>(), reader.read<Version>(),  {reader.read_bytes()},
-            {reader.read_bytes()},   reader.read<uint64_t>(), reader.read<uint32_t>()};
+            {reader.read_bytes()},   reader.read<uint64_t>(), reader.read<uint32_t>(),
+            reader.read<bool>()};
   }
 };
 
-enum class Verdict : uint8_t { accepted, conflict, too_old };
+// The last two are the sequencer's.
+enum class Verdict : uint8_t { accepted, conflict, too_old, too_new, expired };
 
 struct Rejection {
-  uint32_t transaction_index = 0;  // In ResolveRequest::transactions.
+  uint32_t transaction_index = 0;  // In the transactions of the request.
   Verdict verdict = Verdict::conflict;
   CIRRUS_FIELDS((1, transaction_index), (2, verdict));
 };
@@ -56,7 +60,7 @@ struct ResolveReply {
   CIRRUS_FIELDS((1, rejections));
 };
 
-// Every resolver receives every batch, and answers in chain order.
+// Every resolver receives every batch from the sequencer, in chain order.
 struct ResolveRequest {
   static constexpr rpc::MessageSpec kSpec{"resolver.resolve"};
   using Reply = ResolveReply;
@@ -65,9 +69,10 @@ struct ResolveRequest {
   Version version = 0;
   KeyRange owned_range;  // The absolute keys that the resolver owns at `version`.
   PackedList<ConflictRanges> transactions;
-  bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
+  bool is_contended = false;         // Asks the receiver to poll; see Runtime::request_polling().
+  bool has_unlisted_writes = false;  // Whether the version's metadata delta may change rows.
   CIRRUS_FIELDS((1, previous_version), (2, version), (3, owned_range), (4, transactions),
-                (5, is_contended));
+                (5, is_contended), (6, has_unlisted_writes));
 };
 
 struct AwaitRetryReply {

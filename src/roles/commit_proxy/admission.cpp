@@ -6,14 +6,12 @@
 namespace cirrus::commit_proxy {
 
 Admission::Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant)
-    : metadata_(metadata),
-      view_(view),
-      version_(grant.version),
-      is_growth_paused_(grant.is_growth_paused) {
+    : metadata_(metadata), view_(view), is_growth_paused_(grant.is_growth_paused) {
   for (const auto& [id, team] : metadata.get_teams()) has_full_team_ |= team.is_full;
 }
 
-Status Admission::check_transaction(const CommitRequest& request, const RequestSummary& summary) {
+Status Admission::check_permission(const CommitRequest& request,
+                                   const RequestSummary& summary) const {
   if (metadata_.get_teams().empty()) {
     return make_error(ErrorCode::unavailable, "the cluster has no storage team yet");
   }
@@ -29,25 +27,12 @@ Status Admission::check_transaction(const CommitRequest& request, const RequestS
     return make_error(ErrorCode::tenant_locked, "tenant \"{}\" is being deleted",
                       escape_bytes(tenant->name));
   }
-  CIRRUS_RETURN_IF_ERROR(check_versions(request));
-  if (summary.range_clear_count > 0) CIRRUS_RETURN_IF_ERROR(reserve_logged_bytes(request));
   return summary.can_grow ? check_growth(request, *tenant) : Status();
 }
 
-Status Admission::check_versions(const CommitRequest& request) const {
-  if (!request.read_ranges.empty() && request.read_version >= version_) {
-    return make_error(ErrorCode::version_invalid,
-                      "read_version {} is not below the commit version {}", request.read_version,
-                      version_);
-  }
-  if (request.expiry_version < version_ ||
-      request.expiry_version > version_ + view_.state.limits.max_commit_expiry) {
-    CIRRUS_PROBE("a commit expires");
-    return make_error(ErrorCode::commit_expired, "expiry_version {} is outside [{}, {}]",
-                      request.expiry_version, version_,
-                      version_ + view_.state.limits.max_commit_expiry);
-  }
-  return {};
+Status Admission::admit_transaction(const CommitRequest& request, const RequestSummary& summary) {
+  CIRRUS_RETURN_IF_ERROR(check_permission(request, summary));
+  return summary.range_clear_count > 0 ? reserve_logged_bytes(request) : Status();
 }
 
 // A record must fit one frame, even if each mutation goes to both teams of a moving shard.

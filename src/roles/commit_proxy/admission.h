@@ -10,20 +10,23 @@ namespace cirrus::commit_proxy {
 // Decides which valid transactions may join the batch of one version.
 class Admission {
  public:
-  // `metadata` is that of the granted version.
   Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant);
 
-  Status check_transaction(const CommitRequest& request, const RequestSummary& summary);
+  const Metadata& get_metadata() const { return metadata_; }
+
+  // Checks the state of the tenant and of the disks.
+  Status check_permission(const CommitRequest& request, const RequestSummary& summary) const;
+
+  // Also reserves the transaction's space in the batch's record.
+  Status admit_transaction(const CommitRequest& request, const RequestSummary& summary);
 
  private:
-  Status check_versions(const CommitRequest& request) const;
   Status reserve_logged_bytes(const CommitRequest& request);
   Status check_growth(const CommitRequest& request, const TenantInfo& tenant) const;
   Status check_teams(const CommitRequest& request, const TenantInfo& tenant) const;
 
   const Metadata& metadata_;
   const ClusterView& view_;
-  Version version_;
   bool is_growth_paused_;
   bool has_full_team_ = false;
   size_t logged_bytes_ = 0;  // Of the transactions with range clears.

@@ -1,87 +1,92 @@
 #include "roles/commit_proxy/batch.h"
 
+#include "base/probe.h"
+#include "roles/commit_proxy/submission_encoder.h"
+
 namespace cirrus::commit_proxy {
+namespace {
 
-Batch::Batch(const VersionGrant& grant, const Metadata& metadata,
-             const std::vector<Bytes>& resolver_boundaries, TenantId outcome_bucket,
-             RecordBuilder record)
-    : grant_(grant),
-      outcome_key_(make_outcome_key(outcome_bucket, grant.version)),
-      outcome_shard_(metadata.get_shards().find(outcome_key_).value),
-      record_(std::move(record)),
-      resolve_requests_(grant, resolver_boundaries) {}
-
-void Batch::add_transaction(TransactionPointer transaction, const Metadata& metadata) {
-  CIRRUS_ASSERT(transactions_.size() <= UINT16_MAX);
-  const auto index = static_cast<uint16_t>(transactions_.size());
-  const CommitRequest& request = transaction->request;
-  if (transaction->summary.has_versionstamps) {
-    substitute_versionstamps(*transaction, make_versionstamp(grant_.version, index));
+Error make_verdict_error(Verdict verdict, const CommitRequest& request, Version version) {
+  if (verdict == Verdict::expired) return make_expiry_error(request, version);
+  if (verdict == Verdict::too_new) {
+    return make_error(ErrorCode::version_invalid,
+                      "read_version {} is not below the commit version {}", request.read_version,
+                      version);
   }
-  resolve_requests_.add_transaction(index, request);
-  record_.add_transaction(metadata.get_shards(), index, request.tenant, request.mutations);
-  transactions_.push_back(std::move(transaction));
+  return make_error(ErrorCode::transaction_too_old,
+                    "read_version {} is outside the read window or precedes a recovery; retry with "
+                    "a new read version",
+                    request.read_version);
 }
 
-void Batch::add_refusal(TransactionPointer transaction, Error error) {
-  refusals_.push_back({std::move(transaction), std::move(error)});
+// No resolver has seen a withheld commit, so it cannot apply even if it has become admissible.
+Error make_withheld_error(const Commit& commit, const Admission& admission) {
+  const Status status = admission.check_permission(commit.request, commit.summary);
+  if (!status.is_ok()) return status.get_error();
+  CIRRUS_PROBE("a withheld commit has become admissible");
+  return make_error(ErrorCode::unavailable, "the metadata changed while the commit was batched");
 }
 
-std::vector<Conflict> Batch::apply_verdicts(size_t resolver_index, const ResolveReply& reply) {
-  const std::vector<uint32_t>& indexes = resolve_requests_.get_transaction_indexes(resolver_index);
-  std::vector<Conflict> conflicts;
-  for (const Rejection& rejection : reply.rejections) {
-    CIRRUS_ASSERT(rejection.transaction_index < indexes.size());
-    const TransactionPointer transaction =
-        std::move(transactions_[indexes[rejection.transaction_index]]);
-    if (transaction == nullptr) continue;
-    ++rejected_count_;
-    if (rejection.verdict == Verdict::conflict) {
-      conflicts.push_back({std::move(transaction->responder),
-                           resolve_requests_.make_retry_waits(transaction->request, resolver_index),
-                           transaction->request.accepts_early_conflict});
+}  // namespace
+
+Batch::Batch(std::vector<Commit> commits, const Admission& admission,
+             SubmitBatchMessage& submission) {
+  CIRRUS_ASSERT(commits.size() <= UINT16_MAX);
+  SubmissionEncoder encoder;
+  submitted_.reserve(commits.size());
+  for (Commit& commit : commits) {
+    if (admission.check_permission(commit.request, commit.summary).is_ok()) {
+      submission.transactions.push_back(encoder.encode_commit(commit.request, commit.summary));
+      submitted_.push_back(std::move(commit));
     } else {
-      transaction->responder.fail(make_error(
-          ErrorCode::transaction_too_old,
-          "read_version {} is outside the read window or precedes a recovery; retry with a new "
-          "read version",
-          transaction->request.read_version));
+      withheld_.push_back(std::move(commit));
     }
   }
-  return conflicts;
 }
 
-std::vector<std::vector<StreamPayload>> Batch::take_payloads(const Generation& generation) {
-  std::vector<bool> is_rejected(transactions_.size());
+BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
+                                 TenantId outcome_bucket, RecordBuilder& record) {
+  const Version version = event.grant.version;
+  const RangeMap<Shard>& shards = admission.get_metadata().get_shards();
+  std::vector<Verdict> verdicts(submitted_.size(), Verdict::accepted);
+  for (const auto& [index, verdict] : event.rejections) verdicts.at(index) = verdict;
+
+  BatchDecision decision;
+  decision.answers.reserve(get_commit_count());
   Bytes outcomes;
-  outcomes.reserve(transactions_.size() * sizeof(OutcomeEntry));
-  for (size_t index = 0; index < transactions_.size(); ++index) {
-    is_rejected[index] = transactions_[index] == nullptr;
-    if (is_rejected[index]) continue;
-    const CommitId& id = transactions_[index]->request.id;
-    Writer(outcomes).write_fixed(
-        OutcomeEntry{id.client, id.sequence, static_cast<uint16_t>(index)});
+  for (size_t position = 0; position < submitted_.size(); ++position) {
+    const auto index = static_cast<uint16_t>(position);
+    auto& [id, request, summary] = submitted_[index];
+    if (const Status status = admission.admit_transaction(request, summary); !status.is_ok()) {
+      CIRRUS_PROBE("a submitted commit is refused at its version");
+      decision.answers.push_back({id, status.get_error()});
+    } else if (verdicts[index] == Verdict::conflict) {
+      decision.conflicts.push_back({id, index, request.accepts_early_conflict});
+    } else if (verdicts[index] != Verdict::accepted) {
+      decision.answers.push_back({id, make_verdict_error(verdicts[index], request, version)});
+    } else {
+      if (summary.has_versionstamps) {
+        substitute_versionstamps(request.mutations, make_versionstamp(version, index));
+      }
+      record.add_transaction(shards, request.tenant, request.mutations);
+      Writer(outcomes).write_fixed(OutcomeEntry{request.id.client, request.id.sequence, index});
+      decision.answers.push_back({id, CommitReply{version, index}});
+      ++decision.accepted_count;
+    }
   }
-  if (rejected_count_ > 0) record_.remove_transactions(is_rejected);
+  for (const Commit& commit : withheld_) {
+    decision.answers.push_back({commit.id, make_withheld_error(commit, admission)});
+  }
   if (!outcomes.empty()) {
-    record_.add_mutation(outcome_shard_, {MutationType::set, outcome_key_, outcomes});
+    const Bytes key = make_outcome_key(outcome_bucket, version);
+    record.add_mutation(shards.find(key).value, {MutationType::set, key, outcomes});
   }
-  return record_.take_payloads(generation);
+  return decision;
 }
 
-void Batch::acknowledge() {
-  for (size_t index = 0; index < transactions_.size(); ++index) {
-    if (transactions_[index] == nullptr) continue;
-    transactions_[index]->responder.reply({grant_.version, static_cast<uint16_t>(index)});
-  }
-  for (const Refusal& refusal : refusals_) refusal.transaction->responder.fail(refusal.error);
-}
-
-void Batch::abort(const Error& error) {
-  for (const TransactionPointer& transaction : transactions_) {
-    if (transaction != nullptr) transaction->responder.fail(error);
-  }
-  for (const Refusal& refusal : refusals_) refusal.transaction->responder.fail(error);
+void Batch::abort(const Error& error, std::vector<Answer>& answers) const {
+  for (const Commit& commit : submitted_) answers.push_back({commit.id, error});
+  for (const Commit& commit : withheld_) answers.push_back({commit.id, error});
 }
 
 }  // namespace cirrus::commit_proxy

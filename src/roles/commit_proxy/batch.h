@@ -2,61 +2,60 @@
 
 #include <vector>
 
+#include "roles/commit_proxy/admission.h"
 #include "roles/commit_proxy/record_builder.h"
-#include "roles/commit_proxy/reply_holder.h"
-#include "roles/commit_proxy/resolve_request_builder.h"
-#include "roles/commit_proxy/transaction.h"
 
 namespace cirrus::commit_proxy {
 
-// The transactions of one commit version, from the grant to the replies. Destroying it answers
-// the remaining transactions with request_dropped, an unknown outcome.
+// Identifies a request within one proxy.
+using RequestId = uint64_t;
+
+struct Commit {
+  RequestId id = 0;
+  CommitRequest request;
+  RequestSummary summary;
+};
+
+struct Answer {
+  RequestId id = 0;
+  Result<CommitReply> result;
+};
+
+// A commit that a resolver has rejected for a conflict.
+struct Conflict {
+  RequestId id = 0;
+  uint32_t batch_index = 0;
+  bool accepts_early_reply = false;
+};
+
+struct BatchDecision {
+  // Valid only once the batch has committed, because even an error may rest on an uncommitted
+  // delta.
+  std::vector<Answer> answers;
+  std::vector<Conflict> conflicts;
+  size_t accepted_count = 0;
+};
+
+// The commits of one version, from their submission to the grant.
 class Batch {
  public:
-  // `metadata` is that of the granted version.
-  Batch(const VersionGrant& grant, const Metadata& metadata,
-        const std::vector<Bytes>& resolver_boundaries, TenantId outcome_bucket,
-        RecordBuilder record);
+  // Adds to `submission` the commits that `admission` allows. The others would leave writes in the
+  // resolvers, and so abort the clears that are meant to end a refusal of growth.
+  Batch(std::vector<Commit> commits, const Admission& admission, SubmitBatchMessage& submission);
 
-  void add_transaction(TransactionPointer transaction, const Metadata& metadata);
-
-  // The error may rest on an uncommitted delta, so it is sent only once the batch has committed.
-  void add_refusal(TransactionPointer transaction, Error error);
-
-  const VersionGrant& get_grant() const { return grant_; }
-  const ResolveRequest& get_resolve_request(size_t resolver_index) const {
-    return resolve_requests_.get_request(resolver_index);
-  }
-
-  // Removes the transactions that a resolver has rejected, and answers all but the conflicts.
-  std::vector<Conflict> apply_verdicts(size_t resolver_index, const ResolveReply& reply);
-
-  // Returns the payloads of each log group. Requires: every resolver's verdicts are applied.
-  std::vector<std::vector<StreamPayload>> take_payloads(const Generation& generation);
-
-  // Requires: the version is committed.
-  void acknowledge();
+  // Adds the accepted commits and their outcome record to `record`.
+  // Requires: `admission` has the metadata of the granted version.
+  BatchDecision apply_grant(const BatchGrant& event, Admission admission, TenantId outcome_bucket,
+                            RecordBuilder& record);
 
   // Requires: the batch has not been sent to any log.
-  void abort(const Error& error);
+  void abort(const Error& error, std::vector<Answer>& answers) const;
 
-  size_t get_accepted_count() const { return transactions_.size() - rejected_count_; }
-  size_t get_rejected_count() const { return rejected_count_; }
+  size_t get_commit_count() const { return submitted_.size() + withheld_.size(); }
 
  private:
-  struct Refusal {
-    TransactionPointer transaction;
-    Error error;
-  };
-
-  VersionGrant grant_;
-  Bytes outcome_key_;
-  Shard outcome_shard_;
-  RecordBuilder record_;
-  ResolveRequestBuilder resolve_requests_;
-  std::vector<TransactionPointer> transactions_;  // By batch index; null once rejected.
-  std::vector<Refusal> refusals_;
-  size_t rejected_count_ = 0;
+  std::vector<Commit> submitted_;  // By batch index.
+  std::vector<Commit> withheld_;
 };
 
 }  // namespace cirrus::commit_proxy

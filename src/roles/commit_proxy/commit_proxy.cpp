@@ -1,13 +1,13 @@
 #include "roles/commit_proxy/commit_proxy.h"
 
 #include <algorithm>
+#include <deque>
+#include <map>
 
 #include "cluster/health_reporter.h"
-#include "roles/commit_proxy/admission.h"
-#include "roles/commit_proxy/batch.h"
 #include "roles/commit_proxy/commit_queue.h"
+#include "roles/commit_proxy/proxy_state.h"
 #include "roles/commit_proxy/request_reducer.h"
-#include "roles/commit_proxy/system_writer.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
 
@@ -19,6 +19,7 @@ uint32_t find_proxy_index(const GenerationLayout& layout, rpc::ServiceId service
   return std::ranges::find(proxies, service, &RoleInstance::service) - proxies.begin();
 }
 
+// Feeds the queued commits and the session to a ProxyState, and sends its output.
 class CommitProxy final : public Role {
  public:
   CommitProxy(RoleContext context, const CommitProxyOptions& options, rpc::ServiceId service,
@@ -31,13 +32,7 @@ class CommitProxy final : public Role {
         queue_(context, options, changed_),
         reducer_(context.runtime.get_scheduler(), options,
                  std::bind_front(&CommitQueue::add_transaction, &queue_)),
-        pacer_(options.pacing, layout.roles.commit_proxies.size(),
-               layout.generation.log_groups.size()),
-        maintenance_(options),
-        committed_version_(layout.generation.start_version),
-        holder_(context.transport, layout_.roles, proxy_index_, committed_version_,
-                options.max_held_replies),
-        batch_tasks_(context.runtime.get_scheduler()),
+        state_(options, layout, proxy_index_),
         tasks_(context.runtime.get_scheduler()),
         service_(context.transport, service) {
     service_.add_handler(this, &CommitProxy::handle_commit);
@@ -48,11 +43,10 @@ class CommitProxy final : public Role {
   RoleHealth get_health() const override { return health_.get_health(); }
 
   std::vector<Metric> get_metrics() const override {
-    return {{"commits_total", static_cast<double>(commit_count_)},
-            {"conflicts_total", static_cast<double>(conflict_count_)},
-            {"batches_total", static_cast<double>(batch_count_)},
-            {"held_reply_count", static_cast<double>(holder_.get_held_count())},
-            {"queued_bytes", static_cast<double>(queue_.get_queued_bytes())}};
+    std::vector<Metric> metrics = state_.get_metrics();
+    metrics.push_back(make_metric("queued_bytes", queue_.get_queued_bytes()));
+    queue_durations_.append_metrics("queue", metrics);
+    return metrics;
   }
 
  private:
@@ -65,7 +59,7 @@ class CommitProxy final : public Role {
 
   void handle_commit(CommitRequest request, rpc::Responder<CommitReply> responder) {
     // Pacing delays every tenant, so one tenant must not be able to raise it for the others.
-    if (!queue_.is_dominant(request.tenant)) pacer_.count_transactions(1);
+    if (!queue_.is_dominant(request.tenant)) state_.count_arrival();
     const Result<RequestSummary> summary = validate_request(request, responder.get_principal());
     if (!summary.is_ok()) return responder.fail(summary.get_error());
     reducer_.add_transaction(
@@ -74,202 +68,101 @@ class CommitProxy final : public Role {
 
   void handle_await_commit(const AwaitCommitRequest& request,
                            rpc::Responder<ReadVersionReply> responder) {
-    holder_.await_commit(request.version, std::move(responder));
+    const Version version = std::min(request.version, state_.get_watched_version());
+    if (version <= state_.get_committed_version() || health_.has_failed() ||
+        commit_waiters_.size() >= options_.max_held_replies) {
+      return responder.reply({state_.get_committed_version()});
+    }
+    commit_waiters_.emplace(version, std::move(responder));
   }
 
   Task<> run() {
     co_await context_.views.wait_for_generation(layout_.generation.id);
     co_await context_.metadata.wait_for_position(layout_.generation.start_version);
-    // No delta of this generation precedes the sessions of all its proxies.
-    metadata_ = context_.metadata.get_metadata();
-    co_await race(read_session(), request_grants(), health_.wait_for_failure());
-    batch_tasks_.cancel_all();
-    holder_.release_all();
+    co_await race(read_session(), submit_batches(), monitor_grants());
+    state_.close(make_ended_error());
+    send_output();
+    commit_waiters_.clear();
     queue_.close(make_ended_error());
   }
 
-  void report_peer_failure(const RoleInstance& peer, RoleKind kind, const Error& error) {
-    if (is_connection_error(error)) health_.suspect_node(peer.node.id);
-    health_.report_failure(make_error(ErrorCode::generation_ended, "lost the {} at {}: {}",
-                                      get_role_name(kind), peer.node.address.to_string(),
-                                      error.to_string()));
+  void report_sequencer_failure(const Error& error) {
+    const NodeInfo& node = layout_.roles.sequencer.node;
+    if (is_connection_error(error)) health_.suspect_node(node.id);
+    health_.report_failure(make_error(ErrorCode::generation_ended, "lost the sequencer at {}: {}",
+                                      node.address.to_string(), error.to_string()));
   }
 
   Task<> read_session() {
-    const RoleInstance& sequencer = layout_.roles.sequencer;
-    rpc::Stream<SessionUpdate> session = context_.transport.open_stream(
-        sequencer.get_endpoint(), OpenProxySessionRequest{proxy_index_, metadata_.get_version()});
+    // No delta of this generation precedes the sessions of all its proxies.
+    rpc::Stream<SessionUpdate> session =
+        context_.transport.open_stream(layout_.roles.sequencer.get_endpoint(),
+                                       state_.open_session(context_.metadata.get_metadata()));
     while (true) {
-      Result<SessionUpdate> update = co_await session.read_next();
-      if (!update.is_ok()) {
-        report_peer_failure(sequencer, RoleKind::sequencer, update.get_error());
-        co_return;
-      }
-      apply_update(*std::move(update));
-    }
-  }
-
-  // A batch takes what has arrived by the time of its grant.
-  Task<> request_grants() {
-    while (true) {
-      while (!should_request_grant()) co_await changed_.wait(get_maintenance_delay());
-      const Duration delay = pacer_.get_delay(get_time(), holder_.is_contended());
-      if (delay > 0s) co_await sleep_for(delay);
-      pacer_.record_batch_start(get_time());
-      is_grant_requested_ = true;
-      context_.transport.send(layout_.roles.sequencer.get_endpoint(),
-                              RequestGrantMessage{proxy_index_, holder_.is_contended()});
-      const Status status = co_await wait_for_grant();
-      if (!status.is_ok()) {
-        co_return report_peer_failure(layout_.roles.sequencer, RoleKind::sequencer,
-                                      status.get_error());
-      }
-    }
-  }
-
-  // A one-way partition loses the request while the session still delivers empty batches.
-  Task<Status> wait_for_grant() {
-    while (resolver_boundaries_.empty()) co_await changed_.wait();
-    const Instant deadline = get_time() + options_.grant_timeout;
-    while (is_grant_requested_) {
-      if (get_time() >= deadline) co_return Error{ErrorCode::timed_out, "no grant has arrived"};
-      co_await changed_.wait(deadline - get_time());
-    }
-    co_return Status();
-  }
-
-  bool should_request_grant() const {
-    return open_batch_count_ < options_.max_batches_in_flight &&
-           open_bytes_ < options_.max_bytes_in_flight &&
-           (queue_.has_ready_transactions() || is_maintenance_due());
-  }
-
-  bool is_maintenance_due() const {
-    return proxy_index_ == 0 && get_time() >= maintenance_.get_due_time();
-  }
-
-  // Maintenance that is due already waits for the end of a batch instead.
-  Duration get_maintenance_delay() const {
-    const Duration delay = maintenance_.get_due_time() - get_time();
-    return proxy_index_ == 0 && delay > 0s ? delay : kNoTimeout;
-  }
-
-  void apply_update(SessionUpdate update) {
-    committed_version_.advance_to(update.committed_version);
-    std::visit([this](auto& event) { apply_event(std::move(event)); }, update.event);
-  }
-
-  void apply_event(CommitNotice /*event*/) {}
-  void apply_event(const BatchGrant& event) { start_batch(event.grant, true, {}); }
-  void apply_event(const EmptyGrant& event) { start_batch(event.grant, false, {}); }
-
-  void apply_event(const DeltaGrant& event) {
-    if (event.writer_index == proxy_index_) return start_batch(event.grant, false, event);
-    metadata_.apply(event.delta, event.grant.version);
-  }
-
-  void apply_event(BoundaryChange event) {
-    resolver_boundaries_ = std::move(event.boundaries);
-    changed_.notify_all();
-  }
-
-  // Does all that depends on the metadata of the granted version, without a suspension.
-  void start_batch(const VersionGrant& grant, bool is_requested, std::optional<DeltaGrant> delta) {
-    if (grant.is_contended) context_.runtime.request_polling();
-    RecordBuilder record = write_system_entries(grant, is_requested, std::move(delta));
-    Batch batch(grant, metadata_, resolver_boundaries_, get_outcome_bucket(proxy_index_),
-                std::move(record));
-    BatchCharges charges;
-    if (is_requested) {
-      is_grant_requested_ = false;
-      ++open_batch_count_;
-      fill_batch(batch, charges);
-      open_bytes_ += charges.byte_count;
+      const Result<SessionUpdate> update = co_await session.read_next();
+      if (!update.is_ok()) co_return report_sequencer_failure(update.get_error());
+      state_.apply_update(*update, *context_.views.get(), get_time());
+      send_output();
       changed_.notify_all();
     }
-    batch_tasks_.spawn(run_batch(std::move(batch), std::move(charges), is_requested));
   }
 
-  RecordBuilder write_system_entries(const VersionGrant& grant, bool is_requested,
-                                     std::optional<DeltaGrant> delta) {
-    RecordBuilder record;
-    MetadataStreamEntry entry;
-    if (delta.has_value()) {
-      apply_and_write_delta(*delta, metadata_, record);
-      entry.delta = std::move(delta->delta);
+  // A one-way partition loses a submission while the session still delivers empty batches.
+  Task<> monitor_grants() {
+    while (state_.get_grant_wait(get_time()) < options_.grant_timeout) {
+      co_await sleep_for(options_.grant_timeout - state_.get_grant_wait(get_time()));
     }
-    if (is_requested && is_maintenance_due()) {
-      maintenance_.write(metadata_, context_.views.get()->state, grant.version, get_time(), record,
-                         entry);
-    }
-    if (entry.delta.has_value() || entry.has_snapshot) {
-      record.add_payload(kMetadataDeltaStream, serialize(entry));
-    }
-    return record;
+    report_sequencer_failure({ErrorCode::timed_out, "no grant has arrived"});
   }
 
-  void fill_batch(Batch& batch, BatchCharges& charges) {
-    Admission admission(metadata_, *context_.views.get(), batch.get_grant());
-    for (TransactionPointer& transaction : queue_.take_batch(batch.get_grant().version, charges)) {
-      const Status status = admission.check_transaction(transaction->request, transaction->summary);
-      if (status.is_ok()) {
-        batch.add_transaction(std::move(transaction), metadata_);
+  Task<> submit_batches() {
+    while (true) {
+      const Duration delay = state_.get_submit_delay(queue_.has_ready_transactions(), get_time());
+      if (delay > 0s) {
+        co_await changed_.wait(delay);
       } else {
-        batch.add_refusal(std::move(transaction), status.get_error());
+        co_await wait_for_phase(TurnPhase::end_of_turn);
+        submit_batch();
       }
     }
   }
 
-  Task<> run_batch(Batch batch, BatchCharges charges, bool is_requested) {
-    const bool is_resolved = co_await resolve_batch(batch);
-    if (!is_resolved) co_return batch.abort(make_ended_error());
-    append_batch(batch);
-    if (!is_requested) co_return;
-
-    co_await committed_version_.wait_until_at_least(batch.get_grant().version);
-    batch.acknowledge();
-    queue_.release_batch(charges, batch.get_grant().version);
-    holder_.record_batch(batch.get_accepted_count(), batch.get_rejected_count());
-    commit_count_ += batch.get_accepted_count();
-    conflict_count_ += batch.get_rejected_count();
-    ++batch_count_;
-    --open_batch_count_;
-    open_bytes_ -= charges.byte_count;
-    changed_.notify_all();
+  void submit_batch() {
+    BatchCharges& charges = open_charges_.emplace_back();
+    const std::vector<TransactionPointer> transactions =
+        queue_.take_batch(state_.get_min_next_version(), charges);
+    std::vector<Commit> commits;
+    commits.reserve(transactions.size());
+    for (const TransactionPointer& transaction : transactions) {
+      queue_durations_.record_duration(get_time() - transaction->queue_time);
+      responders_.emplace(++last_request_id_, std::move(transaction->responder));
+      commits.push_back({last_request_id_, std::move(transaction->request), transaction->summary});
+    }
+    context_.transport.send(layout_.roles.sequencer.get_endpoint(),
+                            state_.submit_batch(std::move(commits), charges.byte_count,
+                                                *context_.views.get(), get_time()));
   }
 
-  Task<bool> resolve_batch(Batch& batch) {
-    const std::vector<RoleInstance>& resolvers = layout_.roles.resolvers;
-    std::vector<rpc::Call<ResolveReply>> calls;
-    calls.reserve(resolvers.size());
-    for (size_t index = 0; index < resolvers.size(); ++index) {
-      calls.push_back(context_.transport.call(resolvers[index].get_endpoint(),
-                                              batch.get_resolve_request(index)));
-    }
-    for (size_t index = 0; index < resolvers.size(); ++index) {
-      const Result<ResolveReply> reply = co_await calls[index];
-      if (!reply.is_ok()) {
-        report_peer_failure(resolvers[index], RoleKind::resolver, reply.get_error());
-        co_return false;
-      }
-      for (Conflict& conflict : batch.apply_verdicts(index, *reply)) {
-        holder_.hold_reply(std::move(conflict));
-      }
-    }
-    co_return true;
-  }
-
-  // The sequencer detects a lost append, because the committed version stalls.
-  void append_batch(Batch& batch) {
-    const VersionGrant& grant = batch.get_grant();
-    std::vector<std::vector<StreamPayload>> payloads = batch.take_payloads(layout_.generation);
-    for (size_t index = 0; index < payloads.size(); ++index) {
-      const AppendMessage message{{grant.previous_version, grant.version, committed_version_.get(),
-                                   std::move(payloads[index])},
-                                  grant.is_contended};
-      for (const RoleInstance& log : layout_.generation.log_groups[index].replicas) {
+  void send_output() {
+    const ProxyOutput output = state_.take_output();
+    for (const auto& [group_index, message] : output.appends) {
+      if (message.is_contended) context_.runtime.request_polling();
+      for (const RoleInstance& log : layout_.generation.log_groups[group_index].replicas) {
         context_.transport.send(log.get_endpoint(), message);
       }
+    }
+    for (const auto& [id, result] : output.answers) {
+      const auto responder = responders_.find(id);
+      responder->second.send_result(result);
+      responders_.erase(responder);
+    }
+    for (const Version version : output.committed_batch_versions) {
+      queue_.release_batch(open_charges_.front(), version);
+      open_charges_.pop_front();
+    }
+    const Version committed_version = state_.get_committed_version();
+    while (!commit_waiters_.empty() && commit_waiters_.begin()->first <= committed_version) {
+      commit_waiters_.extract(commit_waiters_.begin()).mapped().reply({committed_version});
     }
   }
 
@@ -281,20 +174,12 @@ class CommitProxy final : public Role {
   Condition changed_;
   CommitQueue queue_;
   RequestReducer reducer_;
-  BatchPacer pacer_;
-  Maintenance maintenance_;
-  // Both are those of the newest update from the sequencer.
-  Metadata metadata_;
-  std::vector<Bytes> resolver_boundaries_;
-  MonotonicValue committed_version_;
-  bool is_grant_requested_ = false;
-  size_t open_batch_count_ = 0;
-  size_t open_bytes_ = 0;
-  uint64_t commit_count_ = 0;
-  uint64_t conflict_count_ = 0;
-  uint64_t batch_count_ = 0;
-  ReplyHolder holder_;
-  TaskGroup batch_tasks_;
+  ProxyState state_;
+  std::deque<BatchCharges> open_charges_;  // Of each uncommitted batch, oldest first.
+  HashMap<RequestId, rpc::Responder<CommitReply>> responders_;
+  RequestId last_request_id_ = 0;
+  std::multimap<Version, rpc::Responder<ReadVersionReply>> commit_waiters_;
+  DurationHistogram queue_durations_;
   TaskGroup tasks_;
   rpc::Service service_;
 };

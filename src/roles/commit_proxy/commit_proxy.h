@@ -54,7 +54,7 @@ struct CommitProxyOptions {
   size_t peak_snapshot_bytes_per_second = 16 * kMebibyte;
 };
 
-// Batches commits through the sequencer, the resolvers and the logs, once its generation is
+// Batches commits through the sequencer and the logs, once its generation is
 // published.
 std::unique_ptr<Role> start_commit_proxy(RoleContext context, const CommitProxyOptions& options,
                                          rpc::ServiceId service, const GenerationLayout& layout);

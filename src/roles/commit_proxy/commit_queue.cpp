@@ -166,9 +166,8 @@ Task<> CommitQueue::refuse_after_dequeue(rpc::Responder<CommitReply> responder, 
 std::vector<TransactionPointer> CommitQueue::take_batch(Version version, BatchCharges& charges) {
   charges.start_time = context_.runtime.get_time();
   std::vector<TransactionPointer> batch;
-  size_t expired_count = 0;
   while (queue_.can_pop() && charges.byte_count < options_.max_batch_bytes &&
-         batch.size() - expired_count < options_.max_batch_transactions) {
+         batch.size() < options_.max_batch_transactions) {
     auto [transaction, next] = queue_.pop_with_next();
     const size_t byte_count = transaction->work_bytes;
     if (transaction->is_large) --queued_large_count_;
@@ -186,8 +185,7 @@ std::vector<TransactionPointer> CommitQueue::take_batch(Version version, BatchCh
     }
     if (transaction->request.expiry_version < version) {
       release_window(*transaction);
-      ++expired_count;
-      batch.push_back(std::move(transaction));
+      transaction->responder.fail(make_expiry_error(transaction->request, version));
       continue;
     }
     batch.push_back(std::move(transaction));

@@ -36,8 +36,8 @@ class CommitQueue {
 
   void add_transaction(TransactionPointer transaction);
 
-  // Removes the transactions of one batch, fairly by tenant. Those that have expired before
-  // `version` use no capacity, because the caller only refuses them.
+  // Removes the transactions of one batch, fairly by tenant. Refuses those that expire before
+  // `version`.
   std::vector<TransactionPointer> take_batch(Version version, BatchCharges& charges);
 
   // Requires: `version` is the batch's, and is committed.

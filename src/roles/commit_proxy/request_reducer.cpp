@@ -72,7 +72,7 @@ Task<> RequestReducer::reduce_tenant_queue(TenantId tenant) {
     if (has_too_many_writes(*transaction)) {
       co_await list_write_ranges(request);
       request.write_ranges = co_await coarsen_ranges(request.write_ranges);
-      transaction->are_all_writes_listed = true;
+      transaction->summary.are_versionstamped_keys_listed = true;
     }
     consume_(std::move(transaction));
   }

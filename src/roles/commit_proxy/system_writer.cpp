@@ -14,9 +14,10 @@ Duration compute_write_duration(size_t byte_count, size_t bytes_per_second) {
 
 }  // namespace
 
-void apply_and_write_delta(const DeltaGrant& delta, Metadata& metadata, RecordBuilder& record) {
+void apply_and_write_delta(const DeltaGrant& event, Metadata& metadata, RecordBuilder& record) {
+  record.add_payload(kMetadataDeltaStream, serialize(MetadataStreamEntry{event.delta}));
   std::vector<AddressedControl> controls;
-  metadata.apply(delta.delta, delta.grant.version, &controls);
+  metadata.apply(event.delta, event.grant.version, &controls);
   for (const AddressedControl& entry : controls) {
     record.add_mutation({.owner = entry.team},
                         {MutationType::control, {}, serialize(entry.control)});
@@ -24,16 +25,15 @@ void apply_and_write_delta(const DeltaGrant& delta, Metadata& metadata, RecordBu
   // An empty tenant may still have reserved keys, such as its metadata version.
   MutationList clear;
   clear.push_back({MutationType::clear_range, kUserKeyEnd, kRelativeKeyEnd});
-  for (const MetadataChange& change : delta.delta.changes) {
+  for (const MetadataChange& change : event.delta.changes) {
     if (const auto* removal = std::get_if<RemoveTenant>(&change)) {
-      record.add_transaction(metadata.get_shards(), RecordBuilder::kNoTransaction, removal->tenant,
-                             clear);
+      record.add_transaction(metadata.get_shards(), removal->tenant, clear);
     }
   }
 }
 
 void Maintenance::write(const Metadata& metadata, const ClusterState& state, Version version,
-                        Instant now, RecordBuilder& record, MetadataStreamEntry& entry) {
+                        Instant now, RecordBuilder& record) {
   if (!snapshot_.has_value()) snapshot_.emplace(SnapshotSplitter(metadata), version);
   const SnapshotPart part = snapshot_->splitter.take_part(version, options_.snapshot_part_bytes);
   const Bytes payload = serialize(part);
@@ -41,8 +41,9 @@ void Maintenance::write(const Metadata& metadata, const ClusterState& state, Ver
   snapshot_->byte_count += payload.size();
   due_time_ = now + compute_write_duration(payload.size(), options_.peak_snapshot_bytes_per_second);
   if (part.is_last) {
-    entry.has_snapshot = true;
-    entry.snapshot_span = version - snapshot_->version;
+    const MetadataStreamEntry entry{.has_snapshot = true,
+                                    .snapshot_span = version - snapshot_->version};
+    record.add_payload(kMetadataDeltaStream, serialize(entry));
     due_time_ = now + std::max(options_.snapshot_interval,
                                compute_write_duration(snapshot_->byte_count,
                                                       options_.snapshot_bytes_per_second));

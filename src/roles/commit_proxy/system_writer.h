@@ -7,9 +7,8 @@
 
 namespace cirrus::commit_proxy {
 
-// Applies a delta to `metadata`, and adds its entries for the teams' streams to `record`. Call it
-// before adding the version's transactions.
-void apply_and_write_delta(const DeltaGrant& delta, Metadata& metadata, RecordBuilder& record);
+// Applies a delta to `metadata`, and adds it and its entries for the teams' streams to `record`.
+void apply_and_write_delta(const DeltaGrant& event, Metadata& metadata, RecordBuilder& record);
 
 // The periodic writes of a generation: metadata snapshots, and the removal of old outcome records.
 // Both are due at once in a new generation.
@@ -19,10 +18,10 @@ class Maintenance {
 
   Instant get_due_time() const { return due_time_; }
 
-  // Adds one part of a snapshot, and marks `entry` if it is the last. Also clears outcome records
-  // if enough of them are past the retention.
+  // Adds one part of a snapshot, and announces it in the delta stream if it is the last. Also
+  // clears outcome records if enough of them are past the retention.
   void write(const Metadata& metadata, const ClusterState& state, Version version, Instant now,
-             RecordBuilder& record, MetadataStreamEntry& entry);
+             RecordBuilder& record);
 
  private:
   struct RunningSnapshot {

@@ -59,18 +59,13 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
   return summary;
 }
 
-void substitute_versionstamps(Transaction& transaction, BytesView versionstamp) {
-  CommitRequest& request = transaction.request;
-  MutationList mutations;
-  mutations.reserve_bytes(request.mutations.get_byte_size());
-  for (const MutationView& mutation : request.mutations) {
+void substitute_versionstamps(MutationList& mutations, BytesView versionstamp) {
+  const MutationList original = std::exchange(mutations, {});
+  mutations.reserve_bytes(original.get_byte_size());
+  for (const MutationView& mutation : original) {
     if (mutation.type == MutationType::set_versionstamped_key) {
-      const Bytes key = substitute_versionstamp(mutation.key, versionstamp);
-      mutations.push_back({MutationType::set, key, mutation.value});
-      // The client cannot name this key among its write conflict ranges.
-      if (!request.do_mutations_conflict && !transaction.are_all_writes_listed) {
-        request.write_ranges.push_back({key, get_key_after(key)});
-      }
+      mutations.push_back(
+          {MutationType::set, substitute_versionstamp(mutation.key, versionstamp), mutation.value});
     } else if (mutation.type == MutationType::set_versionstamped_value) {
       mutations.push_back(
           {MutationType::set, mutation.key, substitute_versionstamp(mutation.value, versionstamp)});
@@ -78,7 +73,13 @@ void substitute_versionstamps(Transaction& transaction, BytesView versionstamp) 
       mutations.push_back(mutation);
     }
   }
-  request.mutations = std::move(mutations);
+}
+
+Error make_expiry_error(const CommitRequest& request, Version version) {
+  return make_error(
+      ErrorCode::commit_expired,
+      "expiry_version {} is below version {}, or more than max_commit_expiry above it",
+      request.expiry_version, version);
 }
 
 }  // namespace cirrus::commit_proxy

@@ -13,6 +13,8 @@ struct RequestSummary {
   uint32_t versionstamped_key_count = 0;
   bool has_versionstamps = false;
   bool can_grow = false;  // False if every mutation only removes data.
+  // Whether the reduction has covered the versionstamped keys with write conflict ranges.
+  bool are_versionstamped_keys_listed = false;
 };
 
 // Checks all that does not depend on the commit version or the metadata.
@@ -35,13 +37,13 @@ struct Transaction {
   Duration backlog_delay{};
   bool is_large = false;  // Whether it has at least min_bulk_bytes.
   bool is_bulk = false;   // Whether it counts against its tenant's window.
-  // Whether request.write_ranges contains even the versionstamped keys.
-  bool are_all_writes_listed = false;
 };
 
 using TransactionPointer = std::unique_ptr<Transaction>;
 
 // Turns each versionstamped mutation into a `set`.
-void substitute_versionstamps(Transaction& transaction, BytesView versionstamp);
+void substitute_versionstamps(MutationList& mutations, BytesView versionstamp);
+
+Error make_expiry_error(const CommitRequest& request, Version version);
 
 }  // namespace cirrus::commit_proxy

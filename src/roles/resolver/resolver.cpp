@@ -1,9 +1,7 @@
 #include "roles/resolver/resolver.h"
 
 #include <algorithm>
-#include <map>
 
-#include "base/probe.h"
 #include "roles/resolver/batch_resolver.h"
 #include "rpc/service.h"
 
@@ -30,32 +28,18 @@ class Resolver final : public Role {
   std::vector<Metric> get_metrics() const override { return batches_.get_metrics(); }
 
  private:
-  struct EarlyBatch {
-    ResolveRequest request;
-    rpc::Responder<ResolveReply> responder;
-  };
-
   // The verdicts never wait for the retry scheduler, which would stall the version chain.
-  void handle_resolve(ResolveRequest request, rpc::Responder<ResolveReply> responder) {
+  Result<ResolveReply> handle_resolve(const ResolveRequest& request) {
     if (request.is_contended) runtime_.request_polling();
     const Version previous_version = request.previous_version;
-    if (previous_version < batches_.get_version() || request.version <= previous_version) {
-      return responder.fail(make_error(ErrorCode::invalid_argument,
-                                       "batch ({}, {}] does not follow the resolved version {}",
-                                       previous_version, request.version, batches_.get_version()));
-    }
-    if (previous_version > batches_.get_version()) {
-      CIRRUS_PROBE("a batch reaches a resolver before its predecessor");
-      early_batches_.emplace(previous_version,
-                             EarlyBatch{std::move(request), std::move(responder)});
-      return;
-    }
-    responder.reply(batches_.resolve_batch(request));
-    while (auto batch = early_batches_.extract(batches_.get_version())) {
-      batch.mapped().responder.reply(batches_.resolve_batch(batch.mapped().request));
+    if (previous_version != batches_.get_version() || request.version <= previous_version) {
+      return make_error(ErrorCode::invalid_argument,
+                        "batch ({}, {}] does not follow the resolved version {}", previous_version,
+                        request.version, batches_.get_version());
     }
     batches_.get_sampler().advance_time(runtime_.get_time());
     if (!waiters_.empty()) retries_changed_.notify_all();
+    return batches_.resolve_batch(request);
   }
 
   void handle_await_retry(const AwaitRetryRequest& request,
@@ -94,8 +78,6 @@ class Resolver final : public Role {
   rpc::ServiceId service_id_;
   Version read_window_;
   BatchResolver batches_;
-  // By previous version. The limits on open batches bound it.
-  std::map<Version, EarlyBatch> early_batches_;
   HashMap<RetryScheduler::WaiterId, rpc::Responder<AwaitRetryReply>> waiters_;
   Condition retries_changed_;
   TaskGroup tasks_;

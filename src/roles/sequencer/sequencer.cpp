@@ -24,8 +24,7 @@ class Sequencer final : public Role {
         tasks_(context.runtime.get_scheduler()),
         service_(context.transport, layout.roles.sequencer.service) {
     service_.add_handler(this, &Sequencer::handle_open_session);
-    service_.add_handler(this, &Sequencer::handle_request_grant);
-    service_.add_handler(this, &Sequencer::handle_watch_commit);
+    service_.add_handler(this, &Sequencer::handle_submit_batch);
     service_.add_handler(this, &Sequencer::handle_durable_version);
     service_.add_handler(this, &Sequencer::handle_propose_delta);
     service_.add_handler(this, &Sequencer::handle_committed_version);
@@ -53,7 +52,8 @@ class Sequencer final : public Role {
   Task<> run() {
     co_await context_.views.wait_for_generation(layout_.generation.id);
     state_.record_publication(get_time());
-    co_await race(run_timers(), balance_resolvers(), health_.wait_for_failure());
+    co_await race(run_timers(), collect_verdicts(), balance_resolvers(),
+                  health_.wait_for_failure());
     for (std::optional<Session>& session : sessions_) {
       if (session.has_value()) session->fail(make_ended_error());
     }
@@ -70,6 +70,40 @@ class Sequencer final : public Role {
     }
   }
 
+  Task<> collect_verdicts() {
+    while (true) {
+      while (resolve_calls_.empty()) co_await has_resolve_calls_.wait();
+      std::vector<ResolveReply> replies;
+      for (const RoleInstance& resolver : layout_.roles.resolvers) {
+        Result<ResolveReply> reply = co_await resolve_calls_.front();
+        resolve_calls_.pop_front();
+        if (!reply.is_ok()) co_return report_resolver_failure(resolver.node, reply.get_error());
+        replies.push_back(*std::move(reply));
+      }
+      state_.apply_verdicts(replies);
+      send_output();
+    }
+  }
+
+  void report_resolver_failure(const NodeInfo& node, const Error& error) {
+    if (is_connection_error(error)) health_.suspect_node(node.id);
+    health_.report_failure(make_error(ErrorCode::generation_ended, "lost the resolver at {}: {}",
+                                      node.address.to_string(), error.to_string()));
+  }
+
+  // All transactions pass the resolvers in the same order, so they cannot wait for each other.
+  Task<> await_retry(PendingRetry pending) {
+    Version min_read_version = 0;
+    for (const RetryWait& wait : pending.retry.waits) {
+      const Result<AwaitRetryReply> release = co_await context_.transport.call(
+          layout_.roles.resolvers[wait.resolver_index].get_endpoint(), wait.request);
+      if (!release.is_ok()) break;
+      min_read_version = std::max(min_read_version, release->version);
+    }
+    state_.release_retry(pending, min_read_version);
+    send_output();
+  }
+
   Task<> balance_resolvers() {
     if (layout_.roles.resolvers.size() == 1) co_await sleep_forever();
     while (true) {
@@ -79,7 +113,7 @@ class Sequencer final : public Role {
       if (!boundaries.has_value()) continue;
       context_.runtime.log(Severity::info, "resolver_boundaries_moved", "after version {}",
                            state_.get_chain().get_granted_version());
-      send_update({.update = {.event = BoundaryChange{*boundaries}}});
+      state_.move_boundaries(*boundaries);
     }
   }
 
@@ -100,13 +134,8 @@ class Sequencer final : public Role {
         make_error(ErrorCode::generation_ended, "the session of commit proxy {} has ended", index));
   }
 
-  void handle_request_grant(const RequestGrantMessage& message) {
-    state_.request_grant(message, get_time());
-    send_output();
-  }
-
-  void handle_watch_commit(const WatchCommitMessage& message) {
-    state_.watch_commit(message);
+  void handle_submit_batch(SubmitBatchMessage submission) {
+    state_.submit_batch(std::move(submission), get_time());
     send_output();
   }
 
@@ -135,6 +164,8 @@ class Sequencer final : public Role {
     if (health_.has_failed()) return;
     if (state_.is_contended(get_time())) context_.runtime.request_polling();
     for (const AddressedUpdate& update : output.updates) send_update(update);
+    for (const auto& requests : output.resolve_requests) call_resolvers(requests);
+    for (PendingRetry& retry : output.retries) tasks_.spawn(await_retry(std::move(retry)));
     for (const auto& [id, result] : output.proposal_results) {
       proposers_.extract(id).mapped().send_result(result);
     }
@@ -142,6 +173,14 @@ class Sequencer final : public Role {
     if (!output.failure.has_value()) return;
     for (const NodeId node : output.failure->suspected_nodes) health_.suspect_node(node);
     health_.report_failure(output.failure->error);
+  }
+
+  void call_resolvers(const std::vector<ResolveRequest>& requests) {
+    for (size_t index = 0; index < requests.size(); ++index) {
+      resolve_calls_.push_back(
+          context_.transport.call(layout_.roles.resolvers[index].get_endpoint(), requests[index]));
+    }
+    has_resolve_calls_.notify_all();
   }
 
   void send_update(const AddressedUpdate& update) {
@@ -157,6 +196,8 @@ class Sequencer final : public Role {
   std::vector<std::optional<Session>> sessions_;  // By proxy index.
   std::map<ProposalId, rpc::Responder<ProposeDeltaReply>> proposers_;
   ProposalId last_proposal_id_ = 0;
+  std::deque<rpc::Call<ResolveReply>> resolve_calls_;  // By version, then by resolver index.
+  Condition has_resolve_calls_;
   Instant awaited_deadline_;
   Condition deadline_advanced_;
   TaskGroup tasks_;

@@ -25,7 +25,8 @@ struct SequencerOptions {
   double tenant_split_transactions_per_second = 300'000;
 };
 
-// Grants commit versions, tracks the committed version and orders metadata deltas.
+// Grants commit versions with the resolvers' verdicts, tracks the committed version and orders
+// metadata deltas.
 std::unique_ptr<Role> start_sequencer(RoleContext context, const SequencerOptions& options,
                                       const GenerationLayout& layout);
 

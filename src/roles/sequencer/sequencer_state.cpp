@@ -11,13 +11,18 @@ namespace {
 constexpr size_t kMaxQueuedProposals = 64;
 constexpr Duration kContentionDuration = 100ms;
 
+bool can_change_rows(const MetadataChange& change) {
+  return std::holds_alternative<RemoveTenant>(change) || std::holds_alternative<Salvage>(change);
+}
+
 }  // namespace
 
 SequencerState::SequencerState(const SequencerOptions& options, const GenerationLayout& layout,
                                Instant now)
     : options_(options),
       chain_(layout.generation, layout.limits.max_versions_in_flight, now),
-      resolver_count_(layout.roles.resolvers.size()) {
+      max_commit_expiry_(layout.limits.max_commit_expiry) {
+  move_boundaries(make_even_boundaries(layout.roles.resolvers.size()));
   for (const RoleInstance& proxy : layout.roles.commit_proxies) proxies_.push_back({proxy.node.id});
 }
 
@@ -44,23 +49,18 @@ void SequencerState::start_if_ready(Instant now) {
   is_granting_ = true;
   timer_deadline_ = now;
   send_event(std::nullopt, CommitNotice{});
-  send_event(std::nullopt, BoundaryChange{make_even_boundaries(resolver_count_)});
   issue_grants(now);
 }
 
-void SequencerState::request_grant(const RequestGrantMessage& message, Instant now) {
-  if (message.proxy_index >= proxies_.size()) return;
-  if (message.is_contended) contention_end_ = now + kContentionDuration;
-  requesting_proxies_.push_back(message.proxy_index);
+void SequencerState::submit_batch(SubmitBatchMessage submission, Instant now) {
+  if (submission.proxy_index >= proxies_.size()) return;
+  if (submission.is_contended) contention_end_ = now + kContentionDuration;
+  submissions_.push_back(std::move(submission));
   issue_grants(now);
 }
 
-void SequencerState::watch_commit(const WatchCommitMessage& message) {
-  if (!is_granting_ || message.proxy_index >= proxies_.size()) return;
-  proxies_[message.proxy_index].watched_version = message.version;
-  if (message.version <= chain_.get_committed_version()) {
-    send_event(message.proxy_index, CommitNotice{});
-  }
+void SequencerState::move_boundaries(const std::vector<Bytes>& boundaries) {
+  partition_ = std::make_shared<ResolverPartition>(boundaries);
 }
 
 void SequencerState::propose_delta(ProposalId id, MetadataDelta delta, Instant now) {
@@ -80,10 +80,9 @@ void SequencerState::issue_grants(Instant now) {
     if (!proposals_.empty()) {
       bind_delta(std::move(proposals_.front()), now);
       proposals_.pop_front();
-    } else if (!requesting_proxies_.empty()) {
-      const uint32_t index = requesting_proxies_.front();
-      send_event(index, BatchGrant{grant_version(index, BatchKind::transactions, now)});
-      requesting_proxies_.pop_front();
+    } else if (!submissions_.empty()) {
+      start_batch(BatchKind::transactions, std::move(submissions_.front()), {}, now);
+      submissions_.pop_front();
     } else {
       return;
     }
@@ -100,20 +99,50 @@ void SequencerState::bind_delta(Proposal proposal, Instant now) {
     return;
   }
   ++*metadata_version_;
-  const uint32_t writer_index = choose_proxy();
-  const VersionGrant grant = grant_version(writer_index, BatchKind::delta, now);
-  send_event(std::nullopt, DeltaGrant{grant, std::move(proposal.delta), writer_index});
-  uncommitted_deltas_.push_back({proposal.id, grant.version});
+  start_batch(BatchKind::delta, {choose_proxy()}, std::move(proposal.delta), now);
+  uncommitted_deltas_.push_back({proposal.id, chain_.get_granted_version()});
 }
 
-VersionGrant SequencerState::grant_version(uint32_t proxy_index, BatchKind kind, Instant now) {
+void SequencerState::start_batch(BatchKind kind, SubmitBatchMessage submission, MetadataDelta delta,
+                                 Instant now) {
   if (chain_.get_open_batches().empty()) progress_time_ = now;
-  VersionGrant grant = chain_.grant_version(proxy_index, kind, now);
-  grant.is_growth_paused = !logs_short_of_space_.empty();
+  VersionGrant grant = chain_.grant_version(submission.proxy_index, kind, now);
   grant.is_contended = is_contended(now);
   ++batch_count_;
   timer_deadline_ = now + options_.idle_batch_interval;
-  return grant;
+
+  Resolution resolution(std::move(submission.transactions), partition_);
+  output_.resolve_requests.push_back(resolution.make_requests(grant, max_commit_expiry_));
+  for (ResolveRequest& request : output_.resolve_requests.back()) {
+    request.has_unlisted_writes = std::ranges::any_of(delta.changes, can_change_rows);
+  }
+  unresolved_batches_.push_back(
+      {chain_.get_open_batches().back(), grant, std::move(resolution), std::move(delta)});
+}
+
+// A delta needs no verdict, but must not overtake the grant of an earlier version.
+void SequencerState::apply_verdicts(const std::vector<ResolveReply>& replies) {
+  auto& [batch, grant, resolution, delta] = unresolved_batches_.front();
+  grant.is_growth_paused = !logs_short_of_space_.empty();
+  if (batch.kind == BatchKind::empty) {
+    send_event(batch.proxy_index, EmptyGrant{grant});
+  } else if (batch.kind == BatchKind::delta) {
+    send_event(std::nullopt, DeltaGrant{grant, std::move(delta), batch.proxy_index});
+  } else {
+    BatchVerdicts verdicts = resolution.merge_replies(replies);
+    send_event(batch.proxy_index, BatchGrant{grant, std::move(verdicts.rejections)});
+    for (Retry& retry : verdicts.retries) {
+      output_.retries.push_back({batch.proxy_index, batch.version, std::move(retry)});
+    }
+  }
+  unresolved_batches_.pop_front();
+}
+
+void SequencerState::release_retry(const PendingRetry& pending, Version min_read_version) {
+  Version& watched_version = proxies_[pending.proxy_index].watched_version;
+  watched_version = std::max(watched_version, min_read_version);
+  send_event(pending.proxy_index,
+             RetryRelease{pending.batch_version, pending.retry.batch_index, min_read_version});
 }
 
 void SequencerState::send_event(std::optional<uint32_t> proxy_index, SessionEvent event) {
@@ -163,9 +192,7 @@ void SequencerState::run_timers(Instant now) {
   }
   if (now < timer_deadline_) return;
   timer_deadline_ = now + options_.idle_batch_interval;
-  if (!chain_.can_grant()) return;
-  const uint32_t proxy_index = choose_proxy();
-  send_event(proxy_index, EmptyGrant{grant_version(proxy_index, BatchKind::empty, now)});
+  if (chain_.can_grant()) start_batch(BatchKind::empty, {choose_proxy()}, {}, now);
 }
 
 void SequencerState::report_missing_sessions() {

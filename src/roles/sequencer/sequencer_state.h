@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/sequencer_messages.h"
+#include "roles/sequencer/resolution.h"
 #include "roles/sequencer/sequencer.h"
 #include "roles/sequencer/version_chain.h"
 
@@ -22,6 +23,12 @@ struct ProposalResult {
   Result<ProposeDeltaReply> result;
 };
 
+struct PendingRetry {
+  uint32_t proxy_index = 0;
+  Version batch_version = 0;
+  Retry retry;
+};
+
 struct SequencerFailure {
   Error error;
   std::vector<NodeId> suspected_nodes;
@@ -29,7 +36,10 @@ struct SequencerFailure {
 
 // What the caller must send. The order within each list matters.
 struct SequencerOutput {
+  // Each element has one request for each resolver; answer it with apply_verdicts(), in order.
+  std::vector<std::vector<ResolveRequest>> resolve_requests;
   std::vector<AddressedUpdate> updates;
+  std::vector<PendingRetry> retries;  // Answer each with release_retry().
   std::vector<ProposalResult> proposal_results;
   std::optional<SequencerFailure> failure;  // Ends the generation.
 };
@@ -44,8 +54,11 @@ class SequencerState {
   // Requires: the index is valid, and the proxy has no session yet.
   void open_session(const OpenProxySessionRequest& request, Instant now);
 
-  void request_grant(const RequestGrantMessage& message, Instant now);
-  void watch_commit(const WatchCommitMessage& message);
+  void submit_batch(SubmitBatchMessage submission, Instant now);
+  void apply_verdicts(const std::vector<ResolveReply>& replies);
+  void release_retry(const PendingRetry& pending, Version min_read_version);
+  // The boundaries apply to the versions that are granted from now on.
+  void move_boundaries(const std::vector<Bytes>& boundaries);
   void propose_delta(ProposalId id, MetadataDelta delta, Instant now);
   void record_durable_version(const DurableVersionMessage& message, Instant now);
 
@@ -76,11 +89,18 @@ class SequencerState {
     Version commit_version = 0;
   };
 
+  struct UnresolvedBatch {
+    OpenBatch batch;
+    VersionGrant grant;
+    Resolution resolution;
+    MetadataDelta delta;
+  };
+
   void start_if_ready(Instant now);
   void issue_grants(Instant now);
   void bind_delta(Proposal proposal, Instant now);
   uint32_t choose_proxy() const { return batch_count_ % proxies_.size(); }
-  VersionGrant grant_version(uint32_t proxy_index, BatchKind kind, Instant now);
+  void start_batch(BatchKind kind, SubmitBatchMessage submission, MetadataDelta delta, Instant now);
   void send_event(std::optional<uint32_t> proxy_index, SessionEvent event);
   void announce_commits(const std::vector<OpenBatch>& batches, Instant now);
   void report_missing_sessions();
@@ -89,12 +109,14 @@ class SequencerState {
   SequencerOptions options_;
   VersionChain chain_;
   std::vector<Proxy> proxies_;
-  std::deque<uint32_t> requesting_proxies_;
+  std::shared_ptr<const ResolverPartition> partition_;
+  std::deque<SubmitBatchMessage> submissions_;  // Those that wait for a version.
+  std::deque<UnresolvedBatch> unresolved_batches_;
   std::vector<rpc::ServiceId> logs_short_of_space_;
   std::deque<Proposal> proposals_;
   std::deque<UncommittedDelta> uncommitted_deltas_;
   std::optional<MetadataVersion> metadata_version_;
-  size_t resolver_count_;
+  Version max_commit_expiry_;
   bool is_published_ = false;
   bool is_granting_ = false;
   uint64_t batch_count_ = 0;

@@ -22,7 +22,7 @@ class RetryInvariants {
   void check_locks(const TappedCall<AwaitRetryRequest>& call);
 
   Violations& violations_;
-  // Of each commit proxy: the rejected attempts with a range across a resolver boundary.
+  // Of each sequencer: the rejected attempts with a range across a resolver boundary.
   ProcessStates<std::set<RejectionId>> spanning_rejections_;
 };
 

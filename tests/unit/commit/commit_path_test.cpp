@@ -114,10 +114,8 @@ TEST_F(CommitPath, EveryProxyRoutesByTheMapOfItsVersion) {
       world.run_for(200us);
     }
   };
-  // The batches are still at the resolver when the delta reaches their proxies.
-  for (PipelineHost* proxy : commit_proxies) {
-    world.get_network().delay_traffic(resolvers[0]->process, proxy->process, 5ms);
-  }
+  // Earlier batches are still at the resolver when the delta gets its version.
+  world.get_network().delay_traffic(resolvers[0]->process, sequencer->process, 5ms);
   start_commits();
   const auto delta = start_call(
       *sequencer,
@@ -200,7 +198,8 @@ TEST_F(CommitPath, LostResolverFailsTheProxyWithADefiniteError) {
   const NodeId resolver = resolvers[1]->node.id;
   resolvers[1]->process.crash();
   EXPECT_TRUE(commit(request).has_error(ErrorCode::generation_ended));
-  const RoleHealth health = commit_proxies[0]->role->get_health();
+  EXPECT_TRUE(commit_proxies[0]->role->get_health().failure.has_value());
+  const RoleHealth health = sequencer->role->get_health();
   EXPECT_TRUE(health.failure.has_value());
   EXPECT_EQ(health.suspected_nodes, std::vector<NodeId>{resolver});
 }

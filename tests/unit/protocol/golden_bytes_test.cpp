@@ -45,6 +45,7 @@ void add_element(MutationList& list) { list.push_back({MutationType::add, "key",
 void add_element(KeyValueList& list) { list.push_back({"key", "value"}); }
 void add_element(KeyRangeList& list) { list.push_back({"begin", "end"}); }
 void add_element(PackedList<ConflictRanges>& list) { list.push_back({1, 2, {"r"}, {"w"}, 3, 4}); }
+void add_element(PackedList<SubmittedTransaction>& list) { list.push_back({{1, 2}, 3, "keys"}); }
 
 template <typename Value>
 void fill_sample(Value& value, std::string_view name) {
@@ -132,11 +133,11 @@ Samples make_samples() {
       TrimMessage, SubscribeRequest, DescribeNodeRequest, RecruitRoleRequest, ReadVersionRequest,
       LocateRequest, FindTenantRequest, CommitRequest, AwaitCommitRequest, ReportUsageRequest,
       DescribeLoadRequest, ResolveRequest, AwaitRetryRequest, ResolverLoadRequest,
-      DescribeCopyRequest, OpenProxySessionRequest, RequestGrantMessage, WatchCommitMessage,
-      DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest,
-      AwaitRangeDurableRequest, ConfirmCopyRequest, RangeDigestRequest, VerifyFileRequest,
-      GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
-      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, log_role::ReadTailRequest,
+      DescribeCopyRequest, OpenProxySessionRequest, SubmitBatchMessage, DurableVersionMessage,
+      ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest, AwaitRangeDurableRequest,
+      ConfirmCopyRequest, RangeDigestRequest, VerifyFileRequest, GetValueRequest, GetRangeRequest,
+      FindOutcomeRequest, WatchRequest, EstimateSizeRequest, ListTenantsRequest,
+      ChangeTenantsRequest, SetTenantQuotaRequest, log_role::ReadTailRequest,
       storage::FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
       rpc::ReserveMemoryRequest, RelayRequest, RelayedHeartbeatRequest, LinkProbeRequest>(samples);
   return samples;

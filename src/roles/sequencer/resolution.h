@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/proxy_session_messages.h"
+#include "roles/sequencer/resolver_partition.h"
+
+namespace cirrus::sequencer {
+
+// A transaction with a conflict. It is released after each of its waits, in turn.
+struct Retry {
+  uint32_t batch_index = 0;
+  std::vector<RetryWait> waits;
+};
+
+struct BatchVerdicts {
+  std::vector<Rejection> rejections;  // With batch indexes.
+  std::vector<Retry> retries;
+};
+
+// The conflict check of one batch, from the requests to the resolvers to the merged verdicts.
+class Resolution {
+ public:
+  Resolution(PackedList<SubmittedTransaction> transactions,
+             std::shared_ptr<const ResolverPartition> partition)
+      : transactions_(std::move(transactions)), partition_(std::move(partition)) {}
+
+  // Returns one request for each resolver. It rejects the transactions that cannot commit at the
+  // granted version, and fills in the versionstamps of the others' keys. Call it once.
+  std::vector<ResolveRequest> make_requests(const VersionGrant& grant, Version max_commit_expiry);
+
+  // `replies` answer the requests, in the same order.
+  BatchVerdicts merge_replies(const std::vector<ResolveReply>& replies) const;
+
+ private:
+  PackedList<SubmittedTransaction> transactions_;
+  std::shared_ptr<const ResolverPartition> partition_;
+  std::vector<Rejection> version_rejections_;
+  // For each resolver, the batch index of each transaction of its request.
+  std::vector<std::vector<uint32_t>> batch_indexes_;
+};
+
+}  // namespace cirrus::sequencer
