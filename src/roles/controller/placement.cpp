@@ -9,7 +9,6 @@ namespace {
 // Each further instance of a role splits its batches, so a cluster has one until it is large.
 constexpr uint32_t kStorageNodesPerCommitProxy = 40;
 constexpr uint32_t kStorageNodesPerReadVersionProxy = 50;
-constexpr uint32_t kStorageNodesPerResolver = 120;
 constexpr uint32_t kStorageNodesPerLogGroup = 60;
 
 // Relative demands on a node's event loop.
@@ -106,8 +105,7 @@ RoleCounts Placement::get_role_counts() const {
                                      kStorageNodesPerCommitProxy, stateless_count / 2),
       .read_version_proxies = choose_count(configuration_.read_version_proxy_count, storage_count,
                                            kStorageNodesPerReadVersionProxy, stateless_count / 3),
-      .resolvers = choose_count(configuration_.resolver_count, storage_count,
-                                kStorageNodesPerResolver, stateless_count / 6),
+      .resolvers = std::max(1U, configuration_.resolver_count),
       .log_groups =
           choose_count(configuration_.log_group_count, storage_count, kStorageNodesPerLogGroup,
                        log_count / configuration_.replica_count)};
@@ -124,9 +122,12 @@ Result<GenerationRoles> Placement::place_generation(Random& random) {
   TransactionRoles& stateless = roles.transaction_roles;
   CIRRUS_RETURN_IF_ERROR(place_stateless_roles(RoleKind::commit_proxy, counts.commit_proxies,
                                                random, stateless.commit_proxies));
+  stateless.sequencer = *place_stateless_role(RoleKind::sequencer, random);
+  // A resolver on another node adds two hops to every commit.
+  const Candidate& sequencer_node = candidates_.at(stateless.sequencer.node.id);
+  stateless.resolvers.push_back(assign_role(RoleKind::resolver, sequencer_node, random));
   CIRRUS_RETURN_IF_ERROR(
       place_stateless_roles(RoleKind::resolver, counts.resolvers, random, stateless.resolvers));
-  stateless.sequencer = *place_stateless_role(RoleKind::sequencer, random);
   return roles;
 }
 

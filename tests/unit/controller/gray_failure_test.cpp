@@ -140,10 +140,14 @@ TEST_F(GrayFailure, OneWayPartitionFromLogToSequencer) {
   expect_stable_service();
 }
 
-TEST_F(GrayFailure, OneWayPartitionFromCommitProxyToResolver) {
-  get_network().partition_one_way({&cluster->find_role(RoleKind::commit_proxy)},
-                                  {&cluster->find_role(RoleKind::resolver)});
-  expect_stable_service();
+TEST_F(GrayFailure, OneWayPartitionOnThePathFromCommitProxyToResolver) {
+  for (const auto& [sender, receiver] : {std::pair(RoleKind::commit_proxy, RoleKind::sequencer),
+                                         std::pair(RoleKind::sequencer, RoleKind::resolver)}) {
+    start_cluster({.configuration = {.commit_proxy_count = 2, .resolver_count = 2}});
+    get_network().partition_one_way(cluster->find_roles(sender),
+                                    {cluster->find_roles(receiver).back()});
+    expect_stable_service();
+  }
 }
 
 // One of the logs streams metadata to the proxy's node, so that connection is never silent.

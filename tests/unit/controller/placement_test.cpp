@@ -118,7 +118,8 @@ TEST_F(PlacementTest, FleetSpreadsEachRoleOverItsOwnNode) {
   std::set<NodeId> nodes;
   for (const PlacedRole& role : roles) nodes.insert(role.instance.node.id);
   EXPECT_GT(view.get_generation().log_groups.size(), 10);
-  EXPECT_EQ(nodes.size(), roles.size());
+  EXPECT_EQ(view.transaction_roles.resolvers.at(0).node, view.transaction_roles.sequencer.node);
+  EXPECT_EQ(nodes.size(), roles.size() - 1);
   disconnect_node(1);
   EXPECT_FALSE(is_recovery_proposed_within(5s));
 }
@@ -140,6 +141,7 @@ TEST_F(PlacementTest, OnlyAStrictImprovementCausesARecovery) {
 TEST_F(PlacementTest, ReturningNodeCausesARecoveryOnlyIfARoleLacksCpuTime) {
   add_nodes(3, kLog);
   add_nodes(3, kStateless);
+  view.state.configuration.commit_proxy_count = 2;
   disconnect_node(6);
   start_generation();
   registry.open_session(reports[6]);
