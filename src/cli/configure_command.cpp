@@ -35,7 +35,7 @@ void add_configure_command(CommandSet& commands) {
   command.add_option("--resolvers", request.resolver_count, "0 means automatic");
   command.add_option("--log-groups", request.log_group_count, "0 means automatic");
   command.add_option("--spare-storage-nodes", request.spare_storage_count,
-                     "Storage nodes to keep out of teams, for repairs");
+                     "Storage nodes to keep out of teams, for repairs; 0 means automatic");
 }
 
 }  // namespace cirrus::cli

@@ -90,7 +90,7 @@ void add_create_command(CommandSet& commands) {
   add_connection_options(command, options->connection);
   add_configuration_options(command, options->configuration);
   command.add_option("--spare-storage-nodes", options->configuration.spare_storage_count,
-                     "Storage nodes to keep out of teams, for repairs");
+                     "Storage nodes to keep out of teams, for repairs; 0 means automatic");
   command
       .add_option("--timeout", options->timeout_seconds,
                   "Seconds to wait for the coordinators, and then for availability; by default 20")

@@ -135,7 +135,7 @@ std::string format_configuration(const ClusterConfiguration& configuration) {
       configuration.replica_count, format_count(configuration.commit_proxy_count),
       format_count(configuration.read_version_proxy_count),
       format_count(configuration.resolver_count), format_count(configuration.log_group_count),
-      configuration.spare_storage_count);
+      format_count(configuration.spare_storage_count));
 }
 
 }  // namespace cirrus::cli

@@ -38,6 +38,7 @@ class HealthAssessment {
     if (status_.controller) check_teams(status_.controller->teams);
     if (status_.controller) check_metadata_position(status_.controller->metadata_position);
     check_disks();
+    check_maintenance();
     check_unused_data();
   }
 
@@ -201,6 +202,13 @@ class HealthAssessment {
         add_problem("Node {} keeps quarantined data in {}/quarantine-*",
                     report.node.address.to_string(), escape_bytes(report.data_directory));
       }
+    }
+  }
+
+  void check_maintenance() {
+    if (const int64_t seconds = status_.get_maintenance_seconds()) {
+      add_problem("Zone {} is in maintenance, so its storage nodes are not replaced for {} s",
+                  escape_bytes(status_.view->state.configuration.maintenance.zone), seconds);
     }
   }
 

@@ -158,6 +158,14 @@ bool is_role_active(const ClusterStatus& status, const NodeReport& report, const
 
 }  // namespace
 
+int64_t ClusterStatus::get_maintenance_seconds() const {
+  if (!view || !controller) return 0;
+  const Version span =
+      view->state.configuration.maintenance.end_version -
+      std::max(controller->committed_version, view->get_generation().start_version);
+  return std::max<int64_t>(0, (span + kVersionsPerSecond - 1) / kVersionsPerSecond);
+}
+
 const ObservedNode* ClusterStatus::find_node(NodeId node) const {
   const auto entry = std::ranges::find(
       nodes, node, [](const ObservedNode& observed) { return observed.report.node.id; });

@@ -47,6 +47,8 @@ struct ClusterStatus {
 
   GenerationId get_generation() const { return view ? view->get_generation().id : 0; }
   const ObservedNode* find_node(NodeId node) const;
+  // How long the view's maintenance still lasts; 0 if there is none, or no controller.
+  int64_t get_maintenance_seconds() const;
 };
 
 // Asks the controller or, in an outage, the coordinators' nodes and every node that they know of.

@@ -33,6 +33,15 @@ constexpr uint32_t kMaxProxyCount = 64;
 constexpr uint32_t kMaxResolverCount = 32;
 constexpr uint32_t kMaxLogGroupCount = 32;
 
+// A planned outage: until `end_version`, no storage node of `zone` is replaced for being down.
+struct Maintenance {
+  std::string zone;
+  Version end_version = 0;
+  CIRRUS_STORED_FIELDS((1, zone), (2, end_version));
+
+  friend bool operator==(const Maintenance&, const Maintenance&) = default;
+};
+
 // The settings that an operator can change on a live cluster. A count of 0 means automatic.
 struct ClusterConfiguration {
   uint32_t replica_count = 3;
@@ -48,9 +57,11 @@ struct ClusterConfiguration {
   std::vector<uint64_t> revoked_credentials;
   // The count of applied changes, including those that altered no other field.
   uint64_t version = 0;
+  Maintenance maintenance;
   CIRRUS_STORED_FIELDS((1, replica_count), (2, commit_proxy_count), (3, read_version_proxy_count),
                        (4, resolver_count), (5, log_group_count), (6, spare_storage_count),
-                       (7, drained_nodes), (8, revoked_credentials), (9, version));
+                       (7, drained_nodes), (8, revoked_credentials), (9, version),
+                       (12, maintenance));
 
   bool is_drained(NodeId node) const {
     return std::ranges::find(drained_nodes, node) != drained_nodes.end();

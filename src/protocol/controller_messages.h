@@ -161,9 +161,11 @@ struct ConfigureRequest {
   std::vector<NodeId> nodes_to_undrain;
   std::vector<uint64_t> credentials_to_revoke;
   uint64_t configuration_version = 0;
+  std::optional<Maintenance> maintenance;
   CIRRUS_FIELDS((1, commit_proxy_count), (2, read_version_proxy_count), (3, resolver_count),
                 (4, log_group_count), (5, spare_storage_count), (6, nodes_to_drain),
-                (7, nodes_to_undrain), (8, credentials_to_revoke), (9, configuration_version));
+                (7, nodes_to_undrain), (8, credentials_to_revoke), (9, configuration_version),
+                (12, maintenance));
 
   friend bool operator==(const ConfigureRequest&, const ConfigureRequest&) = default;
 };

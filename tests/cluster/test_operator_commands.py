@@ -1,4 +1,4 @@
-"""Tests status, configure, drain, verify and recover on real processes."""
+"""Tests status, configure, drain, maintenance, verify and recover on real processes."""
 
 from pathlib import Path
 
@@ -68,6 +68,24 @@ def test_drain_refuses_to_finish_without_a_replacement(small_cluster):
     assert "Waiting after" in result.stdout and "member of team" in result.stdout
     small_cluster.run("drain", "--zone", zone, "--undo")
     assert not any(node["drained"] for node in small_cluster.wait_until_healthy()["nodes"])
+
+
+def test_maintenance_covers_one_zone_of_a_healthy_cluster(cluster):
+    cluster.wait_until_healthy()
+    zone, other_zone = cluster.find_nodes("storage")[:2]
+    assert "--zone" in get_cluster_error(cluster, "maintenance")
+    assert "no node has the zone" in get_cluster_error(cluster, "maintenance", "--zone", "unknown")
+    assert "3600" in get_cluster_error(cluster, "maintenance", "--zone", zone, "--duration", 3601)
+    cluster.run("maintenance", "--zone", zone)
+    assert f"Zone {zone} is in maintenance" in cluster.run("status").stdout
+    assert "--end" in get_cluster_error(cluster, "maintenance", "--zone", other_zone)
+
+    cluster.kill_nodes(zone)
+    wait_until(lambda: not cluster.get_status()["fully_replicated"], "a missing replica")
+    cluster.run("maintenance", "--zone", zone, "--duration", 1200)
+    cluster.run("maintenance", "--end")
+    wait_until(lambda: "maintenance" not in cluster.run("status").stdout, "the end")
+    assert "not fully replicated" in get_cluster_error(cluster, "maintenance", "--zone", other_zone)
 
 
 def test_status_without_a_credential_reports_no_outage(tmp_path):

@@ -50,6 +50,7 @@ void set_requested_fields(const ConfigureRequest& request, ClusterConfiguration&
   for (const CountSetting& setting : kCountSettings) {
     if (const auto& count = request.*setting.requested) configuration.*setting.configured = *count;
   }
+  if (request.maintenance.has_value()) configuration.maintenance = *request.maintenance;
   std::vector<NodeId>& drained = configuration.drained_nodes;
   for (const NodeId node : request.nodes_to_undrain) std::erase(drained, node);
   append_missing(request.nodes_to_drain, drained);

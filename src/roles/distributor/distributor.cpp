@@ -55,11 +55,6 @@ class Distributor final : public Role {
     return std::max<Duration>(minimum, per_shard * get_metadata().get_shards().size());
   }
 
-  Duration get_trim_hold_timeout() const {
-    return context_.views.get()->is_log_space_low ? options_.low_space_trim_hold_timeout
-                                                  : options_.trim_hold_timeout;
-  }
-
   Task<> plan_periodically() {
     co_await editor_.synchronize();
     while (true) {
@@ -86,7 +81,7 @@ class Distributor final : public Role {
       return plan_team_changes(metadata, census_, next_ids, random);
     });
     co_await commit_plan([this](const Metadata& metadata) {
-      return plan_retention_changes(metadata, census_, get_trim_hold_timeout());
+      return plan_retention_changes(metadata, census_, context_.views.get()->is_log_space_low);
     });
     co_await commit_plan(
         [this](const Metadata& metadata) { return shard_planner_.plan(metadata, census_); });

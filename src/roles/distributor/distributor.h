@@ -13,12 +13,16 @@ struct DistributorOptions {
   // How often shard sizes and traffic are measured. It grows with the shard count.
   Duration measurement_interval = 2s;
 
-  // A storage node that is dead or suspect for this long is replaced. A reboot should fit.
+  // A storage node that is dead or suspect for this long is replaced, unless its zone is in
+  // maintenance.
   Duration failure_timeout = 30s;
   // How long the salvage after a forced recovery waits for storage nodes that may hold more data.
   Duration salvage_timeout = 30s;
 
   // The logs stop retaining the stream for a storage node that is dead or suspect for this long.
+  // The first applies to a dead one, while every log takes less space than remains free on its
+  // disk.
+  Duration reboot_trim_hold_timeout = 1h;
   Duration trim_hold_timeout = 60s;
   Duration low_space_trim_hold_timeout = 5s;
 

@@ -34,11 +34,29 @@ struct TeamLoad {
   bool has_suspect = false;
 };
 
+// The survivors of an evacuated team become spares, which repair other teams with a third of the
+// bytes. `teams` has the count of surviving zones and the id of each team that lacks a member.
+std::set<TeamId> select_donor_teams(const std::set<std::pair<size_t, TeamId>>& teams,
+                                    size_t replica_count) {
+  size_t missing_count = 0;
+  for (const auto& [survivor_count, id] : teams) missing_count += replica_count - survivor_count;
+  std::set<TeamId> donors;
+  for (const auto& [survivor_count, id] : teams) {
+    if (donors.size() * replica_count < missing_count || survivor_count <= replica_count / 2) {
+      donors.insert(id);
+    } else {
+      CIRRUS_PROBE("a team waits for the survivors of another one");
+    }
+  }
+  return donors;
+}
+
 // Unlike a loss or a drain, suspicion may be the effect of load, to which each evacuation adds. So
 // suspects are evacuated last and one zone at a time, and a repair cannot cascade.
 std::set<TeamId> select_current_evacuations(const std::set<TeamId>& incomplete_teams,
                                             const Metadata& metadata, const NodeCensus& census) {
-  std::set<TeamId> teams_with_loss;
+  const size_t replica_count = census.get_configuration().replica_count;
+  std::set<std::pair<size_t, TeamId>> teams_with_loss;
   std::map<std::string_view, std::set<TeamId>> teams_by_suspect_zone;
   for (const TeamId id : incomplete_teams) {
     std::set<std::string_view> zones;
@@ -49,9 +67,11 @@ std::set<TeamId> select_current_evacuations(const std::set<TeamId>& incomplete_t
       zones.insert(member.node.zone);
       if (state == MemberState::leaving) teams_by_suspect_zone[member.node.zone].insert(id);
     }
-    if (zones.size() < census.get_configuration().replica_count) teams_with_loss.insert(id);
+    if (zones.size() < replica_count) teams_with_loss.emplace(zones.size(), id);
   }
-  if (!teams_with_loss.empty() || teams_by_suspect_zone.empty()) return teams_with_loss;
+  if (!teams_with_loss.empty() || teams_by_suspect_zone.empty()) {
+    return select_donor_teams(teams_with_loss, replica_count);
+  }
   return teams_by_suspect_zone.begin()->second;
 }
 

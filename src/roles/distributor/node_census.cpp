@@ -18,6 +18,7 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
   if (!first_update_time_.has_value()) first_update_time_ = now;
   live_addresses_.clear();
   working_spaces_.clear();
+  have_logs_room_ = true;
   for (auto& [id, entry] : nodes_) entry.status.is_alive = false;
   for (const NodeStatus& status : nodes) {
     const auto [position, is_new] =
@@ -29,11 +30,13 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
     live_addresses_.insert(status.report.node.address);
     if (!status.is_suspect) entry.last_healthy_time = now;
     const StorageProgress progress = status.report.storage.value_or(StorageProgress());
+    committed_version_ = std::max(committed_version_, progress.committed_version);
     WorkingSpace& space = working_spaces_[get_disk_id(status.report)];
     space.unpersisted_bytes += progress.unpersisted_bytes;
     space.compaction_bytes = std::max(space.compaction_bytes, progress.compaction_bytes);
     space.total_compaction_bytes += progress.compaction_bytes;
     for (const RoleHealth& role : status.report.roles) space.log_bytes += role.reclaimable_bytes;
+    have_logs_room_ &= space.log_bytes <= status.report.disk_space.available_bytes;
   }
   for (auto& [id, entry] : nodes_) {
     if (entry.status.is_alive && get_growth_bytes(entry.status.report) < 0) {
@@ -52,13 +55,24 @@ Duration NodeCensus::get_unhealthy_duration(NodeId id) const {
                                        : entry->second.last_healthy_time);
 }
 
+// A suspect may be unable to read the logs, and only a trim then makes it copy a teammate.
+Duration NodeCensus::get_trim_hold_timeout(NodeId id, bool is_log_space_low) const {
+  if (is_log_space_low) return options_.low_space_trim_hold_timeout;
+  return have_logs_room_ && find_live_node(id) == nullptr ? options_.reboot_trim_hold_timeout
+                                                          : options_.trim_hold_timeout;
+}
+
 bool NodeCensus::has_copy(TeamId team, const TeamMember& member) const {
   const auto entry = nodes_.find(member.node.id);
   return entry != nodes_.end() && has_recoverable_copy(team, member, entry->second.status.report);
 }
 
 MemberState NodeCensus::get_member_state(TeamId team, const TeamMember& member) const {
-  const bool has_timed_out = get_unhealthy_duration(member.node.id) > options_.failure_timeout;
+  const Maintenance& maintenance = configuration_.maintenance;
+  const bool is_in_maintenance =
+      member.node.zone == maintenance.zone && committed_version_ < maintenance.end_version;
+  const bool has_timed_out =
+      !is_in_maintenance && get_unhealthy_duration(member.node.id) > options_.failure_timeout;
   const bool is_drained = configuration_.is_drained(member.node.id);
 
   if (find_live_node(member.node.id) == nullptr) {

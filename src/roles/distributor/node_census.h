@@ -31,6 +31,9 @@ class NodeCensus {
   bool is_healthy(NodeId id) const;
   Duration get_unhealthy_duration(NodeId id) const;
 
+  // For how long the logs retain the stream of the unhealthy node.
+  Duration get_trim_hold_timeout(NodeId id, bool is_log_space_low) const;
+
   // Judges by the member's last report, also if it is dead.
   bool has_copy(TeamId team, const TeamMember& member) const;
 
@@ -91,6 +94,8 @@ class NodeCensus {
   std::set<Address> live_addresses_;
   std::map<DiskId, WorkingSpace> working_spaces_;
   ClusterConfiguration configuration_;
+  Version committed_version_ = 0;
+  bool have_logs_room_ = true;
   std::optional<Instant> first_update_time_;
   Instant last_registration_time_;
   Instant now_;

@@ -21,7 +21,7 @@ bool has_majority_of_copies(const Team& team, const NodeCensus& census) {
 
 // Returns nothing if `member` needs no change.
 std::optional<TeamMember> plan_member_change(const Team& team, const TeamMember& member,
-                                             const NodeCensus& census, Duration hold_timeout) {
+                                             const NodeCensus& census, bool is_log_space_low) {
   const NodeId id = member.node.id;
   const NodeReport* report = census.find_live_node(id);
   const bool has_restarted = report != nullptr && report->boot_id != member.boot_id;
@@ -31,7 +31,9 @@ std::optional<TeamMember> plan_member_change(const Team& team, const TeamMember&
     changed_member = member;
     changed_member->retention_version = 0;
     changed_member->boot_id = report->boot_id;
-  } else if (!member.is_released() && census.get_unhealthy_duration(id) >= hold_timeout &&
+  } else if (!member.is_released() &&
+             census.get_unhealthy_duration(id) >=
+                 census.get_trim_hold_timeout(id, is_log_space_low) &&
              has_majority_of_copies(team, census)) {
     CIRRUS_PROBE("a storage node exceeds trim_hold_timeout");
     changed_member = member;
@@ -43,12 +45,12 @@ std::optional<TeamMember> plan_member_change(const Team& team, const TeamMember&
 }  // namespace
 
 Changes plan_retention_changes(const Metadata& metadata, const NodeCensus& census,
-                               Duration hold_timeout) {
+                               bool is_log_space_low) {
   Changes changes;
   for (const auto& [id, team] : metadata.get_teams()) {
     std::optional<Team> changed_team;
     for (size_t index = 0; index < team.members.size(); ++index) {
-      auto member = plan_member_change(team, team.members[index], census, hold_timeout);
+      auto member = plan_member_change(team, team.members[index], census, is_log_space_low);
       if (!member) continue;
       if (!changed_team) changed_team = team;
       changed_team->members[index] = *std::move(member);

@@ -6,10 +6,10 @@
 namespace cirrus::distributor {
 
 // Decides for which team members the logs retain their stream. A member that has been unhealthy
-// for `hold_timeout` is released if a majority of copies remains, and its retention begins anew
+// for its hold timeout is released if a majority of copies remains, and its retention begins anew
 // when it is healthy again or has restarted. As metadata changes, these are ordered with every
 // deletion of a copy.
 Changes plan_retention_changes(const Metadata& metadata, const NodeCensus& census,
-                               Duration hold_timeout);
+                               bool is_log_space_low);
 
 }  // namespace cirrus::distributor

@@ -47,7 +47,7 @@ class TeamPlanner {
   }
 
   Changes plan() {
-    size_t reserved_spare_count = census_.get_configuration().spare_storage_count;
+    size_t reserved_spare_count = choose_spare_count();
     for (const auto& [id, current_team] : metadata_.get_teams()) {
       Team team = current_team;
       refresh_members(team);
@@ -62,6 +62,23 @@ class TeamPlanner {
   }
 
  private:
+  // A spare restores a copy with a sixth of the bytes of an evacuation and its reversal. So the
+  // automatic count covers two zones, as far as whole teams' worth of nodes fit into a twentieth of
+  // the nodes. Once a team has been evacuated it is a tenth, so that its shards do not move back.
+  size_t choose_spare_count() const {
+    if (const uint32_t count = census_.get_configuration().spare_storage_count) return count;
+    const std::vector<const NodeReport*> nodes = census_.list_live_nodes();
+    std::map<std::string_view, size_t> zone_sizes;
+    size_t max_zone_size = 0;
+    for (const NodeReport* report : nodes) {
+      max_zone_size = std::max(max_zone_size, ++zone_sizes[report->node.zone]);
+    }
+    const bool has_removed_team =
+        metadata_.get_next_team_id() - kFirstTeamId > metadata_.get_teams().size();
+    const size_t idle_team_count = nodes.size() / replica_count_ / (has_removed_team ? 10 : 20);
+    return std::min(2 * max_zone_size, idle_team_count * replica_count_);
+  }
+
   void refresh_members(Team& team) const {
     for (TeamMember& member : team.members) {
       if (const NodeReport* report = census_.find_live_node(member.node.id)) {

@@ -203,6 +203,25 @@ bool lose_checkpoint_receiver(FaultContext& context, Violations& violations) {
   return true;
 }
 
+// A member stays down for longer than the failure timeout, and must stay in its team.
+bool reboot_in_maintenance(FaultContext& context, Violations& violations) {
+  const Team team = context.random.draw_element(context.snapshot.metadata->get_teams()).second;
+  const NodeInfo node = context.random.draw_element(team.members).node;
+  Process& process = context.cluster.get_process(node.address);
+  if (!is_storage_only(context, process)) return false;
+  const Maintenance maintenance{node.zone, std::numeric_limits<Version>::max() / 2};
+  configure_cluster(context, violations, {.maintenance = maintenance});
+  process.lose_power();
+  context.world.run_for(context.cluster.get_options().roles.distributor.failure_timeout + 8s);
+  const std::optional<Metadata> metadata = context.cluster.inspect_with_metadata().metadata;
+  if (metadata.has_value() && metadata->find_team_of_node(node.id) == nullptr) {
+    violations.add("{} was replaced during the maintenance of its zone", process.get_name());
+  }
+  process.restart();
+  configure_cluster(context, violations, {.maintenance = Maintenance()});
+  return true;
+}
+
 bool has_two_teams(const ClusterOptions& options) {
   const ClusterConfiguration& configuration = options.configuration;
   return configuration.replica_count == 3 &&
@@ -236,6 +255,7 @@ constexpr auto kScripts = std::to_array<FaultScript>({
     {"move_without_memory", move_without_memory, has_two_teams_with_little_memory},
     {"two_members_paused", pause_two_members, has_short_trim_hold},
     {"released_members_resume", resume_released_members, has_one_spare_and_short_trim_hold},
+    {"reboot_in_maintenance", reboot_in_maintenance, has_short_trim_hold, true},
     {"lost_checkpoint_receiver", lose_checkpoint_receiver, has_small_stream_window},
 });
 

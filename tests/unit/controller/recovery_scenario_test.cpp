@@ -361,7 +361,7 @@ TEST_F(RecoveryScenario, FindsLogsAtNewAddresses) {
 
 TEST_F(RecoveryScenario, TwoReturningMembersCatchUpAfterTheThirdIsLost) {
   ClusterOptions options;
-  options.roles.distributor.trim_hold_timeout = 2s;
+  options.roles.distributor.reboot_trim_hold_timeout = 2s;
   options.roles.distributor.failure_timeout = 1000s;
   start_cluster(options);
   const ClusterStatus status = fetch_status();

@@ -1,4 +1,5 @@
 #include "runtime/disk_space.h"
+#include "simulator/scripts/fault_script.h"
 #include "unit/distributor/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -58,6 +59,16 @@ class HealingTest : public testing::Test {
     for (const auto& [team, count] : counts) EXPECT_GT(count, key_count / 6) << team;
   }
 
+  void begin_maintenance(const Process& node, int64_t seconds) {
+    Version version = 0;
+    for (const auto& [id, report] : cluster->inspect().reports) {
+      if (report.storage) version = std::max(version, report.storage->committed_version);
+    }
+    const Maintenance maintenance{cluster->get_machine(node).zone,
+                                  version + seconds * kVersionsPerSecond};
+    ASSERT_TRUE(cluster->run(send_configuration(*cluster, {.maintenance = maintenance})).is_ok());
+  }
+
   Duration persist_interval = StorageOptions().persist_interval;
   std::optional<SimulatedCluster> cluster;
   uint64_t key_count = 0;
@@ -82,6 +93,27 @@ TEST_F(HealingTest, ASpareReplacesALostMember) {
   cluster->find_role(RoleKind::storage).lose_power();
   cluster->get_world().run_for(10s);
   EXPECT_EQ(get_metadata().get_teams().size(), 1);
+}
+
+TEST_F(HealingTest, ATenMinuteRebootInMaintenanceCopiesNothing) {
+  start(4, 1);
+  cluster->get_world().get_trace().add_observer(
+      [](const TraceEvent& event) { EXPECT_NE(event.name, "storage_checkpoint_started"); });
+  Process& node = cluster->find_role(RoleKind::storage);
+  begin_maintenance(node, 900);
+  node.lose_power();
+  cluster->find_role(RoleKind::log).lose_power();
+  cluster->get_world().run_for(10min);
+  node.restart();
+}
+
+TEST_F(HealingTest, AMemberThatOutlastsItsMaintenanceIsReplaced) {
+  start(4, 1);
+  Process& node = cluster->find_role(RoleKind::storage);
+  begin_maintenance(node, 20);
+  node.lose_power();
+  cluster->get_world().run_for(18s);
+  EXPECT_EQ(cluster->find_roles(RoleKind::storage).size(), 2);
 }
 
 TEST_F(HealingTest, WithoutASpareTheShardsMoveToAnotherTeam) {

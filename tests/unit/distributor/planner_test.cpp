@@ -29,6 +29,12 @@ class PlannerTest : public testing::Test {
     for (int index = 0; index < count; ++index) add_node(fmt::format("zone{}", nodes.size()));
   }
 
+  void add_machines(int count) {
+    for (int index = 0; index < 3 * count; ++index) {
+      add_node(fmt::format("machine{}", nodes.size() / 3));
+    }
+  }
+
   void apply(Changes changes) {
     change_count += changes.size();
     metadata.apply({metadata.get_version(), std::move(changes)}, ++version);
@@ -69,7 +75,7 @@ class PlannerTest : public testing::Test {
       apply(plan_team_changes(metadata, census,
                               {metadata.get_next_team_id(), metadata.get_next_tenant_number()},
                               random));
-      apply(plan_retention_changes(metadata, census, options.trim_hold_timeout));
+      apply(plan_retention_changes(metadata, census, false));
       std::vector<ShardLoad> loads;
       for (const auto entry : metadata.get_shards()) loads.push_back(measure(entry.get_range()));
       shard_planner.set_loads(std::move(loads));
@@ -155,8 +161,43 @@ TEST_F(PlannerTest, FormsTeamsInDistinctZonesAndKeepsSpares) {
   expect_no_further_changes();
 }
 
+TEST_F(PlannerTest, KeepsSparesForTwoZonesOfALargeCluster) {
+  add_machines(100);
+  run_rounds(3);
+  EXPECT_EQ(census.get_spares(metadata).size(), 6);
+}
+
+TEST_F(PlannerTest, EvacuatesOneTeamForTheFirstLostMachineAndNoneForLaterOnes) {
+  add_machines(10);
+  run_rounds(3);
+  ASSERT_EQ(metadata.get_teams().size(), 10);
+  const TeamId next_team_id = metadata.get_next_team_id();
+  for (size_t machine = 0; machine < 10; ++machine) {
+    for (size_t index = 0; index < 3; ++index) nodes[3 * machine + index].is_alive = false;
+    run_rounds(60);
+    for (const auto& [id, team] : metadata.get_teams()) {
+      EXPECT_EQ(census.count_members(team, {MemberState::serving}), 3);
+    }
+    add_machines(1);
+    run_rounds(10);
+    EXPECT_EQ(metadata.get_teams().size(), 9);
+    EXPECT_EQ(metadata.get_next_team_id(), next_team_id);
+  }
+}
+
+TEST_F(PlannerTest, RetainsADeadMemberForAnHourWhileTheLogsHaveRoom) {
+  add_nodes(3);
+  run_rounds(3);
+  get_member(0).is_alive = false;
+  run_rounds(3599);
+  EXPECT_EQ(count_released_members(), 0);
+  run_rounds(1);
+  EXPECT_EQ(count_released_members(), 1);
+}
+
 TEST_F(PlannerTest, ReleasesADeadMemberAfterTheHoldTimeoutAndRetainsItWhenItReturns) {
   add_nodes(3);
+  for (NodeStatus& node : nodes) node.report.roles = {{.reclaimable_bytes = 1001 * kGibibyte}};
   run_rounds(3);
   get_member(0).is_alive = false;
   run_rounds(59);
@@ -173,6 +214,7 @@ TEST_F(PlannerTest, ReleasesADeadMemberAfterTheHoldTimeoutAndRetainsItWhenItRetu
 }
 
 TEST_F(PlannerTest, ReleasesNoMemberUnlessAMajorityOfCopiesRemains) {
+  options.reboot_trim_hold_timeout = 60s;
   add_nodes(3);
   run_rounds(3);
   get_member(0).is_alive = get_member(1).is_alive = false;
@@ -186,6 +228,7 @@ TEST_F(PlannerTest, ReleasesNoMemberUnlessAMajorityOfCopiesRemains) {
 
 // The two members resume after a pause, so they have the trimmed versions in memory only.
 TEST_F(PlannerTest, KeepsASurplusCopyUntilReturningMembersHavePersisted) {
+  options.reboot_trim_hold_timeout = 60s;
   add_nodes(4);
   run_rounds(3);
   get_member(0).is_alive = get_member(1).is_alive = false;

@@ -13,7 +13,6 @@ class ReplayedDeletion : public testing::Test {
   static ClusterOptions make_options() {
     ClusterOptions options = make_cluster_options(9);
     options.roles.distributor.failure_timeout = 1h;
-    options.roles.distributor.trim_hold_timeout = 1h;
     options.roles.distributor.max_moves_per_team = 0;
     options.roles.distributor.salvage_timeout = 5s;
     return options;
