@@ -14,6 +14,7 @@ A directory from an earlier run of the same scenario is reused, which skips the 
 import argparse
 import concurrent.futures
 import contextlib
+import itertools
 import json
 import operator
 import os
@@ -219,6 +220,21 @@ def print_teams(seconds: float, status: Any) -> None:
     print(f"{seconds:4.0f} s:", "; ".join(teams), flush=True)
 
 
+def print_fetch_rate(statuses: list[Any]) -> None:
+    """Counts the bytes that shard moves fetched, over the intervals in which they fetched any."""
+    byte_count = seconds = 0.0
+    for previous, current in itertools.pairwise(statuses):
+        if (growth := count_fetched_bytes(current) - count_fetched_bytes(previous)) > 0:
+            byte_count += growth
+            seconds += current["seconds"] - previous["seconds"]
+    print(f"shard moves fetched {byte_count / 1e6:.0f} MB in {seconds:.1f} s")
+
+
+def count_fetched_bytes(status: Any) -> float:
+    metrics = (node.get("metrics", {}).get("storage", {}) for node in status["nodes"])
+    return sum(float(each.get("fetched_bytes_total", 0)) for each in metrics)
+
+
 def measure_evacuation(cluster: Cluster, disk: DiskMonitor) -> None:
     options = cluster.options
     while any(team["incoming_shard_count"] for team in cluster.get_status()["teams"]):
@@ -233,7 +249,7 @@ def measure_evacuation(cluster: Cluster, disk: DiskMonitor) -> None:
         restart = None
         while not pending_report.done():
             statuses.append(cluster.get_status())
-            seconds = time.monotonic() - start_time
+            seconds = statuses[-1]["seconds"] = time.monotonic() - start_time
             if not statuses[-1]["fully_replicated"]:
                 repair_seconds = seconds
             if restart is None and seconds >= options.replacement_delay:
@@ -249,6 +265,7 @@ def measure_evacuation(cluster: Cluster, disk: DiskMonitor) -> None:
     print_latency("with evacuation", report)
     disk.print_last(options.duration)
     print_peak_memory(cluster)
+    print_fetch_rate(statuses)
     suspects = {node["address"] for each in statuses for node in each["nodes"] if node["suspect"]}
     unavailable_count = sum(not status["available"] for status in statuses)
     max_seconds = report["max_latency_ms"] / 1000

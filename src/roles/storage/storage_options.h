@@ -42,10 +42,11 @@ struct StorageOptions {
   // One operation in this many is sampled to estimate the traffic of shards.
   uint32_t traffic_sample_interval = 64;
 
-  // Shard moves copy pages of this size, at this rate for each destination. A page stays in the
-  // read window for its whole length.
-  size_t fetch_page_bytes = 128 * kKibibyte;
-  size_t fetch_bytes_per_second = 24 * kMebibyte;
+  // Shard moves read pages of the first size, and write at most the second to the engine at once.
+  // The rate limits each destination and each source.
+  size_t fetch_page_bytes = 256 * kKibibyte;
+  size_t fetch_batch_bytes = 32 * kMebibyte;
+  size_t fetch_bytes_per_second = 300 * kMebibyte;
 
   // A new member of a team older than this copies a checkpoint instead of replaying the stream.
   Version max_replay_versions = 10 * kVersionsPerSecond;

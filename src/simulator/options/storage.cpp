@@ -24,6 +24,9 @@ void randomize_options(Random& random, StorageOptions& options) {
   randomize_size(random, options.traffic_sample_interval, 0, 4);
   randomize_size(random, options.fetch_page_bytes, 8, 14);
   randomize_size(random, options.fetch_bytes_per_second, 17, 24);
+  // A source must pace a page for each of its destinations within their timeout.
+  options.fetch_page_bytes =
+      std::min(options.fetch_page_bytes, options.fetch_bytes_per_second / 32);
   randomize_size(random, options.checkpoint_chunk_bytes, 9, 16);
   randomize_size(random, options.checkpoint_bytes_per_second, 20, 26);
   if (random.draw_boolean(0.75)) options.persist_interval = random.draw_duration(50ms, 3s);
@@ -31,6 +34,7 @@ void randomize_options(Random& random, StorageOptions& options) {
   if (random.draw_boolean()) options.scrub_interval = random.draw_duration(2s, 30s);
   if (random.draw_boolean())
     options.max_replay_versions = random.draw_between(1, 5) * kVersionsPerSecond;
+  randomize_size(random, options.fetch_batch_bytes, 8, 16);
 }
 
 }  // namespace cirrus::simulator

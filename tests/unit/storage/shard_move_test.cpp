@@ -154,6 +154,53 @@ TEST_F(ShardMoves, DiscardsPageOfCancelledMove) {
   EXPECT_EQ(scan(2), "a=1 b=0 c=0");
 }
 
+// The deletion of the first copy reaches the engine seconds after the range is fetched again.
+TEST_F(ShardMoves, RangeThatReturnsAtOnceOutlivesItsEarlierDeletion) {
+  wait_until_durable(2, begin_move());
+  switch_owner();
+  world_.run_for(1s);
+  write(MutationType::clear, "b");
+  log_.append_delta({AssignShard{range_, {kOtherTeam, kTeam}}});
+  world_.run_for(2 * kPersistenceDelay);
+  EXPECT_EQ(scan(0), "a=0 c=0");
+  empty_cache(0);
+  EXPECT_EQ(scan(0), "a=0 c=0");
+}
+
+TEST_F(ShardMoves, ClearBeforeThePageDoesNotDeleteItsRows) {
+  isolate_from_sources(2);
+  const Version move_version = begin_move();
+  write(MutationType::clear_range, "a", "z");
+  set("b", "1");
+  world_.run_for(2500ms);
+  world_.get_network().heal();
+  wait_until_durable(2, move_version);
+  empty_cache(2);
+  EXPECT_EQ(scan(2), "b=1");
+}
+
+TEST_F(ShardMoves, FetchAfterARestartReplacesTheRowsOfTheFirstOne) {
+  const Version move_version = begin_move();
+  world_.run_for(1s);
+  nodes_[2].process->lose_power();
+  write(MutationType::clear, "b");
+  world_.run_for(kPersistenceDelay);
+  restart_node(2);
+  world_.get_network().reset_connections(*nodes_[2].process);
+  wait_until_durable(2, move_version);
+  EXPECT_EQ(scan(2), "a=0 c=0");
+}
+
+TEST_F(ShardMoves, MoveThatIsCancelledDuringARestartLeavesNoRows) {
+  begin_move();
+  world_.run_for(1s);
+  nodes_[2].process->crash();
+  log_.append_delta({AssignShard{range_, {kTeam}}});
+  restart_node(2);
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(nodes_[2].role->get_progress().stored_bytes, 0);
+}
+
 using ShardMovesFromALaggingSource = StorageFixture;
 
 TEST_F(ShardMovesFromALaggingSource, ServesAPageWhoseVersionLeavesTheWindowDuringItsWait) {

@@ -115,6 +115,10 @@ class RowTable {
   // Records the gaps as empty only for the first `max_row_count` rows in memory.
   void cache_range(const LoadedRows& loaded, size_t max_row_count = SIZE_MAX);
 
+  // Discards what is cached of `range`, after a write to the engine that bypassed the table.
+  // Requires: no key of it has changed after get_evictable_version().
+  void invalidate_range(const KeyRange& range);
+
   // Expiry: begin_expiry(), then expire_changes() until it returns true. It frees the revisions
   // that no reader needs any more, and leaves the changed rows dirty.
 
@@ -139,6 +143,8 @@ class RowTable {
   // Examines at most `max_row_count` rows, and returns the number that it evicted.
   size_t evict(size_t target_memory_bytes, size_t max_row_count);
 
+  // The engine has every change through this version, and so has each pending read of it.
+  Version get_evictable_version() const;
   Version get_oldest_version() const { return oldest_version_; }
   size_t get_row_count() const { return index_.get_row_count(); }
   size_t get_memory_bytes() const {
@@ -230,7 +236,6 @@ class RowTable {
   Iterator skip_deleted_rows(Iterator position, BytesView end, Version version,
                              uint64_t step_limit);
 
-  Version get_evictable_version() const;
   bool is_evictable(Iterator position) const;
   bool has_pending_clear(const Row& row) const;
   bool is_removable_deletion(Iterator position) const;

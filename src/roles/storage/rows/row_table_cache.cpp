@@ -45,6 +45,16 @@ void RowTable::cache_range(const LoadedRows& loaded, size_t max_row_count) {
   step_count_ += count;
 }
 
+void RowTable::invalidate_range(const KeyRange& range) {
+  empty_spans_.clear();
+  find_or_insert(range.begin);
+  const Row* end_row = &find_or_insert(range.end);
+  for (Iterator row = index_.find_at_or_after(range.begin); &*row != end_row; ++row) {
+    index_.clear_revisions(row->newest);
+    row->gap_empty_since = kNever;
+  }
+}
+
 Version RowTable::get_evictable_version() const {
   return pinned_versions_.empty() ? engine_version_ : *pinned_versions_.begin();
 }

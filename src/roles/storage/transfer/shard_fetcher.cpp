@@ -1,21 +1,40 @@
 #include "roles/storage/transfer/shard_fetcher.h"
 
 #include "base/probe.h"
-#include "roles/storage/transfer/transfer_messages.h"
 
 namespace cirrus::storage {
 namespace {
 
 constexpr Duration kPageTimeout = 2s;
 constexpr Duration kRetryDelay = 50ms;
+// Bounds the mutations that wait in memory for a batch.
+constexpr Duration kMaxBatchDuration = 1s;
+
+// Blocks. An earlier fetch may have left rows in `range`.
+Status replace_rows(Engine& engine, const KeyRange& range, std::span<const FetchedPage> pages) {
+  std::vector<MutationView> batch;
+  const auto add_clear = [&](BytesView /*key*/, BytesView /*value*/) {
+    CIRRUS_PROBE("storage deletes the rows of an unfinished fetch");
+    batch.push_back({MutationType::clear_range, range.begin, range.end});
+    return false;
+  };
+  CIRRUS_RETURN_IF_ERROR(engine.scan(range.begin, range.end, false, ReadMode::blocking, add_clear));
+  for (const FetchedPage& page : pages) {
+    for (const KeyValueView& row : page.rows)
+      batch.push_back({MutationType::set, row.key, row.value});
+  }
+  return batch.empty() ? Status() : engine.write(batch);
+}
 
 }  // namespace
 
 Task<> ShardFetcher::fetch_incomplete_ranges() {
   while (true) {
-    while (!state_.shards.get_latest().has_incomplete_range())
+    co_await delete_cancelled_rows();
+    if (!state_.shards.get_latest().has_incomplete_range()) {
       co_await applier_.wait_for_shard_change();
-    co_await wait_for_memory();
+      continue;
+    }
     const std::optional<KeyRange> range = choose_range();
     if (!range.has_value() || !state_.versions.is_following_stream() ||
         state_.versions.is_lagging()) {
@@ -23,7 +42,7 @@ Task<> ShardFetcher::fetch_incomplete_ranges() {
                                                     kRetryDelay);
       continue;
     }
-    const Status status = co_await fetch_page(*range);
+    const Status status = co_await fetch_batch(*range);
     applier_.end_fetch();
     if (status.is_ok()) continue;
     CIRRUS_PROBE("storage retries the fetch of a page");
@@ -34,11 +53,21 @@ Task<> ShardFetcher::fetch_incomplete_ranges() {
   }
 }
 
+// A failure only wastes space, because a later fetch of the range replaces its rows.
+Task<> ShardFetcher::delete_cancelled_rows() {
+  const auto no_pages = std::make_shared<std::vector<FetchedPage>>();
+  for (const KeyRange& range : applier_.take_cancelled_ranges()) {
+    if (applier_.try_release_range(range))
+      static_cast<void>(co_await write_to_engine(range, no_pages));
+  }
+}
+
 // Returns a range that has been incomplete since the committed version.
-std::optional<KeyRange> ShardFetcher::choose_range() const {
+std::optional<KeyRange> ShardFetcher::choose_range() {
   std::vector<KeyRange> ranges;
   for (ShardRecord& record : state_.shards.get_latest().list_records()) {
-    if (state_.shards.is_incomplete_since(record.range, state_.versions.get_committed())) {
+    if (state_.shards.is_incomplete_since(record.range, state_.versions.get_committed()) &&
+        applier_.try_release_range(record.range)) {
       ranges.push_back(std::move(record.range));
     }
   }
@@ -46,12 +75,6 @@ std::optional<KeyRange> ShardFetcher::choose_range() const {
   // Each range gets several attempts, so that all of its sources are tried.
   constexpr size_t kAttemptsPerRange = 5;
   return ranges[failure_count_ / kAttemptsPerRange % ranges.size()];
-}
-
-// Only committed pages can leave a full window, and a paused stream commits none.
-Task<> ShardFetcher::wait_for_memory() {
-  if (!state_.memory.is_window_full()) co_return;
-  co_await state_.versions.wait_until_committed(last_page_version_);
 }
 
 // Also clips `range` to the shard that it begins in. The owner may be the node's own team.
@@ -71,50 +94,87 @@ Result<NodeInfo> ShardFetcher::choose_source(KeyRange& range) const {
   return sources[(state_.context.node.id / 2 + failure_count_) % sources.size()];
 }
 
-Task<Status> ShardFetcher::fetch_page(KeyRange range) {
+Task<Status> ShardFetcher::fetch_batch(KeyRange range) {
   const Result<NodeInfo> source = choose_source(range);
   CIRRUS_CO_RETURN_IF_ERROR(source);
-  const Version oldest_version = applier_.begin_fetch();
-  // Each page also covers what the range may have grown by, outside the rate limit. Otherwise the
-  // fetch would never overtake appends that are faster than that limit.
-  const size_t growth_bytes = applier_.take_deferred_byte_count();
-  auto call = state_.context.transport.call(
-      source->get_storage_endpoint(),
-      FetchPageRequest{range, oldest_version, state_.options.fetch_page_bytes + growth_bytes});
+  const auto pages = std::make_shared<std::vector<FetchedPage>>();
+  const Status fetch_status = co_await fetch_pages(source->get_storage_endpoint(), range, *pages);
+  if (pages->empty()) co_return fetch_status;
+
+  const KeyRange fetched_range{range.begin, pages->back().range.end};
+  std::optional<Version> version;
+  // A salvage may have given the range other rows meanwhile.
+  if (applier_.try_release_range(fetched_range)) {
+    const Status write_status = co_await write_to_engine(fetched_range, pages);
+    CIRRUS_CO_RETURN_IF_ERROR(write_status);
+    version = co_await applier_.install_pages(*pages);
+  }
+  if (!version.has_value()) co_return make_error(ErrorCode::unavailable, "the move was cancelled");
+
+  const bool is_last_batch = fetched_range.end == range.end;
+  if (is_last_batch) state_.versions.request_durability(*version);
+  state_.get_runtime().log(is_last_batch ? Severity::info : Severity::debug,
+                           is_last_batch ? "storage_range_fetched" : "storage_batch_fetched",
+                           "{} as of version {}, readable from version {}",
+                           fetched_range.to_string(), pages->back().version, *version);
+  co_return fetch_status;
+}
+
+// Appends the pages of one batch, which cover a prefix of `range`. They are valid after an error
+// too.
+Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range,
+                                       std::vector<FetchedPage>& pages) {
+  const Instant deadline = state_.get_runtime().get_time() + kMaxBatchDuration;
+  const size_t max_bytes =
+      std::min(state_.options.fetch_batch_bytes, state_.memory.get_budget().get_batch_bytes() / 4);
+  FetchPageRequest request{std::move(range), applier_.begin_fetch()};
+  for (size_t byte_count = 0; !request.range.is_empty() && byte_count <= max_bytes &&
+                              state_.get_runtime().get_time() < deadline;) {
+    // Each page also covers what the range may have grown by, outside both limits. Otherwise the
+    // fetch would never overtake appends that are faster than its rate.
+    const size_t growth_bytes = applier_.take_deferred_byte_count();
+    request.byte_limit = state_.options.fetch_page_bytes + growth_bytes;
+    Result<FetchedPage> page = co_await fetch_page(source, request);
+    CIRRUS_CO_RETURN_IF_ERROR(page);
+    const size_t page_bytes = page->rows.get_byte_size();
+    const size_t paced_bytes = page_bytes - std::min(page_bytes, growth_bytes);
+    fetched_bytes_ += page_bytes;
+    byte_count += paced_bytes;
+    request.range.begin = pages.emplace_back(*std::move(page)).range.end;
+    co_await pacer_.wait_for_bytes(paced_bytes);
+  }
+  co_return Status();
+}
+
+Task<Result<FetchedPage>> ShardFetcher::fetch_page(rpc::Endpoint source, FetchPageRequest request) {
+  auto call = state_.context.transport.call(source, request);
   Result<FetchPageReply> reply = co_await call.get_result(kPageTimeout);
   CIRRUS_CO_RETURN_IF_ERROR(reply);
 
   // The source may have chosen a version that this node has yet to apply.
-  const Version fetch_version = reply->version;
-  const bool is_applied =
-      co_await state_.versions.wait_until_committed(fetch_version, kPageTimeout);
+  const Version version = reply->version;
+  const bool is_applied = co_await state_.versions.wait_until_committed(version, kPageTimeout);
   if (!is_applied) {
-    co_return make_error(ErrorCode::process_behind, "the page has version {}, above {}",
-                         fetch_version, state_.versions.get_committed());
+    co_return make_error(ErrorCode::process_behind, "the page has version {}, above {}", version,
+                         state_.versions.get_committed());
   }
+  if (state_.versions.get_followed_history().is_lost(version)) {
+    co_return make_error(ErrorCode::history_diverged, "the page has the lost version {}", version);
+  }
+  co_return FetchedPage{{request.range.begin, reply->end_key}, version, std::move(reply->rows)};
+}
 
-  if (state_.versions.get_followed_history().is_lost(fetch_version)) {
-    co_return make_error(ErrorCode::history_diverged, "the page has the lost version {}",
-                         fetch_version);
+// The lane orders the write before every batch that the persister collects afterwards.
+Task<Status> ShardFetcher::write_to_engine(KeyRange range,
+                                           std::shared_ptr<std::vector<FetchedPage>> pages) {
+  const auto job = state_.get_runtime().get_disk().run(
+      DiskLane::storage_write,
+      [engine = state_.engine, range, pages] { return replace_rows(*engine, range, *pages); });
+  const Status status = co_await job;
+  if (!status.is_ok() && !status.has_error(ErrorCode::disk_full)) {
+    state_.termination.fail(status.get_error());
   }
-
-  const FetchedPage page{{range.begin, reply->end_key}, fetch_version, std::move(reply->rows)};
-  const std::optional<Version> version = co_await applier_.install_page(page);
-  if (!version.has_value()) {
-    co_return make_error(ErrorCode::unavailable, "the page of version {} is obsolete",
-                         fetch_version);
-  }
-  fetched_bytes_ += page.rows.get_byte_size();
-  last_page_version_ = *version;
-  const bool is_last_page = page.range.end == range.end;
-  if (is_last_page) state_.versions.request_durability(*version);
-  state_.get_runtime().log(is_last_page ? Severity::info : Severity::debug,
-                           is_last_page ? "storage_range_fetched" : "storage_page_fetched",
-                           "{} as of version {}, readable from version {}", page.range.to_string(),
-                           fetch_version, *version);
-  const size_t page_bytes = page.rows.get_byte_size();
-  co_await pacer_.wait_for_bytes(page_bytes - std::min(page_bytes, growth_bytes));
-  co_return Status();
+  co_return status;
 }
 
 }  // namespace cirrus::storage

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "roles/storage/transfer/byte_pacer.h"
+#include "roles/storage/transfer/transfer_messages.h"
 #include "roles/storage/versions/stream_applier.h"
 
 namespace cirrus::storage {
 
-// Completes the incomplete ranges, one page at a time, from the members of their current owner.
-// Each page has its own committed version, so no source pins a snapshot.
+// Completes the incomplete ranges from the members of their current owner. It writes many pages as
+// one engine batch, which bypasses the row table. Each page has its own committed version, so no
+// source pins a snapshot.
 class ShardFetcher {
  public:
   ShardFetcher(ReplicaState& state, StreamApplier& applier) : state_(state), applier_(applier) {}
@@ -16,16 +18,18 @@ class ShardFetcher {
   uint64_t get_fetched_bytes() const { return fetched_bytes_; }
 
  private:
-  std::optional<KeyRange> choose_range() const;
-  Task<> wait_for_memory();
-  Task<Status> fetch_page(KeyRange range);
+  std::optional<KeyRange> choose_range();
+  Task<> delete_cancelled_rows();
+  Task<Status> fetch_batch(KeyRange range);
+  Task<Status> fetch_pages(rpc::Endpoint source, KeyRange range, std::vector<FetchedPage>& pages);
+  Task<Result<FetchedPage>> fetch_page(rpc::Endpoint source, FetchPageRequest request);
+  Task<Status> write_to_engine(KeyRange range, std::shared_ptr<std::vector<FetchedPage>> pages);
   Result<NodeInfo> choose_source(KeyRange& range) const;
 
   ReplicaState& state_;
   StreamApplier& applier_;
   // Rotates over the sources and the ranges after each failure.
   size_t failure_count_ = 0;
-  Version last_page_version_ = 0;
   uint64_t fetched_bytes_ = 0;
   BytePacer pacer_{state_.get_runtime(), state_.options.fetch_bytes_per_second};
 };

@@ -134,6 +134,8 @@ Task<Result<FetchPageReply>> ShardService::handle_fetch_page(FetchPageRequest re
   const Status status = co_await reader_.scan(scan, add_row);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   if (!scan.is_stopped) reply.end_key = request.range.end;
+  co_await page_pacer_.wait_for_bytes(
+      std::min(reply.rows.get_byte_size(), state_.options.fetch_page_bytes));
   co_return reply;
 }
 

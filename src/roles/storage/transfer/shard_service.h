@@ -3,6 +3,7 @@
 #include "protocol/backpressure_messages.h"
 #include "protocol/shard_messages.h"
 #include "roles/storage/reads/size_estimator.h"
+#include "roles/storage/transfer/byte_pacer.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "rpc/service.h"
 
@@ -29,6 +30,7 @@ class ShardService {
   ReplicaState& state_;
   RowReader& reader_;
   SizeEstimator sizes_{state_, reader_};
+  BytePacer page_pacer_{state_.get_runtime(), state_.options.fetch_bytes_per_second};
 };
 
 }  // namespace cirrus::storage

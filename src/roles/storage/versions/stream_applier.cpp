@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kDecayInterval = 100ms;
 constexpr Duration kPersistenceRequestInterval = 50ms;
+constexpr size_t kMaxDeferredBytes = 32 * kMebibyte;
 
 void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
   KeyPrefetcher prefetcher = rows.make_key_prefetcher();
@@ -66,6 +67,10 @@ Task<> StreamApplier::wait_for_memory() {
          state_.versions.get_durable() < state_.versions.get_committed()) {
     CIRRUS_PROBE("storage pauses its stream for lack of memory");
     co_await state_.memory.wait_for_freed_memory();
+  }
+  // A fetch that waits for a stalled disk keeps all later mutations of incomplete ranges.
+  if (fetch_version_ != kNever && deferred_byte_count_ > kMaxDeferredBytes) {
+    co_await fetch_ended_.wait();
   }
 }
 
@@ -133,7 +138,7 @@ Task<> StreamApplier::stop_at_undecodable_mutation(MutationType type, Version ve
   co_await sleep_forever();
 }
 
-// Returns whether the mutation lies wholly in an incomplete range, so that nothing else remains.
+// Returns whether the mutation is of one key in an incomplete range, so that nothing else remains.
 bool StreamApplier::defer_if_incomplete(const MutationView& mutation, Version version) {
   const ShardMap& shards = state_.shards.get_latest();
   if (!shards.has_incomplete_range() || mutation.type == MutationType::control) return false;
@@ -145,7 +150,7 @@ bool StreamApplier::defer_if_incomplete(const MutationView& mutation, Version ve
   deferred_mutations_.push_back(
       {version, mutation.type, Bytes(mutation.key), Bytes(mutation.value)});
   deferred_byte_count_ += mutation.key.size() + mutation.value.size();
-  return !is_range;
+  return !is_range || KeyRangeView{mutation.key, mutation.value}.is_single_key();
 }
 
 bool StreamApplier::apply_mutation(const MutationView& mutation, Version version) {
@@ -153,7 +158,7 @@ bool StreamApplier::apply_mutation(const MutationView& mutation, Version version
   state_.traffic.record(mutation.key, mutation.value.size(), true, state_.get_runtime().get_time());
   const bool is_range = mutation.type == MutationType::clear_range;
   if (is_range && !KeyRangeView{mutation.key, mutation.value}.is_single_key()) {
-    clear_range(mutation.key, mutation.value, version);
+    clear_complete_parts(mutation.key, mutation.value, version);
     return true;
   }
   if (mutation.type == MutationType::set) {
@@ -175,6 +180,16 @@ Task<> StreamApplier::store_whole_value(Bytes key, Version version) {
     if (!loaded.is_ok() && state_.termination.has_failed()) co_await sleep_forever();
   }
   state_.rows.write(key, *state_.rows.find(key, version), version);
+}
+
+// Elsewhere the clear could reach the engine after the rows that a fetch has written there.
+void StreamApplier::clear_complete_parts(BytesView begin, BytesView end, Version version) {
+  const ShardMap& shards = state_.shards.get_latest();
+  if (shards.has_copy_state(begin, end, CopyState::complete))
+    return clear_range(begin, end, version);
+  for (const auto& [part, state] : shards.list_intersecting({Bytes(begin), Bytes(end)})) {
+    if (state.copy == CopyState::complete) clear_range(part.begin, part.end, version);
+  }
 }
 
 void StreamApplier::clear_range(BytesView begin, BytesView end, Version version) {
@@ -201,7 +216,10 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
       state_.termination.strand({ErrorCode::history_diverged, "a salvage has abandoned the team"});
       return true;
     case TeamControl::Kind::create_range:
-      clear_dropped_rows(range, version);
+      // After a salvage, the engine may have dropped rows or those of an unfinished fetch.
+      if (state_.versions.get_followed_history().forced_timeline.start_version != 0) {
+        clear_range(range.begin, range.end, version);
+      }
       state_.shards.modify(version).assign(range, {CopyState::complete, true});
       // The range has never had data, so no read of it needs the engine until rows are evicted.
       state_.rows.cache_range({range});
@@ -216,8 +234,7 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
       state_.shards.modify(version).assign(range, {CopyState::complete, true});
       break;
     case TeamControl::Kind::drop_range:
-      state_.shards.modify(version).drop_range(range, version);
-      state_.watches.notify_range(range.begin, range.end, version);
+      drop_range(range, version);
       break;
     default:
       return false;
@@ -228,12 +245,21 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
   return true;
 }
 
+void StreamApplier::drop_range(const KeyRange& range, Version version) {
+  for (const auto& [part, state] : state_.shards.get_latest().list_intersecting(range)) {
+    if (state.copy == CopyState::incomplete) cancelled_ranges_.push_back(part);
+  }
+  state_.shards.modify(version).drop_range(range, version);
+  state_.watches.notify_range(range.begin, range.end, version);
+}
+
 void StreamApplier::clear_dropped_rows(const KeyRange& range, Version version,
                                        Version max_dropped_version) {
   for (const auto& [part, state] : state_.shards.get_latest().list_intersecting(range)) {
     if (state.dropped_version == 0 || state.dropped_version > max_dropped_version) continue;
     state_.shards.modify(version).assign(part, {state.copy, state.is_owned});
     clear_range(part.begin, part.end, version);
+    record_range_change(part, version);
   }
 }
 
@@ -284,32 +310,64 @@ Version StreamApplier::begin_fetch() {
   return fetch_version_;
 }
 
-Task<std::optional<Version>> StreamApplier::install_page(const FetchedPage& page) {
+void StreamApplier::end_fetch() {
+  fetch_version_ = kNever;
+  fetch_ended_.notify_all();
+}
+
+void StreamApplier::record_range_change(const KeyRange& range, Version version) {
+  std::erase_if(recent_range_changes_, [this](const Span& change) {
+    return change.version <= state_.rows.get_evictable_version();
+  });
+  recent_range_changes_.push_back({range, version});
+}
+
+bool StreamApplier::try_release_range(const KeyRange& range) {
+  for (const auto& [part, state] : state_.shards.get_latest().list_intersecting(range)) {
+    if (state.copy == CopyState::complete || state.dropped_version != 0) return false;
+  }
+  Version last_change_version = 0;
+  for (const Span& change : recent_range_changes_) {
+    if (change.range.intersect(range).is_empty()) continue;
+    last_change_version = std::max(last_change_version, change.version);
+  }
+  state_.versions.request_durability(last_change_version);
+  return last_change_version <= state_.rows.get_evictable_version();
+}
+
+MutationList StreamApplier::list_later_mutations(std::span<const FetchedPage> pages) const {
+  const auto get_end = [](const FetchedPage& page) -> const Bytes& { return page.range.end; };
+  MutationList mutations;
+  for (const auto& [version, type, key, value] : deferred_mutations_) {
+    auto page = std::ranges::upper_bound(pages, key, {}, get_end);
+    if (type != MutationType::clear_range) {
+      if (page != pages.end() && page->range.begin <= key && page->version < version) {
+        CIRRUS_PROBE("storage replays a mutation onto a fetched page");
+        mutations.push_back({type, key, value});
+      }
+      continue;
+    }
+    for (; page != pages.end() && page->range.begin < value; ++page) {
+      const KeyRange cleared = page->range.intersect({key, value});
+      if (page->version < version) mutations.push_back({type, cleared.begin, cleared.end});
+    }
+  }
+  return mutations;
+}
+
+Task<std::optional<Version>> StreamApplier::install_pages(std::span<const FetchedPage> pages) {
   FairSemaphore::Permit lock(writer_lock_, 0);
   co_await lock.wait_until_granted();
-  if (!state_.shards.is_incomplete_since(page.range, page.version)) {
+  const KeyRange range{pages.front().range.begin, pages.back().range.end};
+  if (!state_.shards.is_incomplete_since(range, fetch_version_)) {
     CIRRUS_PROBE("storage discards an obsolete page");
     co_return std::nullopt;
   }
-  MutationList later_mutations;
-  for (const DeferredMutation& mutation : deferred_mutations_) {
-    if (mutation.version <= page.version) continue;
-    if (mutation.type == MutationType::clear_range) {
-      const KeyRange cleared = page.range.intersect({mutation.key, mutation.value});
-      later_mutations.push_back({mutation.type, cleared.begin, cleared.end});
-    } else if (page.range.contains(mutation.key)) {
-      CIRRUS_PROBE("storage replays a mutation onto a fetched page");
-      later_mutations.push_back({mutation.type, mutation.key, mutation.value});
-    }
-  }
-
   const Version version = state_.versions.get_applied() + 1;
-  clear_dropped_rows(page.range, version);
-  state_.shards.modify(version).set_copy_state(page.range, CopyState::complete);
-  for (const KeyValueView& row : page.rows) {
-    state_.rows.write(row.key, row.value, version);
-    if (is_slice_full(row.value)) co_await yield_to_event_loop();
-  }
+  state_.rows.invalidate_range(range);
+  state_.shards.modify(version).set_copy_state(range, CopyState::complete);
+  record_range_change(range, version);
+  const MutationList later_mutations = list_later_mutations(pages);
   co_await apply_mutations(later_mutations.get_encoded(), version);
   co_return version;
 }

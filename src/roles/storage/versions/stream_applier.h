@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <set>
+#include <span>
 #include <utility>
 
 #include "cluster/stream_cursor.h"
@@ -17,8 +18,8 @@ struct FetchedPage {
   KeyValueList rows;
 };
 
-// The only writer of a replica's rows, shards and tenants. It applies the team's stream, and the
-// pages that shard moves fetch.
+// The only writer of a replica's rows, shards and tenants. It applies the team's stream, and
+// completes the ranges that shard moves fetch.
 class StreamApplier {
  public:
   StreamApplier(ReplicaState& state, RowReader& reader) : state_(state), reader_(reader) {}
@@ -39,14 +40,22 @@ class StreamApplier {
   // Returns the committed version at which to fetch a page, and keeps the later mutations of
   // incomplete ranges until end_fetch().
   Version begin_fetch();
-  void end_fetch() { fetch_version_ = kNever; }
+  void end_fetch();
+
+  // Whether no read, rollback, restart or pending batch concerns the engine's rows of `range`, so
+  // that a fetch may replace them. Requests the persistence that this needs.
+  bool try_release_range(const KeyRange& range);
+
+  // Returns the incomplete ranges that have been dropped since the previous call.
+  std::vector<KeyRange> take_cancelled_ranges() { return std::exchange(cancelled_ranges_, {}); }
 
   // Returns the bytes that the stream has written to incomplete ranges since the previous call.
   size_t take_deferred_byte_count() { return std::exchange(deferred_byte_count_, 0); }
 
-  // Writes the page and the mutations that followed it at the next version, at which the range
-  // becomes complete. Returns that version, or nothing if the page is obsolete.
-  Task<std::optional<Version>> install_page(const FetchedPage& page);
+  // Makes the adjacent `pages` complete at the next version, and writes the mutations that followed
+  // each of them. Returns that version, or nothing if they are obsolete.
+  // Requires: the engine has their rows.
+  Task<std::optional<Version>> install_pages(std::span<const FetchedPage> pages);
 
  private:
   struct DeferredMutation {
@@ -68,10 +77,13 @@ class StreamApplier {
   bool apply_mutation(const MutationView& mutation, Version version);
   bool defer_if_incomplete(const MutationView& mutation, Version version);
   Task<> store_whole_value(Bytes key, Version version);
+  void clear_complete_parts(BytesView begin, BytesView end, Version version);
   void clear_range(BytesView begin, BytesView end, Version version);
-  void clear_dropped_rows(const KeyRange& range, Version version,
-                          Version max_dropped_version = kNever);
+  void clear_dropped_rows(const KeyRange& range, Version version, Version max_dropped_version);
   std::vector<HeldRange> list_dropped_shards() const;
+  void record_range_change(const KeyRange& range, Version version);
+  void drop_range(const KeyRange& range, Version version);
+  MutationList list_later_mutations(std::span<const FetchedPage> pages) const;
   bool apply_control(BytesView encoded, Version version);
   bool is_slice_full(BytesView value);
   Task<> yield_to_event_loop();
@@ -88,6 +100,10 @@ class StreamApplier {
   std::deque<DeferredMutation> deferred_mutations_;
   size_t deferred_byte_count_ = 0;
   Version fetch_version_ = kNever;
+  // The ranges that have been completed or deleted, until the row table can evict those changes.
+  std::vector<Span> recent_range_changes_;
+  std::vector<KeyRange> cancelled_ranges_;
+  Condition fetch_ended_;
   Condition shards_changed_;
 
   double recent_bytes_ = 0;
