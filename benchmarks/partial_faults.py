@@ -27,7 +27,7 @@ LAYOUTS = {
 
 
 def get_host(machine: int) -> str:
-    return f"10.77.0.{machine + 1}"
+    return f"198.18.0.{machine + 1}"
 
 
 def get_machine(address: str) -> int:
@@ -71,7 +71,7 @@ class Cluster:
         for device in ("eth0", "lo"):
             run_network_tool(machine, f"ip link set {device} up")
         # Linux's default congestion control, which fills the queue of a slow link.
-        run_network_tool(machine, "ip route replace 10.77.0.0/24 dev eth0 congctl cubic")
+        run_network_tool(machine, "ip route replace 198.18.0.0/24 dev eth0 congctl cubic")
 
     def start_command(
         self, command: str, log_name: str = "client", machine: int = CLIENT_MACHINE
