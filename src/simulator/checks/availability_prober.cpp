@@ -58,6 +58,8 @@ AvailabilityProber::Probe& AvailabilityProber::add_probe(std::string name, Durat
 void AvailabilityProber::start_reads(Database& database, const Metadata& metadata) {
   std::set<TeamId> teams;
   for (const auto& [name, id] : metadata.get_tenant_names()) {
+    // A workload may use up its tenant's quota, and a throttled read shows no outage.
+    if (metadata.find_tenant(id)->quota.reads_per_second != 0) continue;
     const KeyRange range = make_absolute_range(id, {}, kUserKeyEnd);
     for (const auto& shard : metadata.get_shards().find_intersecting(range.begin, range.end)) {
       if (!teams.insert(shard.value.owner).second) continue;
