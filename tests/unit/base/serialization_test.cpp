@@ -104,6 +104,13 @@ TEST(Serialization, ReadsFormat1IntoAStructWithLaterFields) {
   EXPECT_FALSE(deserialize_format_1<LaterInner>("\xac\x02\x02xyz").is_ok());
 }
 
+TEST(Serialization, RejectsOutOfRangeValuesOfFormat1) {
+  EXPECT_FALSE(deserialize_format_1<bool>("\x02").is_ok());
+  EXPECT_FALSE(deserialize_format_1<uint8_t>("\x80\x02").is_ok());
+  EXPECT_FALSE((deserialize_format_1<std::variant<bool, bool>>("\x02\x01").is_ok()));
+  EXPECT_FALSE(deserialize_format_1<std::vector<LaterInner>>("\xff\xff\xff\xff\xff\x01").is_ok());
+}
+
 TEST(Serialization, RejectsTruncatedAndTrailingBytes) {
   const Bytes encoded = serialize(Wrapper<Outer>{make_sample()});
   for (size_t size = 1; size < encoded.size(); ++size) {
