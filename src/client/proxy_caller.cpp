@@ -86,6 +86,16 @@ Task<std::optional<ProxyCaller::Reservation>> ProxyCaller::reserve_memory(
   co_return std::nullopt;
 }
 
+Task<> ProxyCaller::wait_until_unlisted(rpc::ServiceId service) {
+  while (const std::optional<size_t> index = find_instance(service)) {
+    // A queued handshake explains the stall, and the checks would add to a connection storm.
+    const rpc::ConnectionState state =
+        transport_.get_connection_state(get_instances()[*index].address);
+    if (state != rpc::ConnectionState::handshaking) follower_.suspect_view();
+    co_await follower_.wait_for_change(options_.stall_timeout);
+  }
+}
+
 std::span<const rpc::Endpoint> ProxyCaller::get_instances() const {
   const ClientView* view = follower_.get_view();
   if (view == nullptr) return {};

@@ -5,6 +5,7 @@
 
 #include "client/view_follower.h"
 #include "rpc/memory_reservation.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::client {
 
@@ -43,10 +44,9 @@ class ProxyCaller {
   Task<Result<typename Request::Reply>> call_instance(size_t index, const Request& request) {
     const rpc::ServiceId service = get_instances()[index].service;
     auto call = transport_.call(get_instances()[index], request);
-    for (Duration timeout = options_.stall_timeout;; timeout = options_.stall_timeout / 4) {
-      if (co_await call.wait(timeout)) break;
-      if (!is_listed(service)) co_return Error{ErrorCode::request_dropped, {}};
-      follower_.suspect_view();
+    if (!co_await call.wait(options_.stall_timeout)) {
+      co_await race(wait_for_reply(call), wait_until_unlisted(service));
+      if (!call.is_ready()) co_return Error{ErrorCode::request_dropped, {}};
     }
     Result<typename Request::Reply> reply = call.take_result();
     if (!reply.is_ok()) record_failure(service, reply.get_error());
@@ -77,6 +77,14 @@ class ProxyCaller {
   }
 
  private:
+  template <typename Reply>
+  static Task<> wait_for_reply(rpc::Call<Reply>& call) {
+    co_await call.wait(kNoTimeout);
+  }
+
+  // Has the follower check the view for as long as it lists the stalled instance `service`.
+  Task<> wait_until_unlisted(rpc::ServiceId service);
+
   std::span<const rpc::Endpoint> get_instances() const;
   size_t find_preferred_instance() const;
   bool is_listed(rpc::ServiceId service) const { return find_instance(service).has_value(); }

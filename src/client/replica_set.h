@@ -23,6 +23,7 @@ class Replica {
 
   // Makes the replica the last choice, for a time that grows with consecutive failures.
   void record_failure(Instant now);
+  bool is_avoided(Instant now) const { return now < avoided_until_; }
 
   // The expected delay of one more request. Lower is better.
   Duration estimate_cost(Instant now) const;
@@ -51,10 +52,14 @@ class ReplicaSet {
   // Whether any replica has served a read after `time`.
   bool has_replied_since(Instant time) const;
 
+  void count_read() { ++read_count_; }
+  uint64_t get_read_count() const { return read_count_; }
+
   const std::vector<Replica*>& get_replicas() const { return replicas_; }
 
  private:
   std::vector<Replica*> replicas_;
+  uint64_t read_count_ = 0;
 };
 
 // Shares one Replica per storage node and one ReplicaSet per team among all cached shards.

@@ -5,6 +5,10 @@
 namespace cirrus::client {
 namespace {
 
+constexpr Duration kMaxHedgeDelay = 500ms;
+// The ratio of their CPU times.
+constexpr uint64_t kReadsPerHandshake = 32;
+
 KeyRange get_key_range(const ShardTarget& target) {
   return target.end.empty() ? make_single_key_range(target.begin)
                             : KeyRange{Bytes(target.begin), Bytes(target.end)};
@@ -78,9 +82,35 @@ Duration StorageReader::get_silence_timeout(const Replica& replica,
 
 Duration StorageReader::get_hedge_delay(const Replica& replica) const {
   constexpr int kLatencyMultiple = 4;
-  constexpr Duration kMaxHedgeDelay = 500ms;
   return std::max(options_.min_hedge_delay,
                   std::min(kLatencyMultiple * replica.get_latency(), kMaxHedgeDelay));
+}
+
+rpc::ConnectionState StorageReader::get_connection_state(const Replica& replica) const {
+  return transport_.get_connection_state(replica.get_endpoint().address);
+}
+
+// Handshakes delay reads, so many light clients that answered delays with them would never recover.
+bool StorageReader::needs_costly_handshake(const ReplicaSet& replicas,
+                                           const Replica& replica) const {
+  return options_.transport.tls != nullptr && replicas.get_read_count() < kReadsPerHandshake &&
+         get_connection_state(replica) != rpc::ConnectionState::established;
+}
+
+Replica& StorageReader::choose_replica(ReplicaSet& replicas, uint64_t key_hash) {
+  const Instant now = runtime_.get_time();
+  replicas.count_read();
+  Replica& preferred = replicas.choose_replica(key_hash, now);
+  if (!needs_costly_handshake(replicas, preferred)) return preferred;
+  for (Replica* replica : replicas.rank_replicas(now)) {
+    if (!replica->is_avoided(now) && !needs_costly_handshake(replicas, *replica)) return *replica;
+  }
+  return preferred;
+}
+
+bool StorageReader::is_overdue(const Replica& replica, Instant send_time) const {
+  return runtime_.get_time() - send_time >= kMaxHedgeDelay &&
+         get_connection_state(replica) != rpc::ConnectionState::handshaking;
 }
 
 Suspension StorageReader::back_off(uint32_t failure_count) {

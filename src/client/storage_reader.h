@@ -76,6 +76,13 @@ class StorageReader {
   }
   Duration get_hedge_delay(const Replica& replica) const;
 
+  rpc::ConnectionState get_connection_state(const Replica& replica) const;
+  // Whether `replica` needs a TLS handshake that would cost more than all reads from `replicas`.
+  bool needs_costly_handshake(const ReplicaSet& replicas, const Replica& replica) const;
+  Replica& choose_replica(ReplicaSet& replicas, uint64_t key_hash);
+  // Whether a read that was sent to `replica` at `send_time` is late enough for such a handshake.
+  bool is_overdue(const Replica& replica, Instant send_time) const;
+
   // How long to wait once every replica has been asked, given the `failure` of an earlier one.
   Duration get_silence_timeout(const Replica& replica, const std::optional<Error>& failure) const;
   Suspension back_off(uint32_t failure_count);
@@ -115,8 +122,7 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
       request.range.end = std::min<BytesView>(target.end, shard.end);
     }
     {
-      Replica& replica =
-          replicas.choose_replica(compute_checksum(target.begin, tenant.id), runtime_.get_time());
+      Replica& replica = choose_replica(replicas, compute_checksum(target.begin, tenant.id));
       ReplicaCall<Reply> first(replica, transport_.call(replica.get_endpoint(), request),
                                runtime_.get_time());
       if (co_await first.call.wait(get_hedge_delay(replica))) {
@@ -190,9 +196,16 @@ Task<Result<Reply>> StorageReader::hedge_read(const ReplicaSet& replicas, Replic
       for (ReplicaCall<Reply>* late : pending) late->replica.record_failure(runtime_.get_time());
       co_return failure.value_or(Error{ErrorCode::timed_out, {}});
     }
+    const auto is_costly = [&](auto* other) { return needs_costly_handshake(replicas, *other); };
+    const auto next = std::ranges::min_element(unused, {}, is_costly);
+    if (is_costly(*next) && !pending.empty() &&
+        !is_overdue(pending.back()->replica, pending.back()->send_time)) {
+      co_await answered.wait(options_.stall_timeout);
+      continue;
+    }
     CIRRUS_PROBE("client sends a read to another replica");
-    Replica& replica = *unused.front();
-    unused.erase(unused.begin());
+    Replica& replica = **next;
+    unused.erase(next);
     pending.push_back(
         &hedges.emplace_back(replica, transport_.call(replica.get_endpoint(), request), now));
     pending.back()->call.set_listener(answered);

@@ -28,6 +28,8 @@ class ViewFollower {
   // view. The follower never changes its instance, because the client's ids and versions cannot.
   Status check_cluster() const;
 
+  Suspension wait_for_change(Duration timeout) { return view_changed_.wait(timeout); }
+
   // Reports that a role in the view failed or stalled.
   void suspect_view();
 

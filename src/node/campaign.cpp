@@ -5,7 +5,7 @@
 namespace cirrus::node {
 namespace {
 
-constexpr uint32_t kPenaltyPerResignation = 4;
+constexpr uint32_t kPenaltyPerResignation = 8;
 constexpr Duration kResignationMemory = 60s;
 
 }  // namespace

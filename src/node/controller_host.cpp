@@ -12,9 +12,16 @@ constexpr Duration kFitnessCheckInterval = 100ms;
 constexpr uint32_t kDrainedPenalty = 1'000'000;
 constexpr uint32_t kSlowLinkPenalty = 2'000'000;
 
-// The controller should not share an event loop with the disk roles if another node is free.
-uint32_t get_penalty(const NodeCapabilities& capabilities) {
-  return (capabilities.log ? 1 : 0) + (capabilities.storage ? 2 : 0);
+// The controller should not share an event loop with the disk roles if another node is free. A
+// proxy would move away from it, and each of the proxy's clients would need a new connection.
+uint32_t get_penalty(const NodeCapabilities& capabilities, bool has_proxy) {
+  return (has_proxy ? 1 : 0) + (capabilities.log ? 2 : 0) + (capabilities.storage ? 4 : 0);
+}
+
+bool has_proxy(const ClusterView& view, NodeId node) {
+  const auto is_local = [node](const RoleInstance& proxy) { return proxy.node.id == node; };
+  return std::ranges::any_of(view.read_version_proxies, is_local) ||
+         std::ranges::any_of(view.transaction_roles.commit_proxies, is_local);
 }
 
 }  // namespace
@@ -27,7 +34,7 @@ ControllerHost::ControllerHost(RoleContext context, const NodeOptions& options, 
       links_(links),
       tasks_(context.runtime.get_scheduler()) {
   if (!options.capabilities.stateless) return;
-  elector_.set_penalty(get_penalty(options.capabilities));
+  elector_.set_penalty(get_penalty(options.capabilities, false));
   tasks_.spawn(serve_terms());
   tasks_.spawn(follow_fitness());
 }
@@ -69,7 +76,7 @@ Task<> ControllerHost::resign_on_failure() {
 }
 
 Task<> ControllerHost::follow_fitness() {
-  for (uint32_t unfitness = 0;;) {
+  for (uint32_t unfitness = 0, penalty = 0;;) {
     co_await context_.views.wait_for_change(
         get_time_until_tick(context_.runtime, kFitnessCheckInterval));
     const std::shared_ptr<const ClusterView>& view = context_.views.get();
@@ -78,7 +85,10 @@ Task<> ControllerHost::follow_fitness() {
     const uint32_t previous =
         std::exchange(unfitness, (is_drained ? kDrainedPenalty : 0) +
                                      (links_.is_link_slow() ? kSlowLinkPenalty : 0));
-    if (unfitness != previous) elector_.set_penalty(get_penalty(options_.capabilities) + unfitness);
+    const uint32_t new_penalty =
+        unfitness +
+        get_penalty(options_.capabilities, view != nullptr && has_proxy(*view, context_.node.id));
+    if (std::exchange(penalty, new_penalty) != new_penalty) elector_.set_penalty(penalty);
     if (unfitness > previous) elector_.resign();
   }
 }

@@ -60,7 +60,7 @@ Task<> ClientChannel::close_when_idle() {
 }
 
 Task<> ClientChannel::run_locally(Channel& server) {
-  is_established_ = true;
+  state_ = ConnectionState::established;
   return race(transfer_locally(server), wait_until_closed());
 }
 
@@ -69,19 +69,22 @@ Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer
   auto socket = co_await runtime_.get_network().connect(address);
   if (!socket.is_ok()) co_return close(socket.get_error());
   peer.socket = *std::move(socket);
+  state_ = ConnectionState::handshaking;
   const Status authenticated = co_await authenticator.authenticate_server(peer);
   was_handshake_aborted_ = authenticated.has_error(ErrorCode::connection_failed);
   if (!authenticated.is_ok()) co_return close(authenticated.get_error());
   const Result<Hello> hello = co_await exchange_hellos(peer.get(), is_node_);
   if (!hello.is_ok()) co_return close(hello.get_error());
-  is_established_ = true;
+  state_ = ConnectionState::established;
   co_await transfer(peer, authenticator);
 }
 
 // Counts silent checks rather than elapsed time, so that a pause of this process does not look
 // like the silence of every peer.
 Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
-  const auto is_idle = [this] { return is_established_ && monitored_call_count_ == 0; };
+  const auto is_idle = [this] {
+    return state_ == ConnectionState::established && monitored_call_count_ == 0;
+  };
   for (int silent_check_count = 0; silent_check_count < kChecksPerSilenceTimeout;) {
     if (is_idle()) co_await monitoring_needed_.wait();
     co_await sleep_for(options_.silence_timeout / kChecksPerSilenceTimeout);
@@ -122,9 +125,10 @@ Status ClientChannel::handle_frame(const Frame& frame) {
 void ClientChannel::handle_close(const Error& error) {
   // Requests leave only after the hellos. From then on any of them may have been delivered,
   // unless the server has stated that it delivered none of the unanswered ones.
+  const bool was_established = state_ == ConnectionState::established;
   Error call_error = error;
-  if (error.code != ErrorCode::request_not_sent && (is_established_ || !is_refusal(error))) {
-    call_error.code = is_established_ ? ErrorCode::connection_failed : ErrorCode::request_not_sent;
+  if (error.code != ErrorCode::request_not_sent && (was_established || !is_refusal(error))) {
+    call_error.code = was_established ? ErrorCode::connection_failed : ErrorCode::request_not_sent;
   }
   for (const auto& [call_id, call] : std::exchange(calls_, {})) {
     call->channel_ = nullptr;

@@ -32,6 +32,12 @@ class PendingCall {
   bool is_monitored_ = false;
 };
 
+enum class ConnectionState : uint8_t {
+  disconnected,  // Also while the peer's machine has not accepted the connection.
+  handshaking,   // It ends after silence_timeout, unless the peer has queued the handshake.
+  established,
+};
+
 // The connection on which this process sends requests to one address.
 class ClientChannel final : public Channel {
  public:
@@ -43,7 +49,7 @@ class ClientChannel final : public Channel {
   uint32_t register_call(PendingCall& call, bool is_monitored);
   void unregister_call(PendingCall& call);
 
-  bool is_established() const { return is_established_ && !is_closed(); }
+  ConnectionState get_state() const { return is_closed() ? ConnectionState::disconnected : state_; }
 
   // Whether the closed channel has reached a server that had no capacity for it.
   bool was_shed() const;
@@ -64,7 +70,7 @@ class ClientChannel final : public Channel {
   HashMap<uint32_t, PendingCall*> calls_;
   uint32_t last_call_id_ = 0;
   size_t monitored_call_count_ = 0;
-  bool is_established_ = false;
+  ConnectionState state_ = ConnectionState::disconnected;  // close() does not change it.
   bool was_handshake_aborted_ = false;
   Condition monitoring_needed_;
 };

@@ -94,6 +94,7 @@ Task<Status> ServerChannel::admit_peer(PeerConnection& peer, Authenticator& auth
   CIRRUS_CO_RETURN_IF_ERROR(hello);
   if (eviction_.is_ready()) co_return eviction_.get_value();
   if (hello->is_node && principal_.access == Access::node) {
+    peer.socket->raise_priority();
     limiter_.remove_connection(connection_id_, principal_);
     co_return Status();
   }
@@ -173,6 +174,7 @@ Status ServerChannel::deliver_request(const Frame& frame) {
   if (!handler->second.is_open_to_other_instances) CIRRUS_RETURN_IF_ERROR(check_peer_instance());
   if (is_client_)
     CIRRUS_RETURN_IF_ERROR(admit_client_request(handler->second, frame.payload.size()));
+  ++handler->second.request_count;
   return handler->second.deliver(*this, frame.call_id, reader.get_remaining());
 }
 

@@ -51,10 +51,24 @@ void Transport::bind_to_instance(uint64_t instance_id) {
 std::vector<Address> Transport::list_connected_peers() const {
   std::vector<Address> addresses;
   for (const auto& [address, channel] : client_channels_) {
-    if (channel->is_established()) addresses.push_back(address);
+    if (channel->get_state() == ConnectionState::established) addresses.push_back(address);
   }
   std::ranges::sort(addresses);
   return addresses;
+}
+
+ConnectionState Transport::get_connection_state(const Address& address) const {
+  const auto entry = client_channels_.find(address);
+  return entry == client_channels_.end() ? ConnectionState::disconnected
+                                         : entry->second->get_state();
+}
+
+uint64_t Transport::count_requests(ServiceId service) const {
+  const auto entry = services_.handlers.find(service);
+  if (entry == services_.handlers.end()) return 0;
+  uint64_t request_count = 0;
+  for (const auto& [message_type, handler] : *entry->second) request_count += handler.request_count;
+  return request_count;
 }
 
 ClientChannel& Transport::get_channel(const Address& address) {

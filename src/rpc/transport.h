@@ -62,6 +62,11 @@ class Transport {
   // Returns the addresses to which a connection is established, in ascending order.
   std::vector<Address> list_connected_peers() const;
 
+  ConnectionState get_connection_state(const Address& address) const;
+
+  // Returns the number of messages delivered to `service`, or 0 if this process does not have it.
+  uint64_t count_requests(ServiceId service) const;
+
   Runtime& get_runtime() { return runtime_; }
 
  private:

@@ -24,6 +24,10 @@ class Connection {
 
   virtual Address get_peer_address() const = 0;
 
+  // An accepted connection shares a budget of events for each turn with all others, until this
+  // call.
+  virtual void raise_priority() {}
+
   // Both are also notified when the connection fails, and may be notified spuriously.
   Condition readable;
   Condition writable;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "base/assert.h"
 
@@ -77,8 +78,23 @@ int EventPoller::wait_for_events(std::span<epoll_event> events, Duration timeout
   return count;
 }
 
+void EventPoller::route_events(Watcher& watcher, uint32_t events) {
+  if (!watcher.has_low_priority_) return watcher.handle_events(events);
+  watcher.undelivered_events_ |= events;
+  if (!watcher.is_linked()) backlog_.push_back(watcher);
+}
+
+void EventPoller::deliver_backlog() {
+  for (size_t count = 0; count < kMaxLowPriorityEventsPerPoll && !backlog_.empty(); ++count) {
+    Watcher& watcher = backlog_.front();
+    backlog_.pop_front();
+    watcher.handle_events(std::exchange(watcher.undelivered_events_, 0));
+  }
+}
+
 bool EventPoller::poll(std::optional<Duration> timeout, Duration spin_duration) {
-  const std::span<epoll_event> events = std::span(*events_).first(max_event_count_);
+  const std::span<epoll_event> events = *events_;
+  if (!backlog_.empty()) timeout = 0s;
   const Duration wait = std::clamp<Duration>(timeout.value_or(kNoTimeout), 0s, 1h);
   const Duration spin = std::min(spin_duration, wait);
   int count = spin > 0s ? spin_for_events(events, spin) : 0;
@@ -92,9 +108,10 @@ bool EventPoller::poll(std::optional<Duration> timeout, Duration spin_duration) 
     if (event.data.ptr == nullptr) {
       has_mail = true;
     } else {
-      static_cast<Watcher*>(event.data.ptr)->handle_events(event.events);
+      route_events(*static_cast<Watcher*>(event.data.ptr), event.events);
     }
   }
+  deliver_backlog();
   return has_mail;
 }
 

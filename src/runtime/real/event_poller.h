@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <boost/intrusive/list.hpp>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -34,15 +35,29 @@ class Mailbox {
   std::vector<std::function<void()>> running_;
 };
 
-// Edge-triggered epoll.
+// Edge-triggered epoll with two priorities. Each poll delivers all events of high priority, and the
+// oldest few of low priority, so a backlog of clients does not delay the messages between nodes.
 class EventPoller {
+  using BacklogHook =
+      boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
  public:
   // Must not destroy any watcher: it only records readiness and notifies coroutines.
-  class Watcher {
+  class Watcher : public BacklogHook {
    public:
     virtual ~Watcher() = default;
     virtual void handle_events(uint32_t events) = 0;
+
+   protected:
+    bool has_low_priority_ = false;
+
+   private:
+    friend class EventPoller;
+
+    uint32_t undelivered_events_ = 0;
   };
+
+  static constexpr size_t kMaxLowPriorityEventsPerPoll = 64;
 
   EventPoller();
 
@@ -55,16 +70,14 @@ class EventPoller {
   // whether the mailbox has functions. It does not sleep during the first `spin_duration`.
   bool poll(std::optional<Duration> timeout, Duration spin_duration = {});
 
-  // By default poll() takes every ready descriptor. With fewer, the timers of an overloaded client
-  // would find peers silent whose input is waiting.
-  void set_max_event_count(size_t count) { max_event_count_ = count; }
-
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
 
  private:
   using EventArray = std::array<epoll_event, 65'536>;
 
   bool add_descriptor(int descriptor, uint32_t events, Watcher* watcher);
+  void route_events(Watcher& watcher, uint32_t events);
+  void deliver_backlog();
 
   // Both return the result of epoll_wait.
   int spin_for_events(std::span<epoll_event> events, Duration duration);
@@ -73,7 +86,7 @@ class EventPoller {
   FileDescriptor epoll_descriptor_;
   // Uninitialized, so only the pages in use are resident.
   std::unique_ptr<EventArray> events_ = std::make_unique_for_overwrite<EventArray>();
-  size_t max_event_count_ = events_->size();
+  boost::intrusive::list<Watcher, boost::intrusive::constant_time_size<false>> backlog_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   // epoll_pwait2 has nanosecond timeouts, but needs Linux 5.11 and a container that allows it.
   bool has_precise_timeouts_ = true;

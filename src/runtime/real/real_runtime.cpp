@@ -21,9 +21,6 @@ namespace {
 // About the time between two messages of one node on the path of a hot key.
 constexpr Duration kSpinDuration = 200us;
 
-// Short turns keep the heartbeats and leases of a node with many clients on time.
-constexpr size_t kMaxNodeEventsPerTurn = 256;
-
 uint64_t draw_system_seed() {
   uint64_t seed = 0;
   const int result = getentropy(&seed, sizeof(seed));
@@ -78,7 +75,6 @@ Status RealRuntime::open_data_directory(const std::string& path) {
   auto file_system = std::make_unique<PosixFileSystem>(std::filesystem::absolute(path));
   CIRRUS_RETURN_IF_ERROR(file_system->create_and_lock_root());
   disk_ = std::make_unique<ThreadedDisk>(std::move(file_system), *poller_->get_mailbox());
-  poller_->set_max_event_count(kMaxNodeEventsPerTurn);
   return {};
 }
 

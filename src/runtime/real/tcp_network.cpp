@@ -95,6 +95,9 @@ class TcpConnection final : public Connection, EventPoller::Watcher {
 
   Address get_peer_address() const override { return peer_address_; }
 
+  void lower_priority() { has_low_priority_ = true; }
+  void raise_priority() override { has_low_priority_ = false; }
+
  private:
   // On a connection that only receives, Linux sends an ACK for each message, or for every second
   // one with TCP_QUICKACK off. It turns the option on again after a pause in the traffic.
@@ -139,7 +142,10 @@ class TcpListener final : public Listener, EventPoller::Watcher {
           accept4(socket_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.is_valid()) {
         if (is_reserved_descriptor(socket)) continue;
-        co_return std::make_unique<TcpConnection>(poller_, std::move(socket), peer.to_address());
+        auto connection =
+            std::make_unique<TcpConnection>(poller_, std::move(socket), peer.to_address());
+        connection->lower_priority();
+        co_return std::move(connection);
       }
       // Other errors, such as the descriptor limit, leave the backlog without a new edge.
       co_await has_backlog_.wait(errno == EAGAIN ? kNoTimeout : kAcceptRetryDelay);

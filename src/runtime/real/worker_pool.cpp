@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "runtime/real/thread_priority.h"
+
 namespace cirrus {
 
 void WorkerPool::submit(std::function<void()> job) {
@@ -24,6 +26,7 @@ void WorkerPool::wait_until_idle() {
 
 void WorkerPool::run_jobs(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "worker");
+  request_background_priority();
   std::unique_lock lock(mutex_);
   while (has_jobs_.wait(lock, stop_token, [this] { return !jobs_.empty(); })) {
     std::function<void()> job = std::move(jobs_.front());

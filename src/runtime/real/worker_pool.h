@@ -9,7 +9,8 @@
 
 namespace cirrus {
 
-// Runs CPU-bound jobs in submission order on a few threads, which start on demand.
+// Runs CPU-bound jobs in submission order on a few threads, which start on demand. They have
+// a lower priority than the event loop.
 class WorkerPool {
  public:
   void submit(std::function<void()> job);
