@@ -31,7 +31,8 @@ std::optional<size_t> ProxyCaller::choose_instance() {
     erase_if(avoided_until_, [now](const auto& entry) { return entry.second <= now; });
   }
   if (is_expired) hash_seed_ = transport_.get_runtime().get_random().draw_bits();
-  if (is_expired || index_ >= instances.size() || instances[index_].service != service_ ||
+  const bool is_resized = std::exchange(instance_count_, instances.size()) != instances.size();
+  if (is_expired || is_resized || instances[index_].service != service_ ||
       avoided_until_.contains(service_)) {
     index_ = find_preferred_instance();
     service_ = instances[index_].service;
@@ -58,9 +59,11 @@ bool ProxyCaller::is_connection_checked(size_t index) const {
 
 Task<> ProxyCaller::check_connection(size_t index) {
   const rpc::Endpoint instance = get_instances()[index];
-  // The result is irrelevant: after a failure, the next request opens a new connection.
-  auto ping = transport_.call({instance.address, kLinkService}, PingRequest{});
-  co_await ping.wait(options_.stall_timeout);
+  if (transport_.get_connection_state(instance.address) == rpc::ConnectionState::established) {
+    // The result is irrelevant: after a failure, the next request opens a new connection.
+    auto ping = transport_.call({instance.address, kLinkService}, PingRequest{});
+    co_await ping.wait(options_.stall_timeout);
+  }
   erase_if(checked_services_, [this](rpc::ServiceId service) { return !is_listed(service); });
   checked_services_.insert(instance.service);
 }

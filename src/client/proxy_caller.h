@@ -95,7 +95,8 @@ class ProxyCaller {
   const DatabaseOptions& options_;
   RoleKind role_;
   uint64_t hash_seed_;
-  // The chosen instance.
+  // The chosen instance, out of `instance_count_`.
+  size_t instance_count_ = 0;
   size_t index_ = 0;
   rpc::ServiceId service_ = 0;
   Instant choice_time_;

@@ -192,6 +192,8 @@ class Node {
       report.newest_generation = std::max(report.newest_generation, view->get_generation().id);
     }
     for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
+    for (RoleHealth& role : report.roles)
+      role.packet_count = context_.transport.count_packets(role.service);
     if (const auto& tls = options_.transport.tls) report.credential_id = tls->get_credential().id;
     if (storage_ != nullptr) report.storage = storage_->get_progress();
     report.software_version = get_software_version();

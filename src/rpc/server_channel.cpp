@@ -174,7 +174,7 @@ Status ServerChannel::deliver_request(const Frame& frame) {
   if (!handler->second.is_open_to_other_instances) CIRRUS_RETURN_IF_ERROR(check_peer_instance());
   if (is_client_)
     CIRRUS_RETURN_IF_ERROR(admit_client_request(handler->second, frame.payload.size()));
-  ++handler->second.request_count;
+  if (std::exchange(has_peer_progressed_, false) && is_client_) ++handler->second.packet_count;
   return handler->second.deliver(*this, frame.call_id, reader.get_remaining());
 }
 

@@ -19,7 +19,7 @@ struct Handler {
   // Decodes the message from `payload` and delivers it. An error becomes the reply.
   std::function<Status(ServerChannel& channel, uint32_t call_id, BytesView payload)> deliver;
 
-  mutable uint64_t request_count = 0;
+  mutable uint64_t packet_count = 0;  // See Transport::count_packets().
 };
 
 using HandlerTable = HashMap<uint32_t, Handler>;

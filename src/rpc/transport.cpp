@@ -63,12 +63,12 @@ ConnectionState Transport::get_connection_state(const Address& address) const {
                                          : entry->second->get_state();
 }
 
-uint64_t Transport::count_requests(ServiceId service) const {
+uint64_t Transport::count_packets(ServiceId service) const {
   const auto entry = services_.handlers.find(service);
   if (entry == services_.handlers.end()) return 0;
-  uint64_t request_count = 0;
-  for (const auto& [message_type, handler] : *entry->second) request_count += handler.request_count;
-  return request_count;
+  uint64_t packet_count = 0;
+  for (const auto& [message_type, handler] : *entry->second) packet_count += handler.packet_count;
+  return packet_count;
 }
 
 ClientChannel& Transport::get_channel(const Address& address) {

@@ -64,8 +64,9 @@ class Transport {
 
   ConnectionState get_connection_state(const Address& address) const;
 
-  // Returns the number of messages delivered to `service`, or 0 if this process does not have it.
-  uint64_t count_requests(ServiceId service) const;
+  // Returns the number of requests from clients to `service`. Those that arrive together count as
+  // one.
+  uint64_t count_packets(ServiceId service) const;
 
   Runtime& get_runtime() { return runtime_; }
 

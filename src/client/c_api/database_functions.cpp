@@ -45,6 +45,9 @@ fdb_error_t open_database(Result<ClusterFile> cluster_file, std::string path,
   const std::string absolute_path = std::filesystem::absolute(handle->cluster_file_path, error);
   options->on_cluster_file_change = [handle, absolute_path](const ClusterFile& changed) {
     handle->cluster_file = changed;
+    // Many databases may share the file, and each write blocks the network thread for two syncs.
+    const Result<ClusterFile> stored = read_cluster_file(absolute_path);
+    if (stored.is_ok() && stored->to_string() == changed.to_string()) return;
     // A file that cannot be written stays as it is; this process follows the change regardless.
     if (access(absolute_path.c_str(), W_OK) == 0) {
       static_cast<void>(write_cluster_file(absolute_path, changed));

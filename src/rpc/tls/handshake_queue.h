@@ -54,9 +54,9 @@ class HandshakeQueue {
     Condition left_queue_;
   };
 
-  // Enough to keep the workers busy during a long turn of the event loop. A step of a node waits
-  // for at most these, about 2 ms.
-  static constexpr size_t kMaxRunningStepCount = 32;
+  // At most these finish in one turn of the event loop, so that connected clients keep most of a
+  // busy node. A step of a node waits for at most these.
+  static constexpr size_t kMaxRunningStepCount = 6;
 
   void add_node_tag(const HandshakeTag& tag);
   void clear_node_tags() { node_tags_.clear(); }

@@ -1,0 +1,42 @@
+#include "runtime/real/event_poller.h"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <list>
+
+namespace cirrus {
+namespace {
+
+// A new eventfd is writable, so it has exactly one event.
+struct CountingWatcher final : EventPoller::Watcher {
+  CountingWatcher(EventPoller& poller, bool has_low_priority) {
+    has_low_priority_ = has_low_priority;
+    EXPECT_TRUE(poller.watch(descriptor.get(), *this));
+  }
+
+  void handle_events(uint32_t /*events*/) override { ++event_count; }
+
+  FileDescriptor descriptor{eventfd(0, EFD_CLOEXEC)};
+  int event_count = 0;
+};
+
+TEST(EventPoller, HighPriorityOvertakesABacklogThatLosesNoEvent) {
+  constexpr size_t kBudget = EventPoller::kMaxLowPriorityEventsPerPoll;
+  EventPoller poller;
+  std::list<CountingWatcher> clients;
+  while (clients.size() <= 2 * kBudget) clients.emplace_back(poller, true);
+  CountingWatcher node(poller, false);
+
+  poller.poll(0s);
+  EXPECT_EQ(node.event_count, 1);
+  EXPECT_EQ(std::ranges::count(clients, 1, &CountingWatcher::event_count), kBudget);
+
+  clients.pop_back();
+  poller.poll(std::nullopt);
+  EXPECT_EQ(std::ranges::count(clients, 1, &CountingWatcher::event_count), 2 * kBudget);
+}
+
+}  // namespace
+}  // namespace cirrus
