@@ -231,7 +231,7 @@ def print_fetch_rate(statuses: list[Any]) -> None:
 
 
 def count_fetched_bytes(status: Any) -> float:
-    metrics = (node.get("metrics", {}).get("storage", {}) for node in status["nodes"])
+    metrics = (node["metrics"].get("storage", {}) for node in status["nodes"] if node["metrics"])
     return sum(float(each.get("fetched_bytes_total", 0)) for each in metrics)
 
 

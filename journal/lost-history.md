@@ -55,6 +55,9 @@ replayed removal from the team. In each, the proof behind the deletion was old b
 One of the next 450 seeds found an older defect: a node restarted between two surveys, and obeyed the order to strand its copy before it had
 replayed the logs.
 
+A model's independent check then found that a salvage from an old storage disk deleted the logs with the later commits. Telling which logs
+matter would need each seed's version at every log node, so all logs from before a forced recovery are now quarantined.
+
 One confirmation suffices. A majority would block a former member from rejoining a team with one survivor.
 
 ## Left open

@@ -179,6 +179,8 @@ TrimPlan GenerationSupervisor::make_trim_plan() const {
 void GenerationSupervisor::trim_logs() {
   const TrimPlan plan = make_trim_plan();
   for (const Generation& generation : view_.state.generations) {
+    // A salvage may not have used these logs, so they retire whole, into quarantine.
+    if (generation.start_version < view_.state.history.forced_timeline.start_version) continue;
     const std::vector<Version> versions = plan.get_trim_versions(generation);
     for (size_t index = 0; index < versions.size(); ++index) {
       if (versions[index] <= generation.begin_version) continue;

@@ -196,7 +196,7 @@ class DiskLogHost final : public LogHost {
     recruitments_.erase(position->first);
     const std::shared_ptr<const ClusterView>& view = context_.views.get();
     const bool must_keep =
-        view != nullptr && position->second->has_lost_commits(view->state.history);
+        view != nullptr && position->second->may_have_lost_commits(view->state.history);
     tasks_.spawn(must_keep ? quarantine_files(position->first) : remove_files(position->first));
     return logs_.erase(position);
   }
@@ -210,8 +210,8 @@ class DiskLogHost final : public LogHost {
         });
     const Status status = co_await std::move(job);
     if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
-    runtime_.log(Severity::error, "log_quarantined", "log {:x} of generation {} has lost commits",
-                 id.service, id.generation);
+    runtime_.log(Severity::error, "log_quarantined",
+                 "log {:x} of generation {} may have lost commits", id.service, id.generation);
   }
 
   Task<> remove_files(LogId id) {

@@ -21,7 +21,9 @@ class LogServer final : public Role {
 
   // Whether the log holds committed versions that a recovery has lost. The start record calls
   // itself committed even if its generation is never published, so a later one must exist.
-  bool has_lost_commits(const History& history) const {
+  // A salvage may also lose any version before its recovery, by choosing an older storage copy.
+  bool may_have_lost_commits(const History& history) const {
+    if (store_->get_last_version() < history.forced_timeline.start_version) return true;
     const Version version = store_->get_known_committed_version();
     return version < store_->get_last_version() && history.is_lost(version);
   }
