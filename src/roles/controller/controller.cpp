@@ -42,6 +42,7 @@ class Controller final : public Role {
         context_{context, options_, registry_, store_, nodes_changed_},
         service_(context.transport, kControllerService),
         tasks_(context.runtime.get_scheduler()) {
+    if (context.views.get() != nullptr) registry_.adopt_proxy_counts(*context.views.get());
     sessions_.add_handlers(service_);
     service_.add_handler(this, &Controller::handle_list_nodes);
     service_.add_handler(this, &Controller::handle_list_shards);

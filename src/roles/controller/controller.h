@@ -57,6 +57,11 @@ struct ControllerOptions {
   // many cores for `cpu_sample_period`. Otherwise it waits for the next recovery.
   double busy_core_count = 0.5;
   Duration cpu_sample_period = 3s;
+  // The client packets that one proxy's machine should receive. A proxy count halves once half of
+  // the proxies would have sufficed for `proxy_retention`.
+  double proxy_packets_per_second = 8000;
+  Duration proxy_sample_period = 1s;
+  Duration proxy_retention = 600s;
   Duration coordinator_replacement_timeout = 10s;
   Duration coordinator_removal_timeout = 30s;  // If no replacement exists.
   uint32_t max_listed_shard_count = 1000;

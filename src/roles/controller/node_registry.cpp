@@ -15,6 +15,7 @@ const RoleHealth* NodeRecord::find_role(rpc::ServiceId service) const {
 
 void NodeRegistry::advance_clock(Duration elapsed) {
   clock_ += std::min(elapsed, 2 * options_.tick_interval);
+  for (auto& [kind, demand] : proxy_demands_) demand.advance_clock(clock_);
 }
 
 void NodeRegistry::learn_moves(std::span<const NodeMove> moves) {
@@ -102,6 +103,7 @@ void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   const Duration interval =
       std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
   update_storage_stall(record, report, interval);
+  count_proxy_packets(record, report);
   record.report = std::move(report);
   update_disk_speed(record, interval);
   update_engine_speed(record, interval);
@@ -186,6 +188,28 @@ void NodeRegistry::update_cpu_usage(NodeRecord& record) const {
   record.is_busy = to_seconds(used_time) >= options_.busy_core_count * to_seconds(period);
   record.cpu_sample_time = clock_;
   record.sampled_cpu_time = record.report.cpu_time;
+}
+
+void NodeRegistry::count_proxy_packets(const NodeRecord& record, const NodeReport& report) {
+  for (const RoleHealth& role : report.roles) {
+    const auto demand = proxy_demands_.find(role.kind);
+    const RoleHealth* previous = record.find_role(role.service);
+    if (demand == proxy_demands_.end() || previous == nullptr) continue;
+    demand->second.count_packets(role.packet_count -
+                                 std::min(previous->packet_count, role.packet_count));
+  }
+}
+
+void NodeRegistry::adopt_proxy_counts(const ClusterView& view) {
+  const ClusterConfiguration& configuration = view.state.configuration;
+  if (configuration.read_version_proxy_count == 0) {
+    proxy_demands_.at(RoleKind::read_version_proxy)
+        .set_machine_count(view.read_version_proxies.size());
+  }
+  if (configuration.commit_proxy_count == 0) {
+    proxy_demands_.at(RoleKind::commit_proxy)
+        .set_machine_count(view.transaction_roles.commit_proxies.size());
+  }
 }
 
 void NodeRegistry::record_fault(NodeId node) {

@@ -7,6 +7,7 @@
 #include "protocol/controller_messages.h"
 #include "roles/controller/controller.h"
 #include "roles/controller/disk_speed.h"
+#include "roles/controller/proxy_demand.h"
 
 namespace cirrus::controller {
 
@@ -75,6 +76,10 @@ class NodeRegistry {
   // The replicas of each group are the reference for each other's disk speed.
   void set_log_groups(std::span<const LogGroup> groups);
 
+  const ProxyDemand& get_proxy_demand(RoleKind kind) const { return proxy_demands_.at(kind); }
+  // Starts from the proxy counts that the previous controller chose.
+  void adopt_proxy_counts(const ClusterView& view);
+
   void record_commit_progress() { last_commit_time_ = clock_; }
 
   // Forgets the nodes that have long been disconnected, or whose address has a new node.
@@ -113,6 +118,7 @@ class NodeRegistry {
   void update_engine_speed(NodeRecord& record, Duration interval);
   static void update_disk_space(NodeRecord& record);
   void update_cpu_usage(NodeRecord& record) const;
+  void count_proxy_packets(const NodeRecord& record, const NodeReport& report);
 
   const ControllerOptions& options_;
   std::map<NodeId, NodeRecord> records_;
@@ -120,6 +126,9 @@ class NodeRegistry {
   std::multimap<NodeId, NodeId> log_peers_;
   // By their own reports. It may also list former members.
   std::map<TeamId, std::set<NodeId>> team_members_;
+  // Further commit proxies cost a recovery, so a burst must not add any.
+  std::map<RoleKind, ProxyDemand> proxy_demands_{{RoleKind::read_version_proxy, {options_, 2}},
+                                                 {RoleKind::commit_proxy, {options_, 8}}};
   Duration clock_{};
   Duration last_registration_time_{};
   Duration last_commit_time_{};

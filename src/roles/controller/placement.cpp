@@ -1,13 +1,15 @@
 #include "roles/controller/placement.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 namespace cirrus::controller {
 namespace {
 
-// Each further instance of a role splits its batches, so a cluster has one until it is large.
-constexpr uint32_t kStorageNodesPerCommitProxy = 40;
+// Each further instance of a role splits its batches, so a cluster has one until it is large or
+// busy.
+constexpr uint32_t kStorageNodesPerCommitProxy = 100;
 constexpr uint32_t kStorageNodesPerReadVersionProxy = 50;
 constexpr uint32_t kStorageNodesPerLogGroup = 60;
 
@@ -72,7 +74,7 @@ std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
 
 Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& configuration,
                      NodeId controller)
-    : configuration_(configuration) {
+    : registry_(registry), configuration_(configuration) {
   for (const auto& [id, record] : registry.get_records()) {
     if (!registry.is_alive(record)) continue;
     candidates_[id] = {.record = &record,
@@ -93,14 +95,16 @@ RoleCounts Placement::get_role_counts() const {
   uint32_t storage_count = 0;
   uint32_t log_count = 0;
   uint32_t stateless_count = 0;
+  std::set<std::string_view> stateless_hosts;
   for (const auto& [id, candidate] : candidates_) {
     if (candidate.is_drained) continue;
     const NodeCapabilities& capabilities = candidate.record->report.capabilities;
     storage_count += capabilities.storage ? 1 : 0;
     log_count += capabilities.log ? 1 : 0;
     stateless_count += capabilities.stateless ? 1 : 0;
+    if (capabilities.stateless) stateless_hosts.insert(candidate.record->report.node.address.host);
   }
-  return {
+  RoleCounts counts{
       .commit_proxies = choose_count(configuration_.commit_proxy_count, storage_count,
                                      kStorageNodesPerCommitProxy, stateless_count / 2),
       .read_version_proxies = choose_count(configuration_.read_version_proxy_count, storage_count,
@@ -109,6 +113,25 @@ RoleCounts Placement::get_role_counts() const {
       .log_groups =
           choose_count(configuration_.log_group_count, storage_count, kStorageNodesPerLogGroup,
                        log_count / configuration_.replica_count)};
+  add_proxies_for_load(stateless_hosts.size(), counts);
+  return counts;
+}
+
+// Packets limit a machine, so only a proxy on a further machine helps. One remains for the
+// sequencer.
+void Placement::add_proxies_for_load(uint32_t machine_count, RoleCounts& counts) const {
+  const auto raise_count = [this](RoleKind kind, uint32_t max_count, uint32_t& count) {
+    count =
+        std::max(count, std::min(registry_.get_proxy_demand(kind).get_machine_count(), max_count));
+  };
+  if (configuration_.commit_proxy_count == 0) {
+    raise_count(RoleKind::commit_proxy, machine_count / 3, counts.commit_proxies);
+  }
+  const uint32_t used_count = counts.commit_proxies == 1 ? 1 : counts.commit_proxies + 1;
+  if (configuration_.read_version_proxy_count == 0 && machine_count > used_count) {
+    raise_count(RoleKind::read_version_proxy, machine_count - used_count,
+                counts.read_version_proxies);
+  }
 }
 
 Result<GenerationRoles> Placement::place_generation(Random& random) {

@@ -51,7 +51,8 @@ class Placement {
   Placement(const NodeRegistry& registry, const ClusterConfiguration& configuration,
             NodeId controller);
 
-  // The configured counts, with each automatic one derived from the size of the cluster.
+  // The configured counts, with each automatic one derived from the size and the load of the
+  // cluster.
   RoleCounts get_role_counts() const;
 
   // Both fail with unavailable and a message that names the missing nodes.
@@ -83,6 +84,7 @@ class Placement {
     uint32_t* zone_load = nullptr;
   };
 
+  void add_proxies_for_load(uint32_t machine_count, RoleCounts& counts) const;
   static PlacementCost compute_cost(RoleKind kind, const Candidate& candidate);
   const Candidate* find_best_candidate(RoleKind kind, const std::vector<RoleInstance>& group) const;
   RoleInstance assign_role(RoleKind kind, const Candidate& candidate, Random& random);
@@ -90,6 +92,7 @@ class Placement {
   Status place_stateless_roles(RoleKind kind, uint32_t count, Random& random,
                                std::vector<RoleInstance>& instances);
 
+  const NodeRegistry& registry_;
   const ClusterConfiguration& configuration_;
   std::map<NodeId, Candidate> candidates_;
   std::map<std::string_view, uint32_t> zone_loads_;

@@ -30,7 +30,7 @@ bool differs_from_configuration(const ClusterView& view) {
 }
 
 // A count that is a little too high is not worth a recovery: it may follow the loss of one node.
-bool differs_from_cluster_size(const ClusterView& view, const RoleCounts& counts) {
+bool differs_from_needed_counts(const ClusterView& view, const RoleCounts& counts) {
   const auto is_different = [](size_t needed_count, size_t count) {
     return count < needed_count || count > needed_count + 1 + needed_count / 4;
   };
@@ -194,7 +194,7 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
     return fault;
   }
 
-  const bool is_resized = differs_from_cluster_size(view, proposed.get_role_counts());
+  const bool is_resized = differs_from_needed_counts(view, proposed.get_role_counts());
   const bool is_as_healthy = proposed.get_cost().unfitness <= current.get_cost().unfitness &&
                              proposed.get_cost().penalty <= current.get_cost().penalty;
   const bool is_less_busy = proposed.get_role_count() == current.get_role_count() &&
@@ -209,7 +209,8 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   if (registry_.get_clock() - *improvement_start_time_ < options_.placement_improvement_delay) {
     return std::nullopt;
   }
-  return Fault{is_resized ? "the size of the cluster changed" : "less busy nodes are available"};
+  return Fault{is_resized ? "the size or the load of the cluster changed"
+                          : "less busy nodes are available"};
 }
 
 }  // namespace cirrus::controller

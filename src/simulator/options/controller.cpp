@@ -15,6 +15,11 @@ void randomize_options(Random& random, ControllerOptions& options) {
   options.maintenance_interval = random.draw_duration(20ms, 400ms);
   options.placement_improvement_delay = random.draw_duration(500ms, 5s);
   options.coordinator_replacement_timeout = random.draw_duration(2s, 10s);
+  if (random.draw_boolean()) {
+    options.proxy_packets_per_second = 100;
+    options.proxy_sample_period = random.draw_duration(300ms, 1s);
+    options.proxy_retention = random.draw_duration(5s, 60s);
+  }
   options.max_listed_shard_count = random.draw_boolean() ? 1000 : 2;
 }
 

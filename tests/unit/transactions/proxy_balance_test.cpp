@@ -27,6 +27,16 @@ Task<> run_client(Database& database, Bytes key) {
   }
 }
 
+ProcessList start_clients(SimulatedCluster& cluster) {
+  ProcessList clients;
+  for (int index = 0; index < kClientCount; ++index) {
+    Process& process = cluster.get_world().add_process(fmt::format("client{}", index));
+    clients.push_back(&process);
+    process.spawn(run_client(cluster.open_database(process), process.get_name()));
+  }
+  return clients;
+}
+
 // Drives all clients to one proxy of `role`, and then ends the generation. Returns the share of the
 // requests that the busiest new proxy gets.
 template <typename Request>
@@ -42,12 +52,7 @@ double measure_largest_share(RoleKind role) {
   SimulatedCluster cluster(1, std::move(options));
   World& world = cluster.get_world();
   EXPECT_TRUE(cluster.wait_until_fully_replicated().is_ok());
-  ProcessList clients;
-  for (int index = 0; index < kClientCount; ++index) {
-    Process& process = world.add_process(fmt::format("client{}", index));
-    clients.push_back(&process);
-    process.spawn(run_client(cluster.open_database(process), process.get_name()));
-  }
+  const ProcessList clients = start_clients(cluster);
   ProcessList proxies = cluster.find_roles(role);
   proxies.pop_back();
   world.run_for(500ms);
@@ -74,6 +79,27 @@ TEST(ProxyBalance, CommitsSpreadEvenlyInTheNextGeneration) {
 
 TEST(ProxyBalance, ReadVersionsSpreadEvenlyInTheNextGeneration) {
   EXPECT_LT(measure_largest_share<ReadVersionRequest>(RoleKind::read_version_proxy), kMaxShare);
+}
+
+TEST(ProxyBalance, LoadAddsProxiesAndClientsUseThem) {
+  MessageTap tap;
+  std::set<rpc::ServiceId> used_services;
+  tap.subscribe<ReadVersionRequest>(TapPoint::request_received,
+                                    [&](const auto& call) { used_services.insert(call.service); });
+  ClusterOptions options{.configuration = {.commit_proxy_count = 1}, .tap = &tap};
+  options.machines.insert(options.machines.end(), kProxyCount, {kStatelessOnly});
+  options.roles.controller.proxy_packets_per_second = 200;
+  SimulatedCluster cluster(1, std::move(options));
+  ASSERT_TRUE(cluster.wait_until_fully_replicated().is_ok());
+  const ClusterView idle_view = *cluster.inspect().view;
+  EXPECT_EQ(idle_view.read_version_proxies.size(), 1);
+
+  start_clients(cluster);
+  cluster.get_world().run_for(4s);
+  used_services.clear();
+  cluster.get_world().run_for(500ms);
+  EXPECT_EQ(used_services.size(), 4);
+  EXPECT_EQ(cluster.inspect().view->get_generation().id, idle_view.get_generation().id);
 }
 
 }  // namespace

@@ -1,0 +1,35 @@
+#include "roles/controller/proxy_demand.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace cirrus::controller {
+namespace {
+
+constexpr double kHeadroomFactor = 1.25;
+
+}  // namespace
+
+void ProxyDemand::advance_clock(Duration now) {
+  if (now - sample_time_ < options_.proxy_sample_period) return;
+  const double seconds = to_seconds(now - std::exchange(sample_time_, now));
+  const auto packet_count = static_cast<double>(std::exchange(packet_count_, 0));
+  record_sample(packet_count / seconds / options_.proxy_packets_per_second);
+}
+
+void ProxyDemand::record_sample(double load) {
+  load > machine_count_ ? excess_loads_.push_back(load) : excess_loads_.clear();
+  if (excess_loads_.size() == growth_sample_count_) {
+    const double sustained_load = std::ranges::min(std::exchange(excess_loads_, {}));
+    machine_count_ = static_cast<uint32_t>(std::ceil(kHeadroomFactor * sustained_load));
+  }
+
+  const uint32_t reduced_count = (machine_count_ + 1) / 2;
+  if (kHeadroomFactor * load > reduced_count) last_needed_time_ = sample_time_;
+  if (sample_time_ - last_needed_time_ < options_.proxy_retention) return;
+  machine_count_ = reduced_count;
+  last_needed_time_ = sample_time_;
+}
+
+}  // namespace cirrus::controller

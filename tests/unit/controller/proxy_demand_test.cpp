@@ -1,0 +1,74 @@
+#include "roles/controller/placement.h"
+#include "unit/controller/registry_fixture.h"
+
+namespace cirrus::controller {
+namespace {
+
+class ProxyDemandTest : public RegistryFixture {
+ protected:
+  using Counts = std::pair<uint32_t, uint32_t>;  // Read version proxies and commit proxies.
+
+  void add_stateless_nodes(uint32_t machine_count) {
+    add_nodes(6, kStateless);
+    reports[1].roles = {{RoleKind::read_version_proxy, 1000}, {RoleKind::commit_proxy, 1001}};
+    for (auto& [id, report] : reports) {
+      report.node.address.host = fmt::format("10.0.1.{}", id % machine_count);
+      registry.open_session(report);
+    }
+  }
+
+  // The rates are in packets per second.
+  Counts run_load(uint64_t read_version_rate, uint64_t commit_rate, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      reports[1].roles[0].packet_count += read_version_rate / 10;
+      reports[1].roles[1].packet_count += commit_rate / 10;
+      run_for(100ms);
+    }
+    const RoleCounts counts = Placement(registry, configuration, 0).get_role_counts();
+    return {counts.read_version_proxies, counts.commit_proxies};
+  }
+
+  ClusterConfiguration configuration;
+};
+
+TEST_F(ProxyDemandTest, CountsFollowASustainedLoadUpToTheMachineCount) {
+  add_stateless_nodes(6);
+  EXPECT_EQ(run_load(100'000, 50'000, 500ms), Counts(1, 1));
+  EXPECT_EQ(run_load(5000, 1000, 20s), Counts(1, 1));
+  EXPECT_EQ(run_load(25'000, 6000, 20s), Counts(4, 1));
+  EXPECT_EQ(run_load(100'000, 50'000, 4s), Counts(5, 1));
+  EXPECT_EQ(run_load(100'000, 50'000, 10s), Counts(3, 2));
+}
+
+TEST_F(ProxyDemandTest, CountsFallOnlyAfterTheRetention) {
+  add_stateless_nodes(6);
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    EXPECT_EQ(run_load(25'000, 0, 5s), Counts(4, 1));
+    EXPECT_EQ(run_load(0, 0, options.proxy_retention / 2), Counts(4, 1));
+  }
+  EXPECT_EQ(run_load(0, 0, options.proxy_retention), Counts(2, 1));
+  EXPECT_EQ(run_load(0, 0, options.proxy_retention), Counts(1, 1));
+}
+
+TEST_F(ProxyDemandTest, OneMachineGetsNoFurtherProxies) {
+  add_stateless_nodes(1);
+  EXPECT_EQ(run_load(100'000, 50'000, 20s), Counts(1, 1));
+}
+
+TEST_F(ProxyDemandTest, ConfiguredCountsIgnoreTheLoad) {
+  add_stateless_nodes(6);
+  configuration = {.commit_proxy_count = 1, .read_version_proxy_count = 2};
+  EXPECT_EQ(run_load(100'000, 50'000, 20s), Counts(2, 1));
+}
+
+TEST_F(ProxyDemandTest, ANewControllerKeepsTheCounts) {
+  add_stateless_nodes(6);
+  ClusterView view;
+  view.read_version_proxies.resize(3);
+  view.transaction_roles.commit_proxies.resize(2);
+  registry.adopt_proxy_counts(view);
+  EXPECT_EQ(run_load(0, 0, 20s), Counts(3, 2));
+}
+
+}  // namespace
+}  // namespace cirrus::controller
