@@ -65,9 +65,12 @@ Task<Error> Subscriptions::send_batches(SubscribeRequest& request,
     } else if (request.is_committed_only) {
       co_await wait_for_committed_entry(request);
     } else {
+      const Instant batch_time = runtime_.get_time();
       send_time = compute_next_send_time(send_time);
       co_await store_.wait_for_append(get_time_until_tick(runtime_, request.heartbeat_interval));
-      if (send_time > runtime_.get_time()) co_await sleep_for(send_time - runtime_.get_time());
+      const Duration delay =
+          std::max(send_time, batch_time + compute_commit_slack()) - runtime_.get_time();
+      if (delay > 0s) co_await sleep_for(delay);
     }
   }
 }
@@ -125,6 +128,16 @@ Instant Subscriptions::compute_next_send_time(Instant previous_send_time) const 
                             static_cast<int64_t>(options_.max_batches_per_second);
   return std::max(previous_send_time, runtime_.get_time() - kBurstDuration) +
          std::min(interval, options_.max_batch_interval);
+}
+
+// Versions advance with time, so the uncommitted ones measure the latency of a commit. The factor
+// keeps the commits of a lone client, which are one such span apart, from being delayed.
+Duration Subscriptions::compute_commit_slack() const {
+  constexpr double kLatencyFraction = 0.75;
+  if (is_contended_) return 0s;
+  const Version span = store_.get_last_version() - store_.get_known_committed_version();
+  return std::min(from_seconds(kLatencyFraction * static_cast<double>(span) / kVersionsPerSecond),
+                  options_.max_batch_interval);
 }
 
 }  // namespace cirrus::log_role

@@ -5,8 +5,8 @@
 
 namespace cirrus::log_role {
 
-// Sends each subscriber its stream: from memory as soon as a record is accepted, and from disk
-// while the subscriber lags. A subscriber holds one batch and one flow-control window at most.
+// Sends each subscriber its stream: from memory while its records are being committed, and from
+// disk while the subscriber lags. A subscriber holds one batch and one flow-control window at most.
 class Subscriptions {
  public:
   Subscriptions(Runtime& runtime, const LogOptions& options, LogStore& store)
@@ -29,6 +29,8 @@ class Subscriptions {
 
   // Charges one batch to a subscriber's share of max_batches_per_second.
   Instant compute_next_send_time(Instant previous_send_time) const;
+  // An interval between batches that delays no read, because only committed versions are read.
+  Duration compute_commit_slack() const;
 
   Runtime& runtime_;
   const LogOptions& options_;
