@@ -23,12 +23,7 @@ Duration ProxyState::get_submit_delay(bool has_ready_commits, Instant now) const
       open_count >= options_.max_batches_in_flight) {
     return kNoTimeout;
   }
-  Duration pacing_delay = pacer_.get_delay(now, conflicts_.is_contended());
-  if (open_count > 0) {
-    // At a high latency, a burst of batches would reach the limit, and a long pause would follow.
-    const Duration interval = batch_latency_ / static_cast<int64_t>(options_.max_batches_in_flight);
-    pacing_delay = std::max(pacing_delay, last_submit_time_ + interval - now);
-  }
+  const Duration pacing_delay = pacer_.get_delay(now, conflicts_.is_contended());
   if (has_ready_commits) return pacing_delay;
   // A submitted batch will carry the maintenance that is due at its grant.
   if (!maintenance_.has_value() || !submitted_batches_.empty()) return kNoTimeout;
@@ -42,7 +37,6 @@ SubmitBatchMessage ProxyState::submit_batch(std::vector<Commit> commits, size_t 
   const Admission admission(metadata_, view, last_grant_);
   submitted_batches_.push_back({Batch(std::move(commits), admission, submission), work_bytes, now});
   open_bytes_ += work_bytes;
-  last_submit_time_ = now;
   pacer_.record_batch_start(now);
   return submission;
 }
@@ -104,7 +98,7 @@ void ProxyState::answer_committed_batches(Instant now) {
     LoggedBatch& batch = logged_batches_.front();
     std::ranges::move(batch.decision.answers, std::back_inserter(output_.answers));
     output_.committed_batch_versions.push_back(batch.version);
-    batch_latency_ = now - batch.submit_time;
+    pacer_.record_batch_end(now - batch.submit_time);
     open_bytes_ -= batch.work_bytes;
     logging_durations_.record_duration(now - batch.grant_time, batch.decision.accepted_count);
     commit_count_ += batch.decision.accepted_count;

@@ -96,8 +96,6 @@ class ProxyState {
   std::deque<SubmittedBatch> submitted_batches_;
   std::deque<LoggedBatch> logged_batches_;
   size_t open_bytes_ = 0;  // Of both kinds of batches.
-  Instant last_submit_time_;
-  Duration batch_latency_{};  // Of the last committed batch.
   ProxyOutput output_;
   HeldConflicts conflicts_{options_.max_held_replies, output_.answers};
 

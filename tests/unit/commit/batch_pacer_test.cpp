@@ -27,10 +27,24 @@ TEST(BatchPacer, IntervalFollowsTheLoadExceptUnderContention) {
   EXPECT_EQ(measure_interval({kOptions, 1, 1}, 5000, true), 25us);
 }
 
-TEST(BatchPacer, IntervalGrowsWithTheCluster) {
+TEST(BatchPacer, NoClusterSizeExceedsTheMaximumInterval) {
   EXPECT_EQ(measure_interval({kOptions, 6, 3}, 1, false), 1800us);
-  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, false), 4ms);
-  EXPECT_EQ(measure_interval({kOptions, 6, 3}, 5000, true), 1800us);
+  EXPECT_EQ(measure_interval({kOptions, 25, 17}, 5000, false), 2ms);
+  EXPECT_EQ(measure_interval({kOptions, 25, 17}, 5000, true), 2ms);
+}
+
+TEST(BatchPacer, IntervalFollowsTheLatencyWhileABatchIsOpen) {
+  const auto measure_delay = [](Duration latency, int open_count, bool is_contended) {
+    BatchPacer pacer(kOptions, 1, 1);
+    for (int count = 0; count <= open_count; ++count) pacer.record_batch_start(Instant(1s));
+    pacer.record_batch_end(latency);
+    return pacer.get_delay(Instant(1s), is_contended);
+  };
+  EXPECT_EQ(measure_delay(2ms, 1, false), 1ms);
+  EXPECT_EQ(measure_delay(2ms, 1, true), 250us);
+  EXPECT_EQ(measure_delay(10ms, 1, false), 2ms);
+  EXPECT_EQ(measure_delay(80ms, 1, false), 10ms);
+  EXPECT_EQ(measure_delay(80ms, 0, false), 100us);
 }
 
 }  // namespace
