@@ -14,6 +14,7 @@ import tempfile
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 HOST = "127.0.0.1"
@@ -88,6 +89,16 @@ class Cluster:
                 await asyncio.sleep(0.5)
 
 
+def print_stage_durations(status: Any) -> None:
+    """Shows which part of the latencies is not hops, such as the syncs of a busy disk."""
+    for node in status["nodes"]:
+        for role in node["metrics"]:
+            for name, total_seconds in role.items():
+                stage = name.removesuffix("_seconds_sum")
+                if count := role.get(f"{stage}_seconds_count"):
+                    print(f"{role['role']} {stage}: mean {total_seconds / count * 1000:.1f} ms")
+
+
 async def measure_workloads(arguments: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
         cluster = Cluster(arguments, Path(directory))
@@ -100,6 +111,7 @@ async def measure_workloads(arguments: argparse.Namespace) -> None:
                 for percentile in ("p50", "p99")
             )
             print(f"{name}: p50 {p50:.1f} hops, p99 {p99:.1f} hops", flush=True)
+        print_stage_durations(json.loads(await cluster.run_command("status --json", False)))
 
 
 def main() -> None:
