@@ -34,10 +34,24 @@ struct AppendMessage {
   CIRRUS_FIELDS((1, record), (2, is_contended));
 };
 
+// Replies once the log has made `version` durable, which may be never.
+struct AwaitDurableRequest {
+  static constexpr rpc::MessageSpec kSpec{"log.await_durable"};
+  using Reply = rpc::Empty;
+
+  Version version = 0;
+  CIRRUS_FIELDS((1, version));
+};
+
+struct ConfirmOpenReply {
+  Version durable_version = 0;
+  CIRRUS_FIELDS((1, durable_version));
+};
+
 // Succeeds only while the log is not fenced; otherwise fails with generation_ended.
 struct ConfirmOpenRequest {
   static constexpr rpc::MessageSpec kSpec{"log.confirm_open"};
-  using Reply = rpc::Empty;
+  using Reply = ConfirmOpenReply;
 };
 
 struct FenceReply {

@@ -32,9 +32,10 @@ struct ProposeDeltaRequest {
 };
 
 struct CommittedVersionReply {
+  // With one log group, the proxies may have acknowledged later versions.
   Version committed_version = 0;
-  // Metadata at or after this commit version includes every committed delta. It is the
-  // generation's start version until a delta commits.
+  // Metadata at or after this version includes every committed delta. It may not have committed
+  // yet, and is the generation's start version before the first delta.
   Version last_delta_version = 0;
   bool is_contended = false;  // Whether a commit proxy has recently reported contention.
   CIRRUS_FIELDS((1, committed_version), (2, last_delta_version), (3, is_contended));

@@ -143,13 +143,35 @@ class CommitProxy final : public Role {
                                                 *context_.views.get(), get_time()));
   }
 
+  // With several groups, each read version would have to ask all of them.
+  bool should_ask_logs() const {
+    return layout_.generation.log_groups.size() == 1 &&
+           layout_.roles.sequencer.node.id != context_.node.id;
+  }
+
+  // Saves the hop through the sequencer, whose notice still answers the batch if a call fails.
+  Task<> await_logs(Version version) {
+    std::vector<rpc::Call<rpc::Empty>> calls;
+    for (const RoleInstance& log : layout_.generation.log_groups.front().replicas) {
+      calls.push_back(context_.transport.call(log.get_endpoint(), AwaitDurableRequest{version}));
+    }
+    for (rpc::Call<rpc::Empty>& call : calls) {
+      const Result<rpc::Empty> acknowledgment = co_await call;
+      if (!acknowledgment.is_ok()) co_return;
+    }
+    state_.record_commit(version, get_time());
+    send_output();
+    changed_.notify_all();
+  }
+
   void send_output() {
     const ProxyOutput output = state_.take_output();
-    for (const auto& [group_index, message] : output.appends) {
+    for (const auto& [group_index, message, is_awaited] : output.appends) {
       if (message.is_contended) context_.runtime.request_polling();
       for (const RoleInstance& log : layout_.generation.log_groups[group_index].replicas) {
         context_.transport.send(log.get_endpoint(), message);
       }
+      if (is_awaited && should_ask_logs()) tasks_.spawn(await_logs(message.record.version));
     }
     for (const auto& [id, result] : output.answers) {
       const auto responder = responders_.find(id);

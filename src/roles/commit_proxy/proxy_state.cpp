@@ -1,5 +1,7 @@
 #include "roles/commit_proxy/proxy_state.h"
 
+#include <span>
+
 namespace cirrus::commit_proxy {
 
 ProxyState::ProxyState(const CommitProxyOptions& options, const GenerationLayout& layout,
@@ -43,9 +45,7 @@ SubmitBatchMessage ProxyState::submit_batch(std::vector<Commit> commits, size_t 
 
 void ProxyState::apply_update(const SessionUpdate& update, const ClusterView& view, Instant now) {
   is_session_started_ = true;
-  committed_version_ = std::max(committed_version_, update.committed_version);
-  answer_committed_batches(now);
-  conflicts_.answer_through(committed_version_);
+  record_commit(update.committed_version, now);
   if (const auto* batch = std::get_if<BatchGrant>(&update.event)) {
     apply_batch_grant(*batch, view, now);
   } else if (const auto* empty = std::get_if<EmptyGrant>(&update.event)) {
@@ -56,6 +56,12 @@ void ProxyState::apply_update(const SessionUpdate& update, const ClusterView& vi
     watched_version_ = std::max(watched_version_, release->min_read_version);
     conflicts_.apply_release(*release, committed_version_);
   }
+}
+
+void ProxyState::record_commit(Version version, Instant now) {
+  committed_version_ = std::max(committed_version_, version);
+  answer_committed_batches(now);
+  conflicts_.answer_through(committed_version_);
 }
 
 void ProxyState::apply_batch_grant(const BatchGrant& event, const ClusterView& view, Instant now) {
@@ -69,6 +75,9 @@ void ProxyState::apply_batch_grant(const BatchGrant& event, const ClusterView& v
   BatchDecision decision = batch.apply_grant(event, Admission(metadata_, view, event.grant),
                                              get_outcome_bucket(proxy_index_), record);
   append_record(event.grant, std::move(record));
+  for (GroupAppend& append : std::span(output_.appends).last(generation_.log_groups.size())) {
+    append.is_awaited = true;
+  }
   conflicts_.add_batch(version, decision);
   resolution_durations_.record_duration(now - submit_time, batch.get_commit_count());
   logged_batches_.push_back({version, std::move(decision), work_bytes, submit_time, now});

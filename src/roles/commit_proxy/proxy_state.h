@@ -12,6 +12,7 @@ namespace cirrus::commit_proxy {
 struct GroupAppend {
   size_t group_index = 0;
   AppendMessage message;
+  bool is_awaited = false;  // Whether answers wait for its commit.
 };
 
 // What the caller must send. The order within each list matters.
@@ -23,7 +24,8 @@ struct ProxyOutput {
 };
 
 // The decisions of a commit proxy from the submission of a batch to its answers, without I/O. Each
-// commit gets exactly one answer. Call take_output() after apply_update() and close().
+// commit gets exactly one answer. Call take_output() after apply_update(), record_commit() and
+// close().
 class ProxyState {
  public:
   ProxyState(const CommitProxyOptions& options, const GenerationLayout& layout,
@@ -43,6 +45,9 @@ class ProxyState {
                                   const ClusterView& view, Instant now);
 
   void apply_update(const SessionUpdate& update, const ClusterView& view, Instant now);
+
+  // Requires: every log has made `version` durable.
+  void record_commit(Version version, Instant now);
 
   // Answers every commit; with `error` if it has reached no log and has no conflict.
   void close(const Error& error);

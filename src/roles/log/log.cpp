@@ -158,7 +158,8 @@ class DiskLogHost final : public LogHost {
                  id.generation, id.service, request.group_index, records->size() - 1,
                  manifest.start_version);
     logs_[id] =
-        std::make_unique<LogServer>(context_, options_, id, std::move(store), request.sequencer);
+        std::make_unique<LogServer>(context_, options_, id, std::move(store), request.sequencer,
+                                    request.generation.log_groups.size());
     co_return Status();
   }
 

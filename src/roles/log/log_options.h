@@ -42,6 +42,12 @@ struct LogOptions {
   size_t max_batches_per_second = 10'000;
   Duration max_batch_interval = 4ms;
 
+  // Reports to the sequencer are this far apart while the log acknowledges to the proxies instead.
+  Duration max_report_interval = 4ms;
+  // Otherwise each further log group adds this interval, up to half of the maximum. That bounds the
+  // sequencer's rate of messages.
+  Duration report_interval_per_group = 250us;
+
   Duration health_check_interval = 250ms;
   // The log reports a failure after waiting this long for a missing record, or for the sequencer.
   Duration gap_timeout = 2s;

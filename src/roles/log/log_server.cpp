@@ -14,17 +14,20 @@ bool is_network_error(ErrorCode code) {
 }  // namespace
 
 LogServer::LogServer(RoleContext context, const LogOptions& options, LogId id,
-                     std::unique_ptr<LogStore> store, std::optional<rpc::Endpoint> sequencer)
+                     std::unique_ptr<LogStore> store, std::optional<rpc::Endpoint> sequencer,
+                     size_t group_count)
     : context_(context),
       options_(options),
       id_(id),
       has_restarted_(!sequencer.has_value()),
+      group_count_(group_count),
       store_(std::move(store)),
       reorder_buffer_(options.max_reorder_bytes),
       subscriptions_(context.runtime, options, *store_),
       service_(context.transport, id.service),
       open_tasks_(context.runtime.get_scheduler()) {
   service_.add_handler(this, &LogServer::handle_append);
+  service_.add_handler(this, &LogServer::handle_await_durable);
   service_.add_handler(this, &LogServer::handle_confirm_open);
   service_.add_handler(this, &LogServer::handle_fence);
   service_.add_handler(this, &LogServer::handle_trim);
@@ -53,6 +56,7 @@ void LogServer::handle_append(AppendMessage message) {
     return;
   }
   ++record_count_;
+  is_contended_ = message.is_contended;
   if (message.is_contended) context_.runtime.request_polling();
   subscriptions_.set_contended(message.is_contended);
   if (record.previous_version > store_->get_last_version()) {
@@ -72,9 +76,15 @@ void LogServer::handle_append(AppendMessage message) {
   }
 }
 
-Result<rpc::Empty> LogServer::handle_confirm_open(const ConfirmOpenRequest& /*request*/) {
+Task<Result<rpc::Empty>> LogServer::handle_await_durable(AwaitDurableRequest request) {
+  awaited_version_ = std::max(awaited_version_, request.version);
+  co_await store_->wait_until_durable(request.version);
+  co_return rpc::Empty{};
+}
+
+Result<ConfirmOpenReply> LogServer::handle_confirm_open(const ConfirmOpenRequest& /*request*/) {
   if (store_->is_closed()) return make_fenced_error();
-  return rpc::Empty{};
+  return ConfirmOpenReply{store_->get_durable_version()};
 }
 
 Task<Result<FenceReply>> LogServer::handle_fence(FenceRequest /*request*/) {
@@ -111,10 +121,29 @@ void LogServer::send_durable_version(const rpc::Endpoint& sequencer) {
                                        store_->get_space_gauge().has_shortage()});
 }
 
+// Under contention, retries wait until the sequencer announces the commits of other proxies.
+Duration LogServer::get_report_interval() const {
+  if (awaited_version_ >= store_->get_durable_version() && !is_contended_) {
+    return options_.max_report_interval;
+  }
+  return std::min(options_.report_interval_per_group * static_cast<int64_t>(group_count_ - 1),
+                  options_.max_report_interval / 2);
+}
+
 Task<> LogServer::report_durable_versions(rpc::Endpoint sequencer) {
+  Version reported_version = store_->get_durable_version();
+  Instant due_time;
   while (true) {
-    co_await store_->wait_until_durable(store_->get_durable_version() + 1);
-    send_durable_version(sequencer);
+    const Version version = store_->get_durable_version();
+    const Instant now = context_.runtime.get_time();
+    if (version > reported_version &&
+        (now >= due_time || store_->get_space_gauge().has_shortage())) {
+      send_durable_version(sequencer);
+      reported_version = version;
+      due_time = now + get_report_interval();
+    }
+    co_await store_->wait_until_durable(version + 1,
+                                        version > reported_version ? due_time - now : kNoTimeout);
   }
 }
 

@@ -15,7 +15,8 @@ class LogServer final : public Role {
  public:
   // `sequencer` is absent for a log found at a restart.
   LogServer(RoleContext context, const LogOptions& options, LogId id,
-            std::unique_ptr<LogStore> store, std::optional<rpc::Endpoint> sequencer);
+            std::unique_ptr<LogStore> store, std::optional<rpc::Endpoint> sequencer,
+            size_t group_count = 1);
 
   void fence();
 
@@ -33,7 +34,8 @@ class LogServer final : public Role {
 
  private:
   void handle_append(AppendMessage message);
-  Result<rpc::Empty> handle_confirm_open(const ConfirmOpenRequest& request);
+  Task<Result<rpc::Empty>> handle_await_durable(AwaitDurableRequest request);
+  Result<ConfirmOpenReply> handle_confirm_open(const ConfirmOpenRequest& request);
   Task<Result<FenceReply>> handle_fence(FenceRequest request);
   void handle_trim(const TrimMessage& message);
   Task<Result<EntryPage>> handle_read_tail(ReadTailRequest request);
@@ -41,6 +43,7 @@ class LogServer final : public Role {
   Error make_fenced_error() const;
   void set_failure(std::optional<Error>& slot, std::optional<Error> failure);
 
+  Duration get_report_interval() const;
   void send_durable_version(const rpc::Endpoint& sequencer);
   Task<> report_durable_versions(rpc::Endpoint sequencer);
   Task<> monitor_sequencer(rpc::Endpoint sequencer);
@@ -50,6 +53,7 @@ class LogServer final : public Role {
   const LogOptions& options_;
   LogId id_;
   bool has_restarted_;
+  size_t group_count_;
   std::unique_ptr<LogStore> store_;
   ReorderBuffer reorder_buffer_;
   Subscriptions subscriptions_;
@@ -58,6 +62,8 @@ class LogServer final : public Role {
   std::optional<Error> sequencer_failure_;
   Condition gap_opened_;
   uint64_t record_count_ = 0;
+  Version awaited_version_ = 0;  // The highest of any AwaitDurableRequest.
+  bool is_contended_ = false;
 
   rpc::Service service_;
   TaskGroup open_tasks_;  // Cancelled by fence().

@@ -53,8 +53,8 @@ class LogStore {
   StreamCache& get_cache() { return cache_; }
   const StreamCache& get_cache() const { return cache_; }
 
-  MonotonicValue::Awaiter wait_until_durable(Version version) {
-    return durable_version_.wait_until_at_least(version);
+  MonotonicValue::Awaiter wait_until_durable(Version version, Duration timeout = kNoTimeout) {
+    return durable_version_.wait_until_at_least(version, timeout);
   }
 
   // Resumes after the next append, or at close().

@@ -106,19 +106,25 @@ Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version(uint
 
   const Instant deadline = context_.runtime.get_time() + options_.confirmation_timeout;
   auto version_call = context_.transport.call(sequencer.get_endpoint(), CommittedVersionRequest{});
-  std::vector<rpc::Call<rpc::Empty>> confirmations;
+  std::vector<rpc::Call<ConfirmOpenReply>> confirmations;
   confirmations.reserve(logs.size());
   for (const RoleInstance& log : logs) {
     confirmations.push_back(context_.transport.call(log.get_endpoint(), ConfirmOpenRequest{}));
   }
+  Version durable_version = INT64_MAX;
   for (size_t index = 0; index < logs.size(); ++index) {
-    const Result<rpc::Empty> confirmation =
+    const Result<ConfirmOpenReply> confirmation =
         co_await confirmations[index].get_result(deadline - context_.runtime.get_time());
     if (!confirmation.is_ok()) co_return convert_error(logs[index], confirmation.get_error());
+    durable_version = std::min(durable_version, confirmation->durable_version);
   }
   Result<CommittedVersionReply> reply =
       co_await version_call.get_result(deadline - context_.runtime.get_time());
   if (!reply.is_ok()) co_return convert_error(sequencer, reply.get_error());
+  if (groups.size() == 1) {
+    // These are all logs, and they acknowledge to the commit proxies before the sequencer knows.
+    reply->committed_version = std::max(reply->committed_version, durable_version);
+  }
   co_return reply;
 }
 

@@ -154,8 +154,7 @@ class Sequencer final : public Role {
 
   Result<CommittedVersionReply> handle_committed_version(const CommittedVersionRequest&) {
     const VersionChain& chain = state_.get_chain();
-    return CommittedVersionReply{chain.get_committed_version(),
-                                 chain.get_last_committed_delta_version(),
+    return CommittedVersionReply{chain.get_committed_version(), chain.get_last_delta_version(),
                                  state_.is_contended(get_time())};
   }
 

@@ -37,6 +37,7 @@ VersionGrant VersionChain::grant_version(uint32_t proxy_index, BatchKind kind, I
     CIRRUS_PROBE("versions in flight reach their limit");
     granted_version_ = get_version_limit();
   }
+  if (kind == BatchKind::delta) last_delta_version_ = granted_version_;
   open_batches_.push_back({granted_version_, proxy_index, kind});
   return {previous_version, granted_version_};
 }
@@ -55,7 +56,6 @@ std::vector<OpenBatch> VersionChain::record_durable_version(rpc::ServiceId log, 
   std::vector<OpenBatch> committed_batches;
   while (!open_batches_.empty() && open_batches_.front().version <= durable_version) {
     committed_version_ = open_batches_.front().version;
-    if (open_batches_.front().kind == BatchKind::delta) last_delta_version_ = committed_version_;
     committed_batches.push_back(open_batches_.front());
     open_batches_.pop_front();
   }

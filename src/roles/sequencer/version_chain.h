@@ -34,7 +34,7 @@ class VersionChain {
 
   Version get_granted_version() const { return granted_version_; }
   Version get_committed_version() const { return committed_version_; }
-  Version get_last_committed_delta_version() const { return last_delta_version_; }
+  Version get_last_delta_version() const { return last_delta_version_; }
   const std::deque<OpenBatch>& get_open_batches() const { return open_batches_; }
 
   // The nodes of the logs that lack the oldest open batch, unless all logs lack it.

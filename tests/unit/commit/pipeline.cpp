@@ -24,9 +24,10 @@ PipelineHost::PipelineHost(simulator::Process& owner, NodeId id)
   CIRRUS_ASSERT(status.is_ok());
 }
 
-Pipeline::Pipeline(const RoleOptions& options, const VersionLimits& limits) {
+Pipeline::Pipeline(const RoleOptions& options, const VersionLimits& limits,
+                   size_t log_group_count) {
   view.state.limits = limits;
-  add_hosts();
+  add_hosts(log_group_count);
   start_roles(options);
   apply_delta({PutTeam{make_team(kFirstTeam)}, PutTeam{make_team(kSecondTeam)},
                AssignShard{{{}, Bytes(kAbsoluteKeyEnd)}, {kFirstTeam}}, PutTenant{tenant},
@@ -39,7 +40,7 @@ PipelineHost* Pipeline::add_host(const std::string& name) {
   return hosts_.emplace_back(&process.emplace<PipelineHost>(process, hosts_.size() + 1));
 }
 
-void Pipeline::add_hosts() {
+void Pipeline::add_hosts(size_t log_group_count) {
   client = add_host("client");
   sequencer = add_host("sequencer");
   read_version_proxy = add_host("read-version-proxy");
@@ -54,6 +55,7 @@ void Pipeline::add_hosts() {
     view.transaction_roles.commit_proxies.push_back(commit_proxies.back()->get_instance());
     resolvers.push_back(add_host(fmt::format("resolver-{}", index)));
     view.transaction_roles.resolvers.push_back(resolvers.back()->get_instance());
+    if (generation.log_groups.size() == log_group_count) continue;
     LogGroup& group = generation.log_groups.emplace_back();
     for (int replica = 0; replica < 2; ++replica) {
       logs.push_back(add_host(fmt::format("log-{}", logs.size())));

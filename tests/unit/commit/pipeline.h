@@ -45,7 +45,8 @@ class Pipeline {
   static constexpr TeamId kFirstTeam = kFirstTeamId;
   static constexpr TeamId kSecondTeam = kFirstTeamId + 1;
 
-  explicit Pipeline(const RoleOptions& options = {}, const VersionLimits& limits = {});
+  explicit Pipeline(const RoleOptions& options = {}, const VersionLimits& limits = {},
+                    size_t log_group_count = 2);
   ~Pipeline() { world.shut_down(); }
 
   template <typename Request>
@@ -93,7 +94,7 @@ class Pipeline {
   }
 
   PipelineHost* add_host(const std::string& name);
-  void add_hosts();
+  void add_hosts(size_t log_group_count);
   void start_roles(const RoleOptions& options);
   Task<std::vector<StreamEntry>> read_entries(StreamId stream, Version end_version);
 

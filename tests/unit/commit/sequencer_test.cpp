@@ -20,10 +20,10 @@ TEST(VersionChain, CommitsOnlyWhatEveryLogHasMadeDurable) {
   EXPECT_TRUE(chain.record_durable_version(11, second.version).empty());
   EXPECT_TRUE(chain.record_durable_version(99, second.version).empty());
   EXPECT_EQ(chain.find_lagging_logs(), std::vector<NodeId>{2});
-  EXPECT_EQ(chain.get_last_committed_delta_version(), 1000);
+  EXPECT_EQ(chain.get_committed_version(), 1000);
   EXPECT_EQ(chain.record_durable_version(12, first.version).size(), 1);
   EXPECT_EQ(chain.get_committed_version(), first.version);
-  EXPECT_EQ(chain.get_last_committed_delta_version(), first.version);
+  EXPECT_EQ(chain.get_last_delta_version(), first.version);
 }
 
 TEST(VersionChain, StaysWithinTheVersionsInFlight) {

@@ -8,8 +8,8 @@ using CommitHopCount = HopCountFixture;
 TEST_F(CommitHopCount, IsThatOfTheProtocol) {
   for (const Duration pause : {0ms, 1100ms}) {
     EXPECT_LE(measure_hop_count(Access::read, pause), 6 + kTolerance);
-    EXPECT_LE(measure_hop_count(Access::blind_write, pause), 7 + kTolerance);
-    EXPECT_LE(measure_hop_count(Access::read_and_rewrite, pause), 13 + kTolerance);
+    EXPECT_LE(measure_hop_count(Access::blind_write, pause), 6 + kTolerance);
+    EXPECT_LE(measure_hop_count(Access::read_and_rewrite, pause), 12 + kTolerance);
   }
 }
 
