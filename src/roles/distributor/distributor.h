@@ -40,7 +40,7 @@ struct DistributorOptions {
   // No further move leaves or enters a team that has this many moves, or bytes, in flight. A move
   // takes seconds however small it is, so small shards move in parallel.
   size_t max_moves_per_team = 32;
-  uint64_t max_moving_bytes_per_team = 1 * kGibibyte;
+  uint64_t max_moving_bytes_per_team = 4 * kGibibyte;
 };
 
 // Manages tenants, teams and shards for the generation of the current view.

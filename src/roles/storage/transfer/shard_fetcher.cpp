@@ -35,22 +35,30 @@ Task<> ShardFetcher::fetch_incomplete_ranges() {
       co_await applier_.wait_for_shard_change();
       continue;
     }
-    const std::optional<KeyRange> range = choose_range();
-    if (!range.has_value() || !state_.versions.is_following_stream() ||
-        state_.versions.is_lagging()) {
+    const std::vector<KeyRange> ranges = choose_ranges();
+    if (ranges.empty() || !state_.versions.is_following_stream() || state_.versions.is_lagging()) {
       co_await state_.versions.wait_until_committed(state_.versions.get_committed() + 1,
                                                     kRetryDelay);
       continue;
     }
-    const Status status = co_await fetch_batch(*range);
+    applier_.begin_fetch();
+    std::vector<Task<bool>> fetches;
+    fetches.reserve(ranges.size());
+    for (const KeyRange& range : ranges) fetches.push_back(fetch_in_slot(range, fetches.size()));
+    const std::vector<bool> successes = co_await run_all(std::move(fetches));
     applier_.end_fetch();
-    if (status.is_ok()) continue;
-    CIRRUS_PROBE("storage retries the fetch of a page");
-    state_.get_runtime().log(Severity::debug, "storage_fetch_failed", "{}: {}", range->to_string(),
-                             status.get_error().to_string());
-    ++failure_count_;
-    co_await sleep_for(kRetryDelay);
+    if (std::ranges::count(successes, true) == 0) co_await sleep_for(kRetryDelay);
   }
+}
+
+Task<bool> ShardFetcher::fetch_in_slot(KeyRange range, size_t slot) {
+  const Status status = co_await fetch_batch(range, slot + failure_counts_[slot]);
+  if (status.is_ok()) co_return true;
+  CIRRUS_PROBE("storage retries the fetch of a page");
+  state_.get_runtime().log(Severity::debug, "storage_fetch_failed", "{}: {}", range.to_string(),
+                           status.get_error().to_string());
+  ++failure_counts_[slot];
+  co_return false;
 }
 
 // A failure only wastes space, because a later fetch of the range replaces its rows.
@@ -62,26 +70,30 @@ Task<> ShardFetcher::delete_cancelled_rows() {
   }
 }
 
-// Returns a range that has been incomplete since the committed version.
-std::optional<KeyRange> ShardFetcher::choose_range() {
+// Returns ranges that have been incomplete since the committed version, each within one shard.
+std::vector<KeyRange> ShardFetcher::choose_ranges() {
+  const RangeMap<Shard>& shards = state_.context.metadata.get_metadata().get_shards();
   std::vector<KeyRange> ranges;
-  for (ShardRecord& record : state_.shards.get_latest().list_records()) {
-    if (state_.shards.is_incomplete_since(record.range, state_.versions.get_committed()) &&
-        applier_.try_release_range(record.range)) {
-      ranges.push_back(std::move(record.range));
+  for (const auto& [range, state] : state_.shards.get_latest().list_records()) {
+    if (!state_.shards.is_incomplete_since(range, state_.versions.get_committed())) continue;
+    for (const auto shard : shards.find_intersecting(range.begin, range.end)) {
+      KeyRange part = shard.get_range().intersect(range);
+      if (applier_.try_release_range(part)) ranges.push_back(std::move(part));
     }
   }
-  if (ranges.empty()) return std::nullopt;
+  if (ranges.size() <= kSlotCount) return ranges;
   // Each range gets several attempts, so that all of its sources are tried.
   constexpr size_t kAttemptsPerRange = 5;
-  return ranges[failure_count_ / kAttemptsPerRange % ranges.size()];
+  const auto first = static_cast<ptrdiff_t>(failure_counts_[0] / kAttemptsPerRange % ranges.size());
+  std::ranges::rotate(ranges, ranges.begin() + first);
+  ranges.resize(kSlotCount);
+  return ranges;
 }
 
-// Also clips `range` to the shard that it begins in. The owner may be the node's own team.
-Result<NodeInfo> ShardFetcher::choose_source(KeyRange& range) const {
+// The owner may be the node's own team.
+Result<NodeInfo> ShardFetcher::choose_source(BytesView key, size_t source_index) const {
   const Metadata& metadata = state_.context.metadata.get_metadata();
-  const auto shard = metadata.get_shards().find(range.begin);
-  range.end = std::min(range.end, shard.end);
+  const auto shard = metadata.get_shards().find(key);
   std::vector<NodeInfo> sources;
   if (const Team* owner = metadata.find_team(shard.value.owner)) {
     for (const TeamMember& member : owner->members) {
@@ -91,11 +103,11 @@ Result<NodeInfo> ShardFetcher::choose_source(KeyRange& range) const {
   if (sources.empty()) {
     return make_error(ErrorCode::unavailable, "team {} has no other member", shard.value.owner);
   }
-  return sources[(state_.context.node.id / 2 + failure_count_) % sources.size()];
+  return sources[(state_.context.node.id / 2 + source_index) % sources.size()];
 }
 
-Task<Status> ShardFetcher::fetch_batch(KeyRange range) {
-  const Result<NodeInfo> source = choose_source(range);
+Task<Status> ShardFetcher::fetch_batch(KeyRange range, size_t source_index) {
+  const Result<NodeInfo> source = choose_source(range.begin, source_index);
   CIRRUS_CO_RETURN_IF_ERROR(source);
   const auto pages = std::make_shared<std::vector<FetchedPage>>();
   const Status fetch_status = co_await fetch_pages(source->get_storage_endpoint(), range, *pages);
@@ -125,9 +137,9 @@ Task<Status> ShardFetcher::fetch_batch(KeyRange range) {
 Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range,
                                        std::vector<FetchedPage>& pages) {
   const Instant deadline = state_.get_runtime().get_time() + kMaxBatchDuration;
-  const size_t max_bytes =
-      std::min(state_.options.fetch_batch_bytes, state_.memory.get_budget().get_batch_bytes() / 4);
-  FetchPageRequest request{std::move(range), applier_.begin_fetch()};
+  const size_t max_bytes = std::min(state_.options.fetch_batch_bytes,
+                                    state_.memory.get_budget().get_batch_bytes() / 2 / kSlotCount);
+  FetchPageRequest request{std::move(range), state_.versions.get_committed()};
   for (size_t byte_count = 0; !request.range.is_empty() && byte_count <= max_bytes &&
                               state_.get_runtime().get_time() < deadline;) {
     // Each page also covers what the range may have grown by, outside both limits. Otherwise the

@@ -305,11 +305,6 @@ Task<> StreamApplier::yield_to_event_loop() {
   co_await wait_for_phase(TurnPhase::next_turn);
 }
 
-Version StreamApplier::begin_fetch() {
-  fetch_version_ = state_.versions.get_committed();
-  return fetch_version_;
-}
-
 void StreamApplier::end_fetch() {
   fetch_version_ = kNever;
   fetch_ended_.notify_all();

@@ -37,9 +37,8 @@ class StreamApplier {
   uint64_t get_mutation_count() const { return mutation_count_; }
   Suspension wait_for_shard_change() { return shards_changed_.wait(); }
 
-  // Returns the committed version at which to fetch a page, and keeps the later mutations of
-  // incomplete ranges until end_fetch().
-  Version begin_fetch();
+  // Keeps the mutations of incomplete ranges after the committed version, until end_fetch().
+  void begin_fetch() { fetch_version_ = state_.versions.get_committed(); }
   void end_fetch();
 
   // Whether no read, rollback, restart or pending batch concerns the engine's rows of `range`, so
