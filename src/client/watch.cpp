@@ -16,6 +16,72 @@ Task<Status> wait_for_outcome(std::shared_ptr<client::WatchState> state) {
 Task<Status> Watch::wait_for_change() const { return wait_for_outcome(state_); }
 
 namespace client {
+namespace {
+
+// Holds one WatchRequest open at two replicas. The streams are not monitored, and a lagging
+// replica may not know that it lags, so the second stream replaces a failure detector.
+class WatchRound {
+ public:
+  // Uses each of `replicas` at most once, from `next_index` on, and advances `next_index`. Once no
+  // replica is left to replace a failed one, the other stream lasts for `single_stream_timeout`.
+  WatchRound(DatabaseContext& context, const WatchRequest& request, const ReplicaSet& replicas,
+             size_t& next_index, Duration single_stream_timeout)
+      : context_(context),
+        request_(request),
+        replicas_(replicas.get_replicas()),
+        next_index_(next_index),
+        end_index_(next_index + replicas_.size()),
+        single_stream_timeout_(single_stream_timeout) {}
+
+  Task<Status> wait_for_change(Duration timeout) {
+    std::optional<Status> status;
+    co_await race(store_result(watch_replicas(), status), store_result(hedge_watch(), status),
+                  store_result(expire_after(timeout), status));
+    co_return *std::move(status);
+  }
+
+ private:
+  static Task<Status> expire_after(Duration timeout) {
+    co_await sleep_for(timeout);
+    co_return Error{ErrorCode::timed_out, {}};
+  }
+
+  Task<Status> hedge_watch() {
+    co_await sleep_for(context_.options.stall_timeout);
+    if (replicas_.size() == 1) co_await sleep_forever();
+    const Status status = co_await watch_replicas();
+    if (status.has_error(ErrorCode::too_many_watches)) co_await sleep_forever();
+    co_return status;
+  }
+
+  Task<Status> watch_replicas() {
+    Status status = Error{ErrorCode::unavailable, {}};
+    while (next_index_ < end_index_) {
+      rpc::Stream<WatchFired> stream = context_.transport.open_stream(
+          replicas_[next_index_++ % replicas_.size()]->get_endpoint(), request_);
+      ++stream_count_;
+      const Result<WatchFired> fired = co_await stream.read_next();
+      --stream_count_;
+      status = fired.to_status();
+      if (status.is_ok() || status.has_error(ErrorCode::wrong_shard) ||
+          status.get_error().get_class() == ErrorClass::permanent) {
+        co_return status;
+      }
+    }
+    if (stream_count_ > 0) co_await sleep_for(single_stream_timeout_);
+    co_return status;
+  }
+
+  DatabaseContext& context_;
+  const WatchRequest& request_;
+  const std::vector<Replica*>& replicas_;
+  size_t& next_index_;
+  size_t end_index_;
+  Duration single_stream_timeout_;
+  uint32_t stream_count_ = 0;
+};
+
+}  // namespace
 
 WatchState::WatchState(DatabaseContext& context, Error error)
     : context_(context), tasks_(context.runtime.get_scheduler()) {
@@ -76,19 +142,16 @@ Task<Status> WatchState::wait_for_change() {
   const DatabaseOptions& options = context_.options;
   const ShardTarget target{request_.key};
   uint32_t failure_count = 0;
-  for (size_t rotation = static_cast<uint32_t>(random.draw_bits());; ++rotation) {
+  for (size_t replica_index = static_cast<uint32_t>(random.draw_bits());;) {
     const Result<ReplicaSet*> replica_set =
         co_await context_.storage.locate_shard(*tenant_, target);
     CIRRUS_CO_RETURN_IF_ERROR(replica_set);
-    const std::vector<Replica*>& replicas = (*replica_set)->get_replicas();
-    rpc::Stream<WatchFired> stream = context_.transport.open_stream(
-        replicas[rotation % replicas.size()]->get_endpoint(), request_);
-    // The stream is not monitored, so only the renewal leaves a frozen or lagging replica.
-    const Result<WatchFired> fired = co_await stream.read_next(
-        random.draw_duration(options.watch_renewal_interval / 2, options.watch_renewal_interval));
-    if (fired.is_ok() || fired.get_error().get_class() == ErrorClass::permanent) {
-      co_return fired.to_status();
-    }
+    const Duration interval = options.watch_renewal_interval;
+    WatchRound round(context_, request_, **replica_set, replica_index,
+                     draw_backoff(random, failure_count, interval / 16, interval));
+    const Status fired =
+        co_await round.wait_for_change(random.draw_duration(interval / 2, interval));
+    if (fired.is_ok() || fired.get_error().get_class() == ErrorClass::permanent) co_return fired;
     // Even a timeout can mean that every cached replica is gone.
     StorageReader::forget_shard(*tenant_, target);
     if (fired.has_error(ErrorCode::timed_out)) {

@@ -26,9 +26,9 @@ AvailabilityProber::AvailabilityProber(SimulatedCluster& cluster)
   if (snapshot.metadata.has_value()) start_reads(database, *snapshot.metadata);
   process_.spawn(
       repeat_commit(database, "prober/commit", false, add_probe("a commit", kRecoveryLimit)));
-  // A watch leaves each failed replica after one renewal interval.
+  // A watch uses two replicas, and leaves two failed ones after one renewal interval.
   const Duration watch_limit =
-      kRecoveryLimit + (cluster.get_options().configuration.replica_count - 1) *
+      kRecoveryLimit + (cluster.get_options().configuration.replica_count - 1) / 2 *
                            database.get_options().watch_renewal_interval;
   process_.spawn(repeat_commit(database, "prober/watch", true, add_probe("a watch", watch_limit)));
   world_.run_for(kProbeInterval);

@@ -200,6 +200,26 @@ TEST_F(Transactions, WatchFiresAfterARecoveryWithTwoReplicasUnreachable) {
   for (const Future<Status>& change : changes) EXPECT_EQ(wait_for_outcome(change, 30s), "ok");
 }
 
+TEST_F(Transactions, WatchIsNotDelayedByOneSilentOrLaggingReplica) {
+  Process& replica = cluster_.get_process(cluster_.run(transaction_.get_addresses("key"))->front());
+  ProcessList other_nodes = cluster_.get_nodes();
+  std::erase(other_nodes, &replica);
+  for (const bool is_lagging : {false, true}) {
+    transaction_.reset();
+    std::vector<Future<Status>> changes(20);
+    for (Future<Status>& change : changes) {
+      change = start_task(transaction_.watch("key").wait_for_change());
+    }
+    ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
+    world_.run_for(1s);
+    network_.partition({&replica}, is_lagging ? other_nodes : ProcessList{&cluster_.get_client()});
+    ASSERT_EQ(get_outcome_name(cluster_.set_value("key", is_lagging ? "lagging" : "silent")), "ok");
+    world_.run_for(500ms);
+    for (const Future<Status>& change : changes) EXPECT_EQ(wait_for_outcome(change, 0s), "ok");
+    network_.heal();
+  }
+}
+
 // A power loss closes no connection. The controller goes first, so no view announces the changes.
 void replace_all_machines(SimulatedCluster& cluster) {
   std::deque<Machine> old_machines = cluster.get_machines();
