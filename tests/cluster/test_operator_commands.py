@@ -50,6 +50,21 @@ def test_configure_changes_role_counts(small_cluster):
     assert "not recovering" in get_cluster_error(small_cluster, "recover", "--accept-data-loss")
 
 
+def test_tenant_quota_without_options_writes_nothing(small_cluster):
+    def count_quota_writes():
+        names = small_cluster.get_node_names()
+        events = [event for name in names for event in small_cluster.read_events(name)]
+        return sum(event["event"] == "tenant_quota_set" for event in events)
+
+    small_cluster.run("tenant", "create", "shop")
+    small_cluster.run("tenant", "quota", "shop", "--reads-per-second", 7)
+    write_count = count_quota_writes()
+    assert write_count > 0
+    output = small_cluster.run("tenant", "quota", "shop").stdout
+    assert output == "reads_per_second 7\ncommits_per_second 0\nstorage_bytes 0\n"
+    assert count_quota_writes() == write_count
+
+
 def test_cluster_file_with_host_names(small_cluster, tmp_path):
     environment = small_cluster.get_environment()
     text = Path(environment["FDB_CLUSTER_FILE"]).read_text()

@@ -130,6 +130,9 @@ Task<Result<rpc::Empty>> TenantManager::handle_set_quota(SetTenantQuotaRequest r
   co_await synchronize();
   const Status status = co_await editor_.commit(
       [&](const Metadata& metadata) { return plan_quota_change(metadata, request); });
+  if (status.is_ok()) {
+    context_.runtime.log(Severity::info, "tenant_quota_set", "{}", escape_bytes(request.name));
+  }
   co_return to_empty_reply(status);
 }
 
