@@ -21,8 +21,9 @@ Result<rpc::Empty> LinkService::handle_ping(PingRequest /*request*/) { return rp
 
 Task<Result<PingPeersReply>> LinkService::handle_ping_peers(PingPeersRequest request) {
   Runtime& runtime = transport_.get_runtime();
-  const Instant deadline =
-      runtime.get_time() + std::clamp(request.timeout, Duration(), kMaxPingTimeout);
+  const Instant start_time = runtime.get_time();
+  const uint64_t start_byte_count = runtime.get_network().transferred_byte_count;
+  const Instant deadline = start_time + std::clamp(request.timeout, Duration(), kMaxPingTimeout);
   std::vector<rpc::Call<rpc::Empty>> pings;
   pings.reserve(request.peers.size());
   for (const NodeInfo& peer : request.peers) {
@@ -36,6 +37,10 @@ Task<Result<PingPeersReply>> LinkService::handle_ping_peers(PingPeersRequest req
       reply.unreachable_peers.push_back(request.peers[index].id);
     }
   }
+  const auto byte_count =
+      static_cast<double>(runtime.get_network().transferred_byte_count - start_byte_count);
+  reply.is_link_busy =
+      byte_count > kMinBusyBytesPerSecond * to_seconds(runtime.get_time() - start_time);
   co_return reply;
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protocol/link_messages.h"
 #include "runtime/scheduler.h"
 
 namespace cirrus::node {
@@ -41,8 +42,6 @@ class LinkSpeed {
   static constexpr int kSlowdownFactor = 4;
   static constexpr Duration kMinCongestionDuration = 500ms;
   static constexpr Duration kMinSampleDistance = 100ms;
-  // A link that carries this much is overloaded, and its roles would overload any other.
-  static constexpr double kMinBusyBytesPerSecond = 1.5e6;
   // A link is fast again as soon as its roles have left.
   static constexpr Duration kSlowStateDuration = 60s;
 

@@ -12,6 +12,9 @@ namespace cirrus {
 inline constexpr rpc::ServiceId kLinkService = 16;
 inline constexpr rpc::ServiceId kLinkMonitorService = 17;
 
+// A link that carries this much is overloaded, and its roles would overload any other.
+inline constexpr double kMinBusyBytesPerSecond = 1.5e6;
+
 struct PingRequest {
   static constexpr rpc::MessageSpec kSpec{"link.ping"};
   using Reply = rpc::Empty;
@@ -32,7 +35,9 @@ struct LinkProbeRequest {
 
 struct PingPeersReply {
   std::vector<NodeId> unreachable_peers;
-  CIRRUS_FIELDS((1, unreachable_peers));
+  // The node transferred kMinBusyBytesPerSecond meanwhile, so its pings may only be queued.
+  bool is_link_busy = false;
+  CIRRUS_FIELDS((1, unreachable_peers), (2, is_link_busy));
 };
 
 // Replies once every peer has answered a ping, or after `timeout`.

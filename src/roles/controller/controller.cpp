@@ -90,7 +90,7 @@ class Controller final : public Role {
   Task<> run_generations() {
     Fault fault{"a new controller was elected"};
     for (;;) {
-      RecoveredGeneration recovered = co_await run_recovery(std::move(fault.reason));
+      RecoveredGeneration recovered = co_await run_recovery(fault);
       supervisor_.emplace(
           context_, publisher_, std::move(recovered),
           apply_backoff(options_.commit_stall_timeout, stalled_generation_count_ / 2));
@@ -110,15 +110,15 @@ class Controller final : public Role {
     fault = {"an operator forced a recovery"};
   }
 
-  Task<RecoveredGeneration> run_recovery(std::string reason) {
-    context_.runtime.log(Severity::info, "recovery_started", "{}", reason);
-    recovery_status_ = {.reason = std::move(reason)};
+  Task<RecoveredGeneration> run_recovery(Fault fault) {
+    context_.runtime.log(Severity::info, "recovery_started", "{}", fault.reason);
+    recovery_status_ = {.reason = std::move(fault.reason)};
     recovery_start_time_ = context_.runtime.get_time();
     if (stalled_generation_count_ > 1) {
       CIRRUS_PROBE("consecutive generations commit nothing");
       co_await sleep_for(apply_backoff(kRepeatedStallDelay, stalled_generation_count_ - 2));
     }
-    recovery_.emplace(context_, recovery_status_, forced_generation_);
+    recovery_.emplace(context_, recovery_status_, forced_generation_, fault.has_broken_link);
     RecoveredGeneration recovered = co_await recovery_->run();
     recovery_.reset();
     recovery_status_.duration = context_.runtime.get_time() - recovery_start_time_;

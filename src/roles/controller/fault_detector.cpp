@@ -41,7 +41,7 @@ std::optional<Fault> FaultDetector::find_fault() const {
   for (const PlacedRole& role : roles_) {
     if (std::optional<Fault> fault = find_role_fault(role)) return fault;
   }
-  const Duration stall = registry_.get_clock() - last_progress_time_;
+  const Duration stall = get_stall_duration();
   if (stall < commit_stall_timeout_) return std::nullopt;
   CIRRUS_PROBE("commits stall while every node sends heartbeats");
   return Fault{.reason = fmt::format("nothing was committed for {:.1f} s", to_seconds(stall)),

@@ -17,6 +17,7 @@ struct Fault {
   std::set<NodeId> blamed_nodes;
   // False if only the behaviour of the roles, and no node's own state, shows the fault.
   bool is_cause_certain = true;
+  bool has_broken_link = false;
 };
 
 // Decides from heartbeats and from the committed version whether one generation can continue.
@@ -29,6 +30,8 @@ class FaultDetector {
   void record_committed_version(Version version);
   Version get_committed_version() const { return committed_version_; }
   bool has_committed() const { return committed_version_ > start_version_; }
+  Duration get_stall_duration() const { return registry_.get_clock() - last_progress_time_; }
+  Duration get_stall_timeout() const { return commit_stall_timeout_; }
 
   // Restarts the commit stall timeout if the disks of all replicas of a log group hang. A recovery
   // would have to wait for the same writes.

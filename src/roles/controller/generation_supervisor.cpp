@@ -46,8 +46,8 @@ void GenerationSupervisor::publish_view() {
 }
 
 Task<Fault> GenerationSupervisor::run() {
-  co_await race(watch_roles(), probe_commits(), wait_for_better_placement(), maintain_view(),
-                maintain_register());
+  co_await race(watch_roles(), probe_commits(), wait_for_broken_link(), wait_for_better_placement(),
+                maintain_view(), maintain_register());
   co_return *std::move(fault_);
 }
 
@@ -82,6 +82,32 @@ Task<> GenerationSupervisor::probe_commits() {
   }
 }
 
+// Stalled roles repeat the link check of their recruitment. It ends within the first half of the
+// stall timeout, which is the time in which a silent node is detected.
+Task<> GenerationSupervisor::wait_for_broken_link() {
+  const Duration detection_time = detector_.get_stall_timeout() / 2;
+  const Duration check_delay = detection_time * 3 / 10;
+  const Duration ping_timeout = detection_time * 6 / 10;
+  const GenerationRoles roles{view_.get_generation().log_groups, view_.transaction_roles};
+  for (;;) {
+    while (detector_.get_stall_duration() < check_delay) co_await context_.nodes_changed.wait();
+    const LinkCheck check = co_await check_links(context_.transport, roles, ping_timeout);
+    // False after a commit, a pause of the controller, or a ping that failed early.
+    const bool has_stall_lasted = detector_.get_stall_duration() >= ping_timeout + check_delay / 2;
+    if (has_stall_lasted && !check.blamed_nodes.empty() && !check.may_be_overloaded) {
+      CIRRUS_PROBE("a link check explains a commit stall");
+      fault_ =
+          Fault{.reason = fmt::format("node {} is cut off from other roles",
+                                      context_.registry.describe_node(*check.blamed_nodes.begin())),
+                .blamed_nodes = check.blamed_nodes,
+                .is_cause_certain = false,
+                .has_broken_link = true};
+      co_return;
+    }
+    co_await sleep_for(context_.options.commit_probe_interval);
+  }
+}
+
 Task<> GenerationSupervisor::wait_for_better_placement() {
   for (;;) {
     co_await sleep_until_tick(context_.runtime, context_.options.maintenance_interval);
@@ -98,10 +124,10 @@ Task<> GenerationSupervisor::wait_for_better_placement() {
 Task<bool> GenerationSupervisor::check_recovery_is_possible() {
   Result<GenerationRoles> roles = review_.propose_roles(view_);
   if (!roles.is_ok()) co_return false;
-  const std::set<NodeId> blamed_nodes = co_await check_links(context_.transport, *std::move(roles),
-                                                             context_.options.link_check_timeout);
-  for (const NodeId node : blamed_nodes) context_.registry.record_fault(node);
-  if (!blamed_nodes.empty()) co_return false;
+  const LinkCheck check = co_await check_links(context_.transport, *std::move(roles),
+                                               context_.options.link_check_timeout);
+  for (const NodeId node : check.blamed_nodes) context_.registry.record_fault(node);
+  if (!check.blamed_nodes.empty()) co_return false;
   const Result<ClusterConfiguration> empty_change = co_await context_.store.configure({});
   co_return empty_change.is_ok();
 }

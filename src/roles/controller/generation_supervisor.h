@@ -28,6 +28,7 @@ class GenerationSupervisor {
 
   Task<> watch_roles();
   Task<> probe_commits();
+  Task<> wait_for_broken_link();
   Task<> wait_for_better_placement();
   Task<bool> check_recovery_is_possible();
   Task<> maintain_view();

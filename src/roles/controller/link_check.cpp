@@ -40,27 +40,29 @@ std::set<NodeId> assign_blame(const BrokenLinks& links, bool should_blame_both) 
   return blamed_nodes;
 }
 
-Task<std::set<NodeId>> check_links(rpc::Transport& transport, GenerationRoles roles,
-                                   Duration timeout) {
+Task<LinkCheck> check_links(rpc::Transport& transport, GenerationRoles roles, Duration timeout) {
   std::vector<std::pair<NodeId, rpc::Call<PingPeersReply>>> calls;
   for (const auto& [node, peers] : list_needed_peers(roles)) {
     const PingPeersRequest request{{peers.begin(), peers.end()}, timeout};
     calls.emplace_back(node.id, transport.call({node.address, kLinkService}, request));
   }
 
-  const Instant deadline = transport.get_runtime().get_time() + 2 * timeout;
+  const Instant deadline = transport.get_runtime().get_time() + timeout * 3 / 2;
   std::set<NodeId> silent_nodes;
   BrokenLinks links;
+  bool may_be_overloaded = false;
   for (auto& [node, call] : calls) {
     const Duration remaining = std::max(deadline - transport.get_runtime().get_time(), Duration());
     const Result<PingPeersReply> reply = co_await call.get_result(remaining);
     if (reply.is_ok()) {
       for (const NodeId peer : reply->unreachable_peers) links.emplace(node, peer);
+      may_be_overloaded |= reply->is_link_busy && !reply->unreachable_peers.empty();
     } else if (is_connection_error(reply.get_error())) {
       silent_nodes.insert(node);
     }
   }
-  co_return silent_nodes.empty() ? assign_blame(links, true) : silent_nodes;
+  co_return LinkCheck{silent_nodes.empty() ? assign_blame(links, true) : silent_nodes,
+                      may_be_overloaded};
 }
 
 }  // namespace cirrus::controller

@@ -15,9 +15,14 @@ using BrokenLinks = std::set<std::pair<NodeId, NodeId>>;
 // it picks the peer, and the other end too if `should_blame_both`.
 std::set<NodeId> assign_blame(const BrokenLinks& links, bool should_blame_both);
 
+struct LinkCheck {
+  std::set<NodeId> blamed_nodes;  // Empty if every link works.
+  // A node with an unanswered ping was transferring much data, which may have delayed the ping.
+  bool may_be_overloaded = false;
+};
+
 // Makes the nodes of `roles` ping the peers that their roles need, which also opens those
-// connections. Returns the nodes to avoid; none if every link works.
-Task<std::set<NodeId>> check_links(rpc::Transport& transport, GenerationRoles roles,
-                                   Duration timeout);
+// connections.
+Task<LinkCheck> check_links(rpc::Transport& transport, GenerationRoles roles, Duration timeout);
 
 }  // namespace cirrus::controller

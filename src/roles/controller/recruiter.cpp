@@ -12,6 +12,16 @@ namespace {
 
 constexpr size_t kMaxAbandonedGenerationCount = 32;
 
+// A controller that lost its term while its node runs is probably cut off from some nodes.
+void penalize_previous_controller(const ControllerContext& context) {
+  const std::shared_ptr<const ClusterView>& view = context.views.get();
+  if (view == nullptr || view->controller == context.node.address) return;
+  for (const auto& [id, record] : context.registry.get_records()) {
+    if (record.report.node.address != view->controller) continue;
+    if (context.registry.get_penalty(record) == 0) context.registry.record_fault(id);
+  }
+}
+
 }  // namespace
 
 Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration configuration) {
@@ -20,10 +30,11 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
   report_progress_("the recruits to reach each other");
   const Duration timeout =
       apply_backoff(context_.options.link_check_timeout, link_failure_count_ / 3);
-  std::optional<std::set<NodeId>> result;
-  co_await race(store_result(check_links(context_.transport, *roles, timeout), result),
-                store_result(wait_for_lost_nodes(*roles), result));
-  const std::set<NodeId>& blamed_nodes = *result;
+  std::optional<LinkCheck> check;
+  std::optional<std::set<NodeId>> lost_nodes;
+  co_await race(store_result(check_links(context_.transport, *roles, timeout), check),
+                store_result(wait_for_lost_nodes(*roles), lost_nodes));
+  const std::set<NodeId>& blamed_nodes = check ? check->blamed_nodes : *lost_nodes;
   if (blamed_nodes.empty()) co_return roles;
 
   CIRRUS_PROBE("recruits cannot reach each other");
@@ -70,6 +81,7 @@ Task<Result<GenerationRoles>> Recruiter::place_roles(const ClusterConfiguration&
   const Instant deadline = context_.runtime.get_time() + context_.options.phase_timeout;
   for (;;) {
     co_await wait_for_registrations();
+    penalize_previous_controller(context_);
     Result<GenerationRoles> roles = Placement(context_.registry, configuration, context_.node.id)
                                         .place_generation(context_.runtime.get_random());
     if (roles.is_ok()) co_return roles;

@@ -88,6 +88,48 @@ TEST_F(ViewDistribution, ControllerThatReachesNoLogResignsPromptly) {
   EXPECT_LT(run_transactions(5s), kOutageLimit);
 }
 
+TEST_F(ViewDistribution, CutBetweenAProxyAndALogCostsNoMoreThanSilence) {
+  get_network().partition({&find_worker(RoleKind::commit_proxy)},
+                          {&cluster->find_role(RoleKind::log)});
+  EXPECT_LT(run_transactions(5s), ControllerOptions().node_silence_timeout + 300ms);
+  EXPECT_GT(recovery_count, 0);
+}
+
+using PartialFault = ClusterFixture;
+
+TEST_F(PartialFault, SuccessorDoesNotRecruitTheControllerThatResigned) {
+  ClusterOptions options{.machines = std::vector<MachineLayout>(3, {kStatelessOnly})};
+  options.machines.insert(options.machines.end(), 3, {kLogOnly, kStorageOnly});
+  start_cluster(options);
+  bool has_attempt_failed = false;
+  call_on_event("recovery_attempt_failed", "", [&](Process&) { has_attempt_failed = true; });
+  get_network().partition({&cluster->find_role(RoleKind::controller)},
+                          {&cluster->find_role(RoleKind::log)});
+  run_transactions(3s);
+  EXPECT_GT(recovery_count, 0);
+  EXPECT_FALSE(has_attempt_failed);
+}
+
+Task<Status> write_large_values(Transaction& transaction) {
+  for (int index = 0; index < 95; ++index) {
+    transaction.set(fmt::format("large/{}", index), Bytes(100'000, 'x'));
+  }
+  co_return Status();
+}
+
+TEST_F(PartialFault, PingsBehindALargeCommitCauseNoRecovery) {
+  ClusterOptions options;
+  options.world.network.bytes_per_second = 7 * kMebibyte;
+  start_cluster(options);
+  Database& database = cluster->get_database();
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_TRUE(
+        cluster->run(run_transaction(database, database.get_default_tenant(), write_large_values))
+            .is_ok());
+  }
+  EXPECT_EQ(recovery_count, 0);
+}
+
 TEST_F(ViewDistribution, RolesLeaveASlowLink) {
   for (const RoleKind role : {RoleKind::controller, RoleKind::commit_proxy}) {
     const Process& slow_node = cluster->find_role(role);
