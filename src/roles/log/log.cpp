@@ -160,7 +160,17 @@ class DiskLogHost final : public LogHost {
     logs_[id] =
         std::make_unique<LogServer>(context_, options_, id, std::move(store), request.sequencer,
                                     request.generation.log_groups.size());
+    shrink_caches_before(id.generation);
     co_return Status();
+  }
+
+  // The logs of all earlier generations share one cache size, however often recoveries occur.
+  void shrink_caches_before(GenerationId generation) {
+    size_t available_bytes = options_.cache_bytes;
+    for (auto entry = logs_.rbegin(); entry != logs_.rend(); ++entry) {
+      if (entry->first.generation >= generation) continue;
+      available_bytes -= std::min(available_bytes, entry->second->shrink_cache(available_bytes));
+    }
   }
 
   Task<> follow_views() {

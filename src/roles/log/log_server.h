@@ -20,6 +20,12 @@ class LogServer final : public Role {
 
   void fence();
 
+  // Evicts durable entries down to `max_bytes`, and returns the remaining size.
+  size_t shrink_cache(size_t max_bytes) {
+    store_->get_cache().evict(max_bytes, store_->get_durable_version());
+    return store_->get_cache().get_byte_count();
+  }
+
   // Whether the log holds committed versions that a recovery has lost. The start record calls
   // itself committed even if its generation is never published, so a later one must exist.
   // A salvage may also lose any version before its recovery, by choosing an older storage copy.
