@@ -11,6 +11,7 @@ namespace {
 // busy.
 constexpr uint32_t kStorageNodesPerCommitProxy = 100;
 constexpr uint32_t kStorageNodesPerReadVersionProxy = 50;
+constexpr uint32_t kStorageNodesPerResolver = 400;
 constexpr uint32_t kStorageNodesPerLogGroup = 60;
 
 // Relative demands on a node's event loop.
@@ -109,7 +110,8 @@ RoleCounts Placement::get_role_counts() const {
                                      kStorageNodesPerCommitProxy, stateless_count / 2),
       .read_version_proxies = choose_count(configuration_.read_version_proxy_count, storage_count,
                                            kStorageNodesPerReadVersionProxy, stateless_count / 3),
-      .resolvers = std::max(1U, configuration_.resolver_count),
+      .resolvers = choose_count(configuration_.resolver_count, storage_count,
+                                kStorageNodesPerResolver, stateless_count / 6),
       .log_groups =
           choose_count(configuration_.log_group_count, storage_count, kStorageNodesPerLogGroup,
                        log_count / configuration_.replica_count)};
@@ -145,9 +147,12 @@ Result<GenerationRoles> Placement::place_generation(Random& random) {
   TransactionRoles& stateless = roles.transaction_roles;
   CIRRUS_RETURN_IF_ERROR(place_stateless_roles(RoleKind::commit_proxy, counts.commit_proxies,
                                                random, stateless.commit_proxies));
-  stateless.sequencer = *place_stateless_role(RoleKind::sequencer, random);
-  // A resolver on another node adds two hops to every commit.
-  const Candidate& sequencer_node = candidates_.at(stateless.sequencer.node.id);
+  // Each of these roles would add two hops to a commit on a node of its own. Several commit proxies
+  // mean a high load, which the sequencer's node must not share.
+  const Candidate& sequencer_node = counts.commit_proxies == 1
+                                        ? candidates_.at(stateless.commit_proxies.front().node.id)
+                                        : *find_best_candidate(RoleKind::sequencer, {});
+  stateless.sequencer = assign_role(RoleKind::sequencer, sequencer_node, random);
   stateless.resolvers.push_back(assign_role(RoleKind::resolver, sequencer_node, random));
   CIRRUS_RETURN_IF_ERROR(
       place_stateless_roles(RoleKind::resolver, counts.resolvers, random, stateless.resolvers));

@@ -125,6 +125,7 @@ TEST_F(PlacementTest, FleetSpreadsEachRoleOverItsOwnNode) {
 }
 
 TEST_F(PlacementTest, OnlyAStrictImprovementCausesARecovery) {
+  view.state.configuration.commit_proxy_count = 2;
   add_nodes(3, kLog);
   add_node(kStateless);
   start_generation();
