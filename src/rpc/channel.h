@@ -109,6 +109,8 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   // Requires: no frame is being dispatched.
   void release_empty_buffers();
 
+  size_t get_unsent_byte_count() const { return output_.size() - sent_byte_count_; }
+
  protected:
   // Returns the peer's hello. On success the channel is open for transfer().
   Task<Result<Hello>> exchange_hellos(Connection& connection, bool is_node);
@@ -138,7 +140,6 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   void discard_buffers();
 
   size_t get_buffer_bytes() const { return input_.size() + output_.capacity(); }
-  size_t get_unsent_byte_count() const { return output_.size() - sent_byte_count_; }
 
   Runtime& runtime_;
   const TransportOptions& options_;

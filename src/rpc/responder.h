@@ -33,6 +33,9 @@ class ReplyHandle {
   // Whether the caller's connection has closed, so that no reply can arrive.
   bool is_disconnected() const { return channel_->is_closed(); }
 
+  // Of all replies on the caller's connection.
+  size_t get_unsent_byte_count() const { return channel_->get_unsent_byte_count(); }
+
   // Calls after the first reply or failure have no effect.
   void fail(const Error& error) { finish(FrameKind::failure, error); }
 

@@ -272,6 +272,23 @@ TEST_F(StorageLimits, ReplySizeDoesNotLimitTheLoadsOfADigest) {
   EXPECT_EQ(get_metric(0, "disk_reads_total"), 1);
 }
 
+TEST_F(StorageLimits, ReadsWaitWhileTheirClientTakesNoReplies) {
+  start_cluster();
+  const Bytes value(90'000, 'v');
+  set("a", value);
+  empty_cache(0);
+  nodes_[0].process->stall_disk(100ms);
+  std::vector<Future<Result<GetValueReply>>> reads(300);
+  for (auto& read : reads)
+    read = start_call(0, GetValueRequest{{tenant_, log_.get_version()}, "a"});
+  world_.run_for(50ms);
+  client_.pause();
+  world_.run_for(400ms);
+  EXPECT_LT(get_metric(0, "reads_total"), 100);
+  client_.resume();
+  for (const auto& read : reads) ASSERT_TRUE(describe(wait_for_result(read)) == value);
+}
+
 TEST_F(StorageLimits, TenantWithFullQueueLeavesRoomForAnother) {
   options_.max_pending_read_count = 8;
   start_cluster();

@@ -134,7 +134,7 @@ void ReadService::serve_range_reads() {
 void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& responder) {
   const TenantId tenant = request.context.tenant;
   if (!accept(meter_.admit_operation(tenant), responder)) return;
-  if (turns_.can_run(tenant) && try_get_value(request, responder)) return;
+  if (turns_.can_run(tenant, responder) && try_get_value(request, responder)) return;
   if (std::optional<Slot> slot = acquire_read_slot(tenant, request.key.size(), responder)) {
     tasks_.spawn(finish_get_value(std::move(request), std::move(responder), *std::move(slot)));
   }
@@ -164,7 +164,7 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
   const ReadPoint point = get_read_point(request.context);
   Status status = co_await reader_.wait_for_version(point);
   if (!accept(status, responder)) co_return;
-  if (!turns_.can_run(tenant)) co_await turns_.wait_for_turn(tenant);
+  co_await turns_.wait_for_turn(tenant, responder);
   while (!try_get_value(request, responder)) {
     if (reader_.has_version(point)) {
       status = co_await reader_.load_key(tenant, make_absolute_key(tenant, request.key));
@@ -172,6 +172,7 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
       status = co_await reader_.wait_for_version(point);
     }
     if (!accept(status, responder)) co_return;
+    if (!TurnScheduler::has_room(responder)) co_await turns_.wait_for_turn(tenant, responder);
   }
 }
 
@@ -192,7 +193,7 @@ void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponde
   scan_.is_stopped = false;
   range_reply_.rows.clear();
 
-  if (reader_.has_version(scan_.point) && turns_.can_run(context.tenant)) {
+  if (reader_.has_version(scan_.point) && turns_.can_run(context.tenant, responder)) {
     const KeyRange& range = scan_.range;
     if (!accept(check_tenant_range(context.tenant, range.begin, range.end, context.version),
                 responder)) {
@@ -212,11 +213,10 @@ Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRan
                                      RangeResponder responder, Slot /*slot*/) {
   Status status = co_await reader_.wait_for_version(scan.point);
   if (!accept(status, responder)) co_return;
-  if (!turns_.can_run(context.tenant)) co_await turns_.wait_for_turn(context.tenant);
+  co_await turns_.wait_for_turn(context.tenant, responder);
   status = co_await wait_until_readable(context, scan.range);
   if (!accept(status, responder)) co_return;
   const auto append_row = append_rows_to(reply);
-  reader_.scan_in_memory(scan, append_row);
   status = co_await reader_.scan(scan, append_row);
   if (accept(status, responder)) send_rows(scan, reply, responder);
 }

@@ -6,16 +6,37 @@
 
 namespace cirrus::storage {
 
+// Keeps `queues[id]` until the result is destroyed.
+auto TurnScheduler::join_queue(auto& queues, uint64_t id) {
+  Queue& queue = queues[id];
+  ++queue.waiter_count;
+  return absl::Cleanup([&queues, &queue, id] {
+    if (--queue.waiter_count == 0) queues.erase(id);
+  });
+}
+
 // The next waiter is woken on return, and so runs after the caller has charged its read.
 Task<> TurnScheduler::wait_for_turn(TenantId tenant) {
   CIRRUS_PROBE("a tenant's read waits for a later turn");
-  Queue& queue = queues_[tenant];
-  ++queue.waiter_count;
-  const absl::Cleanup leave_queue = [&] {
-    if (--queue.waiter_count == 0) queues_.erase(tenant);
-  };
-  FairSemaphore::Permit permit(queue.head, tenant);
+  const auto leave_queue = join_queue(queues_, tenant);
+  FairSemaphore::Permit permit(queues_[tenant].head, tenant);
   co_await permit.wait_until_granted();
+  while (!has_budget(tenant)) co_await wait_for_phase(TurnPhase::next_turn);
+}
+
+// A slow connection has a queue of its own, so that it does not delay the tenant's other clients.
+Task<> TurnScheduler::wait_for_turn(TenantId tenant, const rpc::ReplyHandle& caller) {
+  if (!can_run(tenant)) co_await wait_for_turn(tenant);
+  if (has_room(caller)) co_return;
+  const uint64_t connection_id = caller.get_connection_id();
+  const auto leave_queue = join_queue(connection_queues_, connection_id);
+  FairSemaphore::Permit permit(connection_queues_[connection_id].head, tenant);
+  co_await permit.wait_until_granted();
+  constexpr Duration kMaxPollInterval = 20ms;
+  for (Duration interval = 100us; !has_room(caller);
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    co_await sleep_for(interval);
+  }
   while (!has_budget(tenant)) co_await wait_for_phase(TurnPhase::next_turn);
 }
 

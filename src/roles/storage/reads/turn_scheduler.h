@@ -3,6 +3,7 @@
 #include <map>
 
 #include "roles/storage/reads/fair_semaphore.h"
+#include "rpc/responder.h"
 #include "runtime/task_group.h"
 
 namespace cirrus::storage {
@@ -17,11 +18,29 @@ class TurnScheduler {
     tasks_.spawn(reset_costs());
   }
 
+  bool has_budget(TenantId tenant) const {
+    const auto position = costs_.find(tenant);
+    return position == costs_.end() || position->second < turn_budget_;
+  }
+
   // Whether a new read may run now.
   bool can_run(TenantId tenant) const { return has_budget(tenant) && !queues_.contains(tenant); }
 
   // Returns once the tenant has budget and its earlier waiters have run.
   Task<> wait_for_turn(TenantId tenant);
+
+  // Whether the caller has taken its earlier replies. Without this condition, many small requests
+  // could fill the node's memory with large replies.
+  static bool has_room(const rpc::ReplyHandle& caller) {
+    constexpr size_t kMaxUnsentBytes = 512 * kKibibyte;
+    return caller.get_unsent_byte_count() < kMaxUnsentBytes || caller.is_disconnected();
+  }
+
+  // These two also require has_room().
+  bool can_run(TenantId tenant, const rpc::ReplyHandle& caller) const {
+    return can_run(tenant) && has_room(caller);
+  }
+  Task<> wait_for_turn(TenantId tenant, const rpc::ReplyHandle& caller);
 
   // A read costs 1, and 1 more for each KiB.
   void charge_read(TenantId tenant, size_t byte_count) {
@@ -48,10 +67,7 @@ class TurnScheduler {
     size_t waiter_count = 0;
   };
 
-  bool has_budget(TenantId tenant) const {
-    const auto position = costs_.find(tenant);
-    return position == costs_.end() || position->second < turn_budget_;
-  }
+  static auto join_queue(auto& queues, uint64_t id);
   void add_cost(TenantId tenant, size_t cost) {
     costs_[tenant] += cost;
     has_costs_.notify_all();
@@ -61,6 +77,7 @@ class TurnScheduler {
   size_t turn_budget_;
   HashMap<TenantId, size_t> costs_;  // In the current turn.
   std::map<TenantId, Queue> queues_;
+  std::map<uint64_t, Queue> connection_queues_;
   Condition has_costs_;
   TaskGroup tasks_;
 };
