@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
 #include <thread>
 
 #include "../tests/support/temporary_directory.h"
@@ -19,6 +20,7 @@ namespace {
 constexpr uint64_t kRowCount = 2'000'000;
 constexpr uint64_t kRowsPerTenant = 500;
 constexpr uint64_t kBatchRowCount = 125'000;
+constexpr uint64_t kRowBytes = 420;
 
 Bytes make_row_key(uint64_t number) {
   return make_absolute_key((number / kRowsPerTenant) << 52, "session/" + encode_big_endian(number));
@@ -47,13 +49,17 @@ uint64_t get_directory_bytes(const std::string& path) {
   return byte_count;
 }
 
-// An engine with the sizes of a storage node that has 1 GiB of memory.
+// By default, an engine with the sizes of a storage node that has 1 GiB of memory.
 class Database {
  public:
-  explicit Database(uint64_t row_count) {
-    for (uint64_t first = 0; first < row_count; first += kBatchRowCount) {
+  explicit Database(uint64_t row_count, uint64_t batch_row_count = kBatchRowCount)
+      : engine(*open_rocksdb_engine(file_system, {"engine", true, 2 * kRowBytes * batch_row_count,
+                                                  kRowBytes * batch_row_count})),
+        row_count_(row_count),
+        batch_row_count_(batch_row_count) {
+    for (uint64_t first = 0; first < row_count; first += batch_row_count) {
       MutationList batch;
-      for (uint64_t number = first; number < std::min(row_count, first + kBatchRowCount);
+      for (uint64_t number = first; number < std::min(row_count, first + batch_row_count);
            ++number) {
         batch.push_back({MutationType::set, make_row_key(number), draw_value()});
       }
@@ -72,9 +78,9 @@ class Database {
 
   MutationList draw_batch() {
     MutationList batch;
-    constexpr uint64_t kStride = kRowCount / kBatchRowCount;
-    for (uint64_t first = 0; first < kRowCount; first += kStride) {
-      const Bytes key = make_row_key(first + random.draw_below(kStride));
+    const uint64_t stride = row_count_ / batch_row_count_;
+    for (uint64_t first = 0; first < row_count_; first += stride) {
+      const Bytes key = make_row_key(first + random.draw_below(stride));
       batch.push_back({MutationType::set, key, draw_value()});
     }
     return batch;
@@ -94,11 +100,12 @@ class Database {
   Random random{1};
   TemporaryDirectory directory;
   PosixFileSystem file_system{directory.get_path()};
-  std::shared_ptr<Engine> engine =
-      *open_rocksdb_engine(file_system, {"engine", true, 100 * kMebibyte, 50 * kMebibyte});
+  std::shared_ptr<Engine> engine;
   uint64_t loaded_bytes = 0;
 
  private:
+  uint64_t row_count_;
+  uint64_t batch_row_count_;
   Bytes noise_ = Random(2).draw_bytes(16 * kMebibyte);
 };
 
@@ -124,6 +131,49 @@ void write_uniform_rows(benchmark::State& state) {
   state.counters["max_file_bytes_per_byte"] = 1.0 * max_file_bytes / database.loaded_bytes;
 }
 
+bool scan_rows(Engine& engine, uint64_t number, int row_count, ReadMode mode) {
+  const Status status = engine.scan(make_row_key(number), kAbsoluteKeyEnd, false, mode,
+                                    [&](BytesView, BytesView) { return --row_count > 0; });
+  return status.is_ok();
+}
+
+uint64_t read_io_counter(std::string_view name) {
+  std::ifstream counters("/proc/self/io");
+  std::string label;
+  uint64_t value = 0;
+  while (counters >> label >> value && !label.starts_with(name)) continue;
+  return value;
+}
+
+// A scale model. The argument is the size of the data in batches: 1,000 are about 100 times a
+// node's memory. It measures the second half of overwriting as many rows as the data has.
+void overwrite_scale_model(benchmark::State& state) {
+  const uint64_t batch_count = state.range(0);
+  Database database(kRowCount, kRowCount / batch_count);
+  uint64_t batch_bytes = 0;
+  uint64_t max_file_bytes = 0;
+  const auto write_batches = [&] {
+    batch_bytes = 0;
+    for (uint64_t index = 0; index < batch_count / 2; ++index) {
+      // Reads lower the level-0 trigger, as those of tenant-mix do.
+      for (uint64_t count = 0; count < kRowCount / batch_count; ++count) {
+        scan_rows(*database.engine, 0, 1, ReadMode::blocking);
+      }
+      MutationList batch = database.draw_batch();
+      batch_bytes += batch.get_byte_size();
+      database.write_batch(batch);
+      wait_for_compaction();
+      max_file_bytes = std::max(max_file_bytes, get_directory_bytes(database.directory.get_path()));
+    }
+  };
+  write_batches();
+  const uint64_t written_bytes = read_io_counter("wchar");
+  for (auto iteration : state) write_batches();
+  state.counters["write_amplification"] =
+      1.0 * (read_io_counter("wchar") - written_bytes) / batch_bytes;
+  state.counters["max_file_bytes_per_byte"] = 1.0 * max_file_bytes / database.loaded_bytes;
+}
+
 // Reads as a storage node does: from memory if possible. The argument is the count of rows read.
 template <typename Read>
 void run_reads(benchmark::State& state, Read read) {
@@ -143,12 +193,6 @@ void get_row(benchmark::State& state) {
     const Result<std::optional<Bytes>> value = engine.get(make_row_key(number), mode);
     return value.is_ok() && value->has_value();
   });
-}
-
-bool scan_rows(Engine& engine, uint64_t number, int row_count, ReadMode mode) {
-  const Status status = engine.scan(make_row_key(number), kAbsoluteKeyEnd, false, mode,
-                                    [&](BytesView, BytesView) { return --row_count > 0; });
-  return status.is_ok();
 }
 
 void scan_twelve_rows(benchmark::State& state) {
@@ -201,6 +245,7 @@ void scan_among_cleared_ranges(benchmark::State& state) {
 
 BENCHMARK(scan_among_cleared_ranges)->Arg(10)->Arg(10'000)->Arg(100'000)->Iterations(50'000);
 BENCHMARK(write_uniform_rows)->MeasureProcessCPUTime()->Iterations(64);
+BENCHMARK(overwrite_scale_model)->Arg(100)->Arg(1000)->MeasureProcessCPUTime()->Iterations(1);
 BENCHMARK(get_row)->Arg(50'000)->Arg(kRowCount)->MinTime(1);
 BENCHMARK(scan_twelve_rows)->Arg(50'000)->Arg(kRowCount)->MinTime(1);
 BENCHMARK(read_queue_head)->Arg(1000)->Arg(10'000'000)->Iterations(1000);

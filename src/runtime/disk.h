@@ -4,7 +4,9 @@
 #include <optional>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
+#include "runtime/direct_read.h"
 #include "runtime/file_system.h"
 #include "runtime/future.h"
 
@@ -45,6 +47,10 @@ class Disk {
   virtual FileSystem& get_file_system() = 0;
 
   virtual void submit(DiskLane lane, std::unique_ptr<DiskJob> job) = 0;
+
+  // Runs `reads`, at least one, in parallel and without a thread. It reports no errors: the caller
+  // repeats a failed read in a job.
+  virtual Future<std::vector<DirectRead>> read_directly(std::vector<DirectRead> reads) = 0;
 
   // How long the lane's oldest executing job has run; zero when the lane is idle.
   virtual Duration get_stall_duration(DiskLane lane) const = 0;

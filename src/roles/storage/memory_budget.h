@@ -23,11 +23,15 @@ class MemoryBudget {
     const double ceiling = std::min(0.97 * memory_bytes, static_cast<double>(data_bytes_));
     const double free_bytes = ceiling - static_cast<double>(resident_bytes);
     const double share = std::clamp(free_bytes / (0.09 * memory_bytes), 0.125, 1.0);
-    usable_bytes_ = static_cast<size_t>(share * static_cast<double>(data_bytes_));
+    usable_bytes_ = static_cast<size_t>(
+        share * static_cast<double>(data_bytes_ - index_cache_bytes_ / kRowTablePercent * 100));
   }
 
+  // From the next adaptation on, the row table leaves this much to the engine's indexes.
+  void set_index_cache_bytes(size_t byte_count) { index_cache_bytes_ = byte_count; }
+
   size_t get_block_cache_bytes() const { return data_bytes_ / 100 * 8; }
-  size_t get_row_table_bytes() const { return usable_bytes_ / 100 * 76; }
+  size_t get_row_table_bytes() const { return usable_bytes_ / 100 * kRowTablePercent; }
 
   // Parts of the row table. Dirty rows form batches of the first size. Above the second the read
   // window shrinks. When both together reach the third, the node stops reading its stream.
@@ -38,10 +42,12 @@ class MemoryBudget {
  private:
   // Code, thread stacks and the engine's file buffers.
   static constexpr size_t kMaxProcessOverheadBytes = 64 * kMebibyte;
+  static constexpr size_t kRowTablePercent = 76;
 
   size_t memory_bytes_;
   size_t data_bytes_;
   size_t usable_bytes_;
+  size_t index_cache_bytes_ = 0;
 };
 
 }  // namespace cirrus::storage

@@ -74,7 +74,7 @@ Status RealRuntime::open_data_directory(const std::string& path) {
   if (path.empty()) return make_error(ErrorCode::invalid_argument, "the data directory is empty");
   auto file_system = std::make_unique<PosixFileSystem>(std::filesystem::absolute(path));
   CIRRUS_RETURN_IF_ERROR(file_system->create_and_lock_root());
-  disk_ = std::make_unique<ThreadedDisk>(std::move(file_system), *poller_->get_mailbox());
+  disk_ = std::make_unique<ThreadedDisk>(std::move(file_system), get_scheduler(), *poller_);
   return {};
 }
 

@@ -93,16 +93,23 @@ class ThreadedDisk::Lane {
   std::vector<std::jthread> threads_;
 };
 
-ThreadedDisk::ThreadedDisk(std::unique_ptr<FileSystem> file_system, Mailbox& mailbox)
-    : file_system_(std::move(file_system)), mailbox_(mailbox) {}
+ThreadedDisk::ThreadedDisk(std::unique_ptr<FileSystem> file_system, Scheduler& scheduler,
+                           EventPoller& poller)
+    : file_system_(std::move(file_system)), scheduler_(scheduler), poller_(poller) {}
 
 ThreadedDisk::~ThreadedDisk() = default;
 
 void ThreadedDisk::submit(DiskLane lane, std::unique_ptr<DiskJob> job) {
   const auto index = static_cast<size_t>(lane);
   if (lanes_[index] == nullptr)
-    lanes_[index] = std::make_unique<Lane>(kLaneLayouts[index], mailbox_);
+    lanes_[index] = std::make_unique<Lane>(kLaneLayouts[index], *poller_.get_mailbox());
   lanes_[index]->submit(std::move(job));
+}
+
+Future<std::vector<DirectRead>> ThreadedDisk::read_directly(std::vector<DirectRead> reads) {
+  if (direct_reader_ == nullptr)
+    direct_reader_ = std::make_unique<DirectReader>(scheduler_, poller_);
+  return direct_reader_->start_reads(std::move(reads));
 }
 
 Duration ThreadedDisk::get_stall_duration(DiskLane lane) const {
@@ -111,7 +118,8 @@ Duration ThreadedDisk::get_stall_duration(DiskLane lane) const {
 }
 
 Duration ThreadedDisk::get_engine_call_stall() const {
-  return file_system_->get_library_call_timer()->get_stall_duration();
+  return std::max(file_system_->get_library_call_timer()->get_stall_duration(),
+                  direct_reader_ == nullptr ? Duration() : direct_reader_->measure_stall());
 }
 
 }  // namespace cirrus

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "runtime/disk.h"
-#include "runtime/real/event_poller.h"
+#include "runtime/real/direct_reader.h"
 
 namespace cirrus {
 
@@ -12,11 +12,12 @@ namespace cirrus {
 // the submitted jobs.
 class ThreadedDisk final : public Disk {
  public:
-  ThreadedDisk(std::unique_ptr<FileSystem> file_system, Mailbox& mailbox);
+  ThreadedDisk(std::unique_ptr<FileSystem> file_system, Scheduler& scheduler, EventPoller& poller);
   ~ThreadedDisk() override;
 
   FileSystem& get_file_system() override { return *file_system_; }
   void submit(DiskLane lane, std::unique_ptr<DiskJob> job) override;
+  Future<std::vector<DirectRead>> read_directly(std::vector<DirectRead> reads) override;
   Duration get_stall_duration(DiskLane lane) const override;
   Duration get_engine_call_stall() const override;
 
@@ -24,7 +25,9 @@ class ThreadedDisk final : public Disk {
   class Lane;
 
   std::unique_ptr<FileSystem> file_system_;
-  Mailbox& mailbox_;
+  Scheduler& scheduler_;
+  EventPoller& poller_;
+  std::unique_ptr<DirectReader> direct_reader_;
   std::array<std::unique_ptr<Lane>, kDiskLaneCount> lanes_;
 };
 

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/random.h"
+#include "roles/storage/persistence/missed_blocks.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 #include "simulator/engines/forwarding_engine.h"
 #include "simulator/engines/model_engine.h"
@@ -84,7 +85,11 @@ class SeededEngine final : public ForwardingEngine {
   }
 
   bool draw_miss(ReadMode mode) {
-    return mode == ReadMode::memory_only && random_.draw_boolean(miss_probability_);
+    if (mode != ReadMode::memory_only || !random_.draw_boolean(miss_probability_)) return false;
+    // A direct read of no bytes fails.
+    if (MissedBlocks* blocks = MissedBlocks::get_current())
+      blocks->add_request({.size = random_.draw_below(3)});
+    return true;
   }
 
   std::shared_ptr<RocksDbEnvironment> environment_;

@@ -19,6 +19,16 @@ void SimulatedDisk::submit(DiskLane lane, std::unique_ptr<DiskJob> job) {
   if (jobs.size() == 1 || lane == DiskLane::storage_read) start_job(lane, jobs.back());
 }
 
+Future<std::vector<DirectRead>> SimulatedDisk::read_directly(std::vector<DirectRead> reads) {
+  return run(DiskLane::storage_read, [reads = std::move(reads)]() mutable {
+    for (DirectRead& read : reads) {
+      read.buffer = std::make_unique<char[]>(read.size);
+      read.bytes = {read.buffer.get(), read.size};
+    }
+    return std::move(reads);
+  });
+}
+
 Duration SimulatedDisk::get_stall_duration(DiskLane lane) const {
   const std::list<QueuedJob>& jobs = lanes_.at(static_cast<size_t>(lane));
   return jobs.empty() ? Duration() : process_.get_world().get_time() - jobs.front().start_time;

@@ -18,6 +18,8 @@ class SimulatedDisk final : public Disk {
 
   FileSystem& get_file_system() override { return file_system_; }
   void submit(DiskLane lane, std::unique_ptr<DiskJob> job) override;
+  // Simulated files have no descriptors, so each read yields zeros.
+  Future<std::vector<DirectRead>> read_directly(std::vector<DirectRead> reads) override;
   Duration get_stall_duration(DiskLane lane) const override;
   Duration get_engine_call_stall() const override;
 

@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
+#include <sys/stat.h>
 
+#include "roles/storage/persistence/missed_blocks.h"
 #include "roles/storage/rocksdb/compaction_policy.h"
 #include "runtime/real/posix_file_system.h"
+#include "runtime/real/real_runtime.h"
 #include "simulator/engines/rocksdb_environment.h"
 #include "support/temporary_directory.h"
 #include "unit/engines/engine_fixture.h"
@@ -248,6 +251,14 @@ TEST(CompactionPolicy, ReclamationMustFreeAnEighthOfItsInputOrABatch) {
   EXPECT_TRUE(select_reclamation(shape, 1000).input_names.empty());
 }
 
+TEST(CompactionPolicy, IncompressibleDataIsOnlySampled) {
+  using rocksdb_engine::should_compress;
+  EXPECT_FALSE(should_compress({{3900, 3900}}, 100));
+  EXPECT_TRUE(should_compress({{16'000, 16'000}, {999, 999}}, 100));
+  EXPECT_FALSE(should_compress({{16'000, 16'000}, {1100, 1000}}, 100));
+  EXPECT_TRUE(should_compress({{16'000, 16'000}, {1200, 1000}}, 100));
+}
+
 TEST(CompactionPolicy, RateDoublesWithTheBacklog) {
   using namespace rocksdb_engine;
   TreeShape shape;
@@ -296,6 +307,54 @@ TEST(RocksDbOnDisk, UncachedReadsFailOrMatchAndCheckpointsOpen) {
   ASSERT_TRUE(engine->create_checkpoint("copy").is_ok());
   EXPECT_EQ(*read_all_rows(**open_rocksdb_engine(file_system, make_engine_options("copy", false))),
             rows);
+}
+
+Task<std::vector<DirectRead>> read_missed_blocks(Disk& disk, MissedBlocks& blocks) {
+  const auto reads = disk.read_directly(blocks.take_requests());
+  co_return std::move(co_await reads);
+}
+
+TEST(RocksDbOnDisk, UncachedReadsSucceedWithTheirMissedBlocks) {
+  const TemporaryDirectory directory;
+  RealRuntime runtime;
+  ASSERT_TRUE(runtime.open_data_directory(directory.get_path()).is_ok());
+  Disk& disk = runtime.get_disk();
+  const auto engine =
+      *open_rocksdb_engine(disk.get_file_system(), make_engine_options("engine", true));
+  Random random(1);
+  Rows rows;
+  size_t round_count = 0;
+  for (int batch_count = 0; batch_count < 40; ++batch_count) {
+    ASSERT_TRUE(write_list(*engine, draw_batch(random, 5000, rows)).is_ok());
+    evict_from_page_cache(directory.get_path() + "/engine");
+    const uint64_t first = random.draw_below(5000);
+    const KeyRange range{make_key(first), make_key(first + 50)};
+    Rows actual;
+    const auto scan_range = [&](ReadMode mode) {
+      actual.clear();
+      return engine
+          ->scan(range.begin, range.end, false, mode,
+                 [&](BytesView key, BytesView value) { return actual.emplace(key, value).second; })
+          .is_ok();
+    };
+    MissedBlocks blocks;
+    size_t attempt_count = 0;
+    for (; !blocks.run_attempt([&] { return scan_range(ReadMode::memory_only); });
+         ++attempt_count) {
+      if (blocks.has_requests() &&
+          blocks.add_results(runtime.run(read_missed_blocks(disk, blocks))))
+        continue;
+      ASSERT_TRUE(scan_range(ReadMode::blocking));
+      attempt_count = 0;
+      break;
+    }
+    round_count += attempt_count;
+    ASSERT_EQ(actual, Rows(rows.lower_bound(range.begin), rows.lower_bound(range.end)));
+  }
+  struct statx status{};
+  statx(AT_FDCWD, (directory.get_path() + "/engine/CURRENT").c_str(), 0, STATX_DIOALIGN, &status);
+  if (status.stx_dio_offset_align == 0) GTEST_SKIP() << "the file system reports no direct I/O";
+  EXPECT_GT(round_count, 0);
 }
 
 TEST(RocksDbOnDisk, RemovingACheckpointLeavesTheSharedTablesIntact) {

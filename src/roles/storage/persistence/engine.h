@@ -80,6 +80,9 @@ class Engine {
   // Cancels compactions for good, so that the engine can be closed soon. It does not wait for them.
   virtual void stop_compaction() {}
 
+  // The memory that indexes take beyond EngineOptions::block_cache_bytes. It never blocks.
+  virtual size_t get_index_cache_bytes() const { return 0; }
+
   // Paces write(), so that it leaves the disk to the logs. It never blocks, and
   // an engine may ignore it. Until the first call there is no limit.
   virtual void set_write_rate(uint64_t /*bytes_per_second*/) {}
@@ -129,6 +132,9 @@ std::vector<Bytes> find_split_keys_by_scan(Engine& engine, const KeyRange& range
 // While compaction keeps up, one compaction writes at most this many times `write_buffer_bytes`
 // before it frees its input.
 inline constexpr uint64_t kCompactionBatchCount = 8;
+
+// Engine::get_index_cache_bytes() is at most this many times `block_cache_bytes`.
+inline constexpr size_t kMaxIndexCacheFactor = 3;
 
 struct EngineOptions {
   std::string directory;  // Relative to the data directory.

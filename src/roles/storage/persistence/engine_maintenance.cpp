@@ -19,6 +19,7 @@ EngineMaintenance::EngineMaintenance(ReplicaState& state)
 Task<> EngineMaintenance::repeat_step(DiskLane lane, Result<bool> (Engine::*run_step)()) {
   Runtime& runtime = state_.get_runtime();
   while (true) {
+    state_.memory.set_index_cache_bytes(state_.engine->get_index_cache_bytes());
     const Version durable_version = state_.versions.get_durable();
     const auto step = runtime.get_disk().run(lane, std::bind_front(run_step, state_.engine));
     const Result<bool>& has_progress = co_await step;

@@ -18,15 +18,31 @@ constexpr Duration kLoadTimeout = 5s;
 // Larger loads run on a disk thread even if the engine has them in memory.
 constexpr ScanLimits kMaxInlineLoad{64, 64 * kKibibyte};
 
+// Direct reads leave the page cache empty, so one missed load in this many runs on a disk thread.
+// A machine's spare memory thus fills with the blocks that are missed most often.
+constexpr uint64_t kBufferedLoadInterval = 64;
+
 ScanLimits get_first_load_limits(const RangeScan& scan) {
   return {std::clamp(scan.limits.row_count, kMinLoadRowCount, kMaxLoadBytes),
           std::min(scan.limits.byte_count, kMaxLoadBytes)};
 }
 
+ScanLimits get_inline_limits(ScanLimits limits) {
+  return {std::min(limits.row_count, kMaxInlineLoad.row_count),
+          std::min(limits.byte_count, kMaxInlineLoad.byte_count)};
+}
+
 // A load that does not finish its scan had rows that are deleted in memory, and more may follow.
-ScanLimits get_next_load_limits(ScanLimits limits) {
+// But if they take more than one turn, the scan pauses and discards the rest of the load.
+ScanLimits get_next_load_limits(ScanLimits limits, bool is_paused) {
+  if (is_paused) return {limits.row_count, limits.byte_count / 2 + 1};
   return {std::min(2 * limits.row_count, kMaxLoadBytes),
-          std::min(2 * limits.byte_count, kMaxLoadBytes)};
+          std::min(limits.byte_count + limits.byte_count / 8 + 1, kMaxLoadBytes)};
+}
+
+auto attempt_load(Engine& engine, const auto& load, std::optional<Version> version,
+                  MissedBlocks& blocks) {
+  return blocks.run_attempt([&] { return run_load(engine, load, ReadMode::memory_only, version); });
 }
 
 auto apply_limits(RangeScan& scan, RowVisitor visit) {
@@ -44,24 +60,46 @@ auto RowReader::charge_steps_on_return(BytesView key) {
       });
 }
 
+// Repeats the memory_only attempt with the blocks that it has missed, and else uses a disk thread.
 template <typename Load>
-Result<typename Load::Output> RowReader::load_from_memory(TenantId tenant, const Load& load) {
-  ++engine_read_count_;
-  turns_.charge_engine_read(tenant);
-  return run_load(*state_.engine, load, ReadMode::memory_only,
-                  RowTable::Pin(state_.rows).get_engine_version());
+Task<Result<typename Load::Output>> RowReader::load_from_disk(TenantId tenant, const Load& load,
+                                                              std::optional<Version> version,
+                                                              MissedBlocks& blocks) {
+  if (blocks.has_requests() && ++missed_load_count_ % kBufferedLoadInterval != 0) {
+    FairSemaphore::Permit permit(direct_load_permits_, tenant);
+    co_await permit.wait_until_granted();
+    while (blocks.has_requests()) {
+      const auto reads = state_.get_runtime().get_disk().read_directly(blocks.take_requests());
+      if (!blocks.add_results(std::move(co_await reads))) break;
+      auto output = attempt_load(*state_.engine, load, version, blocks);
+      if (!output.is_ok()) continue;
+      CIRRUS_PROBE("direct reads complete a load");
+      ++disk_read_count_;
+      co_return output;
+    }
+  }
+  blocks = {};
+  auto job = [engine = state_.engine, load, version] {
+    return run_load(*engine, load, ReadMode::blocking, version);
+  };
+  co_return co_await run_engine_job(tenant, std::move(job));
 }
 
 // A hung disk and damage both give the client a retryable error, because a teammate can answer.
 template <typename Load>
-Task<Result<typename Load::Output>> RowReader::load_from_disk(TenantId tenant,
-                                                              const RowTable::Pin& pin,
-                                                              const Load& load) {
+Task<Result<typename Load::Output>> RowReader::load_from_engine(TenantId tenant,
+                                                                const RowTable::Pin& pin,
+                                                                const Load& load, bool is_inline) {
   const std::optional<Version> version = pin.get_engine_version();
-  auto job = [engine = state_.engine, load, version] {
-    return run_load(*engine, load, ReadMode::blocking, version);
-  };
-  auto result = co_await run_with_timeout(run_engine_job(tenant, std::move(job)), kLoadTimeout);
+  MissedBlocks blocks;
+  if (is_inline && turns_.has_budget(tenant)) {
+    ++engine_read_count_;
+    turns_.charge_engine_read(tenant);
+    auto output = attempt_load(*state_.engine, load, version, blocks);
+    if (output.is_ok()) co_return output;
+  }
+  auto result =
+      co_await run_with_timeout(load_from_disk(tenant, load, version, blocks), kLoadTimeout);
   if (!result.has_value()) {
     CIRRUS_PROBE("a storage read times out on the disk");
     co_return make_error(ErrorCode::process_behind, "a disk read has taken over {} s",
@@ -70,7 +108,7 @@ Task<Result<typename Load::Output>> RowReader::load_from_disk(TenantId tenant,
   if (result->is_ok()) {
     if (version == pin.get_engine_version()) co_return *std::move(result);
     CIRRUS_PROBE("a batch with operands overtakes a storage read");
-    co_return co_await load_from_disk(tenant, pin, load);
+    co_return co_await load_from_engine(tenant, pin, load, is_inline);
   }
   CIRRUS_PROBE("storage detects damage during a read");
   state_.termination.fail(result->get_error());
@@ -112,11 +150,6 @@ Task<Status> RowReader::wait_until_readable(const KeyRange& range, ReadPoint poi
 
 KnownValue RowReader::find_in_memory(BytesView key, Version version) {
   const auto charge_steps = charge_steps_on_return(key);
-  if (const KnownValue value = state_.rows.find(key, version)) return value;
-  const auto loaded = load_from_memory(get_tenant_of_key(key), ValueLoad{Bytes(key)});
-  if (!loaded.is_ok()) return std::nullopt;
-  state_.rows.cache_value(key, loaded->value, loaded->engine_version);
-  state_.memory.request_eviction();
   return state_.rows.find(key, version);
 }
 
@@ -136,15 +169,14 @@ Task<Result<std::optional<Bytes>>> RowReader::get(Bytes key, ReadPoint point) {
 Task<Status> RowReader::load_key(TenantId tenant, Bytes key) {
   const RowTable::Pin pin(state_.rows);
   const ValueLoad load{std::move(key)};
-  const auto loaded = co_await load_from_disk(tenant, pin, load);
+  const auto loaded = co_await load_from_engine(tenant, pin, load, true);
   CIRRUS_CO_RETURN_IF_ERROR(loaded);
   state_.rows.cache_value(load.key, loaded->value, loaded->engine_version);
   state_.memory.request_eviction();
   co_return Status();
 }
 
-// Returns whether the scan has paused.
-bool RowReader::scan_table(RangeScan& scan, RowVisitor visit) {
+bool RowReader::scan_in_memory(RangeScan& scan, RowVisitor visit) {
   const auto charge_steps = charge_steps_on_return(scan.range.begin);
   ScanResult result =
       state_.rows.scan(scan.range.begin, scan.range.end, scan.is_reverse, scan.point.version,
@@ -158,35 +190,27 @@ bool RowReader::scan_table(RangeScan& scan, RowVisitor visit) {
   return result.is_paused;
 }
 
-void RowReader::scan_in_memory(RangeScan& scan, RowVisitor visit) {
-  if (scan_table(scan, visit) || scan.is_finished()) return;
-  const ScanLimits limits = get_first_load_limits(scan);
-  const RangeLoad load{scan.range,
-                       scan.is_reverse,
-                       {std::min(limits.row_count, kMaxInlineLoad.row_count),
-                        std::min(limits.byte_count, kMaxInlineLoad.byte_count)}};
-  const auto loaded = load_from_memory(get_tenant_of_key(scan.range.begin), load);
-  if (loaded.is_ok()) consume_loaded_rows(*loaded, scan, visit);
-}
-
 Task<Status> RowReader::scan(RangeScan& scan, RowVisitor visit) {
   ScanLimits load_limits = get_first_load_limits(scan);
+  bool is_inline = !scan.bypasses_cache;
   for (bool is_paused = false; !scan.is_finished();) {
     const TenantId tenant = get_tenant_of_key(scan.range.begin);
     if (is_paused) co_await turns_.wait_for_turn(tenant);
     Status readable = co_await wait_until_readable(scan.range, scan.point);
     CIRRUS_CO_RETURN_IF_ERROR(readable);
-    is_paused = !scan.bypasses_cache && scan_table(scan, visit);
+    is_paused = !scan.bypasses_cache && scan_in_memory(scan, visit);
     if (is_paused || scan.is_finished()) continue;
 
     const RowTable::Pin pin(state_.rows);
-    const RangeLoad load{scan.range, scan.is_reverse, load_limits};
-    const auto loaded = co_await load_from_disk(tenant, pin, load);
+    const RangeLoad load{scan.range, scan.is_reverse,
+                         is_inline ? get_inline_limits(load_limits) : load_limits};
+    const auto loaded = co_await load_from_engine(tenant, pin, load, is_inline);
     CIRRUS_CO_RETURN_IF_ERROR(loaded);
     readable = co_await wait_until_readable(scan.range, scan.point);
     CIRRUS_CO_RETURN_IF_ERROR(readable);
     is_paused = consume_loaded_rows(*loaded, scan, visit);
-    load_limits = get_next_load_limits(load_limits);
+    if (!std::exchange(is_inline, false))
+      load_limits = get_next_load_limits(load_limits, is_paused);
   }
   co_return Status();
 }

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "roles/storage/persistence/missed_blocks.h"
 #include "roles/storage/reads/engine_loads.h"
 #include "roles/storage/reads/fair_semaphore.h"
 #include "roles/storage/reads/turn_scheduler.h"
@@ -40,6 +41,7 @@ class RowReader {
   explicit RowReader(ReplicaState& state)
       : state_(state),
         load_permits_(state.options.max_concurrent_load_count),
+        direct_load_permits_(kDirectLoadFactor * state.options.max_concurrent_load_count),
         turns_(state.get_runtime().get_scheduler(), state.options.tenant_turn_budget) {}
 
   TurnScheduler& get_turns() { return turns_; }
@@ -51,11 +53,11 @@ class RowReader {
   // Fails with future_version or process_behind.
   Task<Status> wait_for_version(ReadPoint point);
 
-  // These two never wait for the disk. They require has_version() and a successful
-  // ReplicaState::check_readable(). The second leaves `scan` unfinished if the data is not in
-  // memory, or takes more than one turn to read.
+  // These two read only the row table. They require has_version() and a successful
+  // ReplicaState::check_readable(). The second leaves `scan` unfinished if rows are missing, or
+  // take more than one turn to read; it returns true in the latter case.
   KnownValue find_in_memory(BytesView key, Version version);
-  void scan_in_memory(RangeScan& scan, RowVisitor visit);
+  bool scan_in_memory(RangeScan& scan, RowVisitor visit);
 
   Task<Result<std::optional<Bytes>>> get(Bytes key, ReadPoint point);
   Task<Status> scan(RangeScan& scan, RowVisitor visit);
@@ -82,18 +84,24 @@ class RowReader {
   }
   Task<Status> wait_until_readable(const KeyRange& range, ReadPoint point);
   auto charge_steps_on_return(BytesView key);
-  bool scan_table(RangeScan& scan, RowVisitor visit);
   bool consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, RowVisitor visit);
   template <typename Load>
-  Result<typename Load::Output> load_from_memory(TenantId tenant, const Load& load);
+  Task<Result<typename Load::Output>> load_from_engine(TenantId tenant, const RowTable::Pin& pin,
+                                                       const Load& load, bool is_inline);
   template <typename Load>
-  Task<Result<typename Load::Output>> load_from_disk(TenantId tenant, const RowTable::Pin& pin,
-                                                     const Load& load);
+  Task<Result<typename Load::Output>> load_from_disk(TenantId tenant, const Load& load,
+                                                     std::optional<Version> version,
+                                                     MissedBlocks& blocks);
+
+  // A load by direct reads needs no thread, so this many times more of them may run.
+  static constexpr size_t kDirectLoadFactor = 4;
 
   ReplicaState& state_;
   FairSemaphore load_permits_;
+  FairSemaphore direct_load_permits_;
   TurnScheduler turns_;
   uint64_t engine_read_count_ = 0;
+  uint64_t missed_load_count_ = 0;
   uint64_t disk_read_count_ = 0;
 };
 

@@ -16,9 +16,6 @@ namespace {
 constexpr size_t kMaxLevel0FileCount = 2 * kMaxLevel0Trigger;
 constexpr int kCompactionPollMicroseconds = 10'000;
 
-// A smaller database is not worth the CPU time of compression.
-constexpr uint64_t kMinCompressedBatchCount = 40;
-
 TableFile describe_table(const rocksdb::SstFileMetaData& file) {
   return {.name = file.name,
           .byte_count = file.size,
@@ -85,9 +82,10 @@ void CompactionControl::prepare_batch(uint64_t file_bytes) {
   }
 }
 
-void CompactionControl::finish_batch(uint64_t read_count) {
+void CompactionControl::finish_batch(uint64_t read_count, const TableTotals& totals) {
   tolerated_error_count_ = observed_error_count_;
   read_count_ = read_count;
+  should_compress_ = should_compress(totals, batch_bytes_);
 }
 
 // RocksDB's own way to request a compaction, marking a file, picks among the marked files by a
@@ -97,8 +95,7 @@ Result<bool> CompactionControl::run_step() {
   TreeShape shape = read_shape();
   measure_cleared_bytes(shape);
   CIRRUS_RETURN_IF_ERROR(
-      set_options(choose_level0_trigger(shape, batch_bytes_, read_count_),
-                  shape.lower_level_bytes >= kMinCompressedBatchCount * batch_bytes_));
+      set_options(choose_level0_trigger(shape, batch_bytes_, read_count_), should_compress_));
   Result<bool> has_merged = compact_files(select_small_files(shape, batch_bytes_));
   if (!has_merged.is_ok() || *has_merged) return has_merged;
   return compact_files(select_reclamation(shape, batch_bytes_));

@@ -25,7 +25,7 @@ class CompactionControl {
   // Adapts the rate limit, and waits while level 0 is full although that limit is lifted.
   void prepare_batch(uint64_t file_bytes);
   // Call it after a batch is ingested. `read_count` counts the reads since the previous call.
-  void finish_batch(uint64_t read_count);
+  void finish_batch(uint64_t read_count, const TableTotals& totals);
 
   // These two implement Engine::run_compaction_step() and Engine::stop_compaction().
   Result<bool> run_step();
@@ -43,6 +43,7 @@ class CompactionControl {
   rocksdb::Options options_;  // As the database was opened.
   std::atomic<bool> is_started_ = false;
   std::atomic<bool> is_stopped_ = false;
+  std::atomic<bool> should_compress_ = false;
   std::atomic<uint64_t> read_count_ = 0;
 
   // Of the thread that writes batches.

@@ -107,6 +107,15 @@ int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t
   return static_cast<int>(std::clamp<double>(best_trigger, kMinLevel0Trigger, kMaxLevel0Trigger));
 }
 
+bool should_compress(const TableTotals& totals, uint64_t batch_bytes) {
+  constexpr uint64_t kMinBatchCount = 40;
+  constexpr uint64_t kSampleDivisor = 16;
+  constexpr double kMinCompressionRatio = 1.15;
+  if (totals.data.file_bytes < kMinBatchCount * batch_bytes) return false;
+  return totals.compressed_data.file_bytes < totals.data.file_bytes / kSampleDivisor ||
+         totals.compressed_data.get_compression_ratio() >= kMinCompressionRatio;
+}
+
 // The rate doubles for each base level's worth of bytes by which compaction is behind, but only
 // while batches keep arriving: a backlog that does not grow can wait. It also doubles for each four
 // files by which level 0 approaches its limit. Files above a lowered trigger cost only read time.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "roles/storage/persistence/engine.h"
+#include "roles/storage/rocksdb/table_totals.h"
 
 namespace cirrus::rocksdb_engine {
 
@@ -56,6 +57,10 @@ Compaction select_reclamation(const TreeShape& shape, uint64_t batch_bytes);
 // rewrites of the base level, and costs space and read time. `read_count` is that of one batch
 // interval.
 int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t read_count);
+
+// Whether new tables of the last level should be compressed. Data that does not shrink is not worth
+// the CPU time, so only a sample of it is compressed, which shows when that changes.
+bool should_compress(const TableTotals& totals, uint64_t batch_bytes);
 
 // Returns the limit on compaction output, in bytes a second. Bursts delay the syncs of a log on the
 // same disk, so the limit is low until compaction falls behind.

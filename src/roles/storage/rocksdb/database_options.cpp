@@ -71,6 +71,7 @@ rocksdb::BlockBasedTableOptions make_table_options(const EngineOptions& options)
   table.block_cache = rocksdb::NewLRUCache(options.block_cache_bytes, shard_bits, false, 0.9,
                                            nullptr, false, rocksdb::kDontChargeCacheMetadata);
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.index_block_restart_interval = 16;
   table.partition_filters = true;
   table.cache_index_and_filter_blocks = true;
   table.pin_top_level_index_and_filter = true;
@@ -121,7 +122,6 @@ rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files,
   // With every table open, a read that is limited to the block cache never opens a file. Closing
   // an iterator on the event loop must not delete one either.
   database.max_open_files = -1;
-  database.max_file_opening_threads = 1;
   database.avoid_unnecessary_blocking_io = true;
 
   // A failed write ends the process, so RocksDB must not retry it.
@@ -150,6 +150,9 @@ rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files,
   database.rate_limiter = std::make_shared<WritePacer>();
   database.rate_limiter->SetBytesPerSecond(choose_compaction_rate({}, batch_bytes, 0));
   database.ttl = 0;
+  // The last level's filters would be most of all filters, and loading one costs as much as loading
+  // the block that it may exclude.
+  database.optimize_filters_for_hits = true;
   database.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
   return database;
 }

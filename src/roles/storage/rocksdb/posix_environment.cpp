@@ -3,101 +3,21 @@
 #include <fcntl.h>
 #include <rocksdb/file_system.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 #include <thread>
 
 #include "base/time.h"
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/free_space_guard.h"
+#include "roles/storage/rocksdb/table_input.h"
 #include "roles/storage/rocksdb/table_properties.h"
 #include "roles/storage/rocksdb/timed_file_system.h"
 #include "runtime/real/file_descriptor.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
-
-rocksdb::IOStatus make_io_error(const std::string& path) {
-  return errno == ENOENT ? rocksdb::IOStatus::PathNotFound(path)
-                         : rocksdb::IOStatus::IOError(path, describe_errno(errno));
-}
-
-rocksdb::IOStatus make_read_error(const std::string& path) {
-  return errno == EIO ? rocksdb::IOStatus::Corruption(path, describe_errno(EIO))
-                      : make_io_error(path);
-}
-
-class TableInput final : public rocksdb::FSRandomAccessFile {
- public:
-  TableInput(FileDescriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
-
-  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
-                         rocksdb::Slice* result, char* buffer,
-                         rocksdb::IODebugContext* /*debug_context*/) const override {
-    const int flags = options.timeout.count() == 0 ? 0 : RWF_NOWAIT;
-    size_t filled = 0;
-    *result = {};
-    while (filled < size) {
-      const iovec span{buffer + filled, size - filled};
-      const ssize_t count =
-          TEMP_FAILURE_RETRY(preadv2(descriptor_.get(), &span, 1, offset + filled, flags));
-      // Some kernels return 0 for an uncached page, and some file systems refuse the flag.
-      if (count <= 0 && flags != 0) return rocksdb::IOStatus::TimedOut();
-      if (count < 0) return make_read_error(path_);
-      if (count == 0) break;
-      filled += count;
-    }
-    *result = {buffer, filled};
-    return {};
-  }
-
-  void Hint(AccessPattern pattern) override {
-    if (pattern == kRandom) posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
-  }
-
- private:
-  FileDescriptor descriptor_;
-  std::string path_;
-};
-
-// Reads the disk, and leaves the page cache as it is.
-class DirectInput final : public rocksdb::FSRandomAccessFile {
- public:
-  DirectInput(FileDescriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {
-    // Where the file system refuses the flag, evicting the file's clean pages has the same effect.
-    if (fcntl(descriptor_.get(), F_SETFL, O_DIRECT) != 0) {
-      posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
-    }
-  }
-
-  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& /*options*/,
-                         rocksdb::Slice* result, char* buffer,
-                         rocksdb::IODebugContext* /*debug_context*/) const override {
-    const size_t skipped_bytes = offset % sizeof(Block);
-    const size_t block_count = (skipped_bytes + size + sizeof(Block) - 1) / sizeof(Block);
-    const auto blocks = std::make_unique_for_overwrite<Block[]>(block_count);
-    *result = {};
-    const ssize_t count = TEMP_FAILURE_RETRY(pread(
-        descriptor_.get(), blocks.get(), block_count * sizeof(Block), offset - skipped_bytes));
-    if (count < 0) return make_read_error(path_);
-    const BytesView bytes(reinterpret_cast<const char*>(blocks.get()), count);
-    *result = {buffer, bytes.copy(buffer, size, std::min(skipped_bytes, bytes.size()))};
-    return {};
-  }
-
- private:
-  struct alignas(4 * kKibibyte) Block {
-    std::array<char, 4 * kKibibyte> bytes;
-  };
-
-  FileDescriptor descriptor_;
-  std::string path_;
-};
 
 // Releasing a large file at once blocks the syncs of logs on the same disk, for 70 ms at a time on
 // a file system that discards freed blocks. The pauses leave most of the time to other requests,
@@ -132,9 +52,9 @@ class AdaptedFileSystem final : public rocksdb::FileSystemWrapper {
     if (fstat(descriptor.get(), &status) != 0) return make_io_error(path);
     std::unique_ptr<rocksdb::FSRandomAccessFile> file;
     if (options.use_direct_reads) {
-      file = std::make_unique<DirectInput>(std::move(descriptor), path);
+      file = make_direct_input(std::move(descriptor), path);
     } else {
-      file = std::make_unique<TableInput>(std::move(descriptor), path);
+      file = make_cached_input(std::move(descriptor), path);
     }
     const auto read = [&](uint64_t offset, size_t size, char* buffer) {
       rocksdb::Slice bytes;

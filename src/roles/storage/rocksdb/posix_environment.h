@@ -9,8 +9,7 @@
 namespace cirrus::rocksdb_engine {
 
 // The operating system's environment, with these changes:
-// - A table read with an I/O timeout is served from the page cache, or else fails at once with
-//   TimedOut. That lets the event loop make such reads.
+// - A table read with an I/O timeout never waits, so the event loop may use it; see table_input.h.
 // - A rename first syncs its directory. RocksDB renames CURRENT to name a new MANIFEST without
 //   making that file's directory entry durable.
 // - An unreadable sector of a table is damage, so that the copy is replaced.

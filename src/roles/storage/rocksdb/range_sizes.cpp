@@ -58,20 +58,6 @@ uint64_t get_file_bytes(rocksdb::DB& database, BytesView begin, BytesView end) {
   return database.GetApproximateSizes(&range, 1, &byte_count).ok() ? byte_count : 0;
 }
 
-double compute_compression_ratio(rocksdb::DB& database) {
-  rocksdb::TablePropertiesCollection tables;
-  if (!database.GetPropertiesOfAllTables(&tables).ok()) return 1;
-  constexpr uint64_t kInternalKeySuffixBytes = 8;
-  uint64_t row_bytes = 0;
-  uint64_t file_bytes = 0;
-  for (const auto& [path, table] : tables) {
-    row_bytes +=
-        table->raw_key_size + table->raw_value_size - kInternalKeySuffixBytes * table->num_entries;
-    file_bytes += table->data_size;
-  }
-  return file_bytes == 0 ? 1 : static_cast<double>(row_bytes) / static_cast<double>(file_bytes);
-}
-
 std::vector<Bytes> find_split_keys_by_bisection(rocksdb::DB& database, const KeyRange& range,
                                                 size_t part_count) {
   const rocksdb::Slice begin = to_slice(range.begin);

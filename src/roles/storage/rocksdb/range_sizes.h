@@ -11,9 +11,6 @@ namespace cirrus::rocksdb_engine {
 // The file bytes of [begin, end), to the nearest block. Rows that await compaction count too.
 uint64_t get_file_bytes(rocksdb::DB& database, BytesView begin, BytesView end);
 
-// The bytes of keys and values for each byte of the files.
-double compute_compression_ratio(rocksdb::DB& database);
-
 // Bisects the files' indexes for existing keys that divide `range` into parts of equal file bytes.
 std::vector<Bytes> find_split_keys_by_bisection(rocksdb::DB& database, const KeyRange& range,
                                                 size_t part_count);

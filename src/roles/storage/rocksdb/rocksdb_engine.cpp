@@ -1,6 +1,8 @@
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 
+#include <rocksdb/cache.h>
 #include <rocksdb/db.h>
+#include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <atomic>
@@ -46,7 +48,8 @@ class RocksDbEngine final : public Engine {
         batch_file_options_(make_batch_file_options(*database_->GetEnv())),
         root_path_(std::move(root_path)),
         compactions_(*database_, get_batch_bytes(options)),
-        compression_ratio_(compute_compression_ratio(*database_)) {
+        min_cache_bytes_(options.block_cache_bytes) {
+    adapt_to_tables();
     memory_read_options_.max_skippable_internal_keys = kMaxSkippedEntryCount;
     blocking_read_options_.max_skippable_internal_keys = kMaxBlockingSkippedEntryCount;
     batch_file_options_.rate_limiter = std::move(batch_rate_limiter);
@@ -77,14 +80,15 @@ class RocksDbEngine final : public Engine {
     ingestion.move_files = true;
     ingestion.write_global_seqno = false;
     CIRRUS_RETURN_IF_ERROR(to_status(database_->IngestExternalFile({path}, ingestion)));
-    compression_ratio_ = compute_compression_ratio(*database_);
-    compactions_.finish_batch(read_count_.exchange(0));
+    compactions_.finish_batch(read_count_.exchange(0), adapt_to_tables());
     return {};
   }
 
   Result<bool> run_compaction_step() override { return compactions_.run_step(); }
   void stop_compaction() override { compactions_.stop(); }
   Result<bool> delete_obsolete_file() override { return obsolete_files_->delete_next_file(); }
+
+  size_t get_index_cache_bytes() const override { return index_cache_bytes_; }
 
   void set_write_rate(uint64_t bytes_per_second) override {
     if (batch_file_options_.rate_limiter == nullptr) return;
@@ -129,6 +133,16 @@ class RocksDbEngine final : public Engine {
   }
 
  private:
+  TableTotals adapt_to_tables() {
+    const TableTotals totals = sum_tables(*database_);
+    compression_ratio_ = totals.data.get_compression_ratio();
+    // The allocator rounds the size of each block up.
+    index_cache_bytes_ = std::min(totals.index_bytes + totals.index_bytes / 8,
+                                  kMaxIndexCacheFactor * min_cache_bytes_);
+    block_cache_->SetCapacity(min_cache_bytes_ + index_cache_bytes_);
+    return totals;
+  }
+
   const rocksdb::ReadOptions& get_read_options(ReadMode mode) const {
     return mode == ReadMode::memory_only ? memory_read_options_ : blocking_read_options_;
   }
@@ -143,13 +157,20 @@ class RocksDbEngine final : public Engine {
   std::mutex write_mutex_;
   CompactionControl compactions_;
   std::atomic<uint64_t> read_count_ = 0;
-  std::atomic<double> compression_ratio_;
+  std::atomic<double> compression_ratio_ = 1;
+
+  std::shared_ptr<rocksdb::Cache> block_cache_ =
+      database_->GetOptions()
+          .table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()
+          ->block_cache;
+  size_t min_cache_bytes_;
+  std::atomic<size_t> index_cache_bytes_ = 0;
 };
 
 Result<std::shared_ptr<Engine>> open_engine(
     std::shared_ptr<rocksdb::Env> environment, const rocksdb::ReadOptions& memory_read_options,
-    std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, FileSystem& file_system,
-    const EngineOptions& options) {
+    std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, int opening_thread_count,
+    FileSystem& file_system, const EngineOptions& options) {
   const std::string path = file_system.get_root_path() + "/" + options.directory;
   if (options.create_if_missing) {
     CIRRUS_RETURN_IF_ERROR(file_system.create_directory(options.directory));
@@ -164,9 +185,11 @@ Result<std::shared_ptr<Engine>> open_engine(
   for (const std::string& name : *original_names) {
     obsolete_files->add_file(fmt::format("{}/{}", path, name));
   }
+  rocksdb::Options database_options = make_database_options(*obsolete_files, options);
+  database_options.max_file_opening_threads = opening_thread_count;
   rocksdb::DB* database = nullptr;
-  CIRRUS_RETURN_IF_ERROR(to_repeatable_status(
-      rocksdb::DB::Open(make_database_options(*obsolete_files, options), path, &database)));
+  CIRRUS_RETURN_IF_ERROR(
+      to_repeatable_status(rocksdb::DB::Open(database_options, path, &database)));
   return std::make_shared<RocksDbEngine>(
       std::move(obsolete_files), std::unique_ptr<rocksdb::DB>(database), memory_read_options,
       std::move(batch_rate_limiter), file_system.get_root_path(), options);
@@ -177,11 +200,13 @@ Result<std::shared_ptr<Engine>> open_engine(
 
 Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
                                                     const EngineOptions& options) {
+  constexpr int kOpeningThreadCount = 16;
   rocksdb::ReadOptions page_cache_reads;
   page_cache_reads.io_timeout = std::chrono::microseconds(1);
   return rocksdb_engine::open_engine(
       rocksdb_engine::make_posix_environment(*file_system.get_library_call_timer()),
-      page_cache_reads, std::make_shared<rocksdb_engine::WritePacer>(), file_system, options);
+      page_cache_reads, std::make_shared<rocksdb_engine::WritePacer>(), kOpeningThreadCount,
+      file_system, options);
 }
 
 Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::Env> environment,
@@ -189,7 +214,7 @@ Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::
                                                        const EngineOptions& options) {
   rocksdb::ReadOptions block_cache_reads;
   block_cache_reads.read_tier = rocksdb::kBlockCacheTier;
-  return rocksdb_engine::open_engine(std::move(environment), block_cache_reads, nullptr,
+  return rocksdb_engine::open_engine(std::move(environment), block_cache_reads, nullptr, 1,
                                      file_system, options);
 }
 

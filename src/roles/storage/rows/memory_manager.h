@@ -21,6 +21,8 @@ class MemoryManager {
     return rows_.get_unpersisted_bytes() > budget_.get_max_unpersisted_bytes();
   }
 
+  void set_index_cache_bytes(size_t byte_count) { budget_.set_index_cache_bytes(byte_count); }
+
   // Returns whether the budget has changed.
   bool adapt_to_resident_bytes(size_t resident_bytes);
 

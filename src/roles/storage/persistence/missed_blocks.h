@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "runtime/direct_read.h"
+
+namespace cirrus {
+
+// The file blocks for whose lack the memory_only attempts at one engine read have failed. The
+// caller reads them asynchronously, and the next attempt finds them here. RocksDB passes no context
+// from a read to its files, so they reach this object through get_current().
+class MissedBlocks {
+ public:
+  // For the caller of the engine.
+
+  auto run_attempt(auto attempt) {
+    current_ = this;
+    auto result = attempt();
+    current_ = nullptr;
+    return result;
+  }
+
+  // False if the engine read has succeeded, or needs a disk thread.
+  bool has_requests() const { return !requests_.empty() && requested_bytes_ <= kMaxRequestedBytes; }
+  std::vector<DirectRead> take_requests() { return std::exchange(requests_, {}); }
+
+  // Returns false if one of `reads` has failed.
+  bool add_results(std::vector<DirectRead> reads);
+
+  // For the engine's files.
+
+  // Null outside run_attempt().
+  static MissedBlocks* get_current() { return current_; }
+
+  std::optional<BytesView> find_bytes(const std::shared_ptr<const FileDescriptor>& file,
+                                      uint64_t offset, size_t size) const;
+
+  // Keeps an attempt's first request for each file. After a missed filter, RocksDB goes on to
+  // blocks that the filter would have excluded.
+  void add_request(DirectRead request);
+
+ private:
+  // Bounds the memory of an engine read, and its count of attempts.
+  static constexpr size_t kMaxRequestedBytes = 160 * kKibibyte;
+
+  static constinit inline thread_local MissedBlocks* current_ = nullptr;
+
+  std::vector<DirectRead> requests_;
+  std::vector<DirectRead> results_;
+  size_t requested_bytes_ = 0;
+};
+
+}  // namespace cirrus

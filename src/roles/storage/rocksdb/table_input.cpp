@@ -1,0 +1,156 @@
+#include "roles/storage/rocksdb/table_input.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <array>
+
+#include "roles/storage/persistence/missed_blocks.h"
+
+namespace cirrus::rocksdb_engine {
+namespace {
+
+rocksdb::IOStatus make_read_error(const std::string& path) {
+  return errno == EIO ? rocksdb::IOStatus::Corruption(path, describe_errno(EIO))
+                      : make_io_error(path);
+}
+
+// Recent kernels start to read the pages that a read with RWF_NOWAIT misses, so a direct read would
+// transfer them twice. cachestat() starts no I/O. Where it is unavailable, this returns false.
+bool has_uncached_page(const FileDescriptor& file, uint64_t offset, size_t size) {
+  constexpr int kCachestatCallNumber = 451;
+  const std::array<uint64_t, 2> range{offset, size};
+  std::array<uint64_t, 5> page_counts{};  // The first is that of the cached pages.
+  const uint64_t page_bytes = getpagesize();
+  return syscall(kCachestatCallNumber, file.get(), range.data(), page_counts.data(), 0) == 0 &&
+         page_counts[0] <= (offset + size - 1) / page_bytes - offset / page_bytes;
+}
+
+// Returns null if the file system refuses O_DIRECT, or half of the process's descriptors are in
+// use.
+std::shared_ptr<const FileDescriptor> try_open_directly(const std::string& path) {
+  FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT)));
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  if (!file.is_valid() || static_cast<rlim_t>(file.get()) >= limit.rlim_cur / 2) return nullptr;
+  return std::make_shared<FileDescriptor>(std::move(file));
+}
+
+size_t find_direct_alignment(const FileDescriptor& file) {
+  struct statx status{};
+  statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  const size_t alignment = std::max(status.stx_dio_mem_align, status.stx_dio_offset_align);
+  return alignment == 0 ? 4 * kKibibyte : alignment;
+}
+
+class CachedInput final : public rocksdb::FSRandomAccessFile {
+ public:
+  CachedInput(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {
+    // RocksDB reads ahead by itself.
+    posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
+  }
+
+  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
+                         rocksdb::Slice* result, char* buffer,
+                         rocksdb::IODebugContext* /*debug_context*/) const override {
+    *result = {};
+    if (options.timeout.count() == 0) return read_pages(offset, size, 0, *result, buffer);
+    MissedBlocks* blocks = MissedBlocks::get_current();
+    if (blocks == nullptr || direct_descriptor_ == nullptr) {
+      return read_pages(offset, size, RWF_NOWAIT, *result, buffer);
+    }
+    if (const std::optional<BytesView> bytes =
+            blocks->find_bytes(direct_descriptor_, offset, size)) {
+      *result = {buffer, bytes->copy(buffer, size)};
+      return {};
+    }
+    if (!has_uncached_page(descriptor_, offset, size) &&
+        read_pages(offset, size, RWF_NOWAIT, *result, buffer).ok()) {
+      return {};
+    }
+    const uint64_t begin = offset / alignment_ * alignment_;
+    const uint64_t end = (offset + size + alignment_ - 1) / alignment_ * alignment_;
+    blocks->add_request({direct_descriptor_, alignment_, begin, end - begin});
+    return rocksdb::IOStatus::TimedOut();
+  }
+
+ private:
+  rocksdb::IOStatus read_pages(uint64_t offset, size_t size, int flags, rocksdb::Slice& result,
+                               char* buffer) const {
+    size_t filled = 0;
+    while (filled < size) {
+      const iovec span{buffer + filled, size - filled};
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(preadv2(descriptor_.get(), &span, 1, offset + filled, flags));
+      // Some kernels return 0 for an uncached page, and some file systems refuse the flag.
+      if (count <= 0 && flags != 0) return rocksdb::IOStatus::TimedOut();
+      if (count < 0) return make_read_error(path_);
+      if (count == 0) break;
+      filled += count;
+    }
+    result = {buffer, filled};
+    return {};
+  }
+
+  FileDescriptor descriptor_;
+  std::string path_;
+  std::shared_ptr<const FileDescriptor> direct_descriptor_ = try_open_directly(path_);
+  size_t alignment_ = find_direct_alignment(descriptor_);
+};
+
+class DirectInput final : public rocksdb::FSRandomAccessFile {
+ public:
+  DirectInput(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {
+    // Where the file system refuses the flag, evicting the file's clean pages has the same effect.
+    if (fcntl(descriptor_.get(), F_SETFL, O_DIRECT) != 0) {
+      posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+  }
+
+  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& /*options*/,
+                         rocksdb::Slice* result, char* buffer,
+                         rocksdb::IODebugContext* /*debug_context*/) const override {
+    const size_t skipped_bytes = offset % sizeof(Block);
+    const size_t block_count = (skipped_bytes + size + sizeof(Block) - 1) / sizeof(Block);
+    const auto blocks = std::make_unique_for_overwrite<Block[]>(block_count);
+    *result = {};
+    const ssize_t count = TEMP_FAILURE_RETRY(pread(
+        descriptor_.get(), blocks.get(), block_count * sizeof(Block), offset - skipped_bytes));
+    if (count < 0) return make_read_error(path_);
+    const BytesView bytes(reinterpret_cast<const char*>(blocks.get()), count);
+    *result = {buffer, bytes.copy(buffer, size, std::min(skipped_bytes, bytes.size()))};
+    return {};
+  }
+
+ private:
+  struct alignas(4 * kKibibyte) Block {
+    std::array<char, 4 * kKibibyte> bytes;
+  };
+
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+}  // namespace
+
+rocksdb::IOStatus make_io_error(const std::string& path) {
+  return errno == ENOENT ? rocksdb::IOStatus::PathNotFound(path)
+                         : rocksdb::IOStatus::IOError(path, describe_errno(errno));
+}
+
+std::unique_ptr<rocksdb::FSRandomAccessFile> make_cached_input(FileDescriptor descriptor,
+                                                               std::string path) {
+  return std::make_unique<CachedInput>(std::move(descriptor), std::move(path));
+}
+
+std::unique_ptr<rocksdb::FSRandomAccessFile> make_direct_input(FileDescriptor descriptor,
+                                                               std::string path) {
+  return std::make_unique<DirectInput>(std::move(descriptor), std::move(path));
+}
+
+}  // namespace cirrus::rocksdb_engine
