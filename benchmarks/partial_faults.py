@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares partial network faults of the controller's machine with its complete isolation.
+"""Compares partial network faults with the complete isolation of the controller's machine.
 
 Each machine is a network namespace on a private bridge, so this needs root and iproute2. Each run
 starts a new cluster, applies one lasting fault under tenant-mix, and prints one line of JSON.
@@ -114,6 +114,16 @@ def cut_off_team(undo: ExitStack, machine: int, status: Any) -> None:
     drop_traffic(undo, machine, min(teams, key=lambda team: machine in team))
 
 
+def cut_proxy_from_log(undo: ExitStack, machine: int, status: Any) -> None:
+    """Leaves the links of the controller's `machine` intact, unless the proxy runs there."""
+
+    def find_machines(role: str) -> set[int]:
+        return {get_machine(node["address"]) for node in status["nodes"] if role in node["roles"]}
+
+    proxy = min(find_machines("commit_proxy"))
+    drop_traffic(undo, proxy, {min(find_machines("log") - {machine, proxy})})
+
+
 def throttle_link(undo: ExitStack, machine: int, _status: Any) -> None:
     for owner, device in ((machine, "eth0"), (CLIENT_MACHINE, f"port{machine}")):
         limit = "tbf rate 4mbit burst 16k limit 1500k"
@@ -124,6 +134,7 @@ def throttle_link(undo: ExitStack, machine: int, _status: Any) -> None:
 FAULTS: dict[str, Callable[[ExitStack, int, Any], None]] = {
     "isolation": isolate_machine,
     "team-partition": cut_off_team,
+    "role-partition": cut_proxy_from_log,
     "slow-link": throttle_link,
 }
 
