@@ -152,6 +152,7 @@ class HealthAssessment {
   std::string find_member_defect(TeamId team, const TeamMember& member) const {
     const NodeReport* report = find_live_report(member.node.id);
     if (report == nullptr) return "is down";
+    if (report->storage && report->storage->is_damaged) return "has a damaged copy";
     if (!member.is_ready || !has_complete_copy(team, *report)) return "is copying";
     const Version committed_version = status_.controller->committed_version;
     const Version applied_version = report->storage->applied_version;

@@ -62,10 +62,12 @@ struct StorageProgress {
   uint64_t compaction_bytes = 0;
   // Whether the node holds an intact copy that the logs cannot continue.
   bool is_stranded = false;
+  // Whether the node has found damage in its copy, and has no other yet.
+  bool is_damaged = false;
   CIRRUS_FIELDS((1, team), (2, joined_version), (3, has_complete_copy), (4, applied_version),
                 (5, committed_version), (6, durable_version), (7, retained_version),
                 (8, stored_bytes), (9, queued_bytes), (10, unpersisted_bytes),
-                (11, compaction_bytes), (12, is_stranded));
+                (11, compaction_bytes), (12, is_stranded), (13, is_damaged));
 };
 
 struct NodeReport {

@@ -50,6 +50,7 @@ class StorageNode final : public StorageRole {
     if (replica_ != nullptr) progress = replica_->get_progress();
     progress.joined_version = membership_.joined_version;
     progress.is_stranded = is_stranded();
+    progress.is_damaged = is_copy_damaged_;
     progress.has_complete_copy &= progress.applied_version >= membership_.joined_version &&
                                   progress.durable_version >= replaced_durable_version_;
     return progress;
@@ -95,6 +96,7 @@ class StorageNode final : public StorageRole {
     }
     close_replica();
     membership_ = {};
+    is_copy_damaged_ = false;
     retained_version_ = 0;
     replaced_durable_version_ = 0;
     co_await store_.close_copy();
@@ -241,6 +243,7 @@ class StorageNode final : public StorageRole {
     const bool is_damaged = error.code == ErrorCode::data_corrupt;
     const bool is_trimmed = error.code == ErrorCode::stream_trimmed;
     if (!is_damaged && !is_stranded()) co_await context_.runtime.terminate_process(error);
+    is_copy_damaged_ = is_damaged;
     should_recheck_copy_ = !is_trimmed;
     const char* stranded_event = is_trimmed ? "storage_trimmed" : "storage_diverged";
     context_.runtime.log(Severity::warning, is_damaged ? "storage_damaged" : stranded_event, "{}",
@@ -319,6 +322,7 @@ class StorageNode final : public StorageRole {
     context_.runtime.log(Severity::info, "storage_opened", "team {} at version {}",
                          stored.marker.team, stored.marker.version);
     refusing_service_.reset();
+    is_copy_damaged_ = false;
     closed_copy_ = {};
     replica_ = std::make_unique<Replica>(context_, options_, stored);
     replica_->request_durability(replaced_durable_version_);
@@ -344,6 +348,7 @@ class StorageNode final : public StorageRole {
   // The logs may be trimmed to this version of a failed copy, which a checkpoint may precede.
   Version replaced_durable_version_ = 0;
   uint64_t rebuild_count_ = 0;
+  bool is_copy_damaged_ = false;
   // A read error may have been transient, and a view outdated. If no teammate helps, the node
   // verifies its own copy once.
   bool should_recheck_copy_ = false;

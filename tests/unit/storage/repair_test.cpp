@@ -92,6 +92,22 @@ TEST_P(StorageRepair, DamagedCopyIsNeverServedAndIsRebuilt) {
   EXPECT_EQ(get_metric(0, "rebuilds_total"), 1);
 }
 
+TEST_P(StorageRepair, DamageIsReportedUntilTheCopyIsRebuilt) {
+  const Bytes value = Random(1).draw_bytes(20'000);
+  set("b", value);
+  world_.run_for(kPersistenceDelay);
+  for (const size_t index : {0, 1}) nodes_[index].process->crash();
+  ASSERT_NE(flip_stored_bit(0, BytesView(value).substr(10'000, 16)), "");
+  restart_node(0);
+  world_.run_for(1s);
+  EXPECT_NE(get(0, "b"), value);
+  world_.run_for(5s);
+  EXPECT_TRUE(nodes_[0].role->get_progress().is_damaged);
+  restart_node(1);
+  world_.run_for(10s);
+  EXPECT_FALSE(nodes_[0].role->get_progress().is_damaged);
+}
+
 TEST_P(StorageRepair, LastCopySurvivesDamageToEitherManifestFile) {
   trim_logs();
   nodes_[1].process->crash();
