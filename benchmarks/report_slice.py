@@ -21,7 +21,7 @@ CLIENT_FIELDS = (
     "start_spread_seconds",
     "violations",
 )
-COUNTERS = ("tcp_segments", "disk_reads", "disk_read_bytes", "disk_write_bytes")
+COUNTERS = ("tcp_segments", "packets", "disk_reads", "disk_read_bytes", "disk_write_bytes")
 
 
 def read_reports(directories: list[Path], pattern: str) -> list[Report]:

@@ -23,7 +23,7 @@ def count_tcp_segments() -> int:
     return sum(int(values[names.index(name)]) for name in ("InSegs", "OutSegs"))
 
 
-def read_counters(process_ids: list[int]) -> dict[str, float]:
+def read_counters(process_ids: list[int], interface: str) -> dict[str, float]:
     counters: defaultdict[str, float] = defaultdict(float)
     for process_id in process_ids:
         fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
@@ -32,17 +32,19 @@ def read_counters(process_ids: list[int]) -> dict[str, float]:
         for label in ("read_bytes", "write_bytes"):
             counters[f"disk_{label}"] += read_labelled_value(f"/proc/{process_id}/io", label)
     counters["tcp_segments"] = count_tcp_segments()
+    for path in Path("/sys/class/net", interface, "statistics").glob("?x_packets"):
+        counters["packets"] += int(path.read_text())
     counters["steal_seconds"] = int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND
     for device in Path("/sys/block").glob("*/device"):
         counters["disk_reads"] += int((device.parent / "stat").read_text().split()[0])
     return counters
 
 
-def measure_usage(process_ids: list[int], seconds: float) -> dict[str, float]:
+def measure_usage(process_ids: list[int], interface: str, seconds: float) -> dict[str, float]:
     """Returns the increase per second of each counter over the next `seconds`."""
-    start_counters = read_counters(process_ids)
+    start_counters = read_counters(process_ids, interface)
     time.sleep(seconds)
     return {
         name: (value - start_counters[name]) / seconds
-        for name, value in read_counters(process_ids).items()
+        for name, value in read_counters(process_ids, interface).items()
     }

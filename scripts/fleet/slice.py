@@ -103,7 +103,8 @@ class Machine:
         options = self.options
         if self.get_kind() != "client":
             time.sleep(max(0, options.start_at + options.warmup - time.time()))
-            usage = measure_usage(self.find_process_ids("node-"), options.duration)
+            process_ids = self.find_process_ids("node-")
+            usage = measure_usage(process_ids, options.interface, options.duration)
             usage_path = self.get_output_directory() / "usage.json"
             usage_path.write_text(json.dumps({"kind": self.get_kind(), "rates": usage}))
             return
@@ -217,6 +218,7 @@ def parse_options() -> argparse.Namespace:
     add("--data-root", type=Path, default="/var/tmp/slice/data", help="must be empty at first")
     add("--output-directory", type=Path, default="/var/tmp/slice/output", help="logs and reports")
     add("--label", default="servers", help="the subdirectory of --output-directory")
+    add("--interface", default="eth0", help="the network interface whose packets are counted")
     add("--base-port", type=int, default=7000, help="the first port of the first host")
     add("--storage-nodes-per-machine", type=int, default=3, help="processes")
     add("--memory-mib", type=int, default=256, help="the --memory of each storage node")
