@@ -119,7 +119,11 @@ class Benchmark:
     def measure_phases(self) -> dict[str, Any]:
         arguments = self.arguments
         tenants = [f"tenant-{index}" for index in range(arguments.processes)]
+        cores = sorted(os.sched_getaffinity(0))
+        split_index = len(cores) // 2 if arguments.separate_cores else None
+        os.sched_setaffinity(0, cores[:split_index])
         self.start_cluster(["quiet", *tenants])
+        os.sched_setaffinity(0, cores[split_index:])
         self.start_clients(["quiet"], 1, 0)
         self.measure_phase(0, 5)  # The controller may still improve the placement of roles.
 
@@ -146,6 +150,11 @@ def main() -> int:
         "--interval", type=float, default=2, help="mean seconds between a handle's transactions"
     )
     parser.add_argument("--duration", type=float, default=15, help="seconds after the kill")
+    parser.add_argument(
+        "--separate-cores",
+        action="store_true",
+        help="give the servers and the clients half of the cores each",
+    )
     arguments = parser.parse_args()
 
     with ExitStack() as cleanup:

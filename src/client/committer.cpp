@@ -58,6 +58,7 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
       CIRRUS_CO_RETURN_IF_ERROR(fetched_expiry);
       expiry = *fetched_expiry;
     }
+    if (failure_count > 0) CIRRUS_CO_RETURN_IF_ERROR(check_read_version(request));
     request.expiry_version = *std::exchange(expiry, std::nullopt);
     std::optional<size_t> proxy_index = is_large ? std::nullopt : proxies_.choose_instance();
     if (reservation.has_value()) {
@@ -91,6 +92,7 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
       margin_.record_success();
     }
     if (reply.is_ok() || !should_resend(reply.get_error().code)) co_return reply;
+    CIRRUS_CO_RETURN_IF_ERROR(check_read_version(request));
 
     if (is_expired) {
       CIRRUS_PROBE("client resends an expired commit");
@@ -99,6 +101,15 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
     }
     if (!is_expired || failure_count > 0) co_await follower_.back_off(failure_count);
   }
+}
+
+// After a recovery, the resend would take several round trips to busy proxies, only to be refused.
+Status Committer::check_read_version(const CommitRequest& request) const {
+  const Version oldest_version = observation_.version - follower_.get_view()->limits.read_window;
+  if (request.read_ranges.empty() || request.read_version >= oldest_version) return {};
+  return make_error(ErrorCode::transaction_too_old,
+                    "read_version {} is below the oldest version {}", request.read_version,
+                    oldest_version);
 }
 
 // The conflicts that one batch releases share one request.

@@ -21,6 +21,8 @@ class Committer {
   Task<Result<CommitReply>> commit(CommitRequest& request, TenantShards& tenant);
 
  private:
+  Status check_read_version(const CommitRequest& request) const;
+
   // Returns nothing if the observed version is too old for an expiry `margin` in the future.
   std::optional<Version> estimate_expiry(Duration margin) const;
 

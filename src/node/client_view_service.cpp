@@ -73,6 +73,9 @@ Task<> ClientViewService::send_views(rpc::StreamWriter<ClientView>& writer) {
     const ViewId sent_id = view_->id;
     writer.write(*view_);
     while (view_->id == sent_id) co_await changed_.wait();
+    Semaphore::Permit permit(update_budget_, 1);
+    co_await permit.wait_until_granted();
+    co_await wait_for_phase(TurnPhase::next_turn);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "cluster/role.h"
 #include "protocol/view_messages.h"
 #include "rpc/service.h"
+#include "runtime/semaphore.h"
 
 namespace cirrus::node {
 
@@ -23,6 +24,8 @@ class ClientViewService {
   std::optional<ClientView> view_;
   // Notified when `view_` changes in more than its id, or becomes current.
   Condition changed_;
+  // For one turn. Writing to thousands of clients at once would make the node look dead.
+  Semaphore update_budget_{16};
   rpc::Service service_;
   TaskGroup tasks_;
 };

@@ -1,6 +1,7 @@
 #include "rpc/client_channel.h"
 
 #include "base/probe.h"
+#include "rpc/tls/handshake_records.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
@@ -88,10 +89,13 @@ Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
   for (int silent_check_count = 0; silent_check_count < kChecksPerSilenceTimeout;) {
     if (is_idle()) co_await monitoring_needed_.wait();
     co_await sleep_for(options_.silence_timeout / kChecksPerSilenceTimeout);
+    const bool is_queued =
+        peer.has_handshake_input && !peer.is_handshake_computing && peer.encrypted == nullptr;
     has_peer_progressed_ |=
         std::exchange(peer.has_handshake_input, false) || peer.is_handshake_computing;
     if (std::exchange(has_peer_progressed_, false) || is_idle()) {
-      silent_check_count = 0;
+      silent_check_count =
+          is_queued ? (1 - kSilenceTimeoutsPerKeepalive) * kChecksPerSilenceTimeout : 0;
     } else if (++silent_check_count == 1) {
       send_frame(FrameKind::ping, 0);
     }

@@ -58,12 +58,16 @@ Task<> ServerChannel::serve_peer(PeerConnection& peer, Authenticator& authentica
 Task<> ServerChannel::wait_for_handshake_timeout(Connection& socket,
                                                  const HandshakeQueue::Ticket& ticket) {
   const Duration interval = options_.silence_timeout / 3;
+  Instant keepalive_time;
   for (Duration elapsed{}; elapsed < 4 * options_.silence_timeout;) {
     co_await sleep_for(interval);
     if (!ticket.is_awaiting_first_step()) {
       elapsed += interval;
       continue;
     }
+    if (runtime_.get_time() < keepalive_time) continue;
+    keepalive_time =
+        runtime_.get_time() + (kSilenceTimeoutsPerKeepalive - 1) * options_.silence_timeout;
     // It must not suspend, because the ServerHello could then fall within the record.
     for (BytesView unsent = kKeepaliveRecord; !unsent.empty();) {
       const Result<size_t> written = socket.write_some(unsent);

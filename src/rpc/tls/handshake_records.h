@@ -10,6 +10,10 @@ namespace cirrus::rpc {
 // is alive while a ClientHello is queued.
 inline constexpr BytesView kKeepaliveRecord("\x14\x03\x03\x00\x01\x01", 6);
 
+// The silence timeouts for which a client waits after a keepalive. With one, the keepalives for
+// thousands of queued clients would leave a server no time for their handshakes.
+inline constexpr int kSilenceTimeoutsPerKeepalive = 4;
+
 // Whether the first bytes of a connection, `input`, show that they are not a TLS record.
 bool is_plaintext(BytesView input);
 
