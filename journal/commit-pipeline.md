@@ -17,7 +17,7 @@ the resolvers and deltas keep arriving.
 The second was built; the first was rejected on paper. It works because grants and deltas share one
 ordered stream, and the sequencer sends each delta to every proxy when it binds it. The same stream lets
 the sequencer start empty batches itself, so an idle cluster commits 10 a second whatever the number of
-proxies.
+proxies. The grant has since come to carry the verdicts; see commit-hops.md.
 
 # Pacing batches
 

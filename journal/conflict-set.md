@@ -61,3 +61,6 @@ Where there are three figures, the runs of both versions were concurrent.
 The bound has a price: the common case is slower, and one resolver no longer checks 2 million transactions/s. The guess that
 a tree insertion costs 0.5 µs was wrong; with the short list, the descent was 43% of the profile. Storing key prefixes in the
 nodes should reduce its cache misses, and has not been tried.
+
+Prefetching all keys of a node before its binary search gave 0.79, 0.95 and 0.99 M in the first case, against 0.68, 0.70 and 0.93 M
+in concurrent runs at a load average of 150. That is within the noise, and was not kept.
