@@ -231,8 +231,8 @@ def print_fetch_rate(statuses: list[Any]) -> None:
 
 
 def count_fetched_bytes(status: Any) -> float:
-    metrics = (node["metrics"].get("storage", {}) for node in status["nodes"] if node["metrics"])
-    return sum(float(each.get("fetched_bytes_total", 0)) for each in metrics)
+    roles = (role for node in status["nodes"] for role in node["metrics"])
+    return sum(float(role.get("fetched_bytes_total", 0)) for role in roles)
 
 
 def measure_evacuation(cluster: Cluster, disk: DiskMonitor) -> None:

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kMinRebuildDelay = 200ms;
 constexpr Duration kMaxRebuildDelay = 2s;
+// How long an interrupted copy waits to resume: for its source, or for its node's membership.
+constexpr Duration kResumeTimeout = 30s;
 
 // Follows the node's team membership, and keeps a Replica open while it lasts.
 class StorageNode final : public StorageRole {
@@ -34,6 +36,7 @@ class StorageNode final : public StorageRole {
       if (!opened.is_ok()) co_await handle_failure(opened.get_error());
     }
     tasks_.spawn(follow_memberships());
+    tasks_.spawn(delete_abandoned_transfers());
     co_return Status();
   }
 
@@ -302,19 +305,44 @@ class StorageNode final : public StorageRole {
     return {team.id, version, get_history().locate_version(version, team.id).timeline};
   }
 
+  Task<> delete_abandoned_transfers() {
+    while (true) {
+      co_await sleep_for(kResumeTimeout);
+      if (replica_ != nullptr || membership_.team == kNoTeam) co_await store_.delete_partial_copy();
+    }
+  }
+
+  // The order is the same after a restart, because only the same source can resume a copy.
   Task<> copy_from_teammate(std::vector<TeamMember> members) {
-    context_.runtime.get_random().shuffle(members);
-    std::ranges::stable_partition(members, &TeamMember::is_ready);
+    std::ranges::sort(members, {}, [this](const TeamMember& member) {
+      return std::pair(!member.is_ready, member.node.id ^ context_.node.id);
+    });
     for (const TeamMember& member : members) {
-      if (member.node.id == context_.node.id) continue;
-      const Result<StoredReplica> stored = co_await store_.fetch_copy(membership_, member.node);
+      if (member.node.id != context_.node.id) co_await copy_from_source(member.node);
+      if (replica_ != nullptr) co_return;
+    }
+  }
+
+  // Retries for as long as the first attempt has taken, which is what another source must repeat.
+  // An attempt longer than kResumeTimeout has made progress, and renews that time.
+  Task<> copy_from_source(NodeInfo source) {
+    Runtime& runtime = context_.runtime;
+    for (std::optional<Instant> deadline;;) {
+      const Instant start_time = runtime.get_time();
+      const Result<StoredReplica> stored = co_await store_.fetch_copy(membership_, source);
       if (stored.is_ok()) {
         CIRRUS_PROBE("storage is rebuilt from a checkpoint");
         ++rebuild_count_;
         co_return open_replica(*stored);
       }
-      context_.runtime.log(Severity::info, "storage_copy_failed", "from {}: {}",
-                           member.node.address.to_string(), stored.get_error().to_string());
+      runtime.log(Severity::info, "storage_copy_failed", "from {}: {}", source.address.to_string(),
+                  stored.get_error().to_string());
+      const Instant now = runtime.get_time();
+      if (!deadline.has_value() || now - start_time > kResumeTimeout) {
+        deadline = now + std::min(now - start_time, kResumeTimeout);
+      }
+      if (stored.has_error(ErrorCode::data_corrupt) || now + kMaxRebuildDelay > deadline) co_return;
+      co_await sleep_for(kMaxRebuildDelay);
     }
   }
 

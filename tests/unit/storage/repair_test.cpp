@@ -322,6 +322,54 @@ TEST_F(StorageFaults, LastCopyReturnsAfterATransientReadError) {
   EXPECT_EQ(get(0, "a"), "0");
 }
 
+// Node 4 has received the tables of a checkpoint, but not its last file, when it is killed.
+class InterruptedRebuild : public StorageFixture {
+ protected:
+  static constexpr uint64_t kRowCount = 8;
+
+  static Bytes make_value(uint64_t index) { return Random(index).draw_bytes(90'000); }
+
+  void SetUp() override {
+    open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+    options_.persist_interval = 1h;  // An idle batch could start a compaction of the tables.
+    options_.checkpoint_bytes_per_second = 90'000;
+    start_cluster();
+    for (uint64_t index = 0; index < kRowCount; ++index) {
+      set(std::to_string(index), make_value(index));
+      world_.run_for(kPersistenceDelay);
+    }
+    assign_members(kTeam, {0, 1, 4});
+    simulator::DiskImage& image = nodes_[4].process->get_device().image;
+    ASSERT_TRUE(
+        world_.run_until([&] { return image.find("storage/transfer/CURRENT") != nullptr; }, 15s));
+    ASSERT_EQ(get(4, "0"), "wrong_shard");
+    nodes_[4].process->crash();
+  }
+};
+
+TEST_F(InterruptedRebuild, ResumesAfterARestart) {
+  std::vector<uint64_t> received_byte_counts;
+  world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
+    if (event.name != "storage_checkpoint_received") return;
+    received_byte_counts.push_back(std::stoull(std::string(event.message)));
+  });
+  restart_node(4);
+  world_.run_for(15s);
+  ASSERT_EQ(received_byte_counts.size(), 1);
+  EXPECT_LT(received_byte_counts[0], kRowCount * 90'000 / 2);
+  for (uint64_t index = 0; index < kRowCount; ++index) {
+    EXPECT_TRUE(get(4, std::to_string(index)) == make_value(index)) << index;
+  }
+}
+
+TEST_F(InterruptedRebuild, LeavesNoFilesOnAFormerMember) {
+  assign_members(kTeam, {0, 1});
+  restart_node(4);
+  world_.run_for(31s);
+  simulator::SimulatedFileSystem file_system(nodes_[4].process->get_device());
+  EXPECT_TRUE(file_system.list_directory("storage")->empty());
+}
+
 // At some sizes the second write pauses the stream while the cleared rows are being removed. That
 // frees enough memory, and no batch is due afterwards.
 TEST_F(StorageFaults, PausedStreamResumesAfterTheRemovalOfClearedRows) {

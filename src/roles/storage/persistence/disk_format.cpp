@@ -129,6 +129,7 @@ Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest
   CIRRUS_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
     const std::string path = get_path(name);
+    if (path == kTransferDirectory) continue;
     const auto preserved_id = manifest ? manifest->preserved_engine_id : std::nullopt;
     if (preserved_id.has_value() && path == get_engine_directory(*preserved_id)) {
       CIRRUS_RETURN_IF_ERROR(quarantine_directory(file_system, path, *preserved_id));

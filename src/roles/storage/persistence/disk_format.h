@@ -15,6 +15,8 @@
 namespace cirrus::storage {
 
 inline constexpr const char* kStorageDirectory = "storage";
+// The files of a checkpoint that is being received.
+inline constexpr const char* kTransferDirectory = "storage/transfer";
 
 // One node's membership of one team.
 struct Membership {
@@ -63,8 +65,8 @@ Result<std::optional<Manifest>> find_intact_engine(FileSystem& file_system,
                                                    const StorageOptions& options,
                                                    const EngineOpener& open_engine);
 
-// Quarantines the preserved engine, and removes all else that `manifest` does not name. Without a
-// manifest, removes the manifest file first.
+// Quarantines the preserved engine, and removes all else that `manifest` does not name, except
+// kTransferDirectory. Without a manifest, removes the manifest file first.
 Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest>& manifest);
 
 void add_version_marker(EngineBatch& batch, const VersionMarker& marker);

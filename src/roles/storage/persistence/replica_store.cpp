@@ -116,7 +116,7 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
   const Result<uint64_t> byte_count = co_await receive_checkpoint(
       context_.transport, source, membership.team, get_engine_directory(manifest.engine_id));
   if (!byte_count.is_ok()) {
-    co_await clean_directory();
+    if (byte_count.has_error(ErrorCode::disk_full)) co_await delete_partial_copy();
     co_return byte_count.get_error();
   }
   runtime.log(Severity::info, "storage_checkpoint_received", "{} bytes from {} in {:.3f} s",
@@ -183,6 +183,11 @@ Task<> ReplicaStore::delete_copy() {
   co_await close_copy();
   manifest_.reset();
   co_await clean_directory();
+}
+
+Task<> ReplicaStore::delete_partial_copy() {
+  return require_success(run_job(
+      [](FileSystem& file_system) { return file_system.remove_recursively(kTransferDirectory); }));
 }
 
 Task<> ReplicaStore::clean_directory() {

@@ -42,6 +42,8 @@ class ReplicaStore {
   // Returns once the engine that was last returned has no other user and is closed.
   Task<> close_copy();
   Task<> delete_copy();
+  // Deletes the files with which fetch_copy() would resume.
+  Task<> delete_partial_copy();
 
  private:
   // Runs `function(file_system)` after the store's earlier jobs.

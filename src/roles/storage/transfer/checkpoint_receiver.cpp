@@ -1,7 +1,10 @@
 #include "roles/storage/transfer/checkpoint_receiver.h"
 
 #include <deque>
+#include <set>
 
+#include "base/probe.h"
+#include "roles/storage/persistence/disk_format.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "runtime/disk_space.h"
 
@@ -15,13 +18,50 @@ constexpr size_t kMaxPendingWriteCount = 32;
 // Frequent syncs keep the dirty pages few, so that the syncs of logs on the same disk stay short.
 constexpr uint64_t kSyncIntervalBytes = 4 * kMebibyte;
 
-// Writes chunks to files. Its members block.
+// A file has this name until it is complete and durable.
+constexpr std::string_view kPartialFileName = "partial";
+
+std::string get_transfer_path(std::string_view name) {
+  return fmt::format("{}/{}", kTransferDirectory, name);
+}
+
+// Blocks. A file that cannot be read is copied again.
+std::vector<FileFingerprint> list_held_files(FileSystem& file_system) {
+  std::vector<FileFingerprint> files;
+  const Result<std::vector<std::string>> names = file_system.list_directory(kTransferDirectory);
+  if (!names.is_ok()) return files;
+  for (const std::string& name : *names) {
+    const Result<FileFingerprint> file = read_fingerprint(file_system, kTransferDirectory, name);
+    if (file.is_ok()) files.push_back(*file);
+  }
+  return files;
+}
+
+// Writes chunks to the files of kTransferDirectory. Its members block.
 class CheckpointWriter {
  public:
-  CheckpointWriter(FileSystem& file_system, std::string directory)
-      : file_system_(file_system), directory_(std::move(directory)) {}
+  explicit CheckpointWriter(FileSystem& file_system) : file_system_(file_system) {}
 
+  // Later chunks are queued already, and must not complete a file that lacks this one.
   Status write_chunk(const CheckpointChunk& chunk) {
+    if (status_.is_ok()) status_ = append_chunk(chunk);
+    return status_;
+  }
+
+  Status finish(const std::string& directory) {
+    CIRRUS_RETURN_IF_ERROR(status_);
+    CIRRUS_RETURN_IF_ERROR(file_ == nullptr ? prepare_directory() : finish_file());
+    CIRRUS_RETURN_IF_ERROR(file_system_.sync_directory(kTransferDirectory));
+    return file_system_.rename(kTransferDirectory, directory);
+  }
+
+ private:
+  Status append_chunk(const CheckpointChunk& chunk) {
+    if (chunk.is_held) {
+      CIRRUS_PROBE("a checkpoint copy reuses a file of an earlier attempt");
+      reused_names_.insert(chunk.file_name);
+      return {};
+    }
     if (file_ == nullptr || chunk.file_name != file_name_) {
       CIRRUS_RETURN_IF_ERROR(open_next_file(chunk.file_name));
     }
@@ -33,13 +73,22 @@ class CheckpointWriter {
     return check_space();
   }
 
-  Status finish() {
-    if (file_ == nullptr) return {};
-    CIRRUS_RETURN_IF_ERROR(file_->sync());
-    return file_system_.sync_directory(directory_);
+  Status prepare_directory() {
+    CIRRUS_RETURN_IF_ERROR(file_system_.create_directory(kTransferDirectory));
+    const Result<std::vector<std::string>> names = file_system_.list_directory(kTransferDirectory);
+    CIRRUS_RETURN_IF_ERROR(names);
+    for (const std::string& name : *names) {
+      if (reused_names_.contains(name)) continue;
+      CIRRUS_RETURN_IF_ERROR(file_system_.remove_recursively(get_transfer_path(name)));
+    }
+    return {};
   }
 
- private:
+  Status finish_file() {
+    CIRRUS_RETURN_IF_ERROR(file_->sync());
+    return file_system_.rename(get_transfer_path(kPartialFileName), get_transfer_path(file_name_));
+  }
+
   // Like a compaction, a copy leaves half of the reserve to the other writers on the disk.
   Status check_space() {
     const Result<DiskSpace> space = file_system_.get_space();
@@ -50,10 +99,9 @@ class CheckpointWriter {
   }
 
   Status open_next_file(const std::string& name) {
-    CIRRUS_RETURN_IF_ERROR(file_ == nullptr ? file_system_.create_directory(directory_)
-                                            : file_->sync());
+    CIRRUS_RETURN_IF_ERROR(file_ == nullptr ? prepare_directory() : finish_file());
     CIRRUS_RETURN_IF_ERROR(check_space());
-    auto file = file_system_.open_file(directory_ + "/" + name, OpenMode::truncate);
+    auto file = file_system_.open_file(get_transfer_path(kPartialFileName), OpenMode::truncate);
     CIRRUS_RETURN_IF_ERROR(file);
     file_ = *std::move(file);
     file_name_ = name;
@@ -62,7 +110,8 @@ class CheckpointWriter {
   }
 
   FileSystem& file_system_;
-  std::string directory_;
+  Status status_;
+  std::set<std::string> reused_names_;
   std::unique_ptr<File> file_;
   std::string file_name_;
   uint64_t offset_ = 0;
@@ -89,8 +138,13 @@ Task<Result<uint64_t>> receive_checkpoint(rpc::Transport& transport, NodeInfo so
                                           std::string directory) {
   Runtime& runtime = transport.get_runtime();
   Disk& disk = runtime.get_disk();
-  const auto writer = std::make_shared<CheckpointWriter>(disk.get_file_system(), directory);
-  auto stream = transport.open_stream(source.get_storage_endpoint(), CopyCheckpointRequest{team});
+  const auto writer = std::make_shared<CheckpointWriter>(disk.get_file_system());
+  const auto listing =
+      disk.run(DiskLane::storage_background,
+               [&file_system = disk.get_file_system()] { return list_held_files(file_system); });
+  CopyCheckpointRequest request{team};
+  request.held_files = co_await listing;
+  auto stream = transport.open_stream(source.get_storage_endpoint(), request);
   std::deque<Future<Status>> writes;
   uint64_t byte_count = 0;
   while (true) {
@@ -108,7 +162,8 @@ Task<Result<uint64_t>> receive_checkpoint(rpc::Transport& transport, NodeInfo so
     const Status status = co_await wait_for_writes(runtime, writes, kMaxPendingWriteCount);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
-  writes.push_back(disk.run(DiskLane::storage_background, [writer] { return writer->finish(); }));
+  writes.push_back(disk.run(DiskLane::storage_background,
+                            [writer, directory] { return writer->finish(directory); }));
   const Status status = co_await wait_for_writes(runtime, writes, 0);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return byte_count;

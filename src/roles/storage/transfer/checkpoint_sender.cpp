@@ -46,7 +46,7 @@ Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, W
   runtime.log(Severity::info, "storage_checkpoint_started", "team {} at or after version {}",
               state_.team, *retention);
   ++transfer_count_;
-  const Status status = co_await send_checkpoint(directory, writer);
+  const Status status = co_await send_checkpoint(directory, request.held_files, writer);
   --transfer_count_;
   writer.fail(status.is_ok() ? Error{ErrorCode::end_of_stream} : status.get_error());
 
@@ -72,7 +72,9 @@ Task<Status> CheckpointSender::remove_checkpoint(std::string directory) {
   }
 }
 
-Task<Status> CheckpointSender::send_checkpoint(std::string directory, Writer& writer) {
+Task<Status> CheckpointSender::send_checkpoint(std::string directory,
+                                               std::vector<FileFingerprint> held_files,
+                                               Writer& writer) {
   Disk& disk = state_.get_runtime().get_disk();
   const auto creation = disk.run(DiskLane::storage_background,
                                  [&file_system = disk.get_file_system(), engine = state_.engine,
@@ -85,7 +87,17 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory, Writer& wr
     if (!names.has_error(ErrorCode::disk_full)) state_.termination.fail(names.get_error());
     co_return names.get_error();
   }
-  for (const std::string& name : *names) {
+  std::set<std::string> missing_names(names->begin(), names->end());
+  for (const FileFingerprint& held : held_files) {
+    const auto comparison = disk.run(
+        DiskLane::storage_background, [&file_system = disk.get_file_system(), directory, held] {
+          const Result<FileFingerprint> own = read_fingerprint(file_system, directory, held.name);
+          return own.is_ok() && *own == held;
+        });
+    const bool is_equal = co_await comparison;
+    if (is_equal && missing_names.erase(held.name) > 0) writer.write({held.name, {}, true});
+  }
+  for (const std::string& name : missing_names) {
     const Status status = co_await send_file(directory, name, writer);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }

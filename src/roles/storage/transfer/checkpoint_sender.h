@@ -26,7 +26,8 @@ class CheckpointSender {
 
   Task<> handle_copy_checkpoint(CopyCheckpointRequest request, Writer writer);
   Task<Status> remove_checkpoint(std::string directory);
-  Task<Status> send_checkpoint(std::string directory, Writer& writer);
+  Task<Status> send_checkpoint(std::string directory, std::vector<FileFingerprint> held_files,
+                               Writer& writer);
   Task<Status> send_file(std::string directory, std::string name, Writer& writer);
 
   ReplicaState& state_;

@@ -7,6 +7,7 @@
 #include "base/key_range.h"
 #include "base/packed_list.h"
 #include "protocol/identifiers.h"
+#include "roles/storage/transfer/file_fingerprint.h"
 
 namespace cirrus::storage {
 
@@ -33,7 +34,9 @@ struct FetchPageRequest {
 struct CheckpointChunk {
   std::string file_name;
   Bytes data;
-  CIRRUS_FIELDS((1, file_name), (2, data));
+  // The receiver has this file already. All such chunks precede the others.
+  bool is_held = false;
+  CIRRUS_FIELDS((1, file_name), (2, data), (3, is_held));
 };
 
 // Streams the files of a new checkpoint of the node's copy of `team`, then ends with
@@ -43,7 +46,8 @@ struct CopyCheckpointRequest {
   using Item = CheckpointChunk;
 
   TeamId team = kNoTeam;
-  CIRRUS_FIELDS((1, team));
+  std::vector<FileFingerprint> held_files;  // What earlier attempts have delivered.
+  CIRRUS_FIELDS((1, team), (2, held_files));
 };
 
 // One-way: a copy of the node's checkpoint was damaged, so the node verifies its own engine.
