@@ -22,6 +22,18 @@ for operation in (lambda database: database[b"key"], lambda database: database.s
         print(error.code)
 """
 
+EXIT_DURING_HANDSHAKES = """
+import ctypes, threading, time
+library = ctypes.CDLL("libfdb_c.so")
+library.fdb_select_api_version_impl(730, 730)
+library.fdb_setup_network()
+for _ in range(200):
+    assert library.fdb_create_database(None, ctypes.byref(ctypes.c_void_p())) == 0
+threading.Thread(target=library.fdb_run_network, daemon=True).start()
+time.sleep(0.03)
+print("exiting")
+"""
+
 PERMISSION_DENIED = "6000"
 INVALID_CREDENTIAL = "2107"
 
@@ -37,11 +49,11 @@ def secure_cluster(tmp_path_factory):
     cluster.stop()
 
 
-def run_program(cluster, *options, **variables):
+def run_program(cluster, *options, program=PROGRAM, **variables):
     environment = os.environ | variables
     environment["FDB_CLUSTER_FILE"] = cluster.cluster_file
     environment["LD_LIBRARY_PATH"] = BUILD_DIRECTORY / "lib"
-    command = [sys.executable, "-c", PROGRAM, *options]
+    command = [sys.executable, "-c", program, *options]
     return subprocess.check_output(command, env=environment, text=True, timeout=120).split()
 
 
@@ -61,6 +73,15 @@ def test_credential_limits_the_tenant_and_the_access(secure_cluster):
 
 def test_unusable_credential_fails_the_open(secure_cluster):
     assert run_program(secure_cluster, "tls_cert_bytes=not PEM") == [INVALID_CREDENTIAL] * 2
+
+
+def test_process_exits_during_handshakes_without_stopping_the_network(secure_cluster):
+    path = secure_cluster.directory / "writer.pem"
+    for _ in range(8):
+        output = run_program(
+            secure_cluster, program=EXIT_DURING_HANDSHAKES, CIRRUSKV_CREDENTIAL=path
+        )
+        assert output == ["exiting"]
 
 
 def test_missing_credential_is_refused(secure_cluster):

@@ -14,6 +14,12 @@ namespace {
 
 constexpr const char* kProviderName = "cirruskv";
 
+// OpenSSL's exit handler frees its state while the network thread or a worker may still use it. The
+// option has an effect only in the first call of the process.
+[[gnu::constructor]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 bool is_algorithm_needed(int operation, const OSSL_ALGORITHM& algorithm) {
   constexpr auto kKeyTypes =
       std::to_array<std::string_view>({"EC", "ED25519", "ED448", "RSA", "RSA-PSS", "X25519"});
