@@ -89,3 +89,42 @@ each pair is the slowest transaction of the quiet tenant and of any connected cl
 
 No run met the target of 2 s, and none had the machine to itself. A node still serves the sockets of nodes and clients in
 one queue.
+
+## What made the storm slow
+
+A trace of each slow transaction's steps, the socket count and the nodes' logs showed seven causes. All runs below had 20,000
+clients and `nice -n -15`, at load averages of 78 to 170.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Messages of nodes waited behind client sockets | Commits refused after 150 ms in the queue; recoveries for a "slow link" | Two priorities in the poller |
+| Each delay caused hedges and view checks, and those caused handshakes | 5.4 connections for each client instead of 3.8 | Light clients keep to a connected replica; no check during a handshake; workers at low priority |
+| Handshake steps outnumbered client events in a turn | Inferred from 5 s commits at one proxy | Six steps instead of 32 |
+| Keepalives for the queue, two a second for each client | With six steps, under 13,000 clients connected in 60 s | One every 4.5 s |
+| A new view went to 5,000 clients in one turn | A proxy was replaced 0.9 s after the recovery | 16 in a turn |
+| Each of a process's 1,000 databases synced the same cluster file | 4 s commits after a coordinator change | Compare first |
+| A lost commit was sent again with a read version from before the recovery | The slowest transactions all had `transaction_too_old` | Fail it in the client |
+
+A controller also avoids the nodes of proxies now, because a proxy would move away from it. No run showed that case.
+
+The slowest transaction of any connected client, in seconds, in every run:
+
+| Code | Storm | Failover |
+|---|---|---|
+| Before | 10; 54 with 2 elections | 10; not run |
+| The first two changes | 1.1; 5.0 | 4.6; 4.0 |
+| And the cluster file | 1.4 | 2.3 |
+| And six steps, while another benchmark had a higher priority | 42 with 8 elections; 43 | Not run |
+| And rare keepalives, and no resend | 0.39 | 8.9 |
+| All changes | 0.28; 0.26 | 4.2; 4.5 |
+| All changes, servers and clients on 16 cores each | 0.52; 0.19; 0.20; 0.23 | 1.5; 0.98; 0.96; 1.6 |
+
+Fewer steps alone made things worse, because the queue and its keepalives lasted longer. On shared cores, a proxy with a backlog
+got only 30 to 50% of a core, little more than its steady load needs. My explanation is that Linux runs a woken client on the core
+of its waker when no core is idle. Clients on other machines cannot do that, which `--separate-cores` imitates.
+
+## A crash at exit
+
+A process that exited during handshakes, without `fdb_stop_network`, crashed in 3 of 10 runs, and in 7 of 10 with workers of low
+priority. Without OpenSSL's exit handler it crashed in none of 30. If the application has initialized OpenSSL before it loads the
+library, the handler stays.

@@ -59,7 +59,7 @@ struct ControllerOptions {
   Duration cpu_sample_period = 3s;
   // The client packets that one proxy's machine should receive. A proxy count halves once half of
   // the proxies would have sufficed for `proxy_retention`.
-  double proxy_packets_per_second = 8000;
+  double proxy_packets_per_second = 4000;
   Duration proxy_sample_period = 1s;
   Duration proxy_retention = 600s;
   Duration coordinator_replacement_timeout = 10s;

@@ -34,8 +34,8 @@ class ProxyDemandTest : public RegistryFixture {
 TEST_F(ProxyDemandTest, CountsFollowASustainedLoadUpToTheMachineCount) {
   add_stateless_nodes(6);
   EXPECT_EQ(run_load(100'000, 50'000, 500ms), Counts(1, 1));
-  EXPECT_EQ(run_load(5000, 1000, 20s), Counts(1, 1));
-  EXPECT_EQ(run_load(25'000, 6000, 20s), Counts(4, 1));
+  EXPECT_EQ(run_load(2500, 500, 20s), Counts(1, 1));
+  EXPECT_EQ(run_load(12'500, 3000, 20s), Counts(4, 1));
   EXPECT_EQ(run_load(100'000, 50'000, 4s), Counts(5, 1));
   EXPECT_EQ(run_load(100'000, 50'000, 10s), Counts(3, 2));
 }
@@ -43,7 +43,7 @@ TEST_F(ProxyDemandTest, CountsFollowASustainedLoadUpToTheMachineCount) {
 TEST_F(ProxyDemandTest, CountsFallOnlyAfterTheRetention) {
   add_stateless_nodes(6);
   for (int cycle = 0; cycle < 4; ++cycle) {
-    EXPECT_EQ(run_load(25'000, 0, 5s), Counts(4, 1));
+    EXPECT_EQ(run_load(12'500, 0, 5s), Counts(4, 1));
     EXPECT_EQ(run_load(0, 0, options.proxy_retention / 2), Counts(4, 1));
   }
   EXPECT_EQ(run_load(0, 0, options.proxy_retention), Counts(2, 1));
