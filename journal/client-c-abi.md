@@ -142,3 +142,21 @@ in each transaction, which would explain 3 µs; this machine has no performance 
 Beside FoundationDB, the C ABI went from 3.3-3.4 times its transactions per client core to 3.5-4.6 times, on different machines. The
 goal of 5 is still missed. Not tried: profile-guided optimization, one timer for all reads of a turn (2.5% of the profile), and a
 point read without its four nested coroutine frames.
+
+## Several network threads
+
+One network thread limits a process, however many threads call it. Options:
+
+- FoundationDB's model assigns each database handle to a thread. The Python and Go bindings cache their handles, so programs would
+  have to change.
+- Starting threads under load would break the documented promise that one thread runs all callbacks.
+- **One client for each network thread behind every handle**, enabled by `client_threads_per_version`. The threads share nothing.
+
+`tenant-mix` through the library, with one process, TLS and 1,000 clients for each application thread. Two alternating runs of
+2 s each, at a load average of 100:
+
+| Application threads | Network threads | Transactions/s |
+|---|---|---|
+| 1 | 1 | 34,751; 34,795 |
+| 4 | 1 | 43,044; 41,325 |
+| 4 | 4 | 99,929; 107,353 |

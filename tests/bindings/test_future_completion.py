@@ -59,7 +59,9 @@ callback_event.wait()
 @pytest.mark.parametrize(
     "program", [STOP_NETWORK, FORK, DESTROY_DATABASE], ids=["stop", "fork", "destroy"]
 )
-def test_pending_and_later_futures_complete(client_environment, program):
+@pytest.mark.parametrize("thread_count", ["1", "3"])
+def test_pending_and_later_futures_complete(client_environment, program, thread_count):
+    client_environment["FDB_NETWORK_OPTION_CLIENT_THREADS_PER_VERSION"] = thread_count
     command = [sys.executable, "-c", PROLOGUE + program]
     result = subprocess.run(command, env=client_environment, capture_output=True, timeout=60)
     assert result.returncode == 0, result.stderr.decode()

@@ -70,3 +70,26 @@ def test_unmet_tls_requirement_prevents_opening(client_environment, variable, va
         text=True,
     )
     assert f"({code})" in result.stderr
+
+
+COUNT_CALLBACK_THREADS = """
+import queue, threading, fdb
+fdb.api_version(730)
+fdb.options.set_client_threads_per_version(2)
+database, thread_ids = fdb.open(), queue.Queue()
+
+def trigger_watch(key):
+    watch = database.get_and_watch(key)[1]
+    watch.on_ready(lambda _: thread_ids.put(threading.get_ident()))
+    database[key] = b"changed"
+    watch.wait()
+
+for key in (b"a", b"b", b"c"):
+    threading.Thread(target=trigger_watch, args=(key,)).start()
+print(len({thread_ids.get() for _ in range(3)}))
+"""
+
+
+def test_application_threads_share_the_requested_network_threads(client_environment):
+    command = [sys.executable, "-c", COUNT_CALLBACK_THREADS]
+    assert int(subprocess.check_output(command, env=client_environment, timeout=60)) == 2

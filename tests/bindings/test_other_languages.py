@@ -41,10 +41,14 @@ def run_in_project(tmp_path, client_environment):
     return run_command
 
 
-def test_c_program_races_cancellation_with_completion(run_in_project, client_environment):
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_c_program_races_cancellation_with_completion(
+    run_in_project, client_environment, thread_count
+):
     flags = [client_environment[name] for name in ("CGO_CFLAGS", "CGO_LDFLAGS")]
     run_in_project("c", "clang-19", "-Wall", "-Werror", "stress.c", *flags, "-lfdb_c", "-pthread")
-    assert "all checks passed" in run_in_project("c", "./a.out")
+    variable = f"FDB_NETWORK_OPTION_CLIENT_THREADS_PER_VERSION={thread_count}"
+    assert "all checks passed" in run_in_project("c", "env", variable, "./a.out")
 
 
 def test_go_binding(run_in_project):

@@ -31,19 +31,14 @@ Result<std::string> find_cluster_file(const char* path) {
   return Error{ErrorCode::no_cluster_file_found, {}};
 }
 
-fdb_error_t open_database(Result<ClusterFile> cluster_file, std::string path,
-                          FDBDatabase** result) {
-  Result<DatabaseOptions> options = make_database_options();
-  if (!options.is_ok()) return to_number(options.get_error().code);
-  if (!cluster_file.is_ok()) return to_number(cluster_file.get_error().code);
-
-  auto* handle = new FDBDatabase;
+void open_handle(DatabaseHandle* handle, ClusterFile cluster_file, std::string path,
+                 DatabaseOptions options) {
   handle->cluster_file_path = std::move(path);
-  handle->cluster_file = *std::move(cluster_file);
+  handle->cluster_file = std::move(cluster_file);
   // The application may change its working directory later.
   std::error_code error;
   const std::string absolute_path = std::filesystem::absolute(handle->cluster_file_path, error);
-  options->on_cluster_file_change = [handle, absolute_path](const ClusterFile& changed) {
+  options.on_cluster_file_change = [handle, absolute_path](const ClusterFile& changed) {
     handle->cluster_file = changed;
     // Many databases may share the file, and each write blocks the network thread for two syncs.
     const Result<ClusterFile> stored = read_cluster_file(absolute_path);
@@ -53,17 +48,28 @@ fdb_error_t open_database(Result<ClusterFile> cluster_file, std::string path,
       static_cast<void>(write_cluster_file(absolute_path, changed));
     }
   };
-  auto* posted_options = new DatabaseOptions(*std::move(options));
-  get_network_thread().post(Urgency::immediate, [handle, posted_options](BytesView, BytesView) {
+  auto* posted_options = new DatabaseOptions(std::move(options));
+  handle->get_thread().post(Urgency::immediate, [handle, posted_options](BytesView, BytesView) {
     const std::unique_ptr<DatabaseOptions> owned_options(posted_options);
     handle->database.emplace(get_network_thread().get_runtime(), handle->cluster_file,
                              std::move(*owned_options));
   });
-  *result = handle;
+}
+
+fdb_error_t open_database(Result<ClusterFile> cluster_file, std::string path,
+                          FDBDatabase** result) {
+  Result<DatabaseOptions> options = make_database_options();
+  if (!options.is_ok()) return to_number(options.get_error().code);
+  if (!cluster_file.is_ok()) return to_number(cluster_file.get_error().code);
+
+  *result = new FDBDatabase;
+  for (DatabaseHandle* handle : (*result)->get_handles()) {
+    open_handle(handle, *cluster_file, path, *options);
+  }
   return 0;
 }
 
-Task<Bytes> describe_client(FDBDatabase& handle) {
+Task<Bytes> describe_client(DatabaseHandle& handle) {
   const Status status = co_await handle.database->wait_until_connected(Duration::zero());
   nlohmann::json description{{"Healthy", status.is_ok()},
                              {"ConnectionRecord", handle.cluster_file.to_string()}};
@@ -71,7 +77,7 @@ Task<Bytes> describe_client(FDBDatabase& handle) {
   co_return description.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-Task<Result<uint64_t>> find_tenant_number(FDBTenant& handle) {
+Task<Result<uint64_t>> find_tenant_number(TenantHandle& handle) {
   const Result<TenantId> id =
       co_await handle.database->database->find_tenant_id(handle.tenant->get_name());
   CIRRUS_CO_RETURN_IF_ERROR(id);
@@ -93,38 +99,40 @@ fdb_error_t fdb_create_database_from_connection_string(const char* connection_st
                        {}, database);
 }
 
-void fdb_database_destroy(FDBDatabase* database) {
-  get_network_thread().post_destruction(Urgency::immediate, *database);
-}
+void fdb_database_destroy(FDBDatabase* database) { delete database; }
 
 fdb_error_t fdb_database_set_option(FDBDatabase* database, FDBDatabaseOption option,
                                     const uint8_t* value, int value_length) {
   DatabaseOptions trial_options;
   const Status status = apply_database_option(option, to_view(value, value_length), trial_options);
   if (!status.is_ok()) return to_number(status);
-  get_network_thread().post(
-      Urgency::deferred,
-      [database, option](BytesView copy, BytesView) {
-        int& disable_count = database->snapshot_read_your_writes_disable_count;
-        if (option == FDB_DB_OPTION_SNAPSHOT_RYW_DISABLE) ++disable_count;
-        if (option == FDB_DB_OPTION_SNAPSHOT_RYW_ENABLE) --disable_count;
-        static_cast<void>(apply_database_option(option, copy, database->database->get_options()));
-      },
-      to_view(value, value_length));
+  for (DatabaseHandle* handle : database->get_handles()) {
+    handle->get_thread().post(
+        Urgency::deferred,
+        [handle, option](BytesView copy, BytesView) {
+          int& disable_count = handle->snapshot_read_your_writes_disable_count;
+          if (option == FDB_DB_OPTION_SNAPSHOT_RYW_DISABLE) ++disable_count;
+          if (option == FDB_DB_OPTION_SNAPSHOT_RYW_ENABLE) --disable_count;
+          static_cast<void>(apply_database_option(option, copy, handle->database->get_options()));
+        },
+        to_view(value, value_length));
+  }
   return 0;
 }
 
 fdb_error_t fdb_database_open_tenant(FDBDatabase* database, const uint8_t* name, int name_length,
                                      FDBTenant** tenant) {
-  auto* handle = new FDBTenant;
-  get_network_thread().post(
-      Urgency::deferred,
-      [database, handle](BytesView copy, BytesView) {
-        handle->database = database;
-        handle->tenant = database->database->open_tenant(copy);
-      },
-      to_view(name, name_length));
-  *tenant = handle;
+  *tenant = new FDBTenant;
+  for (size_t index = 0; DatabaseHandle * parent : database->get_handles()) {
+    TenantHandle* handle = (*tenant)->get_handles()[index++];
+    handle->get_thread().post(
+        Urgency::deferred,
+        [parent, handle](BytesView copy, BytesView) {
+          handle->database = parent;
+          handle->tenant = parent->database->open_tenant(copy);
+        },
+        to_view(name, name_length));
+  }
   return 0;
 }
 
@@ -133,18 +141,18 @@ double fdb_database_get_main_thread_busyness(FDBDatabase* /*database*/) {
 }
 
 FDBFuture* fdb_database_get_client_status(FDBDatabase* database) {
-  return database->start_operation(
-      [database](BytesView, BytesView) { return describe_client(*database); });
+  DatabaseHandle* handle = database->get_local_handle();
+  return handle->start_operation(
+      [handle](BytesView, BytesView) { return describe_client(*handle); });
 }
 
 FDBFuture* fdb_tenant_get_id(FDBTenant* tenant) {
-  return tenant->start_operation(
-      [tenant](BytesView, BytesView) { return find_tenant_number(*tenant); });
+  TenantHandle* handle = tenant->get_local_handle();
+  return handle->start_operation(
+      [handle](BytesView, BytesView) { return find_tenant_number(*handle); });
 }
 
-void fdb_tenant_destroy(FDBTenant* tenant) {
-  get_network_thread().post_destruction(Urgency::immediate, *tenant);
-}
+void fdb_tenant_destroy(FDBTenant* tenant) { delete tenant; }
 
 // The futures of the cluster functions hold the path, and their getters create the objects.
 

@@ -1,22 +1,28 @@
 #pragma once
 
 #include "client/c_api/handle.h"
+#include "client/c_api/per_thread_handle.h"
 #include "client/database.h"
 
-// NOLINTBEGIN(readability-identifier-naming)
+namespace cirrus::c_api {
 
-struct FDB_database : cirrus::c_api::Handle {
+struct DatabaseHandle : Handle {
   // Empty if the database was opened from a connection string.
   std::string cluster_file_path;
-  cirrus::ClusterFile cluster_file;
+  ClusterFile cluster_file;
   // Each disabling option adds 1, and each enabling one subtracts 1. Transactions start from it.
   int snapshot_read_your_writes_disable_count = 0;
-  std::optional<cirrus::Database> database;
+  std::optional<Database> database;
 };
 
-struct FDB_tenant : cirrus::c_api::Handle {
-  boost::intrusive_ptr<FDBDatabase> database;
-  std::optional<cirrus::Tenant> tenant;
+struct TenantHandle : Handle {
+  boost::intrusive_ptr<DatabaseHandle> database;
+  std::optional<Tenant> tenant;
 };
 
+}  // namespace cirrus::c_api
+
+// NOLINTBEGIN(readability-identifier-naming)
+struct FDB_database : cirrus::c_api::PerThreadHandle<cirrus::c_api::DatabaseHandle> {};
+struct FDB_tenant : cirrus::c_api::PerThreadHandle<cirrus::c_api::TenantHandle> {};
 // NOLINTEND(readability-identifier-naming)

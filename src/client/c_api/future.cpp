@@ -96,8 +96,7 @@ fdb_error_t FDB_future::set_callback(FDBCallback callback, void* parameter) {
 
 void FDB_future::cancel() {
   if (is_ready()) return;
-  get_network_thread().post(Urgency::immediate,
-                            [this](BytesView, BytesView) { cancel_operation(); });
+  thread_->post(Urgency::immediate, [this](BytesView, BytesView) { cancel_operation(); });
 }
 
 void FDB_future::cancel_operation() {
@@ -108,9 +107,9 @@ void FDB_future::cancel_operation() {
 }
 
 void FDB_future::release() {
-  if (is_local_) return delete this;
+  if (thread_ == nullptr) return delete this;
   const bool can_wait = is_ready() && !is_value_large_;
-  get_network_thread().post_destruction(can_wait ? Urgency::deferred : Urgency::immediate, *this);
+  thread_->post_destruction(can_wait ? Urgency::deferred : Urgency::immediate, *this);
 }
 
 void FDB_future::destroy() {

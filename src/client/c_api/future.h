@@ -12,6 +12,8 @@
 
 namespace cirrus::c_api {
 
+class NetworkThread;
+
 // Results with the arrays through which C reads them. The arrays point into the owning member.
 struct RowArray {
   RangeResult result;
@@ -37,11 +39,12 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   template <typename Outcome>
   static FDBFuture* make_ready(Outcome outcome) {
     auto* future = new FDBFuture;
-    future->is_local_ = true;
     future->store(std::move(outcome));
     future->publish();
     return future;
   }
+
+  void set_thread(cirrus::c_api::NetworkThread& thread) { thread_ = &thread; }
 
   // The operation's side: store() once, then publish().
   template <typename Value>
@@ -113,7 +116,6 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
 
   std::atomic<int> flags_ = 0;
   uint16_t error_ = 0;
-  bool is_local_ = false;
   // A small value is freed later, by the thread that allocated it.
   bool is_value_large_ = false;
   // The getter calls that release_memory() has not matched yet, or kReleased.
@@ -123,6 +125,7 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   std::atomic<FDBCallback> callback_ = nullptr;
   void* callback_parameter_ = nullptr;
   std::coroutine_handle<> operation_;
+  cirrus::c_api::NetworkThread* thread_ = nullptr;  // Null after make_ready().
   std::variant<std::monostate, int64_t, cirrus::Bytes, std::optional<cirrus::Bytes>,
                cirrus::c_api::RowArray, cirrus::c_api::KeyArray, cirrus::c_api::StringArray>
       value_;

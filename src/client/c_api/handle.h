@@ -13,7 +13,7 @@ enum class OperationKind : uint8_t {
 };
 
 // A database, tenant or transaction of the C ABI. An application thread obtains it; from then on
-// the network thread alone uses its state and counts its references.
+// its network thread alone uses its state and counts its references.
 class Handle {
  public:
   Handle() = default;
@@ -21,9 +21,12 @@ class Handle {
   Handle& operator=(const Handle&) = delete;
   virtual ~Handle() = default;
 
+  NetworkThread& get_thread() const { return *thread_; }
+  void set_thread(NetworkThread& thread) { thread_ = &thread; }
+
   // A command that can affect a future must not be deferred. The first test saves a cache miss.
   Urgency get_urgency() const {
-    const bool is_immediate = get_network_thread().is_wake_pending() || has_operations();
+    const bool is_immediate = thread_->is_wake_pending() || has_operations();
     return is_immediate ? Urgency::immediate : Urgency::deferred;
   }
   bool has_operations() const { return operation_count_.load() > 0; }
@@ -36,7 +39,7 @@ class Handle {
   template <OperationKind kKind = OperationKind::request, typename Start>
   FDBFuture* start_operation(const Start& start, BytesView first = {}, BytesView second = {}) {
     ++operation_count_;
-    return get_network_thread().post_creation<FDBFuture>(
+    return thread_->post_creation<FDBFuture>(
         Urgency::immediate,
         [this, start](FDBFuture& future, BytesView first_copy, BytesView second_copy) {
           run_operation(future, *this, kKind, start(first_copy, second_copy));
@@ -58,8 +61,8 @@ class Handle {
   // A coroutine that starts at once, destroys itself on completion, and registers with its future.
   struct Operation {
     struct promise_type : PromiseBase {
-      promise_type(FDBFuture& future, const auto&... /*arguments*/) {
-        scheduler = &get_network_thread().get_runtime().get_scheduler();
+      promise_type(FDBFuture& future, Handle& handle, const auto&... /*arguments*/) {
+        scheduler = &handle.thread_->get_runtime().get_scheduler();
         future.set_operation(std::coroutine_handle<promise_type>::from_promise(*this));
       }
       static Operation get_return_object() { return {}; }
@@ -72,12 +75,12 @@ class Handle {
   struct OperationScope {
     OperationScope(Handle& owner, OperationKind kind)
         : handle(&owner), request_count(kind == OperationKind::request ? 1 : 0) {
-      get_network_thread().add_request_count(request_count);
+      handle->thread_->add_request_count(request_count);
     }
     OperationScope(const OperationScope&) = delete;
     OperationScope& operator=(const OperationScope&) = delete;
     ~OperationScope() {
-      get_network_thread().add_request_count(-request_count);
+      handle->thread_->add_request_count(-request_count);
       handle->finish_operation();
       --handle->operation_count_;
     }
@@ -101,6 +104,7 @@ class Handle {
   uint32_t reference_count_ = 1;
   // The members that application threads use begin here, and continue in a derived class.
   alignas(kCacheLineBytes) std::atomic<uint32_t> operation_count_ = 0;
+  NetworkThread* thread_ = nullptr;
 };
 
 }  // namespace cirrus::c_api

@@ -1,4 +1,4 @@
-// The process-wide functions of the C ABI: versions, errors and the network thread.
+// The process-wide functions of the C ABI: versions, errors and the network threads.
 
 #include "client/c_api/library.h"
 
@@ -14,7 +14,9 @@ constexpr int kMinApiVersion = 510;
 // The C ABI has no handle for this state, so it is the project's only mutable global.
 struct Library {
   std::atomic<int> api_version = 0;
-  std::atomic<NetworkThread*> network_thread = nullptr;
+  std::vector<NetworkThread> network_threads;  // Constant once is_network_set_up.
+  std::atomic<bool> is_network_set_up = false;
+  std::atomic<size_t> application_thread_count = 0;
   std::atomic<bool> has_network_run = false;
 
   std::mutex mutex;
@@ -28,28 +30,49 @@ Library& get_library() {
   return library;
 }
 
+constinit thread_local std::optional<size_t> network_thread_index;
+
 // The mutexes are held across fork(), so that the child inherits consistent state.
 void lock_before_fork() {
   get_library().mutex.lock();
-  get_network_thread().lock_before_fork();
+  for (NetworkThread& thread : get_network_threads()) thread.lock_before_fork();
 }
 
 template <ForkSide kSide>
 void unlock_after_fork() {
-  get_network_thread().unlock_after_fork(kSide);
+  for (NetworkThread& thread : get_network_threads()) thread.unlock_after_fork(kSide);
   get_library().mutex.unlock();
+}
+
+void run_network_thread(size_t index) {
+  Library& library = get_library();
+  network_thread_index = index;
+  get_network_thread().run();
+  std::unique_lock lock(library.mutex);
+  const auto hooks = library.completion_hooks;
+  lock.unlock();
+  for (const auto& [hook, parameter] : hooks) hook(parameter);
 }
 
 }  // namespace
 
-NetworkThread& get_network_thread() { return *get_library().network_thread; }
+std::span<NetworkThread> get_network_threads() { return get_library().network_threads; }
+
+size_t get_network_thread_index() {
+  if (!network_thread_index.has_value()) {
+    network_thread_index = get_library().application_thread_count++ % get_network_threads().size();
+  }
+  return *network_thread_index;
+}
+
+NetworkThread& get_network_thread() { return get_network_threads()[get_network_thread_index()]; }
 
 int get_api_version() { return get_library().api_version; }
 
 Result<DatabaseOptions> make_database_options() {
   Library& library = get_library();
-  if (library.network_thread == nullptr) return Error{ErrorCode::network_not_setup, {}};
-  CIRRUS_RETURN_IF_ERROR(get_network_thread().check_open());
+  if (!library.is_network_set_up) return Error{ErrorCode::network_not_setup, {}};
+  for (NetworkThread& thread : get_network_threads()) CIRRUS_RETURN_IF_ERROR(thread.check_open());
   DatabaseOptions options;
 
   const std::lock_guard lock(library.mutex);
@@ -107,8 +130,11 @@ fdb_error_t fdb_setup_network() {
   Library& library = get_library();
   const std::lock_guard lock(library.mutex);
   if (library.api_version == 0) return to_number(ErrorCode::api_version_unset);
-  if (library.network_thread != nullptr) return to_number(ErrorCode::network_already_setup);
-  library.network_thread = new NetworkThread;
+  if (library.is_network_set_up) return to_number(ErrorCode::network_already_setup);
+  const Result<size_t> thread_count = library.settings.get_thread_count();
+  if (!thread_count.is_ok()) return to_number(thread_count.get_error().code);
+  library.network_threads = std::vector<NetworkThread>(*thread_count);
+  library.is_network_set_up = true;
   pthread_atfork(lock_before_fork, unlock_after_fork<ForkSide::parent>,
                  unlock_after_fork<ForkSide::child>);
   return 0;
@@ -116,30 +142,30 @@ fdb_error_t fdb_setup_network() {
 
 fdb_error_t fdb_run_network() {
   Library& library = get_library();
-  if (library.network_thread == nullptr) return to_number(ErrorCode::network_not_setup);
+  if (!library.is_network_set_up) return to_number(ErrorCode::network_not_setup);
   if (library.has_network_run.exchange(true)) {
     return to_number(ErrorCode::network_cannot_be_restarted);
   }
-  if (const Status status = get_network_thread().check_open(); !status.is_ok()) {
+  if (const Status status = get_network_threads()[0].check_open(); !status.is_ok()) {
     return to_number(status);
   }
-  get_network_thread().run();
-  std::unique_lock lock(library.mutex);
-  const auto hooks = std::move(library.completion_hooks);
-  lock.unlock();
-  for (const auto& [hook, parameter] : hooks) hook(parameter);
+  std::vector<std::jthread> other_threads;
+  for (size_t index = 1; index < get_network_threads().size(); ++index) {
+    other_threads.emplace_back(run_network_thread, index);
+  }
+  run_network_thread(0);
   return 0;
 }
 
 fdb_error_t fdb_stop_network() {
-  if (get_library().network_thread == nullptr) return to_number(ErrorCode::network_not_setup);
-  get_network_thread().stop();
+  if (!get_library().is_network_set_up) return to_number(ErrorCode::network_not_setup);
+  for (NetworkThread& thread : get_network_threads()) thread.stop();
   return 0;
 }
 
 fdb_error_t fdb_add_network_thread_completion_hook(void (*hook)(void*), void* parameter) {
   Library& library = get_library();
-  if (library.network_thread == nullptr) return to_number(ErrorCode::network_not_setup);
+  if (!library.is_network_set_up) return to_number(ErrorCode::network_not_setup);
   const std::lock_guard lock(library.mutex);
   library.completion_hooks.emplace_back(hook, parameter);
   return 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "client/c_api/conversions.h"
 #include "client/c_api/network_thread.h"
 #include "client/options.h"
@@ -7,6 +9,11 @@
 namespace cirrus::c_api {
 
 // Requires: fdb_setup_network() has succeeded, as it has wherever a handle exists.
+std::span<NetworkThread> get_network_threads();
+
+// The network thread that is the calling thread, or else that serves its new transactions.
+// Application threads are assigned round-robin.
+size_t get_network_thread_index();
 NetworkThread& get_network_thread();
 
 // The version passed to fdb_select_api_version(), or 0.

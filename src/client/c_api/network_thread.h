@@ -21,7 +21,7 @@ enum class Urgency : uint8_t {
 
 enum class ForkSide : uint8_t { parent, child };
 
-// The event loop behind the C ABI, and its queue of commands from application threads.
+// An event loop behind the C ABI, and its queue of commands from application threads.
 //
 // The queue closes when the loop has stopped, and in the child of a fork(), which has no network
 // thread. Commands are then discarded, and all pending and later futures fail.
@@ -49,6 +49,7 @@ class NetworkThread {
       if (close_reason_.has_value()) return FDBFuture::make_ready(Error{*close_reason_, {}});
     }
     Object* object = std::get<ObjectPool<Object>>(pools_).take_object();
+    object->set_thread(*this);
     if (close_reason_.has_value()) return object;
     queued_.add_command([=](BytesView first_copy,
                             BytesView second_copy) { command(*object, first_copy, second_copy); },

@@ -1,8 +1,10 @@
 #include "client/c_api/option_values.h"
 
 #include <boost/algorithm/string.hpp>
+#include <charconv>
 #include <cstdlib>
 #include <limits>
+#include <thread>
 
 #include "base/serialization.h"
 
@@ -49,8 +51,26 @@ Status NetworkSettings::set_option(FDBNetworkOption option, BytesView value) {
   if (option == FDB_NET_OPTION_TLS_VERIFY_PEERS) {
     CIRRUS_RETURN_IF_ERROR(check_peer_criteria(Bytes(value)));
   }
+  if (option == FDB_NET_OPTION_CLIENT_THREADS_PER_VERSION) {
+    return parse_integer(value, 1, kMaxInteger,
+                         [&](int64_t count) { values_[option] = std::to_string(count); });
+  }
   values_[option] = value;
   return {};
+}
+
+Result<size_t> NetworkSettings::get_thread_count() const {
+  const Bytes text =
+      find_value(FDB_NET_OPTION_CLIENT_THREADS_PER_VERSION, "CLIENT_THREADS_PER_VERSION")
+          .value_or("1");
+  const char* text_end = text.data() + text.size();
+  unsigned count = 0;
+  if (std::from_chars(text.data(), text_end, count).ptr != text_end || count == 0) {
+    return make_error(ErrorCode::invalid_option_value,
+                      "client_threads_per_version {} is not a positive integer",
+                      escape_bytes(text));
+  }
+  return size_t{std::clamp(std::thread::hardware_concurrency(), 1U, count)};
 }
 
 std::optional<Bytes> NetworkSettings::find_value(FDBNetworkOption option,

@@ -10,7 +10,7 @@
 
 namespace cirrus::c_api {
 
-// The network options that affect the databases opened afterwards.
+// The network options that affect its set-up, and the databases opened afterwards.
 class NetworkSettings {
  public:
   // Fails like check_option_support().
@@ -19,6 +19,9 @@ class NetworkSettings {
   // The variable FDB_NETWORK_OPTION_<NAME> supplies an option that has not been set. Fails with
   // invalid_credential, or unsupported_operation if a variable has peer criteria.
   Status apply_to(DatabaseOptions& options) const;
+
+  // Returns client_threads_per_version, at most the core count. Fails with invalid_option_value.
+  Result<size_t> get_thread_count() const;
 
  private:
   std::optional<Bytes> find_value(FDBNetworkOption option, std::string_view name) const;

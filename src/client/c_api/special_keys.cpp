@@ -70,7 +70,7 @@ Error make_no_module_error(ErrorCode code, BytesView key) {
 
 }  // namespace
 
-Task<Result<std::optional<Bytes>>> SpecialKeys::get(FDBDatabase& database, BytesView key,
+Task<Result<std::optional<Bytes>>> SpecialKeys::get(DatabaseHandle& database, BytesView key,
                                                     Isolation isolation) {
   const bool is_tenant_key = key.starts_with(kTenantMapPrefix);
   return read_key(is_tenant_key ? copy_for_read(isolation) : SpecialKeys(), database, Bytes(key));
@@ -130,7 +130,7 @@ bool SpecialKeys::is_deleted(BytesView name) const {
          (name != kDefaultTenantName || is_default_deleted_);
 }
 
-Task<Result<std::optional<Bytes>>> SpecialKeys::read_key(SpecialKeys keys, FDBDatabase& database,
+Task<Result<std::optional<Bytes>>> SpecialKeys::read_key(SpecialKeys keys, DatabaseHandle& database,
                                                          Bytes key) {
   if (key == "\xff\xff/connection_string") co_return database.cluster_file.to_string();
   if (key == "\xff\xff/cluster_file_path") co_return database.cluster_file_path;

@@ -30,7 +30,8 @@ class SpecialKeys {
   void enable_writes() { are_writes_enabled_ = true; }
   bool has_writes() const { return !created_names_.empty() || !cleared_names_.is_empty(); }
 
-  Task<Result<std::optional<Bytes>>> get(FDBDatabase& database, BytesView key, Isolation isolation);
+  Task<Result<std::optional<Bytes>>> get(DatabaseHandle& database, BytesView key,
+                                         Isolation isolation);
   Task<Result<RangeResult>> get_range(Database& database, SelectedRange range);
   Status add_mutation(const MutationView& mutation);
 
@@ -53,7 +54,7 @@ class SpecialKeys {
   // `tenants` is the current listing of get_checked_names().
   Result<TenantChanges> plan_changes(const std::vector<TenantInfo>& tenants) const;
 
-  static Task<Result<std::optional<Bytes>>> read_key(SpecialKeys keys, FDBDatabase& database,
+  static Task<Result<std::optional<Bytes>>> read_key(SpecialKeys keys, DatabaseHandle& database,
                                                      Bytes key);
   static Task<Result<RangeResult>> read_range(SpecialKeys keys, Database& database,
                                               SelectedRange range);

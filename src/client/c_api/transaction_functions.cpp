@@ -16,7 +16,7 @@ Isolation to_isolation(fdb_bool_t is_snapshot) {
 
 void post_mutation(FDBTransaction* transaction, MutationType type, BytesView key, BytesView value) {
   transaction->record_modification();
-  get_network_thread().post(
+  transaction->get_thread().post(
       Urgency::deferred,
       [transaction, type](BytesView key_copy, BytesView value_copy) {
         transaction->add_mutation({type, key_copy, value_copy});
@@ -69,34 +69,37 @@ Task<Result<uint64_t>> get_approximate_size(Transaction& transaction) {
 }  // namespace
 
 fdb_error_t fdb_database_create_transaction(FDBDatabase* database, FDBTransaction** transaction) {
-  *transaction = get_network_thread().post_creation<FDBTransaction>(
+  DatabaseHandle* parent = database->get_local_handle();
+  *transaction = parent->get_thread().post_creation<FDBTransaction>(
       Urgency::deferred, [=, now = read_clock()](FDBTransaction& handle, BytesView, BytesView) {
-        handle.open(*database, database->database->get_default_tenant(), now);
+        handle.open(*parent, parent->database->get_default_tenant(), now);
       });
   return 0;
 }
 
 fdb_error_t fdb_tenant_create_transaction(FDBTenant* tenant, FDBTransaction** transaction) {
-  *transaction = get_network_thread().post_creation<FDBTransaction>(
+  TenantHandle* parent = tenant->get_local_handle();
+  *transaction = parent->get_thread().post_creation<FDBTransaction>(
       Urgency::deferred, [=, now = read_clock()](FDBTransaction& handle, BytesView, BytesView) {
-        handle.open(*tenant->database, *tenant->tenant, now);
+        handle.open(*parent->database, *parent->tenant, now);
       });
   return 0;
 }
 
 void fdb_transaction_destroy(FDBTransaction* transaction) {
-  get_network_thread().post_destruction(transaction->get_urgency(), *transaction);
+  transaction->get_thread().post_destruction(transaction->get_urgency(), *transaction);
 }
 
 void fdb_transaction_cancel(FDBTransaction* transaction) {
   transaction->record_modification();
-  get_network_thread().post(transaction->get_urgency(),
-                            [=](BytesView, BytesView) { transaction->get_transaction().cancel(); });
+  transaction->get_thread().post(transaction->get_urgency(), [=](BytesView, BytesView) {
+    transaction->get_transaction().cancel();
+  });
 }
 
 void fdb_transaction_reset(FDBTransaction* transaction) {
   transaction->record_reset();
-  get_network_thread().post(
+  transaction->get_thread().post(
       transaction->get_urgency(),
       [=, now = read_clock()](BytesView, BytesView) { transaction->reset(now); });
 }
@@ -106,7 +109,7 @@ fdb_error_t fdb_transaction_set_option(FDBTransaction* transaction, FDBTransacti
   if (const Status status = check_option_support(option); !status.is_ok()) return to_number(status);
   transaction->record_option();
   // Whether an earlier timeout has expired depends on when its replacement runs.
-  get_network_thread().post(
+  transaction->get_thread().post(
       option == FDB_TR_OPTION_TIMEOUT ? Urgency::immediate : Urgency::deferred,
       [=](BytesView copy, BytesView) { transaction->set_option(option, copy); },
       to_view(value, value_length));
@@ -115,7 +118,7 @@ fdb_error_t fdb_transaction_set_option(FDBTransaction* transaction, FDBTransacti
 
 void fdb_transaction_set_read_version(FDBTransaction* transaction, int64_t version) {
   transaction->record_modification();
-  get_network_thread().post(Urgency::deferred, [=](BytesView, BytesView) {
+  transaction->get_thread().post(Urgency::deferred, [=](BytesView, BytesView) {
     transaction->get_transaction().set_read_version(version);
   });
 }
@@ -212,7 +215,7 @@ void fdb_transaction_clear_range(FDBTransaction* transaction, const uint8_t* beg
 void fdb_transaction_atomic_op(FDBTransaction* transaction, const uint8_t* key, int key_length,
                                const uint8_t* operand, int operand_length, FDBMutationType type) {
   transaction->record_modification();
-  get_network_thread().post(
+  transaction->get_thread().post(
       Urgency::deferred,
       [=](BytesView key_copy, BytesView operand_copy) {
         transaction->apply_atomic(type, key_copy, operand_copy);
@@ -231,7 +234,7 @@ fdb_error_t fdb_transaction_add_conflict_range(FDBTransaction* transaction,
   if (type != FDB_CONFLICT_RANGE_TYPE_READ && type != FDB_CONFLICT_RANGE_TYPE_WRITE) {
     return to_number(ErrorCode::client_invalid_operation);
   }
-  get_network_thread().post(
+  transaction->get_thread().post(
       Urgency::deferred,
       [=](BytesView begin, BytesView end) {
         Transaction& native = transaction->get_transaction();
@@ -259,7 +262,7 @@ FDBFuture* fdb_transaction_get_approximate_size(FDBTransaction* transaction) {
 
 FDBFuture* fdb_transaction_commit(FDBTransaction* transaction) {
   if (transaction->claim_local_commit()) {
-    auto* future = get_network_thread().post_creation<FDBFuture>(
+    auto* future = transaction->get_thread().post_creation<FDBFuture>(
         Urgency::deferred, [=](FDBFuture&, BytesView, BytesView) {
           transaction->get_transaction().try_commit_locally();
         });

@@ -38,7 +38,7 @@ void FDB_transaction::finish_operation() {
                                std::memory_order_relaxed);
 }
 
-void FDB_transaction::open(FDBDatabase& database, Tenant tenant, Instant start_time) {
+void FDB_transaction::open(DatabaseHandle& database, Tenant tenant, Instant start_time) {
   database_ = &database;
   start_time_ = start_time;
   transaction_.emplace(*database.database, std::move(tenant));

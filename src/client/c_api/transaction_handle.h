@@ -23,7 +23,8 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
   // The rest is for the network thread only.
 
   // `start_time` is that of the application's call, from which the timeout counts.
-  void open(FDBDatabase& database, cirrus::Tenant tenant, cirrus::Instant start_time);
+  void open(cirrus::c_api::DatabaseHandle& database, cirrus::Tenant tenant,
+            cirrus::Instant start_time);
   void reset(cirrus::Instant start_time);
   void destroy() override;
   void set_option(FDBTransactionOption option, cirrus::BytesView value);
@@ -53,7 +54,7 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
   };
 
   void finish_operation() override;
-  void free_memory() override { cirrus::c_api::get_network_thread().recycle_object(this); }
+  void free_memory() override { get_thread().recycle_object(this); }
   void begin_attempt();
   void add_snapshot_disable_count(int increment);
 
@@ -64,7 +65,8 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
   std::atomic<bool> is_modified_ = false;
   std::atomic<cirrus::Instant> local_commit_deadline_{cirrus::Instant::min()};
 
-  alignas(cirrus::c_api::kCacheLineBytes) boost::intrusive_ptr<FDBDatabase> database_;
+  alignas(
+      cirrus::c_api::kCacheLineBytes) boost::intrusive_ptr<cirrus::c_api::DatabaseHandle> database_;
   std::optional<cirrus::Transaction> transaction_;
   cirrus::Instant start_time_;
   AttemptState attempt_;
