@@ -245,22 +245,28 @@ class MovePlanner {
     }
   }
 
-  // Returns the shard that narrows the gap most. A move for size must not open a gap in traffic,
-  // or the two goals would undo each other.
+  // Returns the shard that narrows the gap most; for traffic, most for each byte. A move for one
+  // quantity must not open a gap in the other, or the two goals would undo each other.
   const PlacedShard* choose_shard(const TeamLoad& source, const TeamLoad& destination,
                                   double Load::* quantity) const {
+    const bool is_for_traffic = quantity == &Load::traffic;
+    const double max_weight = layout_.team_mean.weight + get_weight_tolerance();
+    if (is_for_traffic && destination.load.weight > max_weight) return nullptr;
     const double gap = source.load.*quantity - destination.load.*quantity;
     const double traffic_headroom =
         std::max(layout_.team_mean.traffic * (1 + kTrafficTolerance / 2) - destination.load.traffic,
                  options_.min_busy_operations_per_second / 8);
     const PlacedShard* best = nullptr;
-    double best_gain = std::min(gap, layout_.shard_limit.*quantity) / 16;
+    const double min_gain = std::min(gap, layout_.shard_limit.*quantity) / 16;
+    double best_score = 0;
     for (const PlacedShard* shard : source.idle_shards) {
-      if (quantity == &Load::weight && shard->load.traffic > traffic_headroom) continue;
+      if (!is_for_traffic && shard->load.traffic > traffic_headroom) continue;
       const double gain = std::min(shard->load.*quantity, gap - shard->load.*quantity);
-      if (gain <= best_gain || !can_move(source, destination, shard->stored_bytes)) continue;
+      const double score = is_for_traffic ? gain / (1 + shard->load.weight) : gain;
+      if (gain <= min_gain || score <= best_score) continue;
+      if (!can_move(source, destination, shard->stored_bytes)) continue;
       best = shard;
-      best_gain = gain;
+      best_score = score;
     }
     return best;
   }

@@ -404,6 +404,25 @@ TEST_F(PlannerTest, SpreadsTheTrafficOfASmallBusyTenant) {
   expect_no_further_changes();
 }
 
+TEST_F(PlannerTest, SpreadsTheTrafficOfAWholeTeamWithoutUnbalancingSizes) {
+  add_nodes(6);
+  for (uint64_t index = 0; index < 2000; ++index) {
+    rows[make_absolute_key(tenant, encode_big_endian(index))] = {2 * kMebibyte};
+  }
+  run_rounds(60);
+  for (auto& [key, row] : rows) {
+    if (metadata.get_shards().find(key).value.owner == get_first_team().id)
+      row.reads_per_second = 100;
+  }
+  for (int round = 0; round < 60; ++round) {
+    run_rounds(1);
+    // The tolerance of a fifth, and one shard of an eighth.
+    ASSERT_LT(get_imbalance(&ShardLoad::stored_bytes), 1.33);
+  }
+  EXPECT_LT(get_imbalance(&ShardLoad::reads_per_second), 1.4);
+  expect_no_further_changes();
+}
+
 TEST_F(PlannerTest, ARepeatedTenantCreationIsIdempotentAndNeverResurrects) {
   const ChangeTenantsRequest request{.request_id = 5, .created_names = {"shop", "shop"}};
   const auto plan_changes = [this](const ChangeTenantsRequest& planned) {
