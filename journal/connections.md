@@ -116,7 +116,7 @@ The slowest transaction of any connected client, in seconds, in every run:
 | And the cluster file | 1.4 | 2.3 |
 | And six steps, while another benchmark had a higher priority | 42 with 8 elections; 43 | Not run |
 | And rare keepalives, and no resend | 0.39 | 8.9 |
-| All changes | 0.28; 0.26 | 4.2; 4.5 |
+| All changes | 0.28; 0.26; 1.3 | 4.2; 4.5; 2.4 |
 | All changes, servers and clients on 16 cores each | 0.52; 0.19; 0.20; 0.23 | 1.5; 0.98; 0.96; 1.6 |
 
 Fewer steps alone made things worse, because the queue and its keepalives lasted longer. On shared cores, a proxy with a backlog
