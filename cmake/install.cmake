@@ -25,7 +25,7 @@ endforeach()
 foreach(export CirrusKVCApi CirrusKVClient)
   install(EXPORT ${export} NAMESPACE CirrusKV:: DESTINATION lib/cmake/CirrusKV)
 endforeach()
-write_basic_package_version_file(CirrusKVConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(CirrusKVConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES packaging/CirrusKVConfig.cmake ${PROJECT_BINARY_DIR}/CirrusKVConfigVersion.cmake
         DESTINATION lib/cmake/CirrusKV)
 
