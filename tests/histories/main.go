@@ -40,6 +40,8 @@ func parseOptions(arguments []string) (options, error) {
 	flags.Int64Var(&o.client.Seed, "seed", 1, "the seed of the operations and faults")
 	flags.StringVar(&o.cluster.Executable, "cirruskv", "build/bin/cirruskv", "run: the server executable")
 	flags.IntVar(&o.cluster.NodeCount, "nodes", 7, "run: the number of nodes")
+	flags.IntVar(&o.cluster.CommitProxyCount, "commit-proxies", 2, "run: the number of commit proxies")
+	flags.IntVar(&o.cluster.LogGroupCount, "log-groups", 2, "run: the number of log groups")
 	flags.StringVar(&o.cluster.PortRange, "ports", "20000-29999", "run: the loopback ports to choose from, as FIRST-LAST")
 	flags.BoolVar(&o.cluster.HasExtendedFaults, "extended-faults", false, "run: also wipe two disks at once, and pause nodes past the trim hold")
 	if err := flags.Parse(arguments); err != nil {

@@ -21,9 +21,11 @@ const coordinatorCount = 5
 
 // Options configures a triple-replicated cluster. Each node is a zone and accepts every role.
 type Options struct {
-	Executable string
-	Directory  string
-	NodeCount  int
+	Executable       string
+	Directory        string
+	NodeCount        int
+	CommitProxyCount int
+	LogGroupCount    int
 	// PortRange has the form FIRST-LAST.
 	PortRange string
 	// Timeout bounds each wait for the cluster.
@@ -81,8 +83,9 @@ func StartCluster(options Options) (*Cluster, error) {
 	if err := c.startStoppedNodes(); err != nil {
 		return nil, err
 	}
-	if _, err := c.runCommand("create", "--replicas=3", "--commit-proxies=2", "--resolvers=2",
-		"--read-version-proxies=2", "--log-groups=2", "--spare-storage-nodes=1"); err != nil {
+	if _, err := c.runCommand("create", "--replicas=3", "--resolvers=2",
+		fmt.Sprint("--commit-proxies=", options.CommitProxyCount), fmt.Sprint("--log-groups=", options.LogGroupCount),
+		"--read-version-proxies=2", "--spare-storage-nodes=1"); err != nil {
 		return nil, err
 	}
 	return c, c.waitUntilHealthy()
