@@ -35,17 +35,38 @@ Task<Status> Attempt::prepare_reads() {
   if (tenant_ == nullptr && !requested_version_.has_value()) tenant_ = tenant_entry_->current;
   if (tenant_ == nullptr) tenant_status = co_await bind_tenant();
   if (!read_version_.has_value()) {
-    if (!requested_version_.has_value()) {
-      requested_version_ =
-          tenant_ == nullptr
-              ? context_.read_versions.request_read_version()
-              : context_.read_versions.request_read_version(tenant_->conflicting_commit);
-    }
+    request_read_version();
     const Result<Version>& version = co_await *requested_version_;
     CIRRUS_CO_RETURN_IF_ERROR(version);
     read_version_ = *version;
   }
   co_return tenant_status;
+}
+
+void Attempt::request_read_version() {
+  if (requested_version_.has_value()) return;
+  version_request_time_ = context_.runtime.get_time();
+  requested_version_ =
+      tenant_ == nullptr ? context_.read_versions.request_read_version()
+                         : context_.read_versions.request_read_version(tenant_->conflicting_commit);
+}
+
+bool Attempt::should_speculate() {
+  if (tenant_ == nullptr || read_version_.has_value()) return false;
+  // The keys of a conflict have just been written.
+  if (follows_conflict_ || !context_.options.are_first_reads_speculative) return false;
+  // A read that is too late for the attempt's request joins the next one, if that still saves time.
+  const bool is_version_due =
+      requested_version_.has_value() &&
+      (requested_version_->is_ready() || context_.runtime.get_time() - version_request_time_ >
+                                             context_.read_versions.get_latency() / 2);
+  return !is_version_due && tenant_->speculation.admit_read();
+}
+
+std::optional<Validation> Attempt::request_validation(KeyRangeView range) {
+  if (!should_speculate()) return std::nullopt;
+  request_read_version();
+  return context_.read_versions.request_validation({tenant_->id, range});
 }
 
 Task<Status> Attempt::bind_tenant() {

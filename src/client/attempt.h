@@ -56,9 +56,11 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
     }
   };
 
-  Attempt(DatabaseContext& context, boost::local_shared_ptr<TenantEntry> tenant_entry)
+  Attempt(DatabaseContext& context, boost::local_shared_ptr<TenantEntry> tenant_entry,
+          bool follows_conflict)
       : context_(context),
         tenant_entry_(std::move(tenant_entry)),
+        follows_conflict_(follows_conflict),
         writes_(&context.spare_mutations) {}
 
   DatabaseContext& get_context() { return context_; }
@@ -94,6 +96,10 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   Task<Status> bind_tenant();
   Task<Result<Version>> obtain_read_version();
   void set_read_version(Version version);
+
+  // Requests the read version, and the last write of `range`. Returns nothing if the read of
+  // `range` should wait for the read version instead.
+  std::optional<Validation> request_validation(KeyRangeView range);
 
   const std::optional<Version>& get_read_version() const { return read_version_; }
   const boost::local_shared_ptr<TenantShards>& get_tenant() const { return tenant_; }
@@ -134,13 +140,17 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   Version get_known_committed_version() const {
     return is_version_set_ ? 0 : read_version_.value_or(0);
   }
+  void request_read_version();
+  bool should_speculate();
   Task<Status> send_commit(size_t size_limit_bytes);
 
   DatabaseContext& context_;
   boost::local_shared_ptr<TenantEntry> tenant_entry_;
   boost::local_shared_ptr<TenantShards> tenant_;
   std::optional<Future<Result<Version>>> requested_version_;
+  Instant version_request_time_;
   std::optional<Version> read_version_;
+  bool follows_conflict_;
   bool is_version_set_ = false;
   bool is_commit_started_ = false;
   uint32_t running_read_count_ = 0;

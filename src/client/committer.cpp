@@ -6,10 +6,6 @@
 namespace cirrus::client {
 namespace {
 
-Version to_versions(Duration duration) {
-  return static_cast<Version>(to_seconds(duration) * kVersionsPerSecond);
-}
-
 // Whether the error says nothing about the transaction itself, so that it can be sent again.
 bool should_resend(ErrorCode code) {
   return code == ErrorCode::commit_expired || code == ErrorCode::generation_ended ||

@@ -5,6 +5,7 @@
 #include "base/range_map.h"
 #include "client/proxy_caller.h"
 #include "client/replica_set.h"
+#include "client/speculation_throttle.h"
 #include "protocol/proxy_messages.h"
 #include "runtime/future.h"
 
@@ -19,6 +20,7 @@ struct TenantShards {
   RangeMap<ReplicaSet*> shards{kRelativeKeyEnd};
   // Yields a committed version once the write behind the latest early conflict has committed.
   std::optional<Future<Version>> conflicting_commit;
+  SpeculationThrottle speculation;
 };
 
 using TenantLookupResult = Result<boost::local_shared_ptr<TenantShards>>;

@@ -63,6 +63,10 @@ struct DatabaseOptions {
   // Read version requests in flight; transactions that start meanwhile share the next one.
   uint32_t max_read_version_batches = 2;
 
+  // Whether a transaction's first reads run while it waits for its read version. The results are
+  // the same either way.
+  bool are_first_reads_speculative = true;
+
   uint32_t max_watch_count = 10'000;
   // A watch moves to another replica at this interval, in case its replica is frozen.
   Duration watch_renewal_interval = 10s;

@@ -11,13 +11,26 @@ ReadVersionBatcher::ReadVersionBatcher(Runtime& runtime, ProxyCaller& proxies,
       observation_(observation),
       tasks_(runtime.get_scheduler()) {}
 
-Future<Result<Version>> ReadVersionBatcher::request_read_version() {
+const ReadVersionBatcher::Batch& ReadVersionBatcher::get_unsent_batch() {
   if (!unsent_batch_.has_value()) {
     unsent_batch_.emplace();
     tasks_.spawn(send_batch());
   }
-  ++unsent_transaction_count_;
   return *unsent_batch_;
+}
+
+Future<Result<Version>> ReadVersionBatcher::request_read_version() {
+  ++request_.transaction_count;
+  return get_unsent_batch().version;
+}
+
+std::optional<Validation> ReadVersionBatcher::request_validation(const FirstRead& read) {
+  const size_t index = request_.first_reads.size();
+  if (index == kMaxFirstReadCount || read.get_max_bound_bytes() > kMaxFirstReadBoundBytes) {
+    return std::nullopt;
+  }
+  request_.first_reads.push_back(read);
+  return Validation{get_unsent_batch().last_writes, index};
 }
 
 Future<Result<Version>> ReadVersionBatcher::request_read_version(
@@ -42,16 +55,19 @@ Task<> ReadVersionBatcher::send_batch() {
   while (sent_batch_count_ >= options_.max_read_version_batches) co_await batch_answered_.wait();
   co_await wait_for_phase(TurnPhase::end_of_turn);
 
-  const Future<Result<Version>> batch = *std::exchange(unsent_batch_, std::nullopt);
-  const ReadVersionRequest request{std::exchange(unsent_transaction_count_, 0)};
+  const Instant send_time = runtime_.get_time();
   ++sent_batch_count_;
-  const Result<ReadVersionReply> reply = co_await proxies_.call_until_answered(request);
+  ReadVersionRequest request = std::exchange(request_, {.transaction_count = 0});
+  const Batch batch = *std::exchange(unsent_batch_, std::nullopt);
+  Result<ReadVersionReply> reply = co_await proxies_.call_until_answered(std::move(request));
+  latency_ = runtime_.get_time() - send_time;
   --sent_batch_count_;
   batch_answered_.notify_all();
 
-  if (!reply.is_ok()) co_return batch.set_value(reply.get_error());
+  batch.last_writes.set_value(reply.is_ok() ? std::move(reply->last_writes) : LastWrites{});
+  if (!reply.is_ok()) co_return batch.version.set_value(reply.get_error());
   observation_.record(reply->version, runtime_.get_time());
-  batch.set_value(reply->version);
+  batch.version.set_value(reply->version);
 }
 
 }  // namespace cirrus::client

@@ -6,6 +6,10 @@
 
 namespace cirrus::client {
 
+inline Version to_versions(Duration duration) {
+  return static_cast<Version>(to_seconds(duration) * kVersionsPerSecond);
+}
+
 // The highest version that this client knows to be committed, and when it learned of it.
 struct VersionObservation {
   Version version = 0;
@@ -16,6 +20,12 @@ struct VersionObservation {
     version = committed_version;
     time = now;
   }
+};
+
+// The resolvers' answer about one first read.
+struct Validation {
+  Future<LastWrites> last_writes;
+  size_t index = 0;
 };
 
 // Serves many transactions with one request.
@@ -31,7 +41,20 @@ class ReadVersionBatcher {
   // Also waits for `min_version`, which must yield a committed version, and returns the higher one.
   Future<Result<Version>> request_read_version(const std::optional<Future<Version>>& min_version);
 
+  // Adds `read` to the batch that has not been sent yet. Returns nothing if it exceeds a limit.
+  std::optional<Validation> request_validation(const FirstRead& read);
+  void count_first_read(bool is_hit) { ++(is_hit ? request_.hit_count : request_.miss_count); }
+
+  // Of the latest request.
+  Duration get_latency() const { return latency_; }
+
  private:
+  struct Batch {
+    Future<Result<Version>> version;
+    Future<LastWrites> last_writes;
+  };
+
+  const Batch& get_unsent_batch();
   Task<> raise_version(Future<Result<Version>> read_version, Future<Version> min_version,
                        Future<Result<Version>> result);
   Task<> send_batch();
@@ -40,8 +63,9 @@ class ReadVersionBatcher {
   ProxyCaller& proxies_;
   const DatabaseOptions& options_;
   VersionObservation& observation_;
-  std::optional<Future<Result<Version>>> unsent_batch_;
-  uint32_t unsent_transaction_count_ = 0;
+  std::optional<Batch> unsent_batch_;
+  ReadVersionRequest request_{.transaction_count = 0};  // Of the next batch.
+  Duration latency_{};
   uint32_t sent_batch_count_ = 0;
   Condition batch_answered_;
   TaskGroup tasks_;

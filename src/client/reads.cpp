@@ -1,5 +1,6 @@
 #include "client/reads.h"
 
+#include "client/first_read.h"
 #include "client/range_scan.h"
 
 namespace cirrus::client {
@@ -102,12 +103,8 @@ Task<Result<std::optional<Bytes>>> read_value(Attempt& attempt, Bytes key, Resul
   if (write->is_independent) co_return std::move(write->value);
   const bool is_recorded = isolation == Isolation::serializable && !write->operations.empty();
   const WriteSnapshot writes = is_recorded ? attempt.get_write_index() : nullptr;
-  if (!attempt.is_prepared()) {
-    const Status status = co_await attempt.prepare_reads();
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-  }
-  GetValueRequest request{attempt.get_read_context(), std::move(key)};
-  Result<GetValueReply> reply = co_await attempt.read_shard({request.key}, request);
+  GetValueRequest request{.key = std::move(key)};
+  Result<GetValueReply> reply = co_await read_stored_value(attempt, request);
   CIRRUS_CO_RETURN_IF_ERROR(reply);
   if (isolation == Isolation::serializable) attempt.get_writes().add_read_conflict(request.key);
   std::optional<Bytes> value = write->apply_to(std::move(reply->value));
@@ -125,14 +122,9 @@ Task<Result<RangeResult>> read_range(Attempt& attempt, KeyRange range, RangeOpti
   RangeScan scan(std::move(range), options, writes.get());
   GetRangeRequest request;
   while (scan.prepare_request(request)) {
-    if (!attempt.is_prepared()) {
-      const Status status = co_await attempt.prepare_reads();
-      CIRRUS_CO_RETURN_IF_ERROR(status);
-    }
-    request.context = attempt.get_read_context();
     const KeyRange& unread = scan.get_unread_range();
     Result<GetRangeReply> reply =
-        co_await attempt.read_shard({unread.begin, unread.end, options.is_reverse}, request);
+        co_await read_stored_rows(attempt, {unread.begin, unread.end, options.is_reverse}, request);
     CIRRUS_CO_RETURN_IF_ERROR(reply);
     scan.add_reply(request.range, *std::move(reply));
   }

@@ -141,6 +141,10 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
       if (reply.is_ok()) co_return reply;
       const Reaction reaction = classify_error(reply.get_error());
       if (reaction == Reaction::report) co_return reply;
+      if constexpr (requires { request.context; }) {
+        // The caller repeats a speculative read at its read version.
+        if (request.context.max_version != 0) co_return reply;
+      }
       if (reaction == Reaction::failover) {
         // Replicas that lag never learn that the shard has moved, so they cannot say so.
         if (!reply.has_error(ErrorCode::server_overloaded)) forget_shard(tenant, target);

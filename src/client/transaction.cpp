@@ -55,9 +55,13 @@ Transaction::Transaction(Database& database, Tenant tenant)
       options_(context_.options.transaction),
       start_time_(context_.runtime.get_time()),
       identity_(context_.retry_identities.take_identity()),
-      attempt_(new Attempt(context_, tenant_.entry_)) {}
+      attempt_(make_attempt()) {}
 
 Transaction::~Transaction() { discard_attempt(); }
+
+boost::intrusive_ptr<Attempt> Transaction::make_attempt() const {
+  return new Attempt(context_, tenant_.entry_, identity_.conflict_count > 0);
+}
 
 void Transaction::discard_attempt() {
   if (attempt_->has_conflicted()) context_.retry_identities.record_discarded_conflict(identity_);
@@ -350,7 +354,7 @@ Task<Status> Transaction::on_error(Error error) {
   if (!is_retried) co_return error;
   ++retry_count_;
   if (error.code == ErrorCode::not_committed) ++identity_.conflict_count;
-  attempt_ = new Attempt(context_, tenant_.entry_);
+  attempt_ = make_attempt();
   co_return Status();
 }
 
@@ -389,7 +393,7 @@ void Transaction::reset() {
   start_time_ = context_.runtime.get_time();
   identity_ = context_.retry_identities.take_identity();
   retry_count_ = 0;
-  attempt_ = new Attempt(context_, tenant_.entry_);
+  attempt_ = make_attempt();
 }
 
 }  // namespace cirrus

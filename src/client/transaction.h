@@ -142,6 +142,7 @@ class Transaction {
   // As check_usable(), but a failure also ends the futures that wait for the commit.
   Status check_committable();
   void add_mutation(const MutationView& mutation);
+  boost::intrusive_ptr<client::Attempt> make_attempt() const;
   void discard_attempt();
   Duration get_remaining_time() const;
   Duration draw_conflict_delay();

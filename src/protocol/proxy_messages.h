@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "protocol/last_write_messages.h"
 #include "protocol/mutation.h"
 #include "protocol/outcome_record.h"
 
@@ -11,7 +12,8 @@ namespace cirrus {
 
 struct ReadVersionReply {
   Version version = 0;
-  CIRRUS_FIELDS((1, version));
+  LastWrites last_writes;  // Of the request's `first_reads`.
+  CIRRUS_FIELDS((1, version), (2, last_writes));
 };
 
 // One request serves every transaction that the client batched into it.
@@ -21,7 +23,11 @@ struct ReadVersionRequest {
   using Reply = ReadVersionReply;
 
   uint32_t transaction_count = 1;
-  CIRRUS_FIELDS((1, transaction_count));
+  FirstReadList first_reads;
+  // The outcomes of the client's first reads since its previous request, for the metrics.
+  uint32_t hit_count = 0;
+  uint32_t miss_count = 0;
+  CIRRUS_FIELDS((1, transaction_count), (2, first_reads), (3, hit_count), (4, miss_count));
 };
 
 struct ShardLocation {

@@ -17,12 +17,16 @@ struct ReadContext {
   Version version = 0;
   // False if the application chose the version: it is served only once known committed.
   bool is_known_committed = true;
-  CIRRUS_FIELDS((1, tenant), (2, version), (3, is_known_committed));
+  // If not 0, a read of a value or a range waits for no version. The node chooses the newest one up
+  // to this limit that it has applied and knows to be committed, as `version` is.
+  Version max_version = 0;
+  CIRRUS_FIELDS((1, tenant), (2, version), (3, is_known_committed), (4, max_version));
 };
 
 struct GetValueReply {
   std::optional<Bytes> value;
-  CIRRUS_FIELDS((1, value));
+  Version version = 0;  // That was read.
+  CIRRUS_FIELDS((1, value), (2, version));
 };
 
 struct GetValueRequest {
@@ -38,7 +42,8 @@ struct GetRangeReply {
   KeyValueList rows;
   // False if `rows` completes the range. True requires at least one row; continue after the last.
   bool has_more = false;
-  CIRRUS_FIELDS((1, rows), (2, has_more));
+  Version version = 0;  // That was read.
+  CIRRUS_FIELDS((1, rows), (2, has_more), (3, version));
 };
 
 // The node must own all of `range`. It stops at `row_limit` rows, after the row that reaches

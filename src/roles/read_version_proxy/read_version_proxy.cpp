@@ -8,6 +8,28 @@
 namespace cirrus::read_version_proxy {
 namespace {
 
+Status authorize_read(TenantId tenant, const rpc::Principal& principal) {
+  if (principal.can_read(tenant)) return {};
+  return make_error(ErrorCode::permission_denied, "the credential cannot read tenant {:x}", tenant);
+}
+
+Status check_first_reads(const FirstReadList& reads, const rpc::Principal& principal) {
+  if (reads.size() > kMaxFirstReadCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the request has {} first reads; the limit is {}", reads.size(),
+                      kMaxFirstReadCount);
+  }
+  for (const FirstRead& read : reads) {
+    CIRRUS_RETURN_IF_ERROR(authorize_read(read.tenant, principal));
+    if (read.get_max_bound_bytes() > kMaxFirstReadBoundBytes) {
+      return make_error(ErrorCode::key_too_large,
+                        "a bound of a first read has {} bytes; the limit is {}",
+                        read.get_max_bound_bytes(), kMaxFirstReadBoundBytes);
+    }
+  }
+  return {};
+}
+
 class ReadVersionProxy final : public Role {
  public:
   ReadVersionProxy(RoleContext context, const ReadVersionProxyOptions& options,
@@ -26,8 +48,11 @@ class ReadVersionProxy final : public Role {
   RoleHealth get_health() const override { return health_.get_health(); }
 
   std::vector<Metric> get_metrics() const override {
-    return {{"transactions_total", static_cast<double>(transaction_count_)},
-            {"batches_total", static_cast<double>(batcher_.get_batch_count())}};
+    std::vector<Metric> metrics = {make_metric("transactions_total", transaction_count_),
+                                   make_metric("first_read_hits_total", hit_count_),
+                                   make_metric("first_read_misses_total", miss_count_)};
+    batcher_.append_metrics(metrics);
+    return metrics;
   }
 
  private:
@@ -35,8 +60,12 @@ class ReadVersionProxy final : public Role {
 
   void handle_read_version(const ReadVersionRequest& request,
                            rpc::Responder<ReadVersionReply> responder) {
+    const Status status = check_first_reads(request.first_reads, responder.get_principal());
+    if (!status.is_ok()) return responder.fail(status.get_error());
     transaction_count_ += request.transaction_count;
-    batcher_.add_request(request.transaction_count, std::move(responder));
+    hit_count_ += request.hit_count;
+    miss_count_ += request.miss_count;
+    batcher_.add_request(request, std::move(responder));
   }
 
   Task<> handle_locate(LocateRequest request, rpc::Responder<LocateReply> responder) {
@@ -49,10 +78,7 @@ class ReadVersionProxy final : public Role {
 
   Task<Result<LocateReply>> locate(LocateRequest request, rpc::Principal principal) {
     const bool is_bucket = is_outcome_bucket(request.tenant);
-    if (!is_bucket && !principal.can_read(request.tenant)) {
-      co_return make_error(ErrorCode::permission_denied, "the credential cannot read tenant {:x}",
-                           request.tenant);
-    }
+    if (!is_bucket) CIRRUS_CO_RETURN_IF_ERROR(authorize_read(request.tenant, principal));
     CIRRUS_CO_RETURN_IF_ERROR(check_range(request.range.begin, request.range.end));
     Status status = co_await wait_for_metadata(start_version_);
     CIRRUS_CO_RETURN_IF_ERROR(status);
@@ -112,6 +138,8 @@ class ReadVersionProxy final : public Role {
   ReadVersionProxyOptions options_;
   Version start_version_;
   uint64_t transaction_count_ = 0;
+  uint64_t hit_count_ = 0;
+  uint64_t miss_count_ = 0;
   HealthReporter health_;
   VersionBatcher batcher_;
   rpc::Service service_;

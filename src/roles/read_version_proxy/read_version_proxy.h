@@ -15,6 +15,8 @@ struct ReadVersionProxyOptions {
   // Unanswered requests. The credentials of one tenant can take half of them. A connection
   // that has none may add one beyond this limit.
   size_t max_queued_requests = 100'000;
+  // Unanswered first reads, shared in the same way. Clients repeat those beyond the limit.
+  size_t max_first_reads = 16'384;
   size_t max_located_shards = 64;
   // How long a request waits for the metadata follower to catch up.
   Duration metadata_timeout = 2s;

@@ -11,6 +11,9 @@ namespace {
 // A batch visits one log group. It yields to the logs' reports at the sequencer, but no further.
 constexpr size_t kMaxPacedLogGroupCount = 2;
 
+// How long a confirmed version waits for a resolver. A repeated read costs about as much.
+constexpr Duration kMinResolverTimeout = 5ms;
+
 }  // namespace
 
 VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOptions& options,
@@ -22,15 +25,17 @@ VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOption
       pacer_(options.pacing, view_->read_version_proxies.size(),
              std::min(view_->get_generation().log_groups.size(), kMaxPacedLogGroupCount)),
       slots_(options.max_queued_requests),
+      first_read_slots_(options.max_first_reads),
       batch_tasks_(context.runtime.get_scheduler()),
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(send_batches());
 }
 
-void VersionBatcher::add_request(uint32_t transaction_count,
+void VersionBatcher::add_request(const ReadVersionRequest& request,
                                  rpc::Responder<ReadVersionReply> responder) {
-  pacer_.count_transactions(transaction_count);
-  std::optional<TenantSlots::Slot> slot = slots_.try_acquire(responder.get_principal().tenant);
+  pacer_.count_transactions(request.transaction_count);
+  const TenantId tenant = responder.get_principal().tenant;
+  std::optional<TenantSlots::Slot> slot = slots_.try_acquire(tenant);
   size_t& queued_count = queued_request_counts_[responder.get_connection_id()];
   // A busy client retakes its slot one round trip after each reply, so a client that backs off
   // would starve. A connection's only request therefore needs no slot.
@@ -41,7 +46,20 @@ void VersionBatcher::add_request(uint32_t transaction_count,
                                      slots_.get_used_count()));
   }
   ++queued_count;
-  get_next_batch().requests.push_back({std::move(responder), std::move(slot)});
+  Batch& batch = get_next_batch();
+  const FirstReadList& reads = request.first_reads;
+  std::optional<TenantSlots::Slot> read_slot =
+      reads.empty() ? std::nullopt : first_read_slots_.try_acquire(tenant, reads.size());
+  const auto slice =
+      read_slot.has_value() ? batch.query->add_reads(reads) : LastWriteQuery::Slice{};
+  batch.requests.push_back({std::move(responder), std::move(slot), std::move(read_slot), slice,
+                            context_.runtime.get_time()});
+}
+
+void VersionBatcher::append_metrics(std::vector<Metric>& metrics) const {
+  metrics.push_back(make_metric("batches_total", batch_count_));
+  queue_durations_.append_metrics("queue", metrics);
+  confirmation_durations_.append_metrics("confirmation", metrics);
 }
 
 VersionBatcher::VersionFuture VersionBatcher::join_next_batch() { return get_next_batch().result; }
@@ -62,6 +80,7 @@ Task<> VersionBatcher::send_batches() {
     if (delay > 0s) co_await sleep_for(delay);
     co_await wait_for_phase(TurnPhase::end_of_turn);
     pacer_.record_batch_start(context_.runtime.get_time());
+    next_batch_->send_time = context_.runtime.get_time();
     sent_batches_.emplace(batch_count_, *std::exchange(next_batch_, std::nullopt));
     batch_tasks_.spawn(run_batch(batch_count_++));
   }
@@ -70,7 +89,14 @@ Task<> VersionBatcher::send_batches() {
 // A confirmed version also answers the earlier batches, whose requests arrived before this batch
 // was sent. A slow log then delays them only until another group has confirmed.
 Task<> VersionBatcher::run_batch(uint64_t batch_index) {
-  const Result<CommittedVersionReply> result = co_await fetch_confirmed_version(batch_index);
+  const std::shared_ptr<LastWriteQuery> query = sent_batches_.at(batch_index).query;
+  const Instant send_time = context_.runtime.get_time();
+  const Result<CommittedVersionReply> result =
+      co_await fetch_confirmed_version(batch_index, *query);
+  if (result.is_ok()) {
+    co_await query->collect_replies(
+        std::max(kMinResolverTimeout, context_.runtime.get_time() - send_time));
+  }
   is_contended_ = result.is_ok() && result->is_contended;
   if (is_contended_) context_.runtime.request_polling();
   const auto begin =
@@ -84,28 +110,39 @@ Task<> VersionBatcher::run_batch(uint64_t batch_index) {
 }
 
 void VersionBatcher::release_requests(const Batch& batch) {
+  confirmation_durations_.record_duration(context_.runtime.get_time() - batch.send_time,
+                                          batch.requests.size());
   for (const Request& request : batch.requests) {
+    queue_durations_.record_duration(batch.send_time - request.arrival_time);
     const auto position = queued_request_counts_.find(request.responder.get_connection_id());
     if (--position->second == 0) queued_request_counts_.erase(position);
   }
 }
 
 void VersionBatcher::Batch::send_result(const Result<CommittedVersionReply>& reply) {
-  for (auto& [responder, slot] : requests) {
-    reply.is_ok() ? responder.reply({reply->committed_version}) : responder.fail(reply.get_error());
+  for (Request& request : requests) {
+    if (reply.is_ok()) {
+      request.responder.reply(
+          {reply->committed_version, query->get_last_writes(request.first_reads)});
+    } else {
+      request.responder.fail(reply.get_error());
+    }
   }
   result.set_value(reply);
 }
 
 // Recovery fences a replica of every log group before a new generation commits, so the
 // confirmations of one whole group prove that the sequencer's answer is current.
-Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version(uint64_t batch_index) {
+Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version(uint64_t batch_index,
+                                                                            LastWriteQuery& query) {
   const std::vector<LogGroup>& groups = view_->get_generation().log_groups;
   const std::vector<RoleInstance>& logs = groups[batch_index % groups.size()].replicas;
   const RoleInstance& sequencer = view_->transaction_roles.sequencer;
 
   const Instant deadline = context_.runtime.get_time() + options_.confirmation_timeout;
   auto version_call = context_.transport.call(sequencer.get_endpoint(), CommittedVersionRequest{});
+  // In this order, a resolver beside the sequencer has resolved the version that is returned.
+  query.send_requests(context_.transport, view_->transaction_roles.resolvers);
   std::vector<rpc::Call<ConfirmOpenReply>> confirmations;
   confirmations.reserve(logs.size());
   for (const RoleInstance& log : logs) {

@@ -3,10 +3,12 @@
 #include <map>
 #include <vector>
 
+#include "cluster/duration_histogram.h"
 #include "cluster/health_reporter.h"
 #include "cluster/tenant_slots.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"
+#include "roles/read_version_proxy/last_write_query.h"
 #include "roles/read_version_proxy/read_version_proxy.h"
 #include "rpc/responder.h"
 #include "runtime/future.h"
@@ -22,17 +24,20 @@ class VersionBatcher {
   VersionBatcher(RoleContext context, const ReadVersionProxyOptions& options,
                  HealthReporter& health);
 
-  void add_request(uint32_t transaction_count, rpc::Responder<ReadVersionReply> responder);
+  void add_request(const ReadVersionRequest& request, rpc::Responder<ReadVersionReply> responder);
 
   // For the proxy's own handlers.
   VersionFuture join_next_batch();
 
-  uint64_t get_batch_count() const { return batch_count_; }
+  void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
   struct Request {
     rpc::Responder<ReadVersionReply> responder;
     std::optional<TenantSlots::Slot> slot;
+    std::optional<TenantSlots::Slot> first_read_slot;
+    LastWriteQuery::Slice first_reads;
+    Instant arrival_time;
   };
 
   struct Batch {
@@ -40,13 +45,17 @@ class VersionBatcher {
 
     std::vector<Request> requests;
     VersionFuture result;
+    // Shared with run_batch(), which outlives a batch that a later one answers.
+    std::shared_ptr<LastWriteQuery> query = std::make_shared<LastWriteQuery>();
+    Instant send_time;
   };
 
   Batch& get_next_batch();
   Task<> send_batches();
   Task<> run_batch(uint64_t batch_index);
   void release_requests(const Batch& batch);
-  Task<Result<CommittedVersionReply>> fetch_confirmed_version(uint64_t batch_index);
+  Task<Result<CommittedVersionReply>> fetch_confirmed_version(uint64_t batch_index,
+                                                              LastWriteQuery& query);
   Error convert_error(const RoleInstance& peer, const Error& error);
 
   RoleContext context_;
@@ -55,12 +64,15 @@ class VersionBatcher {
   std::shared_ptr<const ClusterView> view_;  // Of the generation that this proxy serves.
   BatchPacer pacer_;
   TenantSlots slots_;
+  TenantSlots first_read_slots_;
   HashMap<uint64_t, size_t> queued_request_counts_;  // By connection id.
   bool is_contended_ = false;
   std::optional<Batch> next_batch_;
   Condition has_next_batch_;
   std::map<uint64_t, Batch> sent_batches_;  // The unanswered ones, by batch index.
   uint64_t batch_count_ = 0;
+  DurationHistogram queue_durations_;
+  DurationHistogram confirmation_durations_;
   TaskGroup batch_tasks_;
   TaskGroup tasks_;
 };

@@ -7,9 +7,9 @@ namespace cirrus::resolver {
 constexpr uint32_t kPrefetchCount = 16;
 
 BatchResolver::BatchResolver(const ResolverOptions& options, Version start_version,
-                             Version read_window, Instant now)
+                             Version read_window, Instant now, uint64_t hash_seed)
     : version_(start_version),
-      conflicts_(start_version, read_window, options),
+      conflicts_(start_version, read_window, options, hash_seed),
       retries_(options),
       sampler_(start_version, now) {}
 
@@ -17,6 +17,7 @@ ResolveReply BatchResolver::resolve_batch(const ResolveRequest& request) {
   CIRRUS_ASSERT(request.previous_version == version_);
   version_ = request.version;
   conflicts_.begin_batch(version_, request.owned_range);
+  if (request.has_unlisted_writes) conflicts_.record_unlisted_writes();
   ResolveReply reply;
   uint32_t index = 0;
   auto ahead = request.transactions.begin();
@@ -40,6 +41,13 @@ ResolveReply BatchResolver::resolve_batch(const ResolveRequest& request) {
   transaction_count_ += index;
   rejection_count_ += reply.rejections.size();
   return reply;
+}
+
+LastWrites BatchResolver::find_last_writes(const FirstReadList& reads) {
+  LastWrites result{version_};
+  result.versions.reserve(reads.size());
+  for (const FirstRead& read : reads) result.versions.push_back(conflicts_.find_last_write(read));
+  return result;
 }
 
 Verdict BatchResolver::check_transaction(const ConflictRanges& transaction, bool is_contended) {

@@ -11,9 +11,10 @@ namespace cirrus::resolver {
 class BatchResolver {
  public:
   BatchResolver(const ResolverOptions& options, Version start_version, Version read_window,
-                Instant now);
+                Instant now, uint64_t hash_seed = 0);
 
   ResolveReply resolve_batch(const ResolveRequest& request);
+  LastWrites find_last_writes(const FirstReadList& reads);
 
   Version get_version() const { return version_; }
   RetryScheduler& get_retries() { return retries_; }

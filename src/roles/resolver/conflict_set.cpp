@@ -8,9 +8,21 @@
 #include "protocol/key_space.h"
 
 namespace cirrus::resolver {
+namespace {
 
-ConflictSet::ConflictSet(Version start_version, Version read_window, const ResolverOptions& options)
-    : read_window_(read_window),
+// A first read is rarely this far behind the resolver, so earlier writes are not worth a scan.
+constexpr Version kScanHorizon = kVersionsPerSecond / 10;
+// Limits the scans for one tenant to about 2% of a core.
+constexpr int64_t kScanStepsPerVersion = 2;
+// Each scan may use only a part of the allowance, so all scans shorten as their rate rises.
+constexpr int64_t kScansPerAllowance = 128;
+
+}  // namespace
+
+ConflictSet::ConflictSet(Version start_version, Version read_window, const ResolverOptions& options,
+                         uint64_t hash_seed)
+    : hash_seed_(hash_seed),
+      read_window_(read_window),
       version_(start_version),
       oldest_read_version_(start_version),
       budget_{.max_tree_version_span = read_window / 2, .max_bytes = options.max_history_bytes},
@@ -48,7 +60,8 @@ void ConflictSet::sweep_tenants(Version elapsed_versions) {
     TenantWrites& writes = entry->second;
     writes.keys.discard_through(oldest_read_version_);
     writes.ranges.discard_through(oldest_read_version_);
-    if (writes.keys.is_empty() && writes.ranges.is_empty()) {
+    if (writes.keys.is_empty() && writes.ranges.is_empty() &&
+        writes.unlisted_write_version <= oldest_read_version_) {
       tenants_.erase(entry);
     } else {
       sweep_order_.push_back(entry->first);
@@ -63,8 +76,7 @@ ConflictSet::TenantWrites& ConflictSet::find_or_add_tenant(TenantId tenant) {
 }
 
 void ConflictSet::prefetch(const ConflictRanges& transaction) {
-  __builtin_prefetch(
-      &get_slot(compute_checksum(transaction.writes.begin()->begin, transaction.tenant)));
+  __builtin_prefetch(&get_slot(hash_key(transaction.tenant, transaction.writes.begin()->begin)));
   const auto writes = tenants_.find(transaction.tenant);
   if (writes != tenants_.end()) writes->second.keys.prefetch_end();
 }
@@ -83,6 +95,47 @@ void ConflictSet::record_writes(const ConflictRanges& transaction) {
   for (const KeyRangeView& write : transaction.writes) {
     record_write(writes, transaction.tenant, write);
   }
+  if (transaction.has_unlisted_writes) writes.unlisted_write_version = version_;
+}
+
+Version ConflictSet::find_last_write(const FirstRead& read) {
+  if (read.range.begin >= read.range.end || !is_owned(read)) return version_;
+  Version version = std::max(oldest_read_version_, unlisted_write_version_);
+  version = find_last_handover(read.tenant, read.range, version);
+  const auto entry = tenants_.find(read.tenant);
+  if (entry == tenants_.end()) return version;
+  TenantWrites& writes = entry->second;
+  if (read.range.is_single_key()) version = std::max(version, find_last_key_write(read));
+  return std::max(
+      {version, writes.unlisted_write_version, scan_for_last_write(writes, read.range)});
+}
+
+Version ConflictSet::find_last_key_write(const FirstRead& read) {
+  const uint64_t key_hash = hash_key(read.tenant, read.range.begin);
+  const KeySlot& slot = get_slot(key_hash);
+  return slot.has_key(read.tenant, key_hash) ? slot.version : slot.evicted_version;
+}
+
+Version ConflictSet::scan_for_last_write(TenantWrites& writes, KeyRangeView range) const {
+  const Version horizon = std::max(version_ - kScanHorizon, oldest_read_version_);
+  const Version charge_version = std::max(writes.scan_charge_version, horizon);
+  const int64_t max_step_count =
+      (version_ - charge_version) * kScanStepsPerVersion / kScansPerAllowance;
+  int64_t step_count = max_step_count;
+  Version version = writes.ranges.find_last_write(range, horizon, step_count);
+  if (!range.is_single_key()) {
+    version = std::max(version, writes.keys.find_last_write(range, horizon, step_count));
+  }
+  writes.scan_charge_version =
+      charge_version + (max_step_count - step_count) / kScanStepsPerVersion;
+  return version;
+}
+
+bool ConflictSet::is_owned(const FirstRead& read) const {
+  const bool is_inner_tenant = get_tenant_of_key(owned_range_.begin) < read.tenant &&
+                               read.tenant < get_tenant_of_key(owned_range_.end);
+  return is_inner_tenant ||
+         owned_range_.contains(make_absolute_range(read.tenant, read.range.begin, read.range.end));
 }
 
 bool ConflictSet::has_conflict(TenantWrites& writes, const ConflictRanges& transaction,
@@ -93,29 +146,30 @@ bool ConflictSet::has_conflict(TenantWrites& writes, const ConflictRanges& trans
                                     ? is_key_written(writes, transaction, read)
                                     : writes.keys.intersects_after(read, read_version);
   return has_key_conflict || writes.ranges.intersects_after(read, read_version) ||
-         is_range_gained(transaction, read);
+         find_last_handover(transaction.tenant, read, read_version) > read_version;
 }
 
 // Two keys of one tenant with the same 64-bit hash can cause a false conflict, never a missed one.
 bool ConflictSet::is_key_written(TenantWrites& writes, const ConflictRanges& transaction,
                                  KeyRangeView read) {
-  const uint64_t key_hash = compute_checksum(read.begin, transaction.tenant);
+  const uint64_t key_hash = hash_key(transaction.tenant, read.begin);
   const KeySlot& slot = get_slot(key_hash);
   if (slot.version <= transaction.read_version) return false;
-  if (slot.key_hash == key_hash && slot.tenant == transaction.tenant) return true;
+  if (slot.has_key(transaction.tenant, key_hash)) return true;
   if (slot.evicted_version <= transaction.read_version) return false;
   return writes.keys.intersects_after(read, transaction.read_version);
 }
 
-bool ConflictSet::is_range_gained(const ConflictRanges& transaction, KeyRangeView read) const {
+Version ConflictSet::find_last_handover(TenantId tenant, KeyRangeView range,
+                                        Version min_version) const {
   for (auto gained = gained_ranges_.rbegin();
-       gained != gained_ranges_.rend() && gained->version > transaction.read_version; ++gained) {
-    if (gained->range.intersects(make_absolute_range(transaction.tenant, read.begin, read.end))) {
+       gained != gained_ranges_.rend() && gained->version > min_version; ++gained) {
+    if (gained->range.intersects(make_absolute_range(tenant, range.begin, range.end))) {
       CIRRUS_PROBE("a read precedes the handover of its range to a resolver");
-      return true;
+      return gained->version;
     }
   }
-  return false;
+  return min_version;
 }
 
 void ConflictSet::record_write(TenantWrites& writes, TenantId tenant, KeyRangeView range) {
@@ -124,9 +178,9 @@ void ConflictSet::record_write(TenantWrites& writes, TenantId tenant, KeyRangeVi
     return writes.ranges.append(range, version_);
   }
   writes.keys.append(range, version_);
-  const uint64_t key_hash = compute_checksum(range.begin, tenant);
+  const uint64_t key_hash = hash_key(tenant, range.begin);
   KeySlot& slot = get_slot(key_hash);
-  const bool is_same_key = slot.key_hash == key_hash && slot.tenant == tenant;
+  const bool is_same_key = slot.has_key(tenant, key_hash);
   slot = {tenant, key_hash, version_, is_same_key ? slot.evicted_version : slot.version};
 }
 

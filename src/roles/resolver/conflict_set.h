@@ -4,7 +4,9 @@
 #include <optional>
 #include <vector>
 
+#include "base/checksum.h"
 #include "base/hash_map.h"
+#include "protocol/last_write_messages.h"
 #include "protocol/resolver_messages.h"
 #include "roles/resolver/resolver.h"
 #include "roles/resolver/write_history.h"
@@ -15,8 +17,10 @@ namespace cirrus::resolver {
 // intersects one of its reads.
 class ConflictSet {
  public:
-  // Read versions below `start_version` are too old.
-  ConflictSet(Version start_version, Version read_window, const ResolverOptions& options);
+  // Read versions below `start_version` are too old. A tenant that knew `hash_seed` could choose a
+  // key that shares a slot with another tenant's, and learn when that is written.
+  ConflictSet(Version start_version, Version read_window, const ResolverOptions& options,
+              uint64_t hash_seed = 0);
   ConflictSet(const ConflictSet&) = delete;
   ConflictSet& operator=(const ConflictSet&) = delete;
 
@@ -37,6 +41,12 @@ class ConflictSet {
   // Records the writes at the current batch's version.
   void record_writes(const ConflictRanges& transaction);
 
+  // Records that the current batch may change any key. That causes no conflict.
+  void record_unlisted_writes() { unlisted_write_version_ = version_; }
+
+  // Returns a version after which no batch so far has changed the result of `read`.
+  Version find_last_write(const FirstRead& read);
+
   size_t get_history_byte_size() const { return budget_.used_bytes; }
   size_t get_tenant_count() const { return tenants_.size(); }
 
@@ -46,6 +56,10 @@ class ConflictSet {
 
     WriteHistory keys;
     WriteHistory ranges;
+    // Of the last mutation that may have had no write conflict range.
+    Version unlisted_write_version = 0;
+    // The scans of find_last_write() have used the tenant's allowance through this version.
+    Version scan_charge_version = 0;
   };
 
   // A direct-mapped cache that decides most reads of single keys without the history.
@@ -54,6 +68,8 @@ class ConflictSet {
     uint64_t key_hash = 0;
     Version version = 0;
     Version evicted_version = 0;  // The newest write of any other key of this slot.
+
+    bool has_key(TenantId id, uint64_t hash) const { return key_hash == hash && tenant == id; }
   };
 
   struct GainedRange {
@@ -63,17 +79,26 @@ class ConflictSet {
 
   bool has_conflict(TenantWrites& writes, const ConflictRanges& transaction, KeyRangeView read);
   bool is_key_written(TenantWrites& writes, const ConflictRanges& transaction, KeyRangeView read);
-  bool is_range_gained(const ConflictRanges& transaction, KeyRangeView read) const;
+  Version find_last_key_write(const FirstRead& read);
+  Version scan_for_last_write(TenantWrites& writes, KeyRangeView range) const;
+  bool is_owned(const FirstRead& read) const;
+  // Returns the version of the last handover of any part of `range`, or else `min_version`.
+  Version find_last_handover(TenantId tenant, KeyRangeView range, Version min_version) const;
   void record_write(TenantWrites& writes, TenantId tenant, KeyRangeView range);
   void record_ownership(const KeyRange& owned_range);
   void sweep_tenants(Version elapsed_versions);
   TenantWrites& find_or_add_tenant(TenantId tenant);
 
+  uint64_t hash_key(TenantId tenant, BytesView key) const {
+    return compute_checksum(key, tenant ^ hash_seed_);
+  }
   KeySlot& get_slot(uint64_t key_hash) { return slots_[key_hash & (slots_.size() - 1)]; }
 
+  uint64_t hash_seed_;
   Version read_window_;
   Version version_;
   Version oldest_read_version_;
+  Version unlisted_write_version_ = 0;
   KeyRange owned_range_;
   std::deque<GainedRange> gained_ranges_;
   HistoryBudget budget_;

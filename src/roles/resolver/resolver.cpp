@@ -15,10 +15,12 @@ class Resolver final : public Role {
       : runtime_(context.runtime),
         service_id_(service),
         read_window_(layout.limits.read_window),
-        batches_(options, layout.generation.start_version, read_window_, runtime_.get_time()),
+        batches_(options, layout.generation.start_version, read_window_, runtime_.get_time(),
+                 runtime_.get_random().draw_bits()),
         tasks_(runtime_.get_scheduler()),
         service_(context.transport, service) {
     service_.add_handler(this, &Resolver::handle_resolve);
+    service_.add_handler(this, &Resolver::handle_find_last_writes);
     service_.add_handler(this, &Resolver::handle_await_retry);
     service_.add_handler(this, &Resolver::handle_get_load);
     tasks_.spawn(release_waiters());
@@ -40,6 +42,10 @@ class Resolver final : public Role {
     batches_.get_sampler().advance_time(runtime_.get_time());
     if (!waiters_.empty()) retries_changed_.notify_all();
     return batches_.resolve_batch(request);
+  }
+
+  Result<LastWrites> handle_find_last_writes(const FindLastWritesRequest& request) {
+    return batches_.find_last_writes(request.reads);
   }
 
   void handle_await_retry(const AwaitRetryRequest& request,

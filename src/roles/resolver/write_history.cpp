@@ -19,6 +19,8 @@ constexpr size_t kScannedWritesPerMovedWrite = 16;
 constexpr size_t kWritesPerMove = 256;
 // A history holds at most half of the budget, and so four trees of the maximum size.
 constexpr size_t kTreesPerBudget = 8;
+// find_last_write() always examines this many writes, which suffices for most tenants.
+constexpr size_t kFreeStepCount = 8;
 
 }  // namespace
 
@@ -46,6 +48,22 @@ bool WriteHistory::search_writes(KeyRangeView range, Version read_version) {
     move_writes_to_trees(std::max(kWritesPerMove, scan_count / kScannedWritesPerMovedWrite));
   }
   return is_written;
+}
+
+Version WriteHistory::find_last_write(KeyRangeView range, Version horizon,
+                                      int64_t& step_count) const {
+  for (size_t index = recent_writes_.size(); index-- > first_index_;) {
+    const Version version = recent_writes_[index].version;
+    if (recent_writes_.size() - index > kFreeStepCount) {
+      if (version <= horizon || step_count == 0) return version;
+      --step_count;
+    }
+    if (do_ranges_intersect(get_recent_range(index), range)) return version;
+  }
+  if (older_ == nullptr) return 0;
+  const Version version =
+      older_->trees.empty() ? older_->coarse_version : older_->trees.back().get_last_version();
+  return version <= horizon || search_older_writes(range, horizon) ? version : horizon;
 }
 
 bool WriteHistory::search_older_writes(KeyRangeView range, Version read_version) const {

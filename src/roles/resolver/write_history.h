@@ -33,6 +33,11 @@ class WriteHistory {
     return last_version_ > read_version && search_writes(range, read_version);
   }
 
+  // Returns a version at or above the last write of `range` that is not discarded. It skips the
+  // writes through `horizon` unless they are among the newest, and stops when it has used up
+  // `step_count`.
+  Version find_last_write(KeyRangeView range, Version horizon, int64_t& step_count) const;
+
   void discard_through(Version version);
   bool is_empty() const { return recent_writes_.empty() && older_ == nullptr; }
 

@@ -73,18 +73,21 @@ StorageProgress Replica::get_progress() const {
 }
 
 std::vector<Metric> Replica::get_metrics() const {
-  return {make_metric("reads_total", read_service_.get_read_count()),
-          make_metric("engine_reads_total", reader_.get_engine_read_count()),
-          make_metric("disk_reads_total", reader_.get_disk_read_count()),
-          make_metric("rejected_reads_total", read_service_.get_rejected_read_count()),
-          make_metric("mutations_total", applier_.get_mutation_count()),
-          make_metric("persisted_rows_total", persister_.get_persisted_row_count()),
-          make_metric("fetched_bytes_total", fetcher_.get_fetched_bytes()),
-          make_metric("pending_reads", read_service_.get_pending_read_count()),
-          make_metric("watches", read_service_.get_watch_count()),
-          make_metric("unpersisted_bytes", state_.rows.get_unpersisted_bytes()),
-          make_metric("memory_rows", state_.rows.get_row_count()),
-          make_metric("memory_bytes", state_.rows.get_memory_bytes())};
+  std::vector<Metric> metrics = {
+      make_metric("reads_total", read_service_.get_read_count()),
+      make_metric("engine_reads_total", reader_.get_engine_read_count()),
+      make_metric("disk_reads_total", reader_.get_disk_read_count()),
+      make_metric("rejected_reads_total", read_service_.get_rejected_read_count()),
+      make_metric("mutations_total", applier_.get_mutation_count()),
+      make_metric("persisted_rows_total", persister_.get_persisted_row_count()),
+      make_metric("fetched_bytes_total", fetcher_.get_fetched_bytes()),
+      make_metric("pending_reads", read_service_.get_pending_read_count()),
+      make_metric("watches", read_service_.get_watch_count()),
+      make_metric("unpersisted_bytes", state_.rows.get_unpersisted_bytes()),
+      make_metric("memory_rows", state_.rows.get_row_count()),
+      make_metric("memory_bytes", state_.rows.get_memory_bytes())};
+  read_service_.append_histograms(metrics);
+  return metrics;
 }
 
 }  // namespace cirrus::storage

@@ -69,6 +69,11 @@ void ReadService::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ReadService::handle_watch);
 }
 
+void ReadService::append_histograms(std::vector<Metric>& metrics) const {
+  version_waits_.append_metrics("read_version_wait", metrics);
+  loads_.append_metrics("read_load", metrics);
+}
+
 void ReadService::handle_get_value(GetValueRequest request, ValueResponder responder) {
   if (!authorize(request.context.tenant, responder) || !accept(check_key(request.key), responder)) {
     return;
@@ -131,9 +136,25 @@ void ReadService::serve_range_reads() {
   range_reads_.clear();
 }
 
+void ReadService::choose_version(ReadContext& context) const {
+  if (context.max_version == 0) return;
+  const Version committed_version = std::max(context.version, state_.versions.get_committed());
+  context.version =
+      std::min({committed_version, state_.versions.get_applied(), context.max_version});
+}
+
+Task<Status> ReadService::wait_for_version(ReadPoint point) {
+  if (reader_.has_version(point)) co_return Status();
+  const Instant start_time = get_time();
+  const Status status = co_await reader_.wait_for_version(point);
+  version_waits_.record_duration(get_time() - start_time);
+  co_return status;
+}
+
 void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& responder) {
   const TenantId tenant = request.context.tenant;
   if (!accept(meter_.admit_operation(tenant), responder)) return;
+  choose_version(request.context);
   if (turns_.can_run(tenant, responder) && try_get_value(request, responder)) return;
   if (std::optional<Slot> slot = acquire_read_slot(tenant, request.key.size(), responder)) {
     tasks_.spawn(finish_get_value(std::move(request), std::move(responder), *std::move(slot)));
@@ -153,6 +174,7 @@ bool ReadService::try_get_value(const GetValueRequest& request, ValueResponder& 
   const KnownValue value = reader_.find_in_memory(key, context.version);
   if (!value.has_value()) return false;
   value_reply_.value = *value;
+  value_reply_.version = context.version;
   responder.reply(value_reply_);
   record_read(key, value->value_or(BytesView()).size());
   return true;
@@ -162,8 +184,9 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
                                      Slot /*slot*/) {
   const TenantId tenant = request.context.tenant;
   const ReadPoint point = get_read_point(request.context);
-  Status status = co_await reader_.wait_for_version(point);
+  Status status = co_await wait_for_version(point);
   if (!accept(status, responder)) co_return;
+  const Instant load_start_time = get_time();
   co_await turns_.wait_for_turn(tenant, responder);
   while (!try_get_value(request, responder)) {
     if (reader_.has_version(point)) {
@@ -174,9 +197,11 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
     if (!accept(status, responder)) co_return;
     if (!TurnScheduler::has_room(responder)) co_await turns_.wait_for_turn(tenant, responder);
   }
+  loads_.record_duration(get_time() - load_start_time);
 }
 
-void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponder& responder) {
+void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& responder) {
+  choose_version(request.context);
   const ReadContext& context = request.context;
   if (!accept(meter_.admit_operation(context.tenant), responder)) return;
   assign_absolute_key(scan_.range.begin, context.tenant, request.range.begin);
@@ -211,19 +236,22 @@ void ReadService::serve_range_read(const GetRangeRequest& request, RangeResponde
 
 Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
                                      RangeResponder responder, Slot /*slot*/) {
-  Status status = co_await reader_.wait_for_version(scan.point);
+  Status status = co_await wait_for_version(scan.point);
   if (!accept(status, responder)) co_return;
+  const Instant load_start_time = get_time();
   co_await turns_.wait_for_turn(context.tenant, responder);
   status = co_await wait_until_readable(context, scan.range);
   if (!accept(status, responder)) co_return;
   const auto append_row = append_rows_to(reply);
   status = co_await reader_.scan(scan, append_row);
+  loads_.record_duration(get_time() - load_start_time);
   if (accept(status, responder)) send_rows(scan, reply, responder);
 }
 
 void ReadService::send_rows(const RangeScan& scan, GetRangeReply& reply,
                             RangeResponder& responder) {
   reply.has_more = scan.is_stopped;
+  reply.version = scan.point.version;
   responder.reply(reply);
   record_read(scan.range.begin, reply.rows.get_byte_size());
 }

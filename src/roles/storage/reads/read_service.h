@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/duration_histogram.h"
 #include "cluster/tenant_meter.h"
 #include "cluster/tenant_slots.h"
 #include "protocol/storage_messages.h"
@@ -21,6 +22,7 @@ class ReadService {
   uint64_t get_rejected_read_count() const { return rejected_read_count_; }
   size_t get_pending_read_count() const { return read_slots_.get_used_count(); }
   size_t get_watch_count() const { return watch_slots_.get_used_count(); }
+  void append_histograms(std::vector<Metric>& metrics) const;
 
  private:
   static constexpr size_t kMaxSplitRequestCount = 4;
@@ -35,6 +37,8 @@ class ReadService {
     rpc::Responder<typename Request::Reply> responder;
   };
 
+  Instant get_time() const { return state_.get_runtime().get_time(); }
+
   void handle_get_value(GetValueRequest request, ValueResponder responder);
   void handle_get_range(GetRangeRequest request, RangeResponder responder);
   Task<> serve_incomplete_groups();
@@ -42,11 +46,14 @@ class ReadService {
   void serve_value_reads();
   void serve_range_reads();
 
+  void choose_version(ReadContext& context) const;
+  Task<Status> wait_for_version(ReadPoint point);
+
   void serve_value_read(GetValueRequest& request, ValueResponder& responder);
   Task<> finish_get_value(GetValueRequest request, ValueResponder responder, Slot slot);
   bool try_get_value(const GetValueRequest& request, ValueResponder& responder);
 
-  void serve_range_read(const GetRangeRequest& request, RangeResponder& responder);
+  void serve_range_read(GetRangeRequest& request, RangeResponder& responder);
   Task<> finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
                           RangeResponder responder, Slot slot);
   void send_rows(const RangeScan& scan, GetRangeReply& reply, RangeResponder& responder);
@@ -75,6 +82,9 @@ class ReadService {
   TenantSlots split_slots_{kMaxSplitRequestCount};
   TenantSlots read_slots_;
   TenantSlots watch_slots_;
+  // Both count only the reads that cannot be answered at once.
+  DurationHistogram version_waits_;
+  DurationHistogram loads_;
   uint64_t read_count_ = 0;
   uint64_t rejected_read_count_ = 0;
 

@@ -1,0 +1,82 @@
+#include "client/first_read.h"
+
+namespace cirrus::client {
+namespace {
+
+// The limit keeps a request that is delayed from reading a version above those that the resolver
+// has examined. It estimates the committed version by the clock, which affects only the hit rate.
+ReadContext make_speculative_context(const DatabaseContext& database, TenantId tenant) {
+  constexpr Duration kMaxObservationAge = 1s;
+  const VersionObservation& observation = database.observation;
+  const Duration age =
+      observation.time.has_value() ? database.runtime.get_time() - *observation.time : kNoTimeout;
+  return {.tenant = tenant,
+          .version = observation.version,
+          .max_version = age > kMaxObservationAge ? std::numeric_limits<Version>::max()
+                                                  : observation.version + to_versions(age)};
+}
+
+// Waits for the read version, and returns whether `reply` holds at it. An error never does.
+template <typename Reply>
+Task<bool> validate_reply(Attempt& attempt, const Validation& validation,
+                          const Result<Reply>& reply) {
+  const Status status = co_await attempt.prepare_reads();
+  if (!status.is_ok()) co_return false;
+  const LastWrites& last_writes = co_await validation.last_writes;
+  const Version read_version = *attempt.get_read_version();
+  const bool is_hit = reply.is_ok() && last_writes.is_unchanged_between(
+                                           validation.index, reply->version, read_version);
+  if (is_hit) {
+    CIRRUS_PROBE("a first read holds at its read version");
+  } else {
+    CIRRUS_PROBE("client repeats a first read at its read version");
+  }
+  attempt.get_tenant()->speculation.record_outcome(is_hit);
+  attempt.get_context().read_versions.count_first_read(is_hit);
+  co_return is_hit;
+}
+
+std::optional<Validation> request_validation(Attempt& attempt, const ShardTarget& target) {
+  if (!target.end.empty()) return attempt.request_validation({target.begin, target.end});
+  return attempt.request_validation({target.begin, get_key_after(target.begin)});
+}
+
+template <typename Request>
+Task<Result<typename Request::Reply>> read_before_version(Attempt& attempt, ShardTarget target,
+                                                          Request& request) {
+  // prepare_reads() reports a missing tenant.
+  if (attempt.get_tenant() == nullptr) static_cast<void>(co_await attempt.bind_tenant());
+  if (const std::optional<Validation> validation = request_validation(attempt, target)) {
+    DatabaseContext& database = attempt.get_context();
+    TenantShards& tenant = *attempt.get_tenant();
+    request.context = make_speculative_context(database, tenant.id);
+    auto reply = co_await database.storage.read_shard(tenant, target, request);
+    const bool is_hit = co_await validate_reply(attempt, *validation, reply);
+    if (is_hit) co_return reply;
+  }
+  const Status status = co_await attempt.prepare_reads();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  request.context = attempt.get_read_context();
+  co_return co_await attempt.read_shard(target, request);
+}
+
+template <typename Request>
+Task<Result<typename Request::Reply>> read_stored(Attempt& attempt, ShardTarget target,
+                                                  Request& request) {
+  if (!attempt.is_prepared()) return read_before_version(attempt, target, request);
+  request.context = attempt.get_read_context();
+  return attempt.read_shard(target, request);
+}
+
+}  // namespace
+
+Task<Result<GetValueReply>> read_stored_value(Attempt& attempt, GetValueRequest& request) {
+  return read_stored(attempt, {request.key}, request);
+}
+
+Task<Result<GetRangeReply>> read_stored_rows(Attempt& attempt, ShardTarget target,
+                                             GetRangeRequest& request) {
+  return read_stored(attempt, target, request);
+}
+
+}  // namespace cirrus::client

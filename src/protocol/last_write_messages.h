@@ -1,0 +1,60 @@
+#pragma once
+
+// A client sends its first reads before it has their read version. The resolvers then tell it
+// whether the results hold at that version too.
+
+#include <algorithm>
+#include <vector>
+
+#include "base/packed_list.h"
+#include "protocol/identifiers.h"
+
+namespace cirrus {
+
+// The limits of one ReadVersionRequest.
+inline constexpr size_t kMaxFirstReadCount = 1024;
+inline constexpr size_t kMaxFirstReadBoundBytes = 512;
+
+struct FirstRead {
+  TenantId tenant = 0;
+  KeyRangeView range;      // Tenant-relative.
+  bool is_cached = false;  // Whether the client sends no request for it to a storage node.
+
+  size_t get_max_bound_bytes() const { return std::max(range.begin.size(), range.end.size()); }
+
+  void encode(Writer& writer) const {
+    writer.write(tenant);
+    range.encode(writer);
+    writer.write(is_cached);
+  }
+  static FirstRead decode(Reader& reader) {
+    return {reader.read<TenantId>(), KeyRangeView::decode(reader), reader.read<bool>()};
+  }
+};
+
+using FirstReadList = PackedList<FirstRead>;
+
+// No version in (versions[i], resolved_version] changes the result of read i.
+struct LastWrites {
+  Version resolved_version = 0;
+  std::vector<Version> versions;  // Empty if nothing is known.
+  CIRRUS_FIELDS((1, resolved_version), (2, versions));
+
+  // Whether read `index` is certain to have the same result at both committed versions.
+  bool is_unchanged_between(size_t index, Version left, Version right) const {
+    if (left == right) return true;
+    return index < versions.size() && versions[index] <= std::min(left, right) &&
+           std::max(left, right) <= resolved_version;
+  }
+};
+
+// A resolver that does not own all of a range answers with its resolved version.
+struct FindLastWritesRequest {
+  static constexpr rpc::MessageSpec kSpec{"resolver.find_last_writes"};
+  using Reply = LastWrites;
+
+  FirstReadList reads;
+  CIRRUS_FIELDS((1, reads));
+};
+
+}  // namespace cirrus
