@@ -56,6 +56,7 @@ Task<> ReadVersionBatcher::send_batch() {
   co_await wait_for_phase(TurnPhase::end_of_turn);
 
   const Instant send_time = runtime_.get_time();
+  const Version known_version = observation_.version;
   ++sent_batch_count_;
   ReadVersionRequest request = std::exchange(request_, {.transaction_count = 0});
   const Batch batch = *std::exchange(unsent_batch_, std::nullopt);
@@ -66,6 +67,8 @@ Task<> ReadVersionBatcher::send_batch() {
 
   batch.last_writes.set_value(reply.is_ok() ? std::move(reply->last_writes) : LastWrites{});
   if (!reply.is_ok()) co_return batch.version.set_value(reply.get_error());
+  // The cluster was restored from snapshots, and would refuse every expiry of the lost history.
+  if (reply->version < known_version) observation_ = {};
   observation_.record(reply->version, runtime_.get_time());
   batch.version.set_value(reply->version);
 }

@@ -79,6 +79,7 @@ Task<> ViewFollower::run_checks() {
 }
 
 Task<bool> ViewFollower::check_view(bool is_suspected) {
+  is_checking_suspicion_ = is_suspected;
   is_confirmed_ = false;
   pending_nodes_.clear();
   std::erase_if(streams_, [this](const auto& entry) { return entry.first != source_; });
@@ -157,7 +158,7 @@ Task<> ViewFollower::read_views(Address node) {
     pending_nodes_.erase(node);
     // A stream from before the first view may lead to another instance.
     if (!view.is_ok() || (view_.has_value() && view->instance_id != view_->instance_id)) break;
-    if (!view_.has_value() || view->id > view_->id) adopt_view(*std::move(view));
+    if (should_adopt(*view)) adopt_view(*std::move(view));
     if (is_confirmed_) continue;
     is_confirmed_ = true;
     source_ = node;
@@ -170,6 +171,13 @@ Task<> ViewFollower::read_views(Address node) {
     suspect_view();
   }
   if (!is_confirmed_) stream_changed_.notify_all();
+}
+
+// View ids repeat after all data directories are restored from snapshots, so a suspected view
+// yields to the one that its check finds. An outdated view is safe: its roles refuse every request.
+bool ViewFollower::should_adopt(const ClientView& view) const {
+  if (!view_.has_value() || view.id > view_->id) return true;
+  return is_checking_suspicion_ && !is_confirmed_ && serialize(view) != serialize(*view_);
 }
 
 void ViewFollower::adopt_view(ClientView view) {

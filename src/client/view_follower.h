@@ -46,6 +46,7 @@ class ViewFollower {
   size_t count_connecting_streams() const;
   void open_stream(const Address& node);
   Task<> read_views(Address node);
+  bool should_adopt(const ClientView& view) const;
   void adopt_view(ClientView view);
 
   rpc::Transport& transport_;
@@ -55,6 +56,8 @@ class ViewFollower {
   std::optional<ClientView> view_;
   Error connection_error_;
   bool is_view_suspected_ = false;
+  // Whether the latest check began because of a failure or a stall.
+  bool is_checking_suspicion_ = false;
   // The node that confirmed the view last.
   Address source_;
   // Whether it did so in the latest check, and its stream has not ended.
