@@ -69,6 +69,11 @@ TEST_P(ConflictSetModel, AgreesWithTheModel) {
       if (is_too_old) continue;
       const bool has_conflict = model.has_conflict(transaction);
       ASSERT_EQ(conflicts.find_conflict(transaction).has_value(), has_conflict) << version;
+      Version last_write = 0;
+      for (const KeyRangeView& read : reads) {
+        last_write = std::max(last_write, conflicts.find_last_write({tenant, read}));
+      }
+      ASSERT_TRUE(!has_conflict || last_write > transaction.read_version) << version;
       conflict_count += has_conflict ? 1 : 0;
       if (has_conflict) continue;
       conflicts.record_writes(transaction);
@@ -81,6 +86,33 @@ TEST_P(ConflictSetModel, AgreesWithTheModel) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ConflictSetModel, testing::Range<uint64_t>(0, 40));
+
+TEST(LastWrite, IsAtLeastTheHandoverOfTheRange) {
+  const FirstRead read{1, {"a", "z"}};
+  ConflictSet conflicts(0, 1000, {});
+  conflicts.begin_batch(10, {{}, make_absolute_key(1, "m")});
+  EXPECT_EQ(conflicts.find_last_write({1, {"a", "m"}}), 0);
+  EXPECT_EQ(conflicts.find_last_write(read), 10);
+  conflicts.begin_batch(20, {{}, Bytes(kAbsoluteKeyEnd)});
+  EXPECT_EQ(conflicts.find_last_write(read), 10);
+}
+
+TEST(LastWrite, ScansOfOneTenantExhaustOnlyItsOwnAllowance) {
+  ConflictSet conflicts(0, 5 * kVersionsPerSecond, {});
+  KeyRangeList writes;
+  for (int count = 0; count < 500; ++count) writes.push_back({"x", "y"});
+  conflicts.begin_batch(kVersionsPerSecond, {{}, Bytes(kAbsoluteKeyEnd)});
+  for (const TenantId tenant : {1, 2}) {
+    conflicts.record_writes({.tenant = tenant, .writes = {writes.get_encoded()}});
+  }
+  int complete_scan_count = 0;
+  for (int count = 0; count < 10'000; ++count) {
+    complete_scan_count += conflicts.find_last_write({1, {"a", "b"}}) == 0 ? 1 : 0;
+  }
+  EXPECT_GT(complete_scan_count, 100);
+  EXPECT_LT(complete_scan_count, 500);
+  EXPECT_EQ(conflicts.find_last_write({2, {"a", "b"}}), 0);
+}
 
 TEST(WriteHistory, FindsEachWriteOfALongHistoryOnlyBeforeItsVersion) {
   HistoryBudget budget{.max_tree_version_span = 1000, .max_bytes = kGibibyte};

@@ -44,6 +44,7 @@ using Samples = std::map<std::string, Bytes>;
 void add_element(MutationList& list) { list.push_back({MutationType::add, "key", "value"}); }
 void add_element(KeyValueList& list) { list.push_back({"key", "value"}); }
 void add_element(KeyRangeList& list) { list.push_back({"begin", "end"}); }
+void add_element(FirstReadList& list) { list.push_back({1, {"begin", "end"}, true}); }
 void add_element(PackedList<ConflictRanges>& list) { list.push_back({1, 2, {"r"}, {"w"}, 3, 4}); }
 void add_element(PackedList<SubmittedTransaction>& list) { list.push_back({{1, 2}, 3, "keys"}); }
 
@@ -139,7 +140,8 @@ Samples make_samples() {
       GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
       ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, log_role::ReadTailRequest,
       storage::FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
-      rpc::ReserveMemoryRequest, RelayRequest, RelayedHeartbeatRequest, LinkProbeRequest>(samples);
+      rpc::ReserveMemoryRequest, RelayRequest, RelayedHeartbeatRequest, LinkProbeRequest,
+      FindLastWritesRequest>(samples);
   return samples;
 }
 

@@ -97,7 +97,10 @@ class Scope : public testing::Test {
   std::vector<Status> run_every_read(TenantId tenant, const Bytes& name) {
     const ReadContext context{tenant, get_read_version()};
     const KeyRange range{"", "\xff"};
+    ReadVersionRequest version_request;
+    version_request.first_reads.push_back({tenant, {range.begin, range.end}});
     return {call(read_version_proxy_, FindTenantRequest{name}).to_status(),
+            call(read_version_proxy_, version_request).to_status(),
             call(read_version_proxy_, LocateRequest{tenant, range}).to_status(),
             call(storage_, GetValueRequest{context, "key"}).to_status(),
             call(storage_, GetRangeRequest{context, range}).to_status(),

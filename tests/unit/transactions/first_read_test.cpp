@@ -1,0 +1,209 @@
+#include "client/reads.h"
+#include "simulator/cluster/message_tap.h"
+#include "unit/transactions/hop_count_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// A base class, because the tap must outlive the cluster.
+struct ReadCounter {
+  ReadCounter() {
+    tap.subscribe<GetValueRequest>(TapPoint::request_received, [this](const auto& call) {
+      ++(call.decode_request().context.max_version != 0 ? speculative_count : exact_count);
+    });
+  }
+
+  MessageTap tap;
+  int speculative_count = 0;
+  int exact_count = 0;
+};
+
+// Another client commits `write_`, so the reading client does not know that version.
+class FirstReads : protected ReadCounter, public TransactionFixture {
+ protected:
+  FirstReads() : TransactionFixture({.configuration = {.resolver_count = 2}, .tap = &tap}) {
+    write_.set("other", "value");
+    commit_write();
+    world_.run_for(2s);
+    speculative_count = exact_count = 0;
+  }
+
+  Version commit_write() {
+    EXPECT_EQ(get_outcome_name(world_.run(writer_, write_.commit())), "ok");
+    const Version version = write_.get_commit_position()->version;
+    write_.reset();
+    return version;
+  }
+
+  // A first read then runs at a version before the latest commits.
+  void delay_streams() {
+    for (const Process* log : cluster_.find_roles(RoleKind::log)) {
+      for (const Process* node : storage_nodes_) network_.delay_traffic(*log, *node, 60ms);
+    }
+  }
+
+  // Returns the value, or the name of the error.
+  std::string read_key() {
+    transaction_.reset();
+    const auto value = cluster_.run(transaction_.get("key"));
+    return value.is_ok() ? value->value_or("absent") : get_outcome_name(value);
+  }
+
+  std::vector<Bytes> list_keys(RangeOptions options = {}) {
+    const Result<RangeResult> result = cluster_.run(transaction_.get_range({"a", "z"}, options));
+    std::vector<Bytes> keys;
+    for (const KeyValueView& row : result->rows) keys.emplace_back(row.key);
+    return keys;
+  }
+
+  ProcessList storage_nodes_ = cluster_.find_roles(RoleKind::storage);
+  Process& writer_ = world_.add_process("writer");
+  Database& writer_database_ = cluster_.open_database(writer_);
+  Transaction write_{writer_database_};
+};
+
+TEST_F(FirstReads, UnwrittenKeysDoNotWaitForTheStream) {
+  delay_streams();
+  write_.set("zebra", "value");
+  write_.clear_range("0", "9");
+  commit_write();
+  const Duration start_time = world_.get_time();
+  EXPECT_EQ(list_keys(), (std::vector<Bytes>{"key", "other"}));
+  EXPECT_EQ(read_key(), "old");
+  EXPECT_LT(world_.get_time() - start_time, 20ms);
+  EXPECT_EQ(speculative_count, 1);
+  EXPECT_EQ(exact_count, 0);
+}
+
+TEST_F(FirstReads, SeeARecentSet) {
+  delay_streams();
+  write_.set("key", "new");
+  commit_write();
+  EXPECT_EQ(read_key(), "new");
+  EXPECT_EQ(speculative_count, 1);
+}
+
+TEST_F(FirstReads, SeeARecentRangeClear) {
+  delay_streams();
+  write_.clear_range("k", "l");
+  commit_write();
+  EXPECT_EQ(read_key(), "absent");
+}
+
+TEST_F(FirstReads, SeeARecentWriteWithoutAConflictRange) {
+  delay_streams();
+  write_.skip_next_write_conflict();
+  write_.set("key", "new");
+  commit_write();
+  EXPECT_EQ(read_key(), "new");
+}
+
+TEST_F(FirstReads, SeeARecentInsertionAmongTheirOwnWrites) {
+  delay_streams();
+  write_.set("inserted", "value");
+  commit_write();
+  transaction_.set("b", "value");
+  transaction_.clear("key");
+  EXPECT_EQ(list_keys({.row_limit = 3}), (std::vector<Bytes>{"b", "inserted", "other"}));
+}
+
+TEST_F(FirstReads, DoNotSeeAWriteAfterTheResolversAnswer) {
+  for (const Process* node : storage_nodes_) {
+    network_.delay_traffic(cluster_.get_client(), *node, 150ms);
+  }
+  const auto value = start_task(transaction_.get("key"));
+  world_.run_for(20ms);
+  write_.set("key", "new");
+  const Version commit_version = commit_write();
+  ASSERT_EQ(wait_for_outcome(value), "ok");
+  ASSERT_LT(transaction_.find_read_version(), commit_version);
+  EXPECT_EQ(*value.get_value(), "old");
+}
+
+TEST_F(FirstReads, RefuseAVersionBeforeTheResolversHistory) {
+  network_.partition_one_way(cluster_.find_roles(RoleKind::log), storage_nodes_);
+  write_.set("key", "new");
+  commit_write();
+  world_.run_for(8s);
+  EXPECT_NE(read_key(), "old");
+  EXPECT_GE(speculative_count, 1);
+}
+
+TEST_F(FirstReads, RefuseAVersionOfAnEarlierGeneration) {
+  network_.partition_one_way(cluster_.get_nodes(), storage_nodes_);
+  write_.set("key", "new");
+  commit_write();
+  cluster_.find_role(RoleKind::sequencer).crash();
+  EXPECT_NE(read_key(), "old");
+  EXPECT_GE(speculative_count, 1);
+}
+
+TEST_F(FirstReads, SeeTheCreationAndTheDeletionOfTheirTenant) {
+  delay_streams();
+  ASSERT_TRUE(world_.run(writer_, writer_database_.create_tenant("tenant")).is_ok());
+  Transaction transaction(database_, database_.open_tenant("tenant"));
+  EXPECT_EQ(run_to_outcome(transaction.get("key")), "ok");
+  ASSERT_TRUE(world_.run(writer_, writer_database_.delete_tenant("tenant")).is_ok());
+  transaction.reset();
+  EXPECT_EQ(run_to_outcome(transaction.get("key")), "tenant_not_found");
+}
+
+TEST_F(FirstReads, HoldAtAReadVersionThatAConflictHasRaised) {
+  Process& process = cluster_.get_client();
+  auto& context = process.emplace<client::DatabaseContext>(
+      process.get_runtime(), cluster_.get_cluster_file(), database_.get_options());
+  auto& attempt = process.emplace<client::Attempt>(context, context.default_tenant, false);
+  ASSERT_EQ(run_to_outcome(attempt.bind_tenant()), "ok");
+  const Future<Version> conflicting_commit = attempt.get_tenant()->conflicting_commit.emplace();
+  const auto value =
+      start_task(client::read_value(attempt, "key", client::KeyWrite{}, Isolation::serializable));
+  world_.run_for(20ms);
+  write_.set("key", "new");
+  const auto publish = [](Future<Version> future, Version version) -> Task<Status> {
+    future.set_value(version);
+    co_return Status();
+  };
+  ASSERT_EQ(run_to_outcome(publish(conflicting_commit, commit_write())), "ok");
+  ASSERT_EQ(wait_for_outcome(value), "ok");
+  EXPECT_EQ(*value.get_value(), "new");
+}
+
+TEST_F(FirstReads, AreExactAtAVersionOfTheApplicationAndAfterAConflict) {
+  write_.set("key", "new");
+  transaction_.set_read_version(commit_write() - 1);
+  EXPECT_EQ(*cluster_.run(transaction_.get("key")), "old");
+  ASSERT_EQ(run_to_outcome(transaction_.on_error({ErrorCode::not_committed, {}})), "ok");
+  EXPECT_EQ(*cluster_.run(transaction_.get("key")), "new");
+  EXPECT_EQ(speculative_count, 0);
+}
+
+TEST_F(FirstReads, BecomeRareWhileTheyMiss) {
+  delay_streams();
+  for (int index = 0; index < 200; ++index) {
+    write_.set("key", std::to_string(index));
+    commit_write();
+    ASSERT_EQ(read_key(), std::to_string(index));
+  }
+  EXPECT_LT(speculative_count, 50);
+}
+
+using ReadHopCount = HopCountFixture;
+
+TEST_F(ReadHopCount, IsFourHoweverLongTheClientWasIdle) {
+  for (const Duration pause : {0ms, 300ms, 1100ms}) {
+    EXPECT_LE(measure_hop_count(Access::read, pause), 4 + kTolerance);
+  }
+}
+
+TEST_F(ReadHopCount, IsFourForAReadThatStartsAfterTheVersionRequest) {
+  measure_hop_count(Access::read);
+  const auto first_read = start_task(transaction_.get("key"));
+  world_.run_for(1ms);
+  const Duration start_time = world_.get_time();
+  EXPECT_EQ(run_to_outcome(transaction_.get_range({"a", "z"})), "ok");
+  EXPECT_LE(to_seconds(world_.get_time() - start_time) / to_seconds(kHopDuration), 4 + kTolerance);
+  EXPECT_EQ(wait_for_outcome(first_read), "ok");
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
