@@ -60,7 +60,8 @@ struct DatabaseOptions {
   // the client needs this long to learn that a commit with a lost reply did not apply.
   Duration commit_expiry = 1s;
 
-  // Read version requests in flight; transactions that start meanwhile share the next one.
+  // Read version requests in flight; transactions that start meanwhile share the next one. A client
+  // with only a few transactions in flight may have three times as many.
   uint32_t max_read_version_batches = 2;
 
   // Whether a transaction's first reads run while it waits for its read version. The results are

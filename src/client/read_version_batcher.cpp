@@ -51,17 +51,27 @@ Task<> ReadVersionBatcher::raise_version(Future<Result<Version>> read_version,
   result.set_value(std::max(*version, committed_version));
 }
 
+// While batches have only a few transactions, a wait adds latency and saves hardly any request.
+bool ReadVersionBatcher::can_send_batch() const {
+  constexpr uint32_t kSmallBatchSize = 3;
+  return sent_batch_count_ < options_.max_read_version_batches ||
+         sent_transaction_count_ < kSmallBatchSize * options_.max_read_version_batches;
+}
+
 Task<> ReadVersionBatcher::send_batch() {
-  while (sent_batch_count_ >= options_.max_read_version_batches) co_await batch_answered_.wait();
+  while (!can_send_batch()) co_await batch_answered_.wait();
   co_await wait_for_phase(TurnPhase::end_of_turn);
 
   const Instant send_time = runtime_.get_time();
   const Version known_version = observation_.version;
+  const uint32_t transaction_count = std::max(request_.transaction_count, 1U);
+  sent_transaction_count_ += transaction_count;
   ++sent_batch_count_;
   ReadVersionRequest request = std::exchange(request_, {.transaction_count = 0});
   const Batch batch = *std::exchange(unsent_batch_, std::nullopt);
   Result<ReadVersionReply> reply = co_await proxies_.call_until_answered(std::move(request));
   latency_ = runtime_.get_time() - send_time;
+  sent_transaction_count_ -= transaction_count;
   --sent_batch_count_;
   batch_answered_.notify_all();
 

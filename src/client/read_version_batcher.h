@@ -57,6 +57,7 @@ class ReadVersionBatcher {
   const Batch& get_unsent_batch();
   Task<> raise_version(Future<Result<Version>> read_version, Future<Version> min_version,
                        Future<Result<Version>> result);
+  bool can_send_batch() const;
   Task<> send_batch();
 
   Runtime& runtime_;
@@ -67,6 +68,7 @@ class ReadVersionBatcher {
   ReadVersionRequest request_{.transaction_count = 0};  // Of the next batch.
   Duration latency_{};
   uint32_t sent_batch_count_ = 0;
+  uint32_t sent_transaction_count_ = 0;  // At least one for each batch in flight.
   Condition batch_answered_;
   TaskGroup tasks_;
 };

@@ -97,6 +97,9 @@ Task<> VersionBatcher::run_batch(uint64_t batch_index) {
     co_await query->collect_replies(
         std::max(kMinResolverTimeout, context_.runtime.get_time() - send_time));
   }
+  // One batch that waits for a slow log must not delay those that ask other log groups.
+  pacer_.record_batch_end(
+      std::min(context_.runtime.get_time() - send_time, 2 * options_.pacing.max_interval));
   is_contended_ = result.is_ok() && result->is_contended;
   if (is_contended_) context_.runtime.request_polling();
   const auto begin =

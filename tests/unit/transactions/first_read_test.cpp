@@ -195,6 +195,18 @@ TEST_F(ReadHopCount, IsFourHoweverLongTheClientWasIdle) {
   }
 }
 
+TEST_F(ReadHopCount, IsFourBehindAFewOtherTransactions) {
+  measure_hop_count(Access::read);
+  std::deque<Transaction> others;
+  for (int count = 0; count < 4; ++count) {
+    start_task(others.emplace_back(database_).get_read_version());
+    world_.run_for(2ms);
+  }
+  const Duration start_time = world_.get_time();
+  EXPECT_EQ(run_to_outcome(transaction_.get("key")), "ok");
+  EXPECT_LE(to_seconds(world_.get_time() - start_time) / to_seconds(kHopDuration), 4 + kTolerance);
+}
+
 TEST_F(ReadHopCount, IsFourForAReadThatStartsAfterTheVersionRequest) {
   measure_hop_count(Access::read);
   const auto first_read = start_task(transaction_.get("key"));
