@@ -146,11 +146,13 @@ TEST_F(ShortVersionWait, ReadRelocatesAfterEveryKnownReplicaLags) {
       network_.delay_traffic(*log, cluster_.get_process(replicas[index]), 60s);
     }
   }
+  // A lagging replica could serve a key that has not changed.
+  ASSERT_EQ(get_outcome_name(cluster_.set_value("key", "new")), "ok");
   world_.run_for(500ms);
   transaction_.reset();
   EXPECT_NE(run_to_outcome(transaction_.get("key"), 3s), "ok");
   transaction_.reset();
-  EXPECT_EQ(run_to_outcome(transaction_.get("key"), 3s), "ok");
+  EXPECT_EQ(*cluster_.run(transaction_.get("key"), 3s), "new");
 }
 
 TEST_F(Transactions, ClientLeavesAFrozenController) {
