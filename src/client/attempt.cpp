@@ -63,10 +63,9 @@ bool Attempt::should_speculate() {
   return !is_version_due && tenant_->speculation.admit_read();
 }
 
-std::optional<Validation> Attempt::request_validation(KeyRangeView range) {
-  if (!should_speculate()) return std::nullopt;
+std::optional<Validation> Attempt::request_validation(KeyRangeView range, bool is_cached) {
   request_read_version();
-  return context_.read_versions.request_validation({tenant_->id, range});
+  return context_.read_versions.request_validation({tenant_->id, range, is_cached});
 }
 
 Task<Status> Attempt::bind_tenant() {

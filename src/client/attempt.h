@@ -97,9 +97,11 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   Task<Result<Version>> obtain_read_version();
   void set_read_version(Version version);
 
-  // Requests the read version, and the last write of `range`. Returns nothing if the read of
-  // `range` should wait for the read version instead.
-  std::optional<Validation> request_validation(KeyRangeView range);
+  // Whether a read that starts now should run without waiting for the read version.
+  bool should_speculate();
+  // Requests the read version, and the last write of `range` unless that exceeds a limit.
+  // Requires: should_speculate().
+  std::optional<Validation> request_validation(KeyRangeView range, bool is_cached);
 
   const std::optional<Version>& get_read_version() const { return read_version_; }
   const boost::local_shared_ptr<TenantShards>& get_tenant() const { return tenant_; }
@@ -141,7 +143,6 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
     return is_version_set_ ? 0 : read_version_.value_or(0);
   }
   void request_read_version();
-  bool should_speculate();
   Task<Status> send_commit(size_t size_limit_bytes);
 
   DatabaseContext& context_;

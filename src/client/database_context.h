@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/committer.h"
+#include "client/hot_value_cache.h"
 #include "client/retry_identity.h"
 
 namespace cirrus::client {
@@ -35,6 +36,7 @@ struct DatabaseContext {
   boost::local_shared_ptr<TenantEntry> default_tenant;
   // The empty buffer of an earlier large transaction, whose pages are already mapped.
   MutationList spare_mutations;
+  HotValueCache hot_values{options.hot_value_cache_capacity};
   RetryIdentities retry_identities;
   uint32_t watch_count = 0;
 };

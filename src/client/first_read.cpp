@@ -36,9 +36,39 @@ Task<bool> validate_reply(Attempt& attempt, const Validation& validation,
   co_return is_hit;
 }
 
-std::optional<Validation> request_validation(Attempt& attempt, const ShardTarget& target) {
-  if (!target.end.empty()) return attempt.request_validation({target.begin, target.end});
-  return attempt.request_validation({target.begin, get_key_after(target.begin)});
+// Both overloads return nothing unless the result holds at the read version.
+Task<std::optional<GetRangeReply>> speculate(Attempt& attempt, ShardTarget target,
+                                             GetRangeRequest& request) {
+  const std::optional<Validation> validation =
+      attempt.request_validation({target.begin, target.end}, false);
+  if (!validation.has_value()) co_return std::nullopt;
+  Result<GetRangeReply> page =
+      co_await attempt.get_context().storage.read_shard(*attempt.get_tenant(), target, request);
+  const bool is_hit = co_await validate_reply(attempt, *validation, page);
+  co_return is_hit ? std::optional(*std::move(page)) : std::nullopt;
+}
+
+Task<std::optional<GetValueReply>> speculate(Attempt& attempt, ShardTarget target,
+                                             GetValueRequest& request) {
+  DatabaseContext& database = attempt.get_context();
+  TenantShards& tenant = *attempt.get_tenant();
+  std::optional<GetValueReply> cached =
+      database.hot_values.find_value(tenant.id, request.key, database.runtime.get_time());
+  const bool is_cached = cached.has_value();
+  const std::optional<Validation> validation =
+      attempt.request_validation({request.key, get_key_after(request.key)}, is_cached);
+  if (!validation.has_value()) co_return std::nullopt;
+  Result<GetValueReply> reply = std::move(cached).value_or(GetValueReply{});
+  if (!is_cached) reply = co_await database.storage.read_shard(tenant, target, request);
+  const bool is_hit = co_await validate_reply(attempt, *validation, reply);
+  if (!is_hit) {
+    database.hot_values.forget_key(tenant.id, request.key);
+    co_return std::nullopt;
+  }
+  if (is_cached) CIRRUS_PROBE("a cached value holds at a read version");
+  reply->version = *attempt.get_read_version();
+  database.hot_values.store_value(tenant.id, request.key, *reply);
+  co_return *std::move(reply);
 }
 
 template <typename Request>
@@ -46,13 +76,10 @@ Task<Result<typename Request::Reply>> read_before_version(Attempt& attempt, Shar
                                                           Request& request) {
   // prepare_reads() reports a missing tenant.
   if (attempt.get_tenant() == nullptr) static_cast<void>(co_await attempt.bind_tenant());
-  if (const std::optional<Validation> validation = request_validation(attempt, target)) {
-    DatabaseContext& database = attempt.get_context();
-    TenantShards& tenant = *attempt.get_tenant();
-    request.context = make_speculative_context(database, tenant.id);
-    auto reply = co_await database.storage.read_shard(tenant, target, request);
-    const bool is_hit = co_await validate_reply(attempt, *validation, reply);
-    if (is_hit) co_return reply;
+  if (attempt.should_speculate()) {
+    request.context = make_speculative_context(attempt.get_context(), attempt.get_tenant()->id);
+    auto reply = co_await speculate(attempt, target, request);
+    if (reply.has_value()) co_return *std::move(reply);
   }
   const Status status = co_await attempt.prepare_reads();
   CIRRUS_CO_RETURN_IF_ERROR(status);

@@ -67,6 +67,8 @@ struct DatabaseOptions {
   // Whether a transaction's first reads run while it waits for its read version. The results are
   // the same either way.
   bool are_first_reads_speculative = true;
+  // The most values, of up to 16 KiB each, that first reads validate without a storage request.
+  size_t hot_value_cache_capacity = 1024;
 
   uint32_t max_watch_count = 10'000;
   // A watch moves to another replica at this interval, in case its replica is frozen.

@@ -36,19 +36,20 @@ using FirstReadList = PackedList<FirstRead>;
 
 // No version in (versions[i], resolved_version] changes the result of read i.
 struct LastWrites {
+  static constexpr Version kUnknown = INT64_MAX;
+
   Version resolved_version = 0;
   std::vector<Version> versions;  // Empty if nothing is known.
   CIRRUS_FIELDS((1, resolved_version), (2, versions));
 
   // Whether read `index` is certain to have the same result at both committed versions.
   bool is_unchanged_between(size_t index, Version left, Version right) const {
-    if (left == right) return true;
     return index < versions.size() && versions[index] <= std::min(left, right) &&
            std::max(left, right) <= resolved_version;
   }
 };
 
-// A resolver that does not own all of a range answers with its resolved version.
+// A resolver that does not own all of a range answers with kUnknown.
 struct FindLastWritesRequest {
   static constexpr rpc::MessageSpec kSpec{"resolver.find_last_writes"};
   using Reply = LastWrites;

@@ -58,10 +58,23 @@ class ReadVersionProxy final : public Role {
  private:
   const Metadata& get_metadata() const { return context_.metadata.get_metadata(); }
 
-  void handle_read_version(const ReadVersionRequest& request,
-                           rpc::Responder<ReadVersionReply> responder) {
+  // Storage nodes enforce read quotas, so a tenant with one must not read from its cache. The
+  // resolvers confirm nothing about an empty range.
+  void exclude_unmetered_reads(FirstReadList& reads) const {
+    const auto is_unmetered = [this](const FirstRead& read) {
+      const TenantInfo* tenant = read.is_cached ? get_metadata().find_tenant(read.tenant) : nullptr;
+      return tenant != nullptr && tenant->quota.reads_per_second != 0;
+    };
+    if (std::ranges::none_of(reads, is_unmetered)) return;
+    for (const FirstRead& read : std::exchange(reads, {})) {
+      reads.push_back(is_unmetered(read) ? FirstRead{read.tenant} : read);
+    }
+  }
+
+  void handle_read_version(ReadVersionRequest request, rpc::Responder<ReadVersionReply> responder) {
     const Status status = check_first_reads(request.first_reads, responder.get_principal());
     if (!status.is_ok()) return responder.fail(status.get_error());
+    exclude_unmetered_reads(request.first_reads);
     transaction_count_ += request.transaction_count;
     hit_count_ += request.hit_count;
     miss_count_ += request.miss_count;

@@ -99,7 +99,7 @@ void ConflictSet::record_writes(const ConflictRanges& transaction) {
 }
 
 Version ConflictSet::find_last_write(const FirstRead& read) {
-  if (read.range.begin >= read.range.end || !is_owned(read)) return version_;
+  if (read.range.begin >= read.range.end || !is_owned(read)) return LastWrites::kUnknown;
   Version version = std::max(oldest_read_version_, unlisted_write_version_);
   version = find_last_handover(read.tenant, read.range, version);
   const auto entry = tenants_.find(read.tenant);

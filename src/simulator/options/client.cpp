@@ -9,6 +9,7 @@ void randomize_options(Random& random, DatabaseOptions& options) {
   if (random.draw_boolean(0.3)) options.watch_renewal_interval = random.draw_duration(100ms, 5s);
   if (random.draw_boolean(0.3)) options.tenant_cache_capacity = random.draw_between(1, 4);
   options.max_read_version_batches = random.draw_between(1, 4);
+  if (random.draw_boolean(0.3)) options.hot_value_cache_capacity = random.draw_between(0, 4);
   options.are_first_reads_speculative = random.draw_boolean(0.9);
 }
 

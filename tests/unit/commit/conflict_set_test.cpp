@@ -92,7 +92,7 @@ TEST(LastWrite, IsAtLeastTheHandoverOfTheRange) {
   ConflictSet conflicts(0, 1000, {});
   conflicts.begin_batch(10, {{}, make_absolute_key(1, "m")});
   EXPECT_EQ(conflicts.find_last_write({1, {"a", "m"}}), 0);
-  EXPECT_EQ(conflicts.find_last_write(read), 10);
+  EXPECT_EQ(conflicts.find_last_write(read), LastWrites::kUnknown);
   conflicts.begin_batch(20, {{}, Bytes(kAbsoluteKeyEnd)});
   EXPECT_EQ(conflicts.find_last_write(read), 10);
 }

@@ -187,6 +187,39 @@ TEST_F(FirstReads, BecomeRareWhileTheyMiss) {
   EXPECT_LT(speculative_count, 50);
 }
 
+TEST_F(FirstReads, OfAHotKeyReachNoStorageNodeUntilItChanges) {
+  for (int count = 0; count < 500; ++count) {
+    ASSERT_EQ(read_key(), "old");
+    world_.run_for(20ms);
+  }
+  EXPECT_LE(speculative_count + exact_count, 8);
+  write_.set("key", "new");
+  commit_write();
+  EXPECT_EQ(read_key(), "new");
+}
+
+TEST_F(FirstReads, OfAHotKeyCountAgainstTheReadQuota) {
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(read_key(), "old");
+  ASSERT_EQ(run_to_outcome(database_.set_tenant_quota("default", {.reads_per_second = 10'000})),
+            "ok");
+  world_.run_for(100ms);
+  speculative_count = exact_count = 0;
+  for (int count = 0; count < 50; ++count) ASSERT_EQ(read_key(), "old");
+  EXPECT_EQ(speculative_count + exact_count, 50);
+}
+
+TEST_F(FirstReads, OfAHotKeySeeTheDeletionOfItsTenant) {
+  ASSERT_EQ(run_to_outcome(database_.create_tenant("tenant")), "ok");
+  Transaction transaction(database_, database_.open_tenant("tenant"));
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(run_to_outcome(transaction.get("key")), "ok");
+    transaction.reset();
+  }
+  ASSERT_LT(speculative_count, 15);
+  ASSERT_TRUE(world_.run(writer_, writer_database_.delete_tenant("tenant")).is_ok());
+  EXPECT_EQ(run_to_outcome(transaction.get("key")), "tenant_not_found");
+}
+
 using ReadHopCount = HopCountFixture;
 
 TEST_F(ReadHopCount, IsFourHoweverLongTheClientWasIdle) {
