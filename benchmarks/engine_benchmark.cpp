@@ -52,9 +52,10 @@ uint64_t get_directory_bytes(const std::string& path) {
 // By default, an engine with the sizes of a storage node that has 1 GiB of memory.
 class Database {
  public:
-  explicit Database(uint64_t row_count, uint64_t batch_row_count = kBatchRowCount)
-      : engine(*open_rocksdb_engine(file_system, {"engine", true, 2 * kRowBytes * batch_row_count,
-                                                  kRowBytes * batch_row_count})),
+  explicit Database(uint64_t row_count, uint64_t batch_row_count = kBatchRowCount,
+                    size_t cache_bytes = 100 * kMebibyte)
+      : engine(*open_rocksdb_engine(file_system,
+                                    {"engine", true, cache_bytes, kRowBytes * batch_row_count})),
         row_count_(row_count),
         batch_row_count_(batch_row_count) {
     for (uint64_t first = 0; first < row_count; first += batch_row_count) {
@@ -145,18 +146,32 @@ uint64_t read_io_counter(std::string_view name) {
   return value;
 }
 
+// Returns the mean count of system calls of `read` at a random row, after a warm-up.
+double count_file_reads(Database& database, auto read) {
+  constexpr int kReadCount = 30'000;
+  const auto read_rows = [&] {
+    for (int count = 0; count < kReadCount; ++count) {
+      CIRRUS_ASSERT(read(database.random.draw_below(kRowCount)));
+    }
+    return read_io_counter("syscr");
+  };
+  const uint64_t call_count = read_rows();
+  return 1.0 * (read_rows() - call_count) / kReadCount;
+}
+
 // A scale model. The argument is the size of the data in batches: 1,000 are about 100 times a
 // node's memory. It measures the second half of overwriting as many rows as the data has.
 void overwrite_scale_model(benchmark::State& state) {
   const uint64_t batch_count = state.range(0);
-  Database database(kRowCount, kRowCount / batch_count);
+  const uint64_t batch_row_count = kRowCount / batch_count;
+  Database database(kRowCount, batch_row_count, kRowBytes * batch_row_count * 4 / 5);
   uint64_t batch_bytes = 0;
   uint64_t max_file_bytes = 0;
   const auto write_batches = [&] {
     batch_bytes = 0;
     for (uint64_t index = 0; index < batch_count / 2; ++index) {
       // Reads lower the level-0 trigger, as those of tenant-mix do.
-      for (uint64_t count = 0; count < kRowCount / batch_count; ++count) {
+      for (uint64_t count = 0; count < batch_row_count; ++count) {
         scan_rows(*database.engine, 0, 1, ReadMode::blocking);
       }
       MutationList batch = database.draw_batch();
@@ -172,6 +187,12 @@ void overwrite_scale_model(benchmark::State& state) {
   state.counters["write_amplification"] =
       1.0 * (read_io_counter("wchar") - written_bytes) / batch_bytes;
   state.counters["max_file_bytes_per_byte"] = 1.0 * max_file_bytes / database.loaded_bytes;
+  state.counters["file_reads_per_get"] = count_file_reads(database, [&](uint64_t number) {
+    return database.engine->get(make_row_key(number), ReadMode::blocking).is_ok();
+  });
+  state.counters["file_reads_per_scan"] = count_file_reads(database, [&](uint64_t number) {
+    return scan_rows(*database.engine, number, 16, ReadMode::blocking);
+  });
 }
 
 // Reads as a storage node does: from memory if possible. The argument is the count of rows read.

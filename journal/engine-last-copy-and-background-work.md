@@ -66,9 +66,34 @@ the storage nodes' event loops waited for a core 30 to 50% of the time, and the 
 **The limit of 2 s is missed in all three.** The latency rose gradually, as the backlog of an open loop does, and not in one stall. Whether the cluster keeps up
 with cores of its own is not measured. A fourth run was abandoned when its threads waited three quarters of the time.
 
-## A scan after scattered deletes: unsolved
+Two later runs had a raised CPU priority, but so had other work on the machine. They committed 57,116 and 46,444 a second, with slowest transactions
+of 43 and 78 s, no suspect node and no unavailable sample. In a short third run, every server's event loop still waited for a core about as long as it ran.
+**So the limit is still missed, and these runs cannot tell whether the product is at fault.**
 
-Reading the first 10 rows right after 5 million scattered single deletes took 7.2, 13.5, 12.5 and 11.6 s on the same overloaded machine, against a goal
-of 5 s. That is with growing loads, and with compaction of files that are mostly tombstones. In one run the read threads of all replicas used 10 s of CPU
-time, so the load alone does not explain it. A profile shows RocksDB's iterator stepping through entries, and no seeks. It does not tell tombstones from
-rows whose deletion is still in memory, nor how much of the work retries repeat.
+## A scan after scattered deletes
+
+Reading the first 10 rows right after 5 million scattered single deletes should take under 5 s. My first guess, RocksDB's iterator, was only 29% of a profile.
+The event loops had 59%, mostly cache misses on the deletions that were still in memory. The load average differs between the rows, so they overstate the gains.
+
+| Change | First scan | Load average |
+|---|---|---|
+| None | 7-22 s | 44-170 |
+| An engine scan ends after 32,000 deleted entries and its empty part is cached; the merge prefetches rows; a load is cached in one pass | 8.5 s | 92 |
+| A load that takes more than one turn halves the next one. Before, its unused part was discarded and nothing was cached. | 4.2 and 3.6 s | 49-85 |
+
+The first scan remains linear in the count of deletions. Not caching the value below a deletion would save another sixth of the CPU time, but a cached range
+would then be incomplete at older versions, which the row table's model test forbids.
+
+## 99,000 range clears in one commit
+
+A neighbor's read waits until the whole version is applied: 0.83 s, and up to 6 s with starved cores. Each clear searched five red-black trees along their
+rightmost path, the longest one after ascending insertions. With insertion hints the wait was 0.34 s. Clears in random order gain nothing.
+
+Each of the 14 requests of `expensive-requests` then ran for 12 s beside `latency`, at a load average of 47-140. Twelve kept the neighbor under 1 s.
+`comparisons-with-large-value` gave 1.03 s and `additions-to-watched-key` 3.1 s, while an evacuation at a higher priority shared the disk and the cores. On a tmpfs both
+gave 0.13 s. `tiny-mutations` is closest to the limit, with 0.96 and 0.64 s.
+
+## Large replies
+
+A connection stops reading at 16 MiB of unsent replies, but thousands of reads were admitted by then. 3,000 range reads of one client took a 256 MiB node
+to 308 MiB. Refusing them could make a legal transaction fail forever, so they now wait in a queue of their connection. The peak was then 63 MiB.
