@@ -59,3 +59,9 @@ succeed in a tenant that a later lookup did not find. Lookups now wait for the l
   at 500,000 transactions/s, so the count is one for each 400 storage nodes.
 - `LaggingStorage.SeveralGenerationsBehind` began to fail, which exposed an older defect: each fenced log kept a full cache for
   5 s. They now share one.
+
+## At the size of a fleet
+
+In the simulated `calibration` scenario (300 storage nodes, 250,000 transactions/s) the process with the sequencer and the resolver
+is 23% busy. The scenario fails its checks of those two roles, whose real figures (0.18 and 0.14 cores) are from separate processes
+and the earlier protocol. It needs a new real run.
