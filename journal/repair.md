@@ -32,6 +32,16 @@ clear from the stream, a range that is cached as empty, and the rows of an inter
 The guess that the 24 MiB/s limit was the only one was wrong. At a load average of 85 on 32 cores, evacuating 0.5 GB took about 30 s with 0.1.0 and
 with tables alike, at about 10 MB/s for each destination, which had one page in flight. Hence four shards at once.
 
+`repair_benchmark.py --scenario evacuation --gigabytes 0.05 --keys 4000000 --memory 512MiB --rate 10000`, one run each, at a load average of about 105:
+
+| Build | Fetched | Fully replicated, of which 30 s are the timeout | Read-only p99 of a typical second: before, during |
+|---|---|---|---|
+| 0.1.0 | 1,411 MB in 25.3 s | 60 s | 16 ms, 22 ms |
+| Tables, four at once | 1,394 MB in 16.9 s | 52 s | 15 ms, 37 ms |
+
+That is 1.5 times as fast, against a goal of 5, and the p99 more than doubles. With 20,000 transactions/s and a load average of 140, the same build
+fell seconds behind during the evacuation. Moves do not yield to reads, and only separate machines can show how much that matters.
+
 ## Rebuilds
 
 Teammates have different files, so a checkpoint has one source. Starting a member with all ranges incomplete would use all sources and need no log
