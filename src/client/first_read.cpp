@@ -16,6 +16,13 @@ ReadContext make_speculative_context(const DatabaseContext& database, TenantId t
                                                   : observation.version + to_versions(age)};
 }
 
+// Whether read `index` is certain to have the same result at both committed versions.
+bool is_unchanged_between(const LastWrites& writes, size_t index, Version left, Version right) {
+  if (index >= writes.versions.size()) return false;
+  return writes.versions[index] <= std::min(left, right) &&
+         std::max(left, right) <= writes.resolved_version;
+}
+
 // Waits for the read version, and returns whether `reply` holds at it. An error never does.
 template <typename Reply>
 Task<bool> validate_reply(Attempt& attempt, const Validation& validation,
@@ -24,8 +31,8 @@ Task<bool> validate_reply(Attempt& attempt, const Validation& validation,
   if (!status.is_ok()) co_return false;
   const LastWrites& last_writes = co_await validation.last_writes;
   const Version read_version = *attempt.get_read_version();
-  const bool is_hit = reply.is_ok() && last_writes.is_unchanged_between(
-                                           validation.index, reply->version, read_version);
+  const bool is_hit = reply.is_ok() && is_unchanged_between(last_writes, validation.index,
+                                                            reply->version, read_version);
   if (is_hit) {
     CIRRUS_PROBE("a first read holds at its read version");
   } else {
