@@ -71,7 +71,7 @@ struct DatabaseOptions {
   size_t hot_value_cache_capacity = 1024;
 
   uint32_t max_watch_count = 10'000;
-  // A watch moves to another replica at this interval, in case its replica is frozen.
+  // A watch moves its two streams at this interval, in case both replicas are frozen.
   Duration watch_renewal_interval = 10s;
 
   // The number of cached tenants above which those without a handle are evicted.

@@ -41,12 +41,6 @@ struct LastWrites {
   Version resolved_version = 0;
   std::vector<Version> versions;  // Empty if nothing is known.
   CIRRUS_FIELDS((1, resolved_version), (2, versions));
-
-  // Whether read `index` is certain to have the same result at both committed versions.
-  bool is_unchanged_between(size_t index, Version left, Version right) const {
-    return index < versions.size() && versions[index] <= std::min(left, right) &&
-           std::max(left, right) <= resolved_version;
-  }
 };
 
 // A resolver that does not own all of a range answers with kUnknown.
