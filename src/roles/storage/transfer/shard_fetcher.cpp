@@ -1,6 +1,7 @@
 #include "roles/storage/transfer/shard_fetcher.h"
 
 #include "base/probe.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::storage {
 namespace {
