@@ -53,8 +53,12 @@ void Attempt::request_read_version() {
 
 bool Attempt::should_speculate() {
   if (tenant_ == nullptr || read_version_.has_value()) return false;
-  // The keys of a conflict have just been written.
-  if (follows_conflict_ || !context_.options.are_first_reads_speculative) return false;
+  if (!context_.options.are_first_reads_speculative) return false;
+  // The keys of a conflict have just been written, so their reads count as misses.
+  if (follows_conflict_) {
+    tenant_->speculation.record_outcome(false);
+    return false;
+  }
   // A read that is too late for the attempt's request joins the next one, if that still saves time.
   const bool is_version_due =
       requested_version_.has_value() &&

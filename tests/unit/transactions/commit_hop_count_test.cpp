@@ -21,7 +21,7 @@ TEST_P(CommitHopCount, IsThatOfTheLayoutWhetherBusyOrIdle) {
   for (const Duration pause : {0ms, 1100ms}) {
     EXPECT_NEAR(measure_hop_count(Access::blind_write, pause), expected, kTolerance);
     const double read_hop_count = measure_hop_count(Access::read, pause);
-    EXPECT_LE(read_hop_count, 6 + kTolerance);
+    EXPECT_LE(read_hop_count, 4 + kTolerance);
     EXPECT_LE(measure_hop_count(Access::read_and_rewrite, pause),
               read_hop_count + expected + kTolerance);
   }

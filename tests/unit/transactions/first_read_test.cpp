@@ -187,6 +187,18 @@ TEST_F(FirstReads, BecomeRareWhileTheyMiss) {
   EXPECT_LT(speculative_count, 50);
 }
 
+TEST_F(FirstReads, StopWhileEveryTransactionConflicts) {
+  for (int count = 0; count < 100; ++count) {
+    transaction_.reset();
+    ASSERT_EQ(run_to_outcome(transaction_.get(std::to_string(count))), "ok");
+    for (int retry_count = 0; retry_count < 2; ++retry_count) {
+      ASSERT_EQ(run_to_outcome(transaction_.on_error({ErrorCode::not_committed, {}})), "ok");
+      ASSERT_EQ(run_to_outcome(transaction_.get("key")), "ok");
+    }
+  }
+  EXPECT_LT(speculative_count, 20);
+}
+
 TEST_F(FirstReads, OfAHotKeyReachNoStorageNodeUntilItChanges) {
   for (int count = 0; count < 500; ++count) {
     ASSERT_EQ(read_key(), "old");

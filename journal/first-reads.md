@@ -1,0 +1,71 @@
+# First reads
+
+A read-only transaction took six serial hops: four for the read version and two for the read. On machines with round trips
+of 2 ms that alone uses the whole latency goal.
+
+## Who validates
+
+Only the first option was built. The figures for the others are estimates at 1,000,000 transactions/s.
+
+| Option | Assessment |
+|---|---|
+| The resolver answers from its conflict history | No extra work for each write. The query goes to the sequencer's node in the same turn as the version request. |
+| The sequencer streams all writes to each read version proxy | 16 proxies times 600,000 writes/s is about 80 MB/s from one node. |
+| A table of hashed key prefixes at the sequencer | Constant time for ranges, but about 25 stores for each write, and one tenant's load makes the others miss. |
+
+## Decisions
+
+- **The storage node chooses K.** A client at 125 transactions/s knows no recent version, and a recent one would make the read
+  wait for the stream. The client only sends its known committed version, so that it hits after its own write, and an upper
+  limit from its clock, so that a hedged read does not pass the resolver's version.
+- **One interval instead of several rules.** The resolver states that nothing changed in (L, H], and both K and V must lie in
+  [L, H]. That covers an incomplete history, a raised read version and K above V. K needs no generation field, because the
+  versions of generations are disjoint. It also lets a later request validate a read, which matters through `libfdb_c.so`:
+  the network thread can send the request between two calls of the application.
+- **Scans have an allowance for each tenant.** A fixed limit of 256 writes for each read would still let one tenant occupy the
+  resolver. Conflict checks can move a busy tenant's whole list into trees, so the query searches those too.
+- **The key table's hash has a secret seed.** L can come from another tenant's key in the same slot, so a known hash would
+  reveal when a guessed key is written.
+- **A commit that skips a write conflict range invalidates its whole tenant.** A second history was not worth its code.
+- **A light client does not wait for its earlier requests.** Under the limit of two, a third transaction waited for up to a
+  round trip. Spacing by time was rejected on paper, because it doubles a busy client's requests. The limit now applies only
+  from six transactions in flight. A fifth concurrent transaction takes 4 hops in the simulator; the gain on machines was not
+  measured alone.
+
+## Measurements
+
+The simulator counts 4.00 hops for a read instead of 6, after pauses of 0 to 1.1 s, and two fewer for a read and rewrite.
+`benchmarks/count_hops.py` measured a p50 of 4.4 hops on processes, at a load average of about 65.
+
+The rest ran on one 32-core machine with a load average of 60 to 100, through `libfdb_c.so`, with data in memory. The variants
+alternated on one cluster, for 4 s each. Counts are reliable; timings are not.
+
+| `tenant-mix`, 500,000 keys, 25,000/s | Hit rate | Storage reads | CPU seconds of the sequencer's node | Server cores |
+|---|---|---|---|---|
+| No early reads | | 152,431; 152,006; 151,913 | 1.26; 1.25; 1.23 | 2.10; 2.35; 2.02 |
+| First reads | 98.2%; 98.1%; 97.9% | 154,794; 154,956; 155,131 | 1.31; 1.30; 1.29 | 2.01; 2.34; 2.08 |
+| With the cache | 97.4%; 98.9%; 98.2% | 153,226; 150,361; 151,956 | 1.34; 1.25; 1.29 | 2.13; 1.97; 2.08 |
+
+Validation costs the sequencer's node about 0.5 µs for each transaction at this rate. If that did not fall with larger batches,
+it would be half a core at 1,000,000 transactions/s; no such rate was measured.
+
+The cache saves 2% of the storage reads of `tenant-mix` with two client processes, and 98% when they read ten keys (125,930 to
+2,228, one run). It is on by default. A client at 125 transactions/s should rarely reach its threshold.
+
+## Hot ranges
+
+The first guess was that exempting retries suffices. It did not: `hot-range` was slower in 9 of 11 pairs of runs, by a median of
+10%. A third of the first attempts' reads missed, which is too few to stop them. Reads after a conflict now count as misses,
+which halves the early reads. Commits per second afterwards, while the machine's load changed:
+
+| Pair | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| First reads | 5,604 | 7,726 | 11,701 | 8,956 | 4,494 |
+| None | 6,746 | 10,883 | 11,805 | 7,010 | 3,519 |
+
+The totals differ by 4%, which this noise cannot resolve. The cause of the first loss was not isolated.
+
+## Tests
+
+`ShortVersionWait.ReadRelocatesAfterEveryKnownReplicaLags` expected a read from lagging replicas to fail. It now succeeds
+correctly if the key is unchanged, so the test writes the key first and also checks the value.
