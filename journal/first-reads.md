@@ -63,7 +63,8 @@ which halves the early reads. Commits per second afterwards, while the machine's
 | First reads | 5,604 | 7,726 | 11,701 | 8,956 | 4,494 |
 | None | 6,746 | 10,883 | 11,805 | 7,010 | 3,519 |
 
-The totals differ by 4%, which this noise cannot resolve. The cause of the first loss was not isolated.
+Eight more runs of each, of 2 s, averaged 6,594 with first reads (3,580 to 11,724) and 6,364 without (4,481 to 7,960). This noise
+resolves no difference. The cause of the first loss was not isolated.
 
 ## Tests
 
