@@ -117,7 +117,7 @@ class Machine:
             process_count,
             *["--library", options.library or options.build_directory / "lib/libfdb_c.so"],
             *["--start-at", options.start_at, "--warmup", options.warmup],
-            *["--duration", options.duration, "--clients", options.clients, "--time-operations"],
+            *["--duration", options.duration, "--clients", options.clients],
             *(["--rate", options.rate / process_count] if options.rate else []),
             *options.bench,
         )
