@@ -92,3 +92,12 @@ credential, backed off between attempts and met a full queue each time.
 connection stays until its batch ends. None of the 214 seeds fails.
 
 **Test.** `ReadVersionQueue.FullQueueAdmitsOneRequestOfAnotherConnection`.
+
+## One transaction moved a full list of writes
+
+**Symptom.** Seed 7300058 at 95a081f: one turn of the resolver's node took 2,735,240 steps, against a limit of 2,000,000.
+
+**Root cause.** The many reads of one transaction can move a tenant's whole list of recent writes into trees, at about 42 steps for each
+of its 65,536 writes. A profile of the seed also showed long scans and clears on storage nodes, but those run in slices.
+
+**Fix.** The list holds 32,768 writes. The seed's longest turn is then 1,518,545 steps. A batch is still resolved within one turn.

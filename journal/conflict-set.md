@@ -51,7 +51,7 @@ that way. The history had no memory limit either.
 `resolver_benchmark` with 15% range reads, in transactions for each CPU second, at a load average of 90 to 130 on 32 cores.
 Where there are three figures, the runs of both versions were concurrent.
 
-| Case | Summaries | List of 8,192 | List of 65,536 (chosen) |
+| Case | Summaries | List of 8,192 | List of 65,536 |
 |---|---|---|---|
 | 250,000 writes/s, read versions 2 ms old | 1.94, 2.21, 2.60 M | Not measured | 1.22, 1.28, 1.32 M |
 | 2 million writes/s, 2 ms old | 1.54, 1.75, 1.88 M | 0.45 M | 0.54, 0.63, 0.63 M |
@@ -64,3 +64,5 @@ nodes should reduce its cache misses, and has not been tried.
 
 Prefetching all keys of a node before its binary search gave 0.79, 0.95 and 0.99 M in the first case, against 0.68, 0.70 and 0.93 M
 in concurrent runs at a load average of 150. That is within the noise, and was not kept.
+
+The list was later [halved to 32,768](bugs-commit.md#one-transaction-moved-a-full-list-of-writes), whose throughput was not measured.

@@ -8,8 +8,8 @@ namespace cirrus::resolver {
 namespace {
 
 // A tree costs ten times as much for each write as the list, so a longer list saves CPU time. One
-// transaction may have to move all of it, which takes about 100 ms.
-constexpr size_t kMaxRecentWriteCount = 65'536;
+// transaction may have to move all of it, which takes about 50 ms.
+constexpr size_t kMaxRecentWriteCount = 32'768;
 constexpr size_t kMaxRecentBytes = 2 * kMebibyte;
 // Scanning this many writes costs about as much as searching a tree.
 constexpr size_t kShortScanWriteCount = 64;
