@@ -78,9 +78,10 @@ std::set<TeamId> select_current_evacuations(const std::set<TeamId>& incomplete_t
 class MovePlanner {
  public:
   MovePlanner(const Metadata& metadata, const NodeCensus& census, const ShardLayout& layout,
-              const DistributorOptions& options)
+              const DistributorOptions& options, MoveBudget& budget)
       : layout_(layout),
         options_(options),
+        budget_(budget),
         replica_count_(census.get_configuration().replica_count) {
     const std::set<TeamId> incomplete_teams = find_teams_to_evacuate(metadata, census);
     for (const auto& [id, team] : metadata.get_teams()) {
@@ -97,6 +98,10 @@ class MovePlanner {
       }
       teams_.at(shard.placement.owner).load += shard.load;
     }
+    std::map<TeamId, double> traffic_by_team;
+    for (const auto& [id, team] : teams_) traffic_by_team[id] = team.load.traffic;
+    budget.record_traffic(traffic_by_team, get_fair_traffic(), 2 * layout.shard_limit.weight,
+                          census.get_update_time());
   }
 
   Changes plan() {
@@ -139,6 +144,10 @@ class MovePlanner {
     return std::ranges::any_of(teams_, [](const auto& entry) {
       return entry.second.is_evacuating && entry.second.move_count > 0;
     });
+  }
+
+  double get_fair_traffic() const {
+    return layout_.team_mean.traffic * (1 + kTrafficTolerance / 2);
   }
 
   double get_weight_tolerance() const {
@@ -236,10 +245,15 @@ class MovePlanner {
     for (TeamLoad* source : sources) {
       while (source->load.*quantity > layout_.team_mean.*quantity && can_send(*source)) {
         TeamLoad* destination = find_lightest_destination(*source, quantity, 0);
-        if (destination == nullptr) break;
+        // Balancing is not urgent, so it moves about one full shard of a team at a time.
+        if (destination == nullptr || std::max(source->moving_bytes, destination->moving_bytes) >=
+                                          layout_.shard_limit.weight / 2) {
+          break;
+        }
         if (source->load.*quantity - destination->load.*quantity <= tolerance) break;
         const PlacedShard* shard = choose_shard(*source, *destination, quantity);
         if (shard == nullptr) break;
+        if (quantity == &Load::traffic) budget_.spend_bytes(source->id, shard->stored_bytes);
         start_move(*shard, *destination);
       }
     }
@@ -253,14 +267,14 @@ class MovePlanner {
     const double max_weight = layout_.team_mean.weight + get_weight_tolerance();
     if (is_for_traffic && destination.load.weight > max_weight) return nullptr;
     const double gap = source.load.*quantity - destination.load.*quantity;
-    const double traffic_headroom =
-        std::max(layout_.team_mean.traffic * (1 + kTrafficTolerance / 2) - destination.load.traffic,
-                 options_.min_busy_operations_per_second / 8);
+    const double traffic_headroom = std::max(get_fair_traffic() - destination.load.traffic,
+                                             options_.min_busy_operations_per_second / 8);
     const PlacedShard* best = nullptr;
     const double min_gain = std::min(gap, layout_.shard_limit.*quantity) / 16;
     double best_score = 0;
     for (const PlacedShard* shard : source.idle_shards) {
       if (!is_for_traffic && shard->load.traffic > traffic_headroom) continue;
+      if (is_for_traffic && shard->stored_bytes > budget_.get_available_bytes(source.id)) continue;
       const double gain = std::min(shard->load.*quantity, gap - shard->load.*quantity);
       const double score = is_for_traffic ? gain / (1 + shard->load.weight) : gain;
       if (gain <= min_gain || score <= best_score) continue;
@@ -290,6 +304,7 @@ class MovePlanner {
 
   const ShardLayout& layout_;
   const DistributorOptions& options_;
+  MoveBudget& budget_;
   size_t replica_count_;
   std::map<TeamId, TeamLoad> teams_;
   Changes changes_;
@@ -298,8 +313,8 @@ class MovePlanner {
 }  // namespace
 
 Changes plan_moves(const Metadata& metadata, const NodeCensus& census, const ShardLayout& layout,
-                   const DistributorOptions& options) {
-  return MovePlanner(metadata, census, layout, options).plan();
+                   const DistributorOptions& options, MoveBudget& budget) {
+  return MovePlanner(metadata, census, layout, options, budget).plan();
 }
 
 }  // namespace cirrus::distributor

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roles/distributor/metadata_editor.h"
+#include "roles/distributor/move_budget.h"
 #include "roles/distributor/node_census.h"
 #include "roles/distributor/shard_layout.h"
 
@@ -10,6 +11,6 @@ namespace cirrus::distributor {
 // even traffic, toward even size, and onto the team of a neighbor that a tiny shard can merge
 // with. Also removes evacuated teams once they are empty.
 Changes plan_moves(const Metadata& metadata, const NodeCensus& census, const ShardLayout& layout,
-                   const DistributorOptions& options);
+                   const DistributorOptions& options, MoveBudget& budget);
 
 }  // namespace cirrus::distributor

@@ -64,6 +64,7 @@ class NodeCensus {
     return now_ - last_registration_time_ >= options_.registration_quiet_period;
   }
   const ClusterConfiguration& get_configuration() const { return configuration_; }
+  Instant get_update_time() const { return now_; }
 
  private:
   struct Entry {

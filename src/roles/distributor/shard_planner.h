@@ -5,6 +5,7 @@
 
 #include "protocol/shard_messages.h"
 #include "roles/distributor/metadata_editor.h"
+#include "roles/distributor/move_budget.h"
 #include "roles/distributor/node_census.h"
 
 namespace cirrus::distributor {
@@ -18,11 +19,12 @@ class ShardPlanner {
   void set_loads(std::vector<ShardLoad> loads);
 
   // Returns the result of plan_moves(); if that is empty, splits and merges.
-  Changes plan(const Metadata& metadata, const NodeCensus& census) const;
+  Changes plan(const Metadata& metadata, const NodeCensus& census);
 
  private:
   const DistributorOptions& options_;
   std::map<KeyRange, ShardLoad> loads_;
+  MoveBudget budget_;
 };
 
 // Returns a valid shard boundary near `key`, strictly inside `range`, or nothing. It prefers a

@@ -423,6 +423,26 @@ TEST_F(PlannerTest, SpreadsTheTrafficOfAWholeTeamWithoutUnbalancingSizes) {
   expect_no_further_changes();
 }
 
+TEST_F(PlannerTest, AShortBurstOfTrafficMovesNoLargeShard) {
+  add_nodes(6);
+  for (uint64_t index = 0; index < 2000; ++index) {
+    rows[make_absolute_key(tenant, encode_big_endian(index))] = {2 * kMebibyte};
+  }
+  run_rounds(60);
+  const auto get_owner = [this](const Bytes& key) {
+    return metadata.get_shards().find(key).value.owner;
+  };
+  std::map<Bytes, TeamId> owners;
+  for (auto& [key, row] : rows) {
+    owners[key] = get_owner(key);
+    row.reads_per_second = owners[key] == get_first_team().id ? 10 : 0;
+  }
+  run_rounds(5);
+  for (auto& [key, row] : rows) row.reads_per_second = 0;
+  run_rounds(30);
+  for (const auto& [key, owner] : owners) ASSERT_EQ(get_owner(key), owner);
+}
+
 TEST_F(PlannerTest, ARepeatedTenantCreationIsIdempotentAndNeverResurrects) {
   const ChangeTenantsRequest request{.request_id = 5, .created_names = {"shop", "shop"}};
   const auto plan_changes = [this](const ChangeTenantsRequest& planned) {
