@@ -17,7 +17,9 @@ class LargeCommits : public TransactionFixture {
 
 TEST_F(LargeCommits, BurstAboveTheMemoryLimitIsTransmittedOnce) {
   constexpr size_t kCommitCount = 40;
-  size_t transmission_count = 0;
+  Process& client = world_.add_process("bulk-client");
+  // The process owns the count, because its databases send frames when the fixture destroys them.
+  auto& transmission_count = client.emplace<size_t>(0U);
   struct Counter final : rpc::FrameObserver {
     explicit Counter(size_t& large_frame_count) : count(large_frame_count) {}
     void observe_sent(const rpc::Frame& frame) override {
@@ -32,7 +34,6 @@ TEST_F(LargeCommits, BurstAboveTheMemoryLimitIsTransmittedOnce) {
     return std::make_unique<Counter>(transmission_count);
   };
 
-  Process& client = world_.add_process("bulk-client");
   std::vector<Future<Status>> commits;
   while (commits.size() < kCommitCount) {
     auto& transaction = client.emplace<Transaction>(
