@@ -19,6 +19,10 @@ cirrus_add_layer(workloads SOURCES src/workloads USES cirrus_client ${CMAKE_DL_L
 cirrus_add_layer(simulator SOURCES src/simulator USES cirrus_node cirrus_workloads)
 cirrus_add_layer(cli SOURCES src/cli USES cirrus_node cirrus_workloads cirrus_line_editor)
 
+# The bench declares the C API with untyped handles, which the function type check rejects.
+set_property(SOURCE src/workloads/bench/client_library.cpp src/workloads/bench/library_store.cpp
+             APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=function)
+
 cirrus_add_program(cirruskv src/cli/main.cpp cirrus_cli)
 cirrus_add_program(cirruskv-sim src/simulator/main.cpp cirrus_simulator)
 target_link_options(cirruskv-sim PRIVATE LINKER:--wrap=memcmp,--wrap=bcmp) # For WorkCounter.
