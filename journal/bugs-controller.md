@@ -116,3 +116,14 @@ hung disk was the controller's own, the first guess, did not matter.
 **Fix.** A hung disk ranks last for a log. It is still no unfitness, as a stall of 0.5 s would then cause a recovery.
 
 **Test.** `PlacementTest.LogPrefersAnUnfitNodeToAHungDisk`.
+
+## An isolated read version proxy moved to the other end of its broken link
+
+**Symptom.** Seed 310001434 at a5ec025: a partition between two of four machines blocked read versions for over 5 s.
+
+**Root cause.** The proxy could not reach one log. An unrelated recovery after 1.4 s restarted the detection, which takes about 2 s.
+The replacement then ran on that log's node, from which it could not reach a log on the first machine.
+
+**Fix.** A replacement avoids the zones at both ends of the link. A recovery still restarts the detection.
+
+**Test.** `PlacementTest.ReplacementOfAnIsolatedProxyAvoidsBothZonesOfTheBrokenLink`.

@@ -10,12 +10,39 @@ namespace {
 
 // Above that of any history of faults.
 constexpr uint32_t kDeadNodePenalty = 1'000'000;
+constexpr uint32_t kSuspectedZonePenalty = 1'000;
+constexpr uint32_t kAccusingZonePenalty = 2'000;
 
 std::vector<RoleInstance> list_replaceable_roles(const ClusterView& view) {
   std::vector<RoleInstance> instances = view.read_version_proxies;
   if (view.distributor) instances.push_back(*view.distributor);
   if (view.rate_limiter) instances.push_back(*view.rate_limiter);
   return instances;
+}
+
+// A replacement in the zone at either end of a proxy's broken link may be cut off too, and each
+// such attempt costs an accusation_timeout.
+std::map<Address, uint32_t> compute_link_penalties(const NodeRegistry& registry,
+                                                   const std::vector<RoleInstance>& proxies) {
+  std::map<std::string, uint32_t> zone_penalties;
+  for (const RoleInstance& proxy : proxies) {
+    const NodeRecord* record = registry.find_node(proxy.node.id);
+    const RoleHealth* health = record == nullptr ? nullptr : record->find_role(proxy.service);
+    if (health == nullptr) continue;
+    for (const NodeId id : health->suspected_nodes) {
+      zone_penalties[proxy.node.zone] = kAccusingZonePenalty;
+      if (const NodeRecord* suspect = registry.find_node(id)) {
+        zone_penalties.emplace(suspect->report.node.zone, kSuspectedZonePenalty);
+      }
+    }
+  }
+  std::map<Address, uint32_t> penalties;
+  for (const auto& [id, record] : registry.get_records()) {
+    const auto zone = zone_penalties.find(record.report.node.zone);
+    if (zone == zone_penalties.end()) continue;
+    penalties[record.report.node.address] = zone->second + registry.get_penalty(record);
+  }
+  return penalties;
 }
 
 bool differs_from_configuration(const ClusterView& view) {
@@ -59,10 +86,12 @@ bool PlacementReview::update_replaceable_roles(ClusterView& view) {
   for (const RoleInstance& instance : old_instances) {
     if (!is_running(instance)) registry_.record_fault(instance.node.id);
   }
+  const std::vector<RoleInstance> old_proxies = view.read_version_proxies;
   std::erase_if(view.read_version_proxies,
                 [&](const RoleInstance& proxy) { return is_isolated(proxy); });
 
   Placement placement = make_placement(view);
+  placement.raise_penalties(compute_link_penalties(registry_, old_proxies));
   update_instances(RoleKind::read_version_proxy, placement.get_role_counts().read_version_proxies,
                    placement, view.read_version_proxies);
   update_singleton(RoleKind::distributor, placement, view.distributor);

@@ -185,6 +185,27 @@ TEST_F(PlacementTest, LostReadVersionProxyIsReplacedWithoutAFault) {
   EXPECT_FALSE(review->update_replaceable_roles(view));
 }
 
+TEST_F(PlacementTest, ReplacementOfAnIsolatedProxyAvoidsBothZonesOfTheBrokenLink) {
+  for (const char* zone : {"a", "b", "c"}) {
+    for (const auto capabilities : {kLog, kStateless, kStateless, kStateless}) {
+      add_node(capabilities, zone);
+    }
+  }
+  start_generation();
+  const RoleInstance proxy = view.read_version_proxies.at(0);
+  reports[proxy.node.id].roles.push_back({RoleKind::read_version_proxy, proxy.service});
+  for (const RoleInstance& log : view.get_generation().log_groups.at(0).replicas) {
+    get_health(proxy).suspected_nodes = {log.node.id};
+    run_for(options.tick_interval);
+    ClusterView next_view = view;
+    EXPECT_FALSE(review->update_replaceable_roles(next_view));
+    run_for(options.accusation_timeout);
+    ASSERT_TRUE(review->update_replaceable_roles(next_view));
+    EXPECT_NE(next_view.read_version_proxies.at(0).node.zone, proxy.node.zone);
+    EXPECT_NE(next_view.read_version_proxies.at(0).node.zone, log.node.zone);
+  }
+}
+
 TEST_F(PlacementTest, QuickRestartIsAFault) {
   add_nodes(5);
   start_generation();
