@@ -227,3 +227,42 @@ read queue, so a temporary scenario checked both, with the options of `SmallRead
 estimates, and 30 watches. After 0 to 20 ms it cancelled half of the reads and the watches, or reset, destroyed or committed the transaction. In 88 rounds
 the reads were partly complete at that time. Every returned key and value was right, and no read hung. Valgrind reported no error, with the block cache
 disabled in the transaction code. The scenario is not in the repository.
+
+## Separate machines, after the new commit and read paths
+
+A model that had written none of the code did this check. Seven servers and the clients each had a virtual machine with two cores, and used TLS.
+Each run started with one commit proxy and changed the layout under load.
+
+The existing workloads write about as often as they read, and a miss evicts a cached value, so they are a poor test of the value cache. `-hot-reads`
+follows each operation with a read of one of three registers, or of two lists at once. About 90% of the first reads were hits. In the first 10 s of
+the first run the proxies counted 21,926 first reads and the storage nodes 18,470 reads of any kind, so the cache served at least the difference.
+
+| Commit | Seconds | Later layouts | Faults | Operations | Longest commit gap: one or two servers, all servers | Violations |
+|---|---|---|---|---|---|---|
+| f68fefd | 200 | Three proxies; two each of proxies, log groups and resolvers | 4 power losses, 5 partitions, 3 pauses, 2 kills | 370,500 | 1.2 s, 7.2 s | 0 |
+| 3e0ec46 | 200 | Three proxies | 6 power losses, 1 partition, 3 pauses, 2 kills | 285,159 | 1.2 s, 5.9 s | 0 |
+
+In each run one power loss hit all servers, which were frozen together first; commits resumed within about 1 s of the restart. No node exited by itself,
+and all replicas agreed. As before, this power loss keeps direct writes, so it cannot show a missing sync of a log.
+
+The second run also had an old disk, an empty disk, and a drain of two nodes whose 17 shard moves two power losses interrupted. Its nodes had 512 MiB.
+Another client, which is not in the repository, compared 24,302 reads and a final scan of a 600 MB tenant with an exact model, while it wrote and cleared
+rows. All matched. Its 5,626 watches all fired, and none before its write. The slowest took 6.2 s, while two replicas of a team were cut off.
+
+Four scenarios on one machine had failed before, and passed at f68fefd: a salvage quarantines the logs with the last copy of a commit, all coordinators
+move without a restart, a running client continues after a restore of all directories, and large replies keep a node within `--memory` (81 of 256 MiB).
+In the last one only 6 of 30,000 simultaneous large reads succeeded, against 276 before, at a load average of about 100. The others were too old.
+
+### Changed tests, 419d939 to a5ec025
+
+The changes were read, not run. No seeded bug was dropped.
+
+| Change | Verdict |
+|---|---|
+| `ReadRelocatesAfterEveryKnownReplicaLags`, `CommitHopCount`, the prober's limit for a watch | Stricter |
+| The one-way partition to a resolver, `BatchPacer`, `LostResolverFailsTheProxyWithADefiniteError`, `EveryProxyRoutesByTheMapOfItsVersion` | As strict, for the new path |
+| Two cases of `PlacementTest` set two commit proxies | **Less strict:** they no longer cover the default layout. |
+| `AvailabilityProber` skips tenants with a read quota | **Less strict:** a team with only such shards gets no read probe. |
+| `CommitsOnlyWhatEveryLogHasMadeDurable` | **Less strict:** it does not assert the last delta version before the commit. |
+| Seeds limit `fetch_page_bytes` to a 32nd of the fetch rate | **Narrower.** The defaults are far inside that limit. |
+| `long-pause` is unchanged | A dead member is now retained for an hour, so the fault passes the trim only if the member is replaced. |

@@ -37,6 +37,7 @@ func parseOptions(arguments []string) (options, error) {
 	flags.StringVar(&o.client.ClusterFile, "cluster-file", os.Getenv("FDB_CLUSTER_FILE"), "record: the cluster file")
 	flags.IntVar(&o.client.ProcessCount, "client-processes", 3, "the number of client processes")
 	flags.IntVar(&o.client.OperationsPerSecond, "rate", 1500, "the limit on operations per second")
+	flags.BoolVar(&o.client.HasHotReads, "hot-reads", false, "follow each operation with a read that the client value cache can serve")
 	flags.Int64Var(&o.client.Seed, "seed", 1, "the seed of the operations and faults")
 	flags.StringVar(&o.cluster.Executable, "cirruskv", "build/bin/cirruskv", "run: the server executable")
 	flags.IntVar(&o.cluster.NodeCount, "nodes", 7, "run: the number of nodes")

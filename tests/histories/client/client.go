@@ -31,6 +31,8 @@ type Options struct {
 	// OperationsPerSecond is an upper bound on the mean rate of all processes together.
 	OperationsPerSecond int
 	Seed                int64
+	// HasHotReads adds a read of frequently read keys after each operation, beyond OperationsPerSecond.
+	HasHotReads bool
 }
 
 // Recorder writes the operations of one client process to a history file.
@@ -100,6 +102,9 @@ func (r *Recorder) RunWorkers(processIndex int, stop <-chan struct{}) {
 			for {
 				next := time.After(time.Duration(w.random.ExpFloat64() * float64(meanInterval)))
 				r.writeOperation(w.runOperation())
+				if r.options.HasHotReads {
+					r.writeOperation(w.runHotRead())
+				}
 				select {
 				case <-stop:
 					return
