@@ -1,4 +1,5 @@
-// No switch has a default, so the compiler reports an option that is missing here.
+// No switch has a default, so the compiler reports an option that is missing here. The ignored
+// options come last, grouped by the reason why that is safe.
 
 #include "client/c_api/option_support.h"
 
@@ -21,7 +22,6 @@ OptionSupport get_option_support(FDBNetworkOption option) {
     case FDB_NET_OPTION_LOCAL_ADDRESS:
     case FDB_NET_OPTION_CLUSTER_FILE:
     case FDB_NET_OPTION_TLS_PLUGIN:
-      return OptionSupport::ignored;
     // Tracing, debugging and fault injection.
     case FDB_NET_OPTION_TRACE_ENABLE:
     case FDB_NET_OPTION_TRACE_ROLL_SIZE:
@@ -45,10 +45,8 @@ OptionSupport get_option_support(FDBNetworkOption option) {
     case FDB_NET_OPTION_CLIENT_BUGGIFY_SECTION_FIRED_PROBABILITY:
     case FDB_NET_OPTION_TRACE_IP:
     case FDB_NET_OPTION_DISTRIBUTED_CLIENT_TRACER:
-      return OptionSupport::ignored;
     // Tuning hints.
     case FDB_NET_OPTION_KNOB:
-      return OptionSupport::ignored;
     // The multi-version client; this library makes every connection itself.
     case FDB_NET_OPTION_DISABLE_MULTI_VERSION_CLIENT_API:
     case FDB_NET_OPTION_CALLBACKS_ON_EXTERNAL_THREADS:
@@ -87,17 +85,13 @@ OptionSupport get_option_support(FDBDatabaseOption option) {
     case FDB_DB_OPTION_LOCATION_CACHE_SIZE:
     case FDB_DB_OPTION_MACHINE_ID:
     case FDB_DB_OPTION_DATACENTER_ID:
-      return OptionSupport::ignored;
     // Tracing, debugging and fault injection.
     case FDB_DB_OPTION_TRANSACTION_LOGGING_MAX_FIELD_LENGTH:
     case FDB_DB_OPTION_TEST_CAUSAL_READ_RISKY:
-      return OptionSupport::ignored;
     // Permit weaker guarantees, which are not used.
     case FDB_DB_OPTION_TRANSACTION_CAUSAL_READ_RISKY:
-      return OptionSupport::ignored;
     // Enable special keys whose reads fail with special_keys_no_module_found.
     case FDB_DB_OPTION_TRANSACTION_REPORT_CONFLICTING_KEYS:
-      return OptionSupport::ignored;
     // Always in effect.
     case FDB_DB_OPTION_TRANSACTION_INCLUDE_PORT_IN_ADDRESS:
     case FDB_DB_OPTION_TRANSACTION_AUTOMATIC_IDEMPOTENCY:
@@ -139,7 +133,6 @@ OptionSupport get_option_support(FDBTransactionOption option) {
     case FDB_TR_OPTION_DURABILITY_DEV_NULL_IS_WEB_SCALE:
     case FDB_TR_OPTION_USE_PROVISIONAL_PROXIES:
     case FDB_TR_OPTION_USE_GRV_CACHE:
-      return OptionSupport::ignored;
     // Always in effect.
     case FDB_TR_OPTION_INCLUDE_PORT_IN_ADDRESS:
     case FDB_TR_OPTION_RAW_ACCESS:
@@ -147,7 +140,6 @@ OptionSupport get_option_support(FDBTransactionOption option) {
     case FDB_TR_OPTION_LOCK_AWARE:
     case FDB_TR_OPTION_READ_LOCK_AWARE:
     case FDB_TR_OPTION_SKIP_GRV_CACHE:
-      return OptionSupport::ignored;
     // Tracing, debugging and fault injection.
     case FDB_TR_OPTION_CHECK_WRITES_ENABLE:
     case FDB_TR_OPTION_DEBUG_DUMP:
@@ -158,11 +150,9 @@ OptionSupport get_option_support(FDBTransactionOption option) {
     case FDB_TR_OPTION_TRANSACTION_LOGGING_MAX_FIELD_LENGTH:
     case FDB_TR_OPTION_SERVER_REQUEST_TRACING:
     case FDB_TR_OPTION_SPAN_PARENT:
-      return OptionSupport::ignored;
     // Enable special keys whose reads fail with special_keys_no_module_found.
     case FDB_TR_OPTION_REPORT_CONFLICTING_KEYS:
     case FDB_TR_OPTION_SPECIAL_KEY_SPACE_RELAXED:
-      return OptionSupport::ignored;
     // Tuning hints.
     case FDB_TR_OPTION_COMMIT_ON_FIRST_PROXY:
     case FDB_TR_OPTION_READ_AHEAD_DISABLE:

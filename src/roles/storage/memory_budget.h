@@ -23,8 +23,8 @@ class MemoryBudget {
     const double ceiling = std::min(0.97 * memory_bytes, static_cast<double>(data_bytes_));
     const double free_bytes = ceiling - static_cast<double>(resident_bytes);
     const double share = std::clamp(free_bytes / (0.09 * memory_bytes), 0.125, 1.0);
-    usable_bytes_ = static_cast<size_t>(
-        share * static_cast<double>(data_bytes_ - index_cache_bytes_ / kRowTablePercent * 100));
+    const size_t max_usable_bytes = data_bytes_ - index_cache_bytes_ / kRowTablePercent * 100;
+    usable_bytes_ = static_cast<size_t>(share * static_cast<double>(max_usable_bytes));
   }
 
   // From the next adaptation on, the row table leaves this much to the engine's indexes.

@@ -290,6 +290,7 @@ TEST_F(CommitPath, FindsTenantAsSoonAsItIsAcknowledged) {
 TEST_F(CommitPath, SpreadsALargeSnapshotOverPacedBatches) {
   constexpr size_t kTenantCount = 2000;
   std::vector<MetadataChange> changes;
+  changes.reserve(kTenantCount);
   for (size_t index = 0; index < kTenantCount; ++index) {
     changes.emplace_back(PutTenant{
         {make_tenant_id(kOutcomeBucketCount + 2 + index), fmt::format("{:1000}", index)}});

@@ -16,6 +16,7 @@ TEST(VersionChain, CommitsOnlyWhatEveryLogHasMadeDurable) {
   EXPECT_EQ(first.version, 1010);
   EXPECT_EQ(second.previous_version, 1010);
   EXPECT_EQ(second.version, 1011);
+  EXPECT_EQ(chain.get_last_delta_version(), first.version);
 
   EXPECT_TRUE(chain.record_durable_version(11, second.version).empty());
   EXPECT_TRUE(chain.record_durable_version(99, second.version).empty());

@@ -10,7 +10,7 @@ namespace {
 
 // For a job that starts afresh once there is disk space.
 Status write_first_batch(Engine& engine, const EngineBatch& batch) {
-  const Status status = write_batch(engine, batch);
+  Status status = write_batch(engine, batch);
   if (!status.has_error(kEngineStopped)) return status;
   return Error{ErrorCode::disk_full, status.get_error().message};
 }

@@ -65,7 +65,7 @@ class BatchFileWriter {
     CIRRUS_RETURN_IF_ERROR(write_cleared_keys());
     if (file_.has_entries) CIRRUS_RETURN_IF_ERROR(finish_table());
     file_.byte_count = table_.FileSize();
-    return std::move(file_);
+    return file_;
   }
 
  private:
