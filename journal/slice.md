@@ -1,0 +1,56 @@
+# Measuring on the slice, and a budget for moves
+
+## Method
+
+`docs/slice.md` has the layout. The steps of `slice.py` ran one by one on the machines; its `run` command has only run on loopback. Disks of
+24 GB had to hold three systems, hence 50 million keys. The systems were restarted for each run, with a warm-up of about 20 s.
+
+Two errors of the method:
+
+- The first runs (marked *) used `--time-operations`, which awaits the read version before the first read. That hides first reads.
+- The kernel's TCP counters include the tunnel's own connections. The interface carries about 0.3 packets for each counted segment.
+
+## Every run, in order
+
+Latencies are p50/p99 in ms at 25,000/s.
+
+| Build | Read-only | Writing | Cores | Segments | Peak/s | Per core | Note |
+|---|---|---|---|---|---|---|---|
+| 690f78b* | 31/67 | 51/287 | 9.4 | 22.0 | 86,247 | 5,244 | One read version proxy at 101,000 segments/s |
+| FoundationDB* | 45/121 | 160/307 | 13.7 | 26.2 | 32,605 | 2,256 | Directly after its load |
+| 6c517c1*, version assigned last | 30/62 | 59/98 | 10.1 | 21.6 | 84,401 | 5,266 | A copy of the first run's format 1 data, after a kill |
+| 7c49de3*, proxies follow the load | 23/57 | 51/95 | 15.3 | 31.5 | Timed out | | 48 shards moving; one client ended with SIGSEGV |
+| 7c4d173*, logs answer the proxy | 30/164 | 43/174 | 24.8 | 69.6 | | | 45 shards moving; a disk filled and clients gave up at 16,400/s |
+| FoundationDB | 38/89 | 80/158 | 14.1 | 27.0 | 54,596 | 2,954 | |
+| With the move budget | 9/32 | 23/50 | 10.1 | 30.4 | 128,347 | 6,368 | |
+| FoundationDB | 39/96 | 101/186 | 13.1 | 25.7 | 45,409 | 2,680 | |
+| 690f78b | 36/124 | 54/201 | 16.6 | 26.7 | 56,488 | 3,496 | 12 shards moving |
+| With the move budget | 12/38 | 30/64 | 10.6 | 29.1 | 130,819 | 6,401 | |
+| 690f78b | 50/3,375 | 82/5,571 | 13.2 | 25.6 | 79,388 | 4,407 | 8 shards moving |
+| With the move budget | 12/41 | 26/67 | 10.5 | 29.6 | 127,777 | 6,227 | |
+
+The build with the budget is a5ec025 without b58c9d8. The first row is the fair reference for 690f78b, because its later runs were
+disturbed by moves. Against it, latency fell to between a fifth and three fifths, and the peak rose by half, but **the CPU at 25,000/s rose by a tenth**.
+
+Each change alone, from the timed operations: three read version proxies cut the read version's p50 from 24.6 to 16.1 ms. Assigning the version last
+gained nothing while one commit proxy saturated its machine (commit p50 17.9, then 27.9 ms). Two proxies that the logs answer gave 10.5 ms.
+Loading the keys took 376 s at 690f78b, 519 s at 4526356 and 597 s on FoundationDB, one run each.
+
+At 6c517c1 a storage node spent 39% of its CPU in system calls, 14% in context switches, 20% in RocksDB's `Get` and 11% in scans (these
+overlap). Direct reads cut storage CPU by 40% on one machine (`cold-reads.md`), but here only from 8.6 to about 8 cores. A node gets
+about 1,000 requests a second, so nearly each one is a wake-up; the guess is that those dominate.
+
+## The move budget
+
+Two runs moved dozens of shards within 20 s of the start of the load. The log showed 32 moves toward one team at once, and 5 s later moves
+between other teams, some reversed 7 s after that. The benchmark's clients begin by reading from every tenant in the same order, which is a burst
+that travels over the teams. The balancer saw at most 10 s of traffic, and committed gigabytes to it. Faster moves made that worse: 1.8 GB/s of
+disk writes and 22 storage cores.
+
+| Option | Result |
+|---|---|
+| Prefer the shards with most traffic for each byte, and stop at the size tolerance | Built first; the fifth row above. Not enough. |
+| Require the imbalance to last for a fixed time | Not built: it delays the cheap move of a small hot shard as much as that of a large one. |
+| Let a team earn 1 KiB of moves for each excess operation, and move one shard at a time | Chosen. No shard was moving at the end of any of three open loops. |
+
+The two parts of the last option were not measured apart.
