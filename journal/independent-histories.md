@@ -241,6 +241,7 @@ the first run the proxies counted 21,926 first reads and the storage nodes 18,47
 |---|---|---|---|---|---|---|
 | f68fefd | 200 | Three proxies; two each of proxies, log groups and resolvers | 4 power losses, 5 partitions, 3 pauses, 2 kills | 370,500 | 1.2 s, 7.2 s | 0 |
 | 3e0ec46 | 200 | Three proxies | 6 power losses, 1 partition, 3 pauses, 2 kills | 285,159 | 1.2 s, 5.9 s | 0 |
+| dc9c434 | 200 | As in the first run | 5 power losses, 2 partitions, 3 pauses, 3 kills | 326,280 | 1.2 s, 5.4 s | 0 |
 
 In each run one power loss hit all servers, which were frozen together first; commits resumed within about 1 s of the restart. No node exited by itself,
 and all replicas agreed. As before, this power loss keeps direct writes, so it cannot show a missing sync of a log.
@@ -248,6 +249,9 @@ and all replicas agreed. As before, this power loss keeps direct writes, so it c
 The second run also had an old disk, an empty disk, and a drain of two nodes whose 17 shard moves two power losses interrupted. Its nodes had 512 MiB.
 Another client, which is not in the repository, compared 24,302 reads and a final scan of a 600 MB tenant with an exact model, while it wrote and cleared
 rows. All matched. Its 5,626 watches all fired, and none before its write. The slowest took 6.2 s, while two replicas of a team were cut off.
+
+The third run repeated the old disk, the empty disk and the drain after the last fixes. All 21,748 reads and the final scan matched the model. All 5,608
+watches fired, the slowest after 5.4 s, during the power loss of all servers.
 
 Four scenarios on one machine had failed before, and passed at f68fefd: a salvage quarantines the logs with the last copy of a commit, all coordinators
 move without a restart, a running client continues after a restore of all directories, and large replies keep a node within `--memory` (81 of 256 MiB).
