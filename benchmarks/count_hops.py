@@ -64,8 +64,13 @@ class Cluster:
         return [str(self.arguments.cirruskv.resolve()), *shlex.split(command), "-C", cluster_file]
 
     async def run_command(self, command: str, check: bool = True) -> bytes:
-        run = partial(subprocess.run, check=check, stdout=subprocess.PIPE, timeout=300)
-        return (await asyncio.to_thread(run, self.make_command(command))).stdout
+        def capture_output() -> bytes:
+            arguments = self.make_command(command)
+            return subprocess.run(
+                arguments, check=check, stdout=subprocess.PIPE, timeout=300
+            ).stdout
+
+        return await asyncio.to_thread(capture_output)
 
     async def start(self, stack: ExitStack) -> None:
         base_port = self.arguments.base_port

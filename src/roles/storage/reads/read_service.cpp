@@ -296,12 +296,9 @@ Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,
           ? 0
           : std::min(reply.byte_count / request.chunk_bytes, kMaxSplitKeyCount);
   if (part_count > 1) {
-    const std::optional<Slot> split_slot = split_slots_.try_acquire(request.tenant);
-    if (!split_slot.has_value()) {
-      co_return responder.fail(make_error(
-          ErrorCode::server_overloaded, "the storage node has {} pending requests for split points",
-          split_slots_.get_used_count()));
-    }
+    // A refusal would fail a transaction with many concurrent requests in each of its attempts.
+    FairSemaphore::Permit permit(split_permits_, request.tenant);
+    co_await permit.wait_until_granted();
     reply.split_keys = co_await sizes_.find_split_keys(request.tenant, range, part_count);
     for (Bytes& key : reply.split_keys) key.erase(0, kTenantPrefixBytes);
   }

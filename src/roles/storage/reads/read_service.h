@@ -25,7 +25,7 @@ class ReadService {
   void append_histograms(std::vector<Metric>& metrics) const;
 
  private:
-  static constexpr size_t kMaxSplitRequestCount = 4;
+  static constexpr size_t kMaxSplitRequestCount = 2;
 
   using Slot = TenantSlots::Slot;
   using ValueResponder = rpc::Responder<GetValueReply>;
@@ -79,7 +79,7 @@ class ReadService {
   TenantMeter meter_;
   TurnScheduler& turns_;
   SizeEstimator sizes_{state_, reader_};
-  TenantSlots split_slots_{kMaxSplitRequestCount};
+  FairSemaphore split_permits_{kMaxSplitRequestCount};
   TenantSlots read_slots_;
   TenantSlots watch_slots_;
   // Both count only the reads that cannot be answered at once.
