@@ -54,3 +54,22 @@ disk writes and 22 storage cores.
 | Let a team earn 1 KiB of moves for each excess operation, and move one shard at a time | Chosen. No shard was moving at the end of any of three open loops. |
 
 The two parts of the last option were not measured apart.
+
+## Losing a storage machine
+
+One run at 25,000/s killed a machine's three nodes. Status always said `available` and named no suspect, and the cluster was fully replicated
+142 s later, without a violation. But **the slowest transaction took 74 s, and p50 was 1.7 s**, against a limit of 2 s for the slowest.
+
+The run is not clean. The cluster was not fully replicated before the kill, for a cause that was not recorded, and three teams were evacuated
+where one machine should cost one. So a second machine was probably down. An evacuation may move 300 MiB/s for each node and does not yield
+to reads; that is the first suspect.
+
+## Open seeds
+
+At a5ec025, 2 of 10,000 fresh seeds failed, both on liveness under a lasting partial fault; 2f669ee makes both pass, one at 4.96 s of the 5 s allowed.
+An unfinished run at dc9c434 had three more liveness failures:
+
+| Seed | Cause | State |
+|---|---|---|
+| 320003838, and also 1157 | A transaction's concurrent requests for split points exceeded a node's slots in every attempt | Fixed: they wait in a fair queue |
+| 320001426, 320001582 | Logs stay behind a link with round trips of 0.6 to 1 s. By reading, earlier faults penalize the other nodes as much as the slow link | Open |
