@@ -40,6 +40,17 @@ At 6c517c1 a storage node spent 39% of its CPU in system calls, 14% in context s
 overlap). Direct reads cut storage CPU by 40% on one machine (`cold-reads.md`), but here only from 8.6 to about 8 cores. A node gets
 about 1,000 requests a second, so nearly each one is a wake-up; the guess is that those dominate.
 
+## The cost on one machine
+
+`bench --duration 12 --warmup 3 --processes 4 --clients 2000` on a local cluster, alternately, on an idle 32-core machine:
+
+| Commit | Transactions/s | For each server core |
+|---|---|---|
+| 690f78b | 401,231; 436,014; 422,513 | 64,117; 85,924; 77,701 |
+| dc9c434 | 369,617; 339,742; 350,478 | 81,284; 75,304; 72,470 |
+
+The closed loop is **17% slower**. The process that holds the sole commit proxy, the sequencer and the resolver used 0.86 cores, and is the likely limit.
+
 ## The move budget
 
 Two runs moved dozens of shards within 20 s of the start of the load. The log showed 32 moves toward one team at once, and 5 s later moves
