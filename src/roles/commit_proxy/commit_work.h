@@ -1,14 +1,9 @@
 #pragma once
 
-// The one definition of what a commit costs the cluster. Its unit is the work of storing one byte.
-
 #include "protocol/metadata.h"
 #include "protocol/proxy_messages.h"
 
 namespace cirrus::commit_proxy {
-
-// The work of one mutation within one shard.
-size_t compute_mutation_work(const MutationView& mutation);
 
 // The work of a valid request at the proxy, the resolvers, the logs and storage. It is at least the
 // request's size in memory. The time to compute it does not grow with the number of shards.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "roles/commit_proxy/commit_work.h"
+#include "protocol/request_work.h"
 
 namespace cirrus::commit_proxy {
 

@@ -2,13 +2,12 @@
 
 #include <rocksdb/rate_limiter.h>
 
-#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <thread>
 
 #include "base/bytes.h"
-#include "base/time.h"
+#include "base/token_bucket.h"
 
 namespace cirrus::rocksdb_engine {
 
@@ -38,16 +37,16 @@ class WritePacer final : public rocksdb::RateLimiter {
   // Returns when a write of `byte_count` that is requested at `now` may proceed.
   Instant reserve_time(int64_t byte_count, Instant now) {
     const std::scoped_lock lock(mutex_);
-    covered_time_ =
-        std::max(covered_time_, now - kMaxBurst) +
-        from_seconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second_));
-    return covered_time_;
+    // A token is one second of writing, so a new rate does not move the writes that already wait.
+    bucket_.take_tokens(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second_),
+                        now);
+    return bucket_.get_zero_balance_time();
   }
 
  private:
   std::atomic<int64_t> bytes_per_second_ = 64 * kGibibyte;
   std::mutex mutex_;
-  Instant covered_time_;
+  TokenBucket bucket_{1, kMaxBurst};
 };
 
 }  // namespace cirrus::rocksdb_engine

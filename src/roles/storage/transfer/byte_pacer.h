@@ -1,7 +1,6 @@
 #pragma once
 
-#include <algorithm>
-
+#include "base/token_bucket.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 
@@ -11,14 +10,13 @@ namespace cirrus::storage {
 class BytePacer {
  public:
   BytePacer(Runtime& runtime, size_t bytes_per_second)
-      : runtime_(runtime), bytes_per_second_(static_cast<double>(bytes_per_second)) {}
+      : runtime_(runtime), bucket_(static_cast<double>(bytes_per_second), kMaxBurst) {}
 
   // Returns once the rate covers `byte_count` more bytes.
   Task<> wait_for_bytes(size_t byte_count) {
     const Instant now = runtime_.get_time();
-    covered_time_ = std::max(covered_time_, now - kMaxBurst) +
-                    from_seconds(static_cast<double>(byte_count) / bytes_per_second_);
-    if (covered_time_ > now) co_await sleep_for(covered_time_ - now);
+    bucket_.take_tokens(static_cast<double>(byte_count), now);
+    if (const Duration delay = bucket_.get_delay(now); delay > 0s) co_await sleep_for(delay);
   }
 
  private:
@@ -26,8 +24,7 @@ class BytePacer {
   static constexpr Duration kMaxBurst = 5ms;
 
   Runtime& runtime_;
-  double bytes_per_second_;
-  Instant covered_time_;
+  TokenBucket bucket_;
 };
 
 }  // namespace cirrus::storage
