@@ -28,6 +28,11 @@ class TokenBucket {
         std::max(zero_balance_time_, now - burst_duration_) + compute_refill_time(token_count);
   }
 
+  double get_balance(Instant now) const {
+    return to_seconds(now - std::max(zero_balance_time_, now - burst_duration_)) *
+           tokens_per_second_;
+  }
+
   Instant get_zero_balance_time() const { return zero_balance_time_; }
 
   // The time until the balance is no longer negative.
