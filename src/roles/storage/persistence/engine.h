@@ -136,6 +136,10 @@ inline constexpr uint64_t kCompactionBatchCount = 8;
 // Engine::get_index_cache_bytes() is at most this many times `block_cache_bytes`.
 inline constexpr size_t kMaxIndexCacheFactor = 3;
 
+// Only engine_benchmark uses the last two. They write less, but need more space and more reads; see
+// journal/table-layouts.md.
+enum class TableLayout : uint8_t { leveled, tiered, separate_values };
+
 struct EngineOptions {
   std::string directory;  // Relative to the data directory.
   // If false, a directory without a complete engine is data_corrupt.
@@ -143,6 +147,7 @@ struct EngineOptions {
   size_t block_cache_bytes = 0;
   // The usual size of a large batch. File and level sizes derive from it.
   size_t write_buffer_bytes = 0;
+  TableLayout layout = TableLayout::leveled;
 };
 
 // Blocking. The server passes RocksDB; the simulator also has a model. After disk_full the call

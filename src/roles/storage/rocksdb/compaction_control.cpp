@@ -91,7 +91,7 @@ void CompactionControl::finish_batch(uint64_t read_count, const TableTotals& tot
 // RocksDB's own way to request a compaction, marking a file, picks among the marked files by a
 // memory address, so a simulation would not replay.
 Result<bool> CompactionControl::run_step() {
-  if (!is_started_) return false;
+  if (!is_started_ || options_.compaction_style != rocksdb::kCompactionStyleLevel) return false;
   TreeShape shape = read_shape();
   measure_cleared_bytes(shape);
   CIRRUS_RETURN_IF_ERROR(

@@ -94,6 +94,21 @@ rocksdb::Options make_file_options(rocksdb::Env& environment) {
   return files;
 }
 
+void apply_layout(rocksdb::Options& database, TableLayout layout) {
+  if (layout == TableLayout::tiered) {
+    database.compaction_style = rocksdb::kCompactionStyleUniversal;
+    database.compaction_options_universal.max_size_amplification_percent = 25;
+    database.level0_file_num_compaction_trigger = 10;
+    database.num_levels = 16;
+  } else if (layout == TableLayout::separate_values) {
+    database.enable_blob_files = true;
+    database.min_blob_size = 128;
+    database.blob_file_size = 4 * database.target_file_size_base;
+    database.enable_blob_garbage_collection = true;
+    database.blob_garbage_collection_force_threshold = 0.3;
+  }
+}
+
 }  // namespace
 
 size_t get_batch_bytes(const EngineOptions& options) {
@@ -154,6 +169,7 @@ rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files,
   // the block that it may exclude.
   database.optimize_filters_for_hits = true;
   database.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
+  apply_layout(database, options.layout);
   return database;
 }
 
