@@ -29,6 +29,8 @@ class Role {
 
   virtual RoleHealth get_health() const = 0;
   virtual std::vector<Metric> get_metrics() const = 0;
+  // How long the oldest unfinished batch has waited for other roles.
+  virtual Duration get_batch_wait() const { return {}; }
 };
 
 }  // namespace cirrus

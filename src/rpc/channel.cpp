@@ -187,10 +187,15 @@ Result<size_t> Channel::read_input(Connection& connection) {
   Result<size_t> received = connection.read_some(std::span(input_).subspan(input_size_));
   if (received.is_ok() && *received > 0) {
     input_size_ += *received;
-    runtime_.get_network().transferred_byte_count += *received;
+    count_transfer(*received);
     has_peer_progressed_ = true;
   }
   return received;
+}
+
+void Channel::count_transfer(size_t byte_count) {
+  transferred_byte_count_ += byte_count;
+  runtime_.get_network().transferred_byte_count += byte_count;
 }
 
 void Channel::consume_input(size_t byte_count) {
@@ -250,7 +255,7 @@ Task<> Channel::write_frames(Connection& connection) {
       if (!written.is_ok()) co_return close(written.get_error());
       sent_byte_count_ += *written;
       if (*written > 0) {
-        runtime_.get_network().transferred_byte_count += *written;
+        count_transfer(*written);
         has_peer_progressed_ |= was_blocked;
         output_drained_.notify_all();
         continue;

@@ -110,6 +110,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   void release_empty_buffers();
 
   size_t get_unsent_byte_count() const { return output_.size() - sent_byte_count_; }
+  uint64_t get_transferred_byte_count() const { return transferred_byte_count_; }
 
  protected:
   // Returns the peer's hello. On success the channel is open for transfer().
@@ -158,6 +159,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   Result<size_t> read_input(Connection& connection);
   Result<size_t> dispatch_frames(BytesView input);
   Result<Hello> decode_hello(const Frame& frame, const Address& peer_address) const;
+  void count_transfer(size_t byte_count);
   void consume_input(size_t byte_count);
   void shrink_input();
   void report_buffer_growth();
@@ -169,6 +171,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   Instant last_large_input_time_;
   Bytes output_;
   size_t sent_byte_count_ = 0;
+  uint64_t transferred_byte_count_ = 0;  // In both directions.
   bool has_recent_output_ = false;
   size_t reported_buffer_bytes_ = 0;
   std::optional<Error> close_error_;

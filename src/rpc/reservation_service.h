@@ -14,6 +14,8 @@ class ReservationService {
  public:
   ReservationService(Transport& transport, const ClientLimits& limits);
 
+  size_t get_reserved_bytes() const { return node_budget_.get_granted_weight(); }
+
  private:
   Task<> handle_reservation(ReserveMemoryRequest request, StreamWriter<Empty> writer);
   Task<> wait_for_expiration(uint64_t connection_id);

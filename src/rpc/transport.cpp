@@ -63,6 +63,13 @@ ConnectionState Transport::get_connection_state(const Address& address) const {
                                          : entry->second->get_state();
 }
 
+uint64_t Transport::count_transferred_bytes(const Address& address) const {
+  const auto entry = client_channels_.find(address);
+  return entry == client_channels_.end() ? 0 : entry->second->get_transferred_byte_count();
+}
+
+size_t Transport::get_reserved_bytes() const { return reservations_->get_reserved_bytes(); }
+
 uint64_t Transport::count_packets(ServiceId service) const {
   const auto entry = services_.handlers.find(service);
   if (entry == services_.handlers.end()) return 0;

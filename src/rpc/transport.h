@@ -64,6 +64,12 @@ class Transport {
 
   ConnectionState get_connection_state(const Address& address) const;
 
+  // Returns the bytes of requests and replies on the current connection to `address`.
+  uint64_t count_transferred_bytes(const Address& address) const;
+
+  // Returns the size of the large commits that clients are sending or awaiting. Requires: listen().
+  size_t get_reserved_bytes() const;
+
   // Returns the number of requests from clients to `service`. Those that arrive together count as
   // one.
   uint64_t count_packets(ServiceId service) const;

@@ -48,6 +48,7 @@ class Semaphore {
 
   // Requires: every permit has a positive weight.
   bool has_permits() const { return granted_weight_ > 0; }
+  size_t get_granted_weight() const { return granted_weight_; }
 
  private:
   void grant_permits() {

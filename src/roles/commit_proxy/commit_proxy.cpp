@@ -41,6 +41,7 @@ class CommitProxy final : public Role {
   }
 
   RoleHealth get_health() const override { return health_.get_health(); }
+  Duration get_batch_wait() const override { return state_.get_batch_wait(get_time()); }
 
   std::vector<Metric> get_metrics() const override {
     std::vector<Metric> metrics = state_.get_metrics();

@@ -59,6 +59,12 @@ class ProxyState {
     return submitted_batches_.empty() ? Duration() : now - submitted_batches_.front().submit_time;
   }
 
+  // How long the oldest uncommitted batch has waited since its submission.
+  Duration get_batch_wait(Instant now) const {
+    return logged_batches_.empty() ? get_grant_wait(now)
+                                   : now - logged_batches_.front().submit_time;
+  }
+
   // No later batch gets a lower version.
   Version get_min_next_version() const {
     return std::max(last_grant_.version, committed_version_) + 1;

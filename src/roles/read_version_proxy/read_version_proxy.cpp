@@ -46,6 +46,7 @@ class ReadVersionProxy final : public Role {
   }
 
   RoleHealth get_health() const override { return health_.get_health(); }
+  Duration get_batch_wait() const override { return batcher_.get_batch_wait(); }
 
   std::vector<Metric> get_metrics() const override {
     std::vector<Metric> metrics = {make_metric("transactions_total", transaction_count_),

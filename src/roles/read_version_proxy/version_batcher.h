@@ -29,6 +29,12 @@ class VersionBatcher {
   // For the proxy's own handlers.
   VersionFuture join_next_batch();
 
+  // How long the oldest sent batch has waited for its confirmation.
+  Duration get_batch_wait() const {
+    if (sent_batches_.empty()) return {};
+    return context_.runtime.get_time() - sent_batches_.begin()->second.send_time;
+  }
+
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:

@@ -32,6 +32,7 @@ class Sequencer final : public Role {
   }
 
   RoleHealth get_health() const override { return health_.get_health(); }
+  Duration get_batch_wait() const override { return state_.get_batch_wait(get_time()); }
 
   std::vector<Metric> get_metrics() const override {
     return {make_metric("committed_version", state_.get_chain().get_committed_version()),

@@ -187,9 +187,7 @@ void SequencerState::run_timers(Instant now) {
   }
   // A recovery would have to wait for the same writes.
   if (chain_.is_waiting_for_disks()) progress_time_ = now;
-  if (!chain_.get_open_batches().empty() && now - progress_time_ >= options_.stall_timeout) {
-    return report_stall();
-  }
+  if (get_batch_wait(now) >= options_.stall_timeout) return report_stall();
   if (now < timer_deadline_) return;
   timer_deadline_ = now + options_.idle_batch_interval;
   if (chain_.can_grant()) start_batch(BatchKind::empty, {choose_proxy()}, {}, now);

@@ -69,6 +69,10 @@ class SequencerState {
   SequencerOutput take_output() { return std::exchange(output_, {}); }
 
   const VersionChain& get_chain() const { return chain_; }
+  // How long the open batches have made no progress.
+  Duration get_batch_wait(Instant now) const {
+    return chain_.get_open_batches().empty() ? Duration() : now - progress_time_;
+  }
   uint64_t get_batch_count() const { return batch_count_; }
   bool is_contended(Instant now) const { return now < contention_end_; }
 
