@@ -84,6 +84,7 @@ Task<> ControllerHost::follow_fitness() {
         view != nullptr && view->state.configuration.is_drained(context_.node.id);
     const uint32_t previous =
         std::exchange(unfitness, (is_drained ? kDrainedPenalty : 0) +
+                                     (links_.was_link_recently_slow() ? kSlowLinkPenalty : 0) +
                                      (links_.is_link_slow() ? kSlowLinkPenalty : 0));
     const uint32_t new_penalty =
         unfitness +

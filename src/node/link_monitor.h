@@ -19,6 +19,9 @@ class LinkMonitor {
 
   // `health_changed` is notified when this becomes true.
   bool is_link_slow() const { return speed_.is_slow(context_.runtime.get_time()); }
+  bool was_link_recently_slow() const {
+    return speed_.was_recently_slow(context_.runtime.get_time());
+  }
 
  private:
   struct Measurement {

@@ -31,22 +31,24 @@ class LinkSpeed {
     const auto byte_count =
         static_cast<double>(sample.transferred_byte_count - first.transferred_byte_count);
     if (byte_count < kMinBusyBytesPerSecond * to_seconds(elapsed)) {
-      slow_until_ = sample.time + kSlowStateDuration;
+      last_slow_time_ = sample.time;
     }
     first_slow_sample_ = sample;
   }
 
-  bool is_slow(Instant now) const { return now < slow_until_; }
+  bool is_slow(Instant now) const { return now < last_slow_time_ + kMaxSampleDistance; }
+  // A congested link is fast again as soon as its roles have left.
+  bool was_recently_slow(Instant now) const { return now < last_slow_time_ + kMemoryDuration; }
 
  private:
   static constexpr int kSlowdownFactor = 4;
   static constexpr Duration kMinCongestionDuration = 500ms;
   static constexpr Duration kMinSampleDistance = 100ms;
-  // A link is fast again as soon as its roles have left.
-  static constexpr Duration kSlowStateDuration = 60s;
+  static constexpr Duration kMaxSampleDistance = 2s;
+  static constexpr Duration kMemoryDuration = 60s;
 
   std::optional<Sample> first_slow_sample_;
-  Instant slow_until_ = Instant::min();
+  Instant last_slow_time_ = Instant::min();
 };
 
 }  // namespace cirrus::node

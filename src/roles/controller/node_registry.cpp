@@ -7,6 +7,13 @@
 #include "runtime/disk_space.h"
 
 namespace cirrus::controller {
+namespace {
+
+constexpr Duration kLinkFaultDuration = 10s;
+// Longer than a failed link check, which must outrank a link that is only slow.
+constexpr Duration kSlowLinkRenewalInterval = 1s;
+
+}  // namespace
 
 const RoleHealth* NodeRecord::find_role(rpc::ServiceId service) const {
   const auto role = std::ranges::find(report.roles, service, &RoleHealth::service);
@@ -100,11 +107,14 @@ uint64_t NodeRegistry::record_relayed_heartbeat(NodeReport report, uint64_t toke
 void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   relay_tokens_.erase(report.node.id);
   record.is_relayed = record.session == 0;
+  record.is_silent = false;
   const Duration interval =
       std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
   update_storage_stall(record, report, interval);
   count_proxy_packets(record, report);
+  const bool was_link_slow = record.report.is_link_slow;
   record.report = std::move(report);
+  if (record.report.is_link_slow) record_slow_link(record, was_link_slow);
   update_disk_speed(record, interval);
   update_engine_speed(record, interval);
   update_disk_space(record);
@@ -224,10 +234,41 @@ void NodeRegistry::record_fault(NodeId node) {
 }
 
 uint32_t NodeRegistry::get_penalty(const NodeRecord& record) const {
-  // The link may be fast again, so repeated faults of another node must outweigh it.
-  constexpr uint32_t kSlowLinkPenalty = 2;
   return (clock_ < record.penalty_expiry ? record.fault_count : 0) +
-         (record.report.is_link_slow ? kSlowLinkPenalty : 0);
+         (get_link_faults(record).count > 0 ? 1 : 0);
+}
+
+void NodeRegistry::record_link_fault(NodeId node) {
+  record_fault(node);
+  if (const NodeRecord* record = find_node(node)) record_zone_fault(*record);
+}
+
+void NodeRegistry::record_slow_link(const NodeRecord& record, bool was_slow) {
+  if (!was_slow) {
+    record_link_fault(record.report.node.id);
+  } else if (clock_ - get_link_faults(record).last_time >= kSlowLinkRenewalInterval) {
+    record_zone_fault(record);
+  }
+}
+
+void NodeRegistry::record_zone_fault(const NodeRecord& record) {
+  const LinkFaults faults = get_link_faults(record);
+  // One observation may blame several nodes of a zone.
+  if (faults.count > 0 && faults.last_time == clock_) return;
+  link_faults_[record.report.node.zone] = {clock_, faults.count + 1};
+}
+
+LinkFaults NodeRegistry::get_link_faults(const NodeRecord& record) const {
+  const auto entry = link_faults_.find(record.report.node.zone);
+  const bool is_recent =
+      entry != link_faults_.end() && clock_ - entry->second.last_time < kLinkFaultDuration;
+  return is_recent ? entry->second : LinkFaults();
+}
+
+void NodeRegistry::record_silence(NodeId node) {
+  if (const auto entry = records_.find(node); entry != records_.end()) {
+    entry->second.is_silent = true;
+  }
 }
 
 void NodeRegistry::remove_expired_nodes() {
@@ -249,7 +290,8 @@ const NodeRecord* NodeRegistry::find_node(NodeId node) const {
 }
 
 bool NodeRegistry::is_alive(const NodeRecord& record) const {
-  return record.session != 0 && clock_ - record.last_report_time < options_.node_silence_timeout;
+  return record.session != 0 && !record.is_silent &&
+         clock_ - record.last_report_time < options_.node_silence_timeout;
 }
 
 bool NodeRegistry::is_alive(NodeId node) const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <compare>
 #include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "protocol/controller_messages.h"
@@ -18,6 +20,7 @@ struct NodeRecord {
   NodeReport report;
   SessionId session = 0;    // 0 while disconnected.
   bool is_relayed = false;  // Whether `report` came through a peer.
+  bool is_silent = false;   // It has missed a ping since its last report.
   Duration last_report_time{};
   Duration last_healthy_time{};
 
@@ -35,6 +38,15 @@ struct NodeRecord {
   Duration penalty_expiry{};
 
   const RoleHealth* find_role(rpc::ServiceId service) const;
+};
+
+// The recent link faults of one zone. Lower is better: a fault that lasts is observed again and
+// again, so the zone with the latest one is the most likely to fail next.
+struct LinkFaults {
+  Duration last_time{};
+  uint32_t count = 0;
+
+  friend auto operator<=>(const LinkFaults&, const LinkFaults&) = default;
 };
 
 // The nodes that have registered with this controller, and what their reports say of their health.
@@ -72,6 +84,14 @@ class NodeRegistry {
   // Makes placement avoid `node` for a time.
   void record_fault(NodeId node);
   uint32_t get_penalty(const NodeRecord& record) const;
+
+  // The same for a node whose link is cut or slow. The other nodes of its zone may share that link,
+  // so for a shorter time the whole zone is the last resort of placement.
+  void record_link_fault(NodeId node);
+  LinkFaults get_link_faults(const NodeRecord& record) const;
+
+  // `node` is not alive until its next report.
+  void record_silence(NodeId node);
 
   // The replicas of each group are the reference for each other's disk speed.
   void set_log_groups(std::span<const LogGroup> groups);
@@ -112,6 +132,8 @@ class NodeRegistry {
 
  private:
   void apply_report(NodeRecord& record, NodeReport report);
+  void record_slow_link(const NodeRecord& record, bool was_slow);
+  void record_zone_fault(const NodeRecord& record);
   void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const;
   void update_disk_speed(NodeRecord& record, Duration interval) const;
   Duration find_log_peer_stall(NodeId node) const;
@@ -123,6 +145,7 @@ class NodeRegistry {
   const ControllerOptions& options_;
   std::map<NodeId, NodeRecord> records_;
   std::map<NodeId, uint64_t> relay_tokens_;
+  std::map<std::string, LinkFaults> link_faults_;  // By zone.
   std::multimap<NodeId, NodeId> log_peers_;
   // By their own reports. It may also list former members.
   std::map<TeamId, std::set<NodeId>> team_members_;

@@ -24,7 +24,8 @@ constexpr uint32_t kLightRoleLoad = 1;
 constexpr uint32_t kDrainedUnfitness = 1;
 constexpr uint32_t kLowSpaceUnfitness = 2;
 constexpr uint32_t kSlowDiskUnfitness = 4;
-constexpr uint32_t kStoppingUnfitness = 8;
+constexpr uint32_t kSlowLinkUnfitness = 64;
+constexpr uint32_t kStoppingUnfitness = 128;
 
 // Above that of any history of faults.
 constexpr uint32_t kHungDiskPenalty = 1'000'000;
@@ -80,6 +81,7 @@ Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& c
     if (!registry.is_alive(record)) continue;
     candidates_[id] = {.record = &record,
                        .has_hung_disk = registry.has_hung_disk(id),
+                       .link_faults = registry.get_link_faults(record),
                        .penalty = registry.get_penalty(record),
                        .load = (record.report.capabilities.storage ? kStorageLoad : 0) +
                                (id == controller ? kControllerLoad : 0),
@@ -218,14 +220,14 @@ void Placement::add_role(const PlacedRole& role) {
 
 bool Placement::is_fit(RoleKind kind, NodeId node) const {
   const auto entry = candidates_.find(node);
-  return entry != candidates_.end() && !entry->second.record->report.is_link_slow &&
-         compute_cost(kind, entry->second).unfitness == 0;
+  return entry != candidates_.end() && compute_cost(kind, entry->second).unfitness == 0;
 }
 
 PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate) {
   const NodeRecord& record = *candidate.record;
   PlacementCost cost{.penalty = candidate.penalty, .contention = candidate.load};
   if (candidate.is_drained) cost.unfitness += kDrainedUnfitness;
+  if (record.report.is_link_slow) cost.unfitness += kSlowLinkUnfitness;
   if (record.report.is_stopping) cost.unfitness += kStoppingUnfitness;
   if (kind == RoleKind::log) {
     if (record.is_space_low) cost.unfitness += kLowSpaceUnfitness;
@@ -246,10 +248,10 @@ const Placement::Candidate* Placement::find_best_candidate(
     // The generation's first commit waits until each commit proxy's node has the metadata.
     const bool would_delay =
         kind == RoleKind::commit_proxy && candidate.record->report.lacks_metadata;
-    // An unfit node can run a log, and one with a hung disk cannot.
+    // An unfit node can run a role, and one with a hung disk or a cut link cannot.
     const bool would_block = kind == RoleKind::log && candidate.has_hung_disk;
-    return std::tuple(would_block, cost.unfitness, cost.penalty, would_delay, cost.contention,
-                      *candidate.zone_load,
+    return std::tuple(would_block, candidate.link_faults, cost.unfitness, cost.penalty, would_delay,
+                      cost.contention, *candidate.zone_load,
                       rank_client_connections(kind, candidate.record->report));
   };
   const Candidate* best = nullptr;

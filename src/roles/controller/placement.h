@@ -34,7 +34,8 @@ std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
 
 // Sums over a set of roles. Lower is better.
 struct PlacementCost {
-  // Of nodes that are drained or stopping, or whose disk is too slow or too full for their log.
+  // Of nodes that are drained, stopping or behind a slow link, or whose disk is too slow or too
+  // full for their log.
   uint32_t unfitness = 0;
   // Of nodes with recent faults, or whose disk hangs at the moment.
   uint32_t penalty = 0;
@@ -45,7 +46,7 @@ struct PlacementCost {
 };
 
 // Assigns roles to live nodes, one at a time, each to the node where it costs least. An unfit node
-// is a last resort. Equal inputs give equal nodes.
+// ranks above only those that probably cannot run the role at all. Equal inputs give equal nodes.
 class Placement {
  public:
   Placement(const NodeRegistry& registry, const ClusterConfiguration& configuration,
@@ -79,6 +80,7 @@ class Placement {
     const NodeRecord* record = nullptr;
     bool is_drained = false;
     bool has_hung_disk = false;
+    LinkFaults link_faults;
     uint32_t penalty = 0;
     uint32_t load = 0;
     uint32_t* zone_load = nullptr;

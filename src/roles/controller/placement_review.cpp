@@ -10,39 +10,12 @@ namespace {
 
 // Above that of any history of faults.
 constexpr uint32_t kDeadNodePenalty = 1'000'000;
-constexpr uint32_t kSuspectedZonePenalty = 1'000;
-constexpr uint32_t kAccusingZonePenalty = 2'000;
 
 std::vector<RoleInstance> list_replaceable_roles(const ClusterView& view) {
   std::vector<RoleInstance> instances = view.read_version_proxies;
   if (view.distributor) instances.push_back(*view.distributor);
   if (view.rate_limiter) instances.push_back(*view.rate_limiter);
   return instances;
-}
-
-// A replacement in the zone at either end of a proxy's broken link may be cut off too, and each
-// such attempt costs an accusation_timeout.
-std::map<Address, uint32_t> compute_link_penalties(const NodeRegistry& registry,
-                                                   const std::vector<RoleInstance>& proxies) {
-  std::map<std::string, uint32_t> zone_penalties;
-  for (const RoleInstance& proxy : proxies) {
-    const NodeRecord* record = registry.find_node(proxy.node.id);
-    const RoleHealth* health = record == nullptr ? nullptr : record->find_role(proxy.service);
-    if (health == nullptr) continue;
-    for (const NodeId id : health->suspected_nodes) {
-      zone_penalties[proxy.node.zone] = kAccusingZonePenalty;
-      if (const NodeRecord* suspect = registry.find_node(id)) {
-        zone_penalties.emplace(suspect->report.node.zone, kSuspectedZonePenalty);
-      }
-    }
-  }
-  std::map<Address, uint32_t> penalties;
-  for (const auto& [id, record] : registry.get_records()) {
-    const auto zone = zone_penalties.find(record.report.node.zone);
-    if (zone == zone_penalties.end()) continue;
-    penalties[record.report.node.address] = zone->second + registry.get_penalty(record);
-  }
-  return penalties;
 }
 
 bool differs_from_configuration(const ClusterView& view) {
@@ -66,14 +39,6 @@ bool differs_from_needed_counts(const ClusterView& view, const RoleCounts& count
          is_different(counts.log_groups, view.get_generation().log_groups.size());
 }
 
-bool uses_slow_link(const NodeRegistry& registry, const GenerationRoles& roles) {
-  return std::ranges::any_of(list_roles(roles.log_groups, roles.transaction_roles),
-                             [&](const PlacedRole& role) {
-                               const NodeRecord* record = registry.find_node(role.instance.node.id);
-                               return record != nullptr && record->report.is_link_slow;
-                             });
-}
-
 }  // namespace
 
 bool PlacementReview::has_lost_replaceable_role(const ClusterView& view) const {
@@ -86,12 +51,10 @@ bool PlacementReview::update_replaceable_roles(ClusterView& view) {
   for (const RoleInstance& instance : old_instances) {
     if (!is_running(instance)) registry_.record_fault(instance.node.id);
   }
-  const std::vector<RoleInstance> old_proxies = view.read_version_proxies;
   std::erase_if(view.read_version_proxies,
                 [&](const RoleInstance& proxy) { return is_isolated(proxy); });
 
   Placement placement = make_placement(view);
-  placement.raise_penalties(compute_link_penalties(registry_, old_proxies));
   update_instances(RoleKind::read_version_proxy, placement.get_role_counts().read_version_proxies,
                    placement, view.read_version_proxies);
   update_singleton(RoleKind::distributor, placement, view.distributor);
@@ -145,8 +108,11 @@ bool PlacementReview::is_isolated(const RoleInstance& proxy) {
 
   CIRRUS_PROBE("a read version proxy cannot reach a live role");
   accusation_start_times_.erase(start_time);
-  for (const NodeId suspect : health->suspected_nodes) accusers_[suspect].insert(proxy.node.id);
-  registry_.record_fault(proxy.node.id);
+  for (const NodeId suspect : health->suspected_nodes) {
+    accusers_[suspect].insert(proxy.node.id);
+    registry_.record_link_fault(suspect);
+  }
+  registry_.record_link_fault(proxy.node.id);
   return true;
 }
 
@@ -204,12 +170,7 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   }
 
   Placement proposed(registry_, view.state.configuration, controller_);
-  const Result<GenerationRoles> proposed_roles = proposed.place_generation(random_);
-  if (!proposed_roles.is_ok()) return std::nullopt;
-  if (uses_slow_link(registry_, {view.get_generation().log_groups, view.transaction_roles}) &&
-      !uses_slow_link(registry_, *proposed_roles)) {
-    return Fault{"a role is on a node with a slow network link"};
-  }
+  if (!proposed.place_generation(random_).is_ok()) return std::nullopt;
   if (differs_from_configuration(view)) return Fault{"the configured role counts changed"};
 
   const Placement current = make_placement(view);

@@ -39,7 +39,7 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
 
   CIRRUS_PROBE("recruits cannot reach each other");
   ++link_failure_count_;
-  for (const NodeId node : blamed_nodes) context_.registry.record_fault(node);
+  for (const NodeId node : blamed_nodes) context_.registry.record_link_fault(node);
   co_return make_error(ErrorCode::unavailable, "node {} is cut off from other recruits",
                        context_.registry.describe_node(*blamed_nodes.begin()));
 }

@@ -100,6 +100,37 @@ TEST_F(PlacementTest, LogPrefersAnUnfitNodeToAHungDisk) {
   EXPECT_TRUE(is_recovery_proposed_within(5s));
 }
 
+TEST_F(PlacementTest, SlowLinkOutweighsEarlierFaultsOfOtherNodes) {
+  add_nodes(4);
+  start_generation();
+  for (int count = 0; count < 5; ++count) registry.record_link_fault(4);
+  reports[1].is_link_slow = true;
+  EXPECT_TRUE(is_recovery_proposed_within(250ms));
+  start_generation();
+  EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{2, 3, 4}));
+  EXPECT_FALSE(is_recovery_proposed_within(60s));
+}
+
+TEST_F(PlacementTest, LogPrefersAnUnfitNodeToTheZoneOfACutLink) {
+  for (const char* zone : {"a", "a", "b", "c", "d"}) add_node({}, zone);
+  view.state.configuration.drained_nodes = {5};
+  registry.record_link_fault(1);
+  start_generation();
+  EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{3, 4, 5}));
+}
+
+TEST_F(PlacementTest, AvoidsTheCommonEndOfTwoCutLinks) {
+  add_nodes(4);
+  for (int count = 0; count < 5; ++count) registry.record_fault(3);
+  for (const NodeId peer : {2, 3}) {
+    run_for(200ms);
+    registry.record_link_fault(1);
+    registry.record_link_fault(peer);
+  }
+  start_generation();
+  EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{2, 3, 4}));
+}
+
 TEST_F(PlacementTest, SmallClusterHasOneOfEachRole) {
   add_nodes(15);
   const RoleCounts counts = Placement(registry, view.state.configuration, 0).get_role_counts();

@@ -51,7 +51,9 @@ TEST(LinkSpeed, OnlyLastingCongestionOfTheOwnLinkCounts) {
   EXPECT_FALSE(speed.is_slow(now));
   record_samples(3, 200ms, 0ms, 200 * kKibibyte);
   EXPECT_TRUE(speed.is_slow(now));
-  EXPECT_FALSE(speed.is_slow(now + 60s));
+  EXPECT_FALSE(speed.is_slow(now + 2s));
+  EXPECT_TRUE(speed.was_recently_slow(now + 50s));
+  EXPECT_FALSE(speed.was_recently_slow(now + 60s));
 }
 
 class ViewDistribution : public ClusterFixture {
