@@ -25,20 +25,17 @@ struct CommitProxyOptions {
   // The mutations and conflict ranges that the proxy rewrites in one event-loop turn.
   size_t reduction_slice_step_count = 4096;
 
-  // Above this size the queue admits only tenants that hold less than an equal share of it.
+  // A tenant may queue as much of this as remains free. ClientLimits bounds the memory beyond it.
   size_t max_queued_bytes = 64 * kMebibyte;
-  // A tenant whose oldest queued commit has waited this long gets server_overloaded for new ones,
-  // because waiting lengthens the conflict window. Commits without reads get three times as long.
-  Duration max_queue_delay = 150ms;
+  // A commit that has waited this long behind others of its tenant gets server_overloaded. Commits
+  // without reads get three times as long.
+  Duration max_queue_delay = 300ms;
 
-  // A transaction of this size is bulk, as is any of a tenant that commits more than all others
-  // together. It waits while its tenant has a window of bulk bytes that storage has not applied.
-  // The window is largest for a sole tenant, or at a high latency.
+  // See TenantCredits. They protect the latency of the commits below `min_bulk_bytes`.
   size_t min_bulk_bytes = 16 * kKibibyte;
-  size_t min_bulk_window_bytes = 128 * kKibibyte;
-  size_t max_bulk_window_bytes = 16 * kMebibyte;
-  // A commit that backpressure would delay for longer fails with tenant_throttled.
-  Duration max_pacing_delay = 500ms;
+  size_t base_credit_bytes = 128 * kKibibyte;
+  size_t max_credit_bytes = 16 * kMebibyte;
+  Duration max_storage_lag = 250ms;
 
   // Beyond this count, not_committed is sent at once and not when the retry can succeed.
   size_t max_held_replies = 100'000;

@@ -33,10 +33,6 @@ struct Transaction {
   rpc::Responder<CommitReply> responder;
   size_t work_bytes = 0;  // The result of compute_commit_work().
   Instant queue_time;
-  // The time spent queued behind commits of the same tenant.
-  Duration backlog_delay{};
-  bool is_large = false;  // Whether it has at least min_bulk_bytes.
-  bool is_bulk = false;   // Whether it counts against its tenant's window.
 };
 
 using TransactionPointer = std::unique_ptr<Transaction>;

@@ -41,7 +41,7 @@ void randomize_options(Random& random, CommitProxyOptions& options) {
   if (random.draw_boolean(0.3)) options.peak_snapshot_bytes_per_second = 32 * kKibibyte;
   if (random.draw_boolean(0.2)) options.max_held_replies = random.draw_between(0, 3);
   if (random.draw_boolean(0.2)) {
-    options.min_bulk_window_bytes = random.draw_between(4, 64) * kKibibyte;
+    options.base_credit_bytes = random.draw_between(4, 64) * kKibibyte;
   }
   if (random.draw_boolean(0.2)) options.min_bulk_bytes = random.draw_between(1, 4) * kKibibyte;
   options.do_retries_go_first = random.draw_boolean(0.8);

@@ -3,81 +3,11 @@
 #include "protocol/backpressure_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/rate_limiter_messages.h"
-#include "roles/commit_proxy/dominant_tenant.h"
-#include "roles/commit_proxy/fair_queue.h"
 #include "rpc/service.h"
 #include "unit/commit/pipeline.h"
 
 namespace cirrus {
 namespace {
-
-TEST(FairQueue, ServesALightTenantBeforeTheBacklogOfAHeavyOne) {
-  commit_proxy::FairQueue<int> queue(10'000, 1000);
-  for (int item = 0; item < 50; ++item) queue.push(1, 100, item);
-  EXPECT_EQ(queue.pop(), 0);
-  queue.push(2, 50, -1);
-  EXPECT_EQ(queue.pop(), -1);
-  for (int item = 1; item < 50; ++item) EXPECT_EQ(queue.pop(), item);
-  EXPECT_EQ(queue.get_queued_bytes(), 0);
-}
-
-TEST(FairQueue, FullQueueRefusesOnlyTenantsAboveTheirShare) {
-  commit_proxy::FairQueue<int> queue(1000, 1000);
-  while (queue.has_capacity(1, 100)) queue.push(1, 100, 0);
-  EXPECT_EQ(queue.get_queued_bytes(), 1000);
-  TenantId tenant = 2;
-  for (; queue.has_capacity(tenant, 100); ++tenant) queue.push(tenant, 100, 0);
-  EXPECT_GT(tenant, 2);
-  EXPECT_LE(queue.get_queued_bytes(), 2000);
-}
-
-TEST(FairQueue, FullWindowStopsOnlyItsTenant) {
-  commit_proxy::FairQueue<int> queue(10'000, 150);
-  for (int item = 0; item < 3; ++item) queue.push(1, 100, item, true);
-  EXPECT_EQ(queue.pop(), 0);
-  EXPECT_EQ(queue.pop(), 1);
-  EXPECT_FALSE(queue.can_pop());
-  EXPECT_TRUE(queue.has_backlog(1));
-  queue.push(2, 5000, -1, true);
-  EXPECT_EQ(queue.pop(), -1);
-  queue.release(1, 100);
-  EXPECT_EQ(queue.pop(), 2);
-  queue.push(1, 99, 3);
-  EXPECT_EQ(queue.pop(), 3);
-}
-
-TEST(DominantTenant, NeedsAMajorityOfTheBytesAndKeepsItsStatusWhileItHasABacklog) {
-  commit_proxy::DominantTenant dominant(64 * kKibibyte);
-  Instant now;
-  const auto run_period = [&](size_t heavy_bytes, bool has_backlog) {
-    for (TenantId tenant = 2; tenant < 102; ++tenant) {
-      dominant.record_arrival(tenant, 1000);
-      dominant.record_arrival(1, heavy_bytes);
-    }
-    dominant.end_period(now += 1s, has_backlog);
-    return dominant.get_tenant();
-  };
-  for (int count = 0; count < 3; ++count) EXPECT_EQ(run_period(999, true), std::nullopt);
-  run_period(1001, false);
-  EXPECT_EQ(run_period(1001, false), 1);
-  EXPECT_EQ(dominant.get_other_bytes_per_second(), 100'000);
-  EXPECT_EQ(run_period(50, true), 1);
-  EXPECT_EQ(run_period(50, false), std::nullopt);
-}
-
-TEST(DominantTenant, IsFoundWithinABurstAndKeptThroughAQuietPeriod) {
-  commit_proxy::DominantTenant dominant(64 * kKibibyte);
-  const Instant now;
-  for (int count = 0; count < 140; ++count) {
-    if (dominant.is_period_over(now)) dominant.end_period(now, false);
-    dominant.record_arrival(1, kKibibyte);
-  }
-  EXPECT_EQ(dominant.get_tenant(), 1);
-  dominant.end_period(now + 500ms, false);
-  EXPECT_EQ(dominant.get_tenant(), 1);
-  dominant.end_period(now + 1s, false);
-  EXPECT_EQ(dominant.get_tenant(), std::nullopt);
-}
 
 // Two tenants commit in closed loops. The test acts as the controller and reports the first team.
 class RateLimits : public testing::Test, public Pipeline {

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <optional>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "roles/commit_proxy/fair_queue.h"
+#include "roles/commit_proxy/tenant_credits.h"
+
+namespace cirrus::commit_proxy {
+
+// Decides, without I/O, which commits enter each batch and which are shed.
+//
+// - Order: the tenants that have credit take fair turns.
+// - Shedding: a commit is shed only for the backlog of its own tenant, when that is too large or
+//   too old. A tenant's first commit is never shed, because its retry would wait as long.
+//
+// A `Commit` points to an object with `request`, `work_bytes` and `queue_time`.
+template <typename Commit>
+class QueuePolicy {
+ public:
+  struct Selection {
+    std::vector<Commit> admitted;
+    std::vector<Commit> shed;
+    std::vector<Commit> expired;
+    std::vector<std::pair<size_t, Charge>> charges;  // With the index of the last admitted commit.
+    size_t work_bytes = 0;
+  };
+
+  explicit QueuePolicy(const CommitProxyOptions& options)
+      : options_(options),
+        credits_(options),
+        queue_(
+            {options.max_batch_bytes / options.max_batch_transactions, options.max_batch_bytes}) {}
+
+  // A tenant may queue as much as remains free, and `min_bulk_bytes` however full the queue is.
+  bool has_capacity(TenantId tenant) const {
+    const size_t backlog_bytes = queue_.get_queued_bytes(tenant);
+    return backlog_bytes < options_.min_bulk_bytes ||
+           backlog_bytes + queue_.get_queued_bytes() < options_.max_queued_bytes;
+  }
+
+  // Requires: has_capacity().
+  void add_commit(Commit commit) {
+    const TenantId tenant = commit->request.tenant;
+    const size_t work_bytes = commit->work_bytes;
+    const Instant now = commit->queue_time;
+    credits_.record_arrival(tenant, work_bytes, now);
+    queue_.push(tenant, work_bytes, std::move(commit));
+    schedule_tenant(tenant, now);
+  }
+
+  // Frees the commit's data now, and sheds it once the commits before it have left. A retry
+  // transfers the data again, so it should not come earlier. Requires: !has_capacity().
+  void shed_after_backlog(Commit commit) {
+    const TenantId tenant = commit->request.tenant;
+    std::ignore = std::exchange(commit->request, {tenant});
+    commit->work_bytes = kFreedCommitWork;
+    queue_.push(tenant, kFreedCommitWork, std::move(commit));
+  }
+
+  bool has_ready_commits() const { return queue_.has_turns(); }
+
+  // The batch will have at least `min_version`.
+  Selection select_batch(Version min_version, Instant now) {
+    Selection selection;
+    while (queue_.has_turns() && selection.work_bytes < options_.max_batch_bytes &&
+           selection.admitted.size() < options_.max_batch_transactions) {
+      const TenantId tenant = queue_.take_turn();
+      Commit commit = queue_.pop(tenant);
+      if (commit->request.expiry_version < min_version) {
+        selection.expired.push_back(std::move(commit));
+      } else {
+        admit_commit(std::move(commit), now, selection);
+      }
+      const Commit* next = queue_.find_first(tenant);
+      for (; next != nullptr && should_shed(*next, now); next = queue_.find_first(tenant)) {
+        selection.shed.push_back(queue_.pop(tenant));
+      }
+      if (next != nullptr) schedule_tenant(tenant, now);
+    }
+    return selection;
+  }
+
+  void refund_charge(const Charge& charge, Instant now) {
+    credits_.refund_charge(charge);
+    schedule_tenant(charge.tenant, now);
+  }
+
+  std::vector<Commit> take_all_commits() { return queue_.take_all_items(); }
+
+  TenantCredits& get_credits() { return credits_; }
+  const TenantCredits& get_credits() const { return credits_; }
+  size_t get_queued_bytes() const { return queue_.get_queued_bytes(); }
+
+ private:
+  static constexpr size_t kFreedCommitWork = 0;
+
+  void schedule_tenant(TenantId tenant, Instant now) {
+    if (credits_.has_credit(tenant, now)) queue_.schedule_turn(tenant);
+  }
+
+  void admit_commit(Commit commit, Instant now, Selection& selection) {
+    const std::optional<Charge> charge =
+        credits_.charge_work(commit->request.tenant, commit->work_bytes, now);
+    if (charge.has_value()) selection.charges.emplace_back(selection.admitted.size(), *charge);
+    selection.work_bytes += commit->work_bytes;
+    selection.admitted.push_back(std::move(commit));
+  }
+
+  // Waiting lengthens the conflict window only of a commit with reads.
+  bool should_shed(const Commit& commit, Instant now) const {
+    const int delay_factor = commit->request.read_ranges.empty() ? 3 : 1;
+    return commit->work_bytes == kFreedCommitWork ||
+           now - commit->queue_time > options_.max_queue_delay * delay_factor;
+  }
+
+  CommitProxyOptions options_;
+  TenantCredits credits_;
+  FairQueue<Commit> queue_;
+};
+
+}  // namespace cirrus::commit_proxy

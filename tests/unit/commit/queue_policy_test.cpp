@@ -1,0 +1,139 @@
+#include "roles/commit_proxy/queue_policy.h"
+
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <vector>
+
+#include "protocol/proxy_messages.h"
+
+namespace cirrus::commit_proxy {
+namespace {
+
+struct QueuedCommit {
+  CommitRequest request;
+  size_t work_bytes = 0;
+  Instant queue_time;
+};
+
+class QueuePolicyTest : public testing::Test {
+ protected:
+  static constexpr TenantId kHeavyTenant = 1;
+  static constexpr TenantId kLightTenant = 2;
+  static constexpr size_t kBulkBytes = 32 * kKibibyte;
+  static constexpr size_t kBaseBytes = CommitProxyOptions().base_credit_bytes;
+  static constexpr size_t kMaxBytes = CommitProxyOptions().max_credit_bytes;
+
+  void add_commit(TenantId tenant, size_t work_bytes) {
+    policy_.add_commit(std::make_unique<QueuedCommit>(CommitRequest{tenant}, work_bytes, now_));
+  }
+
+  // Admits commits of kBulkBytes until the credit is used up.
+  std::vector<Charge> exhaust_credit(TenantId tenant) {
+    std::vector<Charge> charges;
+    while (policy_.get_credits().has_credit(tenant, now_)) {
+      add_commit(tenant, kBulkBytes);
+      for (const auto& [index, charge] : policy_.select_batch(0, now_).charges) {
+        policy_.get_credits().record_commit(charge, now_);
+        charges.push_back(charge);
+      }
+    }
+    return charges;
+  }
+
+  // Returns the work that one credit admits. Storage applies it after `lag`.
+  size_t run_cycle(Duration lag, TenantId tenant = kHeavyTenant) {
+    const Instant commit_time = now_;
+    size_t work_bytes = 0;
+    for (const Charge& charge : exhaust_credit(tenant)) {
+      now_ = commit_time + lag;
+      last_pause_ = policy_.get_credits().record_application(charge, commit_time, now_);
+      policy_.refund_charge(charge, now_);
+      work_bytes += charge.work_bytes;
+    }
+    return work_bytes;
+  }
+
+  size_t run_cycles(int cycle_count, Duration lag) {
+    while (--cycle_count > 0) run_cycle(lag);
+    return run_cycle(lag);
+  }
+
+  QueuePolicy<std::unique_ptr<QueuedCommit>> policy_{CommitProxyOptions()};
+  Instant now_;
+  Duration last_pause_{};
+};
+
+TEST_F(QueuePolicyTest, ServesALightTenantBeforeTheBacklogOfAHeavyOne) {
+  for (size_t index = 1; index <= 50; ++index) add_commit(kHeavyTenant, 1000 + index);
+  add_commit(kLightTenant, 1000);
+  const auto selection = policy_.select_batch(0, now_);
+  ASSERT_EQ(selection.admitted.size(), 51);
+  for (size_t index = 0; index <= 50; ++index) {
+    EXPECT_EQ(selection.admitted[index]->work_bytes, 1000 + index);
+  }
+  EXPECT_EQ(policy_.get_queued_bytes(), 0);
+}
+
+TEST_F(QueuePolicyTest, FullQueueRefusesOnlyTenantsAboveTheirShare) {
+  for (TenantId tenant = 1; tenant <= 20; ++tenant) {
+    EXPECT_TRUE(policy_.has_capacity(tenant));
+    while (policy_.has_capacity(tenant)) add_commit(tenant, kBulkBytes);
+  }
+  EXPECT_LE(policy_.get_queued_bytes(), CommitProxyOptions().max_queued_bytes + 20 * kBulkBytes);
+}
+
+TEST_F(QueuePolicyTest, ExhaustedCreditStopsOnlyItsTenant) {
+  const std::vector<Charge> charges = exhaust_credit(kHeavyTenant);
+  add_commit(kHeavyTenant, 1000);
+  EXPECT_FALSE(policy_.has_ready_commits());
+  add_commit(kLightTenant, 10 * kMebibyte);
+  EXPECT_EQ(policy_.select_batch(0, now_).admitted.at(0)->request.tenant, kLightTenant);
+  policy_.refund_charge(charges.front(), now_);
+  EXPECT_EQ(policy_.select_batch(0, now_).admitted.at(0)->request.tenant, kHeavyTenant);
+}
+
+TEST_F(QueuePolicyTest, ShedsOnlyTheOldCommitsBehindATenantsFirst) {
+  for (const TenantId tenant : {kHeavyTenant, kHeavyTenant, kLightTenant}) add_commit(tenant, 1000);
+  now_ += 1s;
+  add_commit(kHeavyTenant, 1000);
+  const auto selection = policy_.select_batch(0, now_);
+  EXPECT_EQ(selection.admitted.size(), 3);
+  ASSERT_EQ(selection.shed.size(), 1);
+  EXPECT_EQ(selection.shed[0]->request.tenant, kHeavyTenant);
+}
+
+TEST_F(QueuePolicyTest, LagShrinksTheCreditOnlyWhileItLasts) {
+  EXPECT_EQ(run_cycle(5ms), kBaseBytes);
+  EXPECT_GE(run_cycles(12, 5ms), kMaxBytes);
+  EXPECT_EQ(run_cycles(2, 1s), kBaseBytes / 4);
+  EXPECT_GE(run_cycles(15, 5ms), kMaxBytes);
+}
+
+TEST_F(QueuePolicyTest, OneSmallCommitLimitsABulkWriterForATenthOfASecond) {
+  run_cycles(12, 5ms);
+  add_commit(kLightTenant, 1000);
+  EXPECT_EQ(run_cycles(10, 5ms), kBaseBytes);
+  EXPECT_EQ(last_pause_, 15ms);
+  EXPECT_GE(run_cycles(11, 5ms), kMaxBytes);
+  EXPECT_EQ(last_pause_, 0s);
+}
+
+TEST_F(QueuePolicyTest, BulkWritersDoNotRaiseEachOthersCredit) {
+  policy_.get_credits().record_commit_latency(15ms);
+  for (TenantId index = 0; index < 100; ++index) {
+    add_commit(kLightTenant, 100);
+    EXPECT_LE(run_cycle(1ms, 10 + index % 4), 2 * kBaseBytes + kBulkBytes);
+  }
+}
+
+TEST_F(QueuePolicyTest, IdleTenantsLeaveNoState) {
+  for (TenantId tenant = 1; tenant <= 1000; ++tenant) add_commit(tenant, 1000);
+  EXPECT_EQ(policy_.select_batch(0, now_).admitted.size(), 1000);
+  now_ += 1s;
+  add_commit(kLightTenant, 1000);
+  EXPECT_EQ(policy_.get_credits().get_account_count(), 1);
+}
+
+}  // namespace
+}  // namespace cirrus::commit_proxy
