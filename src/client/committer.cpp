@@ -120,9 +120,6 @@ Future<Version> Committer::watch_commit(size_t proxy_index, Version version) {
 // A failure only lets the retry begin too early.
 Task<> Committer::await_commit(size_t proxy_index, Version version,
                                Future<Version> committed_version) {
-  // The view may have changed since the conflict.
-  if (proxy_index >= follower_.get_view()->commit_proxies.size())
-    co_return committed_version.set_value(0);
   const AwaitCommitRequest request{version};
   const auto reply = co_await run_with_timeout(proxies_.call_instance(proxy_index, request),
                                                options_.stall_timeout);

@@ -39,8 +39,9 @@ struct DatabaseOptions {
   // Called with each new coordinator set, so that the owner can rewrite its cluster file.
   std::function<void(const ClusterFile&)> on_cluster_file_change;
 
-  // A proxy request that is pending for this long makes the client check its view at a node. If
-  // that is silent for as long, it asks another.
+  // A proxy request that is pending for this long makes the client check its view at a node.
+  Duration view_check_delay = 100ms;
+  // If a node is silent for this long, the client asks another for the view or a shard's location.
   Duration stall_timeout = 200ms;
 
   // The longest time between those checks, so that an idle client follows coordinator changes.

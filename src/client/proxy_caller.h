@@ -38,13 +38,15 @@ class ProxyCaller {
   // Returns the index of the instance, or nothing if the view does not list it.
   std::optional<size_t> find_instance(rpc::ServiceId service) const;
 
-  // Sends `request` once. Fails with request_dropped if the instance leaves the view before it
-  // replies. Requires: no suspension since `index` was chosen.
+  // Sends `request` once, to the instance that has `index` when the task starts. Fails with
+  // request_not_sent if there is none, and with request_dropped if it leaves the view before it
+  // replies.
   template <typename Request>
   Task<Result<typename Request::Reply>> call_instance(size_t index, const Request& request) {
+    if (index >= get_instances().size()) co_return Error{ErrorCode::request_not_sent, {}};
     const rpc::ServiceId service = get_instances()[index].service;
     auto call = transport_.call(get_instances()[index], request);
-    if (!co_await call.wait(options_.stall_timeout)) {
+    if (!co_await call.wait(options_.view_check_delay)) {
       co_await race(wait_for_reply(call), wait_until_unlisted(service));
       if (!call.is_ready()) co_return Error{ErrorCode::request_dropped, {}};
     }

@@ -68,9 +68,11 @@ Task<> ViewFollower::run_checks() {
       if (!is_confirmed_) continue;
     }
     failure_count = 0;
-    // The source announces each change, so slow proxies are no reason to hurry.
-    co_await sleep_for(random.draw_duration(options_.stall_timeout / 2, options_.stall_timeout));
-    if (is_confirmed_) co_await stream_changed_.wait(max_delay);
+    // Such a check prefers a source other than a proxy, so slow proxies are no reason to repeat it.
+    if (is_checking_suspicion_) {
+      co_await sleep_for(random.draw_duration(options_.stall_timeout / 2, options_.stall_timeout));
+      if (is_confirmed_) co_await stream_changed_.wait(max_delay);
+    }
     if (!is_view_suspected_) {
       const Duration interval = options_.idle_view_check_interval;
       co_await view_suspected_.wait(random.draw_duration(interval / 2, interval));
@@ -119,10 +121,14 @@ std::vector<Address> ViewFollower::choose_connected_nodes(bool is_suspected) con
   std::vector<Address> nodes = transport_.list_connected_peers();
   runtime_.get_random().shuffle(nodes);
   std::ranges::stable_sort(nodes, {}, [&](const Address& node) {
-    const bool is_proxy = view_.has_value() && std::ranges::count(view_->read_version_proxies, node,
-                                                                  &rpc::Endpoint::address) > 0;
+    const auto has_proxy = [&](std::vector<rpc::Endpoint> ClientView::* proxies) {
+      return view_.has_value() &&
+             std::ranges::count((*view_).*proxies, node, &rpc::Endpoint::address) > 0;
+    };
+    const bool is_proxy = has_proxy(&ClientView::read_version_proxies) ||
+                          (is_suspected && has_proxy(&ClientView::commit_proxies));
     const bool is_source = node == source_;
-    return is_suspected ? std::pair(is_source, is_proxy) : std::pair(!is_proxy, !is_source);
+    return is_suspected ? std::pair(is_proxy, is_source) : std::pair(!is_proxy, !is_source);
   });
   nodes.resize(std::min(nodes.size(), kMaxConnectedNodesPerCheck));
   return nodes;
