@@ -8,40 +8,59 @@ namespace cirrus {
 namespace {
 
 constexpr Duration kMaxPingTimeout = 60s;
+// A pause or a long turn of this process uses up at most one step of a timeout.
+constexpr int kTimeoutStepCount = 8;
 
 }  // namespace
 
-LinkService::LinkService(rpc::Transport& transport)
-    : transport_(transport), service_(transport, kLinkService) {
+Task<PingPeersReply> ping_peers(rpc::Transport& transport, std::span<const NodeInfo> peers,
+                                Duration timeout) {
+  struct Ping {
+    const NodeInfo& peer;
+    rpc::Call<rpc::Empty> call;
+    uint64_t start_byte_count;
+  };
+  std::vector<Ping> pings;
+  pings.reserve(peers.size());
+  for (const NodeInfo& peer : peers) {
+    pings.push_back({peer, transport.call({peer.address, kLinkService}, PingRequest{}),
+                     transport.count_transferred_bytes(peer.address)});
+  }
+  const auto busy_byte_count = static_cast<uint64_t>(kMinBusyBytesPerSecond * to_seconds(timeout));
+  PingPeersReply reply;
+  int step_count = 0;
+  for (auto& [peer, call, start_byte_count] : pings) {
+    while (step_count < kTimeoutStepCount && !co_await call.wait(timeout / kTimeoutStepCount)) {
+      ++step_count;
+    }
+    const Result<rpc::Empty> answer =
+        call.is_ready() ? call.take_result() : Error{ErrorCode::timed_out, {}};
+    if (answer.is_ok() || !is_connection_error(answer.get_error())) continue;
+    reply.unreachable_peers.push_back(peer.id);
+    reply.is_link_busy |=
+        transport.count_transferred_bytes(peer.address) > start_byte_count + busy_byte_count;
+  }
+  co_return reply;
+}
+
+LinkService::LinkService(rpc::Transport& transport, std::function<Duration()> get_batch_wait)
+    : transport_(transport),
+      get_batch_wait_(std::move(get_batch_wait)),
+      service_(transport, kLinkService) {
   service_.add_handler(this, &LinkService::handle_ping);
   service_.add_handler(this, &LinkService::handle_ping_peers);
+  service_.add_handler(this, &LinkService::handle_get_progress);
 }
 
 Result<rpc::Empty> LinkService::handle_ping(PingRequest /*request*/) { return rpc::Empty{}; }
 
 Task<Result<PingPeersReply>> LinkService::handle_ping_peers(PingPeersRequest request) {
-  Runtime& runtime = transport_.get_runtime();
-  const Instant start_time = runtime.get_time();
-  const uint64_t start_byte_count = runtime.get_network().transferred_byte_count;
-  const Instant deadline = start_time + std::clamp(request.timeout, Duration(), kMaxPingTimeout);
-  std::vector<rpc::Call<rpc::Empty>> pings;
-  pings.reserve(request.peers.size());
-  for (const NodeInfo& peer : request.peers) {
-    pings.push_back(transport_.call({peer.address, kLinkService}, PingRequest{}));
-  }
-  PingPeersReply reply;
-  for (size_t index = 0; index < pings.size(); ++index) {
-    const Duration timeout = std::max(deadline - runtime.get_time(), Duration());
-    const Result<rpc::Empty> answer = co_await pings[index].get_result(timeout);
-    if (!answer.is_ok() && is_connection_error(answer.get_error())) {
-      reply.unreachable_peers.push_back(request.peers[index].id);
-    }
-  }
-  const auto byte_count =
-      static_cast<double>(runtime.get_network().transferred_byte_count - start_byte_count);
-  reply.is_link_busy =
-      byte_count > kMinBusyBytesPerSecond * to_seconds(runtime.get_time() - start_time);
-  co_return reply;
+  co_return co_await ping_peers(transport_, request.peers,
+                                std::clamp(request.timeout, Duration(), kMaxPingTimeout));
+}
+
+Result<ProgressReply> LinkService::handle_get_progress(ProgressRequest /*request*/) {
+  return ProgressReply{get_batch_wait_(), transport_.get_reserved_bytes()};
 }
 
 }  // namespace cirrus

@@ -1,20 +1,30 @@
 #pragma once
 
+#include <functional>
+#include <span>
+
 #include "protocol/link_messages.h"
 #include "rpc/service.h"
 
 namespace cirrus {
 
+// Returns once every peer has answered a ping, or after this process has run for `timeout`.
+Task<PingPeersReply> ping_peers(rpc::Transport& transport, std::span<const NodeInfo> peers,
+                                Duration timeout);
+
 // Answers the requests to kLinkService.
 class LinkService {
  public:
-  explicit LinkService(rpc::Transport& transport);
+  // `get_batch_wait` returns the longest Role::get_batch_wait() on this node.
+  LinkService(rpc::Transport& transport, std::function<Duration()> get_batch_wait);
 
  private:
   Result<rpc::Empty> handle_ping(PingRequest request);
   Task<Result<PingPeersReply>> handle_ping_peers(PingPeersRequest request);
+  Result<ProgressReply> handle_get_progress(ProgressRequest request);
 
   rpc::Transport& transport_;
+  std::function<Duration()> get_batch_wait_;
   rpc::Service service_;
 };
 

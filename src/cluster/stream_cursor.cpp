@@ -149,7 +149,7 @@ class StreamCursor::Implementation {
                         "the logs no longer retain stream {} after version {}", stream_, position_);
     }
     const LogGroup& group = get_log_group(*std::prev(next));
-    const RoleInstance& replica = failover_.choose_replica(group.replicas);
+    const RoleInstance& replica = failover_.choose_replica(group.replicas, generations.back());
 
     SubscribeRequest request{.stream = stream_,
                              .position = position_,

@@ -21,6 +21,13 @@ bool contains(const std::vector<NodeId>& nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
 }
 
+bool has_log_on(const Generation& generation, NodeId node) {
+  return std::ranges::any_of(generation.log_groups, [node](const LogGroup& group) {
+    return std::ranges::any_of(group.replicas,
+                               [node](const RoleInstance& log) { return log.node.id == node; });
+  });
+}
+
 bool is_answer_of_node(ErrorCode code) {
   return code == ErrorCode::end_of_stream || code == ErrorCode::stream_trimmed ||
          code == ErrorCode::data_corrupt;
@@ -28,12 +35,14 @@ bool is_answer_of_node(ErrorCode code) {
 
 }  // namespace
 
-const RoleInstance& ReplicaFailover::choose_replica(const std::vector<RoleInstance>& replicas) {
+const RoleInstance& ReplicaFailover::choose_replica(const std::vector<RoleInstance>& replicas,
+                                                    const Generation& current) {
   replica_count_ = replicas.size();
-  return *std::ranges::min_element(replicas, {}, [this](const RoleInstance& replica) {
+  return *std::ranges::min_element(replicas, {}, [&](const RoleInstance& replica) {
     const NodeId node = replica.node.id;
     return std::tuple(contains(round_.tried_nodes, node), contains(unreachable_nodes_, node),
-                      node != local_node_, Random(seed_ ^ node).draw_bits());
+                      node != local_node_, !has_log_on(current, node),
+                      Random(seed_ ^ node).draw_bits());
   });
 }
 

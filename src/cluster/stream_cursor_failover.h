@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "protocol/identifiers.h"
+#include "protocol/cluster_state.h"
 
 namespace cirrus {
 
@@ -15,9 +15,11 @@ class ReplicaFailover {
   ReplicaFailover(NodeId local_node, uint64_t seed, bool fails_at_first_trim = false)
       : local_node_(local_node), seed_(seed), fails_at_first_trim_(fails_at_first_trim) {}
 
-  // Among the replicas not tried in this round, prefers one that has not been unreachable, and
-  // then the local one.
-  const RoleInstance& choose_replica(const std::vector<RoleInstance>& replicas);
+  // Among the replicas not tried in this round, prefers one that has not been unreachable, then
+  // the local one, and then one whose node also has a log of `current`. Another may have caused the
+  // recovery.
+  const RoleInstance& choose_replica(const std::vector<RoleInstance>& replicas,
+                                     const Generation& current);
 
   // Records that `node` sent an item.
   void record_success(NodeId node);

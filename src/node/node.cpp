@@ -51,7 +51,7 @@ class Node {
         address_check_(context_, elector_),
         role_host_(context_, options.roles, identity.newest_generation),
         client_views_(context_, [this] { return is_view_current(); }),
-        link_service_(transport),
+        link_service_(transport, [this] { return get_batch_wait(); }),
         service_(transport, kNodeService) {}
 
   Task<Error> run(NodeIdentity identity, bool is_new_node) {
@@ -171,6 +171,12 @@ class Node {
     if (log_host_ != nullptr) std::ranges::copy(log_host_->get_roles(), std::back_inserter(roles));
     if (storage_ != nullptr) roles.push_back(storage_.get());
     return roles;
+  }
+
+  Duration get_batch_wait() const {
+    Duration wait{};
+    for (const Role* role : role_host_.get_roles()) wait = std::max(wait, role->get_batch_wait());
+    return wait;
   }
 
   bool is_view_current() const {

@@ -20,6 +20,17 @@ struct PingRequest {
   using Reply = rpc::Empty;
 };
 
+struct ProgressReply {
+  Duration batch_wait{};        // The longest of the node's roles.
+  uint64_t reserved_bytes = 0;  // For large commits.
+  CIRRUS_FIELDS((1, batch_wait), (2, reserved_bytes));
+};
+
+struct ProgressRequest {
+  static constexpr rpc::MessageSpec kSpec{"link.get_progress"};
+  using Reply = ProgressReply;
+};
+
 struct LinkProbeReply {
   std::string zone;
   bool is_controller = false;
@@ -35,7 +46,7 @@ struct LinkProbeRequest {
 
 struct PingPeersReply {
   std::vector<NodeId> unreachable_peers;
-  // The node transferred kMinBusyBytesPerSecond meanwhile, so its pings may only be queued.
+  // The connection to one of them carried kMinBusyBytesPerSecond, so its ping may only be queued.
   bool is_link_busy = false;
   CIRRUS_FIELDS((1, unreachable_peers), (2, is_link_busy));
 };

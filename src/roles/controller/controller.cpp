@@ -60,6 +60,8 @@ class Controller final : public Role {
   std::vector<Metric> get_metrics() const override {
     return {{"recoveries_total", static_cast<double>(recovery_count_)},
             {"last_recovery_seconds", to_seconds(recovery_status_.duration)},
+            {"failure_timeout_seconds", to_seconds(stalls_.get_timeout())},
+            make_metric("brief_failures_total", stalls_.get_false_alarm_count()),
             {"registered_node_count", static_cast<double>(registry_.get_records().size())}};
   }
 
@@ -92,7 +94,7 @@ class Controller final : public Role {
     for (;;) {
       RecoveredGeneration recovered = co_await run_recovery(fault);
       supervisor_.emplace(
-          context_, publisher_, std::move(recovered),
+          context_, publisher_, stalls_, std::move(recovered),
           apply_backoff(options_.commit_stall_timeout, stalled_generation_count_ / 2));
       co_await race(wait_for_fault(fault), wait_for_forced_recovery(fault));
       const bool has_stalled =
@@ -118,7 +120,7 @@ class Controller final : public Role {
       CIRRUS_PROBE("consecutive generations commit nothing");
       co_await sleep_for(apply_backoff(kRepeatedStallDelay, stalled_generation_count_ - 2));
     }
-    recovery_.emplace(context_, recovery_status_, forced_generation_, fault.has_broken_link);
+    recovery_.emplace(context_, recovery_status_, forced_generation_);
     RecoveredGeneration recovered = co_await recovery_->run();
     recovery_.reset();
     recovery_status_.duration = context_.runtime.get_time() - recovery_start_time_;
@@ -207,6 +209,7 @@ class Controller final : public Role {
   ControllerContext context_;
   ViewPublisher publisher_;
   NodeSessions sessions_{context_, publisher_};
+  StallMonitor stalls_{context_};
 
   GenerationId forced_generation_ = 0;
   Condition recovery_forced_;

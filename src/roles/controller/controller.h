@@ -10,6 +10,11 @@ struct ControllerOptions {
   // Failure detection.
   Duration tick_interval = 50ms;
   Duration node_silence_timeout = 1s;
+  // The bounds of the FailureTimeout, which applies to nodes that transactions wait for, and the
+  // time in which the influence of a long round trip on it halves.
+  Duration min_failure_timeout = 120ms;
+  Duration max_failure_timeout = 900ms;
+  Duration failure_timeout_half_life = 300s;
   // A disk is slow once heartbeats with a stall of `slow_disk_stall` or more have outweighed the
   // others by `slow_disk_period`. A log moves only if its disk is also slower than another
   // replica's.
@@ -35,7 +40,7 @@ struct ControllerOptions {
   Duration phase_timeout = 5s;
   Duration fence_retry_interval = 50ms;
   // How long to wait for further live logs, which may serve as sources of the tail.
-  Duration live_log_wait = 20ms;
+  Duration live_log_wait = 100ms;
   // How long to wait for every log of a group in which all that answered have restarted.
   Duration restarted_log_wait = 1s;
   // The same, while a log that may return is missing. It may have commits that the others lack.

@@ -83,7 +83,10 @@ std::set<NodeId> FaultDetector::find_suspects() const {
     if (role.kind == RoleKind::log && registry_.has_hung_disk(node)) blamed_nodes.insert(node);
     const RoleHealth* health = record.find_role(role.instance.service);
     if (health == nullptr) continue;
-    for (const NodeId suspect : health->suspected_nodes) accusations.emplace(node, suspect);
+    for (const NodeId id : health->suspected_nodes) {
+      const NodeRecord* suspect = registry_.find_node(id);
+      if (suspect != nullptr) accusations.emplace(role.instance.node, suspect->report.node);
+    }
   }
   return blamed_nodes.empty() ? assign_blame(accusations, false) : blamed_nodes;
 }

@@ -17,7 +17,6 @@ struct Fault {
   std::set<NodeId> blamed_nodes;
   // False if only the behaviour of the roles, and no node's own state, shows the fault.
   bool is_cause_certain = true;
-  bool has_broken_link = false;
 };
 
 // Decides from heartbeats and from the committed version whether one generation can continue.

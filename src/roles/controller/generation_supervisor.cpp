@@ -13,10 +13,12 @@
 namespace cirrus::controller {
 
 GenerationSupervisor::GenerationSupervisor(const ControllerContext& context,
-                                           ViewPublisher& publisher, RecoveredGeneration recovered,
+                                           ViewPublisher& publisher, StallMonitor& stalls,
+                                           RecoveredGeneration recovered,
                                            Duration commit_stall_timeout)
     : context_(context),
       publisher_(publisher),
+      stalls_(stalls),
       review_(context.registry, context.options, context.node.id, context.runtime.get_random()),
       detector_(context.registry, publish_first_view(std::move(recovered.transaction_roles)),
                 std::move(recovered.boot_ids), commit_stall_timeout) {}
@@ -43,6 +45,7 @@ void GenerationSupervisor::adopt_written_value() {
 
 void GenerationSupervisor::publish_view() {
   publisher_.publish(view_, view_.register_stamp.ballot);
+  view_published_.notify_all();
 }
 
 Task<Fault> GenerationSupervisor::run() {
@@ -82,30 +85,36 @@ Task<> GenerationSupervisor::probe_commits() {
   }
 }
 
-// Stalled roles repeat the link check of their recruitment. It ends within the first half of the
-// stall timeout, which is the time in which a silent node is detected.
 Task<> GenerationSupervisor::wait_for_broken_link() {
-  const Duration detection_time = detector_.get_stall_timeout() / 2;
-  const Duration check_delay = detection_time * 3 / 10;
-  const Duration ping_timeout = detection_time * 6 / 10;
   const GenerationRoles roles{view_.get_generation().log_groups, view_.transaction_roles};
   for (;;) {
-    while (detector_.get_stall_duration() < check_delay) co_await context_.nodes_changed.wait();
-    const LinkCheck check = co_await check_links(context_.transport, roles, ping_timeout);
-    // False after a commit, a pause of the controller, or a ping that failed early.
-    const bool has_stall_lasted = detector_.get_stall_duration() >= ping_timeout + check_delay / 2;
-    if (has_stall_lasted && !check.blamed_nodes.empty() && !check.may_be_overloaded) {
-      CIRRUS_PROBE("a link check explains a commit stall");
-      fault_ =
-          Fault{.reason = fmt::format("node {} is cut off from other roles",
-                                      context_.registry.describe_node(*check.blamed_nodes.begin())),
-                .blamed_nodes = check.blamed_nodes,
-                .is_cause_certain = false,
-                .has_broken_link = true};
+    std::optional<LinkCheck> check;
+    const std::vector<RoleInstance>& proxies = view_.read_version_proxies;
+    co_await race(store_result(stalls_.wait_for_failure(list_needed_links(roles, proxies)), check),
+                  wait_for_other_proxies(proxies));
+    if (!check.has_value()) continue;
+    if (std::optional<Fault> fault = record_broken_links(*check)) {
+      fault_ = std::move(fault);
       co_return;
     }
-    co_await sleep_for(context_.options.commit_probe_interval);
   }
+}
+
+Task<> GenerationSupervisor::wait_for_other_proxies(
+    std::vector<RoleInstance> read_version_proxies) {
+  while (view_.read_version_proxies == read_version_proxies) co_await view_published_.wait();
+}
+
+// watch_roles() responds to a silent node, which need not end the generation.
+std::optional<Fault> GenerationSupervisor::record_broken_links(const LinkCheck& check) {
+  NodeRegistry& registry = context_.registry;
+  for (const NodeId node : check.blamed_nodes) registry.record_link_fault(node);
+  for (const NodeId node : check.silent_nodes) registry.record_silence(node);
+  context_.nodes_changed.notify_all();
+  if (!check.silent_nodes.empty()) return std::nullopt;
+  return Fault{.reason = fmt::format("node {} is cut off from other roles",
+                                     registry.describe_node(*check.blamed_nodes.begin())),
+               .is_cause_certain = false};
 }
 
 Task<> GenerationSupervisor::wait_for_better_placement() {
@@ -122,9 +131,9 @@ Task<> GenerationSupervisor::wait_for_better_placement() {
 
 // A generation that works is not given up for one that cannot be recruited or published.
 Task<bool> GenerationSupervisor::check_recovery_is_possible() {
-  Result<GenerationRoles> roles = review_.propose_roles(view_);
+  const Result<GenerationRoles> roles = review_.propose_roles(view_);
   if (!roles.is_ok()) co_return false;
-  const LinkCheck check = co_await check_links(context_.transport, *std::move(roles),
+  const LinkCheck check = co_await check_links(context_.transport, list_needed_links(*roles),
                                                context_.options.link_check_timeout);
   for (const NodeId node : check.blamed_nodes) context_.registry.record_fault(node);
   if (!check.blamed_nodes.empty()) co_return false;

@@ -3,6 +3,7 @@
 #include "roles/controller/fault_detector.h"
 #include "roles/controller/placement_review.h"
 #include "roles/controller/recovery.h"
+#include "roles/controller/stall_monitor.h"
 #include "roles/controller/trim_plan.h"
 #include "roles/controller/view_publisher.h"
 
@@ -14,7 +15,8 @@ class GenerationSupervisor {
  public:
   // Requires: the store's last operation wrote the generation.
   GenerationSupervisor(const ControllerContext& context, ViewPublisher& publisher,
-                       RecoveredGeneration recovered, Duration commit_stall_timeout);
+                       StallMonitor& stalls, RecoveredGeneration recovered,
+                       Duration commit_stall_timeout);
 
   // Returns when the generation must end.
   Task<Fault> run();
@@ -29,6 +31,8 @@ class GenerationSupervisor {
   Task<> watch_roles();
   Task<> probe_commits();
   Task<> wait_for_broken_link();
+  Task<> wait_for_other_proxies(std::vector<RoleInstance> read_version_proxies);
+  std::optional<Fault> record_broken_links(const LinkCheck& check);
   Task<> wait_for_better_placement();
   Task<bool> check_recovery_is_possible();
   Task<> maintain_view();
@@ -41,6 +45,8 @@ class GenerationSupervisor {
 
   ControllerContext context_;
   ViewPublisher& publisher_;
+  StallMonitor& stalls_;
+  Condition view_published_;
   PlacementReview review_;
   ClusterView view_;
   FaultDetector detector_;

@@ -1,68 +1,79 @@
 #include "roles/controller/link_check.h"
 
-#include <map>
-
+#include "cluster/call_set.h"
 #include "cluster/health_reporter.h"
-#include "protocol/link_messages.h"
+#include "cluster/link_service.h"
 
 namespace cirrus::controller {
-namespace {
 
-// A commit proxy talks to every other role, and every role to the sequencer.
-std::map<NodeInfo, std::set<NodeInfo>> list_needed_peers(const GenerationRoles& roles) {
-  const TransactionRoles& transaction_roles = roles.transaction_roles;
-  std::map<NodeInfo, std::set<NodeInfo>> peers;
-  for (const PlacedRole& role : list_roles(roles.log_groups, transaction_roles)) {
-    peers[role.instance.node].insert(transaction_roles.sequencer.node);
-    if (role.kind == RoleKind::commit_proxy) continue;
-    for (const RoleInstance& proxy : transaction_roles.commit_proxies) {
-      peers[proxy.node].insert(role.instance.node);
+// The sequencer and every other role call each other, and a proxy also calls the logs.
+NeededLinks list_needed_links(const GenerationRoles& roles,
+                              std::span<const RoleInstance> read_version_proxies) {
+  std::vector<PlacedRole> placed_roles = list_roles(roles.log_groups, roles.transaction_roles);
+  for (const RoleInstance& proxy : read_version_proxies) {
+    placed_roles.push_back({RoleKind::read_version_proxy, proxy});
+  }
+  const NodeInfo& sequencer = roles.transaction_roles.sequencer.node;
+  NeededLinks links;
+  for (const auto& [kind, instance] : placed_roles) {
+    links[instance.node].insert(sequencer);
+    links[sequencer].insert(instance.node);
+    if (kind != RoleKind::commit_proxy && kind != RoleKind::read_version_proxy) continue;
+    for (const LogGroup& group : roles.log_groups) {
+      for (const RoleInstance& log : group.replicas) links[instance.node].insert(log.node);
     }
   }
-  return peers;
+  return links;
 }
 
-}  // namespace
-
 std::set<NodeId> assign_blame(const BrokenLinks& links, bool should_blame_both) {
-  std::map<NodeId, size_t> degrees;
+  std::map<std::string_view, std::set<std::string_view>> unreachable_zones;
   for (const auto& [node, peer] : links) {
-    ++degrees[node];
-    ++degrees[peer];
+    unreachable_zones[node.zone].insert(peer.zone);
+    unreachable_zones[peer.zone].insert(node.zone);
   }
   std::set<NodeId> blamed_nodes;
   for (const auto& [node, peer] : links) {
-    if (degrees[peer] >= degrees[node]) blamed_nodes.insert(peer);
-    if (degrees[node] > degrees[peer] || (should_blame_both && degrees[node] == degrees[peer])) {
-      blamed_nodes.insert(node);
-    }
+    const auto order = unreachable_zones[node.zone].size() <=> unreachable_zones[peer.zone].size();
+    if (order <= 0) blamed_nodes.insert(peer.id);
+    if (order > 0 || (order == 0 && should_blame_both)) blamed_nodes.insert(node.id);
   }
   return blamed_nodes;
 }
 
-Task<LinkCheck> check_links(rpc::Transport& transport, GenerationRoles roles, Duration timeout) {
-  std::vector<std::pair<NodeId, rpc::Call<PingPeersReply>>> calls;
-  for (const auto& [node, peers] : list_needed_peers(roles)) {
-    const PingPeersRequest request{{peers.begin(), peers.end()}, timeout};
-    calls.emplace_back(node.id, transport.call({node.address, kLinkService}, request));
+Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Duration timeout) {
+  std::vector<NodeInfo> nodes;
+  std::vector<rpc::Call<PingPeersReply>> calls;
+  for (const auto& [node, peers] : links) {
+    nodes.push_back(node);
+    calls.push_back(transport.call({node.address, kLinkService},
+                                   PingPeersRequest{{peers.begin(), peers.end()}, timeout}));
   }
 
-  const Instant deadline = transport.get_runtime().get_time() + timeout * 3 / 2;
-  std::set<NodeId> silent_nodes;
-  BrokenLinks links;
-  bool may_be_overloaded = false;
-  for (auto& [node, call] : calls) {
-    const Duration remaining = std::max(deadline - transport.get_runtime().get_time(), Duration());
-    const Result<PingPeersReply> reply = co_await call.get_result(remaining);
-    if (reply.is_ok()) {
-      for (const NodeId peer : reply->unreachable_peers) links.emplace(node, peer);
-      may_be_overloaded |= reply->is_link_busy && !reply->unreachable_peers.empty();
-    } else if (is_connection_error(reply.get_error())) {
-      silent_nodes.insert(node);
+  // The caller's own pings tell a silent node from one that is still waiting for a peer.
+  const PingPeersReply own_pings = co_await ping_peers(transport, nodes, timeout);
+  LinkCheck check;
+  check.silent_nodes.insert(own_pings.unreachable_peers.begin(), own_pings.unreachable_peers.end());
+  CallSet<NodeInfo, PingPeersReply> reports(transport.get_runtime(), timeout * 3 / 2);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (check.silent_nodes.contains(nodes[index].id)) continue;
+    reports.add(nodes[index], std::move(calls[index]));
+  }
+  while (const auto report = co_await reports.read_next()) {
+    const auto& [node, reply] = *report;
+    if (!reply.is_ok()) {
+      if (is_connection_error(reply.get_error())) check.silent_nodes.insert(node.id);
+      continue;
+    }
+    check.may_be_overloaded |= reply->is_link_busy;
+    for (const NodeInfo& peer : links.at(node)) {
+      if (std::ranges::count(reply->unreachable_peers, peer.id) == 0) continue;
+      check.broken_links.emplace(node, peer);
     }
   }
-  co_return LinkCheck{silent_nodes.empty() ? assign_blame(links, true) : silent_nodes,
-                      may_be_overloaded};
+  check.blamed_nodes =
+      check.silent_nodes.empty() ? assign_blame(check.broken_links, true) : check.silent_nodes;
+  co_return check;
 }
 
 }  // namespace cirrus::controller

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <set>
+#include <span>
 #include <utility>
 
 #include "roles/controller/placement.h"
@@ -8,21 +10,28 @@
 
 namespace cirrus::controller {
 
-// Each pair is a node and a peer that it cannot reach.
-using BrokenLinks = std::set<std::pair<NodeId, NodeId>>;
+// The peers that each node with a role must reach.
+using NeededLinks = std::map<NodeInfo, std::set<NodeInfo>>;
 
-// Either end of a link may be the faulty one. This picks the end with more broken links. On a tie
-// it picks the peer, and the other end too if `should_blame_both`.
+NeededLinks list_needed_links(const GenerationRoles& roles,
+                              std::span<const RoleInstance> read_version_proxies = {});
+
+// Each pair is a node and a peer that it cannot reach.
+using BrokenLinks = std::set<std::pair<NodeInfo, NodeInfo>>;
+
+// Either end of a link may be the faulty one. This picks the end whose zone has broken links to
+// more zones. On a tie it picks the peer, and the other end too if `should_blame_both`.
 std::set<NodeId> assign_blame(const BrokenLinks& links, bool should_blame_both);
 
 struct LinkCheck {
+  BrokenLinks broken_links;
+  std::set<NodeId> silent_nodes;  // They have not answered the caller.
   std::set<NodeId> blamed_nodes;  // Empty if every link works.
-  // A node with an unanswered ping was transferring much data, which may have delayed the ping.
+  // An unanswered ping shared its connection with much data, which may have delayed it.
   bool may_be_overloaded = false;
 };
 
-// Makes the nodes of `roles` ping the peers that their roles need, which also opens those
-// connections.
-Task<LinkCheck> check_links(rpc::Transport& transport, GenerationRoles roles, Duration timeout);
+// Makes each node ping its peers, which also opens those connections.
+Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Duration timeout);
 
 }  // namespace cirrus::controller

@@ -31,10 +31,12 @@ Result<RecoveryPoint> LogFence::choose_point(const RecoveryConditions& condition
 }
 
 bool LogFence::is_live_log_pending() const {
+  const NodeRegistry& registry = context_.registry;
   return std::ranges::any_of(groups_, [&](const FencedGroup& group) {
     return std::ranges::any_of(group, [&](const FencedReplica& replica) {
-      return !replica.reply && !replica.error &&
-             context_.registry.is_alive(replica.instance.node.id);
+      const NodeRecord* record = registry.find_node(replica.instance.node.id);
+      return !replica.reply && !replica.error && record != nullptr && registry.is_alive(*record) &&
+             registry.get_link_faults(*record).count == 0;
     });
   });
 }

@@ -16,7 +16,7 @@ constexpr uint64_t kMinForcedBallotGap = 100'000;
 }  // namespace
 
 Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status,
-                   const GenerationId& forced_generation, bool has_broken_link)
+                   const GenerationId& forced_generation)
     : context_(context),
       status_(status),
       forced_generation_(forced_generation),
@@ -24,8 +24,7 @@ Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status,
                  [this](std::string waiting_for) {
                    report_progress(RecoveryPhase::recruit, std::move(waiting_for));
                  }),
-      last_progress_time_(context.registry.get_clock()),
-      has_broken_link_(has_broken_link) {}
+      last_progress_time_(context.registry.get_clock()) {}
 
 Task<RecoveredGeneration> Recovery::run() {
   for (uint32_t failure_count = 0;; ++failure_count) {
@@ -136,8 +135,7 @@ Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration ela
   RecoveryConditions conditions{
       .known_committed_version = get_known_committed_version(),
       .has_restart_wait_ended = elapsed >= context_.options.restarted_log_wait,
-      .may_use_minority = is_forced(),
-      .should_maximize_sources = has_broken_link_ || has_recruitment_failed_};
+      .may_use_minority = is_forced()};
   Result<RecoveryPoint> point = fence.choose_point(conditions);
   if (point.is_ok()) return point;
   conditions.has_absence_wait_ended = true;

@@ -21,7 +21,7 @@ class Recovery {
   // Keeps `status` current, apart from its reason and duration. `forced_generation` is the one
   // whose loss of data an operator has accepted, and may change during the recovery.
   Recovery(const ControllerContext& context, RecoveryStatus& status,
-           const GenerationId& forced_generation, bool has_broken_link);
+           const GenerationId& forced_generation);
 
   Task<RecoveredGeneration> run();
 
@@ -50,8 +50,6 @@ class Recovery {
   Duration last_progress_time_;
   // When the recovery stops waiting for the absent logs of groups that have a majority.
   std::optional<Instant> absence_deadline_;
-  // The recruits may be unable to reach some of the old logs.
-  bool has_broken_link_;
   bool is_starting_roles_ = false;
   bool has_recruitment_failed_ = false;
 };

@@ -28,7 +28,9 @@ bool has_enough_replies(const FencedGroup& group, const RecoveryConditions& cond
   return reply_count >= required_count && (is_complete || has_wait_ended);
 }
 
-Version get_group_version(const FencedGroup& group, const RecoveryConditions& conditions) {
+// Each continuous replica has every committed version, and at their minimum each can supply the
+// tail.
+Version get_group_version(const FencedGroup& group) {
   Version maximum = 0;
   Version continuous_minimum = kMaxVersion;
   for (const FencedReplica& replica : group) {
@@ -37,7 +39,7 @@ Version get_group_version(const FencedGroup& group, const RecoveryConditions& co
     maximum = std::max(maximum, durable_version);
     if (is_continuous(replica)) continuous_minimum = std::min(continuous_minimum, durable_version);
   }
-  return conditions.should_maximize_sources ? std::min(maximum, continuous_minimum) : maximum;
+  return std::min(maximum, continuous_minimum);
 }
 
 std::string describe_group(const FencedGroup& group) {
@@ -94,7 +96,7 @@ Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& grou
                         index, describe_group(group));
     }
     point.is_continuous &= std::ranges::any_of(group, is_continuous);
-    const Version group_version = get_group_version(group, conditions);
+    const Version group_version = get_group_version(group);
     if (group_version < point.begin_version) {
       if (!conditions.may_use_minority || !conditions.has_restart_wait_ended) {
         return make_error(ErrorCode::unavailable,

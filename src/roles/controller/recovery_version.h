@@ -33,8 +33,6 @@ struct RecoveryConditions {
   // Set by an operator: one restarted replica stands for its group, even if it lacks versions that
   // are known to be committed.
   bool may_use_minority = false;
-  // Set after a failed copy of the tail: end where every continuous replica can supply it.
-  bool should_maximize_sources = false;
 };
 
 struct RecoveryPoint {
@@ -51,7 +49,7 @@ struct RecoveryPoint {
 // an old disk, and a damaged one never counts.
 //
 //   Replies of a group                              Decision
-//   one or more continuous                          use the group's maximum
+//   one or more continuous                          use the minimum of those
 //   restarted: every replica that is not damaged    use the group's maximum, if a majority
 //   restarted: a majority, and the others are gone  wait briefly, then use the group's maximum
 //   restarted: a majority                           wait long, then use the group's maximum

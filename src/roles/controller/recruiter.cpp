@@ -32,8 +32,9 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
       apply_backoff(context_.options.link_check_timeout, link_failure_count_ / 3);
   std::optional<LinkCheck> check;
   std::optional<std::set<NodeId>> lost_nodes;
-  co_await race(store_result(check_links(context_.transport, *roles, timeout), check),
-                store_result(wait_for_lost_nodes(*roles), lost_nodes));
+  co_await race(
+      store_result(check_links(context_.transport, list_needed_links(*roles), timeout), check),
+      store_result(wait_for_lost_nodes(*roles), lost_nodes));
   const std::set<NodeId>& blamed_nodes = check ? check->blamed_nodes : *lost_nodes;
   if (blamed_nodes.empty()) co_return roles;
 

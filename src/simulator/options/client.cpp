@@ -4,6 +4,7 @@ namespace cirrus::simulator {
 
 void randomize_options(Random& random, DatabaseOptions& options) {
   if (random.draw_boolean(0.3)) options.stall_timeout = random.draw_duration(20ms, 300ms);
+  options.view_check_delay = options.stall_timeout / 2;
   if (random.draw_boolean(0.3)) options.min_hedge_delay = random.draw_duration(100us, 50ms);
   if (random.draw_boolean(0.3)) options.commit_expiry = random.draw_duration(1ms, 5s);
   if (random.draw_boolean(0.3)) options.watch_renewal_interval = random.draw_duration(100ms, 5s);

@@ -4,6 +4,8 @@ namespace cirrus::simulator {
 
 void randomize_options(Random& random, ControllerOptions& options) {
   options.tick_interval = random.draw_duration(20ms, 100ms);
+  options.min_failure_timeout = random.draw_duration(40ms, 600ms);
+  options.failure_timeout_half_life = random.draw_duration(20s, 300s);
   options.fault_penalty_duration = random.draw_duration(2s, 30s);
   options.dead_node_retention = random.draw_duration(5s, 600s);
   options.registration_quiet_period = random.draw_duration(0ms, 200ms);

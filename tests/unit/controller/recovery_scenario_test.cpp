@@ -137,7 +137,9 @@ TEST_F(RecoveryScenario, SurvivesAFailureInEachPhase) {
 
 // The recovery begins shortly before the silence of the first log counts as a failure.
 TEST_F(RecoveryScenario, LinkCheckEndsOnceARecruitCountsAsFailed) {
-  start_cluster({.machines = std::vector<MachineLayout>(5, {kAnyRole})});
+  ClusterOptions options{.machines = std::vector<MachineLayout>(5, {kAnyRole})};
+  options.roles.controller.min_failure_timeout = options.roles.controller.max_failure_timeout;
+  start_cluster(options);
   Process& controller = cluster->find_role(RoleKind::controller);
   ProcessList logs = cluster->find_roles(RoleKind::log);
   std::erase(logs, &controller);

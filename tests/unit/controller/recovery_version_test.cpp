@@ -60,8 +60,8 @@ TEST(RecoveryVersion, EveryGroupMustAnswer) {
 
 TEST(RecoveryVersion, TakesTheMinimumOverGroupsAndListsTheSources) {
   const Result<RecoveryPoint> point = choose_recovery_point(
-      {{make_continuous(60, 30), make_continuous(55, 40), make_continuous(45, 20)},
-       {make_continuous(50, 35), make_continuous(49, 35), make_silent()}},
+      {{make_continuous(60, 30), make_continuous(55, 40), make_restarted(45, 20)},
+       {make_continuous(50, 35), make_restarted(49, 35), make_silent()}},
       {});
   ASSERT_TRUE(point.is_ok());
   EXPECT_EQ(point->begin_version, 40);
@@ -89,14 +89,9 @@ TEST(RecoveryVersion, OperatorMayAcceptAGroupThatEndsBelowACommittedVersionAfter
   EXPECT_EQ(point->last_surviving_versions, (std::map<size_t, Version>{{1, 20}}));
 }
 
-TEST(RecoveryVersion, MaximizingSourcesTrustsOnlyContinuousReplicas) {
-  const RecoveryConditions conditions{.should_maximize_sources = true};
-  EXPECT_EQ(
-      choose_version({{make_continuous(60), make_continuous(50), make_restarted(10)}}, conditions),
-      50);
-  EXPECT_EQ(
-      choose_version({{make_restarted(60), make_restarted(50), make_restarted(10)}}, conditions),
-      60);
+TEST(RecoveryVersion, EndsAtTheLowestContinuousReplica) {
+  EXPECT_EQ(choose_version({{make_continuous(60), make_continuous(50), make_restarted(10)}}), 50);
+  EXPECT_EQ(choose_version({{make_restarted(60), make_restarted(50), make_restarted(10)}}), 60);
 }
 
 // The model: every replica had the committed version, and at most one per group has an old disk.
@@ -116,10 +111,9 @@ TEST(RecoveryVersion, KeepsEveryCommittedVersionInRandomCases) {
         group.push_back(random.draw_element(choices));
       }
     }
-    const Result<RecoveryPoint> point =
-        choose_recovery_point(groups, {.has_restart_wait_ended = trial % 2 == 0,
-                                       .has_absence_wait_ended = trial % 2 == 0,
-                                       .should_maximize_sources = trial % 3 == 0});
+    const Result<RecoveryPoint> point = choose_recovery_point(
+        groups,
+        {.has_restart_wait_ended = trial % 2 == 0, .has_absence_wait_ended = trial % 2 == 0});
     if (!point.is_ok()) continue;
     ++decision_count;
     ASSERT_GE(point->recovery_version, kCommittedVersion);

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/link_messages.h"
+#include "roles/controller/controller_context.h"
+#include "roles/controller/failure_timeout.h"
+#include "roles/controller/link_check.h"
+
+namespace cirrus::controller {
+
+// Detects the paused nodes and the cut or slow links that stop transactions. A verdict needs two
+// observations: a role makes no progress, and meanwhile a ping between two roles goes unanswered.
+class StallMonitor {
+ public:
+  explicit StallMonitor(const ControllerContext& context);
+
+  // Probes the nodes of `links`, and returns a failed link check that explains a stall.
+  Task<LinkCheck> wait_for_failure(NeededLinks links);
+
+  Duration get_timeout() const { return timeout_.get_timeout(context_.registry.get_clock()); }
+  uint64_t get_false_alarm_count() const { return false_alarm_count_; }
+
+ private:
+  using ProgressByNode = std::map<NodeId, ProgressReply>;
+
+  Task<> probe_node(NodeInfo node, ProgressReply& progress);
+  void record_round_trip(const NodeInfo& node, Duration round_trip);
+  Task<> review_verdict(NeededLinks links);
+
+  Duration get_probe_interval() const;
+  Duration get_ping_timeout(const ProgressByNode& progress) const;
+
+  ControllerContext context_;
+  FailureTimeout timeout_;
+  uint64_t false_alarm_count_ = 0;
+  Condition stall_seen_;
+  TaskGroup reviews_;
+};
+
+}  // namespace cirrus::controller
