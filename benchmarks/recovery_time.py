@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Measures how soon commits resume after one role's process is killed or paused under load.
 
-Each trial runs the checked, closed-loop tenant-mix on a cluster of `cirruskv local`, signals the
-process, and takes the longest gap between write commits that the clients saw.
+Each trial runs the checked tenant-mix on a cluster of `cirruskv local`, as an open loop at a
+fraction of the closed-loop peak. It signals the process, and takes the longest gap between
+write commits and the slowest transaction that the clients saw.
 """
 
 import argparse
@@ -17,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[1]
-TARGET_MILLISECONDS = {"SIGKILL": 250, "SIGSTOP": 1500}
+TARGET_MILLISECONDS = {"SIGKILL": 100, "SIGSTOP": 250}
 
 
 class Cluster:
@@ -47,11 +48,16 @@ class Cluster:
         self.run("local", "stop", *self.location)
 
 
+def measure_peak(cluster: Cluster, bench_arguments: list[str]) -> float:
+    command = ["bench", "--json", "--quiet", "--warmup", "1", "--duration", "3"]
+    report = json.loads(cluster.run(*command, *cluster.connection, *bench_arguments))
+    return float(report["commits_per_second"])
+
+
 def run_trial(cluster: Cluster, role: str, signal_name: str, bench_arguments: list[str]) -> Any:
     """Returns the benchmark's report."""
-    duration_seconds = 3 if signal_name == "SIGKILL" else 5
     command = [cluster.program, "bench", "--json", *cluster.connection, *bench_arguments]
-    command += ["--warmup", "1", "--duration", str(duration_seconds)]
+    command += ["--warmup", "1", "--duration", "4"]
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     ) as bench:
@@ -71,12 +77,14 @@ def run_trial(cluster: Cluster, role: str, signal_name: str, bench_arguments: li
     return json.loads(output)
 
 
-def measure_signal(cluster: Cluster, signal_name: str, arguments: argparse.Namespace) -> bool:
+def measure_signal(
+    cluster: Cluster, role: str, signal_name: str, arguments: argparse.Namespace
+) -> bool:
     """Prints each trial and a summary, and returns whether every trial met the target."""
     gaps = []
     for trial in range(1, arguments.trials + 1):
         cluster.start()
-        report = run_trial(cluster, arguments.role, signal_name, arguments.bench_arguments)
+        report = run_trial(cluster, role, signal_name, arguments.bench_arguments)
         gaps.append(report["longest_commit_gap_ms"])
         print(
             f"{signal_name} trial {trial}: gap {gaps[-1]:.0f} ms, "
@@ -86,7 +94,7 @@ def measure_signal(cluster: Cluster, signal_name: str, arguments: argparse.Names
         )
     target = TARGET_MILLISECONDS[signal_name]
     print(
-        f"{signal_name} of a {arguments.role}: min {min(gaps):.0f} ms, "
+        f"{signal_name} of a {role}: min {min(gaps):.0f} ms, "
         f"median {statistics.median(gaps):.0f} ms, max {max(gaps):.0f} ms; "
         f"{sum(gap <= target for gap in gaps)} of {len(gaps)} within {target} ms",
         flush=True,
@@ -99,7 +107,8 @@ def main() -> int:
     parser.add_argument("--directory", type=Path, required=True, help="for the cluster's data")
     parser.add_argument("--base-port", type=int, default=4500)
     parser.add_argument("--cirruskv", type=Path, default=REPOSITORY / "build/bin/cirruskv")
-    parser.add_argument("--role", default="log")
+    parser.add_argument("--role", action="append", help="by default log")
+    parser.add_argument("--load-fraction", type=float, default=0.8, help="0 passes no --rate")
     parser.add_argument("--signal", choices=TARGET_MILLISECONDS, action="append")
     parser.add_argument("--trials", type=int, default=20)
     parser.add_argument("bench_arguments", nargs="*", help="after --, for `cirruskv bench`")
@@ -107,8 +116,16 @@ def main() -> int:
 
     cluster = Cluster(arguments)
     try:
-        signal_names = arguments.signal or TARGET_MILLISECONDS
-        results = [measure_signal(cluster, name, arguments) for name in signal_names]
+        if arguments.load_fraction > 0:
+            cluster.start()
+            peak = measure_peak(cluster, arguments.bench_arguments)
+            print(f"peak: {peak:.0f} commits/s", flush=True)
+            arguments.bench_arguments += ["--rate", f"{arguments.load_fraction * peak:.0f}"]
+        results = [
+            measure_signal(cluster, role, signal_name, arguments)
+            for role in arguments.role or ["log"]
+            for signal_name in arguments.signal or TARGET_MILLISECONDS
+        ]
     finally:
         cluster.stop()
     return 0 if all(results) else 1
