@@ -7,6 +7,7 @@
 #include "roles/storage/reads/watch_index.h"
 #include "roles/storage/replica_termination.h"
 #include "roles/storage/rows/memory_manager.h"
+#include "roles/storage/transfer/transfer_pacer.h"
 #include "roles/storage/versions/tenant_set.h"
 #include "roles/storage/versions/version_tracker.h"
 
@@ -40,6 +41,7 @@ struct ReplicaState {
   MemoryManager memory{rows, options};
   WatchIndex watches;
   TrafficSampler traffic;
+  TransferPacer transfers{context, options, team};
   ReplicaTermination termination;
 };
 

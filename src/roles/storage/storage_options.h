@@ -42,16 +42,17 @@ struct StorageOptions {
   // One operation in this many is sampled to estimate the traffic of shards.
   uint32_t traffic_sample_interval = 64;
 
-  // Shard moves read pages of the first size, and write at most the second to the engine at once.
-  // The rate limits each destination and each source.
+  // The bounds of the adaptive limit on all that a node sends and receives for moves and repairs.
+  size_t min_transfer_bytes_per_second = 16 * kMebibyte;
+  size_t max_transfer_bytes_per_second = 1 * kGibibyte;
+
+  // Shard moves read pages of the first size, and commit at most the second to the engine at once.
   size_t fetch_page_bytes = 256 * kKibibyte;
   size_t fetch_batch_bytes = 32 * kMebibyte;
-  size_t fetch_bytes_per_second = 300 * kMebibyte;
 
   // A new member of a team older than this copies a checkpoint instead of replaying the stream.
   Version max_replay_versions = 10 * kVersionsPerSecond;
   size_t checkpoint_chunk_bytes = 256 * kKibibyte;
-  size_t checkpoint_bytes_per_second = 300 * kMebibyte;
 
   // The duration of one pass of the scrubber over all files of the engine.
   Duration scrub_interval = 24h;

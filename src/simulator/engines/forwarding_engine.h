@@ -17,6 +17,7 @@ class ForwardingEngine : public Engine {
     return engine_->scan_part(range, is_reverse, mode, visit);
   }
   Status write(MutationSpan batch) override { return engine_->write(batch); }
+  RangeLoader& get_range_loader(size_t index) override { return engine_->get_range_loader(index); }
   Status create_checkpoint(const std::string& directory) override {
     return engine_->create_checkpoint(directory);
   }

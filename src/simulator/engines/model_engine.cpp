@@ -87,6 +87,35 @@ Error make_missing_engine_error(const std::string& directory) {
   return make_error(ErrorCode::data_corrupt, "directory {} holds no engine", directory);
 }
 
+// Writes each load as one batch.
+class BufferedLoader final : public RangeLoader {
+ public:
+  explicit BufferedLoader(Engine& engine) : engine_(engine) {}
+
+  Status begin(BytesView /*end_key*/) override { return discard(); }
+
+  Status add_rows(const KeyValueList& rows) override {
+    for (const KeyValueView& row : rows) rows_.push_back(row);
+    return {};
+  }
+
+  Status commit() override {
+    const KeyValueList rows = std::exchange(rows_, {});
+    std::vector<MutationView> batch;
+    for (const KeyValueView& row : rows) batch.push_back({MutationType::set, row.key, row.value});
+    return batch.empty() ? Status() : engine_.write(batch);
+  }
+
+  Status discard() override {
+    rows_.clear();
+    return {};
+  }
+
+ private:
+  Engine& engine_;
+  KeyValueList rows_;
+};
+
 class ModelEngine final : public Engine {
  public:
   ModelEngine(FileSystem& file_system, std::string directory, const Journal& journal)
@@ -135,6 +164,8 @@ class ModelEngine final : public Engine {
     apply_batch(batch);
     return {};
   }
+
+  RangeLoader& get_range_loader(size_t index) override { return loaders_.at(index); }
 
   Result<bool> run_compaction_step() override {
     const bool is_mostly_garbage = head_.byte_count > kMinRewrittenJournalBytes + 2 * row_bytes_;
@@ -223,6 +254,7 @@ class ModelEngine final : public Engine {
   FileSystem& file_system_;
   std::string directory_;
   JournalHead head_;
+  std::vector<BufferedLoader> loaders_ = std::vector(kRangeLoaderCount, BufferedLoader(*this));
   absl::btree_map<Bytes, Bytes> rows_;
   uint64_t row_bytes_ = 0;
 };

@@ -332,7 +332,7 @@ class InterruptedRebuild : public StorageFixture {
   void SetUp() override {
     open_engine_ = simulator::make_simulated_rocksdb_opener(1);
     options_.persist_interval = 1h;  // An idle batch could start a compaction of the tables.
-    options_.checkpoint_bytes_per_second = 90'000;
+    options_.min_transfer_bytes_per_second = options_.max_transfer_bytes_per_second = 90'000;
     start_cluster();
     for (uint64_t index = 0; index < kRowCount; ++index) {
       set(std::to_string(index), make_value(index));

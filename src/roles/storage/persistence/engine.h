@@ -11,6 +11,7 @@
 
 #include "base/key_range.h"
 #include "protocol/mutation.h"
+#include "roles/storage/persistence/range_loader.h"
 #include "runtime/file_system.h"
 
 namespace cirrus {
@@ -34,6 +35,8 @@ inline constexpr BytesView kEngineKeyEnd = "\xff\xff\xff\xff\xff\xff\xff\xff\xff
 
 // The position at which a pass of Engine::verify_file() begins, and to which it finally returns.
 inline constexpr uint64_t kFirstFilePosition = 0;
+
+inline constexpr size_t kRangeLoaderCount = 4;
 
 struct VerifiedFile {
   uint64_t next_position = kFirstFilePosition;
@@ -71,6 +74,10 @@ class Engine {
   // rows until the first call, by which the caller confirms that it has everything after that
   // state.
   virtual Status write(MutationSpan batch) = 0;
+
+  // The loaders are independent of each other. It never blocks.
+  // Requires: index < kRangeLoaderCount.
+  virtual RangeLoader& get_range_loader(size_t index) = 0;
 
   // The background work, which may take minutes. The caller repeats each of the two on a thread of
   // its own. They return whether they have done something, so that more may remain.

@@ -160,9 +160,7 @@ uint64_t Persister::choose_write_rate() const {
                       static_cast<double>(state_.memory.get_budget().get_max_unpersisted_bytes());
   const double headroom = std::clamp(2 * (1 - load), 0.1, 1.0);
   const auto rate = static_cast<double>(state_.options.min_write_bytes_per_second);
-  const bool is_fetching = state_.shards.get_latest().has_incomplete_range();
-  return static_cast<uint64_t>(rate / (headroom * headroom)) +
-         (is_fetching ? state_.options.fetch_bytes_per_second : 0);
+  return static_cast<uint64_t>(rate / (headroom * headroom));
 }
 
 Task<> Persister::adapt_budget() {

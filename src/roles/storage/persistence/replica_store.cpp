@@ -114,7 +114,7 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
   const Manifest manifest{membership, runtime.get_random().draw_bits()};
   const Instant start_time = runtime.get_time();
   const Result<uint64_t> byte_count = co_await receive_checkpoint(
-      context_.transport, source, membership.team, get_engine_directory(manifest.engine_id));
+      context_, options_, source, membership.team, get_engine_directory(manifest.engine_id));
   if (!byte_count.is_ok()) {
     if (byte_count.has_error(ErrorCode::disk_full)) co_await delete_partial_copy();
     co_return byte_count.get_error();

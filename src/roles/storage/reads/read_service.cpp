@@ -148,6 +148,8 @@ Task<Status> ReadService::wait_for_version(ReadPoint point) {
   const Instant start_time = get_time();
   const Status status = co_await reader_.wait_for_version(point);
   version_waits_.record_duration(get_time() - start_time);
+  // A node that lags refuses at once.
+  state_.transfers.record_read_delay(status.is_ok() ? get_time() - start_time : Duration::max());
   co_return status;
 }
 
@@ -198,6 +200,7 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
     if (!TurnScheduler::has_room(responder)) co_await turns_.wait_for_turn(tenant, responder);
   }
   loads_.record_duration(get_time() - load_start_time);
+  state_.transfers.record_read_delay(get_time() - load_start_time);
 }
 
 void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& responder) {
@@ -245,6 +248,7 @@ Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRan
   const auto append_row = append_rows_to(reply);
   status = co_await reader_.scan(scan, append_row);
   loads_.record_duration(get_time() - load_start_time);
+  state_.transfers.record_read_delay(get_time() - load_start_time);
   if (accept(status, responder)) send_rows(scan, reply, responder);
 }
 

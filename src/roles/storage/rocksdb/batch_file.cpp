@@ -147,12 +147,14 @@ class BatchFileWriter {
 
 }  // namespace
 
+Status remove_staged_table(rocksdb::Env& environment, const std::string& path) {
+  if (environment.FileExists(path).IsNotFound()) return {};
+  return to_status(environment.DeleteFile(path));
+}
+
 Result<BatchFile> write_batch_file(rocksdb::DB& database, const rocksdb::Options& options,
                                    MutationSpan batch, const std::string& path) {
-  // After a crash, `path` may be a second link to a live table, which opening it would truncate.
-  if (!options.env->FileExists(path).IsNotFound()) {
-    CIRRUS_RETURN_IF_ERROR(to_status(options.env->DeleteFile(path)));
-  }
+  CIRRUS_RETURN_IF_ERROR(remove_staged_table(*options.env, path));
   Result<BatchFile> file = BatchFileWriter(database, options).write(batch, path);
   if (file.has_error(ErrorCode::disk_full)) options.env->DeleteFile(path).PermitUncheckedError();
   return file;

@@ -13,6 +13,10 @@ struct BatchFile {
   uint64_t byte_count = 0;
 };
 
+// Removes `path` if it exists. After a crash it may be a second link to a live table, which opening
+// it for writing would truncate.
+Status remove_staged_table(rocksdb::Env& environment, const std::string& path);
+
 // Writes `batch` as a synced table file for ingestion into `database`, whose rows must not change
 // meanwhile. Fails with invalid_argument unless the batch is in the order of Engine::write().
 Result<BatchFile> write_batch_file(rocksdb::DB& database, const rocksdb::Options& options,

@@ -26,6 +26,12 @@ TableFile describe_table(const rocksdb::SstFileMetaData& file) {
           .last_key = file.largestkey};
 }
 
+size_t count_level0_files(rocksdb::DB& database) {
+  std::string count = "0";
+  database.GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &count);
+  return std::stoul(count);
+}
+
 }  // namespace
 
 TreeShape CompactionControl::read_shape() const {
@@ -64,17 +70,19 @@ void CompactionControl::stop() {
   rocksdb::CancelAllBackgroundWork(&database_, false);
 }
 
-// A failed compaction ends the wait, and the ingestion that follows reports the error. The
-// exception is a lack of space: RocksDB then accepts the ingestion and repeats the compaction, but
-// never resets its error count.
-void CompactionControl::prepare_batch(uint64_t file_bytes) {
-  TreeShape shape = read_shape();
+void CompactionControl::adapt_rate_limit(uint64_t batch_file_bytes) {
   // The rate affects only real time, so a simulation replays although this reads the real clock.
   const Instant now = std::chrono::steady_clock::now();
   const double seconds = to_seconds(now - std::exchange(previous_batch_time_, now) + 1ms);
-  options_.rate_limiter->SetBytesPerSecond(
-      choose_compaction_rate(shape, batch_bytes_, static_cast<double>(file_bytes) / seconds));
-  for (; shape.level0_files.size() >= kMaxLevel0FileCount && !is_stopped_; shape = read_shape()) {
+  options_.rate_limiter->SetBytesPerSecond(choose_compaction_rate(
+      read_shape(), batch_bytes_, static_cast<double>(batch_file_bytes) / seconds));
+}
+
+// A failed compaction ends the wait, and the ingestion that follows reports the error. The
+// exception is a lack of space: RocksDB then accepts the ingestion and repeats the compaction, but
+// never resets its error count.
+void CompactionControl::wait_for_level0() {
+  while (count_level0_files(database_) >= kMaxLevel0FileCount && !is_stopped_) {
     observed_error_count_ = read_background_error_count();
     if (observed_error_count_ > tolerated_error_count_) return;
     CIRRUS_PROBE("engine write waits for compaction");
@@ -90,15 +98,19 @@ void CompactionControl::finish_batch(uint64_t read_count, const TableTotals& tot
 
 // RocksDB's own way to request a compaction, marking a file, picks among the marked files by a
 // memory address, so a simulation would not replay.
-Result<bool> CompactionControl::run_step() {
+Result<bool> CompactionControl::run_step(const std::vector<Bytes>& table_boundaries) {
   if (!is_started_ || options_.compaction_style != rocksdb::kCompactionStyleLevel) return false;
   TreeShape shape = read_shape();
   measure_cleared_bytes(shape);
   CIRRUS_RETURN_IF_ERROR(
       set_options(choose_level0_trigger(shape, batch_bytes_, read_count_), should_compress_));
-  Result<bool> has_merged = compact_files(select_small_files(shape, batch_bytes_));
-  if (!has_merged.is_ok() || *has_merged) return has_merged;
-  return compact_files(select_reclamation(shape, batch_bytes_));
+  for (const Compaction& compaction :
+       {select_split(shape, table_boundaries), select_small_files(shape, batch_bytes_),
+        select_reclamation(shape, batch_bytes_)}) {
+    Result<bool> has_run = compact_files(compaction);
+    if (!has_run.is_ok() || *has_run) return has_run;
+  }
+  return false;
 }
 
 // Measures each table once. The rows under a tombstone stay until its table is compacted.

@@ -18,17 +18,18 @@ class CompactionControl {
   CompactionControl(rocksdb::DB& database, uint64_t batch_bytes)
       : database_(database), batch_bytes_(batch_bytes), options_(database.GetOptions()) {}
 
-  // These three are for the thread that writes batches, and compact nothing themselves.
+  // These four are for the thread that writes batches, and compact nothing themselves.
 
   // Until the first call, no compaction runs.
   Status start();
-  // Adapts the rate limit, and waits while level 0 is full although that limit is lifted.
-  void prepare_batch(uint64_t file_bytes);
+  void adapt_rate_limit(uint64_t batch_file_bytes);
+  // Waits while level 0 is full.
+  void wait_for_level0();
   // Call it after a batch is ingested. `read_count` counts the reads since the previous call.
   void finish_batch(uint64_t read_count, const TableTotals& totals);
 
   // These two implement Engine::run_compaction_step() and Engine::stop_compaction().
-  Result<bool> run_step();
+  Result<bool> run_step(const std::vector<Bytes>& table_boundaries);
   void stop();
 
  private:

@@ -86,6 +86,16 @@ Compaction select_reclamation(const TreeShape& shape, uint64_t batch_bytes) {
   return best;
 }
 
+Compaction select_split(const TreeShape& shape, const std::vector<Bytes>& boundaries) {
+  for (const Bytes& key : boundaries) {
+    const std::vector<TableFile>& files = shape.lower_levels.back();
+    const auto file = std::ranges::lower_bound(files, key, {}, &TableFile::last_key);
+    if (file == files.end() || file->first_key >= key || file->is_being_compacted) continue;
+    return {{file->name}, static_cast<int>(shape.lower_levels.size())};
+  }
+  return {};
+}
+
 int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t read_count) {
   const TableFile level0 = sum_files(shape.level0_files);
   const TableFile range_tombstones{.byte_count = level0.byte_count,

@@ -53,6 +53,9 @@ Compaction select_small_files(const TreeShape& shape, uint64_t batch_bytes);
 // one level rewrites, unless no file frees enough. RocksDB 7.8 schedules by file sizes alone.
 Compaction select_reclamation(const TreeShape& shape, uint64_t batch_bytes);
 
+// Returns a file of the last level that spans one of `boundaries`, to be rewritten in parts.
+Compaction select_split(const TreeShape& shape, const std::vector<Bytes>& boundaries);
+
 // Returns the count of level-0 files at which they should be compacted. A high count saves
 // rewrites of the base level, and costs space and read time. `read_count` is that of one batch
 // interval.

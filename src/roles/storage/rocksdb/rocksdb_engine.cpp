@@ -6,6 +6,7 @@
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <atomic>
+#include <deque>
 #include <filesystem>
 #include <mutex>
 
@@ -19,6 +20,7 @@
 #include "roles/storage/rocksdb/merge_operator.h"
 #include "roles/storage/rocksdb/posix_environment.h"
 #include "roles/storage/rocksdb/range_sizes.h"
+#include "roles/storage/rocksdb/table_loader.h"
 #include "roles/storage/rocksdb/write_pacer.h"
 
 namespace cirrus {
@@ -53,6 +55,11 @@ class RocksDbEngine final : public Engine {
     memory_read_options_.max_skippable_internal_keys = kMaxSkippedEntryCount;
     blocking_read_options_.max_skippable_internal_keys = kMaxBlockingSkippedEntryCount;
     batch_file_options_.rate_limiter = std::move(batch_rate_limiter);
+    while (loaders_.size() < kRangeLoaderCount) {
+      loaders_.emplace_back(*database_->GetEnv(),
+                            get_staging_path(fmt::format("load-{}", loaders_.size())), *boundaries_,
+                            std::bind_front(&RocksDbEngine::ingest_load, this));
+    }
   }
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
@@ -68,23 +75,23 @@ class RocksDbEngine final : public Engine {
 
   Status write(MutationSpan batch) override {
     const std::scoped_lock lock(write_mutex_);
-    CIRRUS_RETURN_IF_ERROR(compactions_.start());
-    obsolete_files_->allow_deletion();
-    const std::string path = fmt::format("{}/batch{}", database_->GetName(), kBatchFileExtension);
+    CIRRUS_RETURN_IF_ERROR(confirm_state());
+    const std::string path = get_staging_path("batch");
     const Result<BatchFile> file = write_batch_file(*database_, batch_file_options_, batch, path);
     CIRRUS_RETURN_IF_ERROR(file);
     if (!file->has_entries) return {};
 
-    compactions_.prepare_batch(file->byte_count);
-    rocksdb::IngestExternalFileOptions ingestion;
-    ingestion.move_files = true;
-    ingestion.write_global_seqno = false;
-    CIRRUS_RETURN_IF_ERROR(to_status(database_->IngestExternalFile({path}, ingestion)));
+    compactions_.adapt_rate_limit(file->byte_count);
+    CIRRUS_RETURN_IF_ERROR(ingest_table(path));
     compactions_.finish_batch(read_count_.exchange(0), adapt_to_tables());
     return {};
   }
 
-  Result<bool> run_compaction_step() override { return compactions_.run_step(); }
+  RangeLoader& get_range_loader(size_t index) override { return loaders_.at(index); }
+
+  Result<bool> run_compaction_step() override {
+    return compactions_.run_step(boundaries_->list_keys());
+  }
   void stop_compaction() override { compactions_.stop(); }
   Result<bool> delete_obsolete_file() override { return obsolete_files_->delete_next_file(); }
 
@@ -133,6 +140,31 @@ class RocksDbEngine final : public Engine {
   }
 
  private:
+  std::string get_staging_path(std::string_view name) const {
+    return fmt::format("{}/{}{}", database_->GetName(), name, kBatchFileExtension);
+  }
+
+  // See Engine::write().
+  Status confirm_state() {
+    CIRRUS_RETURN_IF_ERROR(compactions_.start());
+    obsolete_files_->allow_deletion();
+    return {};
+  }
+
+  Status ingest_load(const std::string& path) {
+    const std::scoped_lock lock(write_mutex_);
+    CIRRUS_RETURN_IF_ERROR(confirm_state());
+    return ingest_table(path);
+  }
+
+  Status ingest_table(const std::string& path) {
+    compactions_.wait_for_level0();
+    rocksdb::IngestExternalFileOptions ingestion;
+    ingestion.move_files = true;
+    ingestion.write_global_seqno = false;
+    return to_status(database_->IngestExternalFile({path}, ingestion));
+  }
+
   TableTotals adapt_to_tables() {
     const TableTotals totals = sum_tables(*database_);
     compression_ratio_ = totals.data.get_compression_ratio();
@@ -153,6 +185,10 @@ class RocksDbEngine final : public Engine {
   rocksdb::ReadOptions blocking_read_options_;
   rocksdb::Options batch_file_options_;
   std::string root_path_;
+
+  std::shared_ptr<TableBoundaries> boundaries_ =
+      std::static_pointer_cast<TableBoundaries>(database_->GetOptions().sst_partitioner_factory);
+  std::deque<TableLoader> loaders_;
 
   std::mutex write_mutex_;
   CompactionControl compactions_;
@@ -187,6 +223,7 @@ Result<std::shared_ptr<Engine>> open_engine(
   }
   rocksdb::Options database_options = make_database_options(*obsolete_files, options);
   database_options.max_file_opening_threads = opening_thread_count;
+  database_options.sst_partitioner_factory = std::make_shared<TableBoundaries>();
   rocksdb::DB* database = nullptr;
   CIRRUS_RETURN_IF_ERROR(
       to_repeatable_status(rocksdb::DB::Open(database_options, path, &database)));

@@ -12,6 +12,10 @@ class BytePacer {
   BytePacer(Runtime& runtime, size_t bytes_per_second)
       : runtime_(runtime), bucket_(static_cast<double>(bytes_per_second), kMaxBurst) {}
 
+  void set_bytes_per_second(double bytes_per_second) {
+    bucket_.set_rate(bytes_per_second, runtime_.get_time());
+  }
+
   // Returns once the rate covers `byte_count` more bytes.
   Task<> wait_for_bytes(size_t byte_count) {
     const Instant now = runtime_.get_time();

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "roles/storage/persistence/disk_format.h"
 #include "roles/storage/transfer/transfer_messages.h"
+#include "roles/storage/transfer/transfer_pacer.h"
 #include "runtime/disk_space.h"
 
 namespace cirrus::storage {
@@ -134,9 +135,9 @@ Task<Status> wait_for_writes(Runtime& runtime, std::deque<Future<Status>>& write
 
 }  // namespace
 
-Task<Result<uint64_t>> receive_checkpoint(rpc::Transport& transport, NodeInfo source, TeamId team,
-                                          std::string directory) {
-  Runtime& runtime = transport.get_runtime();
+Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOptions& options,
+                                          NodeInfo source, TeamId team, std::string directory) {
+  Runtime& runtime = context.runtime;
   Disk& disk = runtime.get_disk();
   const auto writer = std::make_shared<CheckpointWriter>(disk.get_file_system());
   const auto listing =
@@ -144,8 +145,9 @@ Task<Result<uint64_t>> receive_checkpoint(rpc::Transport& transport, NodeInfo so
                [&file_system = disk.get_file_system()] { return list_held_files(file_system); });
   CopyCheckpointRequest request{team};
   request.held_files = co_await listing;
-  auto stream = transport.open_stream(source.get_storage_endpoint(), request);
+  auto stream = context.transport.open_stream(source.get_storage_endpoint(), request);
   std::deque<Future<Status>> writes;
+  TransferPacer pacer(context, options, team);
   uint64_t byte_count = 0;
   while (true) {
     Result<CheckpointChunk> chunk = co_await stream.read_next(kChunkTimeout);
@@ -156,6 +158,7 @@ Task<Result<uint64_t>> receive_checkpoint(rpc::Transport& transport, NodeInfo so
                            escape_bytes(chunk->file_name));
     }
     byte_count += chunk->data.size();
+    co_await pacer.wait_for_bytes(chunk->data.size());
     writes.push_back(disk.run(DiskLane::storage_background, [writer, chunk = *std::move(chunk)] {
       return writer->write_chunk(chunk);
     }));

@@ -130,7 +130,7 @@ Task<Status> CheckpointSender::send_file(std::string directory, std::string name
     CIRRUS_CO_RETURN_IF_ERROR(data);
     const bool is_last = data->size() < chunk_bytes;
     if (!is_last) next_read = start_read(offset);
-    co_await pacer_.wait_for_bytes(data->size());
+    co_await state_.transfers.wait_for_bytes(data->size());
     const Status receiver_status = co_await wait_for_receiver(writer);
     CIRRUS_CO_RETURN_IF_ERROR(receiver_status);
     writer.write({name, *std::move(data)});

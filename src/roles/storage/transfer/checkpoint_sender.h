@@ -3,7 +3,6 @@
 #include <set>
 
 #include "roles/storage/replica_state.h"
-#include "roles/storage/transfer/byte_pacer.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "rpc/service.h"
 
@@ -33,7 +32,6 @@ class CheckpointSender {
   ReplicaState& state_;
   std::multiset<Version> retained_versions_;
   size_t transfer_count_ = 0;
-  BytePacer pacer_{state_.get_runtime(), state_.options.checkpoint_bytes_per_second};
 };
 
 }  // namespace cirrus::storage

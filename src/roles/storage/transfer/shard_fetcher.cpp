@@ -9,10 +9,10 @@ namespace {
 constexpr Duration kPageTimeout = 2s;
 constexpr Duration kRetryDelay = 50ms;
 // Bounds the mutations that wait in memory for a batch.
-constexpr Duration kMaxBatchDuration = 1s;
+constexpr Duration kMaxBatchDuration = 2s;
 
 // Blocks. An earlier fetch may have left rows in `range`.
-Status replace_rows(Engine& engine, const KeyRange& range, std::span<const FetchedPage> pages) {
+Status delete_rows(Engine& engine, const KeyRange& range) {
   std::vector<MutationView> batch;
   const auto add_clear = [&](BytesView /*key*/, BytesView /*value*/) {
     CIRRUS_PROBE("storage deletes the rows of an unfinished fetch");
@@ -20,14 +20,25 @@ Status replace_rows(Engine& engine, const KeyRange& range, std::span<const Fetch
     return false;
   };
   CIRRUS_RETURN_IF_ERROR(engine.scan(range.begin, range.end, false, ReadMode::blocking, add_clear));
-  for (const FetchedPage& page : pages) {
-    for (const KeyValueView& row : page.rows)
-      batch.push_back({MutationType::set, row.key, row.value});
-  }
   return batch.empty() ? Status() : engine.write(batch);
 }
 
 }  // namespace
+
+// The lane orders a commit before every batch that the persister collects afterwards.
+template <typename Function>
+Future<Status> ShardFetcher::run_loader_job(size_t slot, Function function) {
+  return state_.get_runtime().get_disk().run(
+      DiskLane::storage_write, [engine = state_.engine, slot, function = std::move(function)] {
+        return function(*engine, engine->get_range_loader(slot));
+      });
+}
+
+void ShardFetcher::report_engine_error(const Status& status) {
+  if (!status.is_ok() && !status.has_error(ErrorCode::disk_full)) {
+    state_.termination.fail(status.get_error());
+  }
+}
 
 Task<> ShardFetcher::fetch_incomplete_ranges() {
   while (true) {
@@ -53,7 +64,7 @@ Task<> ShardFetcher::fetch_incomplete_ranges() {
 }
 
 Task<bool> ShardFetcher::fetch_in_slot(KeyRange range, size_t slot) {
-  const Status status = co_await fetch_batch(range, slot + failure_counts_[slot]);
+  const Status status = co_await fetch_batch(range, slot);
   if (status.is_ok()) co_return true;
   CIRRUS_PROBE("storage retries the fetch of a page");
   state_.get_runtime().log(Severity::debug, "storage_fetch_failed", "{}: {}", range.to_string(),
@@ -64,10 +75,11 @@ Task<bool> ShardFetcher::fetch_in_slot(KeyRange range, size_t slot) {
 
 // A failure only wastes space, because a later fetch of the range replaces its rows.
 Task<> ShardFetcher::delete_cancelled_rows() {
-  const auto no_pages = std::make_shared<std::vector<FetchedPage>>();
   for (const KeyRange& range : applier_.take_cancelled_ranges()) {
-    if (applier_.try_release_range(range))
-      static_cast<void>(co_await write_to_engine(range, no_pages));
+    if (!applier_.try_release_range(range)) continue;
+    const auto deletion = run_loader_job(
+        0, [range](Engine& engine, RangeLoader& /*loader*/) { return delete_rows(engine, range); });
+    report_engine_error(co_await deletion);
   }
 }
 
@@ -107,39 +119,41 @@ Result<NodeInfo> ShardFetcher::choose_source(BytesView key, size_t source_index)
   return sources[(state_.context.node.id / 2 + source_index) % sources.size()];
 }
 
-Task<Status> ShardFetcher::fetch_batch(KeyRange range, size_t source_index) {
-  const Result<NodeInfo> source = choose_source(range.begin, source_index);
+Task<Status> ShardFetcher::fetch_batch(KeyRange range, size_t slot) {
+  const Result<NodeInfo> source = choose_source(range.begin, slot + failure_counts_[slot]);
   CIRRUS_CO_RETURN_IF_ERROR(source);
-  const auto pages = std::make_shared<std::vector<FetchedPage>>();
-  const Status fetch_status = co_await fetch_pages(source->get_storage_endpoint(), range, *pages);
-  if (pages->empty()) co_return fetch_status;
+  Batch batch{slot};
+  batch.last_job = run_loader_job(
+      slot, [range](Engine& /*engine*/, RangeLoader& loader) { return loader.begin(range.end); });
+  const Status fetch_status = co_await fetch_pages(source->get_storage_endpoint(), range, batch);
+  report_engine_error(co_await batch.last_job);
+  if (batch.pages.empty()) co_return fetch_status;
 
-  const KeyRange fetched_range{range.begin, pages->back().range.end};
-  std::optional<Version> version;
-  // A salvage may have given the range other rows meanwhile.
-  if (applier_.try_release_range(fetched_range)) {
-    const Status write_status = co_await write_to_engine(fetched_range, pages);
-    CIRRUS_CO_RETURN_IF_ERROR(write_status);
-    version = co_await applier_.install_pages(*pages);
+  const Result<Version> version = co_await install_batch(batch);
+  if (!version.is_ok()) {
+    const auto removal = run_loader_job(
+        slot, [](Engine& /*engine*/, RangeLoader& loader) { return loader.discard(); });
+    report_engine_error(co_await removal);
+    co_return version.get_error();
   }
-  if (!version.has_value()) co_return make_error(ErrorCode::unavailable, "the move was cancelled");
-
+  const KeyRange fetched_range{range.begin, batch.pages.back().range.end};
   const bool is_last_batch = fetched_range.end == range.end;
   if (is_last_batch) state_.versions.request_durability(*version);
   state_.get_runtime().log(is_last_batch ? Severity::info : Severity::debug,
                            is_last_batch ? "storage_range_fetched" : "storage_batch_fetched",
                            "{} as of version {}, readable from version {}",
-                           fetched_range.to_string(), pages->back().version, *version);
+                           fetched_range.to_string(), batch.pages.back().version, *version);
   co_return fetch_status;
 }
 
 // Appends the pages of one batch, which cover a prefix of `range`. They are valid after an error
 // too.
-Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range,
-                                       std::vector<FetchedPage>& pages) {
+Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range, Batch& batch) {
   const Instant deadline = state_.get_runtime().get_time() + kMaxBatchDuration;
-  const size_t max_bytes = std::min(state_.options.fetch_batch_bytes,
-                                    state_.memory.get_budget().get_batch_bytes() / 2 / kSlotCount);
+  // The size of the tables that compaction writes.
+  const size_t max_bytes =
+      std::min(state_.options.fetch_batch_bytes,
+               MemoryBudget(state_.options.memory_bytes).get_batch_bytes() / 4);
   FetchPageRequest request{std::move(range), state_.versions.get_committed()};
   for (size_t byte_count = 0; !request.range.is_empty() && byte_count <= max_bytes &&
                               state_.get_runtime().get_time() < deadline;) {
@@ -147,19 +161,27 @@ Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range,
     // fetch would never overtake appends that are faster than its rate.
     const size_t growth_bytes = applier_.take_deferred_byte_count();
     request.byte_limit = state_.options.fetch_page_bytes + growth_bytes;
-    Result<FetchedPage> page = co_await fetch_page(source, request);
+    Result<FetchPageReply> page = co_await fetch_page(source, request);
     CIRRUS_CO_RETURN_IF_ERROR(page);
+    const Status loader_status = co_await batch.last_job;
+    CIRRUS_CO_RETURN_IF_ERROR(loader_status);
     const size_t page_bytes = page->rows.get_byte_size();
     const size_t paced_bytes = page_bytes - std::min(page_bytes, growth_bytes);
     fetched_bytes_ += page_bytes;
     byte_count += paced_bytes;
-    request.range.begin = pages.emplace_back(*std::move(page)).range.end;
-    co_await pacer_.wait_for_bytes(paced_bytes);
+    batch.pages.push_back(
+        {{std::exchange(request.range.begin, page->end_key), page->end_key}, page->version});
+    batch.last_job = run_loader_job(
+        batch.slot, [rows = std::move(page->rows)](Engine& /*engine*/, RangeLoader& loader) {
+          return loader.add_rows(rows);
+        });
+    co_await state_.transfers.wait_for_bytes(paced_bytes);
   }
   co_return Status();
 }
 
-Task<Result<FetchedPage>> ShardFetcher::fetch_page(rpc::Endpoint source, FetchPageRequest request) {
+Task<Result<FetchPageReply>> ShardFetcher::fetch_page(rpc::Endpoint source,
+                                                      FetchPageRequest request) {
   auto call = state_.context.transport.call(source, request);
   Result<FetchPageReply> reply = co_await call.get_result(kPageTimeout);
   CIRRUS_CO_RETURN_IF_ERROR(reply);
@@ -174,20 +196,28 @@ Task<Result<FetchedPage>> ShardFetcher::fetch_page(rpc::Endpoint source, FetchPa
   if (state_.versions.get_followed_history().is_lost(version)) {
     co_return make_error(ErrorCode::history_diverged, "the page has the lost version {}", version);
   }
-  co_return FetchedPage{{request.range.begin, reply->end_key}, version, std::move(reply->rows)};
+  co_return reply;
 }
 
-// The lane orders the write before every batch that the persister collects afterwards.
-Task<Status> ShardFetcher::write_to_engine(KeyRange range,
-                                           std::shared_ptr<std::vector<FetchedPage>> pages) {
-  const auto job = state_.get_runtime().get_disk().run(
-      DiskLane::storage_write,
-      [engine = state_.engine, range, pages] { return replace_rows(*engine, range, *pages); });
-  const Status status = co_await job;
-  if (!status.is_ok() && !status.has_error(ErrorCode::disk_full)) {
-    state_.termination.fail(status.get_error());
+// Returns the version from which the pages are readable.
+Task<Result<Version>> ShardFetcher::install_batch(const Batch& batch) {
+  Status status = co_await batch.last_job;
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const KeyRange range{batch.pages.front().range.begin, batch.pages.back().range.end};
+  // A salvage may have given the range other rows meanwhile.
+  if (applier_.try_release_range(range)) {
+    const auto commit =
+        run_loader_job(batch.slot, [range](Engine& engine, RangeLoader& loader) -> Status {
+          CIRRUS_RETURN_IF_ERROR(delete_rows(engine, range));
+          return loader.commit();
+        });
+    status = co_await commit;
+    report_engine_error(status);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    const std::optional<Version> version = co_await applier_.install_pages(batch.pages);
+    if (version.has_value()) co_return *version;
   }
-  co_return status;
+  co_return make_error(ErrorCode::unavailable, "the move was cancelled");
 }
 
 }  // namespace cirrus::storage

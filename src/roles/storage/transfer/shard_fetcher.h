@@ -2,14 +2,13 @@
 
 #include <array>
 
-#include "roles/storage/transfer/byte_pacer.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "roles/storage/versions/stream_applier.h"
 
 namespace cirrus::storage {
 
-// Completes the incomplete ranges from the members of their current owner. It writes many pages as
-// one engine batch, which bypasses the row table. Each page has its own committed version, so no
+// Completes the incomplete ranges from the members of their current owner. It streams batches of
+// pages into the engine, past the row table. Each page has its own committed version, so no
 // source pins a snapshot.
 class ShardFetcher {
  public:
@@ -21,15 +20,26 @@ class ShardFetcher {
 
  private:
   // A page costs a round trip and disk reads, so this many shards are fetched at once.
-  static constexpr size_t kSlotCount = 4;
+  static constexpr size_t kSlotCount = kRangeLoaderCount;
+
+  // Adjacent pages that the loader of `slot` receives.
+  struct Batch {
+    size_t slot = 0;
+    std::vector<FetchedPage> pages;
+    // The loader's latest job. The next one starts only if this one has succeeded.
+    Future<Status> last_job;
+  };
 
   std::vector<KeyRange> choose_ranges();
   Task<> delete_cancelled_rows();
   Task<bool> fetch_in_slot(KeyRange range, size_t slot);
-  Task<Status> fetch_batch(KeyRange range, size_t source_index);
-  Task<Status> fetch_pages(rpc::Endpoint source, KeyRange range, std::vector<FetchedPage>& pages);
-  Task<Result<FetchedPage>> fetch_page(rpc::Endpoint source, FetchPageRequest request);
-  Task<Status> write_to_engine(KeyRange range, std::shared_ptr<std::vector<FetchedPage>> pages);
+  Task<Status> fetch_batch(KeyRange range, size_t slot);
+  Task<Status> fetch_pages(rpc::Endpoint source, KeyRange range, Batch& batch);
+  Task<Result<FetchPageReply>> fetch_page(rpc::Endpoint source, FetchPageRequest request);
+  Task<Result<Version>> install_batch(const Batch& batch);
+  template <typename Function>
+  Future<Status> run_loader_job(size_t slot, Function function);
+  void report_engine_error(const Status& status);
   Result<NodeInfo> choose_source(BytesView key, size_t source_index) const;
 
   ReplicaState& state_;
@@ -37,7 +47,6 @@ class ShardFetcher {
   // A failure rotates the source of its slot, and several rotate the ranges.
   std::array<size_t, kSlotCount> failure_counts_{};
   uint64_t fetched_bytes_ = 0;
-  BytePacer pacer_{state_.get_runtime(), state_.options.fetch_bytes_per_second};
 };
 
 }  // namespace cirrus::storage

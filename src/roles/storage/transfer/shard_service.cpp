@@ -1,9 +1,13 @@
 #include "roles/storage/transfer/shard_service.h"
 
+#include "runtime/combinators.h"
+
 namespace cirrus::storage {
 namespace {
 
 constexpr Duration kAwaitTimeout = 1s;
+// Below the timeout of the destination, so that no page is read in vain.
+constexpr Duration kPageQueueTimeout = 1s;
 constexpr size_t kMaxPageBytes = 8 * kMebibyte;
 constexpr size_t kDigestPageBytes = 256 * kKibibyte;
 
@@ -119,6 +123,12 @@ Task<Result<RangeDigestReply>> ShardService::handle_range_digest(RangeDigestRequ
 
 Task<Result<FetchPageReply>> ShardService::handle_fetch_page(FetchPageRequest request) {
   CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(request.range));
+  Semaphore::Permit permit(page_permits_, 1);
+  co_await race(permit.wait_until_granted(), run_timer(kPageQueueTimeout));
+  if (!permit.is_granted()) {
+    co_return make_error(ErrorCode::server_overloaded, "the page has been queued for {} s",
+                         to_seconds(kPageQueueTimeout));
+  }
   // A node that is short of memory keeps only its newest committed version, and would otherwise
   // lose even that one during the read.
   FetchPageReply reply{std::max(request.version, state_.get_oldest_readable_version())};
@@ -131,10 +141,11 @@ Task<Result<FetchPageReply>> ShardService::handle_fetch_page(FetchPageRequest re
   RangeScan scan{request.range,
                  {reply.version, true},
                  {.byte_count = std::clamp<size_t>(request.byte_limit, 1, kMaxPageBytes)}};
+  scan.bypasses_cache = true;
   const Status status = co_await reader_.scan(scan, add_row);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   if (!scan.is_stopped) reply.end_key = request.range.end;
-  co_await page_pacer_.wait_for_bytes(
+  co_await state_.transfers.wait_for_bytes(
       std::min(reply.rows.get_byte_size(), state_.options.fetch_page_bytes));
   co_return reply;
 }

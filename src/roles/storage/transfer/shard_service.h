@@ -3,9 +3,9 @@
 #include "protocol/backpressure_messages.h"
 #include "protocol/shard_messages.h"
 #include "roles/storage/reads/size_estimator.h"
-#include "roles/storage/transfer/byte_pacer.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "rpc/service.h"
+#include "runtime/semaphore.h"
 
 namespace cirrus::storage {
 
@@ -18,6 +18,9 @@ class ShardService {
   void add_handlers(rpc::Service& service);
 
  private:
+  // Each page takes memory, and one of the threads that also serve clients.
+  static constexpr size_t kMaxPageReadCount = 3;
+
   Task<Result<ShardLoadsReply>> handle_shard_loads(ShardLoadsRequest request);
   Task<Result<rpc::Empty>> handle_await_range_durable(AwaitRangeDurableRequest request);
   Result<rpc::Empty> handle_confirm_copy(const ConfirmCopyRequest& request);
@@ -30,7 +33,7 @@ class ShardService {
   ReplicaState& state_;
   RowReader& reader_;
   SizeEstimator sizes_{state_, reader_};
-  BytePacer page_pacer_{state_.get_runtime(), state_.options.fetch_bytes_per_second};
+  Semaphore page_permits_{kMaxPageReadCount};
 };
 
 }  // namespace cirrus::storage

@@ -11,11 +11,10 @@
 
 namespace cirrus::storage {
 
-// All rows of `range` at the committed `version`, copied from another node.
+// A `range` whose rows at the committed `version` have been copied from another node.
 struct FetchedPage {
   KeyRange range;
   Version version = 0;
-  KeyValueList rows;
 };
 
 // The only writer of a replica's rows, shards and tenants. It applies the team's stream, and
