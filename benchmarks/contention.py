@@ -25,6 +25,7 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parents[1]
 TENANT_MIX = "--keys 300000"
 FLOOD = "--workload read-modify-write --tenants 1 --keys 300000 --clients 2000 --processes 2"
+SLOW_NEIGHBOR = "--workload blind-write --tenants 1 --keys 1000 --rate 1 --processes 1"
 NEIGHBORS = {
     "hot-range": "--workload hot-range --keys-per-write 1 --processes 2",
     "bulk-load": "--workload bulk-load --processes 2",
@@ -88,7 +89,7 @@ class Cluster:
 
     def run_beside(self, options: str, neighbor_options: str) -> tuple[Any, Any]:
         """Returns the reports of a workload, and of a neighbor that runs throughout it."""
-        neighbor_options += " --dataset neighbor --duration 3600"
+        neighbor_options += " --duration 3600"
         command = self.make_bench_command(neighbor_options, self.neighbor_cores)
         with subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
@@ -149,14 +150,27 @@ def measure_client_counts(cluster: Cluster) -> None:
             print_report(f"{client_count} clients{flag}", cluster.run_bench(options))
 
 
-def measure_neighbor(cluster: Cluster, name: str) -> None:
+def measure_neighbors(cluster: Cluster, names: list[str]) -> None:
     """The second run alone is a control: it shows how far the p99 moves without a neighbor."""
     options = f"{TENANT_MIX} --rate {cluster.arguments.quiet_rate} --no-audit"
-    alone_options = f"{options} --warmup 2 --duration 4"
-    print_report("alone", cluster.run_bench(alone_options, cluster.quiet_cores))
-    report, neighbor = cluster.run_beside(options, NEIGHBORS[name])
-    print_report(f"beside {name}", report, f"neighbor {neighbor['commits_per_second']:.0f}/s")
-    print_report("alone again", cluster.run_bench(alone_options, cluster.quiet_cores))
+    print_report("alone", cluster.run_bench(f"{options} --warmup 2", cluster.quiet_cores))
+    options += " --skip-load"
+    for name in names:
+        report, neighbor = cluster.run_beside(options, f"{NEIGHBORS[name]} --dataset {name}")
+        print_report(f"beside {name}", report, f"neighbor {neighbor['commits_per_second']:.0f}/s")
+    print_report("alone again", cluster.run_bench(f"{options} --warmup 2", cluster.quiet_cores))
+
+
+def measure_bulk_writer(cluster: Cluster) -> None:
+    """The runs alone precede and follow the other, because compaction slows a cluster over time."""
+    options = f"{NEIGHBORS['bulk-load']} --no-audit"
+    before = cluster.run_bench(f"{options} --dataset before", cluster.quiet_cores)
+    beside, _ = cluster.run_beside(f"{options} --dataset beside", SLOW_NEIGHBOR)
+    after = cluster.run_bench(f"{options} --dataset after", cluster.quiet_cores)
+    alone_rate = (before["commits_per_second"] + after["commits_per_second"]) / 2
+    print_report("bulk-load alone", before)
+    print_report("beside 1 commit/s", beside, f"{beside['commits_per_second'] / alone_rate:.0%}")
+    print_report("alone again", after)
 
 
 def get_max_resident_bytes(process_ids: list[int]) -> int:
@@ -248,7 +262,9 @@ def measure_uncontended(cluster: Cluster) -> None:
 SCENARIOS: dict[str, Callable[[Cluster], None]] = {
     "hot-range": measure_hot_range,
     "client-counts": measure_client_counts,
-    **{f"beside-{name}": partial(measure_neighbor, name=name) for name in NEIGHBORS},
+    **{f"beside-{name}": partial(measure_neighbors, names=[name]) for name in NEIGHBORS},
+    "beside-each": partial(measure_neighbors, names=list(NEIGHBORS)),
+    "bulk-writer": measure_bulk_writer,
     "overload": measure_overload,
     "large-commits": measure_large_commits,
     "queue": measure_queue,
