@@ -12,6 +12,7 @@
 #include "node/peer_relay.h"
 #include "node/resource_monitor.h"
 #include "node/role_host.h"
+#include "node/speed_monitor.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
 #include "runtime/disk_space.h"
@@ -120,6 +121,7 @@ class Node {
     CIRRUS_CO_RETURN_IF_ERROR(confirmed);
     service_.add_handler(this, &Node::handle_recruit_role);
     service_.add_handler(this, &Node::handle_recruit_log);
+    speed_.emplace(context_, options_.capabilities);
     controller_host_.emplace(context_, options_, elector_, links_);
     relay_.emplace(context_, links_, [this] { return make_report(); });
     session_.emplace(context_, elector_, [this] { return make_report(); });
@@ -204,6 +206,7 @@ class Node {
     if (storage_ != nullptr) report.storage = storage_->get_progress();
     report.software_version = get_software_version();
     report.lacks_metadata = metadata_.get_position() == 0;
+    if (speed_.has_value()) report.probe_times = speed_->get_probe_times();
     resources_.fill_report(report);
     return report;
   }
@@ -217,6 +220,7 @@ class Node {
   ResourceMonitor resources_;
   Elector elector_;
   LinkMonitor links_;
+  std::optional<SpeedMonitor> speed_;
   AddressCheck address_check_;
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<ClusterMembership> membership_;

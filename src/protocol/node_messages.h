@@ -70,6 +70,14 @@ struct StorageProgress {
                 (11, compaction_bytes), (12, is_stranded), (13, is_damaged));
 };
 
+// The recent median durations of operations that are the same on every node; zero if not measured.
+struct ProbeTimes {
+  Duration computation{};
+  Duration round_trip{};  // To the coordinators of other zones.
+  Duration durable_write{};
+  CIRRUS_FIELDS((1, computation), (2, round_trip), (3, durable_write));
+};
+
 struct NodeReport {
   NodeInfo node;
   BootId boot_id = 0;
@@ -107,12 +115,14 @@ struct NodeReport {
 
   std::string software_version;
   bool lacks_metadata = false;  // The node's follower has not loaded the metadata yet.
+  std::optional<ProbeTimes> probe_times;
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
                 (6, credential_id), (7, is_stopping), (25, is_link_slow), (8, instance_id),
                 (9, newest_generation), (10, view_id), (11, roles), (12, storage), (13, disk_space),
                 (14, disk_stall), (15, cpu_time), (16, resident_bytes),
                 (20, quarantined_directory_count), (17, register_stamp), (18, move_count),
-                (21, engine_call_stall), (22, software_version), (23, lacks_metadata));
+                (21, engine_call_stall), (22, software_version), (23, lacks_metadata),
+                (30, probe_times));
 };
 
 struct RoleMetrics {

@@ -44,6 +44,9 @@ class Runtime {
 
   virtual ProcessUsage get_usage() const = 0;
 
+  // Runs a short, fixed computation, and returns how long it took.
+  virtual Duration time_reference_work() = 0;
+
   // A hint that latency limits the throughput, as it does on hot keys. For a short time, the event
   // loop polls for input before it sleeps, which trades idle CPU time for the delay of a wake-up.
   void request_polling() { polling_end_ = get_time() + kPollingDuration; }

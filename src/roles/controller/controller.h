@@ -62,6 +62,9 @@ struct ControllerOptions {
   // many cores for `cpu_sample_period`. Otherwise it waits for the next recovery.
   double busy_core_count = 0.5;
   Duration cpu_sample_period = 3s;
+  // Roles leave a node that has been much slower than its peers for this long; see SpeedComparison.
+  Duration slow_machine_period = 25s;
+  Duration needless_move_backoff = 1800s;
   // The client packets that one proxy's machine should receive. A proxy count halves once half of
   // the proxies would have sufficed for `proxy_retention`.
   double proxy_packets_per_second = 4000;

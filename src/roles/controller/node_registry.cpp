@@ -183,6 +183,28 @@ void NodeRegistry::set_log_groups(std::span<const LogGroup> groups) {
   }
 }
 
+void NodeRegistry::compare_speeds(const std::set<NodeId>& critical_nodes) {
+  std::map<NodeId, ProbeTimes> probe_times;
+  for (const auto& [id, record] : records_) {
+    if (is_alive(record)) probe_times.emplace(id, get_comparable_probe_times(record));
+  }
+  speeds_.compare_nodes(probe_times, critical_nodes, clock_);
+}
+
+// Omits the times that the node's own roles explain, because those would slow any other node too.
+ProbeTimes NodeRegistry::get_comparable_probe_times(const NodeRecord& record) const {
+  ProbeTimes times = record.report.probe_times.value_or(ProbeTimes());
+  if (record.is_busy) times.round_trip = {};
+  const auto [begin, end] = log_peers_.equal_range(record.report.node.id);
+  const auto has_faster_disk = [&](const auto& entry) {
+    const NodeRecord* peer = find_node(entry.second);
+    return peer != nullptr && peer->report.probe_times.has_value() &&
+           peer->report.probe_times->durable_write * 4 / 3 < times.durable_write;
+  };
+  if (begin != end && std::none_of(begin, end, has_faster_disk)) times.durable_write = {};
+  return times;
+}
+
 void NodeRegistry::update_disk_space(NodeRecord& record) {
   const DiskSpace& space = record.report.disk_space;
   const auto threshold = static_cast<double>(compute_disk_reserve(space.total_bytes));

@@ -10,6 +10,7 @@
 #include "roles/controller/controller.h"
 #include "roles/controller/disk_speed.h"
 #include "roles/controller/proxy_demand.h"
+#include "roles/controller/speed_comparison.h"
 
 namespace cirrus::controller {
 
@@ -96,6 +97,10 @@ class NodeRegistry {
   // The replicas of each group are the reference for each other's disk speed.
   void set_log_groups(std::span<const LogGroup> groups);
 
+  // Transactions wait for `critical_nodes`. Call it about once a second or more often.
+  void compare_speeds(const std::set<NodeId>& critical_nodes);
+  const SpeedComparison& get_speeds() const { return speeds_; }
+
   const ProxyDemand& get_proxy_demand(RoleKind kind) const { return proxy_demands_.at(kind); }
   // Starts from the proxy counts that the previous controller chose.
   void adopt_proxy_counts(const ClusterView& view);
@@ -137,6 +142,7 @@ class NodeRegistry {
   void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval) const;
   void update_disk_speed(NodeRecord& record, Duration interval) const;
   Duration find_log_peer_stall(NodeId node) const;
+  ProbeTimes get_comparable_probe_times(const NodeRecord& record) const;
   void update_engine_speed(NodeRecord& record, Duration interval);
   static void update_disk_space(NodeRecord& record);
   void update_cpu_usage(NodeRecord& record) const;
@@ -152,6 +158,7 @@ class NodeRegistry {
   // Further commit proxies cost a recovery, so a burst must not add any.
   std::map<RoleKind, ProxyDemand> proxy_demands_{{RoleKind::read_version_proxy, {options_, 2}},
                                                  {RoleKind::commit_proxy, {options_, 8}}};
+  SpeedComparison speeds_{options_};
   Duration clock_{};
   Duration last_registration_time_{};
   Duration last_commit_time_{};

@@ -19,6 +19,8 @@ constexpr uint32_t kStorageLoad = 8;
 constexpr uint32_t kBusyRoleLoad = 4;
 constexpr uint32_t kControllerLoad = 2;
 constexpr uint32_t kLightRoleLoad = 1;
+// A role is better off beside another one than on a slow node, but not beside a storage replica.
+constexpr uint32_t kSlowNodeLoad = 7;
 
 // If only unfit nodes are left, the least unfit one gets the role.
 constexpr uint32_t kDrainedUnfitness = 1;
@@ -81,6 +83,8 @@ Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& c
     if (!registry.is_alive(record)) continue;
     candidates_[id] = {.record = &record,
                        .has_hung_disk = registry.has_hung_disk(id),
+                       .is_slow = registry.get_speeds().is_slow(id),
+                       .is_avoided = registry.get_speeds().is_avoided(id),
                        .link_faults = registry.get_link_faults(record),
                        .penalty = registry.get_penalty(record),
                        .load = (record.report.capabilities.storage ? kStorageLoad : 0) +
@@ -218,14 +222,26 @@ void Placement::add_role(const PlacedRole& role) {
   *candidate.zone_load += get_role_load(role.kind);
 }
 
-bool Placement::is_fit(RoleKind kind, NodeId node) const {
-  const auto entry = candidates_.find(node);
-  return entry != candidates_.end() && compute_cost(kind, entry->second).unfitness == 0;
+RoleInstance Placement::add_movable_role(const PlacedRole& role, Random& random) {
+  const Candidate& current = candidates_.at(role.instance.node.id);
+  const PlacementCost cost = compute_cost(role.kind, current);
+  const Candidate* best =
+      cost.unfitness > 0 || current.is_avoided ? find_best_candidate(role.kind, {}) : nullptr;
+  if (best != nullptr) {
+    const PlacementCost best_cost = compute_cost(role.kind, *best);
+    if (best_cost.unfitness < cost.unfitness ||
+        (current.is_avoided && !best->is_avoided && best_cost < cost)) {
+      return assign_role(role.kind, *best, random);
+    }
+  }
+  add_role(role);
+  return role.instance;
 }
 
 PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate) {
   const NodeRecord& record = *candidate.record;
   PlacementCost cost{.penalty = candidate.penalty, .contention = candidate.load};
+  if (candidate.is_avoided) cost.contention += kSlowNodeLoad;
   if (candidate.is_drained) cost.unfitness += kDrainedUnfitness;
   if (record.report.is_link_slow) cost.unfitness += kSlowLinkUnfitness;
   if (record.report.is_stopping) cost.unfitness += kStoppingUnfitness;
@@ -251,7 +267,7 @@ const Placement::Candidate* Placement::find_best_candidate(
     // An unfit node can run a role, and one with a hung disk or a cut link cannot.
     const bool would_block = kind == RoleKind::log && candidate.has_hung_disk;
     return std::tuple(would_block, candidate.link_faults, cost.unfitness, cost.penalty, would_delay,
-                      cost.contention, *candidate.zone_load,
+                      cost.contention, candidate.is_slow, *candidate.zone_load,
                       rank_client_connections(kind, candidate.record->report));
   };
   const Candidate* best = nullptr;

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,7 +40,7 @@ struct PlacementCost {
   uint32_t unfitness = 0;
   // Of nodes with recent faults, or whose disk hangs at the moment.
   uint32_t penalty = 0;
-  // Of other work on the same node.
+  // Of other work on the same node, and of nodes that stay slower than their peers.
   uint32_t contention = 0;
 
   friend auto operator<=>(const PlacementCost&, const PlacementCost&) = default;
@@ -66,7 +67,9 @@ class Placement {
   // Accounts for a role that is running already.
   void add_role(const PlacedRole& role);
 
-  bool is_fit(RoleKind kind, NodeId node) const;
+  // The same for a role that can move without a recovery. Returns a new instance if its node is
+  // unfit or slow and a better one exists, and else its own.
+  RoleInstance add_movable_role(const PlacedRole& role, Random& random);
 
   // Whether the node has more work than one role of the generation.
   bool is_shared(NodeId node) const;
@@ -80,6 +83,8 @@ class Placement {
     const NodeRecord* record = nullptr;
     bool is_drained = false;
     bool has_hung_disk = false;
+    bool is_slow = false;
+    bool is_avoided = false;  // See SpeedComparison.
     LinkFaults link_faults;
     uint32_t penalty = 0;
     uint32_t load = 0;

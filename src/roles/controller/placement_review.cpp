@@ -18,6 +18,15 @@ std::vector<RoleInstance> list_replaceable_roles(const ClusterView& view) {
   return instances;
 }
 
+std::set<NodeId> list_generation_nodes(const ClusterView& view) {
+  std::set<NodeId> nodes;
+  for (const PlacedRole& role :
+       list_roles(view.get_generation().log_groups, view.transaction_roles)) {
+    nodes.insert(role.instance.node.id);
+  }
+  return nodes;
+}
+
 bool differs_from_configuration(const ClusterView& view) {
   const auto is_different = [](uint32_t configured_count, size_t count) {
     return configured_count != 0 && configured_count != count;
@@ -54,6 +63,10 @@ bool PlacementReview::update_replaceable_roles(ClusterView& view) {
   std::erase_if(view.read_version_proxies,
                 [&](const RoleInstance& proxy) { return is_isolated(proxy); });
 
+  std::set<NodeId> critical_nodes = list_generation_nodes(view);
+  for (const RoleInstance& proxy : view.read_version_proxies) critical_nodes.insert(proxy.node.id);
+  registry_.compare_speeds(critical_nodes);
+
   Placement placement = make_placement(view);
   update_instances(RoleKind::read_version_proxy, placement.get_role_counts().read_version_proxies,
                    placement, view.read_version_proxies);
@@ -66,12 +79,8 @@ void PlacementReview::update_instances(RoleKind kind, uint32_t count, Placement&
                                        std::vector<RoleInstance>& instances) {
   std::erase_if(instances, [&](const RoleInstance& instance) { return !is_running(instance); });
   if (instances.size() > count) instances.resize(count);
-  for (const RoleInstance& instance : instances) placement.add_role({kind, instance});
   for (RoleInstance& instance : instances) {
-    if (placement.is_fit(kind, instance.node.id)) continue;
-    const Result<RoleInstance> replacement = placement.place_stateless_role(kind, random_);
-    if (replacement.is_ok() && placement.is_fit(kind, replacement->node.id))
-      instance = *replacement;
+    instance = placement.add_movable_role({kind, instance}, random_);
   }
   while (instances.size() < count) {
     const Result<RoleInstance> instance = placement.place_stateless_role(kind, random_);
@@ -141,19 +150,18 @@ void PlacementReview::record_failed_nodes(const ClusterView* previous_view) {
   }
   for (const auto& [id, record] : registry_.get_records()) {
     if (!registry_.is_alive(record) || registry_.has_hung_disk(id)) continue;
-    initial_penalties_[record.report.node.address] = registry_.get_penalty(record);
+    initial_penalties_[record.report.node.address] =
+        registry_.get_penalty(record) + (registry_.get_speeds().is_avoided(id) ? 1 : 0);
   }
 }
 
 // A recovery interrupts the commits, and a node that has failed may fail again. Its return
 // therefore moves roles only if they lack CPU time where they are.
 bool PlacementReview::is_move_justified(const ClusterView& view, const Placement& current) {
-  const bool has_busy_node = std::ranges::any_of(
-      list_roles(view.get_generation().log_groups, view.transaction_roles),
-      [&](const PlacedRole& role) {
-        const NodeRecord* record = registry_.find_node(role.instance.node.id);
-        return record != nullptr && record->is_busy && current.is_shared(role.instance.node.id);
-      });
+  const bool has_busy_node = std::ranges::any_of(list_generation_nodes(view), [&](NodeId node) {
+    const NodeRecord* record = registry_.find_node(node);
+    return record != nullptr && record->is_busy && current.is_shared(node);
+  });
   if (has_busy_node) return true;
   Placement as_at_start(registry_, view.state.configuration, controller_);
   as_at_start.raise_penalties(initial_penalties_);
@@ -187,9 +195,12 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   const bool is_resized = differs_from_needed_counts(view, proposed.get_role_counts());
   const bool is_as_healthy = proposed.get_cost().unfitness <= current.get_cost().unfitness &&
                              proposed.get_cost().penalty <= current.get_cost().penalty;
+  const bool has_slow_node = std::ranges::any_of(list_generation_nodes(view), [this](NodeId node) {
+    return registry_.get_speeds().is_avoided(node);
+  });
   const bool is_less_busy = proposed.get_role_count() == current.get_role_count() &&
                             proposed.get_cost().contention < current.get_cost().contention &&
-                            is_move_justified(view, current);
+                            (has_slow_node || is_move_justified(view, current));
   const bool is_better = is_as_healthy && (is_resized || is_less_busy);
   if (!is_better) {
     improvement_start_time_.reset();
@@ -199,8 +210,9 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   if (registry_.get_clock() - *improvement_start_time_ < options_.placement_improvement_delay) {
     return std::nullopt;
   }
-  return Fault{is_resized ? "the size or the load of the cluster changed"
-                          : "less busy nodes are available"};
+  if (is_resized) return Fault{"the size or the load of the cluster changed"};
+  return Fault{has_slow_node ? "a role is on a node that stays slower than its peers"
+                             : "less busy nodes are available"};
 }
 
 }  // namespace cirrus::controller

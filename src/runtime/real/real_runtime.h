@@ -46,6 +46,7 @@ class RealRuntime final : public Runtime {
   Disk& get_disk() override;
   Task<> run_in_worker(std::function<void()> job) override;
   ProcessUsage get_usage() const override;
+  Duration time_reference_work() override;
 
  private:
   void write_log(Severity severity, std::string_view event, std::string_view message) override;

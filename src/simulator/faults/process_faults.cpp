@@ -44,6 +44,15 @@ bool pause_node(FaultContext& context, Process& target) {
   return true;
 }
 
+bool slow_down_cpu(FaultContext& context, Process& target) {
+  const Duration duration = context.random.draw_duration(5s, 30s);
+  for (Process* node : context.cluster.get_machine(target).nodes) {
+    node->set_cpu_slowdown(3);
+    context.end_fault_after(duration, [node] { node->set_cpu_slowdown(1); });
+  }
+  return true;
+}
+
 bool disturb_client(FaultContext& context, Process& /*target*/) {
   Process& client = *context.random.draw_element(context.clients);
   if (context.random.draw_boolean()) {
@@ -79,6 +88,7 @@ constexpr auto kFaults = std::to_array<FaultKind>({
     {"machine_power_loss", FaultLevel::transient, cut_machine_power},
     {"cluster_power_loss", FaultLevel::transient, cut_cluster_power},
     {"pause", FaultLevel::transient, pause_node},
+    {"slow_cpu", FaultLevel::transient, slow_down_cpu},
     {"client_failure", FaultLevel::transient, disturb_client},
     {"clock_skew", FaultLevel::transient, skew_clock},
     {"clock_jump", FaultLevel::transient, advance_clock},

@@ -23,6 +23,10 @@ void randomize_options(Random& random, ControllerOptions& options) {
     options.proxy_retention = random.draw_duration(5s, 60s);
   }
   options.max_listed_shard_count = random.draw_boolean() ? 1000 : 2;
+  if (random.draw_boolean()) {
+    options.slow_machine_period = random.draw_duration(500ms, 5s);
+    options.needless_move_backoff = random.draw_duration(20s, 60s);
+  }
 }
 
 }  // namespace cirrus::simulator

@@ -12,6 +12,7 @@ constexpr int64_t kMillion = 1'000'000;
 
 // A process has one worker, and each job takes as long as a step of a TLS handshake.
 constexpr Duration kWorkerJobCost = 250us;
+constexpr Duration kReferenceWorkCost = 50us;
 
 Duration scale_duration(Duration duration, int64_t numerator, int64_t denominator) {
   if (numerator == denominator) return duration;
@@ -44,6 +45,11 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
   ProcessUsage get_usage() const override {
     return {static_cast<uint32_t>(process_.index_ + 1), process_.cpu_time_,
             process_.resident_bytes_};
+  }
+
+  Duration time_reference_work() override {
+    process_.charge_cpu(kReferenceWorkCost);
+    return kReferenceWorkCost * process_.cpu_slowdown_;
   }
 
  private:
@@ -212,6 +218,7 @@ std::optional<std::string> Process::corrupt_disk(std::string_view path_prefix) {
 }
 
 void Process::charge_cpu(Duration cost) {
+  cost *= cpu_slowdown_;
   cpu_time_ += cost;
   busy_until_ = get_busy_until() + cost;
 }

@@ -107,6 +107,9 @@ class Process {
 
   void set_resident_bytes(uint64_t byte_count) { resident_bytes_ = byte_count; }
 
+  // Multiplies the cost of all further CPU work.
+  void set_cpu_slowdown(int64_t factor) { cpu_slowdown_ = factor; }
+
   // Makes the event loop busy for `cost`, which delays its output and its next turn.
   void charge_cpu(Duration cost);
   Duration get_cpu_time() const { return cpu_time_; }
@@ -153,6 +156,7 @@ class Process {
   int64_t clock_drift_parts_per_million_ = 0;
 
   uint64_t resident_bytes_ = 0;
+  int64_t cpu_slowdown_ = 1;
   Duration cpu_time_{};
   uint64_t max_turn_step_count_ = 0;
   Duration busy_until_{};

@@ -15,6 +15,7 @@ class PlacementTest : public RegistryFixture {
     const GenerationRoles roles = *place_generation();
     view.state.generations = {{.log_groups = roles.log_groups}};
     view.transaction_roles = roles.transaction_roles;
+    registry.set_log_groups(roles.log_groups);
     review.emplace(registry, options, 0, random);
     review->record_failed_nodes(nullptr);
     review->update_replaceable_roles(view);
@@ -43,6 +44,7 @@ class PlacementTest : public RegistryFixture {
   bool is_recovery_proposed_within(Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
       run_for(250ms);
+      review->update_replaceable_roles(view);
       if (review->find_recovery_reason(view)) return true;
     }
     return false;
@@ -187,6 +189,75 @@ TEST_F(PlacementTest, ReturningNodeCausesARecoveryOnlyIfARoleLacksCpuTime) {
   EXPECT_FALSE(is_recovery_proposed_at(300ms, 4));
   EXPECT_FALSE(is_recovery_proposed_at(700ms, 5));
   EXPECT_TRUE(is_recovery_proposed_at(700ms, 4));
+}
+
+class SlowMachinePlacement : public PlacementTest {
+ protected:
+  static constexpr ProbeTimes kNormalTimes{50us, 2ms, 1ms};
+  static constexpr ProbeTimes kSlowTimes{150us, 6ms, 3ms};
+
+  SlowMachinePlacement() {
+    add_nodes(6, kLog);
+    add_nodes(6, kStateless);
+    for (auto& [id, report] : reports) report.probe_times = kNormalTimes;
+    start_generation();
+  }
+};
+
+TEST_F(SlowMachinePlacement, LogsLeaveOneSlowMachineAfterAnother) {
+  for (const NodeId node : {1, 2}) {
+    reports[node].probe_times->durable_write *= 2;
+    EXPECT_FALSE(is_recovery_proposed_within(25s));
+    ASSERT_TRUE(is_recovery_proposed_within(5s));
+    start_generation();
+    EXPECT_FALSE(get_log_nodes().contains(node));
+    EXPECT_FALSE(is_recovery_proposed_within(100s));
+    add_node(kLog);
+    reports.rbegin()->second.probe_times = kNormalTimes;
+  }
+  for (auto& [id, report] : reports) report.probe_times = kNormalTimes;
+  EXPECT_FALSE(is_recovery_proposed_within(2000s));
+}
+
+TEST_F(SlowMachinePlacement, LoadOfTheRolesThemselvesCausesNoRecovery) {
+  for (const NodeId node : get_log_nodes()) reports[node].probe_times->durable_write *= 5;
+  NodeReport& sequencer = reports[view.transaction_roles.sequencer.node.id];
+  sequencer.probe_times->round_trip *= 5;
+  for (int second = 0; second < 120; ++second) {
+    sequencer.cpu_time += 900ms;
+    ASSERT_FALSE(is_recovery_proposed_within(1s));
+  }
+}
+
+// Each minute, each machine is slow with a probability of 20%.
+TEST_F(SlowMachinePlacement, NoisyMachinesCauseOneNeedlessRecoveryInHalfAnHour) {
+  constexpr int kMinuteCount = 240;
+  int recovery_count = 0;
+  int needless_count = 0;
+  std::set<NodeId> vacated_nodes;
+  const auto is_slow = [this](NodeId node) {
+    return reports[node].probe_times->computation == kSlowTimes.computation;
+  };
+  for (int minute = 0; minute < kMinuteCount; ++minute) {
+    for (auto& [id, report] : reports) {
+      report.probe_times = random.draw_boolean(0.2) ? kSlowTimes : kNormalTimes;
+    }
+    if (!vacated_nodes.empty() && std::ranges::none_of(vacated_nodes, is_slow)) ++needless_count;
+    vacated_nodes.clear();
+    for (int step = 0; step < 240; ++step) {
+      if (!is_recovery_proposed_within(250ms)) continue;
+      ++recovery_count;
+      vacated_nodes = get_log_nodes();
+      vacated_nodes.insert(view.transaction_roles.sequencer.node.id);
+      std::erase_if(vacated_nodes, std::not_fn(is_slow));
+      needless_count += vacated_nodes.empty() ? 1 : 0;
+      start_generation();
+    }
+  }
+  RecordProperty("recovery_count", recovery_count);
+  RecordProperty("needless_count", needless_count);
+  EXPECT_GT(recovery_count, 0);
+  EXPECT_LE(needless_count, kMinuteCount / 30);
 }
 
 TEST_F(PlacementTest, ConfiguredCountsApply) {

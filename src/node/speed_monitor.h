@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "cluster/role.h"
+
+namespace cirrus::node {
+
+// Times the same operations on every node, so that the controller can compare busy machines with
+// idle ones.
+class SpeedMonitor {
+ public:
+  SpeedMonitor(RoleContext context, NodeCapabilities capabilities);
+
+  ProbeTimes get_probe_times() const;
+
+ private:
+  class SlidingMedian {
+   public:
+    void record_sample(Duration sample) { samples_[sample_count_++ % samples_.size()] = sample; }
+
+    // The lower median, which is zero until the window is more than half full.
+    Duration get_median() const {
+      auto samples = samples_;
+      std::ranges::sort(samples);
+      return samples[(samples.size() - 1) / 2];
+    }
+
+   private:
+    std::array<Duration, 8> samples_{};
+    size_t sample_count_ = 0;
+  };
+
+  Task<> probe_cpu();
+  Task<> probe_network();
+  Task<> probe_disk();
+
+  RoleContext context_;
+  SlidingMedian computations_;
+  SlidingMedian round_trips_;
+  SlidingMedian durable_writes_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::node

@@ -1,0 +1,58 @@
+// A machine that stays three times slower than its peers, in one resource.
+
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class SlowMachine : public ClusterFixture {
+ protected:
+  SlowMachine() {
+    ClusterOptions options{.machines = std::vector<MachineLayout>(4, {kStatelessOnly})};
+    options.machines.insert(options.machines.end(), 4, {kLogOnly});
+    options.machines.insert(options.machines.end(), 3, {kStorageOnly});
+    options.world.network.min_latency = 800us;
+    options.world.network.max_latency = 1200us;
+    start_cluster(options);
+  }
+
+  void expect_one_move(const Process& node, RoleKind role, size_t expected_recovery_count) {
+    get_world().run_for(20s);
+    EXPECT_TRUE(has_role(node, role));
+    EXPECT_TRUE(run_transactions_until([&] { return !has_role(node, role); }, 40s));
+    get_world().run_for(120s);
+    EXPECT_FALSE(has_role(node, role));
+    EXPECT_EQ(recovery_count, expected_recovery_count);
+    check_acknowledged_commits();
+  }
+};
+
+TEST_F(SlowMachine, SequencerLeavesASlowCpu) {
+  Process& node = cluster->find_role(RoleKind::sequencer);
+  node.set_cpu_slowdown(3);
+  expect_one_move(node, RoleKind::sequencer, 1);
+}
+
+TEST_F(SlowMachine, ReadVersionProxyLeavesASlowCpuWithoutARecovery) {
+  Process& node = cluster->find_role(RoleKind::read_version_proxy);
+  node.set_cpu_slowdown(3);
+  expect_one_move(node, RoleKind::read_version_proxy, 0);
+}
+
+TEST_F(SlowMachine, LogLeavesASlowDisk) {
+  for (Process* node : cluster->get_nodes()) node->get_device().slowdown = 5;
+  Process& node = cluster->find_role(RoleKind::log);
+  node.get_device().slowdown *= 3;
+  expect_one_move(node, RoleKind::log, 1);
+}
+
+TEST_F(SlowMachine, LogLeavesASlowNetwork) {
+  const Process& node = cluster->find_role(RoleKind::log);
+  for (const Process* peer : cluster->get_nodes()) get_network().delay_traffic(node, *peer, 4ms);
+  const Duration slow_latency = run_transactions(1s);
+  expect_one_move(node, RoleKind::log, 1);
+  EXPECT_LT(run_transactions(1s), slow_latency - 4ms);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
