@@ -10,6 +10,20 @@ constexpr Duration kProbeInterval = 1s;
 constexpr const char* kProbeFileName = "speed-probe";
 constexpr size_t kProbeFileBytes = 4 * kKibibyte;
 
+// A probe starts while the process has a CPU, so it misses the time that a hypervisor withholds. A
+// timer expires at any moment, as a peer's message arrives. Takes kProbeInterval.
+Task<Duration> measure_wakeup_delay(const Runtime& runtime) {
+  constexpr int kWakeupCount = 5;
+  Duration total_delay{};
+  for (int index = 0; index < kWakeupCount; ++index) {
+    const Duration timeout = get_time_until_tick(runtime, kProbeInterval / kWakeupCount);
+    const Instant due_time = runtime.get_time() + timeout;
+    co_await sleep_for(timeout);
+    total_delay += runtime.get_time() - due_time;
+  }
+  co_return total_delay / kWakeupCount;
+}
+
 Status write_probe_file(FileSystem& file_system) {
   Result<std::unique_ptr<File>> file = file_system.open_file(kProbeFileName, OpenMode::existing);
   if (file.has_error(ErrorCode::file_not_found)) {
@@ -45,7 +59,7 @@ Task<> SpeedMonitor::probe_cpu() {
 Task<> SpeedMonitor::probe_network() {
   Runtime& runtime = context_.runtime;
   for (size_t probe_count = 0;; ++probe_count) {
-    co_await sleep_until_tick(runtime, kProbeInterval);
+    const Duration wakeup_delay = co_await measure_wakeup_delay(runtime);
     if (context_.views.get() == nullptr) continue;
     std::vector<NodeInfo> peers = context_.views.get()->state.coordinators;
     std::erase_if(peers, [this](const NodeInfo& peer) { return peer.zone == context_.node.zone; });
@@ -53,7 +67,7 @@ Task<> SpeedMonitor::probe_network() {
     const rpc::Endpoint peer{peers[probe_count % peers.size()].address, kLinkService};
     const Instant start_time = runtime.get_time();
     const auto reply = co_await context_.transport.call(peer, PingRequest{});
-    if (reply.is_ok()) round_trips_.record_sample(runtime.get_time() - start_time);
+    if (reply.is_ok()) round_trips_.record_sample(wakeup_delay + runtime.get_time() - start_time);
   }
 }
 
