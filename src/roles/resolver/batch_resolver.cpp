@@ -1,10 +1,33 @@
 #include "roles/resolver/batch_resolver.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/probe.h"
 
 namespace cirrus::resolver {
+namespace {
 
-constexpr uint32_t kPrefetchCount = 16;
+BytesView get_first_key(const ConflictRanges& transaction) {
+  return transaction.writes.begin()->begin;
+}
+BytesView get_first_key(const FirstRead& read) { return read.range.begin; }
+
+// Calls `visit` for each of `items`, in groups whose cache misses overlap.
+template <typename Item>
+void visit_prefetched(ConflictSet& conflicts, const PackedList<Item>& items, auto visit) {
+  constexpr size_t kGroupSize = 16;
+  boost::container::static_vector<Item, kGroupSize> group;
+  for (auto next = items.begin(); next != items.end(); group.clear()) {
+    for (; next != items.end() && group.size() < kGroupSize; ++next) {
+      conflicts.prefetch_slot(next->tenant, get_first_key(*next));
+      group.push_back(*next);
+    }
+    for (const Item& item : group) conflicts.prefetch_history(item.tenant);
+    for (const Item& item : group) visit(item);
+  }
+}
+
+}  // namespace
 
 BatchResolver::BatchResolver(const ResolverOptions& options, Version start_version,
                              Version read_window, Instant now, uint64_t hash_seed)
@@ -20,13 +43,7 @@ ResolveReply BatchResolver::resolve_batch(const ResolveRequest& request) {
   if (request.has_unlisted_writes) conflicts_.record_unlisted_writes();
   ResolveReply reply;
   uint32_t index = 0;
-  auto ahead = request.transactions.begin();
-  for (const ConflictRanges& transaction : request.transactions) {
-    if (index % kPrefetchCount == 0) {
-      for (uint32_t count = 0; count < kPrefetchCount && ahead != std::default_sentinel;
-           ++count, ++ahead)
-        conflicts_.prefetch(*ahead);
-    }
+  visit_prefetched(conflicts_, request.transactions, [&](const ConflictRanges& transaction) {
     const bool is_contended = retries_.is_contended(transaction.tenant);
     const Verdict verdict = check_transaction(transaction, is_contended);
     if (verdict == Verdict::accepted) {
@@ -37,7 +54,7 @@ ResolveReply BatchResolver::resolve_batch(const ResolveRequest& request) {
     if (is_contended) retries_.record_verdict(transaction, verdict == Verdict::accepted);
     sampler_.record_transaction(transaction);
     ++index;
-  }
+  });
   transaction_count_ += index;
   rejection_count_ += reply.rejections.size();
   return reply;
@@ -46,7 +63,9 @@ ResolveReply BatchResolver::resolve_batch(const ResolveRequest& request) {
 LastWrites BatchResolver::find_last_writes(const FirstReadList& reads) {
   LastWrites result{version_};
   result.versions.reserve(reads.size());
-  for (const FirstRead& read : reads) result.versions.push_back(conflicts_.find_last_write(read));
+  visit_prefetched(conflicts_, reads, [&](const FirstRead& read) {
+    result.versions.push_back(conflicts_.find_last_write(read));
+  });
   return result;
 }
 

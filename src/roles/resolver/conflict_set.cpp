@@ -57,7 +57,7 @@ void ConflictSet::sweep_tenants(Version elapsed_versions) {
   for (; due_visit_count_ >= 1 && !sweep_order_.empty(); --due_visit_count_) {
     const auto entry = tenants_.find(sweep_order_.front());
     sweep_order_.pop_front();
-    TenantWrites& writes = entry->second;
+    TenantWrites& writes = *entry->second;
     writes.keys.discard_through(oldest_read_version_);
     writes.ranges.discard_through(oldest_read_version_);
     if (writes.keys.is_empty() && writes.ranges.is_empty() &&
@@ -70,15 +70,27 @@ void ConflictSet::sweep_tenants(Version elapsed_versions) {
 }
 
 ConflictSet::TenantWrites& ConflictSet::find_or_add_tenant(TenantId tenant) {
-  const auto [entry, is_new] = tenants_.try_emplace(tenant, budget_);
-  if (is_new) sweep_order_.push_back(tenant);
-  return entry->second;
+  std::unique_ptr<TenantWrites>& writes = tenants_[tenant];
+  if (writes == nullptr) {
+    writes = std::make_unique<TenantWrites>(budget_);
+    sweep_order_.push_back(tenant);
+  }
+  return *writes;
 }
 
-void ConflictSet::prefetch(const ConflictRanges& transaction) {
-  __builtin_prefetch(&get_slot(hash_key(transaction.tenant, transaction.writes.begin()->begin)));
-  const auto writes = tenants_.find(transaction.tenant);
-  if (writes != tenants_.end()) writes->second.keys.prefetch_end();
+void ConflictSet::prefetch_slot(TenantId tenant, BytesView key) {
+  constexpr size_t kCacheLineBytes = 64;
+  __builtin_prefetch(&get_slot(hash_key(tenant, key)));
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end()) return;
+  for (size_t offset = 0; offset < sizeof(TenantWrites); offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(entry->second.get()) + offset);
+  }
+}
+
+void ConflictSet::prefetch_history(TenantId tenant) const {
+  const auto entry = tenants_.find(tenant);
+  if (entry != tenants_.end()) entry->second->keys.prefetch_end();
 }
 
 std::optional<KeyRangeView> ConflictSet::find_conflict(const ConflictRanges& transaction) {
@@ -104,7 +116,7 @@ Version ConflictSet::find_last_write(const FirstRead& read) {
   version = find_last_handover(read.tenant, read.range, version);
   const auto entry = tenants_.find(read.tenant);
   if (entry == tenants_.end()) return version;
-  TenantWrites& writes = entry->second;
+  TenantWrites& writes = *entry->second;
   if (read.range.is_single_key()) version = std::max(version, find_last_key_write(read));
   return std::max(
       {version, writes.unlisted_write_version, scan_for_last_write(writes, read.range)});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -28,8 +29,10 @@ class ConflictSet {
   // version, because another resolver holds their history. Requires: versions increase.
   void begin_batch(Version version, const KeyRange& owned_range);
 
-  // Starts loading the memory that the transaction will need. Call it a few transactions ahead.
-  void prefetch(const ConflictRanges& transaction);
+  // These start loading the memory that a read or a write of `key` needs. The second follows
+  // pointers that the first loads, so call each for several keys in turn.
+  void prefetch_slot(TenantId tenant, BytesView key);
+  void prefetch_history(TenantId tenant) const;
 
   bool is_too_old(const ConflictRanges& transaction) const {
     return !transaction.reads.empty() && transaction.read_version < oldest_read_version_;
@@ -54,8 +57,8 @@ class ConflictSet {
   struct TenantWrites {
     explicit TenantWrites(HistoryBudget& budget) : keys(budget), ranges(budget) {}
 
-    WriteHistory keys;
-    WriteHistory ranges;
+    WriteHistory<KeyTree> keys;
+    WriteHistory<RangeTree> ranges;
     // Of the last mutation that may have had no write conflict range.
     Version unlisted_write_version = 0;
     // The scans of find_last_write() have used the tenant's allowance through this version.
@@ -102,7 +105,7 @@ class ConflictSet {
   KeyRange owned_range_;
   std::deque<GainedRange> gained_ranges_;
   HistoryBudget budget_;
-  HashMap<TenantId, TenantWrites> tenants_;
+  HashMap<TenantId, std::unique_ptr<TenantWrites>> tenants_;
   std::deque<TenantId> sweep_order_;  // Each key of tenants_ once.
   double due_visit_count_ = 0;
   std::vector<KeySlot> slots_;

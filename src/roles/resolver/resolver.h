@@ -8,7 +8,7 @@ namespace cirrus {
 
 struct ResolverOptions {
   // The slots of the table of recently written keys. A power of two; each takes 32 bytes.
-  size_t key_table_slot_count = 32 * 1024;
+  size_t key_table_slot_count = 128 * 1024;
   // The memory for the writes of the read window, beyond each tenant's recent ones.
   size_t max_history_bytes = 512 * kMebibyte;
 

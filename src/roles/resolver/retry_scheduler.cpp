@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "roles/resolver/write_history.h"
+#include "roles/resolver/write_list.h"
 
 namespace cirrus::resolver {
 

@@ -7,152 +7,182 @@
 namespace cirrus::resolver {
 namespace {
 
-// A tree costs ten times as much for each write as the list, so a longer list saves CPU time. One
-// transaction may have to move all of it, which takes about 50 ms.
+// A tree costs several times as much for each write as the list, so a longer list saves CPU time.
+// One transaction may have to move all of it, which takes up to 50 ms.
 constexpr size_t kMaxRecentWriteCount = 32'768;
 constexpr size_t kMaxRecentBytes = 2 * kMebibyte;
 // Scanning this many writes costs about as much as searching a tree.
-constexpr size_t kShortScanWriteCount = 64;
-// Scanning this many writes costs less than moving one.
-constexpr size_t kScannedWritesPerMovedWrite = 16;
-// Bounds the time of one append.
-constexpr size_t kWritesPerMove = 256;
+constexpr size_t kShortScanWriteCount = 128;
+// Scanning this many writes costs less than moving a block.
+constexpr size_t kScannedWritesPerMove = 4096;
+// Blocks grow with the list. The maximum bounds the time of one append.
+constexpr size_t kMinBlockBytes = 250;
+constexpr size_t kMaxBlockBytes = 4000;
 // A history holds at most half of the budget, and so four trees of the maximum size.
 constexpr size_t kTreesPerBudget = 8;
 // find_last_write() always examines this many writes, which suffices for most tenants.
 constexpr size_t kFreeStepCount = 8;
 
+// Makes `range` contain the non-empty `other`.
+void extend_range(KeyRange& range, KeyRangeView other) {
+  if (range.end.empty() || other.begin < range.begin) range.begin = other.begin;
+  if (other.end > range.end) range.end = other.end;
+}
+
 }  // namespace
 
-void WriteHistory::append(KeyRangeView range, Version version) {
-  recent_writes_.push_back({version, erased_bytes_ + recent_ranges_.size()});
-  Writer writer(recent_ranges_);
-  range.encode(writer);
+template <typename Tree>
+void WriteHistory<Tree>::append(KeyRangeView range, Version version) {
+  if (!last_block_.has_capacity_for(range)) {
+    seal_last_block();
+    while (sealed_write_count_ > kMaxRecentWriteCount || sealed_byte_count_ > kMaxRecentBytes) {
+      move_block_to_trees();
+    }
+    last_block_ = WriteList(std::clamp(sealed_byte_count_, kMinBlockBytes, kMaxBlockBytes));
+  }
+  last_block_.append(range, version);
   last_version_ = version;
-  if (recent_writes_.size() - first_index_ > kMaxRecentWriteCount ||
-      (recent_ranges_.size() > kMaxRecentBytes &&
-       recent_writes_.back().offset - recent_writes_[first_index_].offset > kMaxRecentBytes)) {
-    move_writes_to_trees(kWritesPerMove);
+}
+
+template <typename Tree>
+std::optional<Write> WriteHistory<Tree>::scan_recent_writes(auto visit) const {
+  const WriteList* block = &last_block_;
+  for (auto next = sealed_blocks_.begin();; block = &*next++) {
+    for (const Write& write : *block) {
+      if (!visit(write)) return write;
+    }
+    if (next == sealed_blocks_.end()) return std::nullopt;
   }
 }
 
-// Each long scan shortens the list, so the many reads of one transaction do not all repeat it.
-bool WriteHistory::search_writes(KeyRangeView range, Version read_version) {
-  const size_t first_index = find_first_after(read_version);
-  bool is_written = first_index == first_index_ && search_older_writes(range, read_version);
-  for (size_t index = first_index; index < recent_writes_.size() && !is_written; ++index) {
-    is_written = do_ranges_intersect(get_recent_range(index), range);
-  }
-  const size_t scan_count = recent_writes_.size() - first_index;
-  if (scan_count > kShortScanWriteCount) {
-    move_writes_to_trees(std::max(kWritesPerMove, scan_count / kScannedWritesPerMovedWrite));
+// Long scans shorten the list, so the many reads of one transaction do not all repeat them.
+template <typename Tree>
+bool WriteHistory<Tree>::search_writes(KeyRangeView range, Version read_version) {
+  const RangeMatcher matcher(range);
+  size_t scan_count = 0;
+  const std::optional<Write> last_write = scan_recent_writes([&](const Write& write) {
+    ++scan_count;
+    return write.version > read_version && !matcher.intersects(write);
+  });
+  const bool is_written = last_write.has_value() ? last_write->version > read_version
+                                                 : search_older_writes(range, read_version);
+  excess_scan_count_ += scan_count - std::min(scan_count, kShortScanWriteCount);
+  for (; excess_scan_count_ >= kScannedWritesPerMove; excess_scan_count_ -= kScannedWritesPerMove) {
+    if (sealed_blocks_.empty()) seal_last_block();
+    if (!sealed_blocks_.empty()) move_block_to_trees();
   }
   return is_written;
 }
 
-Version WriteHistory::find_last_write(KeyRangeView range, Version horizon,
-                                      int64_t& step_count) const {
-  for (size_t index = recent_writes_.size(); index-- > first_index_;) {
-    const Version version = recent_writes_[index].version;
-    if (recent_writes_.size() - index > kFreeStepCount) {
-      if (version <= horizon || step_count == 0) return version;
+template <typename Tree>
+Version WriteHistory<Tree>::find_last_write(KeyRangeView range, Version horizon,
+                                            int64_t& step_count) const {
+  if (last_version_ == 0) return 0;
+  const RangeMatcher matcher(range);
+  size_t scan_count = 0;
+  const std::optional<Write> last_write = scan_recent_writes([&](const Write& write) {
+    if (++scan_count > kFreeStepCount) {
+      if (write.version <= horizon || step_count == 0) return false;
       --step_count;
     }
-    if (do_ranges_intersect(get_recent_range(index), range)) return version;
-  }
+    return !matcher.intersects(write);
+  });
+  if (last_write.has_value()) return last_write->version;
   if (older_ == nullptr) return 0;
   const Version version =
-      older_->trees.empty() ? older_->coarse_version : older_->trees.back().get_last_version();
+      older_->epochs.empty() ? older_->coarse_version : older_->epochs.back().last_version;
   return version <= horizon || search_older_writes(range, horizon) ? version : horizon;
 }
 
-bool WriteHistory::search_older_writes(KeyRangeView range, Version read_version) const {
+template <typename Tree>
+bool WriteHistory<Tree>::search_older_writes(KeyRangeView range, Version read_version) const {
   if (older_ == nullptr) return false;
   if (older_->coarse_version > read_version &&
       do_ranges_intersect({older_->coarse_range.begin, older_->coarse_range.end}, range)) {
     return true;
   }
-  return std::ranges::any_of(older_->trees, [&](const VersionTree& tree) {
-    return tree.intersects_after(range, read_version);
+  return std::ranges::any_of(older_->epochs, [&](const Epoch& epoch) {
+    return epoch.tree.intersects_after(range, read_version);
   });
 }
 
-// Searches from the end, because most read versions are recent.
-size_t WriteHistory::find_first_after(Version version) const {
-  const size_t count = recent_writes_.size() - first_index_;
-  size_t distance = 1;
-  while (distance < count && (recent_writes_.end() - distance)->version > version) distance *= 2;
-  return std::ranges::upper_bound(recent_writes_.end() - std::min(distance, count),
-                                  recent_writes_.end(), version, {}, &RecentWrite::version) -
-         recent_writes_.begin();
+template <typename Tree>
+void WriteHistory<Tree>::seal_last_block() {
+  if (last_block_.get_write_count() == 0) return;
+  sealed_write_count_ += last_block_.get_write_count();
+  sealed_byte_count_ += last_block_.get_byte_size();
+  sealed_blocks_.push_front(std::exchange(last_block_, {}));
 }
 
-KeyRangeView WriteHistory::get_recent_range(size_t index) const {
-  Reader reader(BytesView(recent_ranges_).substr(recent_writes_[index].offset - erased_bytes_));
-  return KeyRangeView::decode(reader);
+template <typename Tree>
+WriteList WriteHistory<Tree>::take_oldest_block() {
+  WriteList block = std::move(sealed_blocks_.back());
+  sealed_blocks_.pop_back();
+  sealed_write_count_ -= block.get_write_count();
+  sealed_byte_count_ -= block.get_byte_size();
+  return block;
 }
 
-// Erasing shifts the remaining writes, so it waits until a quarter of them are removed.
-void WriteHistory::remove_writes_before(size_t index) {
-  first_index_ = index;
-  if (4 * index < recent_writes_.size()) return;
-  recent_writes_.erase(recent_writes_.begin(),
-                       recent_writes_.begin() + std::exchange(first_index_, 0));
-  const size_t byte_count = recent_writes_.empty() ? recent_ranges_.size()
-                                                   : recent_writes_.front().offset - erased_bytes_;
-  recent_ranges_.erase(0, byte_count);
-  erased_bytes_ += byte_count;
-}
-
-void WriteHistory::move_writes_to_trees(size_t max_count) {
+template <typename Tree>
+void WriteHistory<Tree>::move_block_to_trees() {
   CIRRUS_PROBE("a resolver moves writes into a tree");
   if (older_ == nullptr) older_ = std::make_unique<OlderWrites>();
-  const size_t end_index = std::min(first_index_ + max_count, recent_writes_.size());
-  for (size_t index = first_index_; index < end_index; ++index) {
-    const Version version = recent_writes_[index].version;
-    find_or_add_tree(version).add_write(get_recent_range(index), version);
+  const WriteList block = take_oldest_block();
+  for (const Write& write : block.list_oldest_first()) {
+    Epoch& epoch = find_or_add_epoch(write.version);
+    epoch.last_version = write.version;
+    extend_range(epoch.covering_range, write.range);
+    epoch.tree.add_write(write.range, write.version);
   }
-  remove_writes_before(end_index);
   update_charged_bytes();
-  while (!older_->trees.empty() &&
+  while (!older_->epochs.empty() &&
          budget_->used_bytes + older_->charged_bytes > budget_->max_bytes) {
-    coarsen_oldest_tree();
+    coarsen_oldest_epoch();
   }
 }
 
-VersionTree& WriteHistory::find_or_add_tree(Version version) {
-  std::list<VersionTree>& trees = older_->trees;
-  if (trees.empty() || trees.back().get_byte_size() > budget_->max_bytes / kTreesPerBudget ||
-      version - trees.back().get_first_version() > budget_->max_tree_version_span) {
-    trees.emplace_back();
+template <typename Tree>
+auto WriteHistory<Tree>::find_or_add_epoch(Version version) -> Epoch& {
+  std::list<Epoch>& epochs = older_->epochs;
+  if (epochs.empty() || epochs.back().tree.get_byte_size() > budget_->max_bytes / kTreesPerBudget ||
+      version - epochs.back().first_version > budget_->max_tree_version_span) {
+    epochs.emplace_back().first_version = version;
   }
-  return trees.back();
+  return epochs.back();
 }
 
-void WriteHistory::coarsen_oldest_tree() {
+template <typename Tree>
+void WriteHistory<Tree>::coarsen_oldest_epoch() {
   CIRRUS_PROBE("a tenant's write history exceeds its share of a resolver's memory");
-  const VersionTree& tree = older_->trees.front();
-  extend_range(older_->coarse_range, tree.get_covering_range());
-  older_->coarse_version = tree.get_last_version();
-  older_->trees.pop_front();
+  const Epoch& epoch = older_->epochs.front();
+  extend_range(older_->coarse_range, {epoch.covering_range.begin, epoch.covering_range.end});
+  older_->coarse_version = epoch.last_version;
+  older_->epochs.pop_front();
   update_charged_bytes();
 }
 
-void WriteHistory::update_charged_bytes() {
+template <typename Tree>
+void WriteHistory<Tree>::update_charged_bytes() {
   budget_->used_bytes -= std::exchange(older_->charged_bytes, 0);
-  for (const VersionTree& tree : older_->trees) older_->charged_bytes += tree.get_byte_size();
+  for (const Epoch& epoch : older_->epochs) older_->charged_bytes += epoch.tree.get_byte_size();
   budget_->used_bytes += older_->charged_bytes;
 }
 
-void WriteHistory::discard_through(Version version) {
-  remove_writes_before(find_first_after(version));
+template <typename Tree>
+void WriteHistory<Tree>::discard_through(Version version) {
+  if (last_version_ <= version) seal_last_block();
+  while (!sealed_blocks_.empty() && sealed_blocks_.back().get_last_version() <= version) {
+    take_oldest_block();
+  }
   if (older_ == nullptr) return;
-  older_->trees.remove_if(
-      [&](const VersionTree& tree) { return tree.get_last_version() <= version; });
+  older_->epochs.remove_if([&](const Epoch& epoch) { return epoch.last_version <= version; });
   update_charged_bytes();
   if (older_->coarse_version > version) return;
   older_->coarse_range = {};
-  if (older_->trees.empty()) older_ = nullptr;
+  if (older_->epochs.empty()) older_ = nullptr;
 }
+
+template class WriteHistory<KeyTree>;
+template class WriteHistory<RangeTree>;
 
 }  // namespace cirrus::resolver

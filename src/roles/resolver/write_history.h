@@ -1,9 +1,12 @@
 #pragma once
 
 #include <list>
-#include <vector>
+#include <memory>
+#include <optional>
 
-#include "roles/resolver/version_tree.h"
+#include "base/key_range.h"
+#include "roles/resolver/key_tree.h"
+#include "roles/resolver/range_tree.h"
 
 namespace cirrus::resolver {
 
@@ -20,6 +23,7 @@ struct HistoryBudget {
 //
 // A history may hold as many bytes of the budget as remain free. Beyond that it replaces its oldest
 // trees with one range that covers them, which can cause false conflicts, never missed ones.
+template <typename Tree>
 class WriteHistory {
  public:
   explicit WriteHistory(HistoryBudget& budget) : budget_(&budget) {}
@@ -39,21 +43,23 @@ class WriteHistory {
   Version find_last_write(KeyRangeView range, Version horizon, int64_t& step_count) const;
 
   void discard_through(Version version);
-  bool is_empty() const { return recent_writes_.empty() && older_ == nullptr; }
-
-  void prefetch_end() const {
-    __builtin_prefetch(recent_writes_.data() + recent_writes_.size());
-    __builtin_prefetch(recent_ranges_.data() + recent_ranges_.size());
+  bool is_empty() const {
+    return last_block_.get_write_count() == 0 && sealed_blocks_.empty() && older_ == nullptr;
   }
 
+  void prefetch_end() const { last_block_.prefetch_end(); }
+
  private:
-  struct RecentWrite {
-    Version version = 0;
-    uint64_t offset = 0;  // In recent_ranges_, plus erased_bytes_.
+  // The writes of one interval of versions.
+  struct Epoch {
+    Version first_version = 0;
+    Version last_version = 0;
+    KeyRange covering_range;  // The smallest range that contains all writes.
+    Tree tree;
   };
 
   struct OlderWrites {
-    std::list<VersionTree> trees;  // In version order.
+    std::list<Epoch> epochs;  // In version order.
     // Stands for the trees that exceeded the budget.
     KeyRange coarse_range;
     Version coarse_version = 0;
@@ -62,25 +68,27 @@ class WriteHistory {
 
   bool search_writes(KeyRangeView range, Version read_version);
   bool search_older_writes(KeyRangeView range, Version read_version) const;
-  size_t find_first_after(Version version) const;
-  KeyRangeView get_recent_range(size_t index) const;
-  void remove_writes_before(size_t index);
-  void move_writes_to_trees(size_t max_count);
-  VersionTree& find_or_add_tree(Version version);
-  void coarsen_oldest_tree();
+  // Calls `visit(write)` for the recent writes, newest first, until it returns false. Returns the
+  // write at which it has stopped.
+  std::optional<Write> scan_recent_writes(auto visit) const;
+  void seal_last_block();
+  WriteList take_oldest_block();
+  void move_block_to_trees();
+  Epoch& find_or_add_epoch(Version version);
+  void coarsen_oldest_epoch();
   void update_charged_bytes();
 
   Version last_version_ = 0;
-  std::vector<RecentWrite> recent_writes_;
-  size_t first_index_ = 0;  // The earlier elements are removed, but not yet erased.
-  Bytes recent_ranges_;     // Encoded.
-  uint64_t erased_bytes_ = 0;
+  WriteList last_block_;
+  size_t sealed_write_count_ = 0;
+  size_t sealed_byte_count_ = 0;
+  size_t excess_scan_count_ = 0;        // The steps of long scans that no move has followed yet.
+  std::list<WriteList> sealed_blocks_;  // Newest first; none is empty.
   std::unique_ptr<OlderWrites> older_;
   HistoryBudget* budget_;
 };
 
-inline bool do_ranges_intersect(KeyRangeView left, KeyRangeView right) {
-  return left.begin < right.end && right.begin < left.end;
-}
+extern template class WriteHistory<KeyTree>;
+extern template class WriteHistory<RangeTree>;
 
 }  // namespace cirrus::resolver

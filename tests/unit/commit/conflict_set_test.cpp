@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "protocol/key_space.h"
 
 namespace cirrus::resolver {
@@ -116,7 +118,7 @@ TEST(LastWrite, ScansOfOneTenantExhaustOnlyItsOwnAllowance) {
 
 TEST(WriteHistory, FindsEachWriteOfALongHistoryOnlyBeforeItsVersion) {
   HistoryBudget budget{.max_tree_version_span = 1000, .max_bytes = kGibibyte};
-  WriteHistory history(budget);
+  WriteHistory<KeyTree> history(budget);
   const auto make_range = [](Version version) {
     return make_single_key_range(encode_big_endian(Random(version).draw_bits()));
   };
@@ -142,7 +144,7 @@ TEST(WriteHistory, FindsEachWriteOfALongHistoryOnlyBeforeItsVersion) {
 TEST(WriteHistory, RepeatedQueriesAtOneVersionSeeExactlyTheLaterWrites) {
   constexpr Version kWritesPerRound = 300;
   HistoryBudget budget{.max_tree_version_span = 500, .max_bytes = kGibibyte};
-  WriteHistory history(budget);
+  WriteHistory<KeyTree> history(budget);
   const auto make_range = [](Version version) {
     return make_single_key_range(encode_big_endian(Random(version).draw_bits()));
   };
@@ -160,7 +162,7 @@ TEST(WriteHistory, RepeatedQueriesAtOneVersionSeeExactlyTheLaterWrites) {
   }
 }
 
-TEST(VersionTree, AgreesWithAnArrayOfVersionsForRangesOfAnyWidth) {
+TEST(RangeTree, AgreesWithAnArrayOfVersionsForRangesOfAnyWidth) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
     Random random(seed);
     std::vector<Version> versions(size_t{1} << random.draw_between(5, 14));
@@ -172,7 +174,7 @@ TEST(VersionTree, AgreesWithAnArrayOfVersionsForRangesOfAnyWidth) {
     const auto make_key = [](size_t index) {
       return index == 0 ? Bytes() : encode_big_endian(index);
     };
-    VersionTree tree;
+    RangeTree tree;
     for (Version version = 1; version <= 20'000; ++version) {
       const auto [write_begin, write_end] = draw_bounds();
       tree.add_write({make_key(write_begin), make_key(write_end)}, version);
@@ -186,11 +188,49 @@ TEST(VersionTree, AgreesWithAnArrayOfVersionsForRangesOfAnyWidth) {
   }
 }
 
+TEST(KeyTree, AgreesWithAMapOfVersionsForHotKeysAndKeysOfAnyLength) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Random random(seed);
+    const Bytes prefix(random.draw_below(12), 'p');
+    const size_t max_key_size = 1 + seed;
+    const auto draw_key = [&] {
+      Bytes key(random.draw_below(max_key_size + 1), '\0');
+      for (char& byte : key) byte = static_cast<char>(random.draw_below(4) * 85);
+      return random.draw_boolean(0.5) ? prefix + key : key;
+    };
+    KeyTree tree;
+    std::map<Bytes, Version> versions;
+    for (Version version = 1; version <= 20'000; ++version) {
+      const Bytes key = draw_key();
+      tree.add_write({key, get_key_after(key)}, version);
+      versions[key] = version;
+      const Bytes begin = draw_key();
+      const Bytes bound = random.draw_boolean(0.01) ? draw_key() : begin + draw_key();
+      const Bytes end = std::max(get_key_after(begin), bound);
+      Version last_version = 0;
+      for (auto entry = versions.lower_bound(begin); entry != versions.end() && entry->first < end;
+           ++entry) {
+        last_version = std::max(last_version, entry->second);
+      }
+      ASSERT_FALSE(tree.intersects_after({begin, end}, last_version));
+      ASSERT_EQ(tree.intersects_after({begin, end}, last_version - 1), last_version > 0);
+    }
+  }
+}
+
+TEST(KeyTree, RewritesOfOneKeyTakeBoundedMemory) {
+  KeyTree tree;
+  for (Version version = 1; version <= 100'000; ++version) {
+    tree.add_write({"key", get_key_after("key")}, version);
+  }
+  EXPECT_LT(tree.get_byte_size(), 10 * kKibibyte);
+}
+
 TEST(WriteHistory, ExceedingTheBudgetMissesNoConflictAndAffectsNoOtherHistory) {
   constexpr Version kWriteCount = 100'000;
   HistoryBudget budget{.max_tree_version_span = kWriteCount, .max_bytes = 2 * kMebibyte};
-  WriteHistory large_history(budget);
-  WriteHistory small_history(budget);
+  WriteHistory<RangeTree> large_history(budget);
+  WriteHistory<RangeTree> small_history(budget);
   const auto make_key = [](Version version) { return "key/" + encode_big_endian(version); };
   for (Version version = 1; version <= kWriteCount; ++version) {
     const Bytes key = make_key(version);

@@ -1,27 +1,20 @@
 #pragma once
 
 #include <memory>
-#include <memory_resource>
 #include <optional>
 #include <vector>
 
-#include "base/key_range.h"
 #include "base/packed_list.h"
 #include "protocol/identifiers.h"
+#include "roles/resolver/key_arena.h"
 
 namespace cirrus::resolver {
 
-// Makes `range` contain the non-empty `other`.
-inline void extend_range(KeyRange& range, KeyRangeView other) {
-  if (range.end.empty() || other.begin < range.begin) range.begin = other.begin;
-  if (other.end > range.end) range.end = other.end;
-}
-
-// Maps every key to the version of its last write. It is a B-tree of adjacent spans of keys, and
+// The writes of key ranges. It is a B-tree of adjacent spans of keys, and
 // never removes a span, so each operation takes logarithmic time however wide its range is.
-class VersionTree {
+class RangeTree {
  public:
-  VersionTree() { root_.emplace_back(); }
+  RangeTree() { root_.emplace_back(); }
 
   // Requires: `range` is not empty, and versions are positive and do not decrease.
   void add_write(KeyRangeView range, Version version);
@@ -29,10 +22,6 @@ class VersionTree {
   // Whether a write after `read_version` intersects the non-empty `range`.
   bool intersects_after(KeyRangeView range, Version read_version) const;
 
-  // The smallest range that contains all writes.
-  KeyRangeView get_covering_range() const { return {covering_range_.begin, covering_range_.end}; }
-  Version get_first_version() const { return first_version_; }
-  Version get_last_version() const { return last_version_; }
   size_t get_byte_size() const { return byte_size_; }
 
  private:
@@ -73,13 +62,9 @@ class VersionTree {
   void split_leaf_spans(Node& leaf, Overlap& overlap);
   static void split_child(Node& node, size_t index);
   static bool search_node(const Node& node, const Bounds& range, Version read_version);
-  BytesView store_key(BytesView key);
 
-  std::pmr::monotonic_buffer_resource keys_;
+  KeyArena keys_;
   Node root_;
-  KeyRange covering_range_;
-  Version first_version_ = 0;
-  Version last_version_ = 0;
   size_t byte_size_ = 0;
 };
 

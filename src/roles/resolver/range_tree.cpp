@@ -1,4 +1,4 @@
-#include "roles/resolver/version_tree.h"
+#include "roles/resolver/range_tree.h"
 
 #include <algorithm>
 
@@ -9,7 +9,7 @@ constexpr size_t kMaxSpansPerNode = 32;
 
 }  // namespace
 
-VersionTree::Overlap::Overlap(const Node& node, const Bounds& range)
+RangeTree::Overlap::Overlap(const Node& node, const Bounds& range)
     : last_index(node.size() - 1), bounds(range) {
   if (range.begin.has_value()) {
     first_index = std::ranges::upper_bound(node, *range.begin, {}, &Span::begin) - node.begin() - 1;
@@ -25,10 +25,7 @@ VersionTree::Overlap::Overlap(const Node& node, const Bounds& range)
   if (next != node.end() && next->begin == *range.end) bounds.end.reset();
 }
 
-void VersionTree::add_write(KeyRangeView range, Version version) {
-  if (first_version_ == 0) first_version_ = version;
-  last_version_ = version;
-  extend_range(covering_range_, range);
+void RangeTree::add_write(KeyRangeView range, Version version) {
   add_to_node(root_, {range.begin, range.end}, version);
   if (root_.size() <= kMaxSpansPerNode) return;
   auto child = std::make_unique<Node>(std::exchange(root_, Node()));
@@ -36,7 +33,7 @@ void VersionTree::add_write(KeyRangeView range, Version version) {
   split_child(root_, 0);
 }
 
-void VersionTree::add_to_node(Node& node, const Bounds& range, Version version) {
+void RangeTree::add_to_node(Node& node, const Bounds& range, Version version) {
   Overlap overlap(node, range);
   if (node.front().child == nullptr) split_leaf_spans(node, overlap);
   // Backwards, because splitting a child shifts the later spans.
@@ -54,10 +51,10 @@ void VersionTree::add_to_node(Node& node, const Bounds& range, Version version) 
 }
 
 // Makes both bounds of `overlap` the begin keys of spans.
-void VersionTree::split_leaf_spans(Node& leaf, Overlap& overlap) {
+void RangeTree::split_leaf_spans(Node& leaf, Overlap& overlap) {
   const auto split_span = [&](size_t index, BytesView key) {
     const Version version = leaf[index].last_version;
-    leaf.insert(leaf.begin() + index + 1, {store_key(key), version, version});
+    leaf.insert(leaf.begin() + index + 1, {keys_.store_key(key), version, version});
     // The vectors and the key buffers grow geometrically, so about a third of them is unused.
     byte_size_ += (sizeof(Span) + key.size()) * 3 / 2;
   };
@@ -68,7 +65,7 @@ void VersionTree::split_leaf_spans(Node& leaf, Overlap& overlap) {
   ++overlap.last_index;
 }
 
-void VersionTree::split_child(Node& node, size_t index) {
+void RangeTree::split_child(Node& node, size_t index) {
   const Span parent = std::move(node[index]);
   const auto make_half = [&](Node::iterator first, Node::iterator last) {
     Span half{first->begin, parent.covering_version, parent.covering_version,
@@ -83,11 +80,11 @@ void VersionTree::split_child(Node& node, size_t index) {
   node.insert(node.begin() + index + 1, make_half(middle, parent.child->end()));
 }
 
-bool VersionTree::intersects_after(KeyRangeView range, Version read_version) const {
-  return last_version_ > read_version && search_node(root_, {range.begin, range.end}, read_version);
+bool RangeTree::intersects_after(KeyRangeView range, Version read_version) const {
+  return search_node(root_, {range.begin, range.end}, read_version);
 }
 
-bool VersionTree::search_node(const Node& node, const Bounds& range, Version read_version) {
+bool RangeTree::search_node(const Node& node, const Bounds& range, Version read_version) {
   const Overlap overlap(node, range);
   for (size_t index = overlap.first_index; index <= overlap.last_index; ++index) {
     const Span& span = node[index];
@@ -100,11 +97,6 @@ bool VersionTree::search_node(const Node& node, const Bounds& range, Version rea
     }
   }
   return false;
-}
-
-BytesView VersionTree::store_key(BytesView key) {
-  auto* const stored = static_cast<char*>(keys_.allocate(key.size(), 1));
-  return {stored, key.copy(stored, key.size())};
 }
 
 }  // namespace cirrus::resolver
