@@ -4,8 +4,10 @@
 #include <sys/mman.h>
 
 #include <memory>
+#include <utility>
 
 #include "base/bytes.h"
+#include "cli/heap_prefaulter.h"
 #include "runtime/ticks.h"
 
 // Null in a build without mimalloc, such as one with sanitizers.
@@ -27,6 +29,9 @@ constexpr size_t kMinFreeBytes = 96 * kMebibyte;
 constexpr double kMinReleasingLoad = 0.86;
 constexpr double kMaxHugePageLoad = 0.6;
 constexpr double kMaxRetainingLoad = 0.25;
+
+// The heap counts as growing for this long after the resident size has risen.
+constexpr Duration kGrowthDuration = 1s;
 
 // Releasing a part of a huge page splits it. Releasing small pages and faulting them in again stops
 // the event loop for milliseconds, which a node far below its limit can avoid.
@@ -66,6 +71,9 @@ void HeapControl::set_huge_pages(bool is_enabled) {
 
 Task<> HeapControl::follow_resident_size(Runtime& runtime) {
   if (&mi_option_set == nullptr) co_return;
+  HeapPrefaulter prefaulter;
+  size_t previous_resident_bytes = 0;
+  Instant growth_end;
   for (bool was_releasing = false;;) {
     const size_t resident_bytes = runtime.get_usage().resident_bytes;
     const double load = static_cast<double>(resident_bytes) / static_cast<double>(memory_bytes_);
@@ -75,7 +83,12 @@ Task<> HeapControl::follow_resident_size(Runtime& runtime) {
     set_release_delay(is_releasing ? 0ms : choose_release_delay(load, is_using_huge_pages_));
     if (is_releasing && !was_releasing) mi_collect(true);
     was_releasing = is_releasing;
-    co_await sleep_until_tick(runtime, load > kMaxHugePageLoad ? 20ms : 200ms);
+    if (resident_bytes > std::exchange(previous_resident_bytes, resident_bytes) + kMebibyte) {
+      growth_end = runtime.get_time() + kGrowthDuration;
+    }
+    const bool is_growing = is_using_huge_pages_ && runtime.get_time() < growth_end;
+    if (is_growing) prefaulter.prefault_next_pages();
+    co_await sleep_until_tick(runtime, is_growing || load > kMaxHugePageLoad ? 20ms : 200ms);
   }
 }
 
