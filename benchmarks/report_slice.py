@@ -35,7 +35,7 @@ def summarize_servers(machines: list[Report], transaction_rate: float) -> Report
 
     cores_by_kind: defaultdict[str, float] = defaultdict(float)
     for machine in machines:
-        cores_by_kind[machine["kind"]] += machine["rates"]["cpu_seconds"]
+        cores_by_kind[machine["kind"]] += machine["rates"].get("cpu_seconds", 0)
     return {
         "server_machines": len(machines),
         "server_cores": round(sum_rates("cpu_seconds"), 2),

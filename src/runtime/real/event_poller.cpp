@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <span>
@@ -35,9 +36,22 @@ void Mailbox::run_posted_functions() {
   running_.clear();
 }
 
+WakeTimer::WakeTimer() : descriptor_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
+  CIRRUS_ASSERT(descriptor_.is_valid(), "timerfd_create: {}", describe_errno());
+}
+
+void WakeTimer::expire_by(Instant deadline, Instant now) {
+  if (now < expiry_time_ && expiry_time_ <= deadline) return;
+  expiry_time_ = deadline;
+  const Duration time = deadline.time_since_epoch();
+  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  timerfd_settime(descriptor_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
 EventPoller::EventPoller() : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
   CIRRUS_ASSERT(epoll_descriptor_.is_valid(), "epoll_create1: {}", describe_errno());
-  const bool is_added = add_descriptor(mailbox_->get_descriptor(), EPOLLIN, nullptr);
+  const bool is_added = add_descriptor(mailbox_->get_descriptor(), EPOLLIN, nullptr) &&
+                        add_descriptor(timer_.get_descriptor(), EPOLLIN, nullptr);
   CIRRUS_ASSERT(is_added, "epoll_ctl: {}", describe_errno());
 }
 
@@ -54,28 +68,20 @@ bool EventPoller::add_descriptor(int descriptor, uint32_t events, Watcher* watch
   return epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
-// Yields between polls, so that a core that has other work loses little to the spinning.
-int EventPoller::spin_for_events(std::span<epoll_event> events, Duration duration) {
-  const Instant deadline = std::chrono::steady_clock::now() + duration;
-  while (true) {
-    const int count = wait_for_events(events, 0s);
-    if (count != 0 || std::chrono::steady_clock::now() >= deadline) return count;
+// Yields while it spins, so that a core that has other work loses little.
+int EventPoller::wait_for_events(Instant deadline, Duration spin_duration) {
+  const auto call_epoll = [this](int timeout_ms) {
+    return epoll_wait(epoll_descriptor_.get(), events_->data(), kMaxEventCount, timeout_ms);
+  };
+  Instant now = std::chrono::steady_clock::now();
+  for (const Instant spin_end = std::min(deadline, now + spin_duration); now < spin_end;) {
+    if (const int count = call_epoll(0); count != 0) return count;
     sched_yield();
+    now = std::chrono::steady_clock::now();
   }
-}
-
-int EventPoller::wait_for_events(std::span<epoll_event> events, Duration timeout) {
-  const auto capacity = static_cast<int>(events.size());
-  if (!has_precise_timeouts_) {
-    const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
-    return epoll_wait(epoll_descriptor_.get(), events.data(), capacity,
-                      static_cast<int>(milliseconds));
-  }
-  const timespec precise_timeout{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-  const int count =
-      epoll_pwait2(epoll_descriptor_.get(), events.data(), capacity, &precise_timeout, nullptr);
-  has_precise_timeouts_ = count >= 0 || errno == EINTR;
-  return count;
+  if (deadline <= now) return call_epoll(0);
+  timer_.expire_by(deadline, now);
+  return call_epoll(-1);
 }
 
 void EventPoller::route_events(Watcher& watcher, uint32_t events) {
@@ -92,27 +98,22 @@ void EventPoller::deliver_backlog() {
   }
 }
 
-bool EventPoller::poll(std::optional<Duration> timeout, Duration spin_duration) {
-  const std::span<epoll_event> events = *events_;
-  if (!backlog_.empty()) timeout = 0s;
-  const Duration wait = std::clamp<Duration>(timeout.value_or(kNoTimeout), 0s, 1h);
-  const Duration spin = std::min(spin_duration, wait);
-  int count = spin > 0s ? spin_for_events(events, spin) : 0;
-  if (count == 0) count = wait_for_events(events, wait - spin);
+bool EventPoller::poll(Instant deadline, Duration spin_duration) {
+  const int count = wait_for_events(backlog_.empty() ? deadline : Instant(), spin_duration);
   // SIGCONT interrupts the wait. Polling again lets input that arrived during the pause run
   // before the timers that expired during it.
-  if (count < 0 && errno == EINTR) return poll(Duration::zero());
+  if (count < 0 && errno == EINTR) return poll(Instant());
 
-  bool has_mail = false;
-  for (const epoll_event& event : events.first(std::max(count, 0))) {
+  bool may_have_mail = false;
+  for (const epoll_event& event : std::span(*events_).first(std::max(count, 0))) {
     if (event.data.ptr == nullptr) {
-      has_mail = true;
+      may_have_mail = true;
     } else {
       route_events(*static_cast<Watcher*>(event.data.ptr), event.events);
     }
   }
   deliver_backlog();
-  return has_mail;
+  return may_have_mail;
 }
 
 }  // namespace cirrus

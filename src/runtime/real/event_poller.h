@@ -7,8 +7,6 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
-#include <span>
 #include <vector>
 
 #include "base/time.h"
@@ -33,6 +31,21 @@ class Mailbox {
   std::mutex mutex_;
   std::vector<std::function<void()>> posted_;
   std::vector<std::function<void()>> running_;
+};
+
+// Ends an event loop's sleep. It stays set across wake-ups, whereas the kernel would start and
+// cancel the timeout of epoll_wait for each of them.
+class WakeTimer {
+ public:
+  WakeTimer();
+
+  // The descriptor signals an edge after `now`, and no later than `deadline`.
+  void expire_by(Instant deadline, Instant now);
+  int get_descriptor() const { return descriptor_.get(); }
+
+ private:
+  FileDescriptor descriptor_;
+  Instant expiry_time_;
 };
 
 // Edge-triggered epoll with two priorities. Each poll delivers all events of high priority, and the
@@ -66,30 +79,29 @@ class EventPoller {
   [[nodiscard]] bool watch(int descriptor, Watcher& watcher);
   void unwatch(int descriptor);
 
-  // Waits for events for at most `timeout`, if given, and delivers them to their watchers. Returns
-  // whether the mailbox has functions. It does not sleep during the first `spin_duration`.
-  bool poll(std::optional<Duration> timeout, Duration spin_duration = {});
+  // Waits for events until `deadline` at most, and delivers them to their watchers. Returns
+  // whether the mailbox may have functions. It does not sleep during the first `spin_duration`.
+  bool poll(Instant deadline, Duration spin_duration = {});
 
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
 
  private:
-  using EventArray = std::array<epoll_event, 65'536>;
+  static constexpr int kMaxEventCount = 65'536;
+  using EventArray = std::array<epoll_event, kMaxEventCount>;
 
   bool add_descriptor(int descriptor, uint32_t events, Watcher* watcher);
   void route_events(Watcher& watcher, uint32_t events);
   void deliver_backlog();
 
-  // Both return the result of epoll_wait.
-  int spin_for_events(std::span<epoll_event> events, Duration duration);
-  int wait_for_events(std::span<epoll_event> events, Duration timeout);
+  // Returns the result of epoll_wait.
+  int wait_for_events(Instant deadline, Duration spin_duration);
 
   FileDescriptor epoll_descriptor_;
   // Uninitialized, so only the pages in use are resident.
   std::unique_ptr<EventArray> events_ = std::make_unique_for_overwrite<EventArray>();
   boost::intrusive::list<Watcher, boost::intrusive::constant_time_size<false>> backlog_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
-  // epoll_pwait2 has nanosecond timeouts, but needs Linux 5.11 and a container that allows it.
-  bool has_precise_timeouts_ = true;
+  WakeTimer timer_;
 };
 
 }  // namespace cirrus

@@ -1,13 +1,14 @@
 #include "runtime/real/real_runtime.h"
 
+#include <fcntl.h>
 #include <fmt/chrono.h>
 #include <sys/random.h>
 #include <sys/signalfd.h>
 
 #include <array>
 #include <csignal>
+#include <cstdlib>
 #include <filesystem>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "runtime/real/posix_file_system.h"
@@ -26,6 +27,14 @@ uint64_t draw_system_seed() {
   const int result = getentropy(&seed, sizeof(seed));
   CIRRUS_ASSERT(result == 0, "getentropy: {}", describe_errno());
   return seed;
+}
+
+// A storage node asks many times a second, so the file stays open. Its second number is in pages.
+uint64_t read_resident_bytes() {
+  static const int kDescriptor = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  std::array<char, 64> text{};
+  if (pread(kDescriptor, text.data(), text.size() - 1, 0) <= 0) return 0;
+  return std::strtoull(std::strchr(text.data(), ' '), nullptr, 10) * getpagesize();
 }
 
 sigset_t get_termination_signals() {
@@ -83,13 +92,11 @@ void RealRuntime::run(Task<> task) {
   TaskGroup main_task(scheduler);
   main_task.spawn(std::move(task));
   while (main_task.size() > 0) {
-    std::optional<Duration> timeout;
-    if (const std::optional<Instant> deadline = scheduler.get_next_deadline()) {
-      timeout = *deadline - std::chrono::steady_clock::now();
-    }
-    const bool has_mail = poller_->poll(timeout, is_polling_requested() ? kSpinDuration : 0us);
+    const Instant deadline = scheduler.get_next_deadline().value_or(Instant::max());
+    const bool may_have_mail =
+        poller_->poll(deadline, is_polling_requested() ? kSpinDuration : 0us);
     scheduler.begin_turn(std::chrono::steady_clock::now());
-    if (has_mail) poller_->get_mailbox()->run_posted_functions();
+    if (may_have_mail) poller_->get_mailbox()->run_posted_functions();
     scheduler.run_turn(scheduler.get_time());
   }
   // The process may exit next, and the exit handlers of libraries must not overlap a job.
@@ -129,12 +136,9 @@ Disk& RealRuntime::get_disk() {
 ProcessUsage RealRuntime::get_usage() const {
   timespec cpu_time{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
-  uint64_t mapped_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
   return {.process_id = static_cast<uint32_t>(getpid()),
           .cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec),
-          .resident_bytes = resident_page_count * getpagesize()};
+          .resident_bytes = read_resident_bytes()};
 }
 
 void RealRuntime::write_log(Severity severity, std::string_view event, std::string_view message) {

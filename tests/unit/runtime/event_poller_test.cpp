@@ -29,13 +29,25 @@ TEST(EventPoller, HighPriorityOvertakesABacklogThatLosesNoEvent) {
   while (clients.size() <= 2 * kBudget) clients.emplace_back(poller, true);
   CountingWatcher node(poller, false);
 
-  poller.poll(0s);
+  poller.poll(Instant());
   EXPECT_EQ(node.event_count, 1);
   EXPECT_EQ(std::ranges::count(clients, 1, &CountingWatcher::event_count), kBudget);
 
   clients.pop_back();
-  poller.poll(std::nullopt);
+  poller.poll(Instant::max());
   EXPECT_EQ(std::ranges::count(clients, 1, &CountingWatcher::event_count), 2 * kBudget);
+}
+
+TEST(EventPoller, WakesAtADeadlineBeforeTheOneThatItsTimerHas) {
+  EventPoller poller;
+  poller.get_mailbox()->post([] {});
+  EXPECT_TRUE(poller.poll(Instant::max()));
+
+  for (int count = 0; count < 3; ++count) {
+    const Instant deadline = std::chrono::steady_clock::now() + 2ms;
+    poller.poll(deadline);
+    EXPECT_GE(std::chrono::steady_clock::now(), deadline);
+  }
 }
 
 }  // namespace
