@@ -1,5 +1,7 @@
 # Every target installs what it needs. Debian 12 is the supported platform.
 JOBS ?= $(shell nproc)
+# A cluster of real processes needs several cores.
+CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
 VENV := build/venv
 CXX_FILES = $(shell git ls-files '*.cpp' '*.h')
 
@@ -51,7 +53,7 @@ test-sanitizers: packages
 	build/sanitize/bin/cirruskv-sim --seeds $(SANITIZER_SEEDS) --jobs $(JOBS)
 
 test-cluster: build test-packages $(VENV) build/tools/promtool
-	$(VENV)/bin/pytest tests
+	$(VENV)/bin/pytest tests --numprocesses $(CLUSTER_JOBS) --dist loadfile
 
 test-histories: build
 	scripts/build-histories.sh

@@ -1,6 +1,7 @@
 # Each directory tests/unit/<name> becomes the program test_<name>, and each file
 # benchmarks/<name>.cpp the program <name>. Neither is part of the default target.
 enable_testing()
+include(GoogleTest)
 add_custom_target(unit_tests)
 
 file(GLOB test_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true tests/unit/*)
@@ -19,7 +20,9 @@ foreach(directory IN LISTS test_directories)
   target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(test_${name} PRIVATE ${layer} GTest::gtest_main)
   add_dependencies(unit_tests test_${name})
-  add_test(NAME ${name} COMMAND test_${name} --gtest_brief=1)
+  # Each test case is a process, so that `ctest --parallel` uses all cores.
+  gtest_discover_tests(test_${name} TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES)
 endforeach()
 set_property(SOURCE tests/unit/protocol/golden_bytes_test.cpp PROPERTY COMPILE_DEFINITIONS
              CIRRUS_FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/fixtures")

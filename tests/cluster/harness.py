@@ -37,8 +37,11 @@ def is_port_free(port):
 def find_free_ports(count):
     """Returns the first of `count` consecutive free ports."""
     first_port, last_port = map(int, PORT_RANGE.split("-"))
+    # Each pytest worker has its own part of the range, because a stopped node's port looks free.
+    part_size = (last_port + 1 - first_port) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    first_port += part_size * int(os.environ.get("PYTEST_XDIST_WORKER", "0").removeprefix("gw"))
     for _ in range(1000):
-        base_port = random.randint(first_port, last_port - count + 1)
+        base_port = random.randint(first_port, first_port + part_size - count)
         if all(is_port_free(base_port + offset) for offset in range(count)):
             return base_port
     raise RuntimeError(f"no {count} consecutive ports are free in {PORT_RANGE}")
