@@ -1,0 +1,52 @@
+# Placement under bad links and slow machines
+
+## One ranking for links
+
+One fresh seed in 2,000 to 5,000 blocked commits for more than 5 s under a lasting partial fault. In 320001426 and 320001582 (commit
+dc9c434) logs stayed behind a link with round trips of 0.6 to 1 s. Placement treated bad links in three ways: a slow link counted as
+two faults, a separate rule started a recovery only if the proposal avoided every slow link, and the replacement of a read version
+proxy had its own zone penalties. A node with three earlier faults therefore ranked below the slow one, and nothing moved.
+`PlacementTest.SlowLinkOutweighsEarlierFaultsOfOtherNodes` has that state; the two seeds themselves were not replayed.
+
+| Option | Assessment |
+|---|---|
+| A slow link is only unfitness | The flag lasted 60 s, so a link that had healed would rank below a node that is cut off now. Rejected on paper. |
+| Keep a graph of broken links, and blame the zone with the highest degree | A zone that was isolated a few seconds ago takes the blame for each new link, until its old links expire. Rejected on paper. |
+| Rank zones by the time of their latest link fault | Chosen. The faulty machine takes part in every failure, so after two it ranks last whatever the history. |
+
+The slow flag now lasts 2 s, and renews its zone's fault once a second.
+
+The table has the longest read or commit in each of the seeds 1 to 500 of `--script partial_fault --faults none`, in simulated seconds
+(p50, p90, p99, maximum). That run has no earlier faults, so it measures detection rather than the ranking.
+
+| Commit | Cut links | Delays of 20 to 600 ms |
+|---|---|---|
+| 67671d2 | 1.00, 1.49, 2.09, 2.56 | 1.11, 2.37, 3.37, 3.47 |
+| dc2a137, with this ranking and the adaptive failure timeout | 0.30, 1.05, 1.78, 2.32 | 0.41, 1.70, 3.16, 3.22 |
+
+## Slow machines
+
+On the fleet, one machine with more steal than busy time delayed every commit (`fleet.md`). Which machines are slow changes by the
+minute there, so a rule that follows the speeds would recover every minute.
+
+| Signal | Assessment |
+|---|---|
+| The roles' own stage durations | A spare node has none, and a sole commit proxy has no peer. |
+| Steal in `/proc/stat` | Says nothing of disks, networks or slower processors. |
+| The same probes on every node | Chosen. The probes also keep measuring a machine after its roles have left, which shows whether the move was needed. |
+
+The first version passed every simulated scenario, and **did not notice a real process that was stopped for 6 ms in every 9**: the
+writing p50 stayed at 11 to 19 ms for 70 s, against 4.7 ms before. A process starts a probe only while it runs, usually just after it
+has been resumed. The round trip now includes the mean delay of five timers, which expire at any moment. With that, the same run moved the
+sequencer after about 30 s, and p50 fell from 12 ms to 3.4 ms.
+
+Slowness adds contention, not unfitness. As unfitness, it would move a commit proxy from a half-speed node of its own to a storage node.
+
+Hysteresis alone cannot bound needless moves, because a machine can recover just after any threshold. So each move is reviewed for 100 s, and
+a needless one blocks the next for 30 minutes. The price is that a machine that really stays slow may keep its roles for that long. A slow
+CPU, a slow disk and a slow network were each tested in the simulator only.
+
+## The simulator's speed
+
+A profile of seeds 1001 to 1040 was flat: no function of the project took more than 1.5%, and `memmove`, `memcmp` and page faults took
+3% to 4% each. Nothing was changed.
