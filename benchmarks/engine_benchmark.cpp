@@ -53,9 +53,9 @@ uint64_t get_directory_bytes(const std::string& path) {
 class Database {
  public:
   explicit Database(uint64_t row_count, uint64_t batch_row_count = kBatchRowCount,
-                    size_t cache_bytes = 100 * kMebibyte, TableLayout layout = TableLayout::leveled)
-      : engine(*open_rocksdb_engine(
-            file_system, {"engine", true, cache_bytes, kRowBytes * batch_row_count, layout})),
+                    size_t cache_bytes = 100 * kMebibyte)
+      : engine(*open_rocksdb_engine(file_system,
+                                    {"engine", true, cache_bytes, kRowBytes * batch_row_count})),
         row_count_(row_count),
         batch_row_count_(batch_row_count) {
     for (uint64_t first = 0; first < row_count; first += batch_row_count) {
@@ -161,12 +161,10 @@ double count_file_reads(Database& database, auto read) {
 
 // A scale model. The argument is the size of the data in batches: 1,000 are about 100 times a
 // node's memory. It measures the second half of overwriting as many rows as the data has.
-// The second argument is a TableLayout.
 void overwrite_scale_model(benchmark::State& state) {
   const uint64_t batch_count = state.range(0);
   const uint64_t batch_row_count = kRowCount / batch_count;
-  Database database(kRowCount, batch_row_count, kRowBytes * batch_row_count * 4 / 5,
-                    static_cast<TableLayout>(state.range(1)));
+  Database database(kRowCount, batch_row_count, kRowBytes * batch_row_count * 4 / 5);
   uint64_t batch_bytes = 0;
   uint64_t max_file_bytes = 0;
   const auto write_batches = [&] {
@@ -268,10 +266,7 @@ void scan_among_cleared_ranges(benchmark::State& state) {
 
 BENCHMARK(scan_among_cleared_ranges)->Arg(10)->Arg(10'000)->Arg(100'000)->Iterations(50'000);
 BENCHMARK(write_uniform_rows)->MeasureProcessCPUTime()->Iterations(64);
-BENCHMARK(overwrite_scale_model)
-    ->ArgsProduct({{100, 1000}, {0, 1, 2}})
-    ->MeasureProcessCPUTime()
-    ->Iterations(1);
+BENCHMARK(overwrite_scale_model)->Arg(100)->Arg(1000)->MeasureProcessCPUTime()->Iterations(1);
 BENCHMARK(get_row)->Arg(50'000)->Arg(kRowCount)->MinTime(1);
 BENCHMARK(scan_twelve_rows)->Arg(50'000)->Arg(kRowCount)->MinTime(1);
 BENCHMARK(read_queue_head)->Arg(1000)->Arg(10'000'000)->Iterations(1000);

@@ -32,6 +32,13 @@ std::vector<Bytes> draw_keys(bool is_skewed) {
   return keys;
 }
 
+std::vector<uint64_t> shuffle_indexes() {
+  std::vector<uint64_t> indexes(kRowCount);
+  std::iota(indexes.begin(), indexes.end(), 0);
+  Random(2).shuffle(indexes);
+  return indexes;
+}
+
 struct Table {
   void write(BytesView key, OptionalValue new_value) { rows.write(key, new_value, ++version); }
 
@@ -46,11 +53,8 @@ struct Table {
 
   // Rows are inserted in random order, so that neighbors are not adjacent in memory.
   void fill() {
-    std::vector<uint64_t> indexes(kRowCount);
-    std::iota(indexes.begin(), indexes.end(), 0);
-    Random(2).shuffle(indexes);
     rows.cache_range({{"", Bytes(kAbsoluteKeyEnd)}});
-    for (const uint64_t index : indexes) write(make_key(index), value);
+    for (const uint64_t index : shuffle_indexes()) write(make_key(index), value);
     persist();
   }
 
@@ -125,6 +129,31 @@ void insert_and_evict_row(benchmark::State& state) {
   }
 }
 BENCHMARK(insert_and_evict_row)->Iterations(kRowCount);
+
+// The first scan of stored rows that were all deleted in random order; the time is that of all
+// rows.
+void scan_deleted_rows(benchmark::State& state) {
+  constexpr uint64_t kLoadRowCount = 5'000;
+  Table table;
+  for (const uint64_t index : shuffle_indexes()) table.write(make_key(index), std::nullopt);
+  std::vector<Bytes> keys;
+  for (uint64_t index = 0; index < kRowCount; ++index) keys.push_back(make_key(index));
+  std::ranges::sort(keys);
+  keys.emplace_back(kAbsoluteKeyEnd);
+  std::vector<LoadedRows> loads;
+  for (uint64_t index = 0; index < kRowCount; ++index) {
+    if (index % kLoadRowCount == 0) loads.push_back({{keys[index], keys[index + kLoadRowCount]}});
+    loads.back().rows.push_back({keys[index], "sixteen byte row"});
+  }
+  for (auto iteration : state) {
+    for (const LoadedRows& loaded : loads) {
+      table.rows.scan_loaded(loaded, table.version, kRowCount,
+                             [](BytesView, BytesView) { return true; });
+      table.rows.cache_empty_span({loaded.range, table.version});
+    }
+  }
+}
+BENCHMARK(scan_deleted_rows)->Iterations(1);
 
 // One enqueue, one read of the head and one dequeue, at 20,000 items a second, after the given
 // number of earlier ones. Deleted rows stay in the window for up to 100,000 dequeues.

@@ -204,12 +204,15 @@ class RowTableModel {
     loaded.engine_version = load->pin.get_engine_version().value_or(loaded.engine_version);
     const Version version = draw_read_version();
     Rows rows;
-    table_.scan_loaded(loaded, version, kManySteps, [&](BytesView key, BytesView value) {
-      rows.emplace_back(key, value);
-      return true;
-    });
+    const ScanResult result =
+        table_.scan_loaded(loaded, version, kManySteps, [&](BytesView key, BytesView value) {
+          rows.emplace_back(key, value);
+          return true;
+        });
     ASSERT_EQ(rows, select_rows(get_expected(version), loaded.range, loaded.is_reverse, SIZE_MAX));
-    if (random_.draw_boolean(0.8)) {
+    if (result.stays_empty && random_.draw_boolean()) {
+      table_.cache_empty_span({loaded.range, version});
+    } else if (random_.draw_boolean(0.8)) {
       table_.cache_range(loaded);
       const ScanResult cached =
           table_.scan(loaded.range.begin, loaded.range.end, loaded.is_reverse, version, kManySteps,
@@ -365,6 +368,31 @@ TEST(RowTable, ScanOfDeletedRowsPausesAtItsStepLimit) {
     EXPECT_TRUE(table.scan_loaded({{"0", "9"}, {}, is_reverse, 1}, 2, 100, visit).is_paused);
   }
   EXPECT_LT(table.get_step_count(), 4 * 110);
+}
+
+TEST(RowTable, LaterScansCrossAnyCountOfEmptyLoadsInOneStep) {
+  for (const bool is_reverse : {false, true}) {
+    RowTable table(1, kHashSeed);
+    for (int index = 1000; index < 9000; ++index)
+      table.write(std::to_string(index), std::nullopt, 2);
+    std::vector<Bytes> keys;
+    const auto add_key = [&](BytesView key, BytesView /*value*/) {
+      keys.emplace_back(key);
+      return true;
+    };
+    for (int offset = 0; offset < 8000; offset += 2) {
+      const int first = is_reverse ? 8998 - offset : 1000 + offset;
+      const LoadedRows loaded{
+          {std::to_string(first), std::to_string(first + 2)}, {}, is_reverse, 1};
+      ASSERT_TRUE(table.scan_loaded(loaded, 2, kManySteps, add_key).stays_empty);
+      table.cache_empty_span({loaded.range, 2});
+    }
+    table.write("5000", "value", 3);
+    const uint64_t step_count = table.get_step_count();
+    EXPECT_FALSE(table.scan("1000", "9000", is_reverse, 3, kManySteps, add_key).remaining_range);
+    EXPECT_EQ(keys, std::vector<Bytes>{"5000"});
+    EXPECT_LT(table.get_step_count(), step_count + 10);
+  }
 }
 
 TEST(EngineBatch, MergeInClearedRangeBecomesItsResult) {

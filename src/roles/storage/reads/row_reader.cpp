@@ -222,10 +222,20 @@ bool RowReader::consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, R
   const ScanResult result = state_.rows.scan_loaded(
       loaded, scan.point.version, turns_.get_step_budget(), apply_limits(scan, visit));
   scan.is_stopped = result.is_stopped;
+  KeyRange visited = loaded.range;
   if (scan.is_reverse) {
-    scan.range.end = result.is_paused ? result.remaining_range->end : loaded.range.begin;
+    if (result.is_paused) visited.begin = result.remaining_range->end;
+    scan.range.end = visited.begin;
   } else {
-    scan.range.begin = result.is_paused ? result.remaining_range->begin : loaded.range.end;
+    if (result.is_paused) visited.end = result.remaining_range->begin;
+    scan.range.begin = visited.end;
+  }
+  if (scan.bypasses_cache) return result.is_paused;
+  const size_t max_row_count = state_.options.max_cached_load_row_count;
+  if (result.stays_empty && (result.is_paused || loaded.rows.size() > max_row_count)) {
+    CIRRUS_PROBE("storage caches a load of deleted rows as an empty span");
+    state_.rows.cache_empty_span({std::move(visited), scan.point.version});
+    return result.is_paused;
   }
   // Loaded rows that the scan has skipped are deleted in memory. Caching them adds no row, and lets
   // the next read of a queue's head skip them without the engine.
@@ -233,7 +243,7 @@ bool RowReader::consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, R
       result.is_stopped || result.is_paused
           ? loaded.rows.size()
           : std::min(loaded.rows.size(), row_limit - scan.limits.row_count);
-  if (!scan.bypasses_cache && new_row_count <= state_.options.max_cached_load_row_count) {
+  if (new_row_count <= max_row_count) {
     state_.rows.cache_range(loaded, turns_.get_step_budget());
     state_.memory.request_eviction();
   }

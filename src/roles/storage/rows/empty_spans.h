@@ -14,7 +14,22 @@ class EmptySpans {
     return span != nullptr && span->version <= version ? span : nullptr;
   }
 
-  void insert(const Span& span) {
+  // Removes the spans at which a scan of `range` would start, and returns whether there were any.
+  bool trim_range(KeyRange& range, bool is_reverse, Version version) const {
+    for (bool is_trimmed = false;; is_trimmed = true) {
+      const Span* span = is_reverse ? spans_.find_before(range.end) : spans_.find(range.begin);
+      if (span == nullptr || span->version > version || range.is_empty()) return is_trimmed;
+      (is_reverse ? range.end : range.begin) = is_reverse ? span->range.begin : span->range.end;
+    }
+  }
+
+  // Joins `span` with adjacent spans of the same version, so that a long scan leaves only one.
+  void insert(Span span) {
+    const Span* previous = spans_.find_before(span.range.begin);
+    const Span* next = spans_.find(span.range.end);
+    if (previous != nullptr && previous->version == span.version)
+      span.range.begin = previous->range.begin;
+    if (next != nullptr && next->version == span.version) span.range.end = next->range.end;
     limit_size();
     spans_.assign(span);
   }

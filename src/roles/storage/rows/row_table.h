@@ -32,6 +32,8 @@ struct ScanResult {
   bool is_stopped = false;
   // Whether the scan ended at its step limit.
   bool is_paused = false;
+  // Only for scan_loaded(): whether the visited part has no key, and no change after the version.
+  bool stays_empty = false;
   // The range that the scan has not visited, if it paused or reached keys that only the engine
   // knows.
   std::optional<KeyRange> remaining_range;
@@ -114,6 +116,10 @@ class RowTable {
   void cache_value(BytesView key, OptionalValue value, Version engine_version);
   // Records the gaps as empty only for the first `max_row_count` rows in memory.
   void cache_range(const LoadedRows& loaded, size_t max_row_count = SIZE_MAX);
+
+  // Lets scans cross `span` in one step. Unlike cache_range(), it visits none of its deleted rows.
+  // Requires: the preceding scan_loaded() has visited it, and found that it stays empty.
+  void cache_empty_span(Span span) { empty_spans_.insert(std::move(span)); }
 
   // Discards what is cached of `range`, after a write to the engine that bypassed the table.
   // Requires: no key of it has changed after get_evictable_version().
@@ -229,6 +235,8 @@ class RowTable {
                           RowVisitor visit);
   ScanResult scan_reverse(BytesView begin, BytesView end, Version version, uint64_t step_limit,
                           RowVisitor visit);
+  ScanResult merge_loaded_rows(LoadedRowMerger& merger, const LoadedRows& loaded,
+                               uint64_t step_limit);
   RowPrefetcher gather_rows(Iterator position) const;
   void prefetch_forward(Iterator position, BytesView end) const;
   void prefetch_reverse(Iterator position, BytesView begin) const;

@@ -48,7 +48,7 @@ class RowTable::LoadedRowMerger {
   // Visits the engine's rows before `limit` in scan order, which lie in the gap after `row`.
   bool visit_gap(const Row& row, BytesView limit) {
     for (; has_next() && (loaded_.is_reverse ? next_->key > limit : next_->key < limit); ++next_) {
-      if (!is_gap_cleared(row) && !visit_(next_->key, next_->value)) return false;
+      if (!is_gap_cleared(row) && !visit(next_->key, next_->value)) return false;
     }
     return true;
   }
@@ -63,12 +63,23 @@ class RowTable::LoadedRowMerger {
     if (revision != nullptr && revision->version > loaded_.engine_version) {
       value = apply_revision(*revision, value);
     }
-    if (value.has_value()) return visit_(row.get_key(), *value);
+    if (value.has_value()) return visit(row.get_key(), *value);
+    // After an operand, a write would not know that it creates the key.
+    if (row.newest != nullptr && (row.newest->version > version_ || row.newest->is_operand())) {
+      stays_empty_ = false;
+    }
     ++table_.step_count_;
     return true;
   }
 
+  bool stays_empty() const { return stays_empty_; }
+
  private:
+  bool visit(BytesView key, BytesView value) {
+    stays_empty_ = false;
+    return visit_(key, value);
+  }
+
   bool has_next() const { return next_ != std::default_sentinel; }
 
   bool is_gap_cleared(const Row& row) {
@@ -90,6 +101,7 @@ class RowTable::LoadedRowMerger {
   KeyValueList::Iterator next_;
   Version version_;
   RowVisitor visit_;
+  bool stays_empty_ = true;
 };
 
 // Returns null if the row has no revision at `version`.
@@ -128,10 +140,17 @@ uint64_t RowTable::estimate_new_bytes(const KeyRange& range) {
 
 ScanResult RowTable::scan(BytesView begin, BytesView end, bool is_reverse, Version version,
                           size_t max_step_count, RowVisitor visit) {
-  if (begin >= end) return {};
   const uint64_t step_limit = step_count_ + max_step_count;
-  return is_reverse ? scan_reverse(begin, end, version, step_limit, visit)
-                    : scan_forward(begin, end, version, step_limit, visit);
+  for (KeyRange remaining; begin < end; begin = remaining.begin, end = remaining.end) {
+    ScanResult result = is_reverse ? scan_reverse(begin, end, version, step_limit, visit)
+                                   : scan_forward(begin, end, version, step_limit, visit);
+    if (!result.remaining_range.has_value() || result.is_paused ||
+        !empty_spans_.trim_range(*result.remaining_range, is_reverse, version)) {
+      return result;
+    }
+    remaining = *std::move(result.remaining_range);
+  }
+  return {};
 }
 
 // The gap after the last row in memory is always unknown, so the loop never passes that row.
@@ -267,10 +286,16 @@ ScanResult RowTable::scan_reverse(BytesView begin, BytesView end, Version versio
 
 ScanResult RowTable::scan_loaded(const LoadedRows& loaded, Version version, size_t max_step_count,
                                  RowVisitor visit) {
+  LoadedRowMerger merger(*this, loaded, version, visit);
+  ScanResult result = merge_loaded_rows(merger, loaded, step_count_ + max_step_count);
+  result.stays_empty = merger.stays_empty();
+  return result;
+}
+
+ScanResult RowTable::merge_loaded_rows(LoadedRowMerger& merger, const LoadedRows& loaded,
+                                       uint64_t step_limit) {
   const BytesView begin = loaded.range.begin;
   const BytesView end = loaded.range.end;
-  const uint64_t step_limit = step_count_ + max_step_count;
-  LoadedRowMerger merger(*this, loaded, version, visit);
   size_t count = 0;
   if (loaded.is_reverse) {
     Iterator position = index_.find_at_or_after(end);

@@ -30,6 +30,13 @@ class SpanMap {
     return span != nullptr && span->range.begin <= key ? span : nullptr;
   }
 
+  // Returns the span that contains the keys just before `bound`, or null.
+  const Span* find_before(BytesView bound) const {
+    const auto position = spans_by_end_.lower_bound(bound);
+    const bool exists = position != spans_by_end_.end() && position->second.range.begin < bound;
+    return exists ? &position->second : nullptr;
+  }
+
   // Both keep the parts of other spans that lie outside the range, which must not be empty.
   void assign(const Span& span) {
     erase(span.range);
