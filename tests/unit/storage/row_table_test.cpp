@@ -318,6 +318,24 @@ TEST(RowTable, EvictionFreesAllPersistedRowsAndNoOthers) {
   EXPECT_EQ(table.get_memory_bytes(), empty_bytes);
 }
 
+TEST(RowTable, RowsThatAreReadOnceDoNotDisplaceReusedRows) {
+  RowTable table(1, kHashSeed);
+  const auto read_row = [&](int index) {
+    const Bytes key = fmt::format("{:016x}", Random(index).draw_bits());
+    const bool is_hit = table.find(key, 1).has_value();
+    if (!is_hit) table.cache_value(key, "value", 1);
+    EXPECT_TRUE(is_hit || table.find(key, 1).has_value());
+    return is_hit;
+  };
+  for (int index = 0; index < 200; ++index) read_row(index % 100);
+  const size_t memory_bytes = 2 * table.get_memory_bytes();
+  for (int index = 100; index < 10'000; ++index) {
+    read_row(index);
+    table.evict(memory_bytes, kManySteps);
+  }
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(read_row(index));
+}
+
 TEST(RowTable, AppendsTakeMemoryInProportionToTheirOperands) {
   RowTable table(1, kHashSeed);
   table.write("key", "", 2);

@@ -57,6 +57,8 @@ struct RowLeaf;
 // One key in memory. The key's bytes follow it in one allocation.
 struct Row {
   static constexpr uint32_t kClean = std::numeric_limits<uint32_t>::max();
+  static constexpr uint8_t kReusedCount = 2;
+  static constexpr uint8_t kMaxUseCount = 7;
 
   // In descending version order. Before the last one, only the engine knows the value.
   Revision* newest = nullptr;
@@ -67,7 +69,7 @@ struct Row {
   // The row's index among the rows that the next engine batch includes.
   uint32_t dirty_index = kClean;
   uint16_t key_size = 0;
-  // Reads raise it and the eviction sweep lowers it.
+  // Reads raise it and an aging sweep lowers it.
   uint8_t use_count = 0;
   // While the row is dirty: false if deleting it needs no engine write of its own.
   bool may_be_stored = false;
@@ -83,9 +85,16 @@ struct Row {
 
   bool is_known_absent() const { return newest != nullptr && !newest->is_present; }
 
+  // Most rows that were only written, or read once, are never read again.
+  bool is_reused() const { return use_count >= kReusedCount; }
+
   void record_use() {
-    constexpr uint8_t kMaxUseCount = 3;
     if (use_count < kMaxUseCount) ++use_count;
+  }
+
+  // A cached range needs many rows to save one disk read, so they do not outlast an aging sweep.
+  void record_scan() {
+    if (!is_reused()) ++use_count;
   }
 };
 

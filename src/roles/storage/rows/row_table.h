@@ -183,6 +183,13 @@ class RowTable {
     Kind kind = Kind::row;
   };
 
+  // One pass of eviction over all rows.
+  struct Sweep {
+    bool is_aging = false;
+    Bytes next_key;
+    size_t removed_row_count = 0;
+  };
+
   class LoadedRowMerger;
 
   // The rows that one version has written, as far as `changes_` has been indexed.
@@ -290,8 +297,7 @@ class RowTable {
   // Candidates for remove_deleted_rows().
   std::deque<Bytes> deleted_keys_;
 
-  // Where the eviction sweep continues.
-  Bytes sweep_key_;
+  Sweep sweep_;
 
   uint64_t step_count_ = 0;
   // The last value that a read has computed from operands.

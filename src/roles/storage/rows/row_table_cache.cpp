@@ -106,28 +106,33 @@ bool RowTable::remove_deleted_rows(size_t max_row_count) {
   return deleted_keys_.empty();
 }
 
-// The CLOCK algorithm in key order, which evicts adjacent rows together and needs no list.
+// Sweeps run in key order, which evicts adjacent rows together and needs no list. They remove the
+// rows that are not reused, and age the others only after a sweep that has removed few.
 size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
+  constexpr size_t kMaxRowsPerRemoval = 5;
   size_t removed_count = 0;
-  Iterator position = index_.find_at_or_after(sweep_key_);
+  Iterator position = index_.find_at_or_after(sweep_.next_key);
   for (size_t count = 0; count < max_row_count && get_memory_bytes() > target_memory_bytes;
        ++count) {
-    if (position == index_.end()) position = index_.begin();
+    if (position == index_.end()) {
+      position = index_.begin();
+      sweep_ = {.is_aging = kMaxRowsPerRemoval * sweep_.removed_row_count < get_row_count()};
+    }
     if (count % RowPrefetcher::kCapacity == 0) gather_rows(position).prefetch_revisions();
     Row& row = *position;
-    if (row.use_count == 0 && is_evictable(position)) {
+    if (row.is_reused()) {
+      if (sweep_.is_aging) --row.use_count;
+    } else if (is_evictable(position)) {
       position = remove_row(position);
       ++removed_count;
+      ++sweep_.removed_row_count;
       continue;
-    }
-    if (row.use_count > 0) {
-      --row.use_count;
     } else if (evict_base_value(row)) {
       ++removed_count;
     }
     ++position;
   }
-  sweep_key_ = position == index_.end() ? BytesView() : position->get_key();
+  sweep_.next_key = position == index_.end() ? BytesView() : position->get_key();
   return removed_count;
 }
 

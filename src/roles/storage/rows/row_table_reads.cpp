@@ -159,7 +159,7 @@ ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version versio
   Iterator position = index_.find_at_or_before(begin);
   prefetch_forward(position, end);
   if (position->get_key() < begin) {
-    position->record_use();
+    position->record_scan();
     if (!is_gap_empty(*position, version)) return make_incomplete_result(begin, end);
     ++position;
   }
@@ -173,7 +173,7 @@ ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version versio
     }
     Row& row = *position;
     if (step_count_ > step_limit && count > 1) return make_paused_result(row.get_key(), end);
-    row.record_use();
+    row.record_scan();
     const KnownValue value = get_value(find_revision(row, version));
     if (!value.has_value()) return make_incomplete_result(row.get_key(), end);
     if (value->has_value()) {
@@ -187,7 +187,7 @@ ScanResult RowTable::scan_forward(BytesView begin, BytesView end, Version versio
     if (is_last_possible_key(row.get_key(), end)) return {};
     return make_incomplete_result(get_key_after(row.get_key()), end);
   }
-  position->record_use();
+  position->record_scan();
   return {};
 }
 
@@ -256,14 +256,14 @@ RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end,
 ScanResult RowTable::scan_reverse(BytesView begin, BytesView end, Version version,
                                   uint64_t step_limit, RowVisitor visit) {
   Iterator position = index_.find_at_or_after(end);
-  if (position != index_.end()) position->record_use();
+  if (position != index_.end()) position->record_scan();
   size_t deleted_row_count = 0;
   size_t count = 0;
   for (BytesView upper = end; upper > begin; upper = position->get_key()) {
     if (step_count_ > step_limit) return make_paused_result(begin, upper);
     if (count++ % RowPrefetcher::kCapacity == 0) prefetch_reverse(position, begin);
     Row& row = *(--position);
-    row.record_use();
+    row.record_scan();
     if (!is_gap_empty(row, version) && !is_last_possible_key(row.get_key(), upper)) {
       return make_incomplete_result(begin, upper);
     }
