@@ -53,7 +53,7 @@ uint64_t get_directory_bytes(const std::string& path) {
 class Database {
  public:
   explicit Database(uint64_t row_count, uint64_t batch_row_count = kBatchRowCount,
-                    size_t cache_bytes = 100 * kMebibyte)
+                    size_t cache_bytes = 25 * kMebibyte)
       : engine(*open_rocksdb_engine(file_system,
                                     {"engine", true, cache_bytes, kRowBytes * batch_row_count})),
         row_count_(row_count),
@@ -95,7 +95,8 @@ class Database {
     for (const MutationView& mutation : batch) views.push_back(mutation);
     const Status status = engine->write(views);
     CIRRUS_ASSERT(status.is_ok(), "{}", status.get_error().to_string());
-    while (*engine->run_compaction_step() || *engine->delete_obsolete_file()) continue;
+    while (*engine->run_compaction_step()) continue;
+    while (*engine->delete_obsolete_file()) continue;
   }
 
   Random random{1};
@@ -164,7 +165,7 @@ double count_file_reads(Database& database, auto read) {
 void overwrite_scale_model(benchmark::State& state) {
   const uint64_t batch_count = state.range(0);
   const uint64_t batch_row_count = kRowCount / batch_count;
-  Database database(kRowCount, batch_row_count, kRowBytes * batch_row_count * 4 / 5);
+  Database database(kRowCount, batch_row_count, kRowBytes * batch_row_count / 5);
   uint64_t batch_bytes = 0;
   uint64_t max_file_bytes = 0;
   const auto write_batches = [&] {

@@ -30,7 +30,7 @@ class MemoryBudget {
   // From the next adaptation on, the row table leaves this much to the engine's indexes.
   void set_index_cache_bytes(size_t byte_count) { index_cache_bytes_ = byte_count; }
 
-  size_t get_block_cache_bytes() const { return data_bytes_ / 100 * 8; }
+  size_t get_block_cache_bytes() const { return data_bytes_ / 100 * 2; }
   size_t get_row_table_bytes() const { return usable_bytes_ / 100 * kRowTablePercent; }
 
   // Parts of the row table. Dirty rows form batches of the first size. Above the second the read

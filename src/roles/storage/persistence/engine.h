@@ -87,7 +87,7 @@ class Engine {
   // Cancels compactions for good, so that the engine can be closed soon. It does not wait for them.
   virtual void stop_compaction() {}
 
-  // The memory that indexes take beyond EngineOptions::block_cache_bytes. It never blocks.
+  // The memory of indexes and filters, beyond EngineOptions::block_cache_bytes. It never blocks.
   virtual size_t get_index_cache_bytes() const { return 0; }
 
   // Paces write(), so that it leaves the disk to the logs. It never blocks, and
@@ -141,11 +141,7 @@ std::vector<Bytes> find_split_keys_by_scan(Engine& engine, const KeyRange& range
 inline constexpr uint64_t kCompactionBatchCount = 8;
 
 // Engine::get_index_cache_bytes() is at most this many times `block_cache_bytes`.
-inline constexpr size_t kMaxIndexCacheFactor = 3;
-
-// Only engine_benchmark uses the last two. They write less, but need more space and more reads; see
-// journal/table-layouts.md.
-enum class TableLayout : uint8_t { leveled, tiered, separate_values };
+inline constexpr size_t kMaxIndexCacheFactor = 15;
 
 struct EngineOptions {
   std::string directory;  // Relative to the data directory.
@@ -154,7 +150,6 @@ struct EngineOptions {
   size_t block_cache_bytes = 0;
   // The usual size of a large batch. File and level sizes derive from it.
   size_t write_buffer_bytes = 0;
-  TableLayout layout = TableLayout::leveled;
 };
 
 // Blocking. The server passes RocksDB; the simulator also has a model. After disk_full the call

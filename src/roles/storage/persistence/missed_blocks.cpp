@@ -12,6 +12,11 @@ bool is_same_file(const DirectRead& read, const auto& file) {
   return !read.file.owner_before(file) && !file.owner_before(read.file);
 }
 
+bool includes_request(const DirectRead& outer, const DirectRead& inner) {
+  return is_same_file(outer, inner.file) && outer.offset <= inner.offset &&
+         inner.offset + inner.size <= outer.offset + outer.size;
+}
+
 }  // namespace
 
 bool MissedBlocks::add_results(std::vector<DirectRead> reads) {
@@ -34,8 +39,9 @@ std::optional<BytesView> MissedBlocks::find_bytes(const std::shared_ptr<const Fi
 }
 
 void MissedBlocks::add_request(DirectRead request) {
-  for (const DirectRead& earlier : requests_) {
-    if (is_same_file(earlier, request.file)) return;
+  if (!requests_.empty() && includes_request(request, requests_.back())) {
+    requested_bytes_ -= std::max(requests_.back().size, kMinRequestBytes);
+    requests_.pop_back();
   }
   requested_bytes_ += std::max(request.size, kMinRequestBytes);
   requests_.push_back(std::move(request));

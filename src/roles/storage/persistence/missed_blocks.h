@@ -9,8 +9,8 @@
 namespace cirrus {
 
 // The file blocks for whose lack the memory_only attempts at one engine read have failed. The
-// caller reads them asynchronously, and the next attempt finds them here. RocksDB passes no context
-// from a read to its files, so they reach this object through get_current().
+// caller reads them asynchronously, and the next attempt finds them here. RocksDB's file
+// interface carries no context, so the files reach this object through get_current().
 class MissedBlocks {
  public:
   // For the caller of the engine.
@@ -37,8 +37,7 @@ class MissedBlocks {
   std::optional<BytesView> find_bytes(const std::shared_ptr<const FileDescriptor>& file,
                                       uint64_t offset, size_t size) const;
 
-  // Keeps an attempt's first request for each file. After a missed filter, RocksDB goes on to
-  // blocks that the filter would have excluded.
+  // Replaces the previous request if it includes that one.
   void add_request(DirectRead request);
 
  private:

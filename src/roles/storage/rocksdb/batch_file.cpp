@@ -8,9 +8,9 @@
 #include "base/probe.h"
 #include "protocol/atomic_operation_list.h"
 #include "protocol/key_space.h"
-#include "roles/storage/rocksdb/checked_scan.h"
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/merge_operator.h"
+#include "roles/storage/rocksdb/reader/table_scan.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
@@ -32,25 +32,28 @@ void prefetch_row(const MutationView& row) {
   }
 }
 
-// Returns how many leading `keys` have no other row of `database` between them.
-Result<size_t> count_adjacent_keys(rocksdb::DB& database, std::span<const BytesView> keys) {
+// Returns how many leading `keys` are known to have no other row of `tables` between them.
+Result<size_t> count_adjacent_keys(const TableSet& tables, std::span<const BytesView> keys) {
   size_t passed_count = 0;
   bool has_other_row = false;
-  CIRRUS_RETURN_IF_ERROR(scan_rows(database, {}, {keys.front(), keys.back()}, false,
-                                   ReadMode::blocking, [&](BytesView key, BytesView /*value*/) {
-                                     while (keys[passed_count] < key) ++passed_count;
-                                     has_other_row = keys[passed_count] != key;
-                                     return !has_other_row;
-                                   }));
-  return has_other_row ? passed_count : keys.size();
+  const Result<KeyRange> unread =
+      scan_tables(tables, {{keys.front(), keys.back()}}, [&](BytesView key, BytesView /*value*/) {
+        while (keys[passed_count] < key) ++passed_count;
+        has_other_row = keys[passed_count] != key;
+        return !has_other_row;
+      });
+  CIRRUS_RETURN_IF_ERROR(unread);
+  if (unread->is_empty()) return has_other_row ? passed_count : keys.size();
+  return static_cast<size_t>(std::ranges::lower_bound(keys, unread->begin) - keys.begin());
 }
 
 // All entries of an ingested file share one sequence number, and a range tombstone hides only
 // lower ones. So the file's own rows take precedence over its range tombstones.
 class BatchFileWriter {
  public:
-  BatchFileWriter(rocksdb::DB& database, const rocksdb::Options& options)
-      : database_(database),
+  BatchFileWriter(const TableSet& tables, uint64_t seed, const rocksdb::Options& options)
+      : tables_(tables),
+        seed_(seed),
         table_(rocksdb::EnvOptions(options), options, nullptr, false, rocksdb::Env::IO_HIGH) {}
 
   Result<BatchFile> write(MutationSpan batch, const std::string& path) && {
@@ -98,14 +101,13 @@ class BatchFileWriter {
   // A read needs all operands of its key, and a compaction may not reach their base for days. So on
   // average, each kMaxValueBytes of operands pay for one replacement of them by a whole value.
   Status write_operands(BytesView key, BytesView operands) {
-    if (compute_checksum(key, database_.GetLatestSequenceNumber()) % kMaxValueBytes >=
-        operands.size()) {
+    if (compute_checksum(key, seed_) % kMaxValueBytes >= operands.size()) {
       return to_status(table_.Merge(to_slice(key), to_slice(operands)));
     }
     AtomicOperationList operations;
     const bool is_valid = operations.append_encoded(operands);
     CIRRUS_ASSERT(is_valid, "the operands of key {} are malformed", escape_bytes(key));
-    Result<std::optional<Bytes>> stored_value = read_value(database_, {}, key);
+    Result<std::optional<Bytes>> stored_value = tables_.read_value(key, ReadMode::blocking);
     CIRRUS_RETURN_IF_ERROR(stored_value);
     const std::optional<Bytes> value = operations.apply_to(*std::move(stored_value));
     return value.has_value() ? write_value(key, *value) : to_status(table_.Delete(to_slice(key)));
@@ -120,7 +122,7 @@ class BatchFileWriter {
   Status write_cleared_keys() {
     for (std::span<const BytesView> keys = cleared_keys_; !keys.empty();) {
       const Result<size_t> adjacent_count =
-          keys.size() < kMinRangeKeyCount ? size_t{0} : count_adjacent_keys(database_, keys);
+          keys.size() < kMinRangeKeyCount ? size_t{0} : count_adjacent_keys(tables_, keys);
       CIRRUS_RETURN_IF_ERROR(adjacent_count);
       const auto run =
           keys.first(std::min(keys.size(), std::max(*adjacent_count, kMinRangeKeyCount)));
@@ -138,7 +140,8 @@ class BatchFileWriter {
     return {};
   }
 
-  rocksdb::DB& database_;
+  const TableSet& tables_;
+  uint64_t seed_;
   rocksdb::SstFileWriter table_;
   std::vector<BytesView> cleared_keys_;  // Since the last `set`.
   Bytes value_buffer_;
@@ -152,10 +155,11 @@ Status remove_staged_table(rocksdb::Env& environment, const std::string& path) {
   return to_status(environment.DeleteFile(path));
 }
 
-Result<BatchFile> write_batch_file(rocksdb::DB& database, const rocksdb::Options& options,
-                                   MutationSpan batch, const std::string& path) {
+Result<BatchFile> write_batch_file(const TableSet& tables, uint64_t seed,
+                                   const rocksdb::Options& options, MutationSpan batch,
+                                   const std::string& path) {
   CIRRUS_RETURN_IF_ERROR(remove_staged_table(*options.env, path));
-  Result<BatchFile> file = BatchFileWriter(database, options).write(batch, path);
+  Result<BatchFile> file = BatchFileWriter(tables, seed, options).write(batch, path);
   if (file.has_error(ErrorCode::disk_full)) options.env->DeleteFile(path).PermitUncheckedError();
   return file;
 }

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <rocksdb/db.h>
+#include <rocksdb/options.h>
 
 #include <string>
 
-#include "roles/storage/persistence/engine.h"
+#include "roles/storage/rocksdb/reader/table_set.h"
 
 namespace cirrus::rocksdb_engine {
 
@@ -17,9 +17,11 @@ struct BatchFile {
 // it for writing would truncate.
 Status remove_staged_table(rocksdb::Env& environment, const std::string& path);
 
-// Writes `batch` as a synced table file for ingestion into `database`, whose rows must not change
-// meanwhile. Fails with invalid_argument unless the batch is in the order of Engine::write().
-Result<BatchFile> write_batch_file(rocksdb::DB& database, const rocksdb::Options& options,
-                                   MutationSpan batch, const std::string& path);
+// Writes `batch` as a synced table file for ingestion above `tables`, whose rows must not change
+// meanwhile. Each batch needs another `seed`. Fails with invalid_argument unless the batch is in
+// the order of Engine::write().
+Result<BatchFile> write_batch_file(const TableSet& tables, uint64_t seed,
+                                   const rocksdb::Options& options, MutationSpan batch,
+                                   const std::string& path);
 
 }  // namespace cirrus::rocksdb_engine

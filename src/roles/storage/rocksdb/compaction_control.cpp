@@ -19,9 +19,7 @@ constexpr int kCompactionPollMicroseconds = 10'000;
 TableFile describe_table(const rocksdb::SstFileMetaData& file) {
   return {.name = file.name,
           .byte_count = file.size,
-          .deletion_count = file.num_deletions,
           .is_being_compacted = file.being_compacted,
-          .entry_count = file.num_entries,
           .first_key = file.smallestkey,
           .last_key = file.largestkey};
 }
@@ -42,10 +40,7 @@ TreeShape CompactionControl::read_shape() const {
     auto& files = level.level == 0 ? shape.level0_files : shape.lower_levels.emplace_back();
     std::ranges::transform(level.files, std::back_inserter(files), describe_table);
     if (level.level == 0) continue;
-    if (shape.lower_level_bytes == 0) {
-      for (const TableFile& file : files) shape.base_level_entry_count += file.entry_count;
-      shape.base_level_bytes = level.size;
-    }
+    if (shape.lower_level_bytes == 0) shape.base_level_bytes = level.size;
     shape.lower_level_bytes += level.size;
   }
   return shape;
@@ -90,20 +85,21 @@ void CompactionControl::wait_for_level0() {
   }
 }
 
-void CompactionControl::finish_batch(uint64_t read_count, const TableTotals& totals) {
+void CompactionControl::finish_batch(uint64_t read_count) {
   tolerated_error_count_ = observed_error_count_;
   read_count_ = read_count;
-  should_compress_ = should_compress(totals, batch_bytes_);
 }
 
 // RocksDB's own way to request a compaction, marking a file, picks among the marked files by a
 // memory address, so a simulation would not replay.
 Result<bool> CompactionControl::run_step(const std::vector<Bytes>& table_boundaries) {
-  if (!is_started_ || options_.compaction_style != rocksdb::kCompactionStyleLevel) return false;
+  if (!is_started_) return false;
   TreeShape shape = read_shape();
-  measure_cleared_bytes(shape);
+  CIRRUS_RETURN_IF_ERROR(tables_.refresh());
+  measure_tables(shape);
   CIRRUS_RETURN_IF_ERROR(
-      set_options(choose_level0_trigger(shape, batch_bytes_, read_count_), should_compress_));
+      set_options(choose_level0_trigger(shape, batch_bytes_, read_count_),
+                  should_compress(sum_tables(*tables_.get_current()), batch_bytes_)));
   for (const Compaction& compaction :
        {select_split(shape, table_boundaries), select_small_files(shape, batch_bytes_),
         select_reclamation(shape, batch_bytes_)}) {
@@ -113,23 +109,27 @@ Result<bool> CompactionControl::run_step(const std::vector<Bytes>& table_boundar
   return false;
 }
 
-// Measures each table once. The rows under a tombstone stay until its table is compacted.
-void CompactionControl::measure_cleared_bytes(TreeShape& shape) {
-  rocksdb::TablePropertiesCollection tables;
+// Adds the counts of entries, and the cleared bytes. It measures those once for each table, because
+// the rows under a tombstone stay until its table is compacted.
+void CompactionControl::measure_tables(TreeShape& shape) {
   const auto previous = std::exchange(cleared_bytes_by_name_, {});
   const auto measure = [&](TableFile& file) {
-    if (const auto known = previous.find(file.name); known != previous.end()) {
-      file.cleared_bytes = known->second;
-    } else {
-      if (tables.empty()) database_.GetPropertiesOfAllTables(&tables).PermitUncheckedError();
-      const auto table = tables.find(database_.GetName() + file.name);
-      if (table == tables.end()) return;
-      file.cleared_bytes = estimate_cleared_bytes(database_, *table->second);
-    }
+    const std::shared_ptr<const Table> table = tables_.find_table(file.name);
+    if (table == nullptr) return;
+    file.entry_count = table->get_statistics().entry_count;
+    file.deletion_count = table->get_statistics().deletion_count;
+    const auto known = previous.find(file.name);
+    file.cleared_bytes = known != previous.end()
+                             ? known->second
+                             : estimate_cleared_bytes(*tables_.get_current(), *table);
     cleared_bytes_by_name_[file.name] = file.cleared_bytes;
   };
   std::ranges::for_each(shape.level0_files, measure);
-  for (std::vector<TableFile>& files : shape.lower_levels) std::ranges::for_each(files, measure);
+  for (std::vector<TableFile>& files : shape.lower_levels) {
+    std::ranges::for_each(files, measure);
+    if (shape.base_level_entry_count > 0) continue;
+    for (const TableFile& file : files) shape.base_level_entry_count += file.entry_count;
+  }
 }
 
 Status CompactionControl::set_options(int level0_trigger, bool is_compressing) {

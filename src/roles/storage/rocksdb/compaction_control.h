@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "roles/storage/persistence/engine.h"
 #include "roles/storage/rocksdb/compaction_policy.h"
+#include "roles/storage/rocksdb/reader/live_tables.h"
 
 namespace cirrus::rocksdb_engine {
 
@@ -15,8 +16,11 @@ namespace cirrus::rocksdb_engine {
 // loses none.
 class CompactionControl {
  public:
-  CompactionControl(rocksdb::DB& database, uint64_t batch_bytes)
-      : database_(database), batch_bytes_(batch_bytes), options_(database.GetOptions()) {}
+  CompactionControl(rocksdb::DB& database, LiveTables& tables, uint64_t batch_bytes)
+      : database_(database),
+        tables_(tables),
+        batch_bytes_(batch_bytes),
+        options_(database.GetOptions()) {}
 
   // These four are for the thread that writes batches, and compact nothing themselves.
 
@@ -26,7 +30,7 @@ class CompactionControl {
   // Waits while level 0 is full.
   void wait_for_level0();
   // Call it after a batch is ingested. `read_count` counts the reads since the previous call.
-  void finish_batch(uint64_t read_count, const TableTotals& totals);
+  void finish_batch(uint64_t read_count);
 
   // These two implement Engine::run_compaction_step() and Engine::stop_compaction().
   Result<bool> run_step(const std::vector<Bytes>& table_boundaries);
@@ -35,16 +39,16 @@ class CompactionControl {
  private:
   TreeShape read_shape() const;
   uint64_t read_background_error_count() const;
-  void measure_cleared_bytes(TreeShape& shape);
+  void measure_tables(TreeShape& shape);
   Status set_options(int level0_trigger, bool is_compressing);
   Result<bool> compact_files(const Compaction& compaction);
 
   rocksdb::DB& database_;
+  LiveTables& tables_;
   uint64_t batch_bytes_;
   rocksdb::Options options_;  // As the database was opened.
   std::atomic<bool> is_started_ = false;
   std::atomic<bool> is_stopped_ = false;
-  std::atomic<bool> should_compress_ = false;
   std::atomic<uint64_t> read_count_ = 0;
 
   // Of the thread that writes batches.

@@ -1,18 +1,15 @@
 #include "roles/storage/rocksdb/database_options.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/env.h>
-#include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 
 #include <algorithm>
 
-#include "roles/storage/rocksdb/checked_scan.h"
-#include "roles/storage/rocksdb/cleared_ranges.h"
 #include "roles/storage/rocksdb/compaction_policy.h"
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/merge_operator.h"
+#include "roles/storage/rocksdb/reader/table.h"
 #include "roles/storage/rocksdb/write_pacer.h"
 
 namespace cirrus::rocksdb_engine {
@@ -20,7 +17,6 @@ namespace {
 
 constexpr size_t kMinBatchBytes = 4 * kKibibyte;
 constexpr size_t kMinTableFileBytes = 16 * kKibibyte;
-constexpr size_t kMinCacheShardBytes = 16 * kMebibyte;
 
 // Errors reach the caller as statuses, and the data directory gets no unbounded text file.
 class DiscardingLogger final : public rocksdb::Logger {
@@ -54,32 +50,23 @@ class BackgroundErrorPolicy final : public rocksdb::EventListener {
   ObsoleteFiles& obsolete_files_;
 };
 
+// The reader in reader/ depends on these choices. An index is partitioned, so that its memory need
+// not grow with the data.
 rocksdb::BlockBasedTableOptions make_table_format() {
   rocksdb::BlockBasedTableOptions table;
-  table.block_size = 8 * kKibibyte;
+  table.format_version = 5;
+  table.block_size = kDataBlockBytes;
   table.block_restart_interval = 4;
   table.checksum = rocksdb::kXXH3;
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  return table;
-}
-
-// Below level 0, indexes and filters are partitioned and cached, so that memory does not grow with
-// the data. Those of level 0 are whole and pinned, because every read consults them all.
-rocksdb::BlockBasedTableOptions make_table_options(const EngineOptions& options) {
-  rocksdb::BlockBasedTableOptions table = make_table_format();
-  const int shard_bits = options.block_cache_bytes >= 8 * kMinCacheShardBytes ? 3 : 0;
-  table.block_cache = rocksdb::NewLRUCache(options.block_cache_bytes, shard_bits, false, 0.9,
-                                           nullptr, false, rocksdb::kDontChargeCacheMetadata);
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.index_block_restart_interval = 16;
-  table.partition_filters = true;
-  table.cache_index_and_filter_blocks = true;
-  table.pin_top_level_index_and_filter = true;
-  table.pin_l0_filter_and_index_blocks_in_cache = true;
+  table.no_block_cache = true;
   return table;
 }
 
-rocksdb::Options make_file_options(rocksdb::Env& environment) {
+}  // namespace
+
+rocksdb::Options make_batch_file_options(rocksdb::Env& environment) {
   rocksdb::Options files;
   files.env = &environment;
   files.db_host_id.clear();
@@ -90,63 +77,32 @@ rocksdb::Options make_file_options(rocksdb::Env& environment) {
   files.compaction_readahead_size = 256 * kKibibyte;
   // Writeback in small steps keeps a log's syncs on the same disk short.
   files.bytes_per_sync = 256 * kKibibyte;
-  files.table_properties_collector_factories = {make_cleared_range_collectors()};
+  files.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_format()));
+  files.table_properties_collector_factories = {make_key_filter_collectors(files.num_levels - 1)};
   return files;
 }
-
-void apply_layout(rocksdb::Options& database, TableLayout layout) {
-  if (layout == TableLayout::tiered) {
-    database.compaction_style = rocksdb::kCompactionStyleUniversal;
-    database.compaction_options_universal.max_size_amplification_percent = 25;
-    database.level0_file_num_compaction_trigger = 10;
-    database.num_levels = 16;
-  } else if (layout == TableLayout::separate_values) {
-    database.enable_blob_files = true;
-    database.min_blob_size = 128;
-    database.blob_file_size = 4 * database.target_file_size_base;
-    database.enable_blob_garbage_collection = true;
-    database.blob_garbage_collection_force_threshold = 0.3;
-  }
-}
-
-}  // namespace
 
 size_t get_batch_bytes(const EngineOptions& options) {
   return std::max(options.write_buffer_bytes, kMinBatchBytes);
 }
 
-rocksdb::Options make_batch_file_options(rocksdb::Env& environment) {
-  rocksdb::Options files = make_file_options(environment);
-  rocksdb::BlockBasedTableOptions table = make_table_format();
-  table.no_block_cache = true;
-  files.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  return files;
-}
-
 rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files,
                                        const EngineOptions& options) {
-  rocksdb::Options database = make_file_options(obsolete_files.get_environment());
+  rocksdb::Options database = make_batch_file_options(obsolete_files.get_environment());
   database.create_if_missing = options.create_if_missing;
   enable_merges(database);
   database.info_log = std::make_shared<DiscardingLogger>();
-  database.statistics = make_block_load_statistics();
   database.stats_dump_period_sec = 0;
   database.stats_persist_period_sec = 0;
   database.max_manifest_file_size = 16 * kMebibyte;
 
-  // With every table open, a read that is limited to the block cache never opens a file. Closing
-  // an iterator on the event loop must not delete one either.
-  database.max_open_files = -1;
-  database.avoid_unnecessary_blocking_io = true;
+  // RocksDB opens tables only to compact them, and keeps the filters of an open one in memory.
+  database.max_open_files = 20;
+  database.table_cache_numshardbits = 0;
 
   // A failed write ends the process, so RocksDB must not retry it.
   database.max_bgerror_resume_count = 0;
   database.listeners.push_back(std::make_shared<BackgroundErrorPolicy>(obsolete_files));
-
-  // Batches are ingested as files, so the memtable stays empty. Its size still decides up to which
-  // size a level-0 file has its index pinned.
-  const size_t batch_bytes = get_batch_bytes(options);
-  database.write_buffer_size = 4 * batch_bytes;
 
   // CompactionControl starts compaction, adapts its trigger, compression and rate limit, and
   // throttles writes.
@@ -155,6 +111,7 @@ rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files,
   database.level0_slowdown_writes_trigger = 4 * kMaxLevel0Trigger;
   database.level0_stop_writes_trigger = 4 * kMaxLevel0Trigger;
 
+  const size_t batch_bytes = get_batch_bytes(options);
   // Every batch spans the whole key space, so a compaction of level 0 rewrites the whole base
   // level. A small base level bounds that work, and the space that it needs.
   database.level_compaction_dynamic_level_bytes = true;
@@ -165,11 +122,6 @@ rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files,
   database.rate_limiter = std::make_shared<WritePacer>();
   database.rate_limiter->SetBytesPerSecond(choose_compaction_rate({}, batch_bytes, 0));
   database.ttl = 0;
-  // The last level's filters would be most of all filters, and loading one costs as much as loading
-  // the block that it may exclude.
-  database.optimize_filters_for_hits = true;
-  database.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
-  apply_layout(database, options.layout);
   return database;
 }
 

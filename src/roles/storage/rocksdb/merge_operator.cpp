@@ -68,14 +68,4 @@ void enable_merges(rocksdb::Options& options) {
   options.compaction_filter_factory = std::make_shared<AbsentValueFilterFactory>();
 }
 
-Result<std::optional<Bytes>> read_value(rocksdb::DB& database, const rocksdb::ReadOptions& options,
-                                        BytesView key) {
-  rocksdb::PinnableSlice stored;
-  const rocksdb::Status status =
-      database.Get(options, database.DefaultColumnFamily(), to_slice(key), &stored);
-  if (status.ok()) return std::optional<Bytes>(decode_stored_value(to_view(stored)));
-  if (status.IsNotFound()) return std::nullopt;
-  return to_status(status).get_error();
-}
-
 }  // namespace cirrus::rocksdb_engine

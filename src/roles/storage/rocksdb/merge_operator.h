@@ -6,12 +6,11 @@
 // kAbsentValue, which reads hide and compactions remove. A real value that begins with kAbsentValue
 // is stored with that prefix once more.
 
-#include <rocksdb/db.h>
+#include <rocksdb/options.h>
 
 #include <optional>
 
 #include "base/bytes.h"
-#include "base/error.h"
 
 namespace cirrus::rocksdb_engine {
 
@@ -33,8 +32,5 @@ inline std::optional<BytesView> decode_stored_value(BytesView stored) {
 }
 
 void enable_merges(rocksdb::Options& options);
-
-Result<std::optional<Bytes>> read_value(rocksdb::DB& database, const rocksdb::ReadOptions& options,
-                                        BytesView key);
 
 }  // namespace cirrus::rocksdb_engine

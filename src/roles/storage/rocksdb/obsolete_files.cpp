@@ -78,16 +78,20 @@ void ObsoleteFiles::forbid_deletion() {
   is_forbidden_ = true;
 }
 
-Result<bool> ObsoleteFiles::delete_next_file() {
+Result<bool> ObsoleteFiles::delete_next_file(
+    absl::FunctionRef<bool(const std::string&)> is_in_use) {
   std::unique_lock lock(mutex_);
   if (!is_allowed_ || is_forbidden_ || paths_.empty()) return false;
   rocksdb::IOOptions options;
   if (paths_.size() > kMaxPacedFileCount) options.prio = rocksdb::IOPriority::kIOHigh;
-  const std::string path = paths_.extract(paths_.begin()).value();
+  const std::string path = *paths_.begin();
   lock.unlock();
+  if (is_in_use(path.substr(path.rfind('/')))) return false;
   const rocksdb::Status status = environment_->GetFileSystem()->DeleteFile(path, options, nullptr);
   // RocksDB may have listed the directory and added the file again during its deletion.
   if (!status.IsPathNotFound()) CIRRUS_RETURN_IF_ERROR(to_status(status));
+  lock.lock();
+  paths_.erase(path);
   return true;
 }
 

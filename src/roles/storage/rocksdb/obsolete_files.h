@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <rocksdb/env.h>
 
 #include <memory>
@@ -30,8 +31,8 @@ class ObsoleteFiles {
   // Call it when a write fails. It overrides allow_deletion() until the database is reopened.
   void forbid_deletion();
 
-  // Blocking. Returns false if no file may be deleted now.
-  Result<bool> delete_next_file();
+  // Blocking. Returns false if no file may be deleted now. `is_in_use` takes a slash and a name.
+  Result<bool> delete_next_file(absl::FunctionRef<bool(const std::string&)> is_in_use);
 
  private:
   std::shared_ptr<rocksdb::Env> environment_;

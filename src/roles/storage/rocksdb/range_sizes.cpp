@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "protocol/key_space.h"
-#include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/reader/table_scan.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
@@ -25,60 +25,54 @@ Bytes interpolate_key(BytesView low, BytesView high) {
   return low < key && key <= high ? key : Bytes(high);
 }
 
+// Returns the first key of a scan, which may be a deleted one. Returns nothing after a read error.
+std::optional<Bytes> find_first_key(const TableSet& tables, KeyRangeView range, bool is_reverse) {
+  std::optional<Bytes> first_key;
+  const Result<KeyRange> unread =
+      scan_tables(tables, {range, is_reverse}, [&](BytesView key, BytesView /*value*/) {
+        first_key = key;
+        return false;
+      });
+  if (!unread.is_ok() || unread->is_empty()) return first_key;
+  return is_reverse ? unread->end.substr(0, unread->end.size() - 1) : unread->begin;
+}
+
 // Returns a key in [low, high], two existing keys, with about `target_bytes` between
 // `begin` and it. Moving the bounds to existing keys skips the empty parts of the key space.
-Bytes bisect(rocksdb::DB& database, rocksdb::Iterator& rows, BytesView begin, Bytes low, Bytes high,
+Bytes bisect(const TableSet& tables, const KeyRange& range, Bytes low, Bytes high,
              uint64_t target_bytes, uint64_t tolerance_bytes) {
   for (int seek = 0; seek < kMaxSeekCount && low < high; ++seek) {
     for (int step = 0; step < kStepsPerSeek && low < high; ++step) {
       Bytes middle = interpolate_key(low, high);
-      const uint64_t byte_count = get_file_bytes(database, begin, middle);
+      const uint64_t byte_count = tables.count_file_bytes(range.begin, middle);
       const bool is_close = byte_count <= target_bytes + tolerance_bytes &&
                             byte_count + tolerance_bytes >= target_bytes;
       if (is_close && middle.size() <= kMaxKeyBytes) return middle;
       (byte_count < target_bytes ? low : high) = std::move(middle);
     }
-    rows.Seek(to_slice(low));
-    if (!rows.Valid()) break;
-    low = to_view(rows.key());
-    if (low >= high) break;
-    rows.SeekForPrev(to_slice(high));
-    if (!rows.Valid()) break;
-    high = to_view(rows.key());
+    const std::optional<Bytes> next_key = find_first_key(tables, {low, range.end}, false);
+    if (!next_key.has_value()) break;
+    low = *next_key;
+    high = find_first_key(tables, {low, get_key_after(high)}, true).value_or(low);
   }
   return low;
 }
 
 }  // namespace
 
-uint64_t get_file_bytes(rocksdb::DB& database, BytesView begin, BytesView end) {
-  if (begin >= end) return 0;
-  const rocksdb::Range range(to_slice(begin), to_slice(end));
-  uint64_t byte_count = 0;
-  return database.GetApproximateSizes(&range, 1, &byte_count).ok() ? byte_count : 0;
-}
-
-std::vector<Bytes> find_split_keys_by_bisection(rocksdb::DB& database, const KeyRange& range,
+std::vector<Bytes> find_split_keys_by_bisection(const TableSet& tables, const KeyRange& range,
                                                 size_t part_count) {
-  const rocksdb::Slice begin = to_slice(range.begin);
-  const rocksdb::Slice end = to_slice(range.end);
-  rocksdb::ReadOptions options;
-  options.iterate_lower_bound = &begin;
-  options.iterate_upper_bound = &end;
-  const std::unique_ptr<rocksdb::Iterator> rows(database.NewIterator(options));
-  rows->SeekToLast();
-  if (!rows->Valid()) return {};
-  const Bytes last_key(to_view(rows->key()));
-  rows->SeekToFirst();
-  if (!rows->Valid()) return {};
-  const Bytes first_key(to_view(rows->key()));
+  const std::optional<Bytes> first_key = find_first_key(tables, {range.begin, range.end}, false);
+  const std::optional<Bytes> last_key = find_first_key(tables, {range.begin, range.end}, true);
+  if (!first_key.has_value() || !last_key.has_value()) return {};
 
-  const uint64_t total_bytes = get_file_bytes(database, first_key, last_key);
+  const uint64_t total_bytes = tables.count_file_bytes(*first_key, *last_key);
   std::vector<Bytes> keys;
   for (size_t part = 1; part < part_count; ++part) {
-    const Bytes& low = keys.empty() ? first_key : keys.back();
-    Bytes key = bisect(database, *rows, first_key, low, last_key, total_bytes * part / part_count,
-                       total_bytes / part_count / kToleranceDivisor);
+    const Bytes& low = keys.empty() ? *first_key : keys.back();
+    Bytes key =
+        bisect(tables, {*first_key, range.end}, low, *last_key, total_bytes * part / part_count,
+               total_bytes / part_count / kToleranceDivisor);
     if (key > low) keys.push_back(std::move(key));
   }
   return keys;

@@ -1,8 +1,6 @@
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/db.h>
-#include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <atomic>
@@ -11,15 +9,15 @@
 #include <mutex>
 
 #include "roles/storage/rocksdb/batch_file.h"
-#include "roles/storage/rocksdb/checked_scan.h"
 #include "roles/storage/rocksdb/compaction_control.h"
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/database_options.h"
 #include "roles/storage/rocksdb/file_verification.h"
 #include "roles/storage/rocksdb/manifest_repair.h"
-#include "roles/storage/rocksdb/merge_operator.h"
 #include "roles/storage/rocksdb/posix_environment.h"
 #include "roles/storage/rocksdb/range_sizes.h"
+#include "roles/storage/rocksdb/reader/live_tables.h"
+#include "roles/storage/rocksdb/reader/table_scan.h"
 #include "roles/storage/rocksdb/table_loader.h"
 #include "roles/storage/rocksdb/write_pacer.h"
 
@@ -30,30 +28,21 @@ namespace {
 // Below this many file bytes, block boundaries distort an estimate, so the range is read instead.
 constexpr uint64_t kMaxScannedFileBytes = 64 * kKibibyte;
 
-// A scan ends after this many consecutive tombstones and deleted rows: on the event loop, and on a
-// disk thread.
-constexpr uint64_t kMaxSkippedEntryCount = 1000;
-constexpr uint64_t kMaxBlockingSkippedEntryCount = 32'000;
-
-// A scan seeks in each level-0 file, which costs as much as this many checks of a filter.
+// Searching a range filter costs as much as this many checks of a point filter.
 constexpr uint64_t kReadCountPerScan = 4;
 
 class RocksDbEngine final : public Engine {
  public:
   RocksDbEngine(std::unique_ptr<ObsoleteFiles> obsolete_files,
-                std::unique_ptr<rocksdb::DB> database, rocksdb::ReadOptions memory_read_options,
+                std::unique_ptr<rocksdb::DB> database, const ReaderOptions& reader_options,
                 std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, std::string root_path,
                 const EngineOptions& options)
       : obsolete_files_(std::move(obsolete_files)),
         database_(std::move(database)),
-        memory_read_options_(std::move(memory_read_options)),
+        tables_(*database_, reader_options),
         batch_file_options_(make_batch_file_options(*database_->GetEnv())),
         root_path_(std::move(root_path)),
-        compactions_(*database_, get_batch_bytes(options)),
-        min_cache_bytes_(options.block_cache_bytes) {
-    adapt_to_tables();
-    memory_read_options_.max_skippable_internal_keys = kMaxSkippedEntryCount;
-    blocking_read_options_.max_skippable_internal_keys = kMaxBlockingSkippedEntryCount;
+        compactions_(*database_, tables_, get_batch_bytes(options)) {
     batch_file_options_.rate_limiter = std::move(batch_rate_limiter);
     while (loaders_.size() < kRangeLoaderCount) {
       loaders_.emplace_back(*database_->GetEnv(),
@@ -62,28 +51,37 @@ class RocksDbEngine final : public Engine {
     }
   }
 
+  // Makes reads see the database's current tables.
+  Status refresh_tables() {
+    CIRRUS_RETURN_IF_ERROR(tables_.refresh());
+    compression_ratio_ = sum_tables(*tables_.get_current()).data.get_compression_ratio();
+    return {};
+  }
+
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
     read_count_.fetch_add(1, std::memory_order_relaxed);
-    return read_value(*database_, get_read_options(mode), key);
+    return tables_.get_current()->read_value(key, mode);
   }
 
   Result<KeyRange> scan_part(KeyRangeView range, bool is_reverse, ReadMode mode,
                              RowVisitor visit) override {
     read_count_.fetch_add(kReadCountPerScan, std::memory_order_relaxed);
-    return scan_rows(*database_, get_read_options(mode), range, is_reverse, mode, visit);
+    return scan_tables(*tables_.get_current(), {range, is_reverse, mode}, visit);
   }
 
   Status write(MutationSpan batch) override {
     const std::scoped_lock lock(write_mutex_);
     CIRRUS_RETURN_IF_ERROR(confirm_state());
     const std::string path = get_staging_path("batch");
-    const Result<BatchFile> file = write_batch_file(*database_, batch_file_options_, batch, path);
+    const Result<BatchFile> file =
+        write_batch_file(*tables_.get_current(), database_->GetLatestSequenceNumber(),
+                         batch_file_options_, batch, path);
     CIRRUS_RETURN_IF_ERROR(file);
     if (!file->has_entries) return {};
 
     compactions_.adapt_rate_limit(file->byte_count);
     CIRRUS_RETURN_IF_ERROR(ingest_table(path));
-    compactions_.finish_batch(read_count_.exchange(0), adapt_to_tables());
+    compactions_.finish_batch(read_count_.exchange(0));
     return {};
   }
 
@@ -93,9 +91,13 @@ class RocksDbEngine final : public Engine {
     return compactions_.run_step(boundaries_->list_keys());
   }
   void stop_compaction() override { compactions_.stop(); }
-  Result<bool> delete_obsolete_file() override { return obsolete_files_->delete_next_file(); }
+  Result<bool> delete_obsolete_file() override {
+    CIRRUS_RETURN_IF_ERROR(tables_.refresh());
+    return obsolete_files_->delete_next_file(
+        [this](const std::string& name) { return tables_.find_table(name) != nullptr; });
+  }
 
-  size_t get_index_cache_bytes() const override { return index_cache_bytes_; }
+  size_t get_index_cache_bytes() const override { return tables_.get_index_cache_bytes(); }
 
   void set_write_rate(uint64_t bytes_per_second) override {
     if (batch_file_options_.rate_limiter == nullptr) return;
@@ -127,16 +129,16 @@ class RocksDbEngine final : public Engine {
   }
 
   uint64_t estimate_bytes(const KeyRange& range) override {
-    const uint64_t file_bytes = get_file_bytes(*database_, range.begin, range.end);
+    const uint64_t file_bytes = tables_.get_current()->count_file_bytes(range.begin, range.end);
     if (file_bytes <= kMaxScannedFileBytes) return count_bytes_by_scan(*this, range);
     return static_cast<uint64_t>(static_cast<double>(file_bytes) * compression_ratio_);
   }
 
   std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
-    const uint64_t file_bytes = get_file_bytes(*database_, range.begin, range.end);
+    const uint64_t file_bytes = tables_.get_current()->count_file_bytes(range.begin, range.end);
     return file_bytes <= kMaxScannedFileBytes * part_count
                ? find_split_keys_by_scan(*this, range, part_count)
-               : find_split_keys_by_bisection(*database_, range, part_count);
+               : find_split_keys_by_bisection(*tables_.get_current(), range, part_count);
   }
 
  private:
@@ -162,27 +164,13 @@ class RocksDbEngine final : public Engine {
     rocksdb::IngestExternalFileOptions ingestion;
     ingestion.move_files = true;
     ingestion.write_global_seqno = false;
-    return to_status(database_->IngestExternalFile({path}, ingestion));
-  }
-
-  TableTotals adapt_to_tables() {
-    const TableTotals totals = sum_tables(*database_);
-    compression_ratio_ = totals.data.get_compression_ratio();
-    // The allocator rounds the size of each block up.
-    index_cache_bytes_ = std::min(totals.index_bytes + totals.index_bytes / 8,
-                                  kMaxIndexCacheFactor * min_cache_bytes_);
-    block_cache_->SetCapacity(min_cache_bytes_ + index_cache_bytes_);
-    return totals;
-  }
-
-  const rocksdb::ReadOptions& get_read_options(ReadMode mode) const {
-    return mode == ReadMode::memory_only ? memory_read_options_ : blocking_read_options_;
+    CIRRUS_RETURN_IF_ERROR(to_status(database_->IngestExternalFile({path}, ingestion)));
+    return refresh_tables();
   }
 
   std::unique_ptr<ObsoleteFiles> obsolete_files_;
   std::unique_ptr<rocksdb::DB> database_;
-  rocksdb::ReadOptions memory_read_options_;
-  rocksdb::ReadOptions blocking_read_options_;
+  LiveTables tables_;
   rocksdb::Options batch_file_options_;
   std::string root_path_;
 
@@ -194,19 +182,12 @@ class RocksDbEngine final : public Engine {
   CompactionControl compactions_;
   std::atomic<uint64_t> read_count_ = 0;
   std::atomic<double> compression_ratio_ = 1;
-
-  std::shared_ptr<rocksdb::Cache> block_cache_ =
-      database_->GetOptions()
-          .table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()
-          ->block_cache;
-  size_t min_cache_bytes_;
-  std::atomic<size_t> index_cache_bytes_ = 0;
 };
 
 Result<std::shared_ptr<Engine>> open_engine(
-    std::shared_ptr<rocksdb::Env> environment, const rocksdb::ReadOptions& memory_read_options,
-    std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, int opening_thread_count,
-    FileSystem& file_system, const EngineOptions& options) {
+    std::shared_ptr<rocksdb::Env> environment, const ReaderOptions& reader_options,
+    std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, FileSystem& file_system,
+    const EngineOptions& options) {
   const std::string path = file_system.get_root_path() + "/" + options.directory;
   if (options.create_if_missing) {
     CIRRUS_RETURN_IF_ERROR(file_system.create_directory(options.directory));
@@ -222,14 +203,15 @@ Result<std::shared_ptr<Engine>> open_engine(
     obsolete_files->add_file(fmt::format("{}/{}", path, name));
   }
   rocksdb::Options database_options = make_database_options(*obsolete_files, options);
-  database_options.max_file_opening_threads = opening_thread_count;
   database_options.sst_partitioner_factory = std::make_shared<TableBoundaries>();
   rocksdb::DB* database = nullptr;
   CIRRUS_RETURN_IF_ERROR(
       to_repeatable_status(rocksdb::DB::Open(database_options, path, &database)));
-  return std::make_shared<RocksDbEngine>(
-      std::move(obsolete_files), std::unique_ptr<rocksdb::DB>(database), memory_read_options,
+  auto engine = std::make_shared<RocksDbEngine>(
+      std::move(obsolete_files), std::unique_ptr<rocksdb::DB>(database), reader_options,
       std::move(batch_rate_limiter), file_system.get_root_path(), options);
+  CIRRUS_RETURN_IF_ERROR(engine->refresh_tables());
+  return engine;
 }
 
 }  // namespace
@@ -237,21 +219,18 @@ Result<std::shared_ptr<Engine>> open_engine(
 
 Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
                                                     const EngineOptions& options) {
-  constexpr int kOpeningThreadCount = 16;
-  rocksdb::ReadOptions page_cache_reads;
-  page_cache_reads.io_timeout = std::chrono::microseconds(1);
+  const rocksdb_engine::ReaderOptions reader_options{.data_cache_bytes = options.block_cache_bytes,
+                                                     .opening_thread_count = 16,
+                                                     .has_nonblocking_reads = true};
   return rocksdb_engine::open_engine(
-      rocksdb_engine::make_posix_environment(*file_system.get_library_call_timer()),
-      page_cache_reads, std::make_shared<rocksdb_engine::WritePacer>(), kOpeningThreadCount,
-      file_system, options);
+      rocksdb_engine::make_posix_environment(*file_system.get_library_call_timer()), reader_options,
+      std::make_shared<rocksdb_engine::WritePacer>(), file_system, options);
 }
 
 Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::Env> environment,
                                                        FileSystem& file_system,
                                                        const EngineOptions& options) {
-  rocksdb::ReadOptions block_cache_reads;
-  block_cache_reads.read_tier = rocksdb::kBlockCacheTier;
-  return rocksdb_engine::open_engine(std::move(environment), block_cache_reads, nullptr, 1,
+  return rocksdb_engine::open_engine(std::move(environment), {options.block_cache_bytes}, nullptr,
                                      file_system, options);
 }
 

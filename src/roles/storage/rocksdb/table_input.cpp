@@ -50,7 +50,7 @@ class CachedInput final : public rocksdb::FSRandomAccessFile {
  public:
   CachedInput(FileDescriptor descriptor, std::string path)
       : descriptor_(std::move(descriptor)), path_(std::move(path)) {
-    // RocksDB reads ahead by itself.
+    // Scans and compactions read ahead by themselves.
     posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
   }
 
@@ -59,10 +59,8 @@ class CachedInput final : public rocksdb::FSRandomAccessFile {
                          rocksdb::IODebugContext* /*debug_context*/) const override {
     *result = {};
     if (options.timeout.count() == 0) return read_pages(offset, size, 0, *result, buffer);
-    MissedBlocks* blocks = MissedBlocks::get_current();
-    if (blocks == nullptr || direct_descriptor_ == nullptr) {
-      return read_pages(offset, size, RWF_NOWAIT, *result, buffer);
-    }
+    MissedBlocks* blocks = get_missed_blocks();
+    if (blocks == nullptr) return read_pages(offset, size, RWF_NOWAIT, *result, buffer);
     if (const std::optional<BytesView> bytes =
             blocks->find_bytes(direct_descriptor_, offset, size)) {
       *result = {buffer, bytes->copy(buffer, size)};
@@ -72,13 +70,31 @@ class CachedInput final : public rocksdb::FSRandomAccessFile {
         read_pages(offset, size, RWF_NOWAIT, *result, buffer).ok()) {
       return {};
     }
-    const uint64_t begin = offset / alignment_ * alignment_;
-    const uint64_t end = (offset + size + alignment_ - 1) / alignment_ * alignment_;
-    blocks->add_request({direct_descriptor_, alignment_, begin, end - begin});
+    add_request(*blocks, offset, size);
     return rocksdb::IOStatus::TimedOut();
   }
 
+  rocksdb::IOStatus Prefetch(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
+                             rocksdb::IODebugContext* /*debug_context*/) override {
+    if (options.timeout.count() == 0) {
+      posix_fadvise(descriptor_.get(), offset, size, POSIX_FADV_WILLNEED);
+    } else if (MissedBlocks* blocks = get_missed_blocks()) {
+      add_request(*blocks, offset, size);
+    }
+    return {};
+  }
+
  private:
+  MissedBlocks* get_missed_blocks() const {
+    return direct_descriptor_ == nullptr ? nullptr : MissedBlocks::get_current();
+  }
+
+  void add_request(MissedBlocks& blocks, uint64_t offset, size_t size) const {
+    const uint64_t begin = offset / alignment_ * alignment_;
+    const uint64_t end = (offset + size + alignment_ - 1) / alignment_ * alignment_;
+    blocks.add_request({direct_descriptor_, alignment_, begin, end - begin});
+  }
+
   rocksdb::IOStatus read_pages(uint64_t offset, size_t size, int flags, rocksdb::Slice& result,
                                char* buffer) const {
     size_t filled = 0;

@@ -15,7 +15,8 @@ Status TableLoader::begin(BytesView end_key) {
 Status TableLoader::add_rows(const KeyValueList& rows) {
   for (const KeyValueView& row : rows) {
     if (!table_.has_value()) {
-      const rocksdb::Options options = make_batch_file_options(environment_);
+      rocksdb::Options options = make_batch_file_options(environment_);
+      options.table_properties_collector_factories.clear();  // The last level needs no filters.
       table_.emplace(rocksdb::EnvOptions(options), options, nullptr, false);
       CIRRUS_RETURN_IF_ERROR(to_status(table_->Open(path_)));
     }

@@ -1,16 +1,11 @@
 #include "roles/storage/rocksdb/table_properties.h"
 
-#include "base/checksum.h"
 #include "base/serialization.h"
+#include "roles/storage/rocksdb/reader/block_file.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
 
-// The footer begins with the checksum type and the handle of the metaindex block.
-constexpr uint64_t kFooterBytes = 53;
-// The compression type and the checksum follow each block.
-constexpr uint64_t kTrailerBytes = 5;
-constexpr uint32_t kCompressionTypeFactor = 0x6b9083d9;
 constexpr BytesView kPropertiesKey = "rocksdb.properties";
 
 // Returns nothing unless all `size` bytes can be read.
@@ -22,19 +17,9 @@ Bytes read_exactly(TableRead read, uint64_t offset, uint64_t size) {
 // Returns the block that `handle` begins with, and its trailer, or nothing.
 Bytes read_block(TableRead read, BytesView handle, uint64_t file_bytes) {
   Reader reader(handle);
-  const uint64_t offset = reader.read_varint();
-  const uint64_t size = reader.read_varint();
+  const auto [offset, size] = BlockHandle::decode(reader);
   if (reader.has_failed() || size > file_bytes) return {};
-  return offset > file_bytes ? Bytes() : read_exactly(read, offset, size + kTrailerBytes);
-}
-
-// RocksDB's kXXH3 checksum.
-bool has_valid_checksum(BytesView block) {
-  Reader reader(block);
-  const auto hash =
-      static_cast<uint32_t>(compute_checksum(reader.read_raw(block.size() - kTrailerBytes)));
-  const auto compression_type = reader.read_fixed<uint8_t>();
-  return reader.read_fixed<uint32_t>() == (hash ^ (compression_type * kCompressionTypeFactor));
+  return offset > file_bytes ? Bytes() : read_exactly(read, offset, size + kBlockTrailerBytes);
 }
 
 }  // namespace

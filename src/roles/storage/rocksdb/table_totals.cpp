@@ -1,27 +1,26 @@
 #include "roles/storage/rocksdb/table_totals.h"
 
-#include <rocksdb/db.h>
+#include "roles/storage/rocksdb/reader/table_set.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
 
-void add_table(DataSize& size, const rocksdb::TableProperties& table) {
-  constexpr uint64_t kInternalKeySuffixBytes = 8;
-  size.row_bytes +=
-      table.raw_key_size + table.raw_value_size - kInternalKeySuffixBytes * table.num_entries;
-  size.file_bytes += table.data_size;
+void add_table(DataSize& size, const TableStatistics& table) {
+  size.row_bytes += table.row_bytes;
+  size.file_bytes += table.data_bytes;
 }
 
 }  // namespace
 
-TableTotals sum_tables(rocksdb::DB& database) {
-  rocksdb::TablePropertiesCollection tables;
-  if (!database.GetPropertiesOfAllTables(&tables).ok()) return {};
+TableTotals sum_tables(const TableSet& tables) {
   TableTotals totals;
-  for (const auto& [path, table] : tables) {
-    add_table(totals.data, *table);
-    if (table->compression_name == "LZ4") add_table(totals.compressed_data, *table);
-    totals.index_bytes += table->index_size + table->filter_size;
+  for (const SortedRun& run : tables.runs) {
+    for (const FilteredTable& entry : run.tables) {
+      const TableStatistics& table = entry.table->get_statistics();
+      add_table(totals.data, table);
+      if (table.is_compression_enabled) add_table(totals.compressed_data, table);
+      totals.index_bytes += table.index_bytes;
+    }
   }
   return totals;
 }

@@ -2,11 +2,9 @@
 
 #include <cstdint>
 
-namespace rocksdb {
-class DB;
-}
-
 namespace cirrus::rocksdb_engine {
+
+struct TableSet;
 
 struct DataSize {
   uint64_t row_bytes = 0;   // Of the keys and values.
@@ -21,9 +19,9 @@ struct DataSize {
 struct TableTotals {
   DataSize data;
   DataSize compressed_data;  // Of the tables that were written with compression enabled.
-  uint64_t index_bytes = 0;  // Filters included.
+  uint64_t index_bytes = 0;
 };
 
-TableTotals sum_tables(rocksdb::DB& database);
+TableTotals sum_tables(const TableSet& tables);
 
 }  // namespace cirrus::rocksdb_engine

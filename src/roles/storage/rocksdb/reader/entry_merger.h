@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/atomic_operation_list.h"
+#include "roles/storage/rocksdb/merge_operator.h"
+#include "roles/storage/rocksdb/reader/table.h"
+
+namespace cirrus::rocksdb_engine {
+
+// Computes a key's value from its entries, newest first.
+class EntryMerger {
+ public:
+  // Returns whether `entry` hides all older ones. Its bytes must then last while the value is used.
+  bool add_entry(const TableEntry& entry) {
+    CIRRUS_ASSERT(entry.type <= TableEntry::Type::operands);
+    if (entry.type == TableEntry::Type::operands) operands_.insert(0, entry.bytes);
+    if (entry.type == TableEntry::Type::value) base_ = decode_stored_value(entry.bytes);
+    return entry.type != TableEntry::Type::operands;
+  }
+
+  // Ends the key. The result lasts until the next call.
+  std::optional<BytesView> take_value() {
+    const std::optional<BytesView> base = std::exchange(base_, std::nullopt);
+    if (operands_.empty()) return base;
+    AtomicOperationList operations;
+    const bool is_valid = operations.append_encoded(std::exchange(operands_, {}));
+    CIRRUS_ASSERT(is_valid);
+    return merged_value_ = operations.apply_to(std::optional<Bytes>(base));
+  }
+
+ private:
+  std::optional<BytesView> base_;
+  Bytes operands_;  // An encoded AtomicOperationList.
+  std::optional<Bytes> merged_value_;
+};
+
+}  // namespace cirrus::rocksdb_engine

@@ -1,0 +1,133 @@
+#include "roles/storage/rocksdb/reader/table.h"
+
+#include <rocksdb/table.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace cirrus::rocksdb_engine {
+namespace {
+
+constexpr int kTypeBitCount = 8;
+
+Version get_sequence_number(const BlockCursor& rows) {
+  return static_cast<Version>(rows.get_tag() >> kTypeBitCount);
+}
+
+// The result is empty if `block` lacks the property.
+BytesView find_property(BytesView block, BytesView name) {
+  BlockCursor cursor(block, BlockFormat::properties);
+  return cursor.seek_at_or_after(name) && cursor.get_key() == name ? cursor.get_value()
+                                                                   : BytesView();
+}
+
+BlockHandle find_handle(BytesView metaindex, BytesView name) {
+  Reader reader(find_property(metaindex, name));
+  return BlockHandle::decode(reader);
+}
+
+// Refines `position` with one level of an index, for the block that may hold `key`. The key of an
+// index entry is at or after the last key of its block, and before the first key of the next one.
+void search_index(BytesView index, BytesView key, bool is_reverse, BlockPosition& position) {
+  BlockCursor cursor(index, BlockFormat::index);
+  const bool has_block = cursor.seek_at_or_after(key);
+  position.handle = has_block ? std::optional(cursor.get_handle()) : std::nullopt;
+  if (is_reverse ? cursor.seek_before(key) : has_block) {
+    position.next_bound = get_key_after(cursor.get_key());
+  }
+}
+
+}  // namespace
+
+Status Table::open() {
+  const Result<BlockFile::Footer> footer = file_.open();
+  CIRRUS_RETURN_IF_ERROR(footer);
+  Result<Bytes> index = file_.read_block(footer->index, ReadMode::blocking);
+  CIRRUS_RETURN_IF_ERROR(index);
+  top_index_ = *std::move(index);
+
+  const Result<Bytes> metaindex = file_.read_block(footer->metaindex, ReadMode::blocking);
+  CIRRUS_RETURN_IF_ERROR(metaindex);
+  properties_handle_ = find_handle(*metaindex, "rocksdb.properties");
+  CIRRUS_RETURN_IF_ERROR(read_properties());
+  const BlockHandle tombstones = find_handle(*metaindex, "rocksdb.range_del");
+  return tombstones.size == 0 ? Status() : read_range_tombstones(tombstones);
+}
+
+Status Table::read_properties() {
+  const Result<Bytes> block = file_.read_block(properties_handle_, ReadMode::blocking);
+  CIRRUS_RETURN_IF_ERROR(block);
+  const auto get_number = [&](BytesView name) {
+    return Reader(find_property(*block, name)).read_varint();
+  };
+  if (get_number("rocksdb.index.key.is.user.key") == 0 ||
+      get_number("rocksdb.index.value.is.delta.encoded") == 0) {
+    return file_.make_damage_error("an unknown index format");
+  }
+  is_index_partitioned_ = get_number("rocksdb.block.based.table.index.type") ==
+                          rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  const uint64_t entry_count = get_number("rocksdb.num.entries");
+  statistics_ = {.entry_count = entry_count,
+                 .deletion_count = get_number("rocksdb.deleted.keys"),
+                 .row_bytes = get_number("rocksdb.raw.key.size") - sizeof(uint64_t) * entry_count +
+                              get_number("rocksdb.raw.value.size"),
+                 .data_bytes = get_number("rocksdb.data.size"),
+                 .index_bytes = get_number("rocksdb.index.size"),
+                 .point_filter_bytes = find_property(*block, kPointFilterProperty).size(),
+                 .range_filter_bytes = find_property(*block, kRangeFilterProperty).size(),
+                 .is_compression_enabled = find_property(*block, "rocksdb.compression") == "LZ4"};
+  return {};
+}
+
+// A compaction copies a tombstone whole into each output, but it applies only to that table's keys.
+Status Table::read_range_tombstones(BlockHandle handle) {
+  const Result<Bytes> block = file_.read_block(handle, ReadMode::blocking);
+  CIRRUS_RETURN_IF_ERROR(block);
+  const KeyRange table_range{first_key_, last_key_};
+  std::vector<Span> tombstones;
+  for (BlockCursor cursor(*block, BlockFormat::rows); cursor.move_to_next();) {
+    const KeyRange range{Bytes(cursor.get_key()), Bytes(cursor.get_value())};
+    tombstones.push_back({range.intersect(table_range), get_sequence_number(cursor)});
+  }
+  std::ranges::stable_sort(tombstones, {}, &Span::version);
+  for (const Span& tombstone : tombstones) {
+    if (!tombstone.range.is_empty()) range_tombstones_.assign(tombstone);
+  }
+  return {};
+}
+
+Result<KeyFilters> Table::read_filters() const {
+  const Result<Bytes> block = file_.read_block(properties_handle_, ReadMode::blocking);
+  CIRRUS_RETURN_IF_ERROR(block);
+  return KeyFilters{Bytes(find_property(*block, kPointFilterProperty)),
+                    Bytes(find_property(*block, kRangeFilterProperty))};
+}
+
+Result<BlockPosition> Table::find_block(BytesView bound, bool is_reverse, ReadMode mode) const {
+  // The key just before such a bound may be the last one of its block.
+  if (is_reverse && bound.ends_with('\0')) bound.remove_suffix(1);
+  BlockPosition position;
+  search_index(top_index_, bound, is_reverse, position);
+  if (!is_index_partitioned_ || !position.handle.has_value()) return position;
+  const Result<CachedBlock> partition =
+      file_.read_cached_block(*position.handle, mode, rocksdb::Cache::Priority::HIGH);
+  CIRRUS_RETURN_IF_ERROR(partition);
+  search_index(partition->get_bytes(), bound, is_reverse, position);
+  return position;
+}
+
+TableEntry Table::get_entry(const BlockCursor& rows) const {
+  const Span* tombstone = range_tombstones_.find(rows.get_key());
+  if (tombstone != nullptr && tombstone->version > get_sequence_number(rows)) return {};
+  return {TableEntry::Type{static_cast<uint8_t>(rows.get_tag())}, rows.get_value()};
+}
+
+Result<uint64_t> Table::find_offset(BytesView key) const {
+  if (key <= first_key_) return uint64_t{0};
+  if (key > last_key_) return statistics_.data_bytes;
+  const Result<BlockPosition> position = find_block(key, false, ReadMode::blocking);
+  CIRRUS_RETURN_IF_ERROR(position);
+  return position->handle.has_value() ? position->handle->offset : statistics_.data_bytes;
+}
+
+}  // namespace cirrus::rocksdb_engine

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <rocksdb/metadata.h>
+
+#include <optional>
+
+#include "roles/storage/rocksdb/reader/block_file.h"
+#include "roles/storage/rocksdb/reader/key_filters.h"
+#include "roles/storage/rows/span_map.h"
+
+namespace cirrus::rocksdb_engine {
+
+using storage::Span;
+using storage::SpanMap;
+
+// The target size of a data block. Extended to whole sectors, its read is about 8 kB.
+inline constexpr size_t kDataBlockBytes = 7680;
+
+// What one table holds for a key.
+struct TableEntry {
+  // RocksDB's numbers.
+  enum class Type : uint8_t { deletion = 0, value = 1, operands = 2 };
+
+  Type type = Type::deletion;
+  BytesView bytes;
+};
+
+struct TableStatistics {
+  uint64_t entry_count = 0;
+  uint64_t deletion_count = 0;
+  uint64_t row_bytes = 0;   // Of the keys and values.
+  uint64_t data_bytes = 0;  // Of the data blocks in the file.
+  uint64_t index_bytes = 0;
+  uint64_t point_filter_bytes = 0;
+  uint64_t range_filter_bytes = 0;
+  bool is_compression_enabled = false;
+};
+
+// Where a read continues from a bound; see KeyFilters::advance_bound().
+struct BlockPosition {
+  std::optional<BlockHandle> handle;  // Empty if the bound is after all blocks.
+  std::optional<Bytes> next_bound;    // Empty if the table has no further block.
+};
+
+// An open table file. Once it is open it never changes, so any thread may read it.
+class Table {
+ public:
+  Table(const BlockFile::Context& context, const rocksdb::SstFileMetaData& metadata)
+      : file_(context, metadata.db_path + metadata.name, metadata.size),
+        first_key_(metadata.smallestkey),
+        last_key_(metadata.largestkey) {}
+
+  Status open();
+
+  // `last_key` may be the end of a range tombstone, and then also the next table's first key.
+  const Bytes& get_first_key() const { return first_key_; }
+  const Bytes& get_last_key() const { return last_key_; }
+
+  const BlockFile& get_file() const { return file_; }
+  const TableStatistics& get_statistics() const { return statistics_; }
+
+  // Each has its sequence number as the version, and hides all entries of older sorted runs.
+  const SpanMap& get_range_tombstones() const { return range_tombstones_; }
+
+  Result<KeyFilters> read_filters() const;
+
+  Result<BlockPosition> find_block(BytesView bound, bool is_reverse, ReadMode mode) const;
+  Result<CachedBlock> read_rows(BlockHandle handle, ReadMode mode) const {
+    return file_.read_cached_block(handle, mode, rocksdb::Cache::Priority::LOW);
+  }
+  TableEntry get_entry(const BlockCursor& rows) const;
+
+  // The bytes of the data blocks before `key`. Blocking.
+  Result<uint64_t> find_offset(BytesView key) const;
+
+ private:
+  Status read_properties();
+  Status read_range_tombstones(BlockHandle handle);
+
+  BlockFile file_;
+  Bytes first_key_;
+  Bytes last_key_;
+  // Its entries point to index partitions or else to data blocks.
+  Bytes top_index_;
+  bool is_index_partitioned_ = false;
+  SpanMap range_tombstones_;
+  BlockHandle properties_handle_;
+  TableStatistics statistics_;
+};
+
+}  // namespace cirrus::rocksdb_engine

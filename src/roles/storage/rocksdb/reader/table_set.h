@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "roles/storage/rocksdb/reader/table.h"
+
+namespace cirrus::rocksdb_engine {
+
+struct FilteredTable {
+  const Bytes& get_first_key() const { return table->get_first_key(); }
+  const Bytes& get_last_key() const { return table->get_last_key(); }
+
+  std::shared_ptr<const Table> table;
+  std::shared_ptr<const KeyFilters> filters;  // Null if none is in memory.
+};
+
+// A level-0 table, or a whole lower level in key order. It has at most one entry for a key.
+struct SortedRun {
+  // Both return null if there is none for `key`.
+  const FilteredTable* find_table(BytesView key) const;
+  const Span* find_range_tombstone(BytesView key) const;
+
+  std::vector<FilteredTable> tables;
+  bool has_range_tombstones = false;
+};
+
+// One consistent state of a database. Any thread may read it.
+struct TableSet {
+  Result<std::optional<Bytes>> read_value(BytesView key, ReadMode mode) const;
+
+  // The file bytes of [begin, end), to the nearest block, or 0 after a read error. Rows that await
+  // compaction count too. Blocking.
+  uint64_t count_file_bytes(BytesView begin, BytesView end) const;
+
+  std::vector<SortedRun> runs;  // Newest first.
+  size_t filter_bytes = 0;      // In memory.
+};
+
+}  // namespace cirrus::rocksdb_engine
