@@ -8,6 +8,9 @@ The scenario `evacuation` starts three teams without a spare, kills one member u
 and later starts an empty node. It fails if a survivor becomes suspect, if the cluster is ever
 unavailable, if a transaction takes over 2 s, or if the cluster does not end fully replicated.
 
+The scenario `reboot` starts two teams, and stops one member under load during a maintenance of its
+zone. It fails if any data is copied, or on the conditions of `evacuation`.
+
 A directory from an earlier run of the same scenario is reused, which skips the loading.
 """
 
@@ -22,9 +25,11 @@ import re
 import shutil
 import signal
 import socket
+import statistics
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -146,10 +151,14 @@ def wait_until_refused(address: str) -> None:
             time.sleep(0.05)
 
 
-def destroy_node(node: Any) -> None:
-    """Kills the node and hides its files, whose deletion would load the survivors' disk."""
+def kill_node(node: Any) -> None:
     os.kill(node["pid"], signal.SIGKILL)
     wait_until_refused(node["address"])
+
+
+def destroy_node(node: Any) -> None:
+    """Kills the node and hides its files, whose deletion would load the survivors' disk."""
+    kill_node(node)
     directory = Path(node["data_directory"])
     directory.rename(directory.with_name("wiped"))
 
@@ -230,17 +239,61 @@ def print_fetch_rate(statuses: list[Any]) -> None:
     print(f"shard moves fetched {byte_count / 1e6:.0f} MB in {seconds:.1f} s")
 
 
-def count_fetched_bytes(status: Any) -> float:
+def sum_metric(status: Any, name: str) -> float:
     roles = (role for node in status["nodes"] for role in node["metrics"])
-    return sum(float(role.get("fetched_bytes_total", 0)) for role in roles)
+    return sum(float(role.get(name, 0)) for role in roles)
+
+
+def count_fetched_bytes(status: Any) -> float:
+    return sum_metric(status, "fetched_bytes_total")
+
+
+def print_latency_by_phase(report: Any, statuses: list[Any]) -> None:
+    """Compares the seconds in which shard moves fetched bytes with the others."""
+    moving_seconds = {
+        int(current["seconds"])
+        for previous, current in itertools.pairwise(statuses)
+        if count_fetched_bytes(current) > count_fetched_bytes(previous)
+    }
+    for label, is_moving in (("without moves", False), ("during moves", True)):
+        pairs = [
+            pair
+            for second, pair in enumerate(report["p99_by_second"])
+            if (second in moving_seconds) == is_moving
+        ]
+        medians = (statistics.median(map(float, kind)) for kind in zip(*pairs, strict=True))
+        print(f"median second {label}, read-only and writing p99 in ms:", *medians)
 
 
 def measure_evacuation(cluster: Cluster, disk: DiskMonitor) -> None:
+    measure_outage(cluster, disk, destroy_node)
+
+
+def measure_reboot(cluster: Cluster, disk: DiskMonitor) -> None:
+    def begin_reboot(node: Any) -> None:
+        cluster.run(
+            "maintenance", "-C", cluster.cluster_file, "--zone", node["zone"], "--duration", 3600
+        )
+        kill_node(node)
+
+    statuses = measure_outage(cluster, disk, begin_reboot)
+    last_degraded = max(
+        index for index, each in enumerate(statuses) if not each["fully_replicated"]
+    )
+    for name in ("rebuilds_total", "fetched_bytes_total"):
+        if sum_metric(statuses[last_degraded + 1], name) > sum_metric(statuses[0], name):
+            raise SystemExit(f"{name} has grown during the reboot")
+
+
+def measure_outage(
+    cluster: Cluster, disk: DiskMonitor, stop_node: Callable[[Any], None]
+) -> list[Any]:
+    """Returns the samples of the status."""
     options = cluster.options
     while any(team["incoming_shard_count"] for team in cluster.get_status()["teams"]):
         time.sleep(1)
     mix = cluster.start_mix("--rate", options.rate, "--duration", options.duration)
-    destroy_node(cluster.list_members()[0])
+    stop_node(cluster.list_members()[0])
     start_time = time.monotonic()
     statuses: list[Any] = []
     repair_seconds = next_print_seconds = 0.0
@@ -266,6 +319,7 @@ def measure_evacuation(cluster: Cluster, disk: DiskMonitor) -> None:
     disk.print_last(options.duration)
     print_peak_memory(cluster)
     print_fetch_rate(statuses)
+    print_latency_by_phase(report, statuses)
     suspects = {node["address"] for each in statuses for node in each["nodes"] if node["suspect"]}
     unavailable_count = sum(not status["available"] for status in statuses)
     max_seconds = report["max_latency_ms"] / 1000
@@ -279,11 +333,14 @@ def measure_evacuation(cluster: Cluster, disk: DiskMonitor) -> None:
     )
     if suspects or unavailable_count or max_seconds > MAX_TRANSACTION_SECONDS or not is_repaired:
         raise SystemExit("the repair missed a requirement")
+    return statuses
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenario", choices=["rebuild", "evacuation"], default="rebuild")
+    parser.add_argument(
+        "--scenario", choices=["rebuild", "evacuation", "reboot"], default="rebuild"
+    )
     parser.add_argument(
         "--directory", type=Path, required=True, help="needs 60 GB, or 36 GB for evacuation"
     )
@@ -298,12 +355,17 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--memory", default="2GiB", help="of each node")
     parser.add_argument("--rate", type=float, default=60_000, help="transactions/s in evacuation")
     parser.add_argument(
-        "--replacement-delay", type=float, default=150, help="seconds until the empty node starts"
+        "--replacement-delay", type=float, default=150, help="seconds until the node starts again"
     )
     parser.set_defaults(measure_repair=measure_rebuild, storage_node_count=4)
     if parser.parse_args().scenario == "evacuation":
         parser.set_defaults(measure_repair=measure_evacuation, storage_node_count=9)
         parser.set_defaults(gigabytes=1.5, duration=330, settle=20, memory="256MiB")
+    if parser.parse_args().scenario == "reboot":
+        parser.set_defaults(measure_repair=measure_reboot, storage_node_count=6)
+        parser.set_defaults(
+            gigabytes=0, rate=10_000, replacement_delay=600, duration=660, settle=40
+        )
     return parser.parse_args()
 
 

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/probe.h"
+#include "roles/distributor/evacuation_choice.h"
 #include "roles/distributor/team_planner.h"
 
 namespace cirrus::distributor {
@@ -34,47 +35,6 @@ struct TeamLoad {
   bool has_suspect = false;
 };
 
-// The survivors of an evacuated team become spares, which repair other teams with a third of the
-// bytes. `teams` has the count of surviving zones and the id of each team that lacks a member.
-std::set<TeamId> select_donor_teams(const std::set<std::pair<size_t, TeamId>>& teams,
-                                    size_t replica_count) {
-  size_t missing_count = 0;
-  for (const auto& [survivor_count, id] : teams) missing_count += replica_count - survivor_count;
-  std::set<TeamId> donors;
-  for (const auto& [survivor_count, id] : teams) {
-    if (donors.size() * replica_count < missing_count || survivor_count <= replica_count / 2) {
-      donors.insert(id);
-    } else {
-      CIRRUS_PROBE("a team waits for the survivors of another one");
-    }
-  }
-  return donors;
-}
-
-// Unlike a loss or a drain, suspicion may be the effect of load, to which each evacuation adds. So
-// suspects are evacuated last and one zone at a time, and a repair cannot cascade.
-std::set<TeamId> select_current_evacuations(const std::set<TeamId>& incomplete_teams,
-                                            const Metadata& metadata, const NodeCensus& census) {
-  const size_t replica_count = census.get_configuration().replica_count;
-  std::set<std::pair<size_t, TeamId>> teams_with_loss;
-  std::map<std::string_view, std::set<TeamId>> teams_by_suspect_zone;
-  for (const TeamId id : incomplete_teams) {
-    std::set<std::string_view> zones;
-    for (const TeamMember& member : metadata.find_team(id)->members) {
-      const MemberState state = census.get_member_state(id, member);
-      if (state == MemberState::lost || census.get_configuration().is_drained(member.node.id))
-        continue;
-      zones.insert(member.node.zone);
-      if (state == MemberState::leaving) teams_by_suspect_zone[member.node.zone].insert(id);
-    }
-    if (zones.size() < replica_count) teams_with_loss.emplace(zones.size(), id);
-  }
-  if (!teams_with_loss.empty() || teams_by_suspect_zone.empty()) {
-    return select_donor_teams(teams_with_loss, replica_count);
-  }
-  return teams_by_suspect_zone.begin()->second;
-}
-
 class MovePlanner {
  public:
   MovePlanner(const Metadata& metadata, const NodeCensus& census, const ShardLayout& layout,
@@ -87,7 +47,7 @@ class MovePlanner {
     for (const auto& [id, team] : metadata.get_teams()) {
       teams_[id] = assess_team(team, census, incomplete_teams.contains(id));
     }
-    for (const TeamId id : select_current_evacuations(incomplete_teams, metadata, census)) {
+    for (const TeamId id : select_current_evacuations(incomplete_teams, metadata, census, layout)) {
       teams_.at(id).is_evacuating = true;
     }
     for (const PlacedShard& shard : layout.shards) {

@@ -20,8 +20,12 @@ ShardMover::ShardMover(RoleContext context, MetadataEditor& editor, const NodeCe
       tasks_(context.runtime.get_scheduler()) {}
 
 void ShardMover::supervise_moves() {
-  for (const auto entry : context_.metadata.get_metadata().get_shards()) {
-    if (entry.value.destination != kNoTeam && supervised_ranges_.insert(entry.get_range()).second) {
+  const Metadata& metadata = context_.metadata.get_metadata();
+  incomplete_teams_ = find_teams_to_evacuate(metadata, census_);
+  for (const auto entry : metadata.get_shards()) {
+    if (entry.value.destination == kNoTeam) continue;
+    if (incomplete_teams_.contains(entry.value.owner)) evacuated_ranges_.insert(entry.get_range());
+    if (supervised_ranges_.insert(entry.get_range()).second) {
       tasks_.spawn(supervise_move(entry.get_range(), entry.value));
     }
   }
@@ -59,6 +63,7 @@ Task<> ShardMover::supervise_move(KeyRange range, Shard shard) {
                        "{} from team {} to team {}", range.to_string(), shard.owner,
                        shard.destination);
   supervised_ranges_.erase(range);
+  evacuated_ranges_.erase(range);
 }
 
 Task<> ShardMover::collect_confirmations(const KeyRange& range, TeamId team_id,
@@ -91,7 +96,11 @@ Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRan
   const Team& destination = *metadata.find_team(shard.destination);
   const size_t required_count = std::clamp<size_t>(census_.count_surviving_members(source), 1,
                                                    census_.get_configuration().replica_count);
-  if (!can_receive_shards(destination, census_) ||
+  // It would slow the team's rebuild down, and balancing would reverse it.
+  const bool is_obsolete =
+      evacuated_ranges_.contains(range) && !incomplete_teams_.contains(source.id);
+  if (is_obsolete) CIRRUS_PROBE("an evacuation ends because its team has regained a member");
+  if (is_obsolete || !can_receive_shards(destination, census_) ||
       census_.count_surviving_members(destination) < required_count) {
     CIRRUS_PROBE("a shard move is cancelled");
     return Changes{AssignShard{range, {shard.owner}}};

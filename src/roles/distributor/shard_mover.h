@@ -9,6 +9,7 @@ namespace cirrus::distributor {
 
 // Ends the moves that the metadata shows as running: it switches a shard's owner once the
 // destination's copies are durable, or cancels the move if the destination cannot receive.
+// It also cancels an evacuation whose team has regained a member.
 class ShardMover {
  public:
   ShardMover(RoleContext context, MetadataEditor& editor, const NodeCensus& census);
@@ -38,6 +39,9 @@ class ShardMover {
   MetadataEditor& editor_;
   const NodeCensus& census_;
   std::set<KeyRange> supervised_ranges_;
+  // The supervised ranges whose owner has lacked a member, and the teams that lack one now.
+  std::set<KeyRange> evacuated_ranges_;
+  std::set<TeamId> incomplete_teams_;
   uint64_t completed_move_count_ = 0;
   TaskGroup tasks_;
 };

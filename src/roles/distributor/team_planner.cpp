@@ -42,8 +42,11 @@ class TeamPlanner {
     if (std::ranges::any_of(metadata.get_teams(), lacks_source)) {
       std::erase_if(spares_, [](const NodeReport* spare) { return spare->storage->is_stranded; });
     }
-    // Random order gives the nodes of one machine different teammates, which spreads its repair.
     random.shuffle(spares_);
+    for (const auto& [id, team] : metadata.get_teams()) {
+      const auto& zones = zones_by_team_.emplace_back(get_staying_zones(team, census));
+      if (zones.size() < replica_count_) incomplete_team_zones_.insert(zones.begin(), zones.end());
+    }
   }
 
   Changes plan() {
@@ -149,17 +152,39 @@ class TeamPlanner {
         team.members, [&](const TeamMember& member) { return is_full(team, member); });
   }
 
-  // Takes a spare outside `used_zones` with room for `byte_count`, from the zone with the most
-  // spares, which leaves the most choice for later teams.
+  // Lists the zones of each team that has a member in one of `zones`.
+  std::multiset<std::string> list_partner_zones(const std::set<std::string>& zones) const {
+    std::multiset<std::string> partner_zones;
+    for (const std::set<std::string>& team_zones : zones_by_team_) {
+      if (std::ranges::any_of(zones, [&](const auto& zone) { return team_zones.contains(zone); })) {
+        partner_zones.insert(team_zones.begin(), team_zones.end());
+      }
+    }
+    return partner_zones;
+  }
+
+  // Takes a spare outside `used_zones` with room for `byte_count`. It prefers one that other
+  // incomplete teams cannot use. It also avoids a second team on the same two machines: after the
+  // loss of one, the survivor on the other could not repair that team.
   const NodeReport* take_spare(const std::set<std::string>& used_zones, int64_t byte_count) {
     std::map<std::string_view, size_t> zone_sizes;
     for (const NodeReport* spare : spares_) ++zone_sizes[spare->node.zone];
+    // A zone this large must be in each further team, or nodes would be left over.
+    const bool has_large_zone = std::ranges::any_of(zone_sizes, [&](const auto& entry) {
+      return entry.second >= (spares_.size() + used_zones.size()) / replica_count_;
+    });
+    const std::multiset<std::string> partner_zones = list_partner_zones(used_zones);
+    const auto get_rank = [&](const NodeReport* spare) {
+      const std::string& zone = spare->node.zone;
+      return std::tuple(incomplete_team_zones_.count(zone), has_large_zone ? zone_sizes[zone] : 0,
+                        -static_cast<int64_t>(partner_zones.count(zone)), zone_sizes[zone]);
+    };
     const NodeReport* best = nullptr;
     for (const NodeReport* spare : spares_) {
       const bool has_room =
           census_.get_usable_bytes(*spare) >= byte_count + NodeCensus::get_reserved_bytes(*spare);
       if (!has_room || used_zones.contains(spare->node.zone)) continue;
-      if (best == nullptr || zone_sizes[spare->node.zone] > zone_sizes[best->node.zone]) {
+      if (best == nullptr || get_rank(spare) > get_rank(best)) {
         best = spare;
       }
     }
@@ -183,6 +208,7 @@ class TeamPlanner {
       if (zones.size() < replica_count_) break;
       if (!is_new_cluster) team.unannounced_name = Bytes();
       new_teams.push_back(team.id);
+      zones_by_team_.push_back(std::move(zones));
       changes_.emplace_back(PutTeam{std::move(team)});
     }
     if (is_new_cluster && !new_teams.empty()) initialize_key_space(new_teams);
@@ -205,6 +231,8 @@ class TeamPlanner {
   NextIds next_ids_;
   size_t replica_count_;
   std::vector<const NodeReport*> spares_;
+  std::vector<std::set<std::string>> zones_by_team_;
+  std::multiset<std::string> incomplete_team_zones_;
   Changes changes_;
 };
 

@@ -124,6 +124,24 @@ TEST_F(HealingTest, WithoutASpareTheShardsMoveToAnotherTeam) {
   EXPECT_EQ(get_metadata().get_teams().size(), 1);
 }
 
+TEST_F(HealingTest, AnAddedMachineCancelsAnEvacuation) {
+  start(6);
+  const auto has_moving_shard = [this] {
+    const Metadata metadata = get_metadata();
+    for (const auto shard : metadata.get_shards()) {
+      if (shard.value.destination != kNoTeam) return true;
+    }
+    return false;
+  };
+  cluster->find_role(RoleKind::storage).lose_power();
+  cluster->get_world().run_for(6s);
+  ASSERT_TRUE(has_moving_shard());
+  cluster->add_machine({kStorageOnly});
+  cluster->get_world().run_for(2s);
+  EXPECT_FALSE(has_moving_shard());
+  EXPECT_EQ(get_metadata().get_teams().size(), 2);
+}
+
 TEST_F(HealingTest, AnAddedMachineEndsAFullDisk) {
   start(3);
   DiskDevice& device = cluster->find_role(RoleKind::storage).get_device();

@@ -80,7 +80,7 @@ class PlannerTest : public testing::Test {
       for (const auto entry : metadata.get_shards()) loads.push_back(measure(entry.get_range()));
       shard_planner.set_loads(std::move(loads));
       apply(shard_planner.plan(metadata, census));
-      finish_moves();
+      if (can_finish_moves) finish_moves();
     }
   }
 
@@ -137,6 +137,7 @@ class PlannerTest : public testing::Test {
   std::vector<NodeStatus> nodes;
   std::map<Bytes, Row> rows;
   bool can_finish_copies = true;
+  bool can_finish_moves = true;
   std::set<NodeId> stalled_disks;
   Metadata metadata;
   NodeCensus census{options};
@@ -184,6 +185,26 @@ TEST_F(PlannerTest, EvacuatesOneTeamForTheFirstLostMachineAndNoneForLaterOnes) {
     EXPECT_EQ(metadata.get_next_team_id(), next_team_id);
   }
 }
+
+class LostMachine : public PlannerTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(LostMachine, CostsOneTeamAlthoughItsNodesTimeOutOneByOne) {
+  random = Random(GetParam());
+  add_machines(10);
+  run_rounds(3);
+  can_finish_moves = false;
+  for (size_t index = 0; index < 3; ++index) {
+    nodes[3 * GetParam() + index].is_alive = false;
+    run_rounds(1);
+  }
+  run_rounds(40);
+  can_finish_moves = true;
+  run_rounds(20);
+  EXPECT_EQ(metadata.get_teams().size(), 9);
+  EXPECT_TRUE(find_teams_to_evacuate(metadata, census).empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, LostMachine, testing::Range<size_t>(0, 10));
 
 TEST_F(PlannerTest, RetainsADeadMemberForAnHourWhileTheLogsHaveRoom) {
   add_nodes(3);

@@ -60,6 +60,32 @@ class EngineContract : public testing::TestWithParam<std::string> {
   SimulatedFileSystem file_system_{device_};
 };
 
+TEST_P(EngineContract, LoadsFillClearedRangesBetweenBatches) {
+  Rows rows;
+  for (int start_count = 0; start_count < 10; ++start_count) {
+    const std::shared_ptr<Engine> engine = create_engine();
+    for (int load_count = 0; load_count < 30; ++load_count) {
+      // No batch writes keys with this prefix, but some clear them.
+      const Bytes prefix = make_key(random_.draw_below(kKeyCount)) + make_key(random_.draw_bits());
+      KeyValueList loaded_rows;
+      for (uint64_t number = random_.draw_below(20); number < 19; ++number) {
+        loaded_rows.push_back({prefix + make_key(number), draw_value(random_)});
+      }
+      RangeLoader& loader = engine->get_range_loader(random_.draw_below(kRangeLoaderCount));
+      ASSERT_TRUE(loader.begin(prefix + "\xff").is_ok());
+      ASSERT_TRUE(loader.add_rows(loaded_rows).is_ok());
+      ASSERT_TRUE(write_list(*engine, draw_batch(random_, kKeyCount, rows)).is_ok());
+      if (random_.draw_boolean(0.8)) {
+        ASSERT_TRUE(loader.commit().is_ok());
+        for (const KeyValueView& row : loaded_rows) rows.emplace(row.key, row.value);
+      }
+      ASSERT_EQ(*read_all_rows(*engine), rows);
+      const Bytes key = prefix + make_key(18);
+      ASSERT_EQ(engine->get(key, ReadMode::blocking)->has_value(), rows.contains(key));
+    }
+  }
+}
+
 TEST_P(EngineContract, ReadsMatchAMapAcrossBatchesAndRestarts) {
   Rows rows;
   for (int start_count = 0; start_count < 20; ++start_count) {

@@ -1,3 +1,4 @@
+#include "base/checksum.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -199,6 +200,40 @@ TEST_F(ShardMoves, MoveThatIsCancelledDuringARestartLeavesNoRows) {
   restart_node(2);
   world_.run_for(kPersistenceDelay);
   EXPECT_EQ(nodes_[2].role->get_progress().stored_bytes, 0);
+}
+
+class RelayedMove : public ShardMoves {
+ protected:
+  size_t relay_ = 2 + compute_checksum(range_.end) % 2;
+  size_t follower_ = 5 - relay_;
+};
+
+TEST_F(RelayedMove, ReachesAMemberThatNeverAsksTheOwner) {
+  isolate_from_sources(follower_);
+  begin_move();
+  for (int count = 0; count < 50; ++count) {
+    write(MutationType::append_if_fits, "c", "+");
+    world_.run_for(5ms);
+  }
+  EXPECT_EQ(scan(follower_), "a=0 b=0 c=0" + std::string(50, '+'));
+}
+
+TEST_F(RelayedMove, ServesOnlyThePartThatHasArrived) {
+  options_.fetch_batch_bytes = 1;
+  options_.min_transfer_bytes_per_second = options_.max_transfer_bytes_per_second = 100;
+  empty_cache(relay_);
+  begin_move();
+  const Result<FetchPageReply> page = call(relay_, FetchPageRequest{range_, 0, 1000, 5s});
+  ASSERT_TRUE(page.is_ok()) << page.get_error().to_string();
+  EXPECT_EQ(page->rows.size(), 1);
+  EXPECT_LE(page->end_key, make_absolute_key(tenant_, "b"));
+}
+
+TEST_F(RelayedMove, FallsBackToTheOwnerIfTheRelayReceivesNothing) {
+  isolate_from_sources(relay_);
+  begin_move();
+  world_.run_for(4s);
+  EXPECT_EQ(scan(follower_), "a=0 b=0 c=0");
 }
 
 using ShardMovesFromALaggingSource = StorageFixture;

@@ -23,8 +23,10 @@ class TransferRateControl : public testing::Test {
     for (int index = 0; index < kSampleCount; ++index) {
       const double rate = std::min(demand, rate_.get_bytes_per_second());
       const double mean_seconds = to_seconds(base_delay_) / std::max(1 - rate / capacity_, 0.01);
-      rate_.add_sample(
-          {from_seconds(-std::log(1 - random_.draw_fraction()) * mean_seconds), read_delay_, rate});
+      rate_.add_sample({from_seconds(-std::log(1 - random_.draw_fraction()) * mean_seconds),
+                        read_delay_,
+                        {},
+                        rate});
       rate_sum += rate;
     }
     return rate_sum / kSampleCount;

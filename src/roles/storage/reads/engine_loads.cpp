@@ -11,6 +11,9 @@ Result<ValueLoad::Output> ValueLoad::read(Engine& engine, ReadMode mode) const {
 Result<LoadedRows> RangeLoad::read(Engine& engine, ReadMode mode) const {
   LoadedRows loaded{range, {}, is_reverse};
   Bytes& bound = is_reverse ? loaded.range.begin : loaded.range.end;
+  // Regrowing the buffer of a bulk read would cost more page faults than filling it.
+  if (limits.row_count >= limits.byte_count)
+    loaded.rows.reserve_bytes(limits.byte_count + limits.byte_count / 16);
   ScanLimits remaining = limits;
   const Result<KeyRange> unread = engine.scan_part(
       {range.begin, range.end}, is_reverse, mode, [&](BytesView key, BytesView value) {

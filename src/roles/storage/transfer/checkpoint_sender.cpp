@@ -1,5 +1,7 @@
 #include "roles/storage/transfer/checkpoint_sender.h"
 
+#include <deque>
+
 #include "base/probe.h"
 #include "runtime/combinators.h"
 
@@ -7,6 +9,9 @@ namespace cirrus::storage {
 namespace {
 
 constexpr size_t kMaxTransferCount = 2;
+
+// One read at a time would limit a transfer by the latency of the disk.
+constexpr size_t kMaxPendingReadCount = 3;
 
 // After a transfer the sender keeps retaining the stream until the controller has had time to
 // learn of the receiver, whose own reports then hold the logs.
@@ -99,6 +104,10 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory,
   }
   for (const std::string& name : missing_names) {
     const Status status = co_await send_file(directory, name, writer);
+    if (status.has_error(ErrorCode::io_error)) {
+      state_.context.transport.send(state_.context.node.get_storage_endpoint(),
+                                    SuspectDamageMessage{});
+    }
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   co_return Status();
@@ -106,30 +115,26 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory,
 
 Task<Status> CheckpointSender::send_file(std::string directory, std::string name, Writer& writer) {
   Disk& disk = state_.get_runtime().get_disk();
+  const auto opening =
+      disk.run(DiskLane::storage_background,
+               [&file_system = disk.get_file_system(), path = directory + "/" + name] {
+                 return file_system.open_file(path, OpenMode::existing);
+               });
+  Result<std::unique_ptr<File>> opened = std::move(co_await opening);
+  CIRRUS_CO_RETURN_IF_ERROR(opened);
+  const std::shared_ptr<File> file = *std::move(opened);
   const size_t chunk_bytes = state_.options.checkpoint_chunk_bytes;
-  const auto file = std::make_shared<std::unique_ptr<File>>();
-  const auto start_read = [&](uint64_t offset) {
-    return disk.run(DiskLane::storage_background,
-                    [&file_system = disk.get_file_system(), path = directory + "/" + name, file,
-                     offset, chunk_bytes]() -> Result<Bytes> {
-                      if (*file == nullptr) {
-                        auto opened = file_system.open_file(path, OpenMode::existing);
-                        CIRRUS_RETURN_IF_ERROR(opened);
-                        *file = *std::move(opened);
-                      }
-                      return (*file)->read(offset, chunk_bytes);
-                    });
-  };
-  Future<Result<Bytes>> next_read = start_read(0);
-  for (uint64_t offset = chunk_bytes;; offset += chunk_bytes) {
-    Result<Bytes> data = std::move(co_await next_read);
-    if (data.has_error(ErrorCode::io_error)) {
-      state_.context.transport.send(state_.context.node.get_storage_endpoint(),
-                                    SuspectDamageMessage{});
+  std::deque<Future<Result<Bytes>>> reads;
+  for (uint64_t offset = 0;; reads.pop_front()) {
+    // Many files have only one chunk.
+    for (const size_t count = offset == 0 ? 1 : kMaxPendingReadCount; reads.size() < count;
+         offset += chunk_bytes) {
+      reads.push_back(
+          disk.run(DiskLane::storage_read, [=] { return file->read(offset, chunk_bytes); }));
     }
+    Result<Bytes> data = std::move(co_await reads.front());
     CIRRUS_CO_RETURN_IF_ERROR(data);
     const bool is_last = data->size() < chunk_bytes;
-    if (!is_last) next_read = start_read(offset);
     co_await state_.transfers.wait_for_bytes(data->size());
     const Status receiver_status = co_await wait_for_receiver(writer);
     CIRRUS_CO_RETURN_IF_ERROR(receiver_status);

@@ -1,5 +1,8 @@
 #include "roles/storage/transfer/shard_fetcher.h"
 
+#include <map>
+
+#include "base/checksum.h"
 #include "base/probe.h"
 #include "runtime/combinators.h"
 
@@ -10,6 +13,10 @@ constexpr Duration kPageTimeout = 2s;
 constexpr Duration kRetryDelay = 50ms;
 // Bounds the mutations that wait in memory for a batch.
 constexpr Duration kMaxBatchDuration = 2s;
+// A relay has more rows after each of its batches.
+constexpr Duration kArrivalTimeout = kMaxBatchDuration + 1s;
+// After a relay has failed, all ranges come from their owners for this long.
+constexpr Duration kRelayBackoff = 5s;
 
 // Blocks. An earlier fetch may have left rows in `range`.
 Status delete_rows(Engine& engine, const KeyRange& range) {
@@ -64,12 +71,23 @@ Task<> ShardFetcher::fetch_incomplete_ranges() {
 }
 
 Task<bool> ShardFetcher::fetch_in_slot(KeyRange range, size_t slot) {
-  const Status status = co_await fetch_batch(range, slot);
-  if (status.is_ok()) co_return true;
+  const std::optional<NodeInfo> relay = find_relay(range.begin);
+  const Result<NodeInfo> source =
+      relay.has_value() ? *relay : choose_source(range.begin, slot + failure_counts_[slot]);
+  Batch batch{slot, relay.has_value()};
+  Status status = source.to_status();
+  if (source.is_ok()) status = co_await fetch_batch(*source, range, batch);
+  // A batch also ends where the rows of a relay do.
+  if (status.is_ok() || (status.has_error(ErrorCode::wrong_shard) && !batch.pages.empty()))
+    co_return true;
   CIRRUS_PROBE("storage retries the fetch of a page");
   state_.get_runtime().log(Severity::debug, "storage_fetch_failed", "{}: {}", range.to_string(),
                            status.get_error().to_string());
-  ++failure_counts_[slot];
+  if (relay.has_value()) {
+    relay_resume_time_ = state_.get_runtime().get_time() + kRelayBackoff;
+  } else {
+    ++failure_counts_[slot];
+  }
   co_return false;
 }
 
@@ -86,14 +104,21 @@ Task<> ShardFetcher::delete_cancelled_rows() {
 // Returns ranges that have been incomplete since the committed version, each within one shard.
 std::vector<KeyRange> ShardFetcher::choose_ranges() {
   const RangeMap<Shard>& shards = state_.context.metadata.get_metadata().get_shards();
-  std::vector<KeyRange> ranges;
+  // The relays take turns, so that a node fetches its own shards while its teammates wait for them.
+  std::map<NodeId, size_t> counts_by_relay;
+  std::multimap<size_t, KeyRange> ranges_by_turn;
   for (const auto& [range, state] : state_.shards.get_latest().list_records()) {
     if (!state_.shards.is_incomplete_since(range, state_.versions.get_committed())) continue;
     for (const auto shard : shards.find_intersecting(range.begin, range.end)) {
       KeyRange part = shard.get_range().intersect(range);
-      if (applier_.try_release_range(part)) ranges.push_back(std::move(part));
+      if (!applier_.try_release_range(part)) continue;
+      const NodeId relay = find_relay(part.begin).value_or(state_.context.node).id;
+      ranges_by_turn.emplace(counts_by_relay[relay]++, std::move(part));
     }
   }
+  std::vector<KeyRange> ranges;
+  ranges.reserve(ranges_by_turn.size());
+  for (auto& [turn, range] : ranges_by_turn) ranges.push_back(std::move(range));
   if (ranges.size() <= kSlotCount) return ranges;
   // Each range gets several attempts, so that all of its sources are tried.
   constexpr size_t kAttemptsPerRange = 5;
@@ -101,6 +126,20 @@ std::vector<KeyRange> ShardFetcher::choose_ranges() {
   std::ranges::rotate(ranges, ranges.begin() + first);
   ranges.resize(kSlotCount);
   return ranges;
+}
+
+// One member of the destination fetches a shard and relays it to the others, so the owner, which
+// may have lost a member, sends it once. Returns nothing if this node should ask the owner.
+std::optional<NodeInfo> ShardFetcher::find_relay(BytesView key) const {
+  const Metadata& metadata = state_.context.metadata.get_metadata();
+  const auto shard = metadata.get_shards().find(key);
+  if (shard.value.destination != state_.team ||
+      state_.get_runtime().get_time() < relay_resume_time_) {
+    return std::nullopt;
+  }
+  const std::vector<TeamMember>& members = metadata.find_team(state_.team)->members;
+  const NodeInfo& relay = members[compute_checksum(shard.end) % members.size()].node;
+  return relay.id == state_.context.node.id ? std::nullopt : std::optional(relay);
 }
 
 // The owner may be the node's own team.
@@ -119,20 +158,18 @@ Result<NodeInfo> ShardFetcher::choose_source(BytesView key, size_t source_index)
   return sources[(state_.context.node.id / 2 + source_index) % sources.size()];
 }
 
-Task<Status> ShardFetcher::fetch_batch(KeyRange range, size_t slot) {
-  const Result<NodeInfo> source = choose_source(range.begin, slot + failure_counts_[slot]);
-  CIRRUS_CO_RETURN_IF_ERROR(source);
-  Batch batch{slot};
-  batch.last_job = run_loader_job(
-      slot, [range](Engine& /*engine*/, RangeLoader& loader) { return loader.begin(range.end); });
-  const Status fetch_status = co_await fetch_pages(source->get_storage_endpoint(), range, batch);
+Task<Status> ShardFetcher::fetch_batch(NodeInfo source, KeyRange range, Batch& batch) {
+  batch.last_job = run_loader_job(batch.slot, [range](Engine& /*engine*/, RangeLoader& loader) {
+    return loader.begin(range.end);
+  });
+  const Status fetch_status = co_await fetch_pages(source.get_storage_endpoint(), range, batch);
   report_engine_error(co_await batch.last_job);
   if (batch.pages.empty()) co_return fetch_status;
 
   const Result<Version> version = co_await install_batch(batch);
   if (!version.is_ok()) {
     const auto removal = run_loader_job(
-        slot, [](Engine& /*engine*/, RangeLoader& loader) { return loader.discard(); });
+        batch.slot, [](Engine& /*engine*/, RangeLoader& loader) { return loader.discard(); });
     report_engine_error(co_await removal);
     co_return version.get_error();
   }
@@ -161,6 +198,7 @@ Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range, Bat
     // fetch would never overtake appends that are faster than its rate.
     const size_t growth_bytes = applier_.take_deferred_byte_count();
     request.byte_limit = state_.options.fetch_page_bytes + growth_bytes;
+    request.arrival_timeout = batch.is_relayed && batch.pages.empty() ? kArrivalTimeout : 0s;
     Result<FetchPageReply> page = co_await fetch_page(source, request);
     CIRRUS_CO_RETURN_IF_ERROR(page);
     const Status loader_status = co_await batch.last_job;
@@ -183,7 +221,7 @@ Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range, Bat
 Task<Result<FetchPageReply>> ShardFetcher::fetch_page(rpc::Endpoint source,
                                                       FetchPageRequest request) {
   auto call = state_.context.transport.call(source, request);
-  Result<FetchPageReply> reply = co_await call.get_result(kPageTimeout);
+  Result<FetchPageReply> reply = co_await call.get_result(request.arrival_timeout + kPageTimeout);
   CIRRUS_CO_RETURN_IF_ERROR(reply);
 
   // The source may have chosen a version that this node has yet to apply.

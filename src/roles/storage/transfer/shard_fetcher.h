@@ -7,9 +7,9 @@
 
 namespace cirrus::storage {
 
-// Completes the incomplete ranges from the members of their current owner. It streams batches of
-// pages into the engine, past the row table. Each page has its own committed version, so no
-// source pins a snapshot.
+// Completes the incomplete ranges from their current owner, or through a teammate. It streams
+// batches of pages into the engine, past the row table. Each page has its own committed version, so
+// no source pins a snapshot.
 class ShardFetcher {
  public:
   ShardFetcher(ReplicaState& state, StreamApplier& applier) : state_(state), applier_(applier) {}
@@ -25,6 +25,7 @@ class ShardFetcher {
   // Adjacent pages that the loader of `slot` receives.
   struct Batch {
     size_t slot = 0;
+    bool is_relayed = false;
     std::vector<FetchedPage> pages;
     // The loader's latest job. The next one starts only if this one has succeeded.
     Future<Status> last_job;
@@ -33,19 +34,21 @@ class ShardFetcher {
   std::vector<KeyRange> choose_ranges();
   Task<> delete_cancelled_rows();
   Task<bool> fetch_in_slot(KeyRange range, size_t slot);
-  Task<Status> fetch_batch(KeyRange range, size_t slot);
+  Task<Status> fetch_batch(NodeInfo source, KeyRange range, Batch& batch);
   Task<Status> fetch_pages(rpc::Endpoint source, KeyRange range, Batch& batch);
   Task<Result<FetchPageReply>> fetch_page(rpc::Endpoint source, FetchPageRequest request);
   Task<Result<Version>> install_batch(const Batch& batch);
   template <typename Function>
   Future<Status> run_loader_job(size_t slot, Function function);
   void report_engine_error(const Status& status);
+  std::optional<NodeInfo> find_relay(BytesView key) const;
   Result<NodeInfo> choose_source(BytesView key, size_t source_index) const;
 
   ReplicaState& state_;
   StreamApplier& applier_;
   // A failure rotates the source of its slot, and several rotate the ranges.
   std::array<size_t, kSlotCount> failure_counts_{};
+  Instant relay_resume_time_ = Instant::min();
   uint64_t fetched_bytes_ = 0;
 };
 

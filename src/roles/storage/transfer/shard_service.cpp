@@ -1,5 +1,6 @@
 #include "roles/storage/transfer/shard_service.h"
 
+#include "base/probe.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::storage {
@@ -19,6 +20,15 @@ Status check_absolute_range(const KeyRange& range) {
   }
   return make_error(ErrorCode::invalid_argument, "{} is not a range of absolute keys",
                     range.to_string());
+}
+
+// Returns all of `range` if its first key is not complete, so that a read of the result fails.
+KeyRange find_complete_prefix(const ShardMap& shards, const KeyRange& range) {
+  Bytes end = range.begin;
+  for (const auto& [part, state] : shards.list_intersecting(range)) {
+    if (part.begin == end && state.copy == CopyState::complete) end = part.end;
+  }
+  return end == range.begin ? range : KeyRange{range.begin, end};
 }
 
 }  // namespace
@@ -121,8 +131,21 @@ Task<Result<RangeDigestReply>> ShardService::handle_range_digest(RangeDigestRequ
   co_return reply;
 }
 
+Task<> ShardService::wait_for_arrival(Bytes key, Duration timeout) {
+  const Instant deadline = state_.get_runtime().get_time() + timeout;
+  for (; timeout > 0s; timeout = deadline - state_.get_runtime().get_time()) {
+    const Version version = state_.versions.get_committed();
+    if (state_.shards.get_at(version).get_copy_state(key) == CopyState::complete) {
+      CIRRUS_PROBE("storage relays a page to a teammate");
+      co_return;
+    }
+    co_await state_.versions.wait_until_committed(version + 1, timeout);
+  }
+}
+
 Task<Result<FetchPageReply>> ShardService::handle_fetch_page(FetchPageRequest request) {
   CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(request.range));
+  co_await wait_for_arrival(request.range.begin, request.arrival_timeout);
   Semaphore::Permit permit(page_permits_, 1);
   co_await race(permit.wait_until_granted(), run_timer(kPageQueueTimeout));
   if (!permit.is_granted()) {
@@ -131,20 +154,23 @@ Task<Result<FetchPageReply>> ShardService::handle_fetch_page(FetchPageRequest re
   }
   // A node that is short of memory keeps only its newest committed version, and would otherwise
   // lose even that one during the read.
-  FetchPageReply reply{std::max(request.version, state_.get_oldest_readable_version())};
+  FetchPageReply reply{
+      std::max({request.version, state_.get_oldest_readable_version(),
+                state_.shards.get_change_version(state_.versions.get_committed())})};
   const VersionTracker::Hold hold(state_.versions, reply.version);
   const auto add_row = [&](BytesView key, BytesView value) {
     reply.rows.push_back({key, value});
     reply.end_key.assign(key).push_back('\0');
     return true;
   };
-  RangeScan scan{request.range,
+  const KeyRange range = find_complete_prefix(state_.shards.get_at(reply.version), request.range);
+  RangeScan scan{range,
                  {reply.version, true},
                  {.byte_count = std::clamp<size_t>(request.byte_limit, 1, kMaxPageBytes)}};
   scan.bypasses_cache = true;
   const Status status = co_await reader_.scan(scan, add_row);
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  if (!scan.is_stopped) reply.end_key = request.range.end;
+  if (!scan.is_stopped) reply.end_key = range.end;
   co_await state_.transfers.wait_for_bytes(
       std::min(reply.rows.get_byte_size(), state_.options.fetch_page_bytes));
   co_return reply;

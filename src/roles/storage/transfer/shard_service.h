@@ -28,6 +28,7 @@ class ShardService {
   Task<Result<RangeDigestReply>> handle_range_digest(RangeDigestRequest request);
   Task<Result<FetchPageReply>> handle_fetch_page(FetchPageRequest request);
 
+  Task<> wait_for_arrival(Bytes key, Duration timeout);
   bool is_range_durable(const AwaitRangeDurableRequest& request) const;
 
   ReplicaState& state_;

@@ -19,7 +19,7 @@ struct FetchPageReply {
 };
 
 // Reads a prefix of `range` at the committed `version`, or at a later committed one if the node no
-// longer has that.
+// longer has that, or its shards have changed since.
 struct FetchPageRequest {
   static constexpr rpc::MessageSpec kSpec{"storage.fetch_page"};
   using Reply = FetchPageReply;
@@ -27,7 +27,9 @@ struct FetchPageRequest {
   KeyRange range;
   Version version = 0;
   uint64_t byte_limit = 0;
-  CIRRUS_FIELDS((1, range), (2, version), (3, byte_limit));
+  // How long a node that is fetching the range itself waits for its first key.
+  Duration arrival_timeout{};
+  CIRRUS_FIELDS((1, range), (2, version), (3, byte_limit), (4, arrival_timeout));
 };
 
 // The next bytes of one file. Files arrive one after another, each in at least one chunk.

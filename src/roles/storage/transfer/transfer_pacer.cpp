@@ -33,18 +33,19 @@ Task<> TransferPacer::adapt_rate() {
   co_await context_.views.wait_for_generation(0);
   while (true) {
     if (byte_count_ == 0) {
-      read_count_ = 0;
+      read_delays_ = {};
       co_await transfer_started_.wait(get_time_until_tick(runtime, kIdleInterval));
-      if (byte_count_ == 0 && read_count_ == 0) continue;
+      if (byte_count_ == 0 && read_delays_.count == 0) continue;
     }
     // Intervals without transfers are equally short, so that their means vary as much.
     const Instant start_time = runtime.get_time();
-    byte_count_ = read_count_ = 0;
-    read_delay_ = {};
+    byte_count_ = 0;
+    read_delays_ = commit_delays_ = {};
     co_await sleep_for(kControlInterval);
     const Duration round_trip = co_await measure_round_trip();
     const Duration duration = runtime.get_time() - start_time;
-    const TransferRate::Sample sample{round_trip, read_delay_ / std::max<size_t>(read_count_, 1),
+    const TransferRate::Sample sample{round_trip, read_delays_.get_mean(),
+                                      commit_delays_.get_mean(),
                                       static_cast<double>(byte_count_) / to_seconds(duration)};
     rate_.add_sample(sample);
     pacer_.set_bytes_per_second(rate_.get_bytes_per_second());
@@ -66,16 +67,18 @@ Task<Duration> TransferPacer::measure_round_trip() {
 void TransferPacer::report_sample(const TransferRate::Sample& sample, Duration duration) {
   report_.sum.round_trip += sample.round_trip;
   report_.sum.read_delay += sample.read_delay;
+  report_.sum.commit_delay += sample.commit_delay;
   report_.sum.bytes_per_second += sample.bytes_per_second;
   report_.duration += duration;
   const auto count = static_cast<double>(++report_.sample_count);
   if (report_.duration < kReportInterval) return;
   context_.runtime.log(Severity::info, "storage_transfer_rate",
-                       "{:.0f} MB/s of at most {:.0f}; round trip {:.1f} ms and read delay {:.1f} "
-                       "ms, of at most {:.1f} ms together",
+                       "{:.0f} MB/s of at most {:.0f}; delays of {:.1f} ms for pings, {:.1f} for "
+                       "reads and {:.1f} for commits, of at most {:.1f} together",
                        report_.sum.bytes_per_second / count / 1e6, get_bytes_per_second() / 1e6,
                        to_seconds(report_.sum.round_trip) / count * 1e3,
                        to_seconds(report_.sum.read_delay) / count * 1e3,
+                       to_seconds(report_.sum.commit_delay) / count * 1e3,
                        to_seconds(rate_.get_target_delay()) * 1e3);
   report_ = {};
 }

@@ -9,8 +9,8 @@
 namespace cirrus::storage {
 
 // The one limit on all shard pages and checkpoint chunks that a node sends or receives. It feeds a
-// TransferRate with the delays of clients' reads, which show the disk and the stream, and with
-// pings of a log, which show the network and the CPU.
+// TransferRate with the delays of clients' reads, which show the disk and the stream, with those of
+// commits, which show the logs, and with pings of a log, which show the network and the CPU.
 class TransferPacer {
  public:
   TransferPacer(const RoleContext& context, const StorageOptions& options, TeamId team);
@@ -19,15 +19,24 @@ class TransferPacer {
   Task<> wait_for_bytes(size_t byte_count);
 
   // Counts a read that has waited for its version or for the disk.
-  void record_read_delay(Duration delay) {
-    read_delay_ += std::min(delay, kMaxRecordedDelay);
-    ++read_count_;
-  }
+  void record_read_delay(Duration delay) { read_delays_.add_delay(delay); }
+  void record_commit_delay(Duration delay) { commit_delays_.add_delay(delay); }
 
   double get_bytes_per_second() const { return rate_.get_bytes_per_second(); }
 
  private:
   static constexpr Duration kMaxRecordedDelay = 250ms;
+
+  struct Delays {
+    void add_delay(Duration delay) {
+      sum += std::clamp<Duration>(delay, 0s, kMaxRecordedDelay);
+      ++count;
+    }
+    Duration get_mean() const { return sum / std::max<int64_t>(count, 1); }
+
+    Duration sum{};
+    int64_t count = 0;
+  };
 
   // The totals for the next line in the log.
   struct Report {
@@ -46,8 +55,8 @@ class TransferPacer {
   BytePacer pacer_;
   // These three cover the current interval.
   size_t byte_count_ = 0;
-  size_t read_count_ = 0;
-  Duration read_delay_{};
+  Delays read_delays_;
+  Delays commit_delays_;
   Report report_;
   Condition transfer_started_;
   TaskGroup tasks_;

@@ -12,7 +12,8 @@ class TransferRate {
   // What one control interval has shown.
   struct Sample {
     Duration round_trip{};
-    Duration read_delay{};  // The mean of the reads that waited for a version or the disk.
+    Duration read_delay{};    // The mean of the reads that waited for a version or the disk.
+    Duration commit_delay{};  // The mean time for which versions have remained uncommitted.
     double bytes_per_second = 0;
   };
 
@@ -22,7 +23,7 @@ class TransferRate {
   void add_sample(const Sample& sample);
 
   double get_bytes_per_second() const { return rate_; }
-  // The limit for the sum of a sample's two delays.
+  // The limit for the sum of a sample's delays.
   Duration get_target_delay() const;
 
  private:

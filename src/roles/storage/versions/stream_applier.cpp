@@ -96,12 +96,20 @@ void StreamApplier::roll_back(Version version) {
   while (!deferred_mutations_.empty() && deferred_mutations_.back().version > version) {
     deferred_mutations_.pop_back();
   }
+  std::erase_if(recent_range_changes_,
+                [&](const Span& change) { return change.version > version; });
   state_.versions.roll_back(version);
   shards_changed_.notify_all();
 }
 
 void StreamApplier::advance_versions(Version applied_version, Version log_committed_version) {
   if (!state_.versions.is_following_stream()) state_.context.health_changed.notify_all();
+  // Earlier batches of an idle cluster have all committed, so they show no delay.
+  const Version uncommitted_span =
+      std::exchange(batch_end_version_, applied_version) - log_committed_version;
+  state_.transfers.record_commit_delay(from_seconds(
+      static_cast<double>(std::clamp<Version>(uncommitted_span, 0, kVersionsPerSecond)) /
+      kVersionsPerSecond));
   state_.versions.mark_applied(applied_version);
   state_.versions.mark_committed(log_committed_version, state_.context.views.get()->state);
   const Version committed = state_.versions.get_committed();
