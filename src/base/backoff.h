@@ -8,20 +8,21 @@
 
 namespace cirrus {
 
-constexpr uint32_t kDefaultMaxDoublingCount = 5;
+// Returns `minimum` doubled `failure_count` times, but at most `maximum`.
+inline Duration apply_backoff(Duration minimum, uint32_t failure_count, Duration maximum) {
+  constexpr uint32_t kMaxDoublingCount = 20;
+  return std::min(minimum * (1 << std::min(failure_count, kMaxDoublingCount)), maximum);
+}
 
-// Returns `base` doubled `failure_count` times, but at most `max_doubling_count` times.
-inline Duration apply_backoff(Duration base, uint32_t failure_count,
-                              uint32_t max_doubling_count = kDefaultMaxDoublingCount) {
-  return base * (1 << std::min(failure_count, max_doubling_count));
+inline Duration apply_backoff(Duration minimum, uint32_t failure_count) {
+  constexpr int kMaxFactor = 32;
+  return apply_backoff(minimum, failure_count, kMaxFactor * minimum);
 }
 
 // Returns the jittered, exponential delay that follows `failure_count` earlier failures.
 inline Duration draw_backoff(Random& random, uint32_t failure_count, Duration minimum,
                              Duration maximum) {
-  constexpr uint32_t kMaxDoublingCount = 20;
-  const Duration limit =
-      std::min(apply_backoff(minimum, failure_count, kMaxDoublingCount), maximum);
+  const Duration limit = apply_backoff(minimum, failure_count, maximum);
   return random.draw_duration(limit / 2, limit);
 }
 

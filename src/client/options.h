@@ -56,6 +56,14 @@ struct DatabaseOptions {
 
   // A read goes to a second replica after this delay, or after several times the usual latency.
   Duration min_hedge_delay = 20ms;
+  Duration max_hedge_delay = 500ms;
+  // When no replica answers for this long, a read locates its shard and starts again. It fails with
+  // transaction_too_old once that has gone on for `max_read_duration`.
+  Duration replica_silence_timeout = 1500ms;
+  Duration max_read_duration = 5s;
+
+  // Other proxies are preferred for this long after one has failed.
+  Duration proxy_avoidance_time = 5s;
 
   // How far a commit's expiry lies ahead of the cluster's estimated version. Without a recovery,
   // the client needs this long to learn that a commit with a lost reply did not apply.

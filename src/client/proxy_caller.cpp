@@ -24,33 +24,33 @@ std::optional<size_t> ProxyCaller::choose_instance() {
   // keep to one connection. The other roles see few requests.
   constexpr uint32_t kTurnsPerChoice = 256;
   const bool is_new_turn = std::exchange(choice_time_, now) != now;
-  const bool is_expired =
-      role_ == RoleKind::commit_proxy && is_new_turn && ++turn_count_ % kTurnsPerChoice == 0;
-
-  if (!avoided_until_.empty()) {
-    erase_if(avoided_until_, [now](const auto& entry) { return entry.second <= now; });
+  if (role_ == RoleKind::commit_proxy && is_new_turn && ++turn_count_ % kTurnsPerChoice == 0) {
+    redraw_instance();
   }
-  if (is_expired) hash_seed_ = transport_.get_runtime().get_random().draw_bits();
+
   const bool is_resized = std::exchange(instance_count_, instances.size()) != instances.size();
-  if (is_expired || is_resized || instances[index_].service != service_ ||
-      avoided_until_.contains(service_)) {
-    index_ = find_preferred_instance();
+  if (is_resized || instances[index_].service != service_ || selector_.is_avoided(service_, now)) {
+    index_ = find_preferred_instance(now);
     service_ = instances[index_].service;
   }
   return index_;
 }
 
+void ProxyCaller::redraw_instance() {
+  hash_seed_ = transport_.get_runtime().get_random().draw_bits();
+  service_ = 0;
+}
+
 // Rendezvous hashing of the addresses lets a client keep its connection across a recovery. No
 // choice depends on the previous one: in an outage all clients end up at the instance that hangs,
 // and would otherwise stay together afterwards.
-size_t ProxyCaller::find_preferred_instance() const {
+size_t ProxyCaller::find_preferred_instance(Instant now) const {
   const std::span<const rpc::Endpoint> instances = get_instances();
   const auto get_rank = [this](const rpc::Endpoint& instance) {
-    return std::pair(
-        avoided_until_.contains(instance.service),
-        compute_checksum(encode_big_endian(hash_seed_) + instance.address.to_string()));
+    return compute_checksum(encode_big_endian(hash_seed_) + instance.address.to_string());
   };
-  return std::ranges::min_element(instances, {}, get_rank) - instances.begin();
+  return selector_.choose_peer(instances, &rpc::Endpoint::service, get_rank, now) -
+         instances.begin();
 }
 
 bool ProxyCaller::is_connection_checked(size_t index) const {
@@ -116,13 +116,11 @@ std::optional<size_t> ProxyCaller::find_instance(rpc::ServiceId service) const {
 }
 
 void ProxyCaller::record_failure(rpc::ServiceId service, const Error& error) {
-  constexpr Duration kAvoidanceTime = 5s;
   const bool is_instance_failure = error.get_class() == ErrorClass::unknown_outcome ||
                                    error.code == ErrorCode::request_not_sent ||
                                    error.code == ErrorCode::unavailable;
   if (!is_instance_failure) return;
-  if (avoided_until_.size() >= get_instances().size()) avoided_until_.clear();
-  avoided_until_[service] = transport_.get_runtime().get_time() + kAvoidanceTime;
+  selector_.record_failure(service, transport_.get_runtime().get_time());
   follower_.suspect_view();
 }
 

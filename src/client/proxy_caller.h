@@ -4,6 +4,7 @@
 #include <span>
 
 #include "client/view_follower.h"
+#include "cluster/peer_selector.h"
 #include "rpc/memory_reservation.h"
 #include "runtime/combinators.h"
 
@@ -18,6 +19,8 @@ class ProxyCaller {
 
   // Returns the index of the instance to use, or nothing if the view lists none.
   std::optional<size_t> choose_instance();
+  // The next request goes to an instance that is drawn anew.
+  void redraw_instance();
 
   // An idle connection may date from before a reboot of its node, and a request that is sent on it
   // has an unknown outcome. check_connection() pings the node of instance `index`, which closes
@@ -88,7 +91,7 @@ class ProxyCaller {
   Task<> wait_until_unlisted(rpc::ServiceId service);
 
   std::span<const rpc::Endpoint> get_instances() const;
-  size_t find_preferred_instance() const;
+  size_t find_preferred_instance(Instant now) const;
   bool is_listed(rpc::ServiceId service) const { return find_instance(service).has_value(); }
   void record_failure(rpc::ServiceId service, const Error& error);
 
@@ -103,8 +106,7 @@ class ProxyCaller {
   rpc::ServiceId service_ = 0;
   Instant choice_time_;
   uint32_t turn_count_ = 0;
-  // The instances that failed recently, with the time until which others are preferred.
-  HashMap<rpc::ServiceId, Instant> avoided_until_;
+  PeerSelector selector_{options_.proxy_avoidance_time};
   HashSet<rpc::ServiceId> checked_services_;
 };
 

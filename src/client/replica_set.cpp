@@ -10,8 +10,7 @@ constexpr Duration kMinLatency = 500us;
 // An older latency is ignored, so that a replica that was slow once gets another request.
 constexpr Duration kLatencyLifetime = 1s;
 constexpr int kLatencySmoothing = 8;
-constexpr Duration kMinAvoidanceTime = 100ms;
-constexpr uint32_t kMaxAvoidanceDoublings = 5;
+constexpr AvoidancePolicy kAvoidance{100ms, 3200ms};
 constexpr Duration kAvoidedCost = 1000h;
 // Added to the outstanding count, so that ordinary bursts do not move a key to another replica.
 constexpr uint32_t kBurstRequestCount = 32;
@@ -24,17 +23,13 @@ void Replica::record_reply(Instant send_time, Instant now) {
   const bool is_expired = now - reply_time_ > kLatencyLifetime;
   latency_ = is_expired ? sample : latency_ + (sample - latency_) / kLatencySmoothing;
   reply_time_ = now;
-  failure_count_ = 0;
+  failures_.record_success();
 }
 
-void Replica::record_failure(Instant now) {
-  if (now < avoided_until_) return;
-  avoided_until_ =
-      now + kMinAvoidanceTime * (1 << std::min(failure_count_++, kMaxAvoidanceDoublings));
-}
+void Replica::record_failure(Instant now) { failures_.record_failure(kAvoidance, now); }
 
 Duration Replica::estimate_cost(Instant now) const {
-  if (now < avoided_until_) return kAvoidedCost + (avoided_until_ - now);
+  if (is_avoided(now)) return kAvoidedCost + failures_.get_remaining_avoidance(now);
   const bool is_expired = now - reply_time_ > kLatencyLifetime;
   return (is_expired ? kMinLatency : std::max(latency_, kMinLatency)) *
          (outstanding_count_ + kBurstRequestCount);

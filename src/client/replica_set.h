@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "cluster/peer_selector.h"
 #include "rpc/message.h"
 
 namespace cirrus::client {
@@ -23,7 +24,7 @@ class Replica {
 
   // Makes the replica the last choice, for a time that grows with consecutive failures.
   void record_failure(Instant now);
-  bool is_avoided(Instant now) const { return now < avoided_until_; }
+  bool is_avoided(Instant now) const { return failures_.is_avoided(now); }
 
   // The expected delay of one more request. Lower is better.
   Duration estimate_cost(Instant now) const;
@@ -31,10 +32,9 @@ class Replica {
  private:
   rpc::Endpoint endpoint_;
   uint32_t outstanding_count_ = 0;
-  uint32_t failure_count_ = 0;
   Duration latency_{};
   Instant reply_time_;
-  Instant avoided_until_ = Instant::min();
+  PeerFailures failures_;
 };
 
 // The replicas of one team.

@@ -5,7 +5,6 @@
 namespace cirrus::client {
 namespace {
 
-constexpr Duration kMaxHedgeDelay = 500ms;
 // The ratio of their CPU times.
 constexpr uint64_t kReadsPerHandshake = 32;
 
@@ -73,17 +72,17 @@ StorageReader::Reaction StorageReader::classify_error(const Error& error) {
 
 Duration StorageReader::get_silence_timeout(const Replica& replica,
                                             const std::optional<Error>& failure) const {
-  if (!failure.has_value()) return kMaxSilence;
+  if (!failure.has_value()) return options_.replica_silence_timeout;
   // A replica that answered but could not serve may be able to by now.
   if (classify_error(*failure) == Reaction::failover) return get_hedge_delay(replica);
   // One that is gone may have a replacement.
-  return std::max(kMaxSilence / 4, get_hedge_delay(replica));
+  return std::max(options_.replica_silence_timeout / 4, get_hedge_delay(replica));
 }
 
 Duration StorageReader::get_hedge_delay(const Replica& replica) const {
   constexpr int kLatencyMultiple = 4;
   return std::max(options_.min_hedge_delay,
-                  std::min(kLatencyMultiple * replica.get_latency(), kMaxHedgeDelay));
+                  std::min(kLatencyMultiple * replica.get_latency(), options_.max_hedge_delay));
 }
 
 rpc::ConnectionState StorageReader::get_connection_state(const Replica& replica) const {
@@ -109,7 +108,7 @@ Replica& StorageReader::choose_replica(ReplicaSet& replicas, uint64_t key_hash) 
 }
 
 bool StorageReader::is_overdue(const Replica& replica, Instant send_time) const {
-  return runtime_.get_time() - send_time >= kMaxHedgeDelay &&
+  return runtime_.get_time() - send_time >= options_.max_hedge_delay &&
          get_connection_state(replica) != rpc::ConnectionState::handshaking;
 }
 

@@ -29,7 +29,7 @@ class StorageReader {
 
   // Reads from the first shard of `target`. If the request has a range, sets it to the part of
   // `target` in that shard; `target` must then not point into it. Fails with transaction_too_old
-  // if no replica is reachable for kMaxReadDuration.
+  // if no replica is reachable for max_read_duration.
   template <typename Request>
   Task<Result<typename Request::Reply>> read_shard(TenantShards& tenant, ShardTarget target,
                                                    Request& request);
@@ -39,10 +39,6 @@ class StorageReader {
   static void forget_shard(TenantShards& tenant, const ShardTarget& target);
 
  private:
-  static constexpr Duration kMaxReadDuration = 5s;
-  // When no replica answers for this long, the read locates the shard and starts again.
-  static constexpr Duration kMaxSilence = 1500ms;
-
   // A request in flight, counted against its replica.
   template <typename Reply>
   struct ReplicaCall {
@@ -150,7 +146,7 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
         if (!reply.has_error(ErrorCode::server_overloaded)) forget_shard(tenant, target);
         co_return reply;
       }
-      if (runtime_.get_time() - start_time > kMaxReadDuration) {
+      if (runtime_.get_time() - start_time > options_.max_read_duration) {
         CIRRUS_PROBE("client finds no replica for a read");
         co_return make_error(ErrorCode::transaction_too_old, "no replica served the read: {}",
                              reply.get_error().to_string());

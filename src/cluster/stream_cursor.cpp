@@ -149,7 +149,8 @@ class StreamCursor::Implementation {
                         "the logs no longer retain stream {} after version {}", stream_, position_);
     }
     const LogGroup& group = get_log_group(*std::prev(next));
-    const RoleInstance& replica = failover_.choose_replica(group.replicas, generations.back());
+    const RoleInstance& replica =
+        failover_.choose_replica(group.replicas, generations.back(), runtime_.get_time());
 
     SubscribeRequest request{.stream = stream_,
                              .position = position_,
@@ -202,7 +203,8 @@ class StreamCursor::Implementation {
   void fail_over(const Error& error) {
     runtime_.log(Severity::debug, "stream_failover", "stream {} at version {}, node {:x}: {}",
                  stream_, position_, subscription_->node, error.to_string());
-    retry_time_ = runtime_.get_time() + failover_.record_failure(subscription_->node, error.code);
+    const Instant now = runtime_.get_time();
+    retry_time_ = now + failover_.record_failure(subscription_->node, error.code, now);
     subscription_.reset();
   }
 

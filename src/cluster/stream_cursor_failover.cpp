@@ -1,17 +1,18 @@
 #include "cluster/stream_cursor_failover.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
+#include "base/backoff.h"
 #include "base/probe.h"
 
 namespace cirrus {
 namespace {
 
 constexpr Duration kMaxGracePeriod = 5s;
-constexpr Duration kRetryDelayStep = 20ms;
+constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 250ms;
-constexpr size_t kMaxUnreachableNodeCount = 16;
 
 // An unreachable replica gets this many rounds to serve a position that another has trimmed. It
 // will receive the same trim, so waiting longer gains nothing.
@@ -36,22 +37,28 @@ bool is_answer_of_node(ErrorCode code) {
 }  // namespace
 
 const RoleInstance& ReplicaFailover::choose_replica(const std::vector<RoleInstance>& replicas,
-                                                    const Generation& current) {
+                                                    const Generation& current, Instant now) {
   replica_count_ = replicas.size();
-  return *std::ranges::min_element(replicas, {}, [&](const RoleInstance& replica) {
+  const auto get_node = [](const RoleInstance& replica) { return replica.node.id; };
+  const auto get_rank = [&](const RoleInstance& replica) {
     const NodeId node = replica.node.id;
-    return std::tuple(contains(round_.tried_nodes, node), contains(unreachable_nodes_, node),
-                      node != local_node_, !has_log_on(current, node),
+    return std::tuple(node != local_node_, !has_log_on(current, node),
                       Random(seed_ ^ node).draw_bits());
-  });
+  };
+  std::vector<std::reference_wrapper<const RoleInstance>> untried_replicas;
+  for (const RoleInstance& replica : replicas) {
+    if (!contains(round_.tried_nodes, replica.node.id)) untried_replicas.emplace_back(replica);
+  }
+  if (untried_replicas.empty()) return replicas.front();
+  return *selector_.choose_peer(untried_replicas, get_node, get_rank, now);
 }
 
 void ReplicaFailover::record_success(NodeId node) {
-  std::erase(unreachable_nodes_, node);
+  selector_.record_success(node);
   grace_period_ = std::max(kMinGracePeriod, grace_period_ * 15 / 16);
 }
 
-Duration ReplicaFailover::record_failure(NodeId node, ErrorCode code) {
+Duration ReplicaFailover::record_failure(NodeId node, ErrorCode code, Instant now) {
   round_.tried_nodes.push_back(node);
   round_.has_trimmed_replica |= code == ErrorCode::stream_trimmed;
   is_position_trimmed_ |= round_.has_trimmed_replica && fails_at_first_trim_;
@@ -59,11 +66,7 @@ Duration ReplicaFailover::record_failure(NodeId node, ErrorCode code) {
   if (code == ErrorCode::timed_out) ++round_.timeout_count;
   if (!is_answer_of_node(code)) {
     ++round_.unreachable_count;
-    std::erase(unreachable_nodes_, node);
-    unreachable_nodes_.push_back(node);
-    if (unreachable_nodes_.size() > kMaxUnreachableNodeCount) {
-      unreachable_nodes_.erase(unreachable_nodes_.begin());
-    }
+    selector_.record_failure(node, now);
   }
   return round_.tried_nodes.size() < replica_count_ ? Duration() : finish_round();
 }
@@ -80,7 +83,7 @@ Duration ReplicaFailover::finish_round() {
     CIRRUS_PROBE("stream cursor extends its timeout after a failed round");
     grace_period_ = std::min(kMaxGracePeriod, grace_period_ * 3 / 2);
   }
-  return std::min(kMaxRetryDelay, kRetryDelayStep * failed_round_count_);
+  return apply_backoff(kMinRetryDelay, failed_round_count_ - 1, kMaxRetryDelay);
 }
 
 void ReplicaFailover::reset_attempts() {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cluster/peer_selector.h"
 #include "protocol/cluster_state.h"
 
 namespace cirrus {
@@ -19,13 +20,13 @@ class ReplicaFailover {
   // the local one, and then one whose node also has a log of `current`. Another may have caused the
   // recovery.
   const RoleInstance& choose_replica(const std::vector<RoleInstance>& replicas,
-                                     const Generation& current);
+                                     const Generation& current, Instant now);
 
   // Records that `node` sent an item.
   void record_success(NodeId node);
 
   // Returns the delay before the next attempt.
-  Duration record_failure(NodeId node, ErrorCode code);
+  Duration record_failure(NodeId node, ErrorCode code, Instant now);
 
   // Call it when the position or the generation changes.
   void reset_attempts();
@@ -39,6 +40,7 @@ class ReplicaFailover {
 
  private:
   static constexpr Duration kMinGracePeriod = 200ms;
+  static constexpr Duration kAvoidanceTime = 10min;
 
   struct Round {
     std::vector<NodeId> tried_nodes;
@@ -53,7 +55,7 @@ class ReplicaFailover {
   uint64_t seed_;
   bool fails_at_first_trim_;
   size_t replica_count_ = 0;
-  std::vector<NodeId> unreachable_nodes_;  // Oldest first.
+  PeerSelector selector_{kAvoidanceTime};
   Round round_;
   int failed_round_count_ = 0;
   Duration grace_period_ = kMinGracePeriod;

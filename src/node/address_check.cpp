@@ -1,5 +1,6 @@
 #include "node/address_check.h"
 
+#include "base/backoff.h"
 #include "base/probe.h"
 #include "cluster/call_set.h"
 
@@ -43,7 +44,7 @@ Task<Status> AddressCheck::check_original_is_absent(Address previous_address) {
 Task<Status> AddressCheck::confirm_public_address() {
   while (!elector_.get_tally().get_membership().has_value()) co_await elector_.wait_for_change();
   Instant report_time = context_.runtime.get_time() + kReportInterval;
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (uint32_t failure_count = 0;; ++failure_count) {
     const Status status = co_await ask_coordinators();
     if (status.is_ok() || status.has_error(ErrorCode::duplicate_node)) co_return status;
     if (context_.runtime.get_time() >= report_time) {
@@ -52,7 +53,7 @@ Task<Status> AddressCheck::confirm_public_address() {
                            "no coordinator reaches this process at its public address {}: {}",
                            context_.node.address.to_string(), status.get_error().to_string());
     }
-    co_await sleep_for(delay);
+    co_await sleep_for(apply_backoff(kMinRetryDelay, failure_count, kMaxRetryDelay));
   }
 }
 

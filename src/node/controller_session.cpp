@@ -2,17 +2,13 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "protocol/controller_messages.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::node {
 namespace {
-
-constexpr Duration kCommitPathHeartbeatInterval = 100ms;
-constexpr Duration kHeartbeatInterval = 200ms;
-constexpr Duration kMinRetryDelay = 10ms;
-constexpr Duration kMaxRetryDelay = 200ms;
 
 bool is_on_commit_path(const RoleHealth& role) {
   return role.kind == RoleKind::sequencer || role.kind == RoleKind::commit_proxy ||
@@ -21,9 +17,10 @@ bool is_on_commit_path(const RoleHealth& role) {
 
 }  // namespace
 
-ControllerSession::ControllerSession(RoleContext context, Elector& elector,
-                                     std::function<NodeReport()> make_report)
+ControllerSession::ControllerSession(RoleContext context, const SessionOptions& options,
+                                     Elector& elector, std::function<NodeReport()> make_report)
     : context_(context),
+      options_(options),
       elector_(elector),
       make_report_(std::move(make_report)),
       tasks_(context.runtime.get_scheduler()) {
@@ -50,14 +47,15 @@ Task<> ControllerSession::wait_for_other_controller(uint64_t term_id) {
 }
 
 Task<> ControllerSession::maintain_registration(Address controller) {
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    co_await race(receive_views(controller, delay), send_heartbeats(controller));
+  for (uint32_t failure_count = 0;; ++failure_count) {
+    co_await race(receive_views(controller, failure_count), send_heartbeats(controller));
     is_registered_ = false;
-    co_await sleep_for(delay);
+    co_await sleep_for(
+        apply_backoff(options_.min_retry_delay, failure_count, options_.max_retry_delay));
   }
 }
 
-Task<> ControllerSession::receive_views(Address controller, Duration& retry_delay) {
+Task<> ControllerSession::receive_views(Address controller, uint32_t& failure_count) {
   const RegisterNodeRequest request{make_report_()};
   rpc::Stream<ClusterView> views =
       context_.transport.open_stream({controller, kControllerService}, request);
@@ -73,14 +71,14 @@ Task<> ControllerSession::receive_views(Address controller, Duration& retry_dela
       co_return;
     }
     if (view->state.generations.empty()) co_return;
-    retry_delay = kMinRetryDelay;
+    failure_count = 0;
     is_registered_ = true;
     context_.views.update(*std::move(view));
   }
 }
 
 Task<> ControllerSession::send_heartbeats(Address controller) {
-  for (Duration interval = kCommitPathHeartbeatInterval;;) {
+  for (Duration interval = options_.heartbeat_interval / 2;;) {
     // Several changes in one turn share a heartbeat.
     if (co_await context_.health_changed.wait(get_time_until_tick(context_.runtime, interval))) {
       co_await wait_for_phase(TurnPhase::end_of_turn);
@@ -88,8 +86,8 @@ Task<> ControllerSession::send_heartbeats(Address controller) {
     const HeartbeatMessage heartbeat{make_report_()};
     context_.transport.send({controller, kControllerService}, heartbeat);
     interval = std::ranges::any_of(heartbeat.report.roles, is_on_commit_path)
-                   ? kCommitPathHeartbeatInterval
-                   : kHeartbeatInterval;
+                   ? options_.heartbeat_interval / 2
+                   : options_.heartbeat_interval;
   }
 }
 

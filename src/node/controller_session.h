@@ -4,13 +4,15 @@
 
 #include "cluster/role.h"
 #include "node/elector.h"
+#include "node/session_options.h"
 
 namespace cirrus::node {
 
 // Keeps the node registered with the elected controller: sends heartbeats, and receives views.
 class ControllerSession {
  public:
-  ControllerSession(RoleContext context, Elector& elector, std::function<NodeReport()> make_report);
+  ControllerSession(RoleContext context, const SessionOptions& options, Elector& elector,
+                    std::function<NodeReport()> make_report);
 
   // Whether the current session has delivered a view.
   bool is_registered() const { return is_registered_; }
@@ -22,10 +24,11 @@ class ControllerSession {
   Task<> follow_controllers();
   Task<> wait_for_other_controller(uint64_t term_id);
   Task<> maintain_registration(Address controller);
-  Task<> receive_views(Address controller, Duration& retry_delay);
+  Task<> receive_views(Address controller, uint32_t& failure_count);
   Task<> send_heartbeats(Address controller);
 
   RoleContext context_;
+  SessionOptions options_;
   Elector& elector_;
   std::function<NodeReport()> make_report_;
   bool is_registered_ = false;

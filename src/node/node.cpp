@@ -21,8 +21,6 @@ namespace cirrus {
 namespace node {
 namespace {
 
-constexpr Duration kHandOverTimeout = 3s;
-
 // Coordinators and the logs of earlier generations are replicas that the cluster can do without.
 bool has_transaction_role(const ClusterView& view, NodeId node) {
   return std::ranges::any_of(list_duties(view), [node](const NodeDuty& duty) {
@@ -92,7 +90,7 @@ class Node {
     is_stopping_ = true;
     if (controller_host_.has_value()) controller_host_->withdraw();
     health_changed_.notify_all();
-    co_await race(wait_for_hand_over(), run_timer(kHandOverTimeout));
+    co_await race(wait_for_hand_over(), run_timer(options_.roles.session.hand_over_timeout));
     options_.shutdown.is_complete.set_value(true);
     co_await sleep_forever();
   }
@@ -123,8 +121,8 @@ class Node {
     service_.add_handler(this, &Node::handle_recruit_log);
     speed_.emplace(context_, options_.capabilities);
     controller_host_.emplace(context_, options_, elector_, links_);
-    relay_.emplace(context_, links_, [this] { return make_report(); });
-    session_.emplace(context_, elector_, [this] { return make_report(); });
+    relay_.emplace(context_, options_.roles.session, links_, [this] { return make_report(); });
+    session_.emplace(context_, options_.roles.session, elector_, [this] { return make_report(); });
     const Future<Error> refusal = session_->wait_for_refusal();
     co_return co_await refusal;
   }

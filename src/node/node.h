@@ -3,6 +3,7 @@
 #include <string>
 
 #include "cluster/controller_discovery.h"
+#include "node/session_options.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/controller/controller.h"
 #include "roles/coordinator/coordinator.h"
@@ -17,6 +18,7 @@
 namespace cirrus {
 
 struct RoleOptions {
+  SessionOptions session;
   CoordinatorOptions coordinator;
   ControllerOptions controller;
   SequencerOptions sequencer;

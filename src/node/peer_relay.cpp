@@ -7,16 +7,14 @@
 namespace cirrus::node {
 namespace {
 
-constexpr Duration kHeartbeatInterval = 200ms;
-constexpr Duration kForwardTimeout = 300ms;
-constexpr Duration kRelayTimeout = 380ms;
 constexpr size_t kCandidateCount = 3;
 
 }  // namespace
 
-PeerRelay::PeerRelay(RoleContext context, const LinkMonitor& links,
+PeerRelay::PeerRelay(RoleContext context, const SessionOptions& options, const LinkMonitor& links,
                      std::function<NodeReport()> make_report)
     : context_(context),
+      options_(options),
       links_(links),
       make_report_(std::move(make_report)),
       service_(context.transport, kRelayService),
@@ -27,7 +25,7 @@ PeerRelay::PeerRelay(RoleContext context, const LinkMonitor& links,
 
 Task<> PeerRelay::send_heartbeats() {
   while (true) {
-    co_await sleep_until_tick(context_.runtime, kHeartbeatInterval);
+    co_await sleep_until_tick(context_.runtime, options_.heartbeat_interval);
     if (links_.get_reachable_controller().has_value()) {
       is_view_current_ = false;
     } else {
@@ -38,7 +36,7 @@ Task<> PeerRelay::send_heartbeats() {
 
 Task<> PeerRelay::send_heartbeat() {
   const RelayRequest request{{make_report_(), token_}};
-  CallSet<Address, RelayReply> calls(context_.runtime, kRelayTimeout);
+  CallSet<Address, RelayReply> calls(context_.runtime, options_.relay_timeout * 5 / 4);
   for (const Address& peer : choose_peers()) {
     calls.add(peer, context_.transport.call({peer, kRelayService}, request));
   }
@@ -74,7 +72,7 @@ Task<Result<RelayReply>> PeerRelay::handle_relay(RelayRequest request) {
   RelayReply reply;
   if (const std::optional<Address>& controller = links_.get_reachable_controller()) {
     auto call = context_.transport.call({*controller, kControllerService}, request.heartbeat);
-    const Result<RelayReceipt> receipt = co_await call.get_result(kForwardTimeout);
+    const Result<RelayReceipt> receipt = co_await call.get_result(options_.relay_timeout);
     if (receipt.is_ok()) reply.receipt = *receipt;
   }
   const std::shared_ptr<const ClusterView>& view = context_.views.get();

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "node/link_monitor.h"
+#include "node/session_options.h"
 #include "protocol/view_messages.h"
 
 namespace cirrus::node {
@@ -11,7 +12,8 @@ namespace cirrus::node {
 // peers. It does the same for them. Requires: the node has joined a cluster instance.
 class PeerRelay {
  public:
-  PeerRelay(RoleContext context, const LinkMonitor& links, std::function<NodeReport()> make_report);
+  PeerRelay(RoleContext context, const SessionOptions& options, const LinkMonitor& links,
+            std::function<NodeReport()> make_report);
 
   // Whether the last relayed heartbeat showed that the node has the controller's view.
   bool is_view_current() const { return is_view_current_; }
@@ -23,6 +25,7 @@ class PeerRelay {
   Task<Result<RelayReply>> handle_relay(RelayRequest request);
 
   RoleContext context_;
+  SessionOptions options_;
   const LinkMonitor& links_;
   std::function<NodeReport()> make_report_;
   std::optional<Address> relay_;  // The peer that delivered the last heartbeat.

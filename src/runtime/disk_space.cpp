@@ -1,5 +1,6 @@
 #include "runtime/disk_space.h"
 
+#include "base/backoff.h"
 #include "base/probe.h"
 
 namespace cirrus {
@@ -56,10 +57,9 @@ Task<> SpaceWaiter::wait_for_space(Error error) {
     co_return;
   }
   CIRRUS_PROBE("a write waits for disk space");
-  runtime_.log(delay_ == Duration() ? Severity::warning : Severity::debug, "write_awaits_space",
-               "{}", error.to_string());
-  delay_ = std::clamp(2 * delay_, kMinRetryDelay, kMaxRetryDelay);
-  co_await sleep_for(delay_);
+  runtime_.log(wait_count_ == 0 ? Severity::warning : Severity::debug, "write_awaits_space", "{}",
+               error.to_string());
+  co_await sleep_for(apply_backoff(kMinRetryDelay, wait_count_++, kMaxRetryDelay));
 }
 
 }  // namespace cirrus

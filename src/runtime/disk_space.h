@@ -36,7 +36,7 @@ class SpaceWaiter {
 
  private:
   Runtime& runtime_;
-  Duration delay_{};
+  uint32_t wait_count_ = 0;
 };
 
 // Disk::run(), repeated while `function` fails with disk_full. So the function must write all of

@@ -9,6 +9,7 @@
 
 namespace cirrus::simulator {
 
+void randomize_options(Random& random, SessionOptions& options);
 void randomize_options(Random& random, CoordinatorOptions& options);
 void randomize_options(Random& random, ControllerOptions& options);
 void randomize_options(Random& random, SequencerOptions& options);

@@ -39,9 +39,8 @@ Task<RecoveredGeneration> Recovery::run() {
     context_.runtime.log(Severity::warning, "recovery_attempt_failed", "phase {}: {}",
                          get_phase_name(status_.phase), status_.last_error);
     // The jitter separates two controllers that supersede each other's ballots.
-    co_await sleep_for(draw_backoff(context_.runtime.get_random(),
-                                    std::min(failure_count, kDefaultMaxDoublingCount),
-                                    kFirstRetryDelay, context_.options.max_retry_delay));
+    co_await sleep_for(draw_backoff(context_.runtime.get_random(), failure_count, kFirstRetryDelay,
+                                    context_.options.max_retry_delay));
   }
 }
 

@@ -4,8 +4,10 @@
 #include <map>
 #include <numeric>
 
+#include "base/backoff.h"
 #include "base/probe.h"
 #include "cluster/call_set.h"
+#include "cluster/peer_selector.h"
 #include "protocol/link_messages.h"
 #include "roles/log/log_entries.h"
 #include "runtime/combinators.h"
@@ -15,25 +17,34 @@ namespace {
 
 // Each round over the replicas of a group doubles the timeout.
 constexpr size_t kRoundCount = 4;
+constexpr Duration kAvoidanceTime = 10min;  // Longer than all rounds.
 
 // The controller has reached each replica, but this node's link to one may be cut or slow.
-Task<> move_nearest_replica_first(rpc::Transport& transport, std::vector<rpc::Endpoint>& replicas,
-                                  Duration timeout) {
-  CallSet<size_t, rpc::Empty> pings(transport.get_runtime(), timeout);
-  for (size_t index = 0; index < replicas.size(); ++index) {
-    pings.add(index, transport.call({replicas[index].address, kLinkService}, PingRequest{}));
+Task<rpc::ServiceId> find_nearest_replica(rpc::Transport& transport,
+                                          const std::vector<rpc::Endpoint>& replicas,
+                                          Duration timeout) {
+  CallSet<rpc::ServiceId, rpc::Empty> pings(transport.get_runtime(), timeout);
+  for (const rpc::Endpoint& replica : replicas) {
+    pings.add(replica.service, transport.call({replica.address, kLinkService}, PingRequest{}));
   }
   while (const auto ping = co_await pings.read_next()) {
-    if (ping->result.is_ok()) co_return std::swap(replicas.front(), replicas[ping->key]);
+    if (ping->result.is_ok()) co_return ping->key;
   }
+  co_return replicas.front().service;
 }
 
 Task<Result<std::vector<LogEntry>>> fetch_from_group(rpc::Transport& transport,
                                                      std::vector<rpc::Endpoint> replicas,
                                                      EntryQuery query, Duration timeout) {
+  rpc::ServiceId nearest_replica = 0;
   if (query.position < query.end_version && replicas.size() > 1) {
-    co_await move_nearest_replica_first(transport, replicas, timeout);
+    nearest_replica = co_await find_nearest_replica(transport, replicas, timeout);
   }
+  const auto is_distant = [&](const rpc::Endpoint& replica) {
+    return replica.service != nearest_replica;
+  };
+  PeerSelector selector(kAvoidanceTime);
+  const Runtime& runtime = transport.get_runtime();
   std::vector<LogEntry> entries;
   Error last_error{ErrorCode::invalid_argument, "the tail source has no replica"};
   for (size_t failure_count = 0; query.position < query.end_version;) {
@@ -41,12 +52,15 @@ Task<Result<std::vector<LogEntry>>> fetch_from_group(rpc::Transport& transport,
       co_return make_error(ErrorCode::unavailable, "no replica serves versions ({}, {}]: {}",
                            query.position, query.end_version, last_error.to_string());
     }
-    auto call = transport.call(replicas[failure_count % replicas.size()], ReadTailRequest{query});
+    const rpc::Endpoint& replica =
+        *selector.choose_peer(replicas, &rpc::Endpoint::service, is_distant, runtime.get_time());
+    auto call = transport.call(replica, ReadTailRequest{query});
     Result<EntryPage> page =
-        co_await call.get_result(timeout * (1 << (failure_count / replicas.size())));
+        co_await call.get_result(apply_backoff(timeout, failure_count / replicas.size()));
     if (!page.is_ok()) {
       CIRRUS_PROBE("tail copy fails over to another replica");
       last_error = page.get_error();
+      selector.record_failure(replica.service, runtime.get_time());
       ++failure_count;
       continue;
     }

@@ -1,5 +1,6 @@
 #include "roles/storage/storage.h"
 
+#include "base/backoff.h"
 #include "base/probe.h"
 #include "roles/storage/persistence/replica_store.h"
 #include "roles/storage/reads/refusing_service.h"
@@ -256,7 +257,8 @@ class StorageNode final : public StorageRole {
   // Prefers a checkpoint unless the team is new. Without a source and without any copy to lose,
   // the node tries the whole stream.
   Task<> rebuild_replica() {
-    for (Duration delay = kMinRebuildDelay;; delay = std::min(2 * delay, kMaxRebuildDelay)) {
+    for (uint32_t failure_count = 0;; ++failure_count) {
+      const Duration delay = apply_backoff(kMinRebuildDelay, failure_count, kMaxRebuildDelay);
       co_await wait_for_current_metadata();
       const bool is_redundant = co_await check_redundancy(closed_copy_);
       if (find_membership() == membership_ && (is_redundant || must_quarantine_copy())) {

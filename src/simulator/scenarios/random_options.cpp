@@ -93,7 +93,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   RoleOptions& roles = options.roles;
   randomize_some(random, draw_one_of(random, {0.3, 0.8, 1.0}), roles.coordinator, roles.controller,
                  roles.sequencer, roles.read_version_proxy, roles.commit_proxy, roles.resolver,
-                 roles.log, roles.storage, roles.distributor, options.database);
+                 roles.log, roles.storage, roles.distributor, options.database, roles.session);
   options.world.disk.compaction_bytes_per_second =
       draw_one_of<int64_t>(random, {4 * kKibibyte, 256 * kKibibyte, 48 * kMebibyte});
   // A credit bounds the backlog that one tenant causes, so it shrinks with the storage nodes.

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace cirrus {
+
+// How a node keeps in contact with the controller.
+struct SessionOptions {
+  // A node with a role of the commit path sends heartbeats twice as often.
+  Duration heartbeat_interval = 200ms;
+  // The bounds of the backoff after a failed registration.
+  Duration min_retry_delay = 10ms;
+  Duration max_retry_delay = 200ms;
+  // How long a peer waits for the controller when it forwards a heartbeat.
+  Duration relay_timeout = 300ms;
+  // A stopping node exits after this time, even if it still has roles.
+  Duration hand_over_timeout = 3s;
+};
+
+}  // namespace cirrus
