@@ -24,6 +24,17 @@ bool has_proxy(const ClusterView& view, NodeId node) {
          std::ranges::any_of(view.transaction_roles.commit_proxies, is_local);
 }
 
+// Nobody else would detect the failure of a role on the controller's own node. A large commit may
+// delay the renewals.
+Duration compute_lease_limit(const RoleContext& context) {
+  const std::shared_ptr<const ClusterView>& view = context.views.get();
+  const bool is_limited = view != nullptr && view->failure_timeout > 0s &&
+                          view->is_on_transaction_path(context.node.address) &&
+                          context.transport.get_reserved_bytes() == 0;
+  // A failure comes up to one renewal interval after the last renewal.
+  return is_limited ? view->failure_timeout * 5 / 4 : kNoTimeout;
+}
+
 }  // namespace
 
 ControllerHost::ControllerHost(RoleContext context, const NodeOptions& options, Elector& elector,
@@ -91,6 +102,7 @@ Task<> ControllerHost::follow_fitness() {
         get_penalty(options_.capabilities, view != nullptr && has_proxy(*view, context_.node.id));
     if (std::exchange(penalty, new_penalty) != new_penalty) elector_.set_penalty(penalty);
     if (unfitness > previous) elector_.resign();
+    elector_.limit_term_lease(compute_lease_limit(context_));
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+
 namespace cirrus::node {
 namespace {
 
@@ -31,6 +33,11 @@ void Elector::add_contact(const Address& address) {
   request_update();
 }
 
+void Elector::limit_term_lease(Duration lease) {
+  const Duration previous_lease = std::exchange(term_lease_, std::min(lease, lease_));
+  if (term_lease_ != previous_lease && campaign_.is_elected()) request_update();
+}
+
 void Elector::set_penalty(std::optional<uint32_t> penalty) {
   campaign_.set_penalty(penalty);
   request_update();
@@ -47,7 +54,7 @@ void Elector::request_update() {
 }
 
 Task<> Elector::watch_coordinator(Address address, Watch& watch) {
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (uint32_t failure_count = 0;; ++failure_count) {
     watch.id = draw_identifier(runtime_.get_random());
     rpc::Stream<ElectionState> stream =
         transport_.open_stream({address, kCoordinatorService}, WatchElectionRequest{watch.id});
@@ -55,20 +62,21 @@ Task<> Elector::watch_coordinator(Address address, Watch& watch) {
     while (watch.id != 0) {
       Result<ElectionState> state = co_await stream.read_next();
       if (state.is_ok()) {
-        delay = kMinRetryDelay;
+        failure_count = 0;
       } else {
         watch.id = 0;
       }
       tally_.record_answer(address, std::move(state));
       request_update();
     }
-    co_await sleep_for(delay);
+    co_await sleep_for(apply_backoff(kMinRetryDelay, failure_count, kMaxRetryDelay));
   }
 }
 
 Task<> Elector::run_campaign() {
   std::optional<Candidacy> sent_candidacy;
   uint64_t controller_id = 0;
+  Duration sent_lease{};
   Instant renewal_time;
   while (true) {
     const bool has_news = std::exchange(is_update_needed_, false);
@@ -76,8 +84,9 @@ Task<> Elector::run_campaign() {
     update_watches();
     campaign_.update(tally_, now);
 
-    const bool is_renewal_due = now >= renewal_time;
-    if (is_renewal_due) renewal_time = now + lease_ / kRenewalsPerLease;
+    const bool is_renewal_due =
+        std::exchange(sent_lease, get_lease()) != get_lease() || now >= renewal_time;
+    if (is_renewal_due) renewal_time = now + get_lease() / kRenewalsPerLease;
     const std::optional<Candidacy> candidacy = campaign_.get_candidacy();
     if (candidacy != sent_candidacy || (is_renewal_due && candidacy.has_value())) {
       sent_candidacy = candidacy;
@@ -101,7 +110,7 @@ void Elector::update_watches() {
 void Elector::send_candidacy(const Address& address, const Watch& watch) {
   if (watch.id == 0) return;
   transport_.send({address, kCoordinatorService},
-                  CampaignMessage{watch.id, campaign_.get_candidacy(), lease_});
+                  CampaignMessage{watch.id, campaign_.get_candidacy(), get_lease()});
 }
 
 }  // namespace cirrus::node

@@ -24,6 +24,9 @@ class Elector {
   // Also asks `address` for the coordinators, until a membership is confirmed.
   void add_contact(const Address& address);
 
+  // Shortens the lease of the node's terms to `lease`, or restores it if that is longer.
+  void limit_term_lease(Duration lease);
+
   // See Campaign.
   void set_penalty(std::optional<uint32_t> penalty);
   void resign();
@@ -38,6 +41,7 @@ class Elector {
 
   Task<> watch_coordinator(Address address, Watch& watch);
   Task<> run_campaign();
+  Duration get_lease() const { return campaign_.is_elected() ? term_lease_ : lease_; }
   void request_update();
   void update_watches();
   void send_candidacy(const Address& address, const Watch& watch);
@@ -45,6 +49,7 @@ class Elector {
   rpc::Transport& transport_;
   Runtime& runtime_;
   Duration lease_;
+  Duration term_lease_ = lease_;
   ElectionTally tally_;
   Campaign campaign_;
   bool is_update_needed_ = false;

@@ -8,12 +8,16 @@ namespace {
 
 constexpr int kMeanSampleCount = 256;
 // The mean predicts the stalls of a network before the first long one has been seen.
-constexpr int kMeanFactor = 20;
+constexpr int kMeanFactor = 25;
 constexpr int kPeakFactor = 2;
 // The rate at which a 100 Mbit/s link sends a commit to three logs.
 constexpr double kMinCommitBytesPerSecond = 4e6;
 
 }  // namespace
+
+void FailureTimeout::adopt_timeout(Duration timeout, Duration now) {
+  raise_peak(timeout / kPeakFactor, now);
+}
 
 void FailureTimeout::record_round_trip(Duration round_trip, Duration now) {
   if (round_trip >= options_.max_failure_timeout) return;

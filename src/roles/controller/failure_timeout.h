@@ -10,6 +10,9 @@ class FailureTimeout {
  public:
   explicit FailureTimeout(const ControllerOptions& options) : options_(options) {}
 
+  // Continues from the `timeout` of the previous controller.
+  void adopt_timeout(Duration timeout, Duration now);
+
   // One call at most doubles the timeout.
   void record_round_trip(Duration round_trip, Duration now);
 

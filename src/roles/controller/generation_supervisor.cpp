@@ -44,6 +44,7 @@ void GenerationSupervisor::adopt_written_value() {
 }
 
 void GenerationSupervisor::publish_view() {
+  view_.failure_timeout = stalls_.get_timeout();
   publisher_.publish(view_, view_.register_stamp.ballot);
   view_published_.notify_all();
 }
@@ -150,7 +151,11 @@ Task<> GenerationSupervisor::maintain_view() {
       context_.runtime.log(Severity::warning, "log_space_changed", "is_log_space_low is {}",
                            view_.is_log_space_low);
     }
-    if (review_.update_replaceable_roles(view_) || has_space_changed) publish_view();
+    const bool has_timeout_changed =
+        abs(stalls_.get_timeout() - view_.failure_timeout) > view_.failure_timeout / 4;
+    if (review_.update_replaceable_roles(view_) || has_space_changed || has_timeout_changed) {
+      publish_view();
+    }
     trim_logs();
     context_.registry.remove_expired_nodes();
   }

@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "cluster/cluster_health.h"
 #include "roles/controller/link_check.h"
 #include "runtime/combinators.h"
 
@@ -20,6 +21,14 @@ void penalize_previous_controller(const ControllerContext& context) {
     if (record.report.node.address != view->controller) continue;
     if (context.registry.get_penalty(record) == 0) context.registry.record_fault(id);
   }
+}
+
+bool has_nodes_of_last_view(const ControllerContext& context) {
+  const std::shared_ptr<const ClusterView>& view = context.views.get();
+  return view != nullptr && std::ranges::all_of(list_duties(*view), [&](const NodeDuty& duty) {
+           return !duty.is_current || duty.node.address == view->controller ||
+                  context.registry.is_alive(duty.node.id);
+         });
 }
 
 }  // namespace
@@ -67,14 +76,18 @@ void Recruiter::abandon_generation(GenerationId generation) {
   abandoned_generations_.push_back(generation);
 }
 
-// A new controller would otherwise crowd every role onto the first nodes to register.
+// A new controller would otherwise crowd every role onto the first nodes to register. All nodes
+// learn of it together, so few are missing once those of the last view have registered.
 Task<> Recruiter::wait_for_registrations() {
+  constexpr int kStepsPerQuietPeriod = 8;
   const NodeRegistry& registry = context_.registry;
+  const Duration quiet_period = context_.options.registration_quiet_period;
   while (registry.get_clock() < context_.options.max_registration_wait &&
-         registry.get_clock() - registry.get_last_registration_time() <
-             context_.options.registration_quiet_period) {
+         registry.get_clock() - registry.get_last_registration_time() < quiet_period) {
     report_progress_("nodes to register");
-    co_await context_.nodes_changed.wait();
+    const size_t node_count = registry.get_records().size();
+    co_await sleep_for(quiet_period / kStepsPerQuietPeriod);
+    if (registry.get_records().size() == node_count && has_nodes_of_last_view(context_)) co_return;
   }
 }
 

@@ -30,7 +30,15 @@ bool is_conclusive(const LinkCheck& check, size_t node_count) {
 }  // namespace
 
 StallMonitor::StallMonitor(const ControllerContext& context)
-    : context_(context), timeout_(context.options), reviews_(context.runtime.get_scheduler()) {}
+    : context_(context), timeout_(context.options), reviews_(context.runtime.get_scheduler()) {
+  const std::shared_ptr<const ClusterView>& view = context.views.get();
+  if (view == nullptr) return;
+  timeout_.adopt_timeout(view->failure_timeout, context.registry.get_clock());
+  // The lease of such a controller follows the timeout, so its expiry was a verdict too.
+  if (view->is_on_transaction_path(view->controller)) {
+    reviews_.spawn(review_verdict({{NodeInfo{.address = view->controller}, {}}}));
+  }
+}
 
 Task<LinkCheck> StallMonitor::wait_for_failure(NeededLinks links) {
   ProgressByNode progress;

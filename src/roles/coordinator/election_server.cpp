@@ -8,6 +8,7 @@ namespace cirrus::coordinator {
 namespace {
 
 constexpr Duration kMaxLease = 60s;
+constexpr Duration kMaxResumptionDelay = 50ms;
 
 }  // namespace
 
@@ -70,8 +71,12 @@ Task<> ElectionServer::write_changes(rpc::StreamWriter<ElectionState>& writer) {
 Task<> ElectionServer::expire_nominees() {
   while (true) {
     const std::optional<Instant> expiry_time = nomination_.get_expiry_time();
-    co_await state_changed_.wait(expiry_time ? *expiry_time - runtime_.get_time() : kNoTimeout);
-    // After a pause of this process, the renewals are waiting in the sockets.
+    awaited_expiry_time_ = expiry_time.value_or(Instant::max());
+    co_await expiry_advanced_.wait(expiry_time ? *expiry_time - runtime_.get_time() : kNoTimeout);
+    // After a pause of this process, the renewals are waiting in the sockets. If the nominee shares
+    // the paused host, it has yet to send them.
+    const Duration lateness = runtime_.get_time() - expiry_time.value_or(runtime_.get_time());
+    if (lateness > 0s) co_await sleep_for(std::min(lateness, kMaxResumptionDelay));
     co_await wait_for_phase(TurnPhase::next_turn);
     nomination_.choose_nominee(runtime_.get_time());
     publish_nominee();
@@ -79,6 +84,9 @@ Task<> ElectionServer::expire_nominees() {
 }
 
 void ElectionServer::publish_nominee() {
+  if (nomination_.get_expiry_time().value_or(Instant::max()) < awaited_expiry_time_) {
+    expiry_advanced_.notify_all();
+  }
   std::optional<Candidacy> nominee = nomination_.get_nominee();
   if (nominee == state_.nominee) return;
   state_.nominee = std::move(nominee);

@@ -30,6 +30,8 @@ class ElectionServer {
   Nomination nomination_;
   ElectionState state_;
   Condition state_changed_;
+  Instant awaited_expiry_time_;
+  Condition expiry_advanced_;
   TaskGroup tasks_;
 };
 

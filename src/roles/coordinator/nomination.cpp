@@ -5,8 +5,9 @@
 namespace cirrus::coordinator {
 namespace {
 
-auto get_rank(const Candidacy& candidacy) {
-  return std::tuple(!candidacy.is_elected, candidacy.penalty, candidacy.id);
+auto get_rank(const Candidacy& candidacy, uint64_t incumbent_id) {
+  return std::tuple(!candidacy.is_elected, candidacy.id != incumbent_id, candidacy.penalty,
+                    candidacy.id);
 }
 
 }  // namespace
@@ -27,10 +28,13 @@ void Nomination::choose_nominee(Instant now) {
   std::erase_if(entries_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
   nominee_ = nullptr;
   for (const auto& [watch_id, entry] : entries_) {
-    if (nominee_ == nullptr || get_rank(entry.candidacy) < get_rank(nominee_->candidacy)) {
+    if (nominee_ == nullptr ||
+        get_rank(entry.candidacy, incumbent_id_) < get_rank(nominee_->candidacy, incumbent_id_)) {
       nominee_ = &entry;
     }
   }
+  incumbent_id_ =
+      nominee_ != nullptr && nominee_->candidacy.is_elected ? nominee_->candidacy.id : 0;
 }
 
 std::optional<Candidacy> Nomination::get_nominee() const {

@@ -30,6 +30,8 @@ class Nomination {
 
   std::map<uint64_t, Entry> entries_;
   const Entry* nominee_ = nullptr;
+  // The nominee, if it is elected. It outranks a predecessor whose renewals arrive late.
+  uint64_t incumbent_id_ = 0;
 };
 
 }  // namespace cirrus::coordinator

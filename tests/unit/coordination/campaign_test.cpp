@@ -110,6 +110,14 @@ TEST_F(TwoCandidates, PausedControllerDoesNotTrustOldAnswers) {
   EXPECT_FALSE(preferred_.is_elected());
 }
 
+TEST_F(TwoCandidates, LateRenewalOfAPredecessorDeposesNobody) {
+  const Candidacy predecessor = *preferred_.get_candidacy();
+  preferred_.resign(now_);
+  exchange_messages();
+  nomination_.renew(1, predecessor, now_ + kLease, now_);
+  EXPECT_EQ(nomination_.get_nominee(), other_.get_candidacy());
+}
+
 TEST_F(TwoCandidates, NodeThatReachesAMinorityDoesNotCampaign) {
   tally_.record_answer(make_address('a'), Error{ErrorCode::connection_failed});
   tally_.record_answer(make_address('b'), Error{ErrorCode::connection_failed});

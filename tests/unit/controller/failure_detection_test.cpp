@@ -1,0 +1,182 @@
+// How soon a silent role is replaced, and which delays must cause no recovery.
+
+#include "roles/controller/failure_timeout.h"
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class FailureTimeoutTest : public testing::Test {
+ protected:
+  ControllerOptions options_;
+  controller::FailureTimeout timeout_{options_};
+};
+
+TEST_F(FailureTimeoutTest, GrowsWithTheUsualRoundTrip) {
+  EXPECT_EQ(timeout_.get_timeout(0s), options_.min_failure_timeout);
+  for (int index = 0; index < 2000; ++index) timeout_.record_round_trip(10ms, 0s);
+  EXPECT_GT(timeout_.get_timeout(0s), 300ms);
+  EXPECT_LT(timeout_.get_timeout(0s), 400ms);
+}
+
+TEST_F(FailureTimeoutTest, OneStallAtMostDoublesItAndIsForgotten) {
+  timeout_.record_round_trip(800ms, 0s);
+  EXPECT_EQ(timeout_.get_timeout(0s), 2 * options_.min_failure_timeout);
+  EXPECT_LT(timeout_.get_timeout(options_.failure_timeout_half_life), 140ms);
+}
+
+TEST_F(FailureTimeoutTest, IgnoresAnOutage) {
+  timeout_.record_round_trip(5s, 0s);
+  EXPECT_EQ(timeout_.get_timeout(0s), options_.min_failure_timeout);
+}
+
+TEST_F(FailureTimeoutTest, HasAnUpperBound) {
+  EXPECT_EQ(timeout_.get_timeout(0s, 10'000'000), options_.max_failure_timeout);
+  for (int index = 0; index < 100; ++index) timeout_.record_false_alarm(0s);
+  EXPECT_EQ(timeout_.get_timeout(0s), options_.max_failure_timeout);
+}
+
+using FailureDetection = ClusterFixture;
+
+constexpr Duration kMaxOutage = 250ms;
+constexpr RoleKind kTransactionPathRoles[] = {RoleKind::log, RoleKind::sequencer,
+                                              RoleKind::commit_proxy, RoleKind::resolver,
+                                              RoleKind::read_version_proxy};
+
+// Every kind of role has a node of its own, and the controller a machine.
+ClusterOptions make_separate_role_options() {
+  ClusterOptions options{.machines = std::vector<MachineLayout>(8, {kStatelessOnly}),
+                         .configuration = {.commit_proxy_count = 2, .resolver_count = 2}};
+  options.machines.insert(options.machines.end(), 5, {kLogOnly, kStorageOnly});
+  return options;
+}
+
+TEST_F(FailureDetection, PausedOrIsolatedRoleIsReplacedQuickly) {
+  for (const RoleKind role : kTransactionPathRoles) {
+    for (const bool is_paused : {true, false}) {
+      SCOPED_TRACE(fmt::format("{}, is_paused {}", get_role_name(role), is_paused));
+      start_cluster(make_separate_role_options());
+      Process& node = *cluster->find_roles(role).back();
+      is_paused ? node.pause() : get_network().partition({&node}, get_world().get_processes());
+      EXPECT_LT(run_transactions(2s), kMaxOutage);
+      EXPECT_EQ(recovery_count, role == RoleKind::read_version_proxy ? 0 : 1);
+      check_acknowledged_commits();
+    }
+  }
+}
+
+TEST_F(FailureDetection, CutOrSlowLinkCostsNoMoreThanAPause) {
+  for (const auto& [sender, receiver] : {std::pair(RoleKind::commit_proxy, RoleKind::log),
+                                         std::pair(RoleKind::commit_proxy, RoleKind::sequencer),
+                                         std::pair(RoleKind::sequencer, RoleKind::resolver),
+                                         std::pair(RoleKind::read_version_proxy, RoleKind::log)}) {
+    for (const Duration delay : {Duration(300ms), Duration(1h)}) {
+      SCOPED_TRACE(fmt::format("{} to {}, {} s", get_role_name(sender), get_role_name(receiver),
+                               to_seconds(delay)));
+      start_cluster(make_separate_role_options());
+      const Process& peer = *cluster->find_roles(receiver).back();
+      for (const Process* node : cluster->find_roles(sender))
+        get_network().delay_traffic(*node, peer, delay);
+      EXPECT_LT(run_transactions(2s), kMaxOutage);
+      EXPECT_EQ(recovery_count, 1);
+    }
+  }
+}
+
+TEST_F(FailureDetection, RoleOnTheControllersNodeIsReplacedQuickly) {
+  ClusterOptions options = make_separate_role_options();
+  options.configuration.commit_proxy_count = 8;
+  start_cluster(options);
+  Process& controller = cluster->find_role(RoleKind::controller);
+  ASSERT_TRUE(has_role(controller, RoleKind::commit_proxy));
+  controller.pause();
+  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, kMaxOutage));
+  controller.resume();
+  EXPECT_LT(run_transactions(2s), kMaxOutage);
+  EXPECT_EQ(recovery_count, 1);
+}
+
+TEST_F(FailureDetection, PausedStorageNodeHardlyDelaysReads) {
+  start_cluster();
+  for (Process* node : cluster->find_roles(RoleKind::storage)) {
+    node->pause();
+    EXPECT_LT(run_transactions(3s), 100ms);
+    node->resume();
+    get_world().run_for(1s);
+  }
+  EXPECT_EQ(recovery_count, 0);
+}
+
+TEST_F(FailureDetection, PauseOfTheWholeClusterCausesNoRecovery) {
+  start_cluster({.machines = std::vector<MachineLayout>(5, {kAnyRole}),
+                 .configuration = {.commit_proxy_count = 5}});
+  ASSERT_TRUE(has_role(cluster->find_role(RoleKind::controller), RoleKind::commit_proxy));
+  for (int round = 0; round < 10; ++round) {
+    for (Process* node : cluster->get_nodes()) node->pause();
+    get_world().call_after(500ms, [&] {
+      for (Process* node : cluster->get_nodes()) node->resume();
+    });
+    run_transactions(1s);
+  }
+  EXPECT_EQ(recovery_count, 0);
+}
+
+TEST_F(FailureDetection, RepeatedBriefPausesStopCausingRecoveries) {
+  start_cluster();
+  for (int round = 0; round < 8; ++round) {
+    Process& log = find_worker(RoleKind::log);
+    log.pause();
+    get_world().call_after(400ms, [&] { log.resume(); });
+    run_transactions(2s);
+  }
+  EXPECT_GE(recovery_count, 1);
+  EXPECT_LE(recovery_count, 2);
+}
+
+// The controller's own probes see no delay.
+TEST_F(FailureDetection, RepeatedBriefCutsStopCausingRecoveries) {
+  start_cluster();
+  for (int round = 0; round < 8; ++round) {
+    get_network().partition({&cluster->find_role(RoleKind::commit_proxy)},
+                            {&cluster->find_role(RoleKind::log)});
+    get_world().call_after(350ms, [&] { get_network().heal(); });
+    run_transactions(2s);
+  }
+  EXPECT_GE(recovery_count, 1);
+  EXPECT_LE(recovery_count, 2);
+}
+
+Task<Status> write_large_values(Transaction& transaction) {
+  for (int index = 0; index < 40; ++index) {
+    transaction.set(fmt::format("large/{}", index), Bytes(100'000, 'x'));
+  }
+  co_return Status();
+}
+
+// The socket accepts the whole record at once, so the connection looks idle while it drains.
+TEST_F(FailureDetection, LargeCommitInTheSocketBuffersCausesNoRecovery) {
+  ClusterOptions options;
+  options.world.network.bytes_per_second = 10 * kMebibyte;
+  options.world.network.socket_buffer_bytes = 6 * kMebibyte;
+  start_cluster(options);
+  Database& database = cluster->get_database();
+  EXPECT_TRUE(
+      cluster->run(run_transaction(database, database.get_default_tenant(), write_large_values))
+          .is_ok());
+  run_transactions(2s);
+  EXPECT_EQ(recovery_count, 0);
+}
+
+TEST_F(FailureDetection, JitteryNetworkCausesNoRecovery) {
+  ClusterOptions options;
+  options.world.network = {.min_latency = 1ms,
+                           .max_latency = 3ms,
+                           .spike_probability = 0.02,
+                           .max_spike_latency = 100ms};
+  start_cluster(options);
+  run_transactions(120s);
+  EXPECT_EQ(recovery_count, 0);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
