@@ -42,6 +42,9 @@ sequencer after about 30 s, and p50 fell from 12 ms to 3.4 ms.
 
 Slowness adds contention, not unfitness. As unfitness, it would move a commit proxy from a half-speed node of its own to a storage node.
 
+On the slice at 25,000/s, where all six stateless machines had a role, a move put a commit proxy beside a read version proxy, and **p99 rose
+from 24 ms to 33 ms**. Hosts throttle a virtual machine that has many packets, so the busiest machine looks slow. A move now needs an idle host.
+
 Hysteresis alone cannot bound needless moves, because a machine can recover just after any threshold. So each move is reviewed for 100 s, and
 a needless one blocks the next for 30 minutes. The price is that a machine that really stays slow may keep its roles for that long. A slow
 CPU, a slow disk and a slow network were each tested in the simulator only.

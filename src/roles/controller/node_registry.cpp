@@ -184,11 +184,13 @@ void NodeRegistry::set_log_groups(std::span<const LogGroup> groups) {
 }
 
 void NodeRegistry::compare_speeds(const std::set<NodeId>& critical_nodes) {
-  std::map<NodeId, ProbeTimes> probe_times;
+  NodeSpeeds nodes;
   for (const auto& [id, record] : records_) {
-    if (is_alive(record)) probe_times.emplace(id, get_comparable_probe_times(record));
+    if (!is_alive(record)) continue;
+    nodes[id] = {get_comparable_probe_times(record), record.report.node.address.host,
+                 record.report.capabilities, critical_nodes.contains(id)};
   }
-  speeds_.compare_nodes(probe_times, critical_nodes, clock_);
+  speeds_.compare_nodes(nodes, clock_);
 }
 
 // Omits the times that the node's own roles explain, because those would slow any other node too.

@@ -27,6 +27,17 @@ std::set<NodeId> list_generation_nodes(const ClusterView& view) {
   return nodes;
 }
 
+std::optional<std::string> describe_slow_node(const NodeRegistry& registry,
+                                              const ClusterView& view) {
+  for (const NodeId node : list_generation_nodes(view)) {
+    if (!registry.get_speeds().is_avoided(node) || !registry.is_alive(node)) continue;
+    const ProbeTimes times = registry.find_node(node)->report.probe_times.value_or(ProbeTimes());
+    return fmt::format("node {} stays slower than its peers: {}", registry.describe_node(node),
+                       registry.get_speeds().describe_times(times));
+  }
+  return std::nullopt;
+}
+
 bool differs_from_configuration(const ClusterView& view) {
   const auto is_different = [](uint32_t configured_count, size_t count) {
     return configured_count != 0 && configured_count != count;
@@ -195,12 +206,10 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   const bool is_resized = differs_from_needed_counts(view, proposed.get_role_counts());
   const bool is_as_healthy = proposed.get_cost().unfitness <= current.get_cost().unfitness &&
                              proposed.get_cost().penalty <= current.get_cost().penalty;
-  const bool has_slow_node = std::ranges::any_of(list_generation_nodes(view), [this](NodeId node) {
-    return registry_.get_speeds().is_avoided(node);
-  });
+  const std::optional<std::string> slowness = describe_slow_node(registry_, view);
   const bool is_less_busy = proposed.get_role_count() == current.get_role_count() &&
                             proposed.get_cost().contention < current.get_cost().contention &&
-                            (has_slow_node || is_move_justified(view, current));
+                            (slowness.has_value() || is_move_justified(view, current));
   const bool is_better = is_as_healthy && (is_resized || is_less_busy);
   if (!is_better) {
     improvement_start_time_.reset();
@@ -211,8 +220,7 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
     return std::nullopt;
   }
   if (is_resized) return Fault{"the size or the load of the cluster changed"};
-  return Fault{has_slow_node ? "a role is on a node that stays slower than its peers"
-                             : "less busy nodes are available"};
+  return Fault{slowness.value_or("less busy nodes are available")};
 }
 
 }  // namespace cirrus::controller

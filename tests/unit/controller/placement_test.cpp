@@ -199,7 +199,11 @@ class SlowMachinePlacement : public PlacementTest {
   SlowMachinePlacement() {
     add_nodes(6, kLog);
     add_nodes(6, kStateless);
-    for (auto& [id, report] : reports) report.probe_times = kNormalTimes;
+    for (auto& [id, report] : reports) {
+      report.node.address.host = report.node.zone;
+      report.probe_times = kNormalTimes;
+    }
+    run_for(options.tick_interval);
     start_generation();
   }
 };
@@ -212,8 +216,6 @@ TEST_F(SlowMachinePlacement, LogsLeaveOneSlowMachineAfterAnother) {
     start_generation();
     EXPECT_FALSE(get_log_nodes().contains(node));
     EXPECT_FALSE(is_recovery_proposed_within(100s));
-    add_node(kLog);
-    reports.rbegin()->second.probe_times = kNormalTimes;
   }
   for (auto& [id, report] : reports) report.probe_times = kNormalTimes;
   EXPECT_FALSE(is_recovery_proposed_within(2000s));
@@ -227,6 +229,16 @@ TEST_F(SlowMachinePlacement, LoadOfTheRolesThemselvesCausesNoRecovery) {
     sequencer.cpu_time += 900ms;
     ASSERT_FALSE(is_recovery_proposed_within(1s));
   }
+}
+
+TEST_F(SlowMachinePlacement, RolesStayUnlessAnIdleMachineCanTakeThem) {
+  view.state.configuration.read_version_proxy_count = 5;
+  start_generation();
+  const std::vector<RoleInstance> proxies = view.read_version_proxies;
+  reports[proxies.front().node.id].probe_times = kSlowTimes;
+  reports[view.transaction_roles.sequencer.node.id].probe_times = kSlowTimes;
+  EXPECT_FALSE(is_recovery_proposed_within(120s));
+  EXPECT_EQ(view.read_version_proxies, proxies);
 }
 
 // Each minute, each machine is slow with a probability of 20%.
