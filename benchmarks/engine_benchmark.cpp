@@ -88,13 +88,17 @@ class Database {
   }
 
   // Like a storage node, it adds a version marker above all rows.
-  void write_batch(MutationList& batch) {
+  void write_without_maintenance(MutationList& batch) {
     batch.push_back({MutationType::set, kAbsoluteKeyEnd, "marker"});
     std::vector<MutationView> views;
     views.reserve(batch.size());
     for (const MutationView& mutation : batch) views.push_back(mutation);
     const Status status = engine->write(views);
     CIRRUS_ASSERT(status.is_ok(), "{}", status.get_error().to_string());
+  }
+
+  void write_batch(MutationList& batch) {
+    write_without_maintenance(batch);
     while (*engine->run_compaction_step()) continue;
     while (*engine->delete_obsolete_file()) continue;
   }
@@ -265,6 +269,22 @@ void scan_among_cleared_ranges(benchmark::State& state) {
   }
 }
 
+// One scan over a million rows of which three interleaved batches have deleted 99%.
+void scan_scattered_tombstones(benchmark::State& state) {
+  constexpr uint64_t kDeletedRowCount = 1'000'000;
+  Database database(0);
+  for (uint64_t index = 0; index < 4; ++index) {
+    MutationList batch;
+    for (uint64_t number = index; number < kDeletedRowCount; number += index == 0 ? 1 : 3) {
+      const bool is_set = index == 0 || number % 100 == 0;
+      batch.push_back({is_set ? MutationType::set : MutationType::clear, make_row_key(number), ""});
+    }
+    database.write_without_maintenance(batch);
+  }
+  for (auto iteration : state) scan_rows(*database.engine, 0, kDeletedRowCount, ReadMode::blocking);
+}
+
+BENCHMARK(scan_scattered_tombstones)->Iterations(10)->Unit(benchmark::kMillisecond);
 BENCHMARK(scan_among_cleared_ranges)->Arg(10)->Arg(10'000)->Arg(100'000)->Iterations(50'000);
 BENCHMARK(write_uniform_rows)->MeasureProcessCPUTime()->Iterations(64);
 BENCHMARK(overwrite_scale_model)->Arg(100)->Arg(1000)->MeasureProcessCPUTime()->Iterations(1);

@@ -16,9 +16,13 @@ Bytes draw_nested_key(Random& random, uint64_t max_size) {
 }
 
 rocksdb_engine::KeyFilters build_filters(const std::set<Bytes>& keys) {
-  rocksdb_engine::KeyFilterBuilder builder;
-  for (const Bytes& key : keys) builder.add_key(key);
-  return std::move(builder).finish();
+  rocksdb_engine::RangeFilterBuilder builder(3);
+  std::vector<uint64_t> key_hashes;
+  for (const Bytes& key : keys) {
+    builder.add_key(key);
+    key_hashes.push_back(compute_checksum(key));
+  }
+  return {rocksdb_engine::build_point_filter(key_hashes), std::move(builder).finish()};
 }
 
 TEST(KeyFilters, NeverSkipAKey) {

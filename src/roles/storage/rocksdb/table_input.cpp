@@ -33,6 +33,8 @@ bool has_uncached_page(const FileDescriptor& file, uint64_t offset, size_t size)
 // use.
 std::shared_ptr<const FileDescriptor> try_open_directly(const std::string& path) {
   FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT)));
+  // Only the owner of a file may skip the check of its access time in each read.
+  fcntl(file.get(), F_SETFL, O_DIRECT | O_NOATIME);
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   if (!file.is_valid() || static_cast<rlim_t>(file.get()) >= limit.rlim_cur / 2) return nullptr;

@@ -23,14 +23,21 @@ class CachedBlock {
  public:
   CachedBlock() = default;
   CachedBlock(rocksdb::Cache& cache, rocksdb::Cache::Handle* handle)
-      : handle_(handle, Releaser{&cache}), bytes_(*static_cast<Bytes*>(cache.Value(handle))) {}
+      : handle_(handle, Releaser{&cache, false}),
+        bytes_(*static_cast<Bytes*>(cache.Value(handle))) {}
 
   BytesView get_bytes() const { return bytes_; }
+
+  // The block then leaves the cache with its last user, so a long scan displaces no other block.
+  void discard_after_use() { handle_.get_deleter().should_discard = true; }
 
  private:
   struct Releaser {
     rocksdb::Cache* cache;
-    void operator()(rocksdb::Cache::Handle* handle) const { cache->Release(handle); }
+    bool should_discard;
+    void operator()(rocksdb::Cache::Handle* handle) const {
+      cache->Release(handle, should_discard);
+    }
   };
 
   std::unique_ptr<rocksdb::Cache::Handle, Releaser> handle_;

@@ -14,11 +14,13 @@ constexpr size_t kBitsPerKey = 10;
 constexpr size_t kBitsPerBucket = 512;
 constexpr int kProbeCount = 6;
 
-// A prefix has this many bytes beyond those that its key shares with an adjacent key.
-constexpr size_t kDistinctPrefixBytes = 3;
+// The long prefixes locate a key that is alone in its tenant. The short ones suffice for random
+// keys.
+constexpr size_t kLongDistinctSize = 24;
+constexpr size_t kShortDistinctSize = 3;
 constexpr size_t kRestartInterval = 32;
 
-// A table of small rows gets no range filter that exceeds this fraction of their bytes.
+// A range filter that exceeds this fraction of its rows' bytes is shortened, or else omitted.
 constexpr uint64_t kRangeFilterDivisor = 16;
 
 // Whether `visit` returns true for the byte index and the mask of each bit of a key.
@@ -32,24 +34,20 @@ bool visit_bits(uint64_t key_hash, size_t filter_bytes, auto visit) {
   return true;
 }
 
-Bytes build_point_filter(const std::vector<uint64_t>& key_hashes) {
-  const size_t bucket_count = key_hashes.size() * kBitsPerKey / kBitsPerBucket + 1;
-  Bytes filter(bucket_count * kBitsPerBucket / 8, '\0');
-  for (const uint64_t key_hash : key_hashes) {
-    visit_bits(key_hash, filter.size(), [&](size_t index, unsigned mask) {
-      filter[index] = static_cast<char>(filter[index] | mask);
-      return true;
-    });
-  }
-  return filter;
-}
-
 // Lowers `bound` to the first key after all keys with `prefix`.
 void limit_to_prefix_end(Bytes& bound, BytesView prefix) {
   Bytes end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
   if (end.empty()) return;
   end.back() = static_cast<char>(end.back() + 1);
   if (end < bound) bound = std::move(end);
+}
+
+Bytes shorten_range_filter(BytesView filter) {
+  RangeFilterBuilder builder(kShortDistinctSize);
+  for (BlockCursor prefixes(filter, BlockFormat::keys); prefixes.move_to_next();) {
+    builder.add_key(prefixes.get_key());
+  }
+  return std::move(builder).finish();
 }
 
 class KeyFilterCollector final : public rocksdb::TablePropertiesCollector {
@@ -62,7 +60,8 @@ class KeyFilterCollector final : public rocksdb::TablePropertiesCollector {
                              rocksdb::EntryType type, rocksdb::SequenceNumber /*sequence_number*/,
                              uint64_t /*file_bytes*/) override {
     if (!is_enabled_ || type == rocksdb::kEntryRangeDeletion) return {};
-    builder_.add_key(to_view(key));
+    key_hashes_.push_back(compute_checksum(to_view(key)));
+    range_filter_.add_key(to_view(key));
     row_bytes_ += key.size() + value.size();
     return {};
   }
@@ -70,11 +69,11 @@ class KeyFilterCollector final : public rocksdb::TablePropertiesCollector {
   rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
     // RocksDB calls this again for a copy of the properties that it does not store.
     if (!std::exchange(is_enabled_, false)) return {};
-    KeyFilters filters = std::move(builder_).finish();
-    (*properties)[kPointFilterProperty] = std::move(filters.point_filter);
-    if (filters.range_filter.size() <= row_bytes_ / kRangeFilterDivisor + kKibibyte) {
-      (*properties)[kRangeFilterProperty] = std::move(filters.range_filter);
-    }
+    (*properties)[kPointFilterProperty] = build_point_filter(key_hashes_);
+    const size_t max_bytes = row_bytes_ / kRangeFilterDivisor + kKibibyte;
+    Bytes filter = std::move(range_filter_).finish();
+    if (filter.size() > max_bytes) filter = shorten_range_filter(filter);
+    if (filter.size() <= max_bytes) (*properties)[kRangeFilterProperty] = std::move(filter);
     return {};
   }
 
@@ -82,7 +81,8 @@ class KeyFilterCollector final : public rocksdb::TablePropertiesCollector {
 
  private:
   bool is_enabled_;
-  KeyFilterBuilder builder_;
+  std::vector<uint64_t> key_hashes_;
+  RangeFilterBuilder range_filter_{kLongDistinctSize};
   uint64_t row_bytes_ = 0;
 };
 
@@ -122,22 +122,34 @@ bool KeyFilters::advance_bound(Bytes& bound, bool is_reverse) const {
   return has_next;
 }
 
+Bytes build_point_filter(const std::vector<uint64_t>& key_hashes) {
+  const size_t bucket_count = key_hashes.size() * kBitsPerKey / kBitsPerBucket + 1;
+  Bytes filter(bucket_count * kBitsPerBucket / 8, '\0');
+  for (const uint64_t key_hash : key_hashes) {
+    visit_bits(key_hash, filter.size(), [&](size_t index, unsigned mask) {
+      filter[index] = static_cast<char>(filter[index] | mask);
+      return true;
+    });
+  }
+  return filter;
+}
+
 // The reader relies on the assertion. Without snapshots, a compaction leaves one entry for a key.
-void KeyFilterBuilder::add_key(BytesView key) {
-  if (!key_hashes_.empty()) {
+void RangeFilterBuilder::add_key(BytesView key) {
+  if (key_count_ > 0) {
     CIRRUS_ASSERT(last_key_ < key, "a table repeats key {}", escape_bytes(key));
     add_prefix(std::ranges::mismatch(key, last_key_).in1 - key.begin());
   }
-  key_hashes_.push_back(compute_checksum(key));
+  ++key_count_;
   last_key_ = key;
 }
 
 // Adds the prefix of last_key_, whose length depends on the next key.
-void KeyFilterBuilder::add_prefix(size_t next_shared_size) {
-  const BytesView prefix = BytesView(last_key_).substr(
-      0, std::max(shared_size_, next_shared_size) + kDistinctPrefixBytes);
+void RangeFilterBuilder::add_prefix(size_t next_shared_size) {
+  const BytesView prefix =
+      BytesView(last_key_).substr(0, std::max(shared_size_, next_shared_size) + distinct_size_);
   size_t shared_size = std::exchange(shared_size_, next_shared_size);
-  if (key_hashes_.size() % kRestartInterval == 1) {
+  if (key_count_ % kRestartInterval == 1) {
     Writer(restart_offsets_).write_fixed(static_cast<uint32_t>(prefixes_.size()));
     shared_size = 0;
   }
@@ -146,11 +158,11 @@ void KeyFilterBuilder::add_prefix(size_t next_shared_size) {
   writer.write_bytes(prefix.substr(shared_size));
 }
 
-KeyFilters KeyFilterBuilder::finish() && {
-  if (!key_hashes_.empty()) add_prefix(0);
+Bytes RangeFilterBuilder::finish() && {
+  if (key_count_ > 0) add_prefix(0);
   prefixes_ += restart_offsets_;
   Writer(prefixes_).write_fixed(static_cast<uint32_t>(restart_offsets_.size() / sizeof(uint32_t)));
-  return {build_point_filter(key_hashes_), std::move(prefixes_)};
+  return std::move(prefixes_);
 }
 
 std::shared_ptr<rocksdb::TablePropertiesCollectorFactory> make_key_filter_collectors(

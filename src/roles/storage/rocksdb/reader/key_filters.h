@@ -32,16 +32,23 @@ struct KeyFilters {
   size_t get_byte_count() const { return point_filter.size() + range_filter.size(); }
 };
 
-class KeyFilterBuilder {
+// Takes the compute_checksum() of each key.
+Bytes build_point_filter(const std::vector<uint64_t>& key_hashes);
+
+class RangeFilterBuilder {
  public:
+  // A prefix has `distinct_size` bytes beyond those that its key shares with an adjacent key.
+  explicit RangeFilterBuilder(size_t distinct_size) : distinct_size_(distinct_size) {}
+
   // Requires: the keys strictly ascend.
   void add_key(BytesView key);
-  KeyFilters finish() &&;
+  Bytes finish() &&;
 
  private:
   void add_prefix(size_t next_shared_size);
 
-  std::vector<uint64_t> key_hashes_;
+  size_t distinct_size_;
+  size_t key_count_ = 0;
   Bytes last_key_;
   size_t shared_size_ = 0;  // Of last_key_ and the key before it.
   Bytes prefixes_;

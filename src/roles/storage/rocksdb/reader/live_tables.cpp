@@ -10,7 +10,8 @@
 namespace cirrus::rocksdb_engine {
 namespace {
 
-// The filters get at least this fraction of the memory that they share with the indexes.
+// Of the memory for indexes and filters, this fraction is the minimum for all filters, and the
+// maximum for range filters.
 constexpr size_t kFilterShareDivisor = 4;
 
 std::shared_ptr<rocksdb::Cache> make_block_cache(size_t byte_count) {
@@ -41,8 +42,8 @@ Status open_in_parallel(const std::vector<Table*>& tables, size_t max_thread_cou
 
 // Returns how many filter bytes each of `tables` keeps in memory. A point filter saves more reads
 // for its size than a range filter, and so does the filter of a newer and thus smaller run.
-std::vector<size_t> allot_filter_bytes(const std::vector<FilteredTable*>& tables,
-                                       size_t max_bytes) {
+std::vector<size_t> allot_filter_bytes(const std::vector<FilteredTable*>& tables, size_t max_bytes,
+                                       size_t max_range_filter_bytes) {
   std::vector<size_t> sizes(tables.size());
   for (const auto filter :
        {&TableStatistics::point_filter_bytes, &TableStatistics::range_filter_bytes}) {
@@ -52,6 +53,7 @@ std::vector<size_t> allot_filter_bytes(const std::vector<FilteredTable*>& tables
       max_bytes -= size;
       sizes[index] += size;
     }
+    max_bytes = std::min(max_bytes, max_range_filter_bytes);
   }
   return sizes;
 }
@@ -72,7 +74,7 @@ Status LiveTables::refresh() {
 
   Result<TableSet> tables = open_tables();
   CIRRUS_RETURN_IF_ERROR(tables);
-  const size_t max_bytes = kMaxIndexCacheFactor * options_.data_cache_bytes;
+  const size_t max_bytes = max_index_cache_bytes_;
   const size_t index_bytes = std::min(sum_tables(*tables).index_bytes, max_bytes);
   CIRRUS_RETURN_IF_ERROR(
       load_filters(*tables, std::max(max_bytes - index_bytes, max_bytes / kFilterShareDivisor)));
@@ -137,7 +139,8 @@ Status LiveTables::load_filters(TableSet& tables, size_t max_bytes) const {
   for (size_t index = 0; index + 1 < tables.runs.size(); ++index) {
     for (FilteredTable& table : tables.runs[index].tables) candidates.push_back(&table);
   }
-  const std::vector<size_t> sizes = allot_filter_bytes(candidates, max_bytes);
+  const std::vector<size_t> sizes =
+      allot_filter_bytes(candidates, max_bytes, max_index_cache_bytes_ / kFilterShareDivisor);
   for (size_t index = 0; index < candidates.size(); ++index) {
     if (sizes[index] == 0) continue;
     tables.filter_bytes += sizes[index];

@@ -45,6 +45,7 @@ class LiveTables {
   rocksdb::DB& database_;
   ReaderOptions options_;
   BlockFile::Context context_;
+  size_t max_index_cache_bytes_ = kMaxIndexCacheFactor * options_.data_cache_bytes;
   std::atomic<size_t> index_cache_bytes_ = 0;
 
   mutable std::mutex refresh_mutex_;

@@ -7,6 +7,9 @@ namespace {
 
 constexpr uint64_t kMaxReadAheadBytes = 256 * kKibibyte;
 
+// A scan leaves this many bytes of each run in the cache.
+constexpr uint64_t kMaxCachedBytes = 32 * kKibibyte;
+
 }  // namespace
 
 RunCursor::RunCursor(const SortedRun& run, const ScanRequest& request, bool is_dense)
@@ -14,7 +17,7 @@ RunCursor::RunCursor(const SortedRun& run, const ScanRequest& request, bool is_d
   skip_to(request.is_reverse ? request.range.end : request.range.begin);
 }
 
-bool RunCursor::is_finished() const {
+bool RunCursor::has_passed_range() const {
   if (request_.is_reverse && has_entry()) return get_key() < request_.range.begin;
   return tables_.empty() || !request_.has_keys_beyond(get_key());
 }
@@ -43,6 +46,7 @@ void RunCursor::leave_block() {
 
 void RunCursor::advance_bound() {
   rows_.reset();
+  is_block_in_range_ = false;
   next_bound_.reset();
   while (!tables_.empty() && !advance_bound_in_table()) drop_table();
 }
@@ -67,6 +71,8 @@ Status RunCursor::load_block() {
     Result<CachedBlock> block = read_rows(*position->handle);
     CIRRUS_RETURN_IF_ERROR(block);
     block_ = *std::move(block);
+    if (read_bytes_ > kMaxCachedBytes) block_.discard_after_use();
+    is_block_in_range_ = continues_after_block();
     rows_.emplace(block_.get_bytes(), BlockFormat::rows);
     if (request_.is_reverse ? rows_->seek_before(bound_) : rows_->seek_at_or_after(bound_))
       return {};
@@ -80,7 +86,7 @@ Status RunCursor::load_block() {
 Result<CachedBlock> RunCursor::read_rows(BlockHandle handle) {
   const Table& table = *get_table().table;
   const auto read_ahead = [&](uint64_t byte_count) {
-    if (!next_bound_.has_value() || !request_.has_keys_beyond(*next_bound_)) return;
+    if (!continues_after_block()) return;
     table.get_file().read_ahead(handle, byte_count, request_.is_reverse, request_.mode);
     announced_bytes_ = read_bytes_ + byte_count;
   };

@@ -29,7 +29,7 @@ class RunCursor {
   // A dense run is one that has most of the rows.
   RunCursor(const SortedRun& run, const ScanRequest& request, bool is_dense);
 
-  bool is_finished() const;
+  bool is_finished() const { return !is_block_in_range_ && has_passed_range(); }
   bool has_entry() const { return rows_.has_value(); }
 
   // The entry's key, or else the bound.
@@ -53,6 +53,10 @@ class RunCursor {
     return request_.is_reverse ? tables_.back() : tables_.front();
   }
   void drop_table() { tables_ = tables_.subspan(request_.is_reverse ? 0 : 1, tables_.size() - 1); }
+  bool continues_after_block() const {
+    return next_bound_ && request_.has_keys_beyond(*next_bound_);
+  }
+  bool has_passed_range() const;
   bool advance_bound_in_table();
   void advance_bound();
   void leave_block();
@@ -65,6 +69,7 @@ class RunCursor {
   std::optional<Bytes> next_bound_;
   CachedBlock block_;
   std::optional<BlockCursor> rows_;
+  bool is_block_in_range_ = false;  // Its remaining keys then need no check.
 
   // The bytes of the blocks that it has read, and that it has read or announced.
   uint64_t read_bytes_ = 0;
