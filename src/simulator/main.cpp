@@ -23,6 +23,7 @@ const std::map<std::string, Scenario> kScenarios = {
     {"disaster", run_disaster_scenario},
     {"recreation", run_recreation_scenario},
     {"calibration", run_calibration_scenario},
+    {"calibration-slice", run_slice_calibration_scenario},
     {"calibration-peak", run_peak_calibration_scenario},
     {"calibration-saturated-160", run_many_clients_calibration_scenario},
     {"calibration-saturated-20", run_few_clients_calibration_scenario},

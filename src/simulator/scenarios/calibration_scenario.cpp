@@ -72,6 +72,15 @@ RunResult run_peak_calibration_scenario(const RunRequest& request) {
   return compare_with_real_fleet(request, layout, {{"commits_per_second", 998'659}});
 }
 
+RunResult run_slice_calibration_scenario(const RunRequest& request) {
+  const FleetLayout layout{
+      .storage_machine_count = 10,
+      .nodes_per_storage_machine = 3,
+      .configuration = {.commit_proxy_count = 2, .read_version_proxy_count = 3, .resolver_count = 1, .log_group_count = 1},
+      .load = {.key_count = 200'000, .client_count = 200, .transactions_per_second = 25'000}};
+  return compare_with_real_fleet(request, layout, {{"commits_per_second", 25'000}});
+}
+
 RunResult run_many_clients_calibration_scenario(const RunRequest& request) {
   return compare_with_real_fleet(request, make_saturated_layout(16),
                                  {{"commits_per_second", 572'891}});
