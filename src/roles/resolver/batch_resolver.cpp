@@ -7,10 +7,13 @@
 namespace cirrus::resolver {
 namespace {
 
-BytesView get_first_key(const ConflictRanges& transaction) {
-  return transaction.writes.begin()->begin;
+KeyRangeView get_first_range(const ConflictRanges& transaction) {
+  return *transaction.writes.begin();
 }
-BytesView get_first_key(const FirstRead& read) { return read.range.begin; }
+KeyRangeView get_first_range(const FirstRead& read) { return read.range; }
+
+bool needs_history(const ConflictRanges& /*transaction*/) { return true; }
+bool needs_history(const FirstRead& read) { return !read.range.is_single_key(); }
 
 // Calls `visit` for each of `items`, in groups whose cache misses overlap.
 template <typename Item>
@@ -19,10 +22,12 @@ void visit_prefetched(ConflictSet& conflicts, const PackedList<Item>& items, aut
   boost::container::static_vector<Item, kGroupSize> group;
   for (auto next = items.begin(); next != items.end(); group.clear()) {
     for (; next != items.end() && group.size() < kGroupSize; ++next) {
-      conflicts.prefetch_slot(next->tenant, get_first_key(*next));
+      conflicts.prefetch_tenant(next->tenant, get_first_range(*next), needs_history(*next));
       group.push_back(*next);
     }
-    for (const Item& item : group) conflicts.prefetch_history(item.tenant);
+    for (const Item& item : group) {
+      if (needs_history(item)) conflicts.prefetch_history(item.tenant);
+    }
     for (const Item& item : group) visit(item);
   }
 }

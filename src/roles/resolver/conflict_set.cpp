@@ -57,10 +57,10 @@ void ConflictSet::sweep_tenants(Version elapsed_versions) {
   for (; due_visit_count_ >= 1 && !sweep_order_.empty(); --due_visit_count_) {
     const auto entry = tenants_.find(sweep_order_.front());
     sweep_order_.pop_front();
-    TenantWrites& writes = *entry->second;
-    writes.keys.discard_through(oldest_read_version_);
-    writes.ranges.discard_through(oldest_read_version_);
-    if (writes.keys.is_empty() && writes.ranges.is_empty() &&
+    TenantWrites& writes = entry->second;
+    writes.histories->keys.discard_through(oldest_read_version_);
+    writes.histories->ranges.discard_through(oldest_read_version_);
+    if (writes.histories->keys.is_empty() && writes.histories->ranges.is_empty() &&
         writes.unlisted_write_version <= oldest_read_version_) {
       tenants_.erase(entry);
     } else {
@@ -70,27 +70,24 @@ void ConflictSet::sweep_tenants(Version elapsed_versions) {
 }
 
 ConflictSet::TenantWrites& ConflictSet::find_or_add_tenant(TenantId tenant) {
-  std::unique_ptr<TenantWrites>& writes = tenants_[tenant];
-  if (writes == nullptr) {
-    writes = std::make_unique<TenantWrites>(budget_);
+  TenantWrites& writes = tenants_[tenant];
+  if (writes.histories == nullptr) {
+    writes.histories = std::make_unique<Histories>(budget_);
     sweep_order_.push_back(tenant);
   }
-  return *writes;
+  return writes;
 }
 
-void ConflictSet::prefetch_slot(TenantId tenant, BytesView key) {
-  constexpr size_t kCacheLineBytes = 64;
-  __builtin_prefetch(&get_slot(hash_key(tenant, key)));
+void ConflictSet::prefetch_tenant(TenantId tenant, KeyRangeView range, bool needs_history) {
+  __builtin_prefetch(&get_slot(hash_key(tenant, range.begin)));
+  if (!needs_history) return;
   const auto entry = tenants_.find(tenant);
-  if (entry == tenants_.end()) return;
-  for (size_t offset = 0; offset < sizeof(TenantWrites); offset += kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const char*>(entry->second.get()) + offset);
-  }
+  if (entry != tenants_.end()) __builtin_prefetch(&entry->second.histories->keys);
 }
 
 void ConflictSet::prefetch_history(TenantId tenant) const {
   const auto entry = tenants_.find(tenant);
-  if (entry != tenants_.end()) entry->second->keys.prefetch_end();
+  if (entry != tenants_.end()) entry->second.histories->keys.prefetch_end();
 }
 
 std::optional<KeyRangeView> ConflictSet::find_conflict(const ConflictRanges& transaction) {
@@ -116,7 +113,7 @@ Version ConflictSet::find_last_write(const FirstRead& read) {
   version = find_last_handover(read.tenant, read.range, version);
   const auto entry = tenants_.find(read.tenant);
   if (entry == tenants_.end()) return version;
-  TenantWrites& writes = *entry->second;
+  TenantWrites& writes = entry->second;
   if (read.range.is_single_key()) version = std::max(version, find_last_key_write(read));
   return std::max(
       {version, writes.unlisted_write_version, scan_for_last_write(writes, read.range)});
@@ -134,9 +131,11 @@ Version ConflictSet::scan_for_last_write(TenantWrites& writes, KeyRangeView rang
   const int64_t max_step_count =
       (version_ - charge_version) * kScanStepsPerVersion / kScansPerAllowance;
   int64_t step_count = max_step_count;
-  Version version = writes.ranges.find_last_write(range, horizon, step_count);
+  Version version = writes.range_write_version;
+  if (version > horizon)
+    version = writes.histories->ranges.find_last_write(range, horizon, step_count);
   if (!range.is_single_key()) {
-    version = std::max(version, writes.keys.find_last_write(range, horizon, step_count));
+    version = std::max(version, writes.histories->keys.find_last_write(range, horizon, step_count));
   }
   writes.scan_charge_version =
       charge_version + (max_step_count - step_count) / kScanStepsPerVersion;
@@ -156,8 +155,10 @@ bool ConflictSet::has_conflict(TenantWrites& writes, const ConflictRanges& trans
   const Version read_version = transaction.read_version;
   const bool has_key_conflict = read.is_single_key()
                                     ? is_key_written(writes, transaction, read)
-                                    : writes.keys.intersects_after(read, read_version);
-  return has_key_conflict || writes.ranges.intersects_after(read, read_version) ||
+                                    : writes.histories->keys.intersects_after(read, read_version);
+  return has_key_conflict ||
+         (writes.range_write_version > read_version &&
+          writes.histories->ranges.intersects_after(read, read_version)) ||
          find_last_handover(transaction.tenant, read, read_version) > read_version;
 }
 
@@ -169,7 +170,7 @@ bool ConflictSet::is_key_written(TenantWrites& writes, const ConflictRanges& tra
   if (slot.version <= transaction.read_version) return false;
   if (slot.has_key(transaction.tenant, key_hash)) return true;
   if (slot.evicted_version <= transaction.read_version) return false;
-  return writes.keys.intersects_after(read, transaction.read_version);
+  return writes.histories->keys.intersects_after(read, transaction.read_version);
 }
 
 Version ConflictSet::find_last_handover(TenantId tenant, KeyRangeView range,
@@ -187,9 +188,10 @@ Version ConflictSet::find_last_handover(TenantId tenant, KeyRangeView range,
 void ConflictSet::record_write(TenantWrites& writes, TenantId tenant, KeyRangeView range) {
   if (range.begin >= range.end) return;
   if (!range.is_single_key()) {
-    return writes.ranges.append(range, version_);
+    writes.range_write_version = version_;
+    return writes.histories->ranges.append(range, version_);
   }
-  writes.keys.append(range, version_);
+  writes.histories->keys.append(range, version_);
   const uint64_t key_hash = hash_key(tenant, range.begin);
   KeySlot& slot = get_slot(key_hash);
   const bool is_same_key = slot.has_key(tenant, key_hash);

@@ -29,9 +29,9 @@ class ConflictSet {
   // version, because another resolver holds their history. Requires: versions increase.
   void begin_batch(Version version, const KeyRange& owned_range);
 
-  // These start loading the memory that a read or a write of `key` needs. The second follows
-  // pointers that the first loads, so call each for several keys in turn.
-  void prefetch_slot(TenantId tenant, BytesView key);
+  // These start loading the memory that an access to `range` needs. The second follows pointers
+  // that the first loads, so call each for several accesses in turn.
+  void prefetch_tenant(TenantId tenant, KeyRangeView range, bool needs_history);
   void prefetch_history(TenantId tenant) const;
 
   bool is_too_old(const ConflictRanges& transaction) const {
@@ -54,11 +54,17 @@ class ConflictSet {
   size_t get_tenant_count() const { return tenants_.size(); }
 
  private:
-  struct TenantWrites {
-    explicit TenantWrites(HistoryBudget& budget) : keys(budget), ranges(budget) {}
+  struct Histories {
+    explicit Histories(HistoryBudget& budget) : keys(budget), ranges(budget) {}
 
     WriteHistory<KeyTree> keys;
     WriteHistory<RangeTree> ranges;
+  };
+
+  // Small, because most reads of single keys need nothing else of their tenant.
+  struct TenantWrites {
+    std::unique_ptr<Histories> histories;
+    Version range_write_version = 0;  // Of the last write in `histories->ranges`.
     // Of the last mutation that may have had no write conflict range.
     Version unlisted_write_version = 0;
     // The scans of find_last_write() have used the tenant's allowance through this version.
@@ -105,7 +111,7 @@ class ConflictSet {
   KeyRange owned_range_;
   std::deque<GainedRange> gained_ranges_;
   HistoryBudget budget_;
-  HashMap<TenantId, std::unique_ptr<TenantWrites>> tenants_;
+  HashMap<TenantId, TenantWrites> tenants_;
   std::deque<TenantId> sweep_order_;  // Each key of tenants_ once.
   double due_visit_count_ = 0;
   std::vector<KeySlot> slots_;

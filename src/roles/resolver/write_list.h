@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 #include <iterator>
 #include <vector>
@@ -12,7 +13,7 @@ namespace cirrus::resolver {
 struct Write {
   KeyRangeView range;
   Version version = 0;
-  bool has_shared_bounds = false;  // Only if `range` is a single key.
+  size_t prefix_size = 0;  // Of the common prefix of the bounds.
 };
 
 // Written ranges in one buffer, in version order. Iteration begins at the newest.
@@ -23,6 +24,7 @@ class WriteList {
     uint16_t stored_size = 0;
     uint16_t begin_size = 0;
     uint16_t end_size = 0;
+    uint16_t prefix_size = 0;
   };
 
  public:
@@ -36,7 +38,7 @@ class WriteList {
       return {{{first, trailer.begin_size},
                {first + trailer.stored_size - trailer.end_size, trailer.end_size}},
               trailer.version,
-              trailer.stored_size < trailer.begin_size + trailer.end_size};
+              trailer.prefix_size};
     }
     void operator++() { encoded_.remove_suffix(sizeof(Trailer) + read_trailer().stored_size); }
     bool operator==(std::default_sentinel_t /*end*/) const { return encoded_.empty(); }
@@ -84,8 +86,8 @@ inline bool do_ranges_intersect(KeyRangeView left, KeyRangeView right) {
   return left.begin < right.end && right.begin < left.end;
 }
 
-// Compares the writes of a WriteList with one range. Every key of the range has the common prefix
-// of its bounds, so one integer comparison excludes nearly all writes of single keys.
+// Compares the writes of a WriteList with one range. Every key of a range has the common prefix of
+// its bounds, so one integer comparison of the two prefixes excludes nearly all writes.
 class RangeMatcher {
  public:
   explicit RangeMatcher(KeyRangeView range);
@@ -93,23 +95,29 @@ class RangeMatcher {
   KeyRangeView get_range() const { return range_; }
 
   bool intersects(const Write& write) const {
-    if (write.has_shared_bounds) {
-      const BytesView key = write.range.begin;
-      if (key.size() < prefix_size_) return false;
-      // The trailer that follows the key makes this load safe.
-      uint64_t word = 0;
-      std::memcpy(&word, key.data() + word_offset_, sizeof(word));
-      if ((word & word_mask_) != prefix_word_) return false;
-    }
-    return do_ranges_intersect(write.range, range_);
+    return may_share_prefix(write.range.begin.begin(), std::min(prefix_size_, write.prefix_size)) &&
+           do_ranges_intersect(write.range, range_);
   }
 
  private:
+  static uint64_t load_word(const char* bytes) {
+    uint64_t word = 0;
+    std::memcpy(&word, bytes, sizeof(word));
+    return word;
+  }
+
+  // Compares the last 8 of `size` bytes. A shorter `key` is followed by its write's trailer.
+  bool may_share_prefix(const char* key, size_t size) const {
+    if (size < sizeof(uint64_t)) {
+      return ((load_word(key) ^ first_word_) & ((uint64_t{1} << (8 * size)) - 1)) == 0;
+    }
+    const size_t offset = size - sizeof(uint64_t);
+    return load_word(key + offset) == load_word(&range_.begin[offset]);
+  }
+
   KeyRangeView range_;
   size_t prefix_size_;
-  size_t word_offset_;  // Of the prefix's last 8 bytes.
-  uint64_t word_mask_ = 0;
-  uint64_t prefix_word_ = 0;
+  uint64_t first_word_ = 0;
 };
 
 }  // namespace cirrus::resolver

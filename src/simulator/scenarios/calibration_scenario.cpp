@@ -76,7 +76,10 @@ RunResult run_slice_calibration_scenario(const RunRequest& request) {
   const FleetLayout layout{
       .storage_machine_count = 10,
       .nodes_per_storage_machine = 3,
-      .configuration = {.commit_proxy_count = 2, .read_version_proxy_count = 3, .resolver_count = 1, .log_group_count = 1},
+      .configuration = {.commit_proxy_count = 2,
+                        .read_version_proxy_count = 3,
+                        .resolver_count = 1,
+                        .log_group_count = 1},
       .load = {.key_count = 200'000, .client_count = 200, .transactions_per_second = 25'000}};
   return compare_with_real_fleet(request, layout, {{"commits_per_second", 25'000}});
 }

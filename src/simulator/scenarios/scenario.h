@@ -62,7 +62,9 @@ RunResult run_peak_calibration_scenario(const RunRequest& request);
 // The same for the throughput of a saturated cluster of 36 machines, from 160 client processes and
 // from 20.
 RunResult run_many_clients_calibration_scenario(const RunRequest& request);
-RunResult run_slice_calibration_scenario(const RunRequest& request);
 RunResult run_few_clients_calibration_scenario(const RunRequest& request);
+
+// The same for the open loop of docs/slice.md, with the data in memory.
+RunResult run_slice_calibration_scenario(const RunRequest& request);
 
 }  // namespace cirrus::simulator
