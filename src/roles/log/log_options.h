@@ -12,14 +12,11 @@ struct LogOptions {
   // grow to the second. Trimming frees whole segments.
   size_t initial_segment_bytes = 1 * kMebibyte;
   size_t segment_bytes = 32 * kMebibyte;
-  // Trimmed segments kept for reuse, which saves deleting files and writing zeros. A busy log trims
+  // Trimmed segments kept for reuse, whose syncs change no file metadata. A busy log trims
   // gigabytes at a time. All spares but one are deleted once they have been unused for the
   // lifetime.
   size_t max_spare_segment_count = 128;
   Duration spare_segment_lifetime = 60s;
-  // With larger frames on average, new segments get no zeros: allocating blocks then adds little to
-  // a write, and the zeros would take half of the disk's bandwidth.
-  size_t max_preallocated_frame_bytes = 192 * kKibibyte;
 
   // Frames are padded to this multiple of 512, so that no write touches a synced block.
   size_t block_bytes = 4 * kKibibyte;

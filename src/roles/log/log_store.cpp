@@ -97,7 +97,6 @@ Task<> LogStore::write_groups() {
 
 void LogStore::record_frame(const WrittenFrame& frame) {
   ++sync_count_;
-  ++segment_frame_count_;
   write_offset_ = frame.info.end_offset;
   index_.add_frame(active_segment_.number, frame.info);
   if (frame.space.has_value()) {
@@ -115,13 +114,10 @@ void LogStore::select_segment() {
     if (std::optional<Segment> segment = segments_.take_segment()) {
       active_segment_ = *std::move(segment);
       write_offset_ = 0;
-      segment_frame_count_ = 0;
       return;
     }
   }
-  if (write_offset_ >= capacity_bytes / 2) {
-    segments_.request_segment(end_offset / (segment_frame_count_ + 1));
-  }
+  if (write_offset_ >= capacity_bytes / 2) segments_.request_segment();
 }
 
 Task<Result<LogStore::WrittenFrame>> LogStore::write_next_group() {

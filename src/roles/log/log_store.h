@@ -87,7 +87,6 @@ class LogStore {
 
   Segment active_segment_;
   uint64_t write_offset_ = 0;
-  uint64_t segment_frame_count_ = 0;
   uint64_t sync_count_ = 0;
   DurationHistogram sync_durations_;
   SpaceGauge space_gauge_;

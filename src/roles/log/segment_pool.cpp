@@ -8,8 +8,6 @@
 namespace cirrus::log_role {
 namespace {
 
-// Zeros are written in steps, so that neither commits nor lagging readers wait long behind them.
-constexpr uint64_t kPreallocationStepBytes = 1 * kMebibyte;
 constexpr uint64_t kCapacityGrowthFactor = 4;
 
 // A spare segment takes space only while the disk has this many times the size of all spares free.
@@ -34,6 +32,18 @@ Result<std::optional<Segment>> recycle_segment(const LogDirectory& directory, ui
   return std::nullopt;
 }
 
+// Returns the bytes that it has allocated. A nearly full disk still needs new segments, because
+// trimming frees only finished ones.
+Result<uint64_t> allocate_blocks(const LogDirectory& directory, File& file,
+                                 uint64_t capacity_bytes) {
+  if (!directory.has_free_space(kFreeSpaceFactor * capacity_bytes)) return 0;
+  Status status = file.resize(capacity_bytes);
+  if (status.is_ok()) status = file.sync();
+  if (status.has_error(ErrorCode::disk_full)) return 0;
+  CIRRUS_RETURN_IF_ERROR(status);
+  return capacity_bytes;
+}
+
 }  // namespace
 
 SegmentPool::SegmentPool(Runtime& runtime, LogDirectory directory, const LogOptions& options)
@@ -45,9 +55,8 @@ SegmentPool::SegmentPool(Runtime& runtime, LogDirectory directory, const LogOpti
   tasks_.spawn(maintain_segments());
 }
 
-void SegmentPool::request_segment(uint64_t frame_bytes) {
+void SegmentPool::request_segment() {
   if (!spare_segments_.empty()) return;
-  should_preallocate_ = frame_bytes <= options_.max_preallocated_frame_bytes;
   is_segment_requested_ = true;
   has_work_.notify_all();
 }
@@ -134,23 +143,12 @@ Task<Status> SegmentPool::allocate_segment() {
   const uint64_t capacity_bytes = next_capacity_bytes_;
   next_capacity_bytes_ = std::min(options_.segment_bytes, capacity_bytes * kCapacityGrowthFactor);
 
-  // A nearly full disk still needs new segments, because trimming frees only finished ones.
-  const bool has_space =
-      co_await disk.run(DiskLane::log_background, [directory = directory_, capacity_bytes] {
-        return directory.has_free_space(kFreeSpaceFactor * capacity_bytes);
+  const Result<uint64_t> allocated_bytes = co_await disk.run(
+      DiskLane::log_background, [directory = directory_, file = *file, capacity_bytes] {
+        return allocate_blocks(directory, *file, capacity_bytes);
       });
-  uint64_t offset = 0;
-  while (has_space && should_preallocate_ && offset < capacity_bytes && !is_closed_ &&
-         !has_space_shortage_) {
-    const size_t size = std::min(kPreallocationStepBytes, capacity_bytes - offset);
-    const Status status = co_await disk.run(DiskLane::log_background, [file = *file, offset, size] {
-      return file->write_durably(offset, Bytes(size, '\0'));
-    });
-    if (status.has_error(ErrorCode::disk_full)) break;
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-    offset += size;
-  }
-  add_spare({number, *file, capacity_bytes, offset});
+  CIRRUS_CO_RETURN_IF_ERROR(allocated_bytes);
+  add_spare({number, *file, capacity_bytes, *allocated_bytes});
   co_return Status();
 }
 

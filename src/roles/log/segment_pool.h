@@ -26,8 +26,8 @@ class SegmentPool {
   // The caller creates segment 0.
   SegmentPool(Runtime& runtime, LogDirectory directory, const LogOptions& options);
 
-  // Has a segment prepared for frames of this mean size, unless one is ready.
-  void request_segment(uint64_t frame_bytes);
+  // Has a segment prepared, unless one is ready.
+  void request_segment();
 
   // Returns the segment that follows the previously taken one, if it is ready.
   std::optional<Segment> take_segment();
@@ -65,7 +65,6 @@ class SegmentPool {
   uint64_t next_number_ = 1;
   uint64_t next_capacity_bytes_;
   bool is_segment_requested_ = false;
-  bool should_preallocate_ = true;
   bool has_space_shortage_ = false;
   bool is_closed_ = false;
   Instant next_expiry_time_;

@@ -11,7 +11,6 @@ void randomize_options(Random& random, LogOptions& options) {
   options.initial_segment_bytes = draw_power_of_two(10, 15);
   options.max_spare_segment_count = random.draw_below(4);
   options.spare_segment_lifetime = random.draw_duration(100ms, 60s);
-  options.max_preallocated_frame_bytes = draw_power_of_two(9, 16);
   options.block_bytes = random.draw_boolean(0.9) ? 512 : 4096;
   options.max_group_bytes = draw_power_of_two(16, 22);
   options.extent_bytes = draw_power_of_two(9, 16);

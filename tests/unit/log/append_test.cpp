@@ -134,14 +134,13 @@ TEST_F(LogAppend, TrimmedSegmentsAreReusedAndExpireWhenUnused) {
   expect_complete_stream(start_reader(kStream, trim_version), kStream);
 }
 
-TEST_F(LogAppend, SegmentsForLargeFramesGetNoZeros) {
-  options_.max_preallocated_frame_bytes = 0;
+TEST_F(LogAppend, NewSegmentsHaveTheirFullSize) {
   start_first_generation();
   commit_records(300);
   const std::vector<std::string> paths = nodes_[0].list_files("segment");
   ASSERT_GT(paths.size(), 5);
   FileSystem& file_system = nodes_[0].process.get_runtime().get_disk().get_file_system();
-  EXPECT_LT(*(*file_system.open_file(paths.back(), OpenMode::existing))->get_size(),
+  EXPECT_EQ(*(*file_system.open_file(paths.back(), OpenMode::existing))->get_size(),
             options_.segment_bytes);
   for (size_t index = 0; index < 3; ++index) nodes_[index].restart();
   expect_complete_stream(start_reader(kStream, 0), kStream);
