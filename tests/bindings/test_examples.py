@@ -8,21 +8,25 @@ import fdb
 import pytest
 from config_registry import ConfigRegistry, StaleRevisionError
 from harness import REPOSITORY, LocalCluster
+from partitioned_queue import PartitionedQueue
 from session_cache import SessionCache
 from task_queue import TaskQueue
 
 RESULT_TIMEOUT_SECONDS = 120
 
+for_each_queue = pytest.mark.parametrize("queue_class", [TaskQueue, PartitionedQueue])
 
-def run_queue(tenant, producer_count, item_count, disturb=lambda: None):
+
+def run_queue(queue_class, tenant, producer_count, item_count, disturb=lambda: None):
     """Runs as many consumers as producers, and checks delivery and order."""
-    queue = TaskQueue("jobs")
+    queue = queue_class("jobs")
 
     def produce_items(producer):
+        options = {"ordering_key": bytes([producer])} if queue_class is PartitionedQueue else {}
         for index in range(item_count):
             if producer == 0 and index == item_count // 2:
                 disturb()
-            queue.push_items(tenant, fdb.tuple.pack((producer, index)))
+            queue.push_items(tenant, fdb.tuple.pack((producer, index)), **options)
 
     def consume_items():
         return [fdb.tuple.unpack(queue.wait_for_item(tenant)) for _ in range(item_count)]
@@ -43,17 +47,19 @@ def run_queue(tenant, producer_count, item_count, disturb=lambda: None):
     assert queue.pop_item(tenant) is None
 
 
-def test_queue_delivers_each_item_once_in_order(tenant):
-    run_queue(tenant, producer_count=4, item_count=100)
+@for_each_queue
+def test_queue_delivers_each_item_once_in_order(queue_class, tenant):
+    run_queue(queue_class, tenant, producer_count=4, item_count=100)
 
 
-def test_queue_delivers_each_item_once_when_a_commit_proxy_is_killed(tmp_path):
+@for_each_queue
+def test_queue_delivers_each_item_once_when_a_commit_proxy_is_killed(queue_class, tmp_path):
     cluster = LocalCluster(tmp_path)
     cluster.start()
     try:
         proxy = cluster.find_nodes("commit_proxy")[0]
         database = fdb.open(str(cluster.cluster_file))
-        run_queue(database, 4, 200, disturb=lambda: cluster.kill_nodes(proxy))
+        run_queue(queue_class, database, 4, 200, disturb=lambda: cluster.kill_nodes(proxy))
     finally:
         cluster.stop()
 
@@ -62,6 +68,19 @@ def test_queue_keeps_the_order_within_one_push(tenant):
     queue = TaskQueue("jobs")
     queue.push_items(tenant, b"c", b"a", b"b")
     assert [queue.pop_item(tenant) for _ in range(4)] == [b"c", b"a", b"b", None]
+
+
+def test_partitioned_queue_delivers_each_unordered_item_once_to_many_consumers(tenant):
+    queue = PartitionedQueue("jobs")
+    items = [b"%04d" % index for index in range(1000)]
+    queue.push_items(tenant, *items)
+
+    def consume_items(_):
+        return list(iter(lambda: queue.pop_item(tenant), None))
+
+    with ThreadPoolExecutor(32) as pool:
+        deliveries = list(pool.map(consume_items, range(32)))
+    assert sorted(item for delivered in deliveries for item in delivered) == items
 
 
 def test_sessions_expire_unless_renewed(tenant):
@@ -95,6 +114,7 @@ def test_config_update_wakes_a_reader_and_refuses_a_stale_revision(tenant):
     ("program", "expected_output"),
     [
         ("task_queue.py", "b'first' b'second'"),
+        ("partitioned_queue.py", "b'created' b'paid'"),
         ("session_cache.py", "user=alice"),
         ("config_registry.py", "revision=1"),
     ],
