@@ -20,7 +20,7 @@ struct StatusCommandOptions {
 
 Task<Status> print_status(ClusterSession& session, const StatusCommandOptions& options) {
   ClusterFile cluster_file = session.settings.cluster_file;
-  StatusOptions status_options{.include_metrics = options.is_json};
+  StatusOptions status_options{.include_metrics = options.is_json, .include_largest_tenants = true};
   const bool should_clear = options.is_watching && !options.is_json && isatty(STDOUT_FILENO) != 0;
   for (;;) {
     const ClusterStatus status =

@@ -65,11 +65,15 @@ Json convert_team(const TeamStatus& team) {
 
 void add_load(const DescribeLoadReply& load, Json& json) {
   json["throttling_reasons"] = load.throttling_reasons;
+  json["total_work_per_second"] = load.total_work_per_second;
   json["heaviest_tenants"] = Json::array();
   for (const HeavyTenant& tenant : load.heaviest_tenants) {
     json["heaviest_tenants"].push_back(
-        {{"name", escape_bytes(tenant.name)},
+        {{"name", escape_bytes(tenant.name, kMaxTenantNameBytes)},
+         {"work_per_second", tenant.work_per_second},
+         {"refusals_per_second", tenant.refusals_per_second},
          {"reads_per_second", tenant.reads_per_second},
+         {"read_bytes_per_second", tenant.read_bytes_per_second},
          {"commits_per_second", tenant.commits_per_second},
          {"commit_bytes_per_second", tenant.commit_bytes_per_second}});
   }
@@ -80,6 +84,16 @@ void add_load(const DescribeLoadReply& load, Json& json) {
                                       {"end", escape_bytes(range.range.end)},
                                       {"conflicts_per_second", range.conflicts_per_second}});
   }
+}
+
+Json convert_sizes(const std::vector<TenantSize>& tenants) {
+  Json rows = Json::array();
+  for (const TenantSize& tenant : tenants) {
+    rows.push_back({{"name", escape_bytes(tenant.name, kMaxTenantNameBytes)},
+                    {"stored_bytes", tenant.stored_bytes},
+                    {"storage_bytes_quota", tenant.quota_bytes}});
+  }
+  return rows;
 }
 
 void add_view(const ClusterView& view, Json& json) {
@@ -127,6 +141,7 @@ std::string format_status_json(const ClusterStatus& status) {
   if (status.view) add_view(*status.view, json);
   if (status.controller) add_controller(*status.controller, json);
   add_load(status.load, json);
+  json["largest_tenants"] = convert_sizes(status.largest_tenants);
   json["nodes"] = Json::array();
   for (const ObservedNode& node : status.nodes) json["nodes"].push_back(convert_node(status, node));
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";

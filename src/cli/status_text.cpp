@@ -62,10 +62,13 @@ std::string format_load(const DescribeLoadReply& load) {
   std::vector<std::string> tenants;
   for (const HeavyTenant& tenant : load.heaviest_tenants) {
     if (tenants.size() == kListedLoadCount) break;
-    tenants.push_back(
-        fmt::format("{}: {:.0f} reads/s, {:.0f} commits/s, {}/s written", escape_bytes(tenant.name),
-                    tenant.reads_per_second, tenant.commits_per_second,
-                    format_bytes(static_cast<uint64_t>(tenant.commit_bytes_per_second))));
+    tenants.push_back(fmt::format(
+        "{}: {:.0f}% of the work; {:.0f} reads/s, {}/s read; {:.0f} commits/s, {}/s written",
+        escape_bytes(tenant.name),
+        100 * tenant.work_per_second / std::max(load.total_work_per_second, 1.0),
+        tenant.reads_per_second, format_bytes(static_cast<uint64_t>(tenant.read_bytes_per_second)),
+        tenant.commits_per_second,
+        format_bytes(static_cast<uint64_t>(tenant.commit_bytes_per_second))));
   }
   std::vector<std::string> ranges;
   for (const HotRange& range : load.hottest_ranges) {
@@ -75,6 +78,17 @@ std::string format_load(const DescribeLoadReply& load) {
   }
   return format_section("Throttling", load.throttling_reasons) +
          format_section("Heaviest tenants", tenants) + format_section("Hottest ranges", ranges);
+}
+
+std::string format_sizes(const std::vector<TenantSize>& tenants) {
+  std::vector<std::string> lines;
+  for (const TenantSize& tenant : tenants) {
+    if (lines.size() == kListedLoadCount || tenant.stored_bytes == 0) break;
+    lines.push_back(
+        fmt::format("{}: {}", escape_bytes(tenant.name), format_bytes(tenant.stored_bytes)));
+    if (tenant.quota_bytes != 0) lines.back() += " of " + format_bytes(tenant.quota_bytes);
+  }
+  return format_section("Largest tenants", lines);
 }
 
 std::string_view get_node_state(const ClusterStatus& status, const ObservedNode& node) {
@@ -124,7 +138,7 @@ std::string format_nodes(const ClusterStatus& status) {
 
 std::string format_status_text(const ClusterStatus& status) {
   const std::string text = format_summary(status) + format_section("Problems", status.problems) +
-                           format_load(status.load);
+                           format_load(status.load) + format_sizes(status.largest_tenants);
   return status.nodes.empty() ? text : text + "\n" + format_nodes(status);
 }
 

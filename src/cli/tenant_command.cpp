@@ -1,3 +1,5 @@
+#include <array>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
@@ -11,13 +13,33 @@ namespace {
 constexpr Duration kConnectTimeout = 10s;
 constexpr Duration kOperationTimeout = 60s;
 
+struct QuotaField {
+  const char* name;
+  uint64_t TenantQuota::* member;
+  const char* option;
+  const char* description;
+  bool is_size;
+};
+
+constexpr auto kQuotaFields = std::to_array<QuotaField>({
+    {"reads_per_second", &TenantQuota::reads_per_second, "--reads-per-second",
+     "Point reads and pages of range reads", false},
+    {"commits_per_second", &TenantQuota::commits_per_second, "--commits-per-second",
+     "Attempts to commit", false},
+    {"storage_bytes", &TenantQuota::storage_bytes, "--storage",
+     "Stored keys and values, such as 10GB", true},
+    {"read_bytes_per_second", &TenantQuota::read_bytes_per_second, "--read-bytes-per-second",
+     "Bytes that reads return, such as 20MB", true},
+    {"write_bytes_per_second", &TenantQuota::write_bytes_per_second, "--write-bytes-per-second",
+     "Bytes of mutations, such as 5MB", true},
+});
+
 struct TenantOptions {
   ConnectionOptions connection;
   std::vector<std::string> names;
-  std::optional<uint64_t> reads_per_second;
-  std::optional<uint64_t> commits_per_second;
-  std::optional<uint64_t> storage_bytes;
+  std::array<std::optional<uint64_t>, kQuotaFields.size()> quota_values;
   bool is_json = false;
+  bool includes_sizes = false;
 };
 
 using TenantAction = Task<Status> (*)(Database&, const TenantOptions&);
@@ -37,23 +59,68 @@ std::string get_printable_name(const TenantInfo& tenant) {
   return escape_bytes(tenant.name, kMaxTenantNameBytes);
 }
 
+using StoredBytes = std::map<TenantId, uint64_t>;
+
+Task<Result<StoredBytes>> fetch_stored_bytes(Database& database,
+                                             const std::vector<TenantInfo>& tenants) {
+  std::vector<TenantId> ids(tenants.size());
+  std::ranges::transform(tenants, ids.begin(), &TenantInfo::id);
+  const Result<std::vector<TenantSize>> sizes = co_await database.measure_tenants(std::move(ids));
+  CIRRUS_CO_RETURN_IF_ERROR(sizes);
+  StoredBytes stored_bytes;
+  for (const TenantSize& size : *sizes) stored_bytes[size.id] = size.stored_bytes;
+  co_return stored_bytes;
+}
+
+nlohmann::ordered_json convert_tenant(const TenantInfo& tenant) {
+  nlohmann::ordered_json row{{"name", get_printable_name(tenant)},
+                             {"id", fmt::format("{:016x}", tenant.id)}};
+  for (const QuotaField& field : kQuotaFields) {
+    row[fmt::format("{}_quota", field.name)] = tenant.quota.*field.member;
+  }
+  row["over_storage_quota"] = tenant.is_over_storage_quota;
+  return row;
+}
+
 Task<Status> list_tenants(Database& database, const TenantOptions& options) {
   const Result<std::vector<TenantInfo>> tenants = co_await database.list_tenants();
   CIRRUS_CO_RETURN_IF_ERROR(tenants);
-  if (!options.is_json) {
-    for (const TenantInfo& tenant : *tenants) fmt::print("{}\n", get_printable_name(tenant));
-    co_return Status();
-  }
+  Result<StoredBytes> sizes = StoredBytes();
+  if (options.includes_sizes) sizes = co_await fetch_stored_bytes(database, *tenants);
+  CIRRUS_CO_RETURN_IF_ERROR(sizes);
+
   auto rows = nlohmann::ordered_json::array();
   for (const TenantInfo& tenant : *tenants) {
-    rows.push_back({{"name", get_printable_name(tenant)},
-                    {"id", fmt::format("{:016x}", tenant.id)},
-                    {"reads_per_second_quota", tenant.quota.reads_per_second},
-                    {"commits_per_second_quota", tenant.quota.commits_per_second},
-                    {"storage_bytes_quota", tenant.quota.storage_bytes},
-                    {"over_storage_quota", tenant.is_over_storage_quota}});
+    nlohmann::ordered_json size;
+    if (sizes->contains(tenant.id)) size = sizes->at(tenant.id);
+    if (options.is_json) {
+      rows.push_back(convert_tenant(tenant));
+      if (options.includes_sizes) rows.back()["stored_bytes"] = size;
+      continue;
+    }
+    if (options.includes_sizes) fmt::print("{}\t", size.is_null() ? "unknown" : size.dump());
+    fmt::print("{}\n", get_printable_name(tenant));
   }
-  fmt::print("{}\n", rows.dump(2));
+  if (options.is_json) fmt::print("{}\n", rows.dump(2));
+  co_return Status();
+}
+
+// Applies the given options to `quota`, stores it if there are any, and prints it.
+Task<Status> edit_quota(const TenantOptions& options, TenantQuota quota,
+                        std::function<Task<Status>(TenantQuota)> store_quota) {
+  bool has_changes = false;
+  for (size_t index = 0; index < kQuotaFields.size(); ++index) {
+    const std::optional<uint64_t>& value = options.quota_values[index];
+    if (value.has_value()) quota.*kQuotaFields[index].member = *value;
+    has_changes |= value.has_value();
+  }
+  if (has_changes) {
+    const Status status = co_await store_quota(quota);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  for (const QuotaField& field : kQuotaFields) {
+    fmt::print("{} {}\n", field.name, quota.*field.member);
+  }
   co_return Status();
 }
 
@@ -65,17 +132,24 @@ Task<Status> update_quota(Database& database, const TenantOptions& options) {
     co_return make_error(ErrorCode::tenant_not_found, "tenant {} does not exist",
                          escape_bytes(name));
   }
-  const TenantQuota& old_quota = tenants->front().quota;
-  const TenantQuota quota{options.reads_per_second.value_or(old_quota.reads_per_second),
-                          options.commits_per_second.value_or(old_quota.commits_per_second),
-                          options.storage_bytes.value_or(old_quota.storage_bytes)};
-  if (options.reads_per_second || options.commits_per_second || options.storage_bytes) {
-    const Status status = co_await database.set_tenant_quota(name, quota);
-    CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return co_await edit_quota(options, tenants->front().quota,
+                                std::bind_front(&Database::set_tenant_quota, &database, name));
+}
+
+Task<Status> update_default_quota(Database& database, const TenantOptions& options) {
+  const Result<TenantQuota> quota = co_await database.get_default_quota();
+  CIRRUS_CO_RETURN_IF_ERROR(quota);
+  co_return co_await edit_quota(options, *quota,
+                                std::bind_front(&Database::set_default_quota, &database));
+}
+
+void add_quota_options(CLI::App& command, TenantOptions& options) {
+  for (size_t index = 0; index < kQuotaFields.size(); ++index) {
+    const QuotaField& field = kQuotaFields[index];
+    CLI::Option* option =
+        command.add_option(field.option, options.quota_values[index], field.description);
+    if (field.is_size) option->transform(CLI::AsSizeValue(true).description(""))->type_name("SIZE");
   }
-  fmt::print("reads_per_second {}\ncommits_per_second {}\nstorage_bytes {}\n",
-             quota.reads_per_second, quota.commits_per_second, quota.storage_bytes);
-  co_return Status();
 }
 
 Task<Status> run_action(ClusterSession& session, const TenantOptions& options,
@@ -113,16 +187,16 @@ void add_tenant_command(CommandSet& commands) {
   add("delete", "Delete empty tenants, all or none", delete_tenants)
       .add_option("names", options->names, "Tenant names")
       ->required();
-  add("list", "List the tenants", list_tenants)
-      .add_flag("--json", options->is_json, "Print ids and quotas as JSON");
+  CLI::App& list = add("list", "List the tenants", list_tenants);
+  list.add_flag("--json", options->is_json, "Print ids and quotas as JSON");
+  list.add_flag("--sizes", options->includes_sizes, "Also print each tenant's stored bytes");
 
   CLI::App& quota = add("quota", "Show or change a tenant's quotas; 0 is unlimited", update_quota);
   quota.add_option("name", options->names, "Tenant name")->required()->expected(1);
-  quota.add_option("--reads-per-second", options->reads_per_second);
-  quota.add_option("--commits-per-second", options->commits_per_second);
-  quota.add_option("--storage", options->storage_bytes, "Such as 10GB")
-      ->transform(CLI::AsSizeValue(true).description(""))
-      ->type_name("SIZE");
+  add_quota_options(quota, *options);
+  add_quota_options(
+      add("default-quota", "Show or change the quotas that new tenants get", update_default_quota),
+      *options);
 }
 
 }  // namespace cirrus::cli

@@ -1,5 +1,7 @@
 #include "client/attempt.h"
 
+#include "base/backoff.h"
+
 namespace cirrus::client {
 
 void Attempt::interrupt(Error error) {
@@ -49,6 +51,13 @@ void Attempt::request_read_version() {
   requested_version_ =
       tenant_ == nullptr ? context_.read_versions.request_read_version()
                          : context_.read_versions.request_read_version(tenant_->conflicting_commit);
+}
+
+Duration Attempt::draw_quota_delay(uint32_t refusal_count) const {
+  constexpr Duration kMinDelay = 10ms;
+  constexpr Duration kMaxDelay = 100ms;
+  CIRRUS_PROBE("client waits for its read quota within an attempt");
+  return draw_backoff(context_.runtime.get_random(), refusal_count, kMinDelay, kMaxDelay);
 }
 
 bool Attempt::should_speculate() {

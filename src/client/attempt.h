@@ -116,6 +116,8 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   template <typename Request>
   Task<Result<typename Request::Reply>> read_shard(ShardTarget target, Request& request);
 
+  void count_served_request() { ++served_request_count_; }
+
   // Returns a server's error as the application sees it: tenant_not_found becomes retryable if
   // the name belongs to a tenant now.
   Task<Error> translate_error(Error error);
@@ -143,6 +145,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
     return is_version_set_ ? 0 : read_version_.value_or(0);
   }
   void request_read_version();
+  Duration draw_quota_delay(uint32_t refusal_count) const;
   Task<Status> send_commit(size_t size_limit_bytes);
 
   DatabaseContext& context_;
@@ -170,9 +173,10 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
 
 // The attempt's own requests may have filled the read queues, and would do so in every retry. A
 // refused request is therefore sent again after the others, provided that one of them was served.
+// Likewise they may have used up the tenant's read quota, and the request then waits for more.
 template <typename Request>
 Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Request& request) {
-  while (true) {
+  for (uint32_t refusal_count = 0;; ++refusal_count) {
     const uint64_t initial_served_count = served_request_count_;
     ++pending_request_count_;
     absl::Cleanup end_request = [this] {
@@ -181,11 +185,16 @@ Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Re
     auto reply = co_await context_.storage.read_shard(*tenant_, target, request);
     std::move(end_request).Invoke();
     if (reply.is_ok()) {
-      ++served_request_count_;
+      count_served_request();
       co_return reply;
     }
     const bool is_refused = reply.has_error(ErrorCode::server_overloaded);
-    if (is_refused && pending_request_count_ > 0) co_await progressed_.wait();
+    const bool is_throttled = reply.has_error(ErrorCode::tenant_throttled);
+    if ((is_refused || is_throttled) && pending_request_count_ > 0) co_await progressed_.wait();
+    if (is_throttled && served_request_count_ > 0) {
+      co_await sleep_for(draw_quota_delay(refusal_count));
+      continue;
+    }
     if (!is_refused || served_request_count_ == initial_served_count) {
       co_return co_await translate_error(reply.get_error());
     }

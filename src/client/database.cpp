@@ -100,12 +100,40 @@ Task<Status> Database::change_tenants(TenantChanges changes) {
 }
 
 Task<Status> Database::set_tenant_quota(Bytes name, TenantQuota quota) {
+  return set_quota({std::move(name), std::move(quota)});
+}
+
+Task<Status> Database::set_default_quota(TenantQuota quota) {
+  return set_quota({.quota = std::move(quota), .is_default = true});
+}
+
+Task<Result<TenantQuota>> Database::get_default_quota() {
+  const Result<ListTenantsReply> listing =
+      co_await context_->distributor.call_until_answered(ListTenantsRequest{.limit = 1});
+  CIRRUS_CO_RETURN_IF_ERROR(listing);
+  co_return listing->default_quota;
+}
+
+Task<Result<std::vector<TenantSize>>> Database::measure_tenants(std::vector<TenantId> tenants) {
+  std::vector<TenantSize> sizes;
+  for (std::span<const TenantId> remaining = tenants; !remaining.empty();) {
+    const size_t count = std::min(remaining.size(), MeasureTenantsRequest::kMaxTenantCount);
+    const MeasureTenantsRequest request{{remaining.begin(), remaining.begin() + count}};
+    Result<TenantSizesReply> reply = co_await context_->distributor.call_until_answered(request);
+    CIRRUS_CO_RETURN_IF_ERROR(reply);
+    std::ranges::move(reply->tenants, std::back_inserter(sizes));
+    remaining = remaining.subspan(count);
+  }
+  co_return sizes;
+}
+
+Task<Status> Database::set_quota(SetTenantQuotaRequest request) {
   while (true) {
     const Result<ListTenantsReply> listing =
         co_await context_->distributor.call_until_answered(ListTenantsRequest{.limit = 1});
     CIRRUS_CO_RETURN_IF_ERROR(listing);
-    const Result<rpc::Empty> reply = co_await context_->distributor.call_until_answered(
-        SetTenantQuotaRequest{name, quota, listing->metadata_version});
+    request.metadata_version = listing->metadata_version;
+    const Result<rpc::Empty> reply = co_await context_->distributor.call_until_answered(request);
     if (!reply.has_error(ErrorCode::not_committed)) co_return reply.to_status();
   }
 }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/options.h"
-#include "protocol/metadata.h"
+#include "protocol/tenant_messages.h"
 #include "rpc/transport.h"
 
 namespace cirrus {
@@ -70,6 +70,13 @@ class Database {
   Task<Status> change_tenants(TenantChanges changes);
   Task<Status> set_tenant_quota(Bytes name, TenantQuota quota);
 
+  // The quota that each tenant gets when it is created.
+  Task<Result<TenantQuota>> get_default_quota();
+  Task<Status> set_default_quota(TenantQuota quota);
+
+  // Omits a tenant that does not exist, or that has a shard of which no replica answers.
+  Task<Result<std::vector<TenantSize>>> measure_tenants(std::vector<TenantId> tenants);
+
   // Returns the tenants in name order. A `limit` of 0 means all of them.
   Task<Result<std::vector<TenantInfo>>> list_tenants(KeyRange names = {"", "\xff"},
                                                      uint32_t limit = 0);
@@ -81,6 +88,8 @@ class Database {
 
  private:
   friend class Transaction;
+
+  Task<Status> set_quota(SetTenantQuotaRequest request);
 
   std::unique_ptr<client::DatabaseContext> context_;
 };

@@ -35,6 +35,7 @@ Task<bool> validate_reply(Attempt& attempt, const Validation& validation,
                                                             reply->version, read_version);
   if (is_hit) {
     CIRRUS_PROBE("a first read holds at its read version");
+    attempt.count_served_request();
   } else {
     CIRRUS_PROBE("client repeats a first read at its read version");
   }

@@ -138,8 +138,10 @@ class HealthAssessment {
     }
     for (const TeamStatus& team : teams) {
       if (team.shard_count > 0) check_team(team);
-      if (team.team.is_full)
-        add_problem("Team {} is low on space and refuses growth", team.team.id);
+      if (team.team.refuses_any_growth()) {
+        add_problem("Team {} is low on space and refuses growth{}", team.team.id,
+                    team.team.is_full ? "" : " of the tenants that have filled it");
+      }
     }
   }
 

@@ -35,6 +35,7 @@ class StatusCollector {
       co_await describe_nodes(list_node_addresses());
     const Status probe_status = co_await probe_read_version();
     if (probe_status.is_ok()) co_await describe_load();
+    if (probe_status.is_ok() && options_.include_largest_tenants) co_await find_largest_tenants();
 
     for (auto& [id, node] : nodes_) status_.nodes.push_back(std::move(node));
     std::ranges::sort(status_.nodes, {}, [](const ObservedNode& node) {
@@ -134,9 +135,16 @@ class StatusCollector {
 
   Task<> describe_load() {
     if (!status_.view->rate_limiter) co_return;
-    Result<DescribeLoadReply> reply =
-        co_await send_request(status_.view->rate_limiter->get_endpoint(), DescribeLoadRequest{});
+    Result<DescribeLoadReply> reply = co_await send_request(
+        status_.view->rate_limiter->get_endpoint(), DescribeLoadRequest{options_.load_window});
     if (reply.is_ok()) status_.load = *std::move(reply);
+  }
+
+  Task<> find_largest_tenants() {
+    if (!status_.view->distributor) co_return;
+    Result<TenantSizesReply> reply = co_await send_request(
+        status_.view->distributor->get_endpoint(), FindLargestTenantsRequest{});
+    if (reply.is_ok()) status_.largest_tenants = std::move(reply->tenants);
   }
 
   rpc::Transport& transport_;

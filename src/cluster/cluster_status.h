@@ -9,6 +9,7 @@
 #include "protocol/cluster_file.h"
 #include "protocol/controller_messages.h"
 #include "protocol/rate_limiter_messages.h"
+#include "protocol/tenant_messages.h"
 #include "rpc/transport.h"
 
 namespace cirrus {
@@ -21,6 +22,10 @@ struct StatusOptions {
   Duration request_timeout = 1s;
   // Further nodes to ask when no controller answers.
   std::vector<Address> known_addresses;
+  // Whether to have the storage nodes measure the largest tenants.
+  bool include_largest_tenants = false;
+  // See DescribeLoadRequest.
+  Duration load_window = 2s;
 };
 
 struct ObservedNode : NodeStatus {
@@ -44,6 +49,7 @@ struct ClusterStatus {
   std::optional<ClusterView> view;  // The newest one found.
   std::vector<ObservedNode> nodes;  // In address order.
   DescribeLoadReply load;           // Empty if the rate limiter did not answer.
+  std::vector<TenantSize> largest_tenants;
 
   GenerationId get_generation() const { return view ? view->get_generation().id : 0; }
   const ObservedNode* find_node(NodeId node) const;

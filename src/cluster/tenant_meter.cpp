@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/keep_largest.h"
 #include "base/probe.h"
 
 namespace cirrus {
@@ -9,11 +10,11 @@ namespace cirrus {
 namespace {
 
 constexpr Duration kReportInterval = 200ms;
-constexpr Duration kBurstDuration = 200ms;
 constexpr size_t kReportedTenantCount = 16;
 
+// A tenant whose commits are all shed must be reported too.
 double compute_weight(const TenantUsage& usage) {
-  return usage.operations_per_second + usage.bytes_per_second / kKibibyte;
+  return std::max(usage.bytes_per_second, usage.served_work_per_second);
 }
 
 }  // namespace
@@ -24,26 +25,31 @@ TenantMeter::TenantMeter(RoleContext context, OperationKind kind)
 }
 
 void TenantMeter::start_meter(TenantId tenant, Meter& meter) {
-  meter.allowance = static_cast<double>(get_quota(tenant));
+  set_allowance(meter, get_quota(tenant));
   has_traffic_.notify_all();
 }
 
-uint64_t TenantMeter::get_quota(TenantId tenant) const {
-  const TenantInfo* info = context_.metadata.get_metadata().find_tenant(tenant);
-  if (info == nullptr) return 0;
-  return kind_ == OperationKind::read ? info->quota.reads_per_second
-                                      : info->quota.commits_per_second;
+void TenantMeter::set_allowance(Meter& meter, const TenantAllowance& allowance) const {
+  if (!allowance.is_limited()) return meter.share.reset();
+  if (meter.share == nullptr) meter.share = std::make_unique<RateQuotaShare>();
+  meter.share->set_allowance(allowance, context_.runtime.get_time());
 }
 
-Status TenantMeter::charge_quota(TenantId tenant, Meter& meter) {
+TenantAllowance TenantMeter::get_quota(TenantId tenant) const {
+  return find_rate_quota(context_.metadata.get_metadata(), tenant, kind_);
+}
+
+Status TenantMeter::charge_quota(TenantId tenant, Meter& meter, size_t byte_count) {
   const Instant now = context_.runtime.get_time();
-  if (meter.paid_time > now + kBurstDuration) {
+  if (!meter.share->try_admit(now)) {
     CIRRUS_PROBE("a tenant exceeds its rate quota");
-    ++meter.throttled_count;
-    return make_error(ErrorCode::tenant_throttled, "the tenant exceeds its quota of {} {}/s",
-                      get_quota(tenant), kind_ == OperationKind::read ? "reads" : "commits");
+    ++meter.counts.throttled_count;
+    const TenantAllowance quota = get_quota(tenant);
+    if (!quota.is_limited()) return Error{ErrorCode::tenant_throttled, {}};
+    return make_error(ErrorCode::tenant_throttled, "the tenant exceeds its quota of {}",
+                      describe_rate_quota(quota, kind_));
   }
-  meter.paid_time = std::max(meter.paid_time, now) + from_seconds(1 / meter.allowance);
+  if (kind_ == OperationKind::commit) meter.share->charge_bytes(byte_count, now);
   return {};
 }
 
@@ -57,8 +63,8 @@ Task<> TenantMeter::report_usage() {
     }
     co_await sleep_for(kReportInterval);
     const Instant now = context_.runtime.get_time();
-    const ReportUsageRequest request{context_.node.id, kind_,
-                                     take_usage(to_seconds(now - std::exchange(start_time, now)))};
+    if (kind_ == OperationKind::commit) report_writes();
+    const ReportUsageRequest request = take_report(now - std::exchange(start_time, now));
     const std::shared_ptr<const ClusterView> view = context_.views.get();
     if (view == nullptr || !view->rate_limiter.has_value()) {
       apply_limits({});
@@ -70,39 +76,70 @@ Task<> TenantMeter::report_usage() {
   }
 }
 
+void TenantMeter::report_writes() {
+  for (const auto& [id, meter] : meters_) {
+    if (meter.counts.requested_bytes == 0) continue;
+    const TenantInfo* tenant = context_.metadata.get_metadata().find_tenant(id);
+    if (tenant != nullptr) writes_.add_writes(*tenant, meter.counts.requested_bytes);
+  }
+  const std::shared_ptr<const ClusterView> view = context_.views.get();
+  if (view == nullptr || !view->distributor.has_value()) return;
+  if (const auto message = writes_.take_message(context_.runtime.get_time())) {
+    context_.transport.send(view->distributor->get_endpoint(), *message);
+  }
+}
+
 // Resets the counts, and removes the meters of idle tenants.
-std::vector<TenantUsage> TenantMeter::take_usage(double seconds) {
+ReportUsageRequest TenantMeter::take_report(Duration duration) {
   const Instant now = context_.runtime.get_time();
   boost::unordered::erase_if(meters_, [now](const auto& entry) {
-    return entry.second.operation_count == 0 && entry.second.paid_time <= now;
+    const auto& [counts, share] = entry.second;
+    return counts.operation_count == 0 && counts.served_count == 0 &&
+           (share == nullptr || share->is_unused(now));
   });
-  std::vector<TenantUsage> limited;
+  const auto to_rate = [frequency = 1 / to_seconds(duration)](auto count) {
+    return static_cast<double>(count) * frequency;
+  };
+  ReportUsageRequest report{.node = context_.node.id, .kind = kind_, .duration = duration};
   std::vector<TenantUsage> unlimited;
+  unlimited.reserve(meters_.size());
   for (auto& [tenant, meter] : meters_) {
-    (meter.allowance == 0 ? unlimited : limited)
-        .push_back({tenant, std::exchange(meter.operation_count, 0) / seconds,
-                    static_cast<double>(std::exchange(meter.byte_count, 0)) / seconds,
-                    std::exchange(meter.throttled_count, 0) / seconds,
-                    std::exchange(meter.shed_count, 0) / seconds});
+    const Counts counts = std::exchange(meter.counts, {});
+    const bool is_limited = meter.share != nullptr;
+    const double requested_bytes = is_limited ? meter.share->take_requested_bytes(now)
+                                              : static_cast<double>(counts.requested_bytes);
+    (is_limited ? report.tenants : unlimited)
+        .push_back({.tenant = tenant,
+                    .operations_per_second = to_rate(counts.operation_count),
+                    .bytes_per_second = to_rate(requested_bytes),
+                    .throttled_per_second = to_rate(counts.throttled_count),
+                    .shed_per_second = to_rate(counts.shed_count),
+                    .served_per_second = to_rate(counts.served_count),
+                    .served_work_per_second = to_rate(counts.served_work),
+                    .served_bytes_per_second = to_rate(counts.served_bytes)});
+    report.total_work_per_second += to_rate(counts.served_work);
   }
-  const auto heaviest_end = unlimited.begin() + std::min(unlimited.size(), kReportedTenantCount);
-  std::ranges::partial_sort(unlimited, heaviest_end, std::greater(), compute_weight);
-  limited.insert(limited.end(), unlimited.begin(), heaviest_end);
-  return limited;
+  keep_largest(unlimited, kReportedTenantCount, compute_weight);
+  report.tenants.insert(report.tenants.end(), unlimited.begin(), unlimited.end());
+  return report;
 }
 
 void TenantMeter::apply_limits(ReportUsageReply reply) {
   const MetadataVersion metadata_version = context_.metadata.get_metadata().get_version();
   const bool has_changed = std::exchange(metadata_version_, metadata_version) != metadata_version;
+  HashMap<TenantId, TenantAllowance> shares;
+  for (const TenantAllowance& allowance : reply.allowances) shares[allowance.tenant] = allowance;
+  // The rate limiter's metadata may have another quota, or none.
+  const auto choose_rate = [](double quota, double share) {
+    return share == 0 ? quota : std::min(quota, share);
+  };
   for (auto& [tenant, meter] : meters_) {
-    if (has_changed || meter.allowance != 0) {
-      meter.allowance = static_cast<double>(get_quota(tenant));
-    }
-  }
-  for (const TenantAllowance& allowance : reply.allowances) {
-    const auto meter = meters_.find(allowance.tenant);
-    if (meter == meters_.end()) continue;
-    meter->second.allowance = std::min(meter->second.allowance, allowance.operations_per_second);
+    if (!has_changed && meter.share == nullptr) continue;
+    const TenantAllowance quota = get_quota(tenant);
+    const TenantAllowance share = shares[tenant];
+    set_allowance(meter,
+                  {tenant, choose_rate(quota.operations_per_second, share.operations_per_second),
+                   choose_rate(quota.bytes_per_second, share.bytes_per_second)});
   }
   team_limits_ = std::move(reply.team_limits);
 }

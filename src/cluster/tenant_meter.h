@@ -1,9 +1,11 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <vector>
 
+#include "cluster/rate_quota.h"
 #include "cluster/role.h"
+#include "cluster/write_tally.h"
 #include "protocol/rate_limiter_messages.h"
 
 namespace cirrus {
@@ -15,49 +17,76 @@ class TenantMeter {
  public:
   TenantMeter(RoleContext context, OperationKind kind);
 
-  // Counts one operation. Fails with tenant_throttled if it exceeds the tenant's quota.
+  // Counts one attempt. Fails with tenant_throttled if it exceeds the tenant's quota. The size of
+  // a read is not known yet, so only a commit passes the bytes of its mutations.
   Status admit_operation(TenantId tenant, size_t byte_count = 0) {
-    const auto [position, is_new] = meters_.try_emplace(tenant);
-    Meter& meter = position->second;
-    if (is_new) start_meter(tenant, meter);
-    ++meter.operation_count;
-    meter.byte_count += byte_count;
-    return meter.allowance == 0 ? Status() : charge_quota(tenant, meter);
+    Meter& meter = get_meter(tenant);
+    ++meter.counts.operation_count;
+    meter.counts.requested_bytes += byte_count;
+    return meter.share == nullptr ? Status() : charge_quota(tenant, meter, byte_count);
+  }
+
+  // Counts an answered read, or a commit that has succeeded or conflicted.
+  void count_served_operation(TenantId tenant, size_t work, size_t byte_count) {
+    Meter& meter = get_meter(tenant);
+    ++meter.counts.served_count;
+    meter.counts.served_work += work;
+    meter.counts.served_bytes += byte_count;
+    if (meter.share != nullptr && kind_ == OperationKind::read) {
+      meter.share->charge_bytes(byte_count, context_.runtime.get_time());
+    }
   }
 
   void prefetch(TenantId tenant) const {
     if (const auto meter = meters_.find(tenant); meter != meters_.end())
-      __builtin_prefetch(&meter->second.allowance);
+      __builtin_prefetch(&meter->second.share);
   }
 
   // Counts an admitted operation that the role then refuses for overload.
   void count_shed_operation(TenantId tenant) {
-    if (const auto meter = meters_.find(tenant); meter != meters_.end()) ++meter->second.shed_count;
+    if (const auto meter = meters_.find(tenant); meter != meters_.end())
+      ++meter->second.counts.shed_count;
   }
 
   // The rate limiter's latest limits; empty while it does not answer.
   const std::vector<TeamLimit>& get_team_limits() const { return team_limits_; }
 
  private:
-  struct Meter {
+  // Since the last report.
+  struct Counts {
     uint32_t operation_count = 0;
     uint32_t throttled_count = 0;
     uint32_t shed_count = 0;
-    uint64_t byte_count = 0;
-    double allowance = 0;  // Operations per second; 0 means unlimited.
-    Instant paid_time;     // The time by which the allowance covers the admitted operations.
+    uint32_t served_count = 0;
+    uint64_t requested_bytes = 0;
+    uint64_t served_work = 0;
+    uint64_t served_bytes = 0;
   };
 
+  struct Meter {
+    Counts counts;
+    std::unique_ptr<RateQuotaShare> share;  // Null without a quota.
+  };
+
+  Meter& get_meter(TenantId tenant) {
+    const auto [position, is_new] = meters_.try_emplace(tenant);
+    if (is_new) start_meter(tenant, position->second);
+    return position->second;
+  }
+
   void start_meter(TenantId tenant, Meter& meter);
-  Status charge_quota(TenantId tenant, Meter& meter);
-  uint64_t get_quota(TenantId tenant) const;
+  void set_allowance(Meter& meter, const TenantAllowance& allowance) const;
+  Status charge_quota(TenantId tenant, Meter& meter, size_t byte_count);
+  TenantAllowance get_quota(TenantId tenant) const;
   Task<> report_usage();
-  std::vector<TenantUsage> take_usage(double seconds);
+  void report_writes();
+  ReportUsageRequest take_report(Duration duration);
   void apply_limits(ReportUsageReply reply);
 
   RoleContext context_;
   OperationKind kind_;
   HashMap<TenantId, Meter> meters_;
+  WriteTally writes_;
   std::vector<TeamLimit> team_limits_;
   MetadataVersion metadata_version_ = 0;  // Of the quotas in meters_.
   Condition has_traffic_;

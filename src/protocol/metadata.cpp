@@ -9,6 +9,10 @@ const TeamMember* Team::find_member(NodeId node) const {
   return member == members.end() ? nullptr : &*member;
 }
 
+bool Team::is_restricted(TenantId tenant) const {
+  return std::ranges::count(restrictions, tenant, &GrowthRestriction::tenant) > 0;
+}
+
 // Applies the changes of one delta, and derives the entries for the teams' streams.
 class Metadata::Update {
  public:
@@ -35,6 +39,8 @@ class Metadata::Update {
     metadata_.tenants_.erase(change.tenant);
     removed_tenants_.push_back(change.tenant);
   }
+
+  void operator()(const SetDefaultQuota& change) { metadata_.default_quota_ = change.quota; }
 
   void operator()(const PutTeam& change) {
     Team team = change.team;
@@ -149,7 +155,7 @@ void Metadata::apply(const MetadataDelta& delta, Version commit_version,
 }
 
 bool Metadata::put_tenant(const TenantInfo& tenant) {
-  if (tenant.is_locked || tenant.quota.storage_bytes != 0) {
+  if (tenant.is_locked || tenant.is_over_storage_quota) {
     restricted_tenants_.insert_or_assign(tenant.name, tenant.id);
   } else {
     restricted_tenants_.erase(tenant.name);

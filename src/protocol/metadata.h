@@ -19,7 +19,10 @@ struct TenantQuota {
   uint64_t reads_per_second = 0;
   uint64_t commits_per_second = 0;
   uint64_t storage_bytes = 0;
-  CIRRUS_STORED_FIELDS((1, reads_per_second), (2, commits_per_second), (3, storage_bytes));
+  uint64_t read_bytes_per_second = 0;
+  uint64_t write_bytes_per_second = 0;
+  CIRRUS_STORED_FIELDS((1, reads_per_second), (2, commits_per_second), (3, storage_bytes),
+                       (4, read_bytes_per_second), (5, write_bytes_per_second));
 
   friend bool operator==(const TenantQuota&, const TenantQuota&) = default;
 };
@@ -59,6 +62,16 @@ struct TeamMember {
   friend bool operator==(const TeamMember&, const TeamMember&) = default;
 };
 
+// A tenant that has used up its part of a team's last free space.
+struct GrowthRestriction {
+  TenantId tenant = 0;
+  // The restriction ends early if the tenant's data on the team shrinks to this size.
+  uint64_t release_bytes = 0;
+  CIRRUS_STORED_FIELDS((1, tenant), (2, release_bytes));
+
+  friend bool operator==(const GrowthRestriction&, const GrowthRestriction&) = default;
+};
+
 // Storage nodes in distinct zones that follow one stream and hold the same shards. During a
 // replacement a team has more than `replica_count` members. Team ids are never reused.
 struct Team {
@@ -74,10 +87,15 @@ struct Team {
   // Set while the team's stream lacks the tenants from this name on; the team then owns no shard.
   // If a new team leaves it unset, its stream begins with all tenants.
   std::optional<Bytes> unannounced_name;
+  // For these tenants, commit proxies treat the team as full.
+  std::vector<GrowthRestriction> restrictions;
   CIRRUS_STORED_FIELDS((1, id), (2, created_version), (3, members), (4, is_full), (5, seed_version),
-                       (6, unannounced_name));
+                       (6, unannounced_name), (10, restrictions));
 
   const TeamMember* find_member(NodeId node) const;
+
+  bool is_restricted(TenantId tenant) const;
+  bool refuses_any_growth() const { return is_full || !restrictions.empty(); }
 
   friend bool operator==(const Team&, const Team&) = default;
 };
@@ -167,8 +185,15 @@ struct AnnounceTenants {
   CIRRUS_STORED_FIELDS((1, team), (2, max_count));
 };
 
+// Sets the quota of the tenants that are created afterwards.
+struct SetDefaultQuota {
+  static constexpr uint32_t kVariantNumber = 10;
+  TenantQuota quota;
+  CIRRUS_STORED_FIELDS((1, quota));
+};
+
 using MetadataChange = std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam, AssignShard,
-                                    Salvage, AnnounceTenants>;
+                                    Salvage, AnnounceTenants, SetDefaultQuota>;
 
 // Changes that apply in order and atomically, and only to the metadata of `base_version`.
 struct MetadataDelta {
@@ -199,8 +224,9 @@ class Metadata {
   std::vector<rpc::Endpoint> get_ready_replicas(TeamId id) const;
 
   const PagedMap<TenantId>& get_tenant_names() const { return tenant_names_; }
-  // Those that are locked or have a storage quota.
+  // Those that are locked or over their storage quota.
   const PagedMap<TenantId>& get_restricted_tenants() const { return restricted_tenants_; }
+  const TenantQuota& get_default_quota() const { return default_quota_; }
   const std::map<TeamId, Team>& get_teams() const { return teams_; }
 
   // Covers all absolute keys. Every owner is kNoTeam until the first teams exist.
@@ -235,6 +261,7 @@ class Metadata {
   TeamId next_team_id_ = kFirstTeamId;
   Version salvage_version_ = 0;
   std::vector<TeamId> abandoned_teams_;
+  TenantQuota default_quota_;
   PagedHashMap<TenantInfo> tenants_;
   PagedMap<TenantId> tenant_names_;
   PagedMap<TenantId> restricted_tenants_;

@@ -17,6 +17,7 @@ SnapshotPart SnapshotSplitter::take_part(Version version, size_t max_bytes) {
     part.skipped_tenant_count = metadata_.skipped_tenant_count_;
     part.salvage_version = metadata_.salvage_version_;
     part.abandoned_teams = metadata_.abandoned_teams_;
+    part.default_quota = metadata_.default_quota_;
     part.unknown_fields = metadata_.unknown_fields_;
     for (const auto& [id, team] : metadata_.teams_) part.teams.push_back(team);
   }
@@ -45,6 +46,7 @@ Result<std::optional<Snapshot>> SnapshotAssembler::add_entry(Version version, By
     metadata.skipped_tenant_count_ = part->skipped_tenant_count;
     metadata.salvage_version_ = part->salvage_version;
     metadata.abandoned_teams_ = part->abandoned_teams;
+    metadata.default_quota_ = part->default_quota;
     metadata.unknown_fields_ = part->unknown_fields;
     for (const Team& team : part->teams) metadata.teams_.emplace(team.id, team);
   } else if (part->previous_part_version != previous_part_version_) {

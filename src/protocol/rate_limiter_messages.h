@@ -6,28 +6,40 @@
 #include <vector>
 
 #include "base/key_range.h"
+#include "base/time.h"
 #include "protocol/identifiers.h"
 
 namespace cirrus {
 
 enum class OperationKind : uint8_t { read, commit };
 
-// Rates of attempts, so aborted and throttled work counts.
+// A tenant's reads or commits at one role. request_work.h defines the unit of work.
 struct TenantUsage {
   TenantId tenant = 0;
+  // Of all attempts.
   double operations_per_second = 0;
-  double bytes_per_second = 0;
+  double bytes_per_second = 0;  // For reads, 0 unless the tenant has a rate quota.
+
   double throttled_per_second = 0;  // Refused by the quota.
   double shed_per_second = 0;       // Refused by a full or standing queue.
+
+  // Of the answered reads, and of the commits that succeeded or conflicted.
+  double served_per_second = 0;
+  double served_work_per_second = 0;
+  double served_bytes_per_second = 0;
   CIRRUS_FIELDS((1, tenant), (2, operations_per_second), (3, bytes_per_second),
-                (4, throttled_per_second), (5, shed_per_second));
+                (4, throttled_per_second), (5, shed_per_second), (6, served_per_second),
+                (7, served_work_per_second), (8, served_bytes_per_second));
 };
 
-// The reporting role's share of a tenant's rate quota.
+// A tenant's quota for one OperationKind, or a role's share of it. 0 means unlimited.
 struct TenantAllowance {
   TenantId tenant = 0;
   double operations_per_second = 0;
-  CIRRUS_FIELDS((1, tenant), (2, operations_per_second));
+  double bytes_per_second = 0;
+  CIRRUS_FIELDS((1, tenant), (2, operations_per_second), (3, bytes_per_second));
+
+  bool is_limited() const { return operations_per_second != 0 || bytes_per_second != 0; }
 };
 
 // The rate at which each tenant may write to a lagging team through one commit proxy.
@@ -51,7 +63,9 @@ struct ReportUsageRequest {
   NodeId node = 0;
   OperationKind kind = OperationKind::read;
   std::vector<TenantUsage> tenants;  // The heaviest, and all that have a quota.
-  CIRRUS_FIELDS((1, node), (2, kind), (3, tenants));
+  Duration duration{};               // Of the interval that the rates describe.
+  double total_work_per_second = 0;  // Served, for all tenants.
+  CIRRUS_FIELDS((1, node), (2, kind), (3, tenants), (4, duration), (5, total_work_per_second));
 };
 
 struct HotRange {
@@ -66,20 +80,30 @@ struct HeavyTenant {
   double reads_per_second = 0;
   double commits_per_second = 0;
   double commit_bytes_per_second = 0;
+  double read_bytes_per_second = 0;
+  double work_per_second = 0;
+  double refusals_per_second = 0;  // By a rate quota or for overload. The other rates omit them.
   CIRRUS_FIELDS((1, name), (2, reads_per_second), (3, commits_per_second),
-                (4, commit_bytes_per_second));
+                (4, commit_bytes_per_second), (5, read_bytes_per_second), (6, work_per_second),
+                (7, refusals_per_second));
 };
 
 struct DescribeLoadReply {
   std::vector<HotRange> hottest_ranges;         // At most 10, hottest first.
-  std::vector<HeavyTenant> heaviest_tenants;    // At most 10, heaviest first.
+  std::vector<HeavyTenant> heaviest_tenants;    // The 20 heaviest, then the 10 most refused.
   std::vector<std::string> throttling_reasons;  // One sentence each.
-  CIRRUS_FIELDS((1, hottest_ranges), (2, heaviest_tenants), (3, throttling_reasons));
+  double total_work_per_second = 0;             // Of all tenants.
+  CIRRUS_FIELDS((1, hottest_ranges), (2, heaviest_tenants), (3, throttling_reasons),
+                (4, total_work_per_second));
 };
 
 struct DescribeLoadRequest {
   static constexpr rpc::MessageSpec kSpec{"rate_limiter.describe_load", rpc::Access::administrator};
   using Reply = DescribeLoadReply;
+  static constexpr Duration kMaxWindow = 60s;
+
+  Duration window{};  // The tenants' rates are averages over about this long, and at least 1 s.
+  CIRRUS_FIELDS((1, window));
 };
 
 }  // namespace cirrus

@@ -36,6 +36,20 @@ struct ShardLoadsRequest {
   CIRRUS_FIELDS((1, ranges));
 };
 
+struct RangeSizesReply {
+  std::vector<uint64_t> byte_counts;
+  CIRRUS_FIELDS((1, byte_counts));
+};
+
+// As ShardLoadsRequest, but for the sizes alone, which cost far less than split keys.
+struct RangeSizesRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.get_range_sizes"};
+  using Reply = RangeSizesReply;
+
+  std::vector<KeyRange> ranges;
+  CIRRUS_FIELDS((1, ranges));
+};
+
 // Succeeds once the node, as a member of `team`, has applied its stream through `move_version`
 // and has a complete, durable copy of `range`. Fails with unavailable after about a second.
 struct AwaitRangeDurableRequest {

@@ -13,7 +13,9 @@ struct ListTenantsReply {
   bool has_more = false;
   uint64_t removed_tenant_count = 0;
   MetadataVersion metadata_version = 0;
-  CIRRUS_FIELDS((1, tenants), (2, has_more), (3, removed_tenant_count), (4, metadata_version));
+  TenantQuota default_quota;
+  CIRRUS_FIELDS((1, tenants), (2, has_more), (3, removed_tenant_count), (4, metadata_version),
+                (5, default_quota));
 };
 
 // Reflects every tenant change acknowledged before the request.
@@ -58,7 +60,56 @@ struct SetTenantQuotaRequest {
   Bytes name;
   TenantQuota quota;
   MetadataVersion metadata_version = 0;
-  CIRRUS_FIELDS((1, name), (2, quota), (3, metadata_version));
+  bool is_default = false;  // Sets the quota of future tenants, and ignores `name`.
+  CIRRUS_FIELDS((1, name), (2, quota), (3, metadata_version), (4, is_default));
+};
+
+// An estimate of the keys and values of one replica, before compression.
+struct TenantSize {
+  TenantId id = 0;
+  Bytes name;
+  uint64_t stored_bytes = 0;
+  uint64_t quota_bytes = 0;
+  CIRRUS_FIELDS((1, id), (2, name), (3, stored_bytes), (4, quota_bytes));
+};
+
+// Omits a tenant that does not exist, or that has a shard of which no replica answers.
+struct TenantSizesReply {
+  std::vector<TenantSize> tenants;  // Largest first.
+  CIRRUS_FIELDS((1, tenants));
+};
+
+struct MeasureTenantsRequest {
+  static constexpr rpc::MessageSpec kSpec{"distributor.measure_tenants",
+                                          rpc::Access::administrator};
+  using Reply = TenantSizesReply;
+  static constexpr size_t kMaxTenantCount = 256;
+
+  std::vector<TenantId> tenants;
+  CIRRUS_FIELDS((1, tenants));
+};
+
+// Among many tenants, it can miss one that is smaller than a shard.
+struct FindLargestTenantsRequest {
+  static constexpr rpc::MessageSpec kSpec{"distributor.find_largest_tenants",
+                                          rpc::Access::administrator};
+  using Reply = TenantSizesReply;
+  static constexpr size_t kMaxTenantCount = 20;
+};
+
+struct TenantWrites {
+  TenantId tenant = 0;
+  uint64_t byte_count = 0;
+  CIRRUS_FIELDS((1, tenant), (2, byte_count));
+};
+
+// From a commit proxy: the mutations that tenants have sent since its previous message. They tell
+// the distributor which tenants to measure.
+struct TenantWritesMessage {
+  static constexpr rpc::MessageSpec kSpec{"distributor.report_tenant_writes"};
+
+  std::vector<TenantWrites> tenants;
+  CIRRUS_FIELDS((1, tenants));
 };
 
 }  // namespace cirrus

@@ -61,7 +61,10 @@ def test_tenant_quota_without_options_writes_nothing(small_cluster):
     write_count = count_quota_writes()
     assert write_count > 0
     output = small_cluster.run("tenant", "quota", "shop").stdout
-    assert output == "reads_per_second 7\ncommits_per_second 0\nstorage_bytes 0\n"
+    assert output == (
+        "reads_per_second 7\ncommits_per_second 0\nstorage_bytes 0\n"
+        "read_bytes_per_second 0\nwrite_bytes_per_second 0\n"
+    )
     assert count_quota_writes() == write_count
 
 

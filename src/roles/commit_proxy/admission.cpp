@@ -7,7 +7,7 @@ namespace cirrus::commit_proxy {
 
 Admission::Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant)
     : metadata_(metadata), view_(view), is_growth_paused_(grant.is_growth_paused) {
-  for (const auto& [id, team] : metadata.get_teams()) has_full_team_ |= team.is_full;
+  for (const auto& [id, team] : metadata.get_teams()) has_full_team_ |= team.refuses_any_growth();
 }
 
 Status Admission::check_permission(const CommitRequest& request,
@@ -89,6 +89,13 @@ Status Admission::check_teams(const CommitRequest& request, const TenantInfo& te
                         "storage team {}, which holds key {}, is almost full; clear data or add a "
                         "machine",
                         team->id, escape_bytes(mutation.key));
+    }
+    if (team != nullptr && team->is_restricted(tenant.id)) {
+      return make_error(
+          ErrorCode::disk_full,
+          "storage team {}, which holds key {}, is almost full, and tenant \"{}\" has "
+          "used its part of the remaining space; clear data or add a machine",
+          team->id, escape_bytes(mutation.key), escape_bytes(tenant.name));
     }
   }
   return {};

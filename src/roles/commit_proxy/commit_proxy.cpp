@@ -19,6 +19,14 @@ uint32_t find_proxy_index(const GenerationLayout& layout, rpc::ServiceId service
   return std::ranges::find(proxies, service, &RoleInstance::service) - proxies.begin();
 }
 
+// What remains of a commit between its submission and its answer.
+struct OpenCommit {
+  rpc::Responder<CommitReply> responder;
+  TenantId tenant = 0;
+  size_t work_bytes = 0;
+  size_t mutation_bytes = 0;
+};
+
 // Feeds the queued commits and the session to a ProxyState, and sends its output.
 class CommitProxy final : public Role {
  public:
@@ -136,7 +144,10 @@ class CommitProxy final : public Role {
     commits.reserve(transactions.size());
     for (const TransactionPointer& transaction : transactions) {
       queue_durations_.record_duration(get_time() - transaction->queue_time);
-      responders_.emplace(++last_request_id_, std::move(transaction->responder));
+      const CommitRequest& request = transaction->request;
+      open_commits_.try_emplace(++last_request_id_, std::move(transaction->responder),
+                                request.tenant, transaction->work_bytes,
+                                request.mutations.get_byte_size());
       commits.push_back({last_request_id_, std::move(transaction->request), transaction->summary});
     }
     context_.transport.send(layout_.roles.sequencer.get_endpoint(),
@@ -191,9 +202,13 @@ class CommitProxy final : public Role {
       if (is_awaited && should_ask_logs()) ask_logs(AwaitDurableRequest{message.record.version});
     }
     for (const auto& [id, result] : output.answers) {
-      const auto responder = responders_.find(id);
-      responder->second.send_result(result);
-      responders_.erase(responder);
+      const auto position = open_commits_.find(id);
+      auto& [responder, tenant, work, byte_count] = position->second;
+      responder.send_result(result);
+      if (result.is_ok() || result.has_error(ErrorCode::not_committed)) {
+        queue_.get_meter().count_served_operation(tenant, work, byte_count);
+      }
+      open_commits_.erase(position);
     }
     for (const Version version : output.committed_batch_versions) {
       queue_.release_batch(open_charges_.front(), version);
@@ -215,7 +230,7 @@ class CommitProxy final : public Role {
   RequestReducer reducer_;
   ProxyState state_;
   std::deque<BatchCharges> open_charges_;  // Of each uncommitted batch, oldest first.
-  HashMap<RequestId, rpc::Responder<CommitReply>> responders_;
+  HashMap<RequestId, OpenCommit> open_commits_;
   RequestId last_request_id_ = 0;
   std::multimap<Version, rpc::Responder<ReadVersionReply>> commit_waiters_;
   DurationHistogram queue_durations_;

@@ -8,6 +8,7 @@
 #include "roles/distributor/storage_queries.h"
 #include "roles/distributor/team_planner.h"
 #include "roles/distributor/tenant_manager.h"
+#include "roles/distributor/tenant_size_monitor.h"
 
 namespace cirrus {
 namespace distributor {
@@ -24,19 +25,23 @@ class Distributor final : public Role {
   Distributor(RoleContext context, const DistributorOptions& options, rpc::ServiceId service)
       : context_(context),
         options_(options),
-        service_(service),
+        service_id_(service),
         editor_(context),
         census_(options_),
         shard_planner_(options_),
         mover_(context, editor_, census_),
         salvager_(context, editor_, census_, options.salvage_timeout),
-        tenant_manager_(context, editor_, service, options.measurement_interval),
+        tenant_manager_(context, editor_, options.measurement_interval),
+        size_monitor_(context, editor_, census_, options.measurement_interval),
+        service_(context.transport, service),
         tasks_(context.runtime.get_scheduler()) {
+    tenant_manager_.add_handlers(service_);
+    size_monitor_.add_handlers(service_);
     tasks_.spawn(plan_periodically());
     tasks_.spawn(measure_periodically());
   }
 
-  RoleHealth get_health() const override { return {RoleKind::distributor, service_}; }
+  RoleHealth get_health() const override { return {RoleKind::distributor, service_id_}; }
 
   std::vector<Metric> get_metrics() const override {
     return {{"tenants", static_cast<double>(get_metadata().get_tenant_names().size())},
@@ -121,7 +126,9 @@ class Distributor final : public Role {
     co_await editor_.synchronize();
     while (true) {
       std::vector<KeyRange> ranges = split_by_shard(get_metadata(), {"", Bytes(kAbsoluteKeyEnd)});
-      shard_planner_.set_loads(co_await measure_ranges(context_, std::move(ranges)));
+      std::vector<ShardLoad> loads = co_await measure_ranges(context_, std::move(ranges));
+      size_monitor_.record_shard_loads(loads);
+      shard_planner_.set_loads(std::move(loads));
       co_await sleep_for(
           scale_interval(options_.measurement_interval, kMeasurementIntervalPerShard));
     }
@@ -129,13 +136,15 @@ class Distributor final : public Role {
 
   RoleContext context_;
   DistributorOptions options_;
-  rpc::ServiceId service_;
+  rpc::ServiceId service_id_;
   MetadataEditor editor_;
   NodeCensus census_;
   ShardPlanner shard_planner_;
   ShardMover mover_;
   Salvager salvager_;
   TenantManager tenant_manager_;
+  TenantSizeMonitor size_monitor_;
+  rpc::Service service_;
   TaskGroup tasks_;
 };
 

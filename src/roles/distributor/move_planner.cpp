@@ -27,10 +27,13 @@ struct TeamLoad {
   size_t move_count = 0;
   double moving_bytes = 0;
   double usable_bytes = std::numeric_limits<double>::infinity();
+  // What the team can receive and still stay well clear of its margin.
+  double spare_bytes = std::numeric_limits<double>::infinity();
   size_t live_count = 0;
   size_t surviving_count = 0;
   bool is_evacuating = false;
   bool is_full = false;
+  bool is_short_of_space = false;  // It is full, must restrict a tenant, or is within its margin.
   bool can_receive = false;
   bool has_suspect = false;
 };
@@ -70,7 +73,7 @@ class MovePlanner {
         CIRRUS_PROBE("an evacuated team is removed");
         changes_.emplace_back(RemoveTeam{id});
       }
-      if (team.is_evacuating || team.is_full) unload_team(team);
+      if (team.is_evacuating || team.is_short_of_space) unload_team(team);
     }
     if (layout_.is_fully_measured) {
       balance(&Load::traffic, std::max(kTrafficTolerance * layout_.team_mean.traffic,
@@ -84,7 +87,7 @@ class MovePlanner {
  private:
   static TeamLoad assess_team(const Team& team, const NodeCensus& census, bool is_incomplete) {
     using enum MemberState;
-    TeamLoad result{.id = team.id, .is_full = team.is_full};
+    TeamLoad result{.id = team.id, .is_full = team.is_full, .is_short_of_space = team.is_full};
     result.live_count = census.count_members(team, {serving, copying, leaving});
     result.surviving_count = census.count_surviving_members(team);
     result.can_receive = !is_incomplete && can_receive_shards(team, census) &&
@@ -95,6 +98,10 @@ class MovePlanner {
         const int64_t bytes =
             census.get_usable_bytes(*report) - NodeCensus::get_reserved_bytes(*report);
         result.usable_bytes = std::min(result.usable_bytes, static_cast<double>(bytes));
+        const int64_t surplus_bytes = census.get_surplus_bytes(*report);
+        const int64_t spare_bytes = surplus_bytes - census.get_release_bytes(*report);
+        result.is_short_of_space |= (team.restrictions.empty() ? surplus_bytes : spare_bytes) < 0;
+        result.spare_bytes = std::min(result.spare_bytes, static_cast<double>(spare_bytes));
       }
     }
     return result;
@@ -119,6 +126,7 @@ class MovePlanner {
     source.load -= shard.load;
     destination.load += shard.load;
     destination.usable_bytes -= shard.stored_bytes;
+    destination.spare_bytes -= shard.stored_bytes;
     for (TeamLoad* team : {&source, &destination}) {
       ++team->move_count;
       team->moving_bytes += shard.stored_bytes;
@@ -144,7 +152,8 @@ class MovePlanner {
   bool can_move(const TeamLoad& source, const TeamLoad& destination, double byte_count) const {
     return destination.id != source.id && destination.can_receive &&
            (source.is_evacuating || !destination.has_suspect) && has_move_capacity(destination) &&
-           destination.usable_bytes >= byte_count &&
+           (source.is_evacuating || source.is_full ? destination.usable_bytes
+                                                   : destination.spare_bytes) >= byte_count &&
            destination.live_count >= std::min(replica_count_, source.surviving_count);
   }
 

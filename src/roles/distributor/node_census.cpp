@@ -154,4 +154,22 @@ bool NodeCensus::is_disk_full(const NodeReport& report, bool was_full) const {
          get_reserved_bytes(report) / 2 + static_cast<int64_t>(compaction_bytes);
 }
 
+int64_t NodeCensus::get_margin_bytes(const NodeReport& report) {
+  return std::max(get_reserved_bytes(report),
+                  static_cast<int64_t>(report.disk_space.total_bytes / 100));
+}
+
+// The working space counts a second time, because a running batch or compaction lowers the free
+// space while its bytes are still set aside. That must not make the team full.
+int64_t NodeCensus::get_surplus_bytes(const NodeReport& report) const {
+  const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
+  return get_growth_bytes(report) - get_margin_bytes(report) -
+         static_cast<int64_t>(space.unpersisted_bytes + space.compaction_bytes);
+}
+
+int64_t NodeCensus::get_release_bytes(const NodeReport& report) const {
+  const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
+  return get_margin_bytes(report) + static_cast<int64_t>(space.compaction_bytes);
+}
+
 }  // namespace cirrus::distributor

@@ -60,6 +60,17 @@ class NodeCensus {
   // threshold is higher if it `was_full`, so that the verdict does not flap.
   bool is_disk_full(const NodeReport& report, bool was_full) const;
 
+  // The margin is the last usable space of a disk, which no single tenant may take. The surplus is
+  // what any tenant may add before the margin begins; it is negative within the margin.
+  static int64_t get_margin_bytes(const NodeReport& report);
+  int64_t get_surplus_bytes(const NodeReport& report) const;
+
+  // The surplus that ends the restrictions of tenants, and whether the node has it.
+  int64_t get_release_bytes(const NodeReport& report) const;
+  bool can_end_restrictions(const NodeReport& report) const {
+    return get_surplus_bytes(report) >= get_release_bytes(report);
+  }
+
   bool have_registrations_settled() const {
     return now_ - last_registration_time_ >= options_.registration_quiet_period;
   }

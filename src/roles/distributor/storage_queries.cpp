@@ -1,14 +1,16 @@
 #include "roles/distributor/storage_queries.h"
 
-#include <map>
+#include <algorithm>
 
 #include "protocol/storage_messages.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::distributor {
 namespace {
 
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kMeasurementTimeout = 3s;
+constexpr Duration kSlowReplicaTimeout = 50ms;
 
 std::vector<rpc::Endpoint> get_ready_replicas(const Metadata& metadata, BytesView key) {
   return metadata.get_ready_replicas(metadata.get_shards().find(key).value.owner);
@@ -39,6 +41,35 @@ void add_replica_load(ShardLoad& total, const ShardLoad& replica) {
     total.traffic_split_key = replica.traffic_split_key;
   }
   total.reads_per_second += replica.reads_per_second;
+}
+
+// Returns the largest estimate of each range, because a lagging replica lacks recent rows.
+Task<std::optional<std::vector<uint64_t>>> fetch_range_sizes(RoleContext context, TeamId team,
+                                                             RangeSizesRequest request) {
+  Condition completed;
+  std::vector<rpc::Call<RangeSizesReply>> calls;
+  for (const rpc::Endpoint& replica : context.metadata.get_metadata().get_ready_replicas(team)) {
+    calls.push_back(context.transport.call(replica, request));
+    calls.back().set_listener(completed);
+  }
+  std::optional<std::vector<uint64_t>> sizes;
+  Instant deadline = context.runtime.get_time() + kMeasurementTimeout;
+  while (!calls.empty()) {
+    const Instant now = context.runtime.get_time();
+    const auto call = std::ranges::find_if(calls, &rpc::Call<RangeSizesReply>::is_ready);
+    if (call == calls.end()) {
+      if (now >= deadline) break;
+      co_await completed.wait(deadline - now);
+      continue;
+    }
+    const Result<RangeSizesReply> reply = call->take_result();
+    calls.erase(call);
+    if (!reply.is_ok() || reply->byte_counts.size() != request.ranges.size()) continue;
+    if (!sizes.has_value()) sizes = reply->byte_counts;
+    std::ranges::transform(*sizes, reply->byte_counts, sizes->begin(), std::ranges::max);
+    deadline = std::min(deadline, now + kSlowReplicaTimeout);
+  }
+  co_return sizes;
 }
 
 }  // namespace
@@ -81,6 +112,43 @@ Task<std::vector<ShardLoad>> measure_ranges(RoleContext context, std::vector<Key
   loads.reserve(totals.size());
   for (auto& [range, load] : totals) loads.push_back(std::move(load));
   co_return loads;
+}
+
+uint64_t sum_bytes(const BytesByTeam& byte_counts) {
+  uint64_t total = 0;
+  for (const auto& [team, byte_count] : byte_counts) total += byte_count;
+  return total;
+}
+
+Task<TenantMeasurements> measure_tenants(RoleContext context, std::set<TenantId> tenants) {
+  const Metadata& metadata = context.metadata.get_metadata();
+  std::map<TeamId, RangeSizesRequest> requests;
+  for (const TenantId tenant : tenants) {
+    for (const KeyRange& range : split_by_shard(metadata, get_tenant_range(tenant))) {
+      requests[metadata.get_shards().find(range.begin).value.owner].ranges.push_back(range);
+    }
+  }
+  std::vector<Task<std::optional<std::vector<uint64_t>>>> tasks;
+  tasks.reserve(requests.size());
+  for (const auto& [team, request] : requests) {
+    tasks.push_back(fetch_range_sizes(context, team, request));
+  }
+  const auto replies = co_await run_all(std::move(tasks));
+
+  TenantMeasurements measurements;
+  for (size_t team_index = 0; const auto& [team, request] : requests) {
+    const std::optional<std::vector<uint64_t>>& sizes = replies[team_index++];
+    for (size_t index = 0; index < request.ranges.size(); ++index) {
+      const TenantId tenant = get_tenant_of_key(request.ranges[index].begin);
+      if (sizes.has_value()) {
+        measurements[tenant][team] += (*sizes)[index];
+      } else {
+        tenants.erase(tenant);
+      }
+    }
+  }
+  std::erase_if(measurements, [&](const auto& entry) { return !tenants.contains(entry.first); });
+  co_return measurements;
 }
 
 std::vector<KeyRange> split_by_shard(const Metadata& metadata, const KeyRange& range) {

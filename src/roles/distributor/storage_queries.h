@@ -2,6 +2,8 @@
 
 // Questions that the distributor asks storage nodes about key ranges.
 
+#include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/role.h"
@@ -15,6 +17,14 @@ Task<Result<bool>> check_tenant_is_empty(RoleContext context, TenantId tenant, V
 // Measures `ranges`, each of which lies within one shard, on their owners. Reads are summed over
 // the replicas. A range that no replica measures is omitted.
 Task<std::vector<ShardLoad>> measure_ranges(RoleContext context, std::vector<KeyRange> ranges);
+
+using BytesByTeam = std::map<TeamId, uint64_t>;
+using TenantMeasurements = std::map<TenantId, BytesByTeam>;
+
+uint64_t sum_bytes(const BytesByTeam& byte_counts);
+
+// Estimates what each tenant stores on each team. Omits a tenant if one of its teams is silent.
+Task<TenantMeasurements> measure_tenants(RoleContext context, std::set<TenantId> tenants);
 
 // Splits `range` at the shard boundaries.
 std::vector<KeyRange> split_by_shard(const Metadata& metadata, const KeyRange& range);

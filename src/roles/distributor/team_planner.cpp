@@ -56,6 +56,7 @@ class TeamPlanner {
       refresh_members(team);
       remove_replaced_members(team);
       add_replacements(team);
+      add_larger_member(team);
       update_fullness(team);
       reserved_spare_count += census_.count_members(team, {down});
       if (team != current_team) changes_.emplace_back(PutTeam{team});
@@ -94,7 +95,7 @@ class TeamPlanner {
   // A copy is deleted only while `replica_count` other members in distinct zones have theirs.
   void remove_replaced_members(Team& team) const {
     std::vector<TeamMember> candidates = team.members;
-    std::ranges::stable_partition(candidates, [&](const auto& m) { return !is_full(team, m); });
+    std::ranges::stable_partition(candidates, [&](const auto& m) { return !lacks_space(team, m); });
     std::set<std::string> zones;
     std::set<NodeId> kept_nodes;
     for (const TeamMember& member : candidates) {
@@ -105,7 +106,7 @@ class TeamPlanner {
     }
     const bool is_replicated = kept_nodes.size() == replica_count_;
     const bool has_full_member =
-        std::ranges::any_of(team.members, [&](const auto& m) { return is_full(team, m); });
+        std::ranges::any_of(team.members, [&](const auto& m) { return lacks_space(team, m); });
     std::erase_if(team.members, [&](const TeamMember& member) {
       const MemberState state = census_.get_member_state(team.id, member);
       const bool is_failed_joiner = !member.is_ready && (state == leaving || state == lost);
@@ -140,6 +141,31 @@ class TeamPlanner {
       zones.insert(spare->node.zone);
       team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
     }
+  }
+
+  // Starts to replace one member that keeps a tenant restricted, if a spare would end that.
+  void add_larger_member(Team& team) {
+    const auto member =
+        std::ranges::find_if(team.members, [&](const auto& m) { return lacks_space(team, m); });
+    if (member == team.members.end() || team.members.size() != replica_count_ ||
+        census_.count_members(team, {serving}) != replica_count_) {
+      return;
+    }
+    const NodeReport& report = *census_.find_live_node(member->node.id);
+    std::set<std::string> zones = get_staying_zones(team, census_);
+    zones.erase(member->node.zone);
+    const int64_t needed_bytes =
+        static_cast<int64_t>(report.storage->stored_bytes) + 3 * census_.get_release_bytes(report);
+    if (const NodeReport* spare = take_spare(zones, needed_bytes)) {
+      team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
+    }
+  }
+
+  // Whether the member is a reason that the team refuses growth, of all tenants or of some.
+  bool lacks_space(const Team& team, const TeamMember& member) const {
+    if (team.is_full || team.restrictions.empty()) return is_full(team, member);
+    const NodeReport* report = census_.find_live_node(member.node.id);
+    return report != nullptr && !census_.can_end_restrictions(*report);
   }
 
   bool is_full(const Team& team, const TeamMember& member) const {
@@ -259,7 +285,7 @@ std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCens
 }
 
 bool can_receive_shards(const Team& team, const NodeCensus& census) {
-  return !team.is_full && std::ranges::all_of(team.members, &TeamMember::is_ready) &&
+  return !team.refuses_any_growth() && std::ranges::all_of(team.members, &TeamMember::is_ready) &&
          census.count_members(team, {serving, copying, leaving}) > 0;
 }
 

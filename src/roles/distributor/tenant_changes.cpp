@@ -13,7 +13,8 @@ ListTenantsReply list_tenants(const Metadata& metadata, const ListTenantsRequest
   const uint32_t limit =
       request.limit == 0 ? kMaxListedTenants : std::min(request.limit, kMaxListedTenants);
   ListTenantsReply reply{.removed_tenant_count = metadata.get_removed_tenant_count(),
-                         .metadata_version = metadata.get_version()};
+                         .metadata_version = metadata.get_version(),
+                         .default_quota = metadata.get_default_quota()};
   const auto& names = metadata.get_tenant_names();
   for (auto name = names.lower_bound(request.names.begin);
        name != names.end() && name->first < request.names.end; ++name) {
@@ -58,7 +59,8 @@ Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenant
     }
     changes.emplace_back(PutTenant{{.id = make_tenant_id(next_tenant_number++),
                                     .name = name,
-                                    .creation_request_id = request.request_id}});
+                                    .creation_request_id = request.request_id,
+                                    .quota = metadata.get_default_quota()}});
   }
   return changes;
 }

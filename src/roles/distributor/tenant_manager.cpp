@@ -21,16 +21,16 @@ Result<rpc::Empty> to_empty_reply(const Status& status) {
 
 }  // namespace
 
-TenantManager::TenantManager(RoleContext context, MetadataEditor& editor, rpc::ServiceId service,
+TenantManager::TenantManager(RoleContext context, MetadataEditor& editor,
                              Duration maintenance_interval)
-    : context_(context),
-      editor_(editor),
-      service_(context.transport, service),
-      tasks_(context.runtime.get_scheduler()) {
-  service_.add_handler(this, &TenantManager::handle_list);
-  service_.add_handler(this, &TenantManager::handle_change);
-  service_.add_handler(this, &TenantManager::handle_set_quota);
-  tasks_.spawn(maintain_tenants(maintenance_interval));
+    : context_(context), editor_(editor), tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(remove_stale_locks(maintenance_interval));
+}
+
+void TenantManager::add_handlers(rpc::Service& service) {
+  service.add_handler(this, &TenantManager::handle_list);
+  service.add_handler(this, &TenantManager::handle_change);
+  service.add_handler(this, &TenantManager::handle_set_quota);
 }
 
 // Also waits for the first teams, because the default tenant is created with them.
@@ -131,7 +131,9 @@ Task<Result<rpc::Empty>> TenantManager::handle_set_quota(SetTenantQuotaRequest r
   const Status status = co_await editor_.commit(
       [&](const Metadata& metadata) { return plan_quota_change(metadata, request); });
   if (status.is_ok()) {
-    context_.runtime.log(Severity::info, "tenant_quota_set", "{}", escape_bytes(request.name));
+    context_.runtime.log(
+        Severity::info, "tenant_quota_set", "{}",
+        request.is_default ? "the default for new tenants" : escape_bytes(request.name));
   }
   co_return to_empty_reply(status);
 }
@@ -139,7 +141,7 @@ Task<Result<rpc::Empty>> TenantManager::handle_set_quota(SetTenantQuotaRequest r
 Result<Changes> TenantManager::plan_quota_change(const Metadata& metadata,
                                                  const SetTenantQuotaRequest& request) {
   const TenantInfo* tenant = metadata.find_tenant_by_name(request.name);
-  if (tenant == nullptr) {
+  if (tenant == nullptr && !request.is_default) {
     return make_error(ErrorCode::tenant_not_found, "tenant '{}' does not exist",
                       escape_bytes(request.name));
   }
@@ -154,58 +156,31 @@ Result<Changes> TenantManager::plan_quota_change(const Metadata& metadata,
                       request.metadata_version);
   }
   last_quota_version_ = metadata.get_version() + 1;
+  if (request.is_default) return Changes{SetDefaultQuota{request.quota}};
   PutTenant change{*tenant};
   change.tenant.quota = request.quota;
-  if (request.quota.storage_bytes == 0) change.tenant.is_over_storage_quota = false;
+  // If a larger quota is still too small, the tenant's next write causes a measurement.
+  if (request.quota.storage_bytes == 0 ||
+      request.quota.storage_bytes > tenant->quota.storage_bytes) {
+    change.tenant.is_over_storage_quota = false;
+  }
   return Changes{std::move(change)};
 }
 
-Task<> TenantManager::maintain_tenants(Duration interval) {
+Task<> TenantManager::remove_stale_locks(Duration interval) {
   co_await synchronize();
   const Metadata& metadata = context_.metadata.get_metadata();
-  std::vector<TenantId> tenants_with_quota;
   for (MetadataVersion scanned_version = -1;; co_await sleep_for(interval)) {
-    if (scanned_version != metadata.get_version()) {
-      // With the mutex held, every lock is left over from an interrupted deletion.
-      const Mutex::Guard guard = co_await deletion_mutex_.lock();
-      scanned_version = metadata.get_version();
-      std::vector<TenantId> locked_tenants;
-      tenants_with_quota.clear();
-      for (const auto& [name, id] : metadata.get_restricted_tenants()) {
-        const TenantInfo& tenant = *metadata.find_tenant(id);
-        if (tenant.is_locked) locked_tenants.push_back(id);
-        if (tenant.quota.storage_bytes != 0) tenants_with_quota.push_back(id);
-      }
-      co_await unlock_tenants(locked_tenants);
+    if (scanned_version == metadata.get_version()) continue;
+    // With the mutex held, every lock is left over from an interrupted deletion.
+    const Mutex::Guard guard = co_await deletion_mutex_.lock();
+    scanned_version = metadata.get_version();
+    std::vector<TenantId> locked_tenants;
+    for (const auto& [name, id] : metadata.get_restricted_tenants()) {
+      if (metadata.find_tenant(id)->is_locked) locked_tenants.push_back(id);
     }
-    co_await update_quota_flags(tenants_with_quota);
+    co_await unlock_tenants(locked_tenants);
   }
-}
-
-Task<> TenantManager::update_quota_flags(const std::vector<TenantId>& tenants) {
-  std::vector<KeyRange> ranges;
-  for (const TenantId id : tenants) {
-    std::ranges::move(split_by_shard(context_.metadata.get_metadata(), get_tenant_range(id)),
-                      std::back_inserter(ranges));
-  }
-  const std::vector<ShardLoad> loads = co_await measure_ranges(context_, std::move(ranges));
-  std::map<TenantId, uint64_t> stored_bytes;
-  for (const ShardLoad& load : loads) {
-    stored_bytes[get_tenant_of_key(load.range.begin)] += load.stored_bytes;
-  }
-  static_cast<void>(co_await editor_.commit([&](const Metadata& metadata) {
-    Changes changes;
-    for (const auto& [id, byte_count] : stored_bytes) {
-      const TenantInfo* tenant = metadata.find_tenant(id);
-      if (tenant == nullptr || tenant->quota.storage_bytes == 0) continue;
-      PutTenant change{*tenant};
-      change.tenant.is_over_storage_quota = byte_count > tenant->quota.storage_bytes;
-      if (change.tenant.is_over_storage_quota != tenant->is_over_storage_quota) {
-        changes.emplace_back(std::move(change));
-      }
-    }
-    return changes;
-  }));
 }
 
 Result<Changes> TenantManager::plan_changes(const Metadata& metadata,

@@ -6,11 +6,13 @@
 
 namespace cirrus::distributor {
 
-// Creates, lists and deletes tenants, and marks those that exceed their storage quota.
+// Creates, lists and deletes tenants, and sets their quotas.
 class TenantManager {
  public:
-  TenantManager(RoleContext context, MetadataEditor& editor, rpc::ServiceId service,
-                Duration maintenance_interval);
+  TenantManager(RoleContext context, MetadataEditor& editor, Duration maintenance_interval);
+
+  // Requires: `service` is destroyed before the manager.
+  void add_handlers(rpc::Service& service);
 
  private:
   Task<Result<ListTenantsReply>> handle_list(ListTenantsRequest request);
@@ -22,8 +24,7 @@ class TenantManager {
   Task<Status> apply_request(const ChangeTenantsRequest& request);
   Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants);
   Task<> unlock_tenants(const std::vector<TenantId>& tenants);
-  Task<> maintain_tenants(Duration interval);
-  Task<> update_quota_flags(const std::vector<TenantId>& tenants);
+  Task<> remove_stale_locks(Duration interval);
   Result<Changes> plan_changes(const Metadata& metadata, const ChangeTenantsRequest& request) const;
 
   RoleContext context_;
@@ -33,7 +34,6 @@ class TenantManager {
   // No quota has changed after this version, unless the count of foreign deltas has.
   MetadataVersion last_quota_version_ = 0;
   int64_t checked_foreign_delta_count_ = 0;
-  rpc::Service service_;
   TaskGroup tasks_;
 };
 

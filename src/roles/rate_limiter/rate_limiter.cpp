@@ -1,10 +1,10 @@
 #include "roles/rate_limiter/rate_limiter.h"
 
-#include <algorithm>
-
+#include "base/keep_largest.h"
 #include "protocol/resolver_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/rate_limiter/team_backpressure.h"
+#include "roles/rate_limiter/usage_history.h"
 #include "roles/rate_limiter/usage_table.h"
 #include "rpc/service.h"
 #include "runtime/ticks.h"
@@ -45,6 +45,7 @@ class RateLimiter final : public Role {
       reply.team_limits =
           backpressure_.get_limits(context_.views.get()->transaction_roles.commit_proxies.size());
     }
+    history_.record_report(request, context_.runtime.get_time());
     reply.allowances =
         usage_.record_report(std::move(request), get_metadata(), context_.runtime.get_time());
     return reply;
@@ -76,11 +77,12 @@ class RateLimiter final : public Role {
                                version->committed_version);
   }
 
-  Task<Result<DescribeLoadReply>> handle_describe_load(DescribeLoadRequest /*request*/) {
+  Task<Result<DescribeLoadReply>> handle_describe_load(DescribeLoadRequest request) {
     DescribeLoadReply reply;
     reply.hottest_ranges = co_await fetch_hottest_ranges();
     reply.throttling_reasons = backpressure_.describe_limits();
-    usage_.describe_tenants(get_metadata(), reply);
+    history_.describe_tenants(get_metadata(), request.window, context_.runtime.get_time(), reply);
+    usage_.describe_refusals(get_metadata(), reply.throttling_reasons);
     describe_refused_growth(reply.throttling_reasons);
     co_return reply;
   }
@@ -99,8 +101,7 @@ class RateLimiter final : public Role {
         if (tenant != nullptr) ranges.push_back({tenant->name, rate.range, rate.per_second});
       }
     }
-    std::ranges::sort(ranges, std::greater(), &HotRange::conflicts_per_second);
-    ranges.resize(std::min(ranges.size(), kDescribedRangeCount));
+    keep_largest(ranges, kDescribedRangeCount, &HotRange::conflicts_per_second);
     co_return ranges;
   }
 
@@ -109,6 +110,13 @@ class RateLimiter final : public Role {
       reasons.emplace_back("a log's disk is almost full; only clears commit");
     }
     for (const auto& [id, team] : get_metadata().get_teams()) {
+      for (const GrowthRestriction& restriction : team.restrictions) {
+        const TenantInfo* tenant = get_metadata().find_tenant(restriction.tenant);
+        if (tenant == nullptr) continue;
+        reasons.push_back(
+            fmt::format("tenant \"{}\" has almost filled storage team {}; only its clears commit",
+                        escape_bytes(tenant->name), id));
+      }
       if (!team.is_full) continue;
       reasons.push_back(fmt::format("storage team {} is almost full; only clears commit", id));
     }
@@ -123,6 +131,7 @@ class RateLimiter final : public Role {
   RateLimiterOptions options_;
   rpc::ServiceId service_id_;
   UsageTable usage_;
+  UsageHistory history_;
   TeamBackpressure backpressure_;
   TaskGroup tasks_;
   rpc::Service service_;

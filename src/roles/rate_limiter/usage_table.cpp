@@ -1,42 +1,23 @@
 #include "roles/rate_limiter/usage_table.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "cluster/rate_quota.h"
 
 namespace cirrus::rate_limiter {
 
 namespace {
 
-constexpr size_t kDescribedTenantCount = 10;
-
-uint64_t get_quota(const TenantInfo& tenant, OperationKind kind) {
-  return kind == OperationKind::read ? tenant.quota.reads_per_second
-                                     : tenant.quota.commits_per_second;
-}
-
-double compute_weight(const HeavyTenant& tenant) {
-  return tenant.reads_per_second + tenant.commits_per_second +
-         tenant.commit_bytes_per_second / kKibibyte;
-}
-
-void describe_refusals(const TenantInfo& tenant, OperationKind kind, const TenantUsage& usage,
-                       std::vector<std::string>& reasons) {
-  const char* operations = kind == OperationKind::read ? "reads" : "commits";
-  if (usage.throttled_per_second >= 1) {
-    reasons.push_back(
-        fmt::format("tenant \"{}\" exceeds its quota of {} {}/s; {:.0f}/s are refused",
-                    escape_bytes(tenant.name), get_quota(tenant, kind), operations,
-                    usage.throttled_per_second));
-  }
-  if (usage.shed_per_second >= 1) {
-    reasons.push_back(fmt::format("tenant \"{}\" exceeds its fair share; {:.0f} {}/s are refused",
-                                  escape_bytes(tenant.name), usage.shed_per_second, operations));
-  }
+// A quota is divided in proportion to demand. A tenth is divided equally, so that a role whose
+// demand has just begun is not blocked.
+double compute_share(double quota, double own_demand, double total_demand, int role_count) {
+  const double fraction = 0.9 * own_demand / std::max(total_demand, 1.0) + 0.1 / role_count;
+  return std::max(fraction * quota, quota - std::max(total_demand, 0.0));
 }
 
 }  // namespace
 
-// A quota is divided in proportion to demand. A tenth is divided equally, so that a role whose
-// demand has just begun is not blocked.
 std::vector<TenantAllowance> UsageTable::record_report(ReportUsageRequest request,
                                                        const Metadata& metadata, Instant now) {
   Report& report = reports_[{request.kind, request.node}];
@@ -46,16 +27,16 @@ std::vector<TenantAllowance> UsageTable::record_report(ReportUsageRequest reques
 
   std::vector<TenantAllowance> allowances;
   for (const TenantUsage& usage : report.tenants) {
-    const TenantInfo* tenant = metadata.find_tenant(usage.tenant);
-    const auto quota =
-        static_cast<double>(tenant == nullptr ? 0 : get_quota(*tenant, request.kind));
-    if (quota == 0) continue;
-    const Total& total = totals_[{request.kind, usage.tenant}];
-    const double demand = total.usage.operations_per_second;
-    const double demand_share = usage.operations_per_second / std::max(demand, 1.0);
-    const double unused_rate = std::max(0.0, quota - demand);
-    const double share = 0.9 * demand_share + 0.1 / total.report_count;
-    allowances.push_back({usage.tenant, std::max(share * quota, unused_rate)});
+    const TenantAllowance quota = find_rate_quota(metadata, usage.tenant, request.kind);
+    if (!quota.is_limited()) continue;
+    const auto& [total, role_count] = totals_[{request.kind, usage.tenant}];
+    const double operation_rate =
+        compute_share(quota.operations_per_second, usage.operations_per_second,
+                      total.operations_per_second, role_count);
+    const double byte_rate = compute_share(quota.bytes_per_second, usage.bytes_per_second,
+                                           total.bytes_per_second, role_count);
+    // Rounding up keeps the time to repay any debt within the range of a Duration.
+    allowances.push_back({usage.tenant, operation_rate, std::ceil(byte_rate)});
   }
   return allowances;
 }
@@ -83,28 +64,31 @@ void UsageTable::remove_reports_before(Instant time) {
 double UsageTable::get_max_commit_bytes_per_second() const {
   double rate = 0;
   for (const auto& [key, total] : totals_) {
-    if (key.first == OperationKind::commit) rate = std::max(rate, total.usage.bytes_per_second);
+    if (key.kind == OperationKind::commit) rate = std::max(rate, total.usage.bytes_per_second);
   }
   return rate;
 }
 
-void UsageTable::describe_tenants(const Metadata& metadata, DescribeLoadReply& reply) const {
-  std::map<TenantId, HeavyTenant> tenants;
+void UsageTable::describe_refusals(const Metadata& metadata,
+                                   std::vector<std::string>& reasons) const {
+  const size_t first_index = reasons.size();
   for (const auto& [key, total] : totals_) {
     const auto [kind, id] = key;
-    const TenantInfo* info = metadata.find_tenant(id);
-    if (info == nullptr) continue;
-    HeavyTenant& tenant = tenants[id];
-    tenant.name = info->name;
-    const bool is_read = kind == OperationKind::read;
-    (is_read ? tenant.reads_per_second : tenant.commits_per_second) =
-        total.usage.operations_per_second;
-    if (!is_read) tenant.commit_bytes_per_second = total.usage.bytes_per_second;
-    describe_refusals(*info, kind, total.usage, reply.throttling_reasons);
+    const TenantInfo* tenant = metadata.find_tenant(id);
+    if (tenant == nullptr) continue;
+    const TenantAllowance quota = find_rate_quota(metadata, id, kind);
+    if (total.usage.throttled_per_second >= 1 && quota.is_limited()) {
+      reasons.push_back(fmt::format("tenant \"{}\" exceeds its quota of {}; {:.0f}/s are refused",
+                                    escape_bytes(tenant->name), describe_rate_quota(quota, kind),
+                                    total.usage.throttled_per_second));
+    }
+    if (total.usage.shed_per_second >= 1) {
+      reasons.push_back(fmt::format("tenant \"{}\" exceeds its fair share; {:.0f} {}/s are refused",
+                                    escape_bytes(tenant->name), total.usage.shed_per_second,
+                                    kind == OperationKind::read ? "reads" : "commits"));
+    }
   }
-  for (auto& [id, tenant] : tenants) reply.heaviest_tenants.push_back(std::move(tenant));
-  std::ranges::sort(reply.heaviest_tenants, std::greater(), compute_weight);
-  reply.heaviest_tenants.resize(std::min(tenants.size(), kDescribedTenantCount));
+  std::sort(reasons.begin() + first_index, reasons.end());
 }
 
 }  // namespace cirrus::rate_limiter

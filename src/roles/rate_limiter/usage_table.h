@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/hash_map.h"
 #include "protocol/metadata.h"
 #include "protocol/rate_limiter_messages.h"
 
@@ -21,13 +22,21 @@ class UsageTable {
   // The byte rate of the tenant that commits the most.
   double get_max_commit_bytes_per_second() const;
 
-  // Fills in the heaviest tenants, and the reasons that concern quotas.
-  void describe_tenants(const Metadata& metadata, DescribeLoadReply& reply) const;
+  // Appends a sentence for each tenant whose operations are being refused.
+  void describe_refusals(const Metadata& metadata, std::vector<std::string>& reasons) const;
 
  private:
   struct Report {
     Instant time;
     std::vector<TenantUsage> tenants;
+  };
+
+  struct TotalKey {
+    OperationKind kind;
+    TenantId tenant;
+
+    size_t compute_hash() const { return tenant + static_cast<size_t>(kind); }
+    friend bool operator==(const TotalKey&, const TotalKey&) = default;
   };
 
   struct Total {
@@ -38,7 +47,7 @@ class UsageTable {
   void add_to_totals(OperationKind kind, const Report& report, int sign);
 
   std::map<std::pair<OperationKind, NodeId>, Report> reports_;
-  std::map<std::pair<OperationKind, TenantId>, Total> totals_;
+  HashMap<TotalKey, Total> totals_;
 };
 
 }  // namespace cirrus::rate_limiter

@@ -1,6 +1,7 @@
 #include "roles/read_version_proxy/read_version_proxy.h"
 
 #include "base/probe.h"
+#include "cluster/rate_quota.h"
 #include "roles/read_version_proxy/shard_locator.h"
 #include "roles/read_version_proxy/version_batcher.h"
 #include "rpc/service.h"
@@ -63,8 +64,8 @@ class ReadVersionProxy final : public Role {
   // resolvers confirm nothing about an empty range.
   void exclude_unmetered_reads(FirstReadList& reads) const {
     const auto is_unmetered = [this](const FirstRead& read) {
-      const TenantInfo* tenant = read.is_cached ? get_metadata().find_tenant(read.tenant) : nullptr;
-      return tenant != nullptr && tenant->quota.reads_per_second != 0;
+      return read.is_cached &&
+             find_rate_quota(get_metadata(), read.tenant, OperationKind::read).is_limited();
     };
     if (std::ranges::none_of(reads, is_unmetered)) return;
     for (const FirstRead& read : std::exchange(reads, {})) {

@@ -1,4 +1,5 @@
 #include "node/node_identity.h"
+#include "runtime/combinators.h"
 #include "simulator/faults/fault_catalog.h"
 #include "simulator/scripts/fault_script.h"
 
@@ -34,8 +35,26 @@ Task<> apply_temporary_quota(Database& database, TenantQuota quota, Duration dur
 
 bool throttle_tenant(FaultContext& context, Process& /*target*/) {
   const auto rate = static_cast<uint64_t>(context.random.draw_between(2, 30));
+  const uint64_t byte_rate = context.random.draw_between(0, 4) * 4 * kKibibyte;
+  const TenantQuota quota{rate, rate, 0, byte_rate, byte_rate};
   context.cluster.get_client().spawn(
-      apply_temporary_quota(context.cluster.get_database(), {rate, rate}, context.draw_duration()));
+      apply_temporary_quota(context.cluster.get_database(), quota, context.draw_duration()));
+  return true;
+}
+
+bool limit_storage(FaultContext& context, Process& /*target*/) {
+  const TenantQuota quota{.storage_bytes = uint64_t{1} << context.random.draw_between(0, 20)};
+  context.cluster.get_client().spawn(
+      apply_temporary_quota(context.cluster.get_database(), quota, context.draw_duration()));
+  return true;
+}
+
+// Tenants keep this quota, so it must be one that no workload reaches.
+bool set_default_quota(FaultContext& context, Process& /*target*/) {
+  const TenantQuota quota{.storage_bytes = 16 * kGibibyte,
+                          .write_bytes_per_second = 16 * kGibibyte};
+  context.cluster.get_client().spawn(
+      discard_result(context.cluster.get_database().set_default_quota(quota)));
   return true;
 }
 
@@ -87,6 +106,8 @@ bool start_copies(FaultContext& context, Process& target) {
 constexpr auto kActions = std::to_array<FaultKind>({
     {"reconfiguration", FaultLevel::transient, change_role_count},
     {"tenant_quota", FaultLevel::transient, throttle_tenant},
+    {"storage_quota", FaultLevel::transient, limit_storage},
+    {"default_quota", FaultLevel::transient, set_default_quota},
     {"machine_addition", FaultLevel::all, add_machine},
     {"copied_nodes", FaultLevel::transient, start_copies},
     {"machine_replacement", FaultLevel::all, replace_machine},

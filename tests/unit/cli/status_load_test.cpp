@@ -10,7 +10,9 @@ namespace {
 ClusterStatus make_loaded_status() {
   ClusterStatus status;
   status.load.throttling_reasons = {"first reason", "second reason"};
-  status.load.heaviest_tenants = {{"shop", 1200.4, 300, 2'500'000}, {"mail\xff", 7, 0, 0}};
+  status.load.heaviest_tenants = {{"shop", 1200.4, 300, 2'500'000, 4000, 750, 3}, {"mail\xff", 7}};
+  status.load.total_work_per_second = 1000;
+  status.largest_tenants = {{1, "shop", 2'000'000, 5'000'000}, {2, "empty"}};
   status.load.hottest_ranges = {{"shop", KeyRange{"a", "b\xff"}, 41.6}};
   return status;
 }
@@ -24,11 +26,14 @@ Throttling
   second reason
 
 Heaviest tenants
-  shop: 1200 reads/s, 300 commits/s, 2.5 MB/s written
-  mail\xff: 7 reads/s, 0 commits/s, 0 B/s written
+  shop: 75% of the work; 1200 reads/s, 4.0 kB/s read; 300 commits/s, 2.5 MB/s written
+  mail\xff: 0% of the work; 7 reads/s, 0 B/s read; 0 commits/s, 0 B/s written
 
 Hottest ranges
   shop [a, b\xff): 42 conflicts/s
+
+Largest tenants
+  shop: 2.0 MB of 5.0 MB
 )");
 }
 
@@ -38,9 +43,14 @@ TEST(StatusLoad, JsonNamesReasonsTenantsAndRanges) {
     "throttling_reasons": ["first reason", "second reason"],
     "heaviest_tenants": [
       {"name": "shop", "reads_per_second": 1200.4, "commits_per_second": 300,
-       "commit_bytes_per_second": 2500000},
+       "commit_bytes_per_second": 2500000, "read_bytes_per_second": 4000,
+       "work_per_second": 750, "refusals_per_second": 3},
       {"name": "mail\\xff", "reads_per_second": 7, "commits_per_second": 0,
-       "commit_bytes_per_second": 0}],
+       "commit_bytes_per_second": 0, "read_bytes_per_second": 0,
+       "work_per_second": 0, "refusals_per_second": 0}],
+    "largest_tenants": [
+      {"name": "shop", "stored_bytes": 2000000, "storage_bytes_quota": 5000000},
+      {"name": "empty", "stored_bytes": 0, "storage_bytes_quota": 0}],
     "hottest_ranges": [
       {"tenant": "shop", "begin": "a", "end": "b\\xff", "conflicts_per_second": 41.6}]})");
   for (const auto& [name, value] : expected.items()) EXPECT_EQ(json.at(name), value) << name;

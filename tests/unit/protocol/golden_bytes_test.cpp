@@ -130,18 +130,19 @@ Samples make_samples() {
       RecoverFromFewerLogsRequest, ReadRegisterRequest, VoteRequest, ConfirmBootRequest,
       CreateClusterRequest, ForceCoordinatorsRequest, GetElectionRequest, WatchElectionRequest,
       CampaignMessage, IdentifyRequest, IdentifyPeerRequest, ReadPublishedValueRequest, PingRequest,
-      PingPeersRequest, AppendMessage, AwaitDurableRequest, ConfirmOpenRequest, FenceRequest,
-      RecruitLogRequest, TrimMessage, SubscribeRequest, DescribeNodeRequest, RecruitRoleRequest,
-      ReadVersionRequest, LocateRequest, FindTenantRequest, CommitRequest, AwaitCommitRequest,
-      ReportUsageRequest, DescribeLoadRequest, ResolveRequest, AwaitRetryRequest,
-      ResolverLoadRequest, DescribeCopyRequest, OpenProxySessionRequest, SubmitBatchMessage,
-      DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest,
-      AwaitRangeDurableRequest, ConfirmCopyRequest, RangeDigestRequest, VerifyFileRequest,
-      GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
-      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, log_role::ReadTailRequest,
-      storage::FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
-      rpc::ReserveMemoryRequest, RelayRequest, RelayedHeartbeatRequest, LinkProbeRequest,
-      FindLastWritesRequest>(samples);
+      PingPeersRequest, ProgressRequest, AppendMessage, AwaitDurableRequest, ConfirmOpenRequest,
+      FenceRequest, RecruitLogRequest, TrimMessage, SubscribeRequest, DescribeNodeRequest,
+      RecruitRoleRequest, ReadVersionRequest, LocateRequest, FindTenantRequest, CommitRequest,
+      AwaitCommitRequest, ReportUsageRequest, DescribeLoadRequest, ResolveRequest,
+      AwaitRetryRequest, ResolverLoadRequest, DescribeCopyRequest, OpenProxySessionRequest,
+      SubmitBatchMessage, DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest,
+      ShardLoadsRequest, AwaitRangeDurableRequest, ConfirmCopyRequest, RangeDigestRequest,
+      VerifyFileRequest, GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest,
+      EstimateSizeRequest, ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest,
+      MeasureTenantsRequest, FindLargestTenantsRequest, TenantWritesMessage, RangeSizesRequest,
+      log_role::ReadTailRequest, storage::FetchPageRequest, storage::CopyCheckpointRequest,
+      storage::SuspectDamageMessage, rpc::ReserveMemoryRequest, RelayRequest,
+      RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest>(samples);
   return samples;
 }
 

@@ -1,6 +1,7 @@
 #include "roles/storage/reads/read_service.h"
 
 #include "base/probe.h"
+#include "protocol/request_work.h"
 #include "roles/storage/versions/outcome_search.h"
 #include "runtime/combinators.h"
 
@@ -178,7 +179,7 @@ bool ReadService::try_get_value(const GetValueRequest& request, ValueResponder& 
   value_reply_.value = *value;
   value_reply_.version = context.version;
   responder.reply(value_reply_);
-  record_read(key, value->value_or(BytesView()).size());
+  record_read(key, 1, value->value_or(BytesView()).size());
   return true;
 }
 
@@ -257,7 +258,7 @@ void ReadService::send_rows(const RangeScan& scan, GetRangeReply& reply,
   reply.has_more = scan.is_stopped;
   reply.version = scan.point.version;
   responder.reply(reply);
-  record_read(scan.range.begin, reply.rows.get_byte_size());
+  record_read(scan.range.begin, reply.rows.size(), reply.rows.get_byte_size());
 }
 
 Task<> ReadService::handle_find_outcome(FindOutcomeRequest request,
@@ -385,13 +386,17 @@ std::optional<ReadService::Slot> ReadService::acquire_read_slot(TenantId tenant,
   if (slot.has_value()) return slot;
   CIRRUS_PROBE("storage refuses a read because its queue is full");
   ++rejected_read_count_;
+  meter_.count_shed_operation(tenant);
   handle.fail(make_error(ErrorCode::server_overloaded, "the storage node has {} pending reads",
                          get_pending_read_count()));
   return std::nullopt;
 }
 
-void ReadService::record_read(BytesView key, size_t byte_count) {
+void ReadService::record_read(BytesView key, size_t row_count, size_t byte_count) {
   ++read_count_;
+  meter_.count_served_operation(get_tenant_of_key(key),
+                                kReadRequestWork + compute_read_work(row_count, byte_count),
+                                byte_count);
   turns_.charge_read(get_tenant_of_key(key), byte_count);
   state_.traffic.record(key, byte_count, false, state_.get_runtime().get_time());
 }

@@ -72,7 +72,7 @@ class ReadService {
   // of `held_bytes`.
   std::optional<Slot> acquire_read_slot(TenantId tenant, size_t held_bytes,
                                         rpc::ReplyHandle& handle);
-  void record_read(BytesView key, size_t byte_count);
+  void record_read(BytesView key, size_t row_count, size_t byte_count);
 
   ReplicaState& state_;
   RowReader& reader_;

@@ -35,6 +35,7 @@ KeyRange find_complete_prefix(const ShardMap& shards, const KeyRange& range) {
 
 void ShardService::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ShardService::handle_shard_loads);
+  service.add_handler(this, &ShardService::handle_range_sizes);
   service.add_handler(this, &ShardService::handle_await_range_durable);
   service.add_handler(this, &ShardService::handle_confirm_copy);
   service.add_handler(this, &ShardService::handle_await_applied);
@@ -48,6 +49,14 @@ Task<Result<ShardLoadsReply>> ShardService::handle_shard_loads(ShardLoadsRequest
   ShardLoadsReply reply;
   reply.shards = co_await sizes_.measure_shards(std::move(request.ranges));
   state_.traffic.estimate_traffic(reply.shards, state_.get_runtime().get_time());
+  co_return reply;
+}
+
+Task<Result<RangeSizesReply>> ShardService::handle_range_sizes(RangeSizesRequest request) {
+  for (const KeyRange& range : request.ranges)
+    CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(range));
+  RangeSizesReply reply;
+  reply.byte_counts = co_await sizes_.estimate_sizes(kNodeTenant, request.ranges);
   co_return reply;
 }
 

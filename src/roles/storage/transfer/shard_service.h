@@ -22,6 +22,7 @@ class ShardService {
   static constexpr size_t kMaxPageReadCount = 3;
 
   Task<Result<ShardLoadsReply>> handle_shard_loads(ShardLoadsRequest request);
+  Task<Result<RangeSizesReply>> handle_range_sizes(RangeSizesRequest request);
   Task<Result<rpc::Empty>> handle_await_range_durable(AwaitRangeDurableRequest request);
   Result<rpc::Empty> handle_confirm_copy(const ConfirmCopyRequest& request);
   Task<Result<rpc::Empty>> handle_await_applied(AwaitAppliedRequest request);

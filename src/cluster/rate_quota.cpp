@@ -1,0 +1,81 @@
+#include "cluster/rate_quota.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace cirrus {
+namespace {
+
+constexpr Duration kBurstDuration = 200ms;
+
+void set_rate(std::optional<TokenBucket>& bucket, double rate, Instant now) {
+  if (rate == 0) {
+    bucket.reset();
+  } else if (bucket.has_value()) {
+    bucket->set_rate(rate, now);
+  } else {
+    bucket.emplace(rate, kBurstDuration);
+  }
+}
+
+Duration get_delay(const std::optional<TokenBucket>& bucket, Instant now) {
+  return bucket.has_value() ? bucket->get_delay(now) : Duration();
+}
+
+}  // namespace
+
+TenantAllowance find_rate_quota(const Metadata& metadata, TenantId tenant, OperationKind kind) {
+  const TenantInfo* info = metadata.find_tenant(tenant);
+  if (info == nullptr) return {tenant};
+  const TenantQuota& quota = info->quota;
+  const bool is_read = kind == OperationKind::read;
+  return {
+      tenant, static_cast<double>(is_read ? quota.reads_per_second : quota.commits_per_second),
+      static_cast<double>(is_read ? quota.read_bytes_per_second : quota.write_bytes_per_second)};
+}
+
+std::string describe_rate_quota(const TenantAllowance& quota, OperationKind kind) {
+  const bool is_read = kind == OperationKind::read;
+  std::vector<std::string> limits;
+  if (quota.operations_per_second != 0) {
+    limits.push_back(
+        fmt::format("{:.0f} {}/s", quota.operations_per_second, is_read ? "reads" : "commits"));
+  }
+  if (quota.bytes_per_second != 0) {
+    limits.push_back(
+        fmt::format("{:.0f} {} bytes/s", quota.bytes_per_second, is_read ? "read" : "written"));
+  }
+  return fmt::to_string(fmt::join(limits, " or "));
+}
+
+void RateQuotaShare::set_allowance(const TenantAllowance& allowance, Instant now) {
+  set_rate(operations_, allowance.operations_per_second, now);
+  set_rate(bytes_, allowance.bytes_per_second, now);
+}
+
+bool RateQuotaShare::try_admit(Instant now) {
+  if (get_delay(operations_, now) > 0s || get_delay(bytes_, now) > 0s) {
+    requested_bytes_ += last_operation_bytes_;
+    return false;
+  }
+  if (operations_.has_value()) operations_->take_tokens(1, now);
+  return true;
+}
+
+void RateQuotaShare::charge_bytes(size_t byte_count, Instant now) {
+  last_operation_bytes_ = byte_count;
+  requested_bytes_ += byte_count;
+  if (bytes_.has_value()) bytes_->take_tokens(static_cast<double>(byte_count), now);
+}
+
+double RateQuotaShare::take_requested_bytes(Instant now) {
+  const double debt = bytes_.has_value() ? std::max(-bytes_->get_balance(now), 0.0) : 0;
+  return static_cast<double>(std::exchange(requested_bytes_, 0)) + debt;
+}
+
+bool RateQuotaShare::is_unused(Instant now) const {
+  return (!operations_.has_value() || operations_->is_full(now)) &&
+         (!bytes_.has_value() || bytes_->is_full(now));
+}
+
+}  // namespace cirrus

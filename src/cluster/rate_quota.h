@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "base/token_bucket.h"
+#include "protocol/metadata.h"
+#include "protocol/rate_limiter_messages.h"
+
+namespace cirrus {
+
+// The tenant's whole quota; unlimited if the tenant does not exist.
+TenantAllowance find_rate_quota(const Metadata& metadata, TenantId tenant, OperationKind kind);
+
+// Returns a phrase such as "100 reads/s or 5000 read bytes/s". Requires: quota.is_limited().
+std::string describe_rate_quota(const TenantAllowance& quota, OperationKind kind);
+
+// Enforces one role's share of one tenant's rate quota. Bytes are charged after admission, so an
+// operation of any size can pass, and the later ones repay its debt.
+class RateQuotaShare {
+ public:
+  void set_allowance(const TenantAllowance& allowance, Instant now);
+
+  // Charges one operation, unless the tenant is in debt.
+  bool try_admit(Instant now);
+  void charge_bytes(size_t byte_count, Instant now);
+
+  // Estimates the bytes that the tenant has asked for since the previous call, and adds its debt.
+  double take_requested_bytes(Instant now);
+
+  // Whether a new share would behave the same.
+  bool is_unused(Instant now) const;
+
+ private:
+  std::optional<TokenBucket> operations_;
+  std::optional<TokenBucket> bytes_;
+  size_t last_operation_bytes_ = 0;
+  uint64_t requested_bytes_ = 0;
+};
+
+}  // namespace cirrus

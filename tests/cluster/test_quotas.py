@@ -1,0 +1,32 @@
+"""Default quotas, storage quotas and tenant sizes, through the command line."""
+
+import json
+
+from harness import wait_until
+
+
+def test_default_storage_quota_refuses_growth_until_it_is_raised(small_cluster):
+    def insert_rows(tenant, indexes):
+        script = "".join(f"set key{index} {'v' * 50_000}\n" for index in indexes)
+        return small_cluster.run("shell", "--tenant", tenant, input=script, check=False)
+
+    small_cluster.run(
+        "tenant", "default-quota", "--storage", "90kB", "--write-bytes-per-second", "5MB"
+    )
+    assert "storage_bytes 90000\n" in small_cluster.run("tenant", "default-quota").stdout
+    small_cluster.run("tenant", "create", "shop")
+    assert insert_rows("shop", [0, 1]).returncode == 0
+    wait_until(lambda: "exceeds its quota" in insert_rows("shop", [0]).stderr, "a refusal")
+    assert insert_rows("default", range(10)).returncode == 0
+
+    default, shop = json.loads(small_cluster.run("tenant", "list", "--json", "--sizes").stdout)
+    assert default["storage_bytes_quota"] == 0
+    assert 450_000 < default["stored_bytes"] < 550_000
+    assert shop["over_storage_quota"]
+    assert shop["write_bytes_per_second_quota"] == 5_000_000
+    size, name = small_cluster.run("tenant", "list", "--sizes").stdout.splitlines()[1].split("\t")
+    assert (int(size) // 1000, name) == (100, "shop")
+    assert "  shop: 100.0 kB of 90.0 kB\n" in small_cluster.run("status").stdout
+
+    small_cluster.run("tenant", "quota", "shop", "--storage", "1MB")
+    assert insert_rows("shop", [2]).returncode == 0
