@@ -3,7 +3,7 @@
 include(CMakePackageConfigHelpers)
 
 install(TARGETS cirruskv DESTINATION bin)
-install(FILES packaging/alerts.yml DESTINATION share/cirruskv)
+install(FILES packaging/alerts.yml packaging/dashboard.json DESTINATION share/cirruskv)
 install(FILES README.md DESTINATION share/doc/cirruskv OPTIONAL)
 install(DIRECTORY docs examples DESTINATION share/doc/cirruskv PATTERN __pycache__ EXCLUDE)
 

@@ -59,6 +59,66 @@ groups:
         annotations:
           summary: A storage team cannot keep up with its writes.
 
+      - alert: CirrusKVSlowCommits
+        expr: >-
+          histogram_quantile(0.99, sum by (le, instance)
+            (rate(cirruskv_commit_proxy_resolution_seconds_bucket[5m]))) > 0.1
+          or
+          histogram_quantile(0.99, sum by (le, instance)
+            (rate(cirruskv_commit_proxy_logging_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of a commit stage at {{ $labels.instance }} exceeds 100 ms."
+
+      - alert: CirrusKVCommitsQueued
+        expr: >-
+          histogram_quantile(0.99, sum by (le, instance)
+            (rate(cirruskv_commit_proxy_queue_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Commits queue at {{ $labels.instance }}. See the heaviest tenants."
+
+      - alert: CirrusKVSlowReadVersions
+        expr: >-
+          histogram_quantile(0.99, sum by (le, instance)
+            (rate(cirruskv_read_version_proxy_queue_seconds_bucket[5m]))) > 0.05
+          or
+          histogram_quantile(0.99, sum by (le, instance)
+            (rate(cirruskv_read_version_proxy_confirmation_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of a read version stage at {{ $labels.instance }} exceeds 50 ms."
+
+      - alert: CirrusKVSlowReads
+        # The histograms omit the reads that are answered at once, so a quantile would mislead.
+        expr: >-
+          (rate(cirruskv_storage_read_load_seconds_count[5m])
+            + rate(cirruskv_storage_read_version_wait_seconds_count[5m])
+            - ignoring (le) rate(cirruskv_storage_read_load_seconds_bucket{le="0.064"}[5m])
+            - ignoring (le) rate(cirruskv_storage_read_version_wait_seconds_bucket{le="0.064"}[5m]))
+          / rate(cirruskv_storage_reads_total[5m]) > 0.01
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 1% of the reads at {{ $labels.instance }} take more than 64 ms."
+
+      - alert: CirrusKVGrowthRefused
+        expr: max(cirruskv_cluster_full_teams) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A storage team is almost full. `cirruskv status` names the refused tenants.
+
+      - alert: CirrusKVTenantNearStorageQuota
+        expr: max by (tenant) (cirruskv_tenant_stored_bytes / cirruskv_tenant_storage_quota_bytes) > 0.9
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The tenant in this alert's label uses over 90% of its storage quota.
+
       - alert: CirrusKVCredentialExpiresSoon
         expr: cirruskv_node_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

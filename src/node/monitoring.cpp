@@ -54,7 +54,10 @@ Task<std::string> Monitoring::collect_metrics(NodeObservation observation) {
     ClusterFile cluster_file = options_.cluster_file;
     if (node.view.has_value())
       cluster_file.coordinators = get_addresses(node.view->state.coordinators);
-    text.add_cluster(co_await fetch_cluster_status(transport_, std::move(cluster_file)));
+    // With this window, a spike between two scrapes still shows in the later one.
+    const StatusOptions options{.include_largest_tenants = true,
+                                .load_window = DescribeLoadRequest::kMaxWindow};
+    text.add_cluster(co_await fetch_cluster_status(transport_, std::move(cluster_file), options));
   }
   co_return text.to_string();
 }

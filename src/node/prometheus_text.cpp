@@ -1,13 +1,14 @@
 #include "node/prometheus_text.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/replace.hpp>
 
 namespace cirrus::node {
 namespace {
 
 std::string escape_label(std::string_view value) {
-  std::string escaped = escape_bytes(value);
+  std::string escaped = escape_bytes(value, SIZE_MAX);
   boost::replace_all(escaped, "\\", "\\\\");
   boost::replace_all(escaped, "\"", "\\\"");
   return escaped;
@@ -21,18 +22,38 @@ std::string_view find_histogram_name(std::string_view name) {
   return {};
 }
 
-std::string make_type_line(std::string_view name) {
-  const std::string_view histogram = find_histogram_name(name);
-  if (!histogram.empty()) return fmt::format("# TYPE cirruskv_{} histogram\n", histogram);
-  return fmt::format("# TYPE cirruskv_{} {}\n", name,
-                     name.ends_with("_total") ? "counter" : "gauge");
+std::string_view find_help_text(std::string_view family) {
+  using Entry = std::pair<std::string_view, std::string_view>;
+  static constexpr auto kCatalog = std::to_array<Entry>({
+#define CIRRUS_METRIC(name, help) {#name, help},
+#include "node/metric_catalog.inc"
+#undef CIRRUS_METRIC
+  });
+  const auto* entry = std::ranges::find(kCatalog, family, &Entry::first);
+  return entry == kCatalog.end() ? "" : entry->second;
+}
+
+// Returns the HELP and TYPE lines of the series `name`.
+std::string make_header(std::string_view name) {
+  std::string_view family = find_histogram_name(name);
+  std::string_view type = "histogram";
+  if (family.empty()) {
+    family = name;
+    type = name.ends_with("_total") ? "counter" : "gauge";
+  }
+  return fmt::format("# HELP cirruskv_{0} {1}\n# TYPE cirruskv_{0} {2}\n", family,
+                     find_help_text(family), type);
+}
+
+std::string make_tenant_label(BytesView name) {
+  return fmt::format(R"(tenant="{}")", escape_label(name));
 }
 
 }  // namespace
 
 void PrometheusText::add(std::string_view name, double value, std::string_view labels) {
   const std::string braced_labels = labels.empty() ? "" : fmt::format("{{{}}}", labels);
-  lines_by_type_line_[make_type_line(name)] +=
+  lines_by_header_[make_header(name)] +=
       fmt::format("cirruskv_{}{} {}\n", name, braced_labels, value);
 }
 
@@ -76,11 +97,36 @@ void PrometheusText::add_cluster(const ClusterStatus& status) {
   add("cluster_nodes", static_cast<double>(live_count), R"(state="up")");
   add("cluster_nodes", static_cast<double>(std::ssize(status.nodes) - live_count),
       R"(state="down")");
+  if (status.controller.has_value()) {
+    const auto full_count = std::ranges::count_if(status.controller->teams,
+                                                  &Team::refuses_any_growth, &TeamStatus::team);
+    add("cluster_full_teams", static_cast<double>(full_count));
+  }
+  add_tenants(status);
+}
+
+void PrometheusText::add_tenants(const ClusterStatus& status) {
+  add("cluster_work_per_second", status.load.total_work_per_second);
+  for (const HeavyTenant& tenant : status.load.heaviest_tenants) {
+    const std::string label = make_tenant_label(tenant.name);
+    add("tenant_work_per_second", tenant.work_per_second, label);
+    add("tenant_reads_per_second", tenant.reads_per_second, label);
+    add("tenant_read_bytes_per_second", tenant.read_bytes_per_second, label);
+    add("tenant_commits_per_second", tenant.commits_per_second, label);
+    add("tenant_commit_bytes_per_second", tenant.commit_bytes_per_second, label);
+    add("tenant_refusals_per_second", tenant.refusals_per_second, label);
+  }
+  for (const TenantSize& tenant : status.largest_tenants) {
+    const std::string label = make_tenant_label(tenant.name);
+    add("tenant_stored_bytes", static_cast<double>(tenant.stored_bytes), label);
+    if (tenant.quota_bytes == 0) continue;
+    add("tenant_storage_quota_bytes", static_cast<double>(tenant.quota_bytes), label);
+  }
 }
 
 std::string PrometheusText::to_string() const {
   std::string text;
-  for (const auto& [type_line, lines] : lines_by_type_line_) text += type_line + lines;
+  for (const auto& [header, lines] : lines_by_header_) text += header + lines;
   return text;
 }
 

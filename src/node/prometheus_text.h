@@ -12,7 +12,7 @@ namespace cirrus::node {
 class PrometheusText {
  public:
   // A name that ends in `_total` is a counter, a series of a DurationHistogram is part of a
-  // histogram, and any other is a gauge.
+  // histogram, and any other is a gauge. metric_catalog.inc has the help texts.
   void add(std::string_view name, double value, std::string_view labels = {});
 
   void add_node(const DescribeNodeReply& node);
@@ -22,8 +22,9 @@ class PrometheusText {
 
  private:
   void add_roles(const std::vector<RoleMetrics>& roles);
+  void add_tenants(const ClusterStatus& status);
 
-  std::map<std::string, std::string, std::less<>> lines_by_type_line_;
+  std::map<std::string, std::string, std::less<>> lines_by_header_;
 };
 
 }  // namespace cirrus::node

@@ -17,6 +17,40 @@ tests:
       - { series: 'cirruskv_rate_limiter_limited_team_count{instance="a"}', values: 0x30 }
       - series: 'cirruskv_node_credential_expiry_timestamp_seconds{instance="a"}'
         values: 9000000x30
+      - series: 'cirruskv_commit_proxy_logging_seconds_bucket{instance="b",le="0.004"}'
+        values: 0+999x30
+      - series: 'cirruskv_commit_proxy_logging_seconds_bucket{instance="b",le="0.256"}'
+        values: 0+1000x30
+      - series: 'cirruskv_commit_proxy_logging_seconds_bucket{instance="b",le="+Inf"}'
+        values: 0+1000x30
+      - series: 'cirruskv_commit_proxy_queue_seconds_bucket{instance="b",le="0.004"}'
+        values: 0+999x30
+      - series: 'cirruskv_commit_proxy_queue_seconds_bucket{instance="b",le="0.256"}'
+        values: 0+1000x30
+      - series: 'cirruskv_commit_proxy_queue_seconds_bucket{instance="b",le="+Inf"}'
+        values: 0+1000x30
+      - series: 'cirruskv_read_version_proxy_confirmation_seconds_bucket{instance="b",le="0.004"}'
+        values: 0+999x30
+      - series: 'cirruskv_read_version_proxy_confirmation_seconds_bucket{instance="b",le="0.256"}'
+        values: 0+1000x30
+      - series: 'cirruskv_read_version_proxy_confirmation_seconds_bucket{instance="b",le="+Inf"}'
+        values: 0+1000x30
+      - series: 'cirruskv_storage_reads_total{instance="b"}'
+        values: 0+100000x30
+      - series: 'cirruskv_storage_read_load_seconds_count{instance="b"}'
+        values: 0+100x30
+      - series: 'cirruskv_storage_read_load_seconds_bucket{instance="b",le="0.064"}'
+        values: 0+50x30
+      - series: 'cirruskv_storage_read_version_wait_seconds_count{instance="b"}'
+        values: 0+9x30
+      - series: 'cirruskv_storage_read_version_wait_seconds_bucket{instance="b",le="0.064"}'
+        values: 0+9x30
+      - series: 'cirruskv_cluster_full_teams{instance="b"}'
+        values: 0x30
+      - series: 'cirruskv_tenant_stored_bytes{tenant="shop"}'
+        values: 50x30
+      - series: 'cirruskv_tenant_storage_quota_bytes{tenant="shop"}'
+        values: 100x30
     promql_expr_test:
       - expr: count_over_time(ALERTS{alertstate="firing"}[30m])
         eval_time: 30m
@@ -36,10 +70,44 @@ tests:
       - { series: 'cirruskv_rate_limiter_limited_team_count{instance="b"}', values: 1x30 }
       - series: 'cirruskv_node_credential_expiry_timestamp_seconds{instance="b"}'
         values: 86400x30
+      - series: 'cirruskv_commit_proxy_logging_seconds_bucket{instance="b",le="0.004"}'
+        values: 0+900x30
+      - series: 'cirruskv_commit_proxy_logging_seconds_bucket{instance="b",le="0.256"}'
+        values: 0+1000x30
+      - series: 'cirruskv_commit_proxy_logging_seconds_bucket{instance="b",le="+Inf"}'
+        values: 0+1000x30
+      - series: 'cirruskv_commit_proxy_queue_seconds_bucket{instance="b",le="0.004"}'
+        values: 0+900x30
+      - series: 'cirruskv_commit_proxy_queue_seconds_bucket{instance="b",le="0.256"}'
+        values: 0+1000x30
+      - series: 'cirruskv_commit_proxy_queue_seconds_bucket{instance="b",le="+Inf"}'
+        values: 0+1000x30
+      - series: 'cirruskv_read_version_proxy_confirmation_seconds_bucket{instance="b",le="0.004"}'
+        values: 0+900x30
+      - series: 'cirruskv_read_version_proxy_confirmation_seconds_bucket{instance="b",le="0.256"}'
+        values: 0+1000x30
+      - series: 'cirruskv_read_version_proxy_confirmation_seconds_bucket{instance="b",le="+Inf"}'
+        values: 0+1000x30
+      - series: 'cirruskv_storage_reads_total{instance="b"}'
+        values: 0+1000x30
+      - series: 'cirruskv_storage_read_load_seconds_count{instance="b"}'
+        values: 0+100x30
+      - series: 'cirruskv_storage_read_load_seconds_bucket{instance="b",le="0.064"}'
+        values: 0+50x30
+      - series: 'cirruskv_storage_read_version_wait_seconds_count{instance="b"}'
+        values: 0+9x30
+      - series: 'cirruskv_storage_read_version_wait_seconds_bucket{instance="b",le="0.064"}'
+        values: 0+9x30
+      - series: 'cirruskv_cluster_full_teams{instance="b"}'
+        values: 1x30
+      - series: 'cirruskv_tenant_stored_bytes{tenant="shop"}'
+        values: 95x30
+      - series: 'cirruskv_tenant_storage_quota_bytes{tenant="shop"}'
+        values: 100x30
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{ labels: "{}", value: 9 }]
+        exp_samples: [{ labels: "{}", value: 15 }]
 
   - name: a cluster without a controller is unavailable
     interval: 1m

@@ -1,6 +1,7 @@
-"""The metrics and health endpoints, and the alert rules."""
+"""The metrics and health endpoints, the alert rules and the dashboard."""
 
 import http.client
+import json
 import re
 import socket
 import subprocess
@@ -10,6 +11,7 @@ import pytest
 from harness import BUILD_DIRECTORY, REPOSITORY, LocalCluster, wait_until
 
 ALERT_RULES = REPOSITORY / "packaging" / "alerts.yml"
+DASHBOARD = REPOSITORY / "packaging" / "dashboard.json"
 PROMTOOL = BUILD_DIRECTORY / "tools" / "promtool"
 SERVER_COUNT = 3
 
@@ -50,17 +52,54 @@ def test_alert_rules_pass_promtool():
         assert result.returncode == 0, result.stdout + result.stderr
 
 
-def test_metrics_parse_and_include_those_of_the_alert_rules(cluster):
-    pages = [cluster.request_page(index, "/metrics")[1] for index in range(SERVER_COUNT)]
+def test_dashboard_queries_pass_promtool(tmp_path):
+    panels = json.loads(DASHBOARD.read_text().replace("$__rate_interval", "1m"))["panels"]
+    queries = [target["expr"] for panel in panels for target in panel.get("targets", [])]
+    rules = [{"record": f"query_{index}", "expr": query} for index, query in enumerate(queries)]
+    rule_file = tmp_path / "rules.yml"
+    rule_file.write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+    result = run_promtool("check", "rules", rule_file)
+    assert f"SUCCESS: {len(queries)} rules" in result.stdout, result.stdout + result.stderr
+
+
+def wait_for_pages(cluster, *expected_texts):
+    def fetch_pages():
+        pages = [cluster.request_page(index, "/metrics")[1] for index in range(SERVER_COUNT)]
+        return pages if all(text in "".join(pages) for text in expected_texts) else None
+
+    return wait_until(fetch_pages, f"metrics with {expected_texts}")
+
+
+def test_tenant_series_are_bounded(cluster):
+    options = ("--tenants", 300, "--keys", 3000, "--rate", 2000, "--processes", 1)
+    cluster.run("bench", *options, "--warmup", 0, "--duration", 2, "--no-audit", "--quiet")
+    text = "".join(wait_for_pages(cluster, "cirruskv_tenant_stored_bytes{"))
+    assert 20 <= text.count("cirruskv_tenant_work_per_second{") <= 30
+    assert text.count("cirruskv_tenant_stored_bytes{") == 20
+
+
+def test_metrics_parse_and_include_those_of_the_alert_rules_and_the_dashboard(cluster):
+    # The names differ only in their last byte.
+    for suffix in "ab":
+        name = '"} 1\n\\é' + "x" * 900 + suffix
+        cluster.run("tenant", "create", name)
+        cluster.run("tenant", "quota", name, "--storage", "1GB")
+        cluster.run("shell", "--tenant", name, "--execute", "set key value")
+    label = r'{tenant="\"} 1\\x0a\\x5c\\xc3\\xa9' + "x" * 900 + 'b"}'
+    pages = wait_for_pages(cluster, f"work_per_second{label}", f"quota_bytes{label}")
     names = set()
     for page in pages:
-        # Status 3 reports style findings only, such as a missing help text.
+        # Status 3 reports style findings only, such as a gauge whose name ends in _count.
         result = run_promtool("check", "metrics", text=page)
         assert result.returncode in (0, 3), result.stderr
+        assert "no help text" not in result.stdout + result.stderr
+        assert not re.findall(r"^# HELP (\w+) ?$", page, re.MULTILINE)
         series = [line.rpartition(" ")[0] for line in page.splitlines() if line[0] != "#"]
         assert len(series) == len(set(series))
         names.update(name.partition("{")[0] for name in series)
-    assert set(re.findall(r"cirruskv_\w+", ALERT_RULES.read_text())) <= names
+    assert (
+        set(re.findall(r"cirruskv_\w+", ALERT_RULES.read_text() + DASHBOARD.read_text())) <= names
+    )
     assert sum("cirruskv_cluster_available 1" in page for page in pages) == 1
 
 
