@@ -1,0 +1,211 @@
+#include "cluster/cluster_status.h"
+#include "runtime/disk_space.h"
+#include "unit/distributor/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr size_t kValueBytes = 50'000;
+
+struct Progress {
+  uint64_t byte_count = 0;
+  uint64_t refusal_count = 0;
+  Status last_status;
+};
+
+// Writes `key_count` keys in rotation, one in each `interval`, and continues after a refusal.
+Task<> write_rows(Database& database, Bytes tenant, Duration interval, uint64_t key_count,
+                  Progress& progress) {
+  Runtime& runtime = database.get_runtime();
+  while (true) {
+    const Instant next_time = runtime.get_time() + interval;
+    const Bytes key = encode_big_endian(progress.byte_count / kValueBytes % key_count);
+    progress.last_status = co_await write_key(database, tenant, key, Bytes(kValueBytes, 'v'));
+    if (progress.last_status.is_ok()) {
+      progress.byte_count += kValueBytes;
+    } else {
+      ++progress.refusal_count;
+      co_await sleep_for(200ms);
+    }
+    co_await sleep_for(std::max(next_time - runtime.get_time(), Duration()));
+  }
+}
+
+Task<> read_row(Database& database, Bytes tenant, Progress& progress) {
+  while (true) {
+    const Result<std::optional<Bytes>> value = co_await read_key(database, tenant, "key");
+    if (value.is_ok()) progress.byte_count += value->value_or("").size();
+  }
+}
+
+class QuotaScenario : public testing::Test {
+ protected:
+  void start(uint64_t seed = 1) {
+    ClusterOptions options = make_cluster_options(3);
+    options.roles.distributor = {};
+    cluster.emplace(seed, options);
+    ASSERT_TRUE(
+        cluster->run(get_database().change_tenants({.created_names = {"noisy", "quiet"}})).is_ok());
+  }
+
+  Database& get_database() { return cluster->get_database(); }
+  void run_for(Duration duration) { cluster->get_world().run_for(duration); }
+
+  void set_quota(const TenantQuota& quota) {
+    ASSERT_TRUE(cluster->run(get_database().set_tenant_quota("noisy", quota)).is_ok());
+  }
+
+  void start_noisy_writer(Duration interval, uint64_t key_count = UINT64_MAX) {
+    cluster->get_client().spawn(write_rows(get_database(), "noisy", interval, key_count, noisy));
+  }
+
+  // One storage node gets 100 MB of free space, which the noisy tenant fills at 1 MB/s. The quiet
+  // one overwrites its rows throughout.
+  void fill_disk() {
+    DiskDevice& device = cluster->find_role(RoleKind::storage).get_device();
+    device.image.remove(kBallastFileName);
+    device.capacity_bytes = device.image.get_used_bytes() + 100'000'000;
+    cluster->get_client().spawn(write_rows(get_database(), "quiet", 200ms, 10, quiet));
+    start_noisy_writer(50ms);
+    for (int second = 0; second < 100 && noisy.refusal_count == 0; ++second) run_for(1s);
+    run_for(20s);
+  }
+
+  ClusterStatus fetch_status() {
+    return cluster->run(fetch_cluster_status(cluster->get_transport(), cluster->get_cluster_file(),
+                                             {.include_largest_tenants = true}));
+  }
+
+  Progress noisy;
+  Progress quiet;
+  std::optional<SimulatedCluster> cluster;
+};
+
+TEST_F(QuotaScenario, StorageQuotaOvershootsByLessThanASecondOfWritesThroughACrash) {
+  constexpr uint64_t kBytesPerSecond = 1'000'000;
+  constexpr uint64_t kQuotaBytes = 3'000'000;
+  using enum RoleKind;
+  for (uint64_t seed = 1;
+       const RoleKind role : {rate_limiter, distributor, commit_proxy, storage}) {
+    start(seed++);
+    noisy = {};
+    set_quota({.storage_bytes = kQuotaBytes});
+    Process& victim = cluster->find_role(role);
+    start_noisy_writer(Duration(1s) * kValueBytes / kBytesPerSecond);
+    run_for(2500ms);
+    victim.crash();
+    run_for(10s);
+    EXPECT_EQ(describe(noisy.last_status), "storage_quota_exceeded") << get_role_name(role);
+    EXPECT_GE(noisy.byte_count, kQuotaBytes) << get_role_name(role);
+    EXPECT_LE(noisy.byte_count, kQuotaBytes + kBytesPerSecond) << get_role_name(role);
+  }
+}
+
+TEST_F(QuotaScenario, OverwritesDoNotUseUpAStorageQuota) {
+  start();
+  set_quota({.storage_bytes = 1'000'000});
+  start_noisy_writer(50ms, 4);
+  run_for(10s);
+  EXPECT_GT(noisy.byte_count, 5'000'000);
+  EXPECT_EQ(noisy.refusal_count, 0);
+}
+
+TEST_F(QuotaScenario, TenantThatFillsADiskIsRefusedAloneThroughARecovery) {
+  start();
+  fill_disk();
+  cluster->find_role(RoleKind::sequencer).crash();
+  run_for(20s);
+  EXPECT_EQ(describe(noisy.last_status), "disk_full");
+  EXPECT_GT(noisy.byte_count, 15'000'000);
+  EXPECT_EQ(quiet.refusal_count, 0);
+  EXPECT_EQ(describe(cluster->run(write_key(get_database(), "quiet", "new", "value"))), "ok");
+
+  const ClusterStatus status = fetch_status();
+  EXPECT_TRUE(status.load.throttling_reasons.at(0).starts_with("tenant \"noisy\" has almost"));
+  EXPECT_EQ(status.largest_tenants.at(0).name, "noisy");
+  EXPECT_NEAR(status.largest_tenants.at(0).stored_bytes, noisy.byte_count, 1'000'000);
+  EXPECT_EQ(status.load.heaviest_tenants.at(0).name, "quiet");
+}
+
+TEST_F(QuotaScenario, ClearEndsARestriction) {
+  start();
+  fill_disk();
+  Database& database = get_database();
+  ASSERT_TRUE(
+      cluster->run(run_transaction(database, database.open_tenant("noisy"), clear_keys)).is_ok());
+  const uint64_t byte_count = noisy.byte_count;
+  run_for(30s);
+  EXPECT_GT(noisy.byte_count, byte_count + 5'000'000);
+}
+
+// One machine replaces the small member; three form a team that takes shards.
+TEST_F(QuotaScenario, AddedMachinesEndARestriction) {
+  for (const int machine_count : {1, 3}) {
+    start();
+    noisy = {};
+    fill_disk();
+    ASSERT_EQ(describe(noisy.last_status), "disk_full");
+    for (int index = 0; index < machine_count; ++index) cluster->add_machine({kStorageOnly});
+    run_for(20s);
+    EXPECT_EQ(describe(noisy.last_status), "ok") << machine_count;
+    // The simulated file system has no hard links, so a checkpoint can fill the disk meanwhile.
+    EXPECT_EQ(describe(quiet.last_status), "ok") << machine_count;
+  }
+}
+
+TEST_F(QuotaScenario, ByteRatesHoldAcrossReplicasAndThroughACrashOfTheRateLimiter) {
+  constexpr uint64_t kBytesPerSecond = 300'000;
+  start();
+  ASSERT_TRUE(
+      cluster->run(write_key(get_database(), "noisy", "key", Bytes(kValueBytes, 'v'))).is_ok());
+  set_quota({.read_bytes_per_second = kBytesPerSecond, .write_bytes_per_second = kBytesPerSecond});
+  run_for(1s);
+  Progress& reads = quiet;
+  for (int client = 0; client < 16; ++client) {
+    cluster->get_client().spawn(read_row(get_database(), "noisy", reads));
+    start_noisy_writer(0s, 1);
+  }
+  run_for(10s);
+  cluster->find_role(RoleKind::rate_limiter).crash();
+  run_for(10s);
+  EXPECT_NEAR(reads.byte_count, 20 * kBytesPerSecond, 5 * kBytesPerSecond);
+  EXPECT_NEAR(noisy.byte_count, 20 * kBytesPerSecond, 5 * kBytesPerSecond);
+}
+
+Task<Status> read_row_twenty_times(Transaction& transaction) {
+  for (int count = 0; count < 20; ++count) {
+    const Result<std::optional<Bytes>> value = co_await transaction.get("key");
+    CIRRUS_CO_RETURN_IF_ERROR(value);
+  }
+  co_return Status();
+}
+
+TEST_F(QuotaScenario, TransactionMayReadMoreThanTheBurstOfItsQuota) {
+  start();
+  Database& database = get_database();
+  ASSERT_TRUE(cluster->run(write_key(database, "noisy", "key", Bytes(kValueBytes, 'v'))).is_ok());
+  set_quota({.read_bytes_per_second = 10 * kValueBytes});
+  run_for(1s);
+  auto task = run_transaction(database, database.open_tenant("noisy"), read_row_twenty_times);
+  EXPECT_EQ(describe(cluster->run(std::move(task), 5s)), "ok");
+}
+
+TEST_F(QuotaScenario, DefaultQuotaSurvivesARestartAndAppliesToNewTenantsOnly) {
+  start();
+  const TenantQuota quota{1, 2, 3, 4, 5};
+  ASSERT_TRUE(cluster->run(get_database().set_default_quota(quota)).is_ok());
+  for (int restart = 0; restart < 2; ++restart) {
+    for (Process* node : cluster->get_nodes()) node->restart();
+    run_for(20s);
+  }
+  EXPECT_EQ(*cluster->run(get_database().get_default_quota()), quota);
+  ASSERT_TRUE(cluster->run(get_database().create_tenant("new")).is_ok());
+  const std::vector<TenantInfo> tenants = *cluster->run(get_database().list_tenants());
+  ASSERT_EQ(tenants.size(), 4);
+  for (const TenantInfo& tenant : tenants) {
+    EXPECT_EQ(tenant.quota, tenant.name == "new" ? quota : TenantQuota{}) << tenant.name;
+  }
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
