@@ -33,6 +33,10 @@ class MemoryBudget {
   size_t get_block_cache_bytes() const { return data_bytes_ / 100 * 2; }
   size_t get_row_table_bytes() const { return usable_bytes_ / 100 * kRowTablePercent; }
 
+  // The buffers of transfers may exceed the ceiling by this much. To free as many whole pages, a
+  // small node would have to evict most of its cache and pause its stream.
+  size_t get_transfer_bytes() const { return std::min(memory_bytes_ / 25, 10 * kMebibyte); }
+
   // Parts of the row table. Dirty rows form batches of the first size. Above the second the read
   // window shrinks. When both together reach the third, the node stops reading its stream.
   size_t get_batch_bytes() const { return std::min(usable_bytes_ / 100 * 20, 512 * kMebibyte); }

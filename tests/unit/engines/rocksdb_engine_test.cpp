@@ -60,6 +60,26 @@ class RocksDbCompaction : public testing::Test {
   std::shared_ptr<Engine> engine_ = open_engine();
 };
 
+TEST_F(RocksDbCompaction, LoadedRowsAreWrittenAboutOnce) {
+  load_rows();
+  const Bytes prefix = make_key(20'000);
+  RangeLoader& loader = engine_->get_range_loader(0);
+  file_system_.take_work();
+  int64_t byte_count = 0;
+  for (uint64_t number = 0; number < 40'000;) {
+    KeyValueList rows;
+    while (rows.size() < 500)
+      rows.push_back({prefix + make_key(number++), random_.draw_bytes(100)});
+    byte_count += std::ssize(rows.get_encoded());
+    ASSERT_TRUE(loader.begin(prefix + "\xff").is_ok());
+    ASSERT_TRUE(loader.add_rows(rows).is_ok());
+    ASSERT_TRUE(loader.commit().is_ok());
+    finish_background_work();
+  }
+  EXPECT_LT(file_system_.take_work().compacted_bytes, byte_count / 2);
+  EXPECT_EQ(read_all_rows(*engine_)->size(), 90'001);
+}
+
 TEST_F(RocksDbCompaction, LargeClearFreesItsSpace) {
   load_rows();
   const uint64_t loaded_bytes = device_.image.get_used_bytes();

@@ -202,6 +202,15 @@ TEST_F(ShardMoves, MoveThatIsCancelledDuringARestartLeavesNoRows) {
   EXPECT_EQ(nodes_[2].role->get_progress().stored_bytes, 0);
 }
 
+TEST_F(ShardMoves, ReplayAfterARebootCountsAsNoTraffic) {
+  nodes_[0].process->crash();
+  for (int count = 0; count < 2000; ++count) set("a", "1");
+  options_.traffic_sample_interval = 1;
+  empty_cache(0);
+  ASSERT_EQ(get(0, "a"), "1");
+  EXPECT_EQ(call(0, ShardLoadsRequest{{range_}})->shards.at(0).writes_per_second, 0);
+}
+
 class RelayedMove : public ShardMoves {
  protected:
   size_t relay_ = 2 + compute_checksum(range_.end) % 2;

@@ -166,8 +166,14 @@ uint64_t Persister::choose_write_rate() const {
 Task<> Persister::adapt_budget() {
   while (true) {
     const uint64_t resident_bytes = state_.get_runtime().get_usage().resident_bytes;
+    const auto transfer_bytes =
+        static_cast<uint64_t>(state_.transfers.get_activity() *
+                              static_cast<double>(state_.memory.get_budget().get_transfer_bytes()));
     // A paused stream and idle persistence otherwise wait for each other.
-    if (state_.memory.adapt_to_resident_bytes(resident_bytes)) state_.versions.wake_persistence();
+    if (state_.memory.adapt_to_resident_bytes(resident_bytes -
+                                              std::min(resident_bytes, transfer_bytes))) {
+      state_.versions.wake_persistence();
+    }
     state_.engine->set_write_rate(choose_write_rate());
     const bool is_half_full = resident_bytes > state_.options.memory_bytes / 2;
     co_await sleep_for(is_half_full ? kShortBudgetInterval : kBudgetInterval);

@@ -25,7 +25,7 @@ class BytePacer {
 
  private:
   // How far a transfer may catch up after a delay.
-  static constexpr Duration kMaxBurst = 5ms;
+  static constexpr Duration kMaxBurst = 15ms;
 
   Runtime& runtime_;
   TokenBucket bucket_;

@@ -1,5 +1,6 @@
 #include "roles/storage/transfer/shard_fetcher.h"
 
+#include <functional>
 #include <map>
 
 #include "base/checksum.h"
@@ -32,13 +33,25 @@ Status delete_rows(Engine& engine, const KeyRange& range) {
 
 }  // namespace
 
-// The lane orders a commit before every batch that the persister collects afterwards.
 template <typename Function>
 Future<Status> ShardFetcher::run_loader_job(size_t slot, Function function) {
   return state_.get_runtime().get_disk().run(
-      DiskLane::storage_write, [engine = state_.engine, slot, function = std::move(function)] {
-        return function(*engine, engine->get_range_loader(slot));
+      DiskLane::storage_background, [engine = state_.engine, slot, function = std::move(function)] {
+        return std::invoke(function, engine->get_range_loader(slot));
       });
+}
+
+// The new rows are those in the loader of `slot`, if any. The lane orders the change before every
+// batch that the persister collects afterwards.
+Task<Status> ShardFetcher::replace_rows(KeyRange range, std::optional<size_t> slot) {
+  const auto job = state_.get_runtime().get_disk().run(
+      DiskLane::storage_write, [engine = state_.engine, range, slot]() -> Status {
+        CIRRUS_RETURN_IF_ERROR(delete_rows(*engine, range));
+        return slot.has_value() ? engine->get_range_loader(*slot).commit() : Status();
+      });
+  const Status status = co_await job;
+  report_engine_error(status);
+  co_return status;
 }
 
 void ShardFetcher::report_engine_error(const Status& status) {
@@ -94,10 +107,7 @@ Task<bool> ShardFetcher::fetch_in_slot(KeyRange range, size_t slot) {
 // A failure only wastes space, because a later fetch of the range replaces its rows.
 Task<> ShardFetcher::delete_cancelled_rows() {
   for (const KeyRange& range : applier_.take_cancelled_ranges()) {
-    if (!applier_.try_release_range(range)) continue;
-    const auto deletion = run_loader_job(
-        0, [range](Engine& engine, RangeLoader& /*loader*/) { return delete_rows(engine, range); });
-    report_engine_error(co_await deletion);
+    if (applier_.try_release_range(range)) static_cast<void>(co_await replace_rows(range, {}));
   }
 }
 
@@ -159,17 +169,15 @@ Result<NodeInfo> ShardFetcher::choose_source(BytesView key, size_t source_index)
 }
 
 Task<Status> ShardFetcher::fetch_batch(NodeInfo source, KeyRange range, Batch& batch) {
-  batch.last_job = run_loader_job(batch.slot, [range](Engine& /*engine*/, RangeLoader& loader) {
-    return loader.begin(range.end);
-  });
+  batch.last_job =
+      run_loader_job(batch.slot, [range](RangeLoader& loader) { return loader.begin(range.end); });
   const Status fetch_status = co_await fetch_pages(source.get_storage_endpoint(), range, batch);
   report_engine_error(co_await batch.last_job);
   if (batch.pages.empty()) co_return fetch_status;
 
   const Result<Version> version = co_await install_batch(batch);
   if (!version.is_ok()) {
-    const auto removal = run_loader_job(
-        batch.slot, [](Engine& /*engine*/, RangeLoader& loader) { return loader.discard(); });
+    const auto removal = run_loader_job(batch.slot, &RangeLoader::discard);
     report_engine_error(co_await removal);
     co_return version.get_error();
   }
@@ -210,9 +218,8 @@ Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range, Bat
     batch.pages.push_back(
         {{std::exchange(request.range.begin, page->end_key), page->end_key}, page->version});
     batch.last_job = run_loader_job(
-        batch.slot, [rows = std::move(page->rows)](Engine& /*engine*/, RangeLoader& loader) {
-          return loader.add_rows(rows);
-        });
+        batch.slot,
+        [rows = std::move(page->rows)](RangeLoader& loader) { return loader.add_rows(rows); });
     co_await state_.transfers.wait_for_bytes(paced_bytes);
   }
   co_return Status();
@@ -244,13 +251,7 @@ Task<Result<Version>> ShardFetcher::install_batch(const Batch& batch) {
   const KeyRange range{batch.pages.front().range.begin, batch.pages.back().range.end};
   // A salvage may have given the range other rows meanwhile.
   if (applier_.try_release_range(range)) {
-    const auto commit =
-        run_loader_job(batch.slot, [range](Engine& engine, RangeLoader& loader) -> Status {
-          CIRRUS_RETURN_IF_ERROR(delete_rows(engine, range));
-          return loader.commit();
-        });
-    status = co_await commit;
-    report_engine_error(status);
+    status = co_await replace_rows(range, batch.slot);
     CIRRUS_CO_RETURN_IF_ERROR(status);
     const std::optional<Version> version = co_await applier_.install_pages(batch.pages);
     if (version.has_value()) co_return *version;

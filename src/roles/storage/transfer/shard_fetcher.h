@@ -40,6 +40,7 @@ class ShardFetcher {
   Task<Result<Version>> install_batch(const Batch& batch);
   template <typename Function>
   Future<Status> run_loader_job(size_t slot, Function function);
+  Task<Status> replace_rows(KeyRange range, std::optional<size_t> slot);
   void report_engine_error(const Status& status);
   std::optional<NodeInfo> find_relay(BytesView key) const;
   Result<NodeInfo> choose_source(BytesView key, size_t source_index) const;

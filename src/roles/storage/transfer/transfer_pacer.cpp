@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kControlInterval = 50ms;
 constexpr Duration kIdleInterval = 1s;
 constexpr Duration kReportInterval = 5s;
+constexpr Duration kActivityDuration = 30s;
 
 }  // namespace
 
@@ -24,8 +25,14 @@ TransferPacer::TransferPacer(const RoleContext& context, const StorageOptions& o
 
 Task<> TransferPacer::wait_for_bytes(size_t byte_count) {
   byte_count_ += byte_count;
+  activity_end_time_ = context_.runtime.get_time() + kActivityDuration;
   transfer_started_.notify_all();
   return pacer_.wait_for_bytes(byte_count);
+}
+
+double TransferPacer::get_activity() const {
+  const Instant now = context_.runtime.get_time();
+  return to_seconds(std::max(activity_end_time_, now) - now) / to_seconds(kActivityDuration);
 }
 
 Task<> TransferPacer::adapt_rate() {

@@ -24,6 +24,9 @@ class TransferPacer {
 
   double get_bytes_per_second() const { return rate_.get_bytes_per_second(); }
 
+  // Is 1 during a transfer, and falls to 0 over the next half minute.
+  double get_activity() const;
+
  private:
   static constexpr Duration kMaxRecordedDelay = 250ms;
 
@@ -57,6 +60,7 @@ class TransferPacer {
   size_t byte_count_ = 0;
   Delays read_delays_;
   Delays commit_delays_;
+  Instant activity_end_time_ = Instant::min();
   Report report_;
   Condition transfer_started_;
   TaskGroup tasks_;

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kDecayInterval = 100ms;
 constexpr Duration kPersistenceRequestInterval = 50ms;
+// A node that catches up after a reboot would otherwise report a burst, and shards would move.
+constexpr Version kMaxTrafficAge = 5 * kVersionsPerSecond;
 constexpr size_t kMaxDeferredBytes = 32 * kMebibyte;
 
 void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
@@ -80,6 +82,7 @@ Task<> StreamApplier::apply_batch(const CursorBatch& batch) {
   if (batch.rollback_version.has_value()) roll_back(*batch.rollback_version);
   for (const StreamEntry& entry : batch.batch.entries) {
     state_.versions.start_version(entry.version);
+    is_replaying_ = entry.version + kMaxTrafficAge < batch.batch.known_committed_version;
     co_await apply_mutations(entry.payload, entry.version);
     if (state_.termination.is_stranded()) co_return;
     state_.versions.mark_applied(entry.version);
@@ -163,7 +166,9 @@ bool StreamApplier::defer_if_incomplete(const MutationView& mutation, Version ve
 
 bool StreamApplier::apply_mutation(const MutationView& mutation, Version version) {
   if (mutation.type == MutationType::control) return apply_control(mutation.value, version);
-  state_.traffic.record(mutation.key, mutation.value.size(), true, state_.get_runtime().get_time());
+  if (!is_replaying_)
+    state_.traffic.record(mutation.key, mutation.value.size(), true,
+                          state_.get_runtime().get_time());
   const bool is_range = mutation.type == MutationType::clear_range;
   if (is_range && !KeyRangeView{mutation.key, mutation.value}.is_single_key()) {
     clear_complete_parts(mutation.key, mutation.value, version);

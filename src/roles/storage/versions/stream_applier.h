@@ -104,6 +104,7 @@ class StreamApplier {
   Condition fetch_ended_;
   Condition shards_changed_;
 
+  bool is_replaying_ = false;
   Version batch_end_version_ = 0;
   double recent_bytes_ = 0;
   uint64_t mutation_count_ = 0;
