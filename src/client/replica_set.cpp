@@ -10,6 +10,7 @@ constexpr Duration kMinLatency = 500us;
 // An older latency is ignored, so that a replica that was slow once gets another request.
 constexpr Duration kLatencyLifetime = 1s;
 constexpr int kLatencySmoothing = 8;
+constexpr int kMaxSampleRatio = 8;  // One stall must not delay the hedges of many later reads.
 constexpr AvoidancePolicy kAvoidance{100ms, 3200ms};
 constexpr Duration kAvoidedCost = 1000h;
 // Added to the outstanding count, so that ordinary bursts do not move a key to another replica.
@@ -20,8 +21,11 @@ constexpr int kAffinityCostRatio = 2;
 
 void Replica::record_reply(Instant send_time, Instant now) {
   const Duration sample = now - send_time;
-  const bool is_expired = now - reply_time_ > kLatencyLifetime;
-  latency_ = is_expired ? sample : latency_ + (sample - latency_) / kLatencySmoothing;
+  const Duration bounded_sample =
+      std::min(sample, kMaxSampleRatio * std::max(latency_, kMinLatency));
+  latency_ =
+      reply_count_ == 0 ? sample : latency_ + (bounded_sample - latency_) / kLatencySmoothing;
+  recent_latencies_[reply_count_++ % recent_latencies_.size()] = sample;
   reply_time_ = now;
   failures_.record_success();
 }
@@ -30,21 +34,26 @@ void Replica::record_failure(Instant now) { failures_.record_failure(kAvoidance,
 
 Duration Replica::estimate_cost(Instant now) const {
   if (is_avoided(now)) return kAvoidedCost + failures_.get_remaining_avoidance(now);
+  return compute_cost(latency_);
+}
+
+bool Replica::should_yield_to(const Replica& other, Instant now) const {
+  if (is_avoided(now)) return true;
   const bool is_expired = now - reply_time_ > kLatencyLifetime;
-  return (is_expired ? kMinLatency : std::max(latency_, kMinLatency)) *
-         (outstanding_count_ + kBurstRequestCount);
+  const Duration lasting_latency = is_expired ? Duration() : std::ranges::min(recent_latencies_);
+  return compute_cost(std::max(lasting_latency, other.latency_)) >
+         kAffinityCostRatio * other.estimate_cost(now);
+}
+
+Duration Replica::compute_cost(Duration latency) const {
+  return std::max(latency, kMinLatency) * (outstanding_count_ + kBurstRequestCount);
 }
 
 Replica& ReplicaSet::choose_replica(uint64_t key_hash, Instant now) const {
-  Replica* choice = replicas_[key_hash % replicas_.size()];
-  Duration lowest_cost = choice->estimate_cost(now) / kAffinityCostRatio;
-  for (Replica* replica : replicas_) {
-    const Duration cost = replica->estimate_cost(now);
-    if (cost >= lowest_cost) continue;
-    choice = replica;
-    lowest_cost = cost;
-  }
-  return *choice;
+  Replica& preferred = *replicas_[key_hash % replicas_.size()];
+  Replica& cheapest = **std::ranges::min_element(
+      replicas_, {}, [now](const Replica* replica) { return replica->estimate_cost(now); });
+  return preferred.should_yield_to(cheapest, now) ? cheapest : preferred;
 }
 
 std::vector<Replica*> ReplicaSet::rank_replicas(Instant now) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -29,10 +30,18 @@ class Replica {
   // The expected delay of one more request. Lower is better.
   Duration estimate_cost(Instant now) const;
 
+  // Whether `other` is much cheaper. Latencies are noisy, so this replica's counts as higher only
+  // if each of its last replies was slow.
+  bool should_yield_to(const Replica& other, Instant now) const;
+
  private:
+  Duration compute_cost(Duration latency) const;
+
   rpc::Endpoint endpoint_;
   uint32_t outstanding_count_ = 0;
-  Duration latency_{};
+  Duration latency_{};  // A moving average.
+  std::array<Duration, 4> recent_latencies_{};
+  uint32_t reply_count_ = 0;
   Instant reply_time_;
   PeerFailures failures_;
 };

@@ -43,9 +43,25 @@ TEST_F(ReplicaChoice, FailedReplicaIsAvoidedForAWhile) {
 }
 
 TEST_F(ReplicaChoice, SlowReplicaIsTriedAgainOnceItsLatencyIsOld) {
-  preferred_.record_reply(now_ - 50ms, now_);
+  for (int index = 0; index < 4; ++index) preferred_.record_reply(now_ - 50ms, now_);
   EXPECT_NE(&replicas_.choose_replica(0, now_), &preferred_);
   EXPECT_EQ(&replicas_.choose_replica(0, now_ + 2s), &preferred_);
+}
+
+TEST_F(ReplicaChoice, LightClientKeepsToTheHashedReplicaDespiteNoise) {
+  constexpr int kReadCount = 10'000;
+  Random random(1);
+  Instant now = now_;
+  int diverted_count = 0;
+  for (int index = 0; index < kReadCount; ++index) {
+    const uint64_t key_hash = random.draw_below(3);
+    Replica& replica = replicas_.choose_replica(key_hash, now);
+    if (&replica != replicas_.get_replicas()[key_hash]) ++diverted_count;
+    replica.record_reply(now,
+                         now + random.draw_duration(3ms, random.draw_boolean(0.2) ? 30ms : 5ms));
+    now += 80ms;
+  }
+  EXPECT_LT(diverted_count, kReadCount / 100);
 }
 
 }  // namespace
