@@ -91,7 +91,7 @@ class Controller final : public Role {
 
   Task<> run_generations() {
     Fault fault{"a new controller was elected"};
-    for (;;) {
+    while (!fault.is_controller_suspect) {
       RecoveredGeneration recovered = co_await run_recovery(fault);
       supervisor_.emplace(
           context_, publisher_, stalls_, std::move(recovered),
@@ -103,6 +103,9 @@ class Controller final : public Role {
       for (const NodeId node : fault.blamed_nodes) registry_.record_fault(node);
       supervisor_.reset();
     }
+    CIRRUS_PROBE("a controller suspects its own link");
+    resignation_ = Error{ErrorCode::unavailable, std::move(fault.reason)};
+    context_.health_changed.notify_all();
   }
 
   Task<> wait_for_fault(Fault& fault) { fault = co_await supervisor_->run(); }

@@ -17,6 +17,8 @@ struct Fault {
   std::set<NodeId> blamed_nodes;
   // False if only the behaviour of the roles, and no node's own state, shows the fault.
   bool is_cause_certain = true;
+  // Another controller should run the recovery.
+  bool is_controller_suspect = false;
 };
 
 // Decides from heartbeats and from the committed version whether one generation can continue.

@@ -108,6 +108,9 @@ Task<> GenerationSupervisor::wait_for_other_proxies(
 
 // watch_roles() responds to a silent node, which need not end the generation.
 std::optional<Fault> GenerationSupervisor::record_broken_links(const LinkCheck& check) {
+  if (check.is_caller_suspect) {
+    return Fault{.reason = "roles in several zones are silent", .is_controller_suspect = true};
+  }
   NodeRegistry& registry = context_.registry;
   for (const NodeId node : check.blamed_nodes) registry.record_link_fault(node);
   for (const NodeId node : check.silent_nodes) registry.record_silence(node);

@@ -71,6 +71,11 @@ Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Durati
       check.broken_links.emplace(node, peer);
     }
   }
+  std::set<std::string_view> silent_zones;
+  for (const NodeInfo& node : nodes) {
+    if (check.silent_nodes.contains(node.id)) silent_zones.insert(node.zone);
+  }
+  check.is_caller_suspect = silent_zones.size() > 1;
   check.blamed_nodes =
       check.silent_nodes.empty() ? assign_blame(check.broken_links, true) : check.silent_nodes;
   co_return check;

@@ -26,6 +26,8 @@ std::set<NodeId> assign_blame(const BrokenLinks& links, bool should_blame_both);
 struct LinkCheck {
   BrokenLinks broken_links;
   std::set<NodeId> silent_nodes;  // They have not answered the caller.
+  // Nodes of several zones are silent, so the fault is probably in the caller's own link.
+  bool is_caller_suspect = false;
   std::set<NodeId> blamed_nodes;  // Empty if every link works.
   // An unanswered ping shared its connection with much data, which may have delayed it.
   bool may_be_overloaded = false;

@@ -19,7 +19,7 @@ void penalize_previous_controller(const ControllerContext& context) {
   if (view == nullptr || view->controller == context.node.address) return;
   for (const auto& [id, record] : context.registry.get_records()) {
     if (record.report.node.address != view->controller) continue;
-    if (context.registry.get_penalty(record) == 0) context.registry.record_fault(id);
+    if (context.registry.get_penalty(record) == 0) context.registry.record_link_fault(id);
   }
 }
 

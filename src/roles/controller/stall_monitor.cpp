@@ -20,13 +20,6 @@ Value find_maximum(const std::map<NodeId, ProgressReply>& progress, Value Progre
   return maximum;
 }
 
-// If most nodes are silent, the controller's own link or the whole network is slow, and a recovery
-// would be too.
-bool is_conclusive(const LinkCheck& check, size_t node_count) {
-  return !check.broken_links.empty() && !check.may_be_overloaded &&
-         2 * check.silent_nodes.size() <= node_count;
-}
-
 }  // namespace
 
 StallMonitor::StallMonitor(const ControllerContext& context)
@@ -46,12 +39,17 @@ Task<LinkCheck> StallMonitor::wait_for_failure(NeededLinks links) {
   TaskGroup probes(context_.runtime.get_scheduler());
   for (const auto& [node, peers] : links) probes.spawn(probe_node(node, progress[node.id]));
 
+  bool has_check_passed = false;
   // The first check needs no stall. It opens the connections of new read version proxies.
   for (Duration min_timeout = context_.options.link_check_timeout;; min_timeout = {}) {
     const Duration ping_timeout = std::max(min_timeout, get_ping_timeout(progress));
     LinkCheck check = co_await check_links(context_.transport, links, ping_timeout);
     const bool has_stall_lasted = get_stall() >= get_ping_timeout(progress);
-    if (has_stall_lasted && is_conclusive(check, links.size())) {
+    // If the whole network is slow, each controller would otherwise suspect itself in turn.
+    has_check_passed |= check.blamed_nodes.empty();
+    const bool is_conclusive = !check.broken_links.empty() && !check.may_be_overloaded &&
+                               (has_check_passed || !check.is_caller_suspect);
+    if (has_stall_lasted && is_conclusive) {
       CIRRUS_PROBE("a link check explains a stall");
       reviews_.spawn(review_verdict(std::move(links)));
       co_return check;
