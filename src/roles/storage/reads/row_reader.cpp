@@ -20,7 +20,7 @@ constexpr ScanLimits kMaxInlineLoad{64, 64 * kKibibyte};
 
 // Direct reads leave the page cache empty, so one missed load in this many runs on a disk thread.
 // A machine's spare memory thus fills with the blocks that are missed most often.
-constexpr uint64_t kBufferedLoadInterval = 64;
+constexpr uint64_t kBufferedLoadInterval = 256;
 
 ScanLimits get_first_load_limits(const RangeScan& scan) {
   return {std::clamp(scan.limits.row_count, kMinLoadRowCount, kMaxLoadBytes),

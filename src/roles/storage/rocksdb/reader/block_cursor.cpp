@@ -10,10 +10,10 @@ namespace {
 
 constexpr size_t kOffsetBytes = sizeof(uint32_t);
 
-// Returns how many of the offsets satisfy `predicate`, which takes an index and holds for a prefix.
-size_t count_leading_restarts(BytesView offsets, auto predicate) {
-  const auto indexes = std::views::iota(0U, static_cast<uint32_t>(offsets.size() / kOffsetBytes));
-  return std::ranges::partition_point(indexes, predicate) - indexes.begin();
+// Returns the first index in [begin, end) for which `predicate` fails, or `end`.
+size_t find_partition_point(size_t begin, size_t end, auto predicate) {
+  const auto indexes = std::views::iota(static_cast<uint32_t>(begin), static_cast<uint32_t>(end));
+  return begin + (std::ranges::partition_point(indexes, predicate) - indexes.begin());
 }
 
 // An index entry that shares a key prefix has only the zigzag-encoded change of the block size.
@@ -39,15 +39,14 @@ bool BlockCursor::move_to_next() {
   Reader reader(entries_.substr(offset_));
   const size_t shared_size = reader.read_varint();
   const size_t suffix_size = reader.read_varint();
-  const bool has_value = format_ == BlockFormat::rows || format_ == BlockFormat::properties;
-  const size_t value_size = has_value ? reader.read_varint() : 0;
+  const size_t value_size = has_values() ? reader.read_varint() : 0;
   const BytesView suffix = reader.read_raw(suffix_size);
   value_ = reader.read_raw(value_size);
   if (format_ == BlockFormat::index) {
     handle_ = shared_size == 0 ? BlockHandle::decode(reader) : decode_next_handle(handle_, reader);
   }
   const size_t size = shared_size + suffix_size;
-  const size_t tag_size = format_ == BlockFormat::rows ? sizeof(uint64_t) : 0;
+  const size_t tag_size = get_tag_size();
   CIRRUS_ASSERT(!reader.has_failed() && shared_size <= key_buffer_.size() && size >= tag_size);
 
   if (size > key_buffer_.size()) key_buffer_.resize(2 * size);
@@ -59,8 +58,9 @@ bool BlockCursor::move_to_next() {
 
 bool BlockCursor::move_to_previous() {
   const size_t end = offset_;
-  const size_t restart_count = count_leading_restarts(
-      restart_offsets_, [&](size_t index) { return get_restart_offset(index) < end; });
+  const size_t restart_count =
+      find_partition_point(0, restart_offsets_.size() / kOffsetBytes,
+                           [&](size_t index) { return get_restart_offset(index) < end; });
   if (restart_count == 0) return false;
   move_to_restart(restart_count - 1);
   while (next_offset_ < end) move_to_next();
@@ -86,11 +86,32 @@ size_t BlockCursor::get_restart_offset(size_t index) const {
       .read_fixed<uint32_t>();
 }
 
-size_t BlockCursor::count_restarts_before(BytesView key) {
-  return count_leading_restarts(restart_offsets_, [&](size_t index) {
-    move_to_restart(index);
-    return get_key() < key;
-  });
+// Each round prefetches evenly spaced restart points and searches them, so that the cache misses of
+// four steps of a binary search overlap.
+size_t BlockCursor::count_restarts_before(BytesView key) const {
+  constexpr size_t kPartCount = 16;
+  size_t begin = 0;
+  for (size_t end = restart_offsets_.size() / kOffsetBytes; begin < end;) {
+    const size_t stride = (end - begin) / kPartCount + 1;
+    const size_t sample_count = (end - begin) / stride;
+    const auto get_sample = [&](size_t index) {
+      return entries_.substr(get_restart_offset(begin + (index + 1) * stride - 1));
+    };
+    for (size_t index = 0; index < sample_count; ++index)
+      __builtin_prefetch(get_sample(index).data());
+    begin += stride * find_partition_point(0, sample_count, [&](size_t index) {
+               return decode_whole_key(get_sample(index)) < key;
+             });
+    end = std::min(end, begin + stride - 1);
+  }
+  return begin;
+}
+
+BytesView BlockCursor::decode_whole_key(BytesView entry) const {
+  Reader reader(entry.substr(1));
+  const size_t size = reader.read_varint();
+  if (has_values()) reader.read_varint();
+  return reader.read_raw(size - get_tag_size());
 }
 
 void BlockCursor::move_to_restart(size_t index) {

@@ -50,8 +50,13 @@ class BlockCursor {
   }
 
  private:
+  bool has_values() const {
+    return format_ == BlockFormat::rows || format_ == BlockFormat::properties;
+  }
+  size_t get_tag_size() const { return format_ == BlockFormat::rows ? sizeof(uint64_t) : 0; }
   size_t get_restart_offset(size_t index) const;
-  size_t count_restarts_before(BytesView key);
+  size_t count_restarts_before(BytesView key) const;
+  BytesView decode_whole_key(BytesView entry) const;
   void move_to_restart(size_t index);
 
   BlockFormat format_;
