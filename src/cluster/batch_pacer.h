@@ -21,6 +21,9 @@ struct PacingOptions {
 // follows the measured rate and the measured latency of the batches. An idle proxy adds no delay.
 class BatchPacer {
  public:
+  // The most that the latency of a network adds to the interval, at a low rate too.
+  static constexpr Duration kMaxLatencyInterval = 3ms;
+
   BatchPacer(const PacingOptions& options, size_t proxy_count, size_t log_group_count)
       : full_rate_(options.full_transactions_per_second / static_cast<double>(proxy_count)),
         min_interval_(std::min(options.max_interval,
@@ -60,7 +63,7 @@ class BatchPacer {
   Duration get_interval(bool is_contended) const {
     const Duration latency = open_batch_count_ > 0 ? latency_ : Duration();
     if (is_contended) return std::max(contended_interval_, latency / 8);
-    return std::max({interval_, std::min(latency / 2, max_interval_), latency / 8});
+    return std::max({interval_, std::min(latency, kMaxLatencyInterval), latency / 8});
   }
 
   double full_rate_;

@@ -12,8 +12,9 @@ namespace cirrus {
 
 struct ReadVersionReply {
   Version version = 0;
-  LastWrites last_writes;  // Of the request's `first_reads`.
-  CIRRUS_FIELDS((1, version), (2, last_writes));
+  LastWrites last_writes;            // Of the request's `first_reads`.
+  bool should_redraw_proxy = false;  // This proxy has more than its share of the requests.
+  CIRRUS_FIELDS((1, version), (2, last_writes), (3, should_redraw_proxy));
 };
 
 // One request serves every transaction that the client batched into it.

@@ -37,14 +37,19 @@ struct CommittedVersionReply {
   // Metadata at or after this version includes every committed delta. It may not have committed
   // yet, and is the generation's start version before the first delta.
   Version last_delta_version = 0;
-  bool is_contended = false;  // Whether a commit proxy has recently reported contention.
-  CIRRUS_FIELDS((1, committed_version), (2, last_delta_version), (3, is_contended));
+  bool is_contended = false;         // Whether a commit proxy has recently reported contention.
+  uint64_t total_request_count = 0;  // The sum of `request_count` in this generation.
+  CIRRUS_FIELDS((1, committed_version), (2, last_delta_version), (3, is_contended),
+                (4, total_request_count));
 };
 
 // The answer is current only if the generation is confirmed open after the request was sent.
 struct CommittedVersionRequest {
   static constexpr rpc::MessageSpec kSpec{"sequencer.get_committed_version"};
   using Reply = CommittedVersionReply;
+
+  uint64_t request_count = 0;  // Of clients, in the read version proxy's batch.
+  CIRRUS_FIELDS((1, request_count));
 };
 
 }  // namespace cirrus

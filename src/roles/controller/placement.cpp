@@ -14,6 +14,10 @@ constexpr uint32_t kStorageNodesPerReadVersionProxy = 50;
 constexpr uint32_t kStorageNodesPerResolver = 400;
 constexpr uint32_t kStorageNodesPerLogGroup = 60;
 
+// The sequencer has half the packets of a commit proxy with this many, and more with each further
+// one.
+constexpr uint32_t kMaxCommitProxiesBesideSequencer = 2;
+
 // Relative demands on a node's event loop.
 constexpr uint32_t kStorageLoad = 8;
 constexpr uint32_t kBusyRoleLoad = 4;
@@ -35,6 +39,10 @@ constexpr uint32_t kHungDiskPenalty = 1'000'000;
 uint32_t get_role_load(RoleKind kind) {
   const bool is_light = kind == RoleKind::distributor || kind == RoleKind::rate_limiter;
   return is_light ? kLightRoleLoad : kBusyRoleLoad;
+}
+
+bool needs_own_sequencer_node(const RoleCounts& counts) {
+  return counts.commit_proxies > kMaxCommitProxiesBesideSequencer;
 }
 
 uint32_t choose_count(uint32_t configured_count, uint32_t storage_node_count,
@@ -125,8 +133,7 @@ RoleCounts Placement::get_role_counts() const {
   return counts;
 }
 
-// Packets limit a machine, so only a proxy on a further machine helps. One remains for the
-// sequencer.
+// Packets limit a machine, so only a proxy on a further machine helps.
 void Placement::add_proxies_for_load(uint32_t machine_count, RoleCounts& counts) const {
   const auto raise_count = [this](RoleKind kind, uint32_t max_count, uint32_t& count) {
     count =
@@ -135,7 +142,7 @@ void Placement::add_proxies_for_load(uint32_t machine_count, RoleCounts& counts)
   if (configuration_.commit_proxy_count == 0) {
     raise_count(RoleKind::commit_proxy, machine_count / 3, counts.commit_proxies);
   }
-  const uint32_t used_count = counts.commit_proxies == 1 ? 1 : counts.commit_proxies + 1;
+  const uint32_t used_count = counts.commit_proxies + (needs_own_sequencer_node(counts) ? 1 : 0);
   if (configuration_.read_version_proxy_count == 0 && machine_count > used_count) {
     raise_count(RoleKind::read_version_proxy, machine_count - used_count,
                 counts.read_version_proxies);
@@ -153,11 +160,10 @@ Result<GenerationRoles> Placement::place_generation(Random& random) {
   TransactionRoles& stateless = roles.transaction_roles;
   CIRRUS_RETURN_IF_ERROR(place_stateless_roles(RoleKind::commit_proxy, counts.commit_proxies,
                                                random, stateless.commit_proxies));
-  // Each of these roles would add two hops to a commit on a node of its own. Several commit proxies
-  // mean a high load, which the sequencer's node must not share.
-  const Candidate& sequencer_node = counts.commit_proxies == 1
-                                        ? candidates_.at(stateless.commit_proxies.front().node.id)
-                                        : *find_best_candidate(RoleKind::sequencer, {});
+  // Each of these roles would add two hops to a commit on a node of its own.
+  const Candidate& sequencer_node = needs_own_sequencer_node(counts)
+                                        ? *find_best_candidate(RoleKind::sequencer, {})
+                                        : candidates_.at(stateless.commit_proxies.front().node.id);
   stateless.sequencer = assign_role(RoleKind::sequencer, sequencer_node, random);
   stateless.resolvers.push_back(assign_role(RoleKind::resolver, sequencer_node, random));
   CIRRUS_RETURN_IF_ERROR(

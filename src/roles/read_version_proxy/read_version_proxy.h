@@ -10,6 +10,8 @@ namespace cirrus {
 struct ReadVersionProxyOptions {
   PacingOptions pacing = {100us, 1500us, 160'000};
   size_t max_batches_in_flight = 16;
+  // Above this rate, a proxy with more than its share of the requests redirects some clients.
+  double min_balanced_requests_per_second = 2000;
   // A peer that takes longer is suspected, even if its connection carries other traffic.
   Duration confirmation_timeout = 1500ms;
   // Unanswered requests. The credentials of one tenant can take half of them. A connection

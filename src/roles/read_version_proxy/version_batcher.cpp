@@ -24,6 +24,7 @@ VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOption
       view_(context.views.get()),
       pacer_(options.pacing, view_->read_version_proxies.size(),
              std::min(view_->get_generation().log_groups.size(), kMaxPacedLogGroupCount)),
+      balancer_(options.min_balanced_requests_per_second),
       slots_(options.max_queued_requests),
       first_read_slots_(options.max_first_reads),
       batch_tasks_(context.runtime.get_scheduler()),
@@ -90,16 +91,19 @@ Task<> VersionBatcher::send_batches() {
 // was sent. A slow log then delays them only until another group has confirmed.
 Task<> VersionBatcher::run_batch(uint64_t batch_index) {
   const std::shared_ptr<LastWriteQuery> query = sent_batches_.at(batch_index).query;
+  const size_t request_count = sent_batches_.at(batch_index).requests.size();
   const Instant send_time = context_.runtime.get_time();
   const Result<CommittedVersionReply> result =
-      co_await fetch_confirmed_version(batch_index, *query);
+      co_await fetch_confirmed_version(batch_index, request_count, *query);
   if (result.is_ok()) {
+    balancer_.record_batch(request_count, result->total_request_count,
+                           context_.views.get()->read_version_proxies.size(), send_time);
     co_await query->collect_replies(
         std::max(kMinResolverTimeout, context_.runtime.get_time() - send_time));
   }
   // One batch that waits for a slow log must not delay those that ask other log groups.
   pacer_.record_batch_end(
-      std::min(context_.runtime.get_time() - send_time, 2 * options_.pacing.max_interval));
+      std::min(context_.runtime.get_time() - send_time, 2 * BatchPacer::kMaxLatencyInterval));
   is_contended_ = result.is_ok() && result->is_contended;
   if (is_contended_) context_.runtime.request_polling();
   const auto begin =
@@ -107,7 +111,7 @@ Task<> VersionBatcher::run_batch(uint64_t batch_index) {
   const auto end = sent_batches_.upper_bound(batch_index);
   for (auto& [index, batch] : std::ranges::subrange(begin, end)) {
     release_requests(batch);
-    batch.send_result(result);
+    batch.send_result(result, balancer_);
   }
   sent_batches_.erase(begin, end);
 }
@@ -122,11 +126,13 @@ void VersionBatcher::release_requests(const Batch& batch) {
   }
 }
 
-void VersionBatcher::Batch::send_result(const Result<CommittedVersionReply>& reply) {
+void VersionBatcher::Batch::send_result(const Result<CommittedVersionReply>& reply,
+                                        const ClientBalancer& balancer) {
   for (Request& request : requests) {
     if (reply.is_ok()) {
-      request.responder.reply(
-          {reply->committed_version, query->get_last_writes(request.first_reads)});
+      request.responder.reply({reply->committed_version,
+                               query->get_last_writes(request.first_reads),
+                               balancer.should_redirect(request.responder.get_connection_id())});
     } else {
       request.responder.fail(reply.get_error());
     }
@@ -137,13 +143,15 @@ void VersionBatcher::Batch::send_result(const Result<CommittedVersionReply>& rep
 // Recovery fences a replica of every log group before a new generation commits, so the
 // confirmations of one whole group prove that the sequencer's answer is current.
 Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version(uint64_t batch_index,
+                                                                            size_t request_count,
                                                                             LastWriteQuery& query) {
   const std::vector<LogGroup>& groups = view_->get_generation().log_groups;
   const std::vector<RoleInstance>& logs = groups[batch_index % groups.size()].replicas;
   const RoleInstance& sequencer = view_->transaction_roles.sequencer;
 
   const Instant deadline = context_.runtime.get_time() + options_.confirmation_timeout;
-  auto version_call = context_.transport.call(sequencer.get_endpoint(), CommittedVersionRequest{});
+  auto version_call =
+      context_.transport.call(sequencer.get_endpoint(), CommittedVersionRequest{request_count});
   // In this order, a resolver beside the sequencer has resolved the version that is returned.
   query.send_requests(context_.transport, view_->transaction_roles.resolvers);
   std::vector<rpc::Call<ConfirmOpenReply>> confirmations;

@@ -8,6 +8,7 @@
 #include "cluster/tenant_slots.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"
+#include "roles/read_version_proxy/client_balancer.h"
 #include "roles/read_version_proxy/last_write_query.h"
 #include "roles/read_version_proxy/read_version_proxy.h"
 #include "rpc/responder.h"
@@ -47,7 +48,7 @@ class VersionBatcher {
   };
 
   struct Batch {
-    void send_result(const Result<CommittedVersionReply>& reply);
+    void send_result(const Result<CommittedVersionReply>& reply, const ClientBalancer& balancer);
 
     std::vector<Request> requests;
     VersionFuture result;
@@ -61,6 +62,7 @@ class VersionBatcher {
   Task<> run_batch(uint64_t batch_index);
   void release_requests(const Batch& batch);
   Task<Result<CommittedVersionReply>> fetch_confirmed_version(uint64_t batch_index,
+                                                              size_t request_count,
                                                               LastWriteQuery& query);
   Error convert_error(const RoleInstance& peer, const Error& error);
 
@@ -69,6 +71,7 @@ class VersionBatcher {
   HealthReporter& health_;
   std::shared_ptr<const ClusterView> view_;  // Of the generation that this proxy serves.
   BatchPacer pacer_;
+  ClientBalancer balancer_;
   TenantSlots slots_;
   TenantSlots first_read_slots_;
   HashMap<uint64_t, size_t> queued_request_counts_;  // By connection id.

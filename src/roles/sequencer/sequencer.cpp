@@ -171,10 +171,11 @@ class Sequencer final : public Role {
     send_output();
   }
 
-  Result<CommittedVersionReply> handle_committed_version(const CommittedVersionRequest&) {
+  Result<CommittedVersionReply> handle_committed_version(const CommittedVersionRequest& request) {
+    read_version_request_count_ += request.request_count;
     const VersionChain& chain = state_.get_chain();
     return CommittedVersionReply{chain.get_committed_version(), chain.get_last_delta_version(),
-                                 state_.is_contended(get_time())};
+                                 state_.is_contended(get_time()), read_version_request_count_};
   }
 
   void send_output() {
@@ -213,6 +214,7 @@ class Sequencer final : public Role {
   GenerationLayout layout_;
   HealthReporter health_;
   SequencerState state_;
+  uint64_t read_version_request_count_ = 0;
   std::vector<std::optional<Session>> sessions_;  // By proxy index.
   std::map<ProposalId, rpc::Responder<ProposeDeltaReply>> proposers_;
   ProposalId last_proposal_id_ = 0;

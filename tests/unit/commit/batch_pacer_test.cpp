@@ -40,9 +40,9 @@ TEST(BatchPacer, IntervalFollowsTheLatencyWhileABatchIsOpen) {
     pacer.record_batch_end(latency);
     return pacer.get_delay(Instant(1s), is_contended);
   };
-  EXPECT_EQ(measure_delay(2ms, 1, false), 1ms);
+  EXPECT_EQ(measure_delay(2ms, 1, false), 2ms);
   EXPECT_EQ(measure_delay(2ms, 1, true), 250us);
-  EXPECT_EQ(measure_delay(10ms, 1, false), 2ms);
+  EXPECT_EQ(measure_delay(10ms, 1, false), 3ms);
   EXPECT_EQ(measure_delay(80ms, 1, false), 10ms);
   EXPECT_EQ(measure_delay(80ms, 0, false), 100us);
 }

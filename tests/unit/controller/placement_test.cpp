@@ -174,11 +174,11 @@ TEST_F(PlacementTest, OnlyAStrictImprovementCausesARecovery) {
 
 TEST_F(PlacementTest, ReturningNodeCausesARecoveryOnlyIfARoleLacksCpuTime) {
   add_nodes(3, kLog);
-  add_nodes(3, kStateless);
-  view.state.configuration.commit_proxy_count = 2;
-  disconnect_node(6);
+  add_nodes(4, kStateless);
+  view.state.configuration.commit_proxy_count = 3;
+  disconnect_node(7);
   start_generation();
-  registry.open_session(reports[6]);
+  registry.open_session(reports[7]);
   const auto is_recovery_proposed_at = [this](Duration cpu_time_per_second, NodeId node) {
     for (int second = 0; second < 60; ++second) {
       reports[node].cpu_time += cpu_time_per_second;

@@ -37,7 +37,7 @@ TEST_F(ProxyDemandTest, CountsFollowASustainedLoadUpToTheMachineCount) {
   EXPECT_EQ(run_load(2500, 500, 20s), Counts(1, 1));
   EXPECT_EQ(run_load(12'500, 3000, 20s), Counts(4, 1));
   EXPECT_EQ(run_load(100'000, 50'000, 4s), Counts(5, 1));
-  EXPECT_EQ(run_load(100'000, 50'000, 10s), Counts(3, 2));
+  EXPECT_EQ(run_load(100'000, 50'000, 10s), Counts(4, 2));
 }
 
 TEST_F(ProxyDemandTest, CountsFallOnlyAfterTheRetention) {

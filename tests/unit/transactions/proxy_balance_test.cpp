@@ -37,6 +37,16 @@ ProcessList start_clients(SimulatedCluster& cluster) {
   return clients;
 }
 
+double compute_largest_share(const std::map<rpc::ServiceId, int>& request_counts) {
+  int max_count = 0;
+  double total_count = 0;
+  for (const auto& [service, count] : request_counts) {
+    max_count = std::max(max_count, count);
+    total_count += count;
+  }
+  return max_count / total_count;
+}
+
 // Drives all clients to one proxy of `role`, and then ends the generation. Returns the share of the
 // requests that the busiest new proxy gets.
 template <typename Request>
@@ -63,14 +73,7 @@ double measure_largest_share(RoleKind role) {
   world.run_for(2s);
   request_counts.clear();
   world.run_for(500ms);
-
-  int max_count = 0;
-  double total_count = 0;
-  for (const auto& [service, count] : request_counts) {
-    max_count = std::max(max_count, count);
-    total_count += count;
-  }
-  return max_count / total_count;
+  return compute_largest_share(request_counts);
 }
 
 TEST(ProxyBalance, CommitsSpreadEvenlyInTheNextGeneration) {
@@ -79,6 +82,26 @@ TEST(ProxyBalance, CommitsSpreadEvenlyInTheNextGeneration) {
 
 TEST(ProxyBalance, ReadVersionsSpreadEvenlyInTheNextGeneration) {
   EXPECT_LT(measure_largest_share<ReadVersionRequest>(RoleKind::read_version_proxy), kMaxShare);
+}
+
+TEST(ProxyBalance, BusyReadVersionProxiesRedirectTheirExcessClients) {
+  MessageTap tap;
+  std::map<rpc::ServiceId, int> request_counts;
+  tap.subscribe<ReadVersionRequest>(TapPoint::request_received,
+                                    [&](const auto& call) { ++request_counts[call.service]; });
+  ClusterOptions options{.configuration = {.read_version_proxy_count = kProxyCount}, .tap = &tap};
+  options.machines.insert(options.machines.end(), kProxyCount, {kStatelessOnly});
+  options.roles.read_version_proxy.min_balanced_requests_per_second = 10;
+  SimulatedCluster cluster(1, std::move(options));
+  ASSERT_TRUE(cluster.wait_until_fully_replicated().is_ok());
+  start_clients(cluster);
+  cluster.get_world().run_for(1s);
+  EXPECT_GT(compute_largest_share(request_counts), 1.25 / kProxyCount);
+
+  cluster.get_world().run_for(8s);
+  request_counts.clear();
+  cluster.get_world().run_for(8s);
+  EXPECT_LT(compute_largest_share(request_counts), 1.15 / kProxyCount);
 }
 
 TEST(ProxyBalance, LoadAddsProxiesAndClientsUseThem) {
