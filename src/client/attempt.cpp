@@ -63,10 +63,11 @@ Duration Attempt::draw_quota_delay(uint32_t refusal_count) const {
 bool Attempt::should_speculate() {
   if (tenant_ == nullptr || read_version_.has_value()) return false;
   if (!context_.options.are_first_reads_speculative) return false;
-  // The keys of a conflict have just been written, so their reads count as misses.
+  // The keys of a conflict have just been written, so their reads count as misses. Only an
+  // early conflict tells the version at which to read them.
   if (follows_conflict_) {
     tenant_->speculation.record_outcome(false);
-    return false;
+    return tenant_->is_conflicting_commit_pending();
   }
   // A read that is too late for the attempt's request joins the next one, if that still saves time.
   const bool is_version_due =

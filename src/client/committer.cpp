@@ -74,7 +74,11 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
     reservation.reset();
     if (reply.is_ok() && reply->is_early_conflict) {
       runtime_.request_polling();
-      tenant.conflicting_commit = watch_commit(*proxy_index, reply->version);
+      // Replies from several proxies can arrive out of version order.
+      if (reply->version > tenant.conflicting_version || !tenant.is_conflicting_commit_pending()) {
+        tenant.conflicting_version = reply->version;
+        tenant.conflicting_commit = watch_commit(*proxy_index, reply->version);
+      }
       co_return Error{ErrorCode::not_committed, {}};
     }
     const bool is_expired = reply.has_error(ErrorCode::commit_expired);

@@ -5,12 +5,15 @@ namespace {
 
 // The limit keeps a request that is delayed from reading a version above those that the resolver
 // has examined. It estimates the committed version by the clock, which affects only the hit rate.
-ReadContext make_speculative_context(const DatabaseContext& database, TenantId tenant) {
+ReadContext make_speculative_context(const DatabaseContext& database, const TenantShards& tenant) {
+  // This version may never commit. The validation accepts the result only if the range has no
+  // write between it and the read version, so the result never shows an uncommitted write.
+  if (tenant.is_conflicting_commit_pending()) return {tenant.id, tenant.conflicting_version};
   constexpr Duration kMaxObservationAge = 1s;
   const VersionObservation& observation = database.observation;
   const Duration age =
       observation.time.has_value() ? database.runtime.get_time() - *observation.time : kNoTimeout;
-  return {.tenant = tenant,
+  return {.tenant = tenant.id,
           .version = observation.version,
           .max_version = age > kMaxObservationAge ? std::numeric_limits<Version>::max()
                                                   : observation.version + to_versions(age)};
@@ -85,7 +88,7 @@ Task<Result<typename Request::Reply>> read_before_version(Attempt& attempt, Shar
   // prepare_reads() reports a missing tenant.
   if (attempt.get_tenant() == nullptr) static_cast<void>(co_await attempt.bind_tenant());
   if (attempt.should_speculate()) {
-    request.context = make_speculative_context(attempt.get_context(), attempt.get_tenant()->id);
+    request.context = make_speculative_context(attempt.get_context(), *attempt.get_tenant());
     auto reply = co_await speculate(attempt, target, request);
     if (reply.has_value()) co_return *std::move(reply);
   }

@@ -18,9 +18,15 @@ struct TenantShards {
   TenantId id;
   // By tenant-relative key. Null where the location is unknown.
   RangeMap<ReplicaSet*> shards{kRelativeKeyEnd};
-  // Yields a committed version once the write behind the latest early conflict has committed.
+  // The version of the write behind the latest early conflict. The future yields a committed
+  // version once that write has committed.
+  Version conflicting_version = 0;
   std::optional<Future<Version>> conflicting_commit;
   SpeculationThrottle speculation;
+
+  bool is_conflicting_commit_pending() const {
+    return conflicting_commit.has_value() && !conflicting_commit->is_ready();
+  }
 };
 
 using TenantLookupResult = Result<boost::local_shared_ptr<TenantShards>>;
