@@ -5,7 +5,6 @@ set(c_api_exports ${PROJECT_SOURCE_DIR}/src/client/c_api/exports.map)
 
 add_library(fdb_c SHARED ${c_api_sources})
 target_include_directories(fdb_c PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-target_compile_definitions(fdb_c PRIVATE CIRRUS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(fdb_c PRIVATE cirrus_client)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   # Without it, a prefetch for writing is compiled as one for reading.

@@ -13,7 +13,6 @@ endfunction()
 
 function(cirrus_add_program name main_source layer)
   add_executable(${name} ${main_source})
-  target_compile_definitions(${name} PRIVATE CIRRUS_VERSION="${PROJECT_VERSION}")
   target_link_libraries(${name} PRIVATE cirrus_allocator ${layer})
 endfunction()
 

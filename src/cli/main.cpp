@@ -2,6 +2,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/software_version.h"
 #include "cli/command.h"
 #include "cli/number_validation.h"
 
@@ -31,7 +32,8 @@ std::string format_usage_error(const CLI::App* application, const CLI::Error& er
 int main(int argument_count, char** arguments) {
   CLI::App application("A multi-tenant, strictly serializable, ordered key-value store.",
                        "cirruskv");
-  application.set_version_flag("--version", "cirruskv " CIRRUS_VERSION);
+  application.set_version_flag("--version",
+                               fmt::format("cirruskv {}", cirrus::get_software_version()));
   application.failure_message(format_usage_error);
 
   cirrus::cli::Action action;

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <thread>
 
+#include "base/software_version.h"
 #include "simulator/runner/run_summary.h"
 #include "simulator/runner/slab_allocator.h"
 #include "simulator/scripts/fault_script.h"
@@ -225,7 +226,8 @@ extern "C" [[gnu::visibility("default")]] size_t malloc_usable_size(void* pointe
 int main(int argument_count, char** argument_values) {
   CLI::App application("Runs CirrusKV on simulated time, network and disks, with seeded faults.",
                        "cirruskv-sim");
-  application.set_version_flag("--version", "cirruskv-sim " CIRRUS_VERSION);
+  application.set_version_flag("--version",
+                               fmt::format("cirruskv-sim {}", cirrus::get_software_version()));
   cirrus::simulator::Arguments arguments{.program = argument_values[0]};
   cirrus::simulator::add_options(application, arguments);
   CLI11_PARSE(application, argument_count, argument_values);

@@ -4,6 +4,7 @@
 
 #include <pthread.h>
 
+#include "base/software_version.h"
 #include "client/c_api/option_values.h"
 
 namespace cirrus::c_api {
@@ -97,7 +98,12 @@ fdb_error_t fdb_select_api_version_impl(int runtime_version, int header_version)
 
 int fdb_get_max_api_version() { return FDB_LATEST_API_VERSION; }
 
-const char* fdb_get_client_version() { return CIRRUS_VERSION ",cirruskv,0"; }
+const char* fdb_get_client_version() {
+  // Never destroyed, because a binding's threads can outlive the static destructors.
+  static const auto& version =
+      *new std::string(fmt::format("{},cirruskv,0", cirrus::get_software_version()));
+  return version.c_str();
+}
 
 const char* fdb_get_error(fdb_error_t code) {
   return code == 0 ? "Success" : get_error_definition(to_error_code(code)).description;
