@@ -54,7 +54,8 @@ def test_queue_delivers_each_item_once_in_order(queue_class, tenant):
 
 @for_each_queue
 def test_queue_delivers_each_item_once_when_a_commit_proxy_is_killed(queue_class, tmp_path):
-    cluster = LocalCluster(tmp_path)
+    # fdb.open() caches databases by path, and pytest can give both cases the same tmp_path.
+    cluster = LocalCluster(tmp_path / queue_class.__name__)
     cluster.start()
     try:
         proxy = cluster.find_nodes("commit_proxy")[0]

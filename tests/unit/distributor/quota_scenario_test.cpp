@@ -110,6 +110,18 @@ TEST_F(QuotaScenario, OverwritesDoNotUseUpAStorageQuota) {
   EXPECT_EQ(noisy.refusal_count, 0);
 }
 
+TEST_F(QuotaScenario, EnlargedValuesCountBeforeTheyArePersisted) {
+  start();
+  set_quota({.storage_bytes = 1'000'000});
+  for (uint64_t index = 0; index < 100; ++index) {
+    ASSERT_TRUE(
+        cluster->run(write_key(get_database(), "noisy", encode_big_endian(index), "v")).is_ok());
+  }
+  start_noisy_writer(50ms);
+  run_for(2s);
+  EXPECT_EQ(describe(noisy.last_status), "storage_quota_exceeded");
+}
+
 TEST_F(QuotaScenario, TenantThatFillsADiskIsRefusedAloneThroughARecovery) {
   start();
   fill_disk();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <ranges>
 
@@ -22,8 +23,18 @@ class ByteSample {
 
   void add_row(BytesView key, size_t value_size, Version version) {
     const size_t row_bytes = key.size() + value_size;
-    if (compute_checksum(key, hash_seed_) % kBytesPerEntry >= row_bytes) return;
+    if (!is_sampled(key, row_bytes)) return;
     entries_[Bytes(key)] = {version, std::max(row_bytes, kBytesPerEntry)};
+  }
+
+  // Adds the growth of a row, up to the row's size. Requires: value_size > old_value_size.
+  void enlarge_row(BytesView key, size_t old_value_size, size_t value_size, Version version) {
+    const size_t row_bytes = key.size() + value_size;
+    if (!is_sampled(key, row_bytes)) return;
+    const size_t max_bytes = std::max(row_bytes, kBytesPerEntry);
+    const size_t added_bytes = max_bytes * (value_size - old_value_size) / row_bytes;
+    Entry& entry = entries_[Bytes(key)];
+    entry = {version, std::min(entry.represented_bytes + added_bytes, max_bytes)};
   }
 
   // Returns pairs of a key and its Entry. Requires: range.begin <= range.end.
@@ -38,6 +49,10 @@ class ByteSample {
 
  private:
   static constexpr size_t kBytesPerEntry = 32 * kKibibyte;
+
+  bool is_sampled(BytesView key, size_t row_bytes) const {
+    return compute_checksum(key, hash_seed_) % kBytesPerEntry < row_bytes;
+  }
 
   uint64_t hash_seed_;
   std::map<Bytes, Entry> entries_;

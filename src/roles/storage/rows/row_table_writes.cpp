@@ -36,6 +36,9 @@ void RowTable::record_if_new(const Row& row, size_t value_size, Version version)
   const BytesView key = row.get_key();
   const Revision* newest = row.newest;
   if (newest != nullptr && newest->is_present && newest->version >= find_wide_clear(key, version)) {
+    if (value_size > newest->value_size) {
+      new_rows_.enlarge_row(key, newest->value_size, value_size, version);
+    }
     return;
   }
   empty_spans_.exclude_key(key);
