@@ -123,6 +123,38 @@ TEST_F(TableReader, IndexesAndFiltersStayWithinTheirMemory) {
   EXPECT_EQ(read_all_rows(*engine_)->size(), kRowCount);
 }
 
+TEST_F(TableReader, CompactedTablesStayUntilTheirLastScanEnds) {
+  write_overlapping_tables();
+  const Status status =
+      engine_->scan("", "z", false, ReadMode::blocking, [&](BytesView, BytesView) {
+        EXPECT_TRUE(*engine_->run_compaction_step());
+        EXPECT_FALSE(*engine_->delete_obsolete_file());
+        return false;
+      });
+  EXPECT_TRUE(status.is_ok());
+  EXPECT_TRUE(*engine_->delete_obsolete_file());
+}
+
+// Compaction splits the tombstone among tables, which then move down one at a time.
+TEST_F(TableReader, RangeTombstoneHidesNoNewerRowThatHasMovedBelowIt) {
+  constexpr uint64_t kKeyCount = 3000;
+  constexpr uint64_t kBatchCount = 30;
+  open_engine(kMebibyte, 16 * kKibibyte);
+  for (uint64_t index = 0; index < 2 * kBatchCount; ++index) {
+    MutationList batch;
+    if (index == kBatchCount) batch.push_back({MutationType::clear_range, "", "z"});
+    for (uint64_t number = index % kBatchCount; number < kKeyCount; number += kBatchCount) {
+      batch.push_back({MutationType::set, make_key(number), random_.draw_bytes(300)});
+    }
+    ASSERT_TRUE(write_without_maintenance(*engine_, batch).is_ok());
+    environment_->run_background_jobs();
+    const uint64_t expected_count = (index % kBatchCount + 1) * kKeyCount / kBatchCount;
+    for (const bool is_reverse : {false, true}) {
+      ASSERT_EQ(scan_rows({"", "z"}, is_reverse, SIZE_MAX).size(), expected_count);
+    }
+  }
+}
+
 // Long keys give a table several blocks and index partitions, and make the last level compressible.
 TEST_F(TableReader, MatchesAMapAtTheBoundsOfBlocksPartitionsAndTables) {
   const auto draw_key = [&] { return Bytes(1500, 'k') + draw_nested_key(random_, 9); };
