@@ -148,6 +148,8 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
       }
       if (runtime_.get_time() - start_time > options_.max_read_duration) {
         CIRRUS_PROBE("client finds no replica for a read");
+        // The first try alone may have taken this long, and would do so in every attempt.
+        forget_shard(tenant, target);
         co_return make_error(ErrorCode::transaction_too_old, "no replica served the read: {}",
                              reply.get_error().to_string());
       }

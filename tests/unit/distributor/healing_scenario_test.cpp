@@ -142,6 +142,21 @@ TEST_F(HealingTest, AnAddedMachineCancelsAnEvacuation) {
   EXPECT_EQ(get_metadata().get_teams().size(), 2);
 }
 
+TEST(StaleLocation, IsForgottenEvenIfOneTryExceedsTheMaximumReadDuration) {
+  SimulatedCluster cluster(1, make_cluster_options(3));
+  DatabaseOptions& options = cluster.get_database().get_options();
+  options.max_read_duration = 100ms;
+  options.stall_timeout = 10s;
+  ASSERT_TRUE(cluster.set_value("key", "value").is_ok());
+  ASSERT_EQ(*cluster.get_value("key"), "value");
+  for (Process* node : cluster.find_roles(RoleKind::storage)) {
+    node->lose_power();
+    cluster.add_machine({kStorageOnly});
+    cluster.get_world().run_for(20s);
+  }
+  EXPECT_EQ(describe(cluster.get_value("key").to_status()), "ok");
+}
+
 TEST_F(HealingTest, AnAddedMachineEndsAFullDisk) {
   start(3);
   DiskDevice& device = cluster->find_role(RoleKind::storage).get_device();
