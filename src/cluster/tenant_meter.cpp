@@ -56,8 +56,8 @@ Status TenantMeter::charge_quota(TenantId tenant, Meter& meter, size_t byte_coun
 Task<> TenantMeter::report_usage() {
   Instant start_time = context_.runtime.get_time();
   while (true) {
-    // A limit outlasts the traffic, because the writes that it delays are not counted again.
-    while (meters_.empty() && team_limits_.empty()) {
+    // A lag outlasts the traffic, because the writes that it delays are not counted again.
+    while (meters_.empty() && lagging_teams_.empty()) {
       co_await has_traffic_.wait();
       start_time = context_.runtime.get_time();
     }
@@ -141,7 +141,7 @@ void TenantMeter::apply_limits(ReportUsageReply reply) {
                   {tenant, choose_rate(quota.operations_per_second, share.operations_per_second),
                    choose_rate(quota.bytes_per_second, share.bytes_per_second)});
   }
-  team_limits_ = std::move(reply.team_limits);
+  lagging_teams_ = std::move(reply.lagging_teams);
 }
 
 }  // namespace cirrus

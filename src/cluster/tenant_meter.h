@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -48,8 +49,10 @@ class TenantMeter {
       ++meter->second.counts.shed_count;
   }
 
-  // The rate limiter's latest limits; empty while it does not answer.
-  const std::vector<TeamLimit>& get_team_limits() const { return team_limits_; }
+  // False while the rate limiter does not answer.
+  bool is_team_lagging(TeamId team) const {
+    return std::ranges::binary_search(lagging_teams_, team);
+  }
 
  private:
   // Since the last report.
@@ -87,7 +90,7 @@ class TenantMeter {
   OperationKind kind_;
   HashMap<TenantId, Meter> meters_;
   WriteTally writes_;
-  std::vector<TeamLimit> team_limits_;
+  std::vector<TeamId> lagging_teams_;
   MetadataVersion metadata_version_ = 0;  // Of the quotas in meters_.
   Condition has_traffic_;
   TaskGroup tasks_;

@@ -42,17 +42,10 @@ struct TenantAllowance {
   bool is_limited() const { return operations_per_second != 0 || bytes_per_second != 0; }
 };
 
-// The rate at which each tenant may write to a lagging team through one commit proxy.
-struct TeamLimit {
-  TeamId team = kNoTeam;
-  double bytes_per_second = 0;
-  CIRRUS_FIELDS((1, team), (2, bytes_per_second));
-};
-
 struct ReportUsageReply {
   std::vector<TenantAllowance> allowances;
-  std::vector<TeamLimit> team_limits;  // In team order.
-  CIRRUS_FIELDS((1, allowances), (2, team_limits));
+  std::vector<TeamId> lagging_teams;  // Sorted. Only for a commit proxy.
+  CIRRUS_FIELDS((1, allowances), (3, lagging_teams));
 };
 
 // From a storage node or a commit proxy, a few times a second while it has traffic.

@@ -88,13 +88,12 @@ void CommitQueue::release_batch(const BatchCharges& charges, Version version) {
 Task<> CommitQueue::refund_when_applied(TeamId team, std::vector<Charge> charges, Version version) {
   TenantCredits& credits = policy_.get_credits();
   const Instant commit_time = get_time();
-  const bool is_team_lagging =
-      std::ranges::count(meter_.get_team_limits(), team, &TeamLimit::team) > 0;
+  const bool is_team_lagging = meter_.is_team_lagging(team);
   // Asking storage takes messages, which mixed traffic on a healthy team does not need.
   bool should_ask_storage = is_team_lagging;
   for (const Charge& charge : charges) {
     credits.record_commit(charge, commit_time);
-    should_ask_storage |= credits.has_majority(charge.tenant, commit_time);
+    should_ask_storage |= credits.should_measure_lag(charge.tenant, commit_time);
   }
   if (should_ask_storage) {
     CIRRUS_PROBE("a tenant's credit waits for storage");
@@ -108,7 +107,11 @@ Task<> CommitQueue::refund_when_applied(TeamId team, std::vector<Charge> charges
     refunds.emplace(application_time + pause, charge);
   }
   for (const auto& [refund_time, charge] : refunds) {
-    if (refund_time > get_time()) co_await sleep_for(refund_time - get_time());
+    while (true) {
+      const Instant pause_end = std::min(refund_time, credits.get_sharing_end(charge.tenant));
+      if (pause_end <= get_time()) break;
+      co_await sleep_for(pause_end - get_time());
+    }
     policy_.refund_charge(charge, get_time());
     if (has_ready_transactions()) is_filled_.notify_all();
   }

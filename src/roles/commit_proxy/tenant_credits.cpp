@@ -18,6 +18,9 @@ constexpr size_t kChargesPerCredit = 8;
 constexpr Duration kSharingDuration = 100ms;
 // A dominant tenant keeps the logs and its team busy for only a quarter of the time.
 constexpr int kPauseFactor = 3;
+// A pause lasts at most kSharingDuration, or the time of its work at this rate, so that the next
+// commits do not expire in the queue.
+constexpr double kPauseBytesPerSecond = 24 * kMebibyte;
 // The commit, the application and the pause of a charge take about this many commit latencies.
 constexpr int kCycleLatencyCount = 2 * (1 + kPauseFactor);
 // The base credit grows by `base_credit_bytes` for this much commit latency, so that distant logs
@@ -48,7 +51,7 @@ size_t TenantCredits::compute_credit(TenantId tenant, const Account& account, In
                         recent_duration)
           : scale_bytes(account.recent_applied_bytes,
                         commit_latency_ + options_.max_storage_lag / 2, recent_duration);
-  return std::min(base_bytes + rate_bytes, options_.max_credit_bytes);
+  return std::min(std::max(base_bytes, rate_bytes), options_.max_credit_bytes);
 }
 
 bool TenantCredits::has_credit(TenantId tenant, Instant now) const {
@@ -58,12 +61,11 @@ bool TenantCredits::has_credit(TenantId tenant, Instant now) const {
   return account.charged_bytes + account.accumulated_bytes < compute_credit(tenant, account, now);
 }
 
-bool TenantCredits::has_majority(TenantId tenant, Instant now) const {
-  const auto account = accounts_.find(tenant);
-  return now >= get_sharing_end(tenant) ||
-         (account != accounts_.end() &&
-          std::max(account->second.recent_arrived_bytes, account->second.charged_bytes) >
-              get_other_small_bytes(account->second));
+// A limit that works keeps the lag below the threshold at which the rate limiter reports it.
+bool TenantCredits::should_measure_lag(TenantId tenant, Instant now) const {
+  const Account& account = accounts_.at(tenant);
+  return now >= get_sharing_end(tenant) || has_majority(account) ||
+         account.last_lag > options_.max_storage_lag / 4;
 }
 
 bool TenantCredits::is_dominant(TenantId tenant, Instant now) const {
@@ -71,7 +73,7 @@ bool TenantCredits::is_dominant(TenantId tenant, Instant now) const {
   return account != accounts_.end() &&
          account->second.recent_arrived_bytes + account->second.charged_bytes >
              options_.base_credit_bytes / 2 &&
-         now < get_sharing_end(tenant) && has_majority(tenant, now);
+         now < get_sharing_end(tenant) && has_majority(account->second);
 }
 
 void TenantCredits::record_arrival(TenantId tenant, size_t work_bytes, Instant now) {
@@ -99,7 +101,7 @@ std::optional<Charge> TenantCredits::charge_work(TenantId tenant, size_t work_by
                std::max(options_.base_credit_bytes, account.recent_applied_bytes));
   if (account.accumulated_bytes < usable_credit / kChargesPerCredit) return std::nullopt;
   account.charged_bytes += account.accumulated_bytes;
-  return Charge{tenant, std::exchange(account.accumulated_bytes, 0)};
+  return Charge{tenant, std::exchange(account.accumulated_bytes, 0), now};
 }
 
 void TenantCredits::record_commit(const Charge& charge, Instant commit_time) {
@@ -114,8 +116,10 @@ Duration TenantCredits::record_application(const Charge& charge, Instant commit_
   account.recent_applied_bytes += charge.work_bytes;
   account.last_lag = now - commit_time;
   if (!is_dominant(charge.tenant, now)) return 0s;
-  return std::min(kPauseFactor * (commit_latency_ + account.last_lag),
-                  get_sharing_end(charge.tenant) - now);
+  const Duration max_pause =
+      std::max(kSharingDuration,
+               from_seconds(static_cast<double>(charge.work_bytes) / kPauseBytesPerSecond));
+  return std::min(kPauseFactor * (now - charge.admission_time), max_pause);
 }
 
 void TenantCredits::refund_charge(const Charge& charge) {
@@ -138,6 +142,11 @@ void TenantCredits::decay_recent_work(Instant now) {
     if (!is_idle) recent_small_bytes_ += account.recent_small_bytes;
     return is_idle;
   });
+}
+
+bool TenantCredits::has_majority(const Account& account) const {
+  return std::max(account.recent_arrived_bytes, account.charged_bytes) >
+         get_other_small_bytes(account);
 }
 
 size_t TenantCredits::get_other_small_bytes(const Account& account) const {

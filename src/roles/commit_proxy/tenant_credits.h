@@ -12,12 +12,13 @@ namespace cirrus::commit_proxy {
 struct Charge {
   TenantId tenant = 0;
   size_t work_bytes = 0;
+  Instant admission_time;
 };
 
 // Limits the work that each tenant has between the commit queue and storage. A fair queue alone
 // would let a backlog form behind it, in the storage stream that all reads wait for.
 //
-//   credit = base + rate * horizon
+//   credit = max(base, rate * horizon)
 //
 //   | Situation                     | Rate                          | Horizon                    |
 //   |-------------------------------|-------------------------------|----------------------------|
@@ -38,10 +39,11 @@ class TenantCredits {
   // Any remaining credit admits a commit of any size. If false, a refund is still to come.
   bool has_credit(TenantId tenant, Instant now) const;
 
-  // Whether the tenant causes more work than the small commits of all other tenants.
-  bool has_majority(TenantId tenant, Instant now) const;
+  // Whether the tenant's charges must wait for storage even if no team is known to lag.
+  bool should_measure_lag(TenantId tenant, Instant now) const;
 
-  // Whether it does so beside other tenants, and at a rate that could use up its credit.
+  // Whether the tenant has neighbors, causes more work than all their small commits, and does so
+  // at a rate that could use up its credit.
   bool is_dominant(TenantId tenant, Instant now) const;
 
   // The work of small commits accumulates, so most of them return no Charge.
@@ -49,10 +51,13 @@ class TenantCredits {
 
   void record_commit(const Charge& charge, Instant commit_time);
 
-  // Returns the pause that must precede the refund.
+  // Returns the pause that must precede the refund. It ends early at get_sharing_end().
   Duration record_application(const Charge& charge, Instant commit_time, Instant now);
 
   void refund_charge(const Charge& charge);
+
+  // The time from which the tenant counts as alone, unless another has a small commit before it.
+  Instant get_sharing_end(TenantId tenant) const;
 
   size_t get_account_count() const { return accounts_.size(); }
 
@@ -70,8 +75,8 @@ class TenantCredits {
 
   void decay_recent_work(Instant now);
   size_t compute_credit(TenantId tenant, const Account& account, Instant now) const;
+  bool has_majority(const Account& account) const;
   size_t get_other_small_bytes(const Account& account) const;
-  Instant get_sharing_end(TenantId tenant) const;
 
   CommitProxyOptions options_;
   HashMap<TenantId, Account> accounts_;  // Only of recently active tenants.

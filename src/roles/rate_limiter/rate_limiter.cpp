@@ -3,7 +3,7 @@
 #include "base/keep_largest.h"
 #include "protocol/resolver_messages.h"
 #include "protocol/sequencer_messages.h"
-#include "roles/rate_limiter/team_backpressure.h"
+#include "roles/rate_limiter/team_lag.h"
 #include "roles/rate_limiter/usage_history.h"
 #include "roles/rate_limiter/usage_table.h"
 #include "rpc/service.h"
@@ -22,7 +22,6 @@ class RateLimiter final : public Role {
       : context_(context),
         options_(options),
         service_id_(service),
-        backpressure_(options),
         tasks_(context.runtime.get_scheduler()),
         service_(context.transport, service) {
     service_.add_handler(this, &RateLimiter::handle_report_usage);
@@ -33,7 +32,7 @@ class RateLimiter final : public Role {
   RoleHealth get_health() const override { return {RoleKind::rate_limiter, service_id_}; }
 
   std::vector<Metric> get_metrics() const override {
-    return {{"limited_team_count", static_cast<double>(backpressure_.get_limited_team_count())}};
+    return {{"limited_team_count", static_cast<double>(lagging_teams_.size())}};
   }
 
  private:
@@ -42,8 +41,7 @@ class RateLimiter final : public Role {
   Result<ReportUsageReply> handle_report_usage(ReportUsageRequest request) {
     ReportUsageReply reply;
     if (request.kind == OperationKind::commit) {
-      reply.team_limits =
-          backpressure_.get_limits(context_.views.get()->transaction_roles.commit_proxies.size());
+      for (const auto& [team, lag] : lagging_teams_) reply.lagging_teams.push_back(team);
     }
     history_.record_report(request, context_.runtime.get_time());
     reply.allowances =
@@ -55,16 +53,14 @@ class RateLimiter final : public Role {
     while (true) {
       co_await sleep_until_tick(context_.runtime, options_.poll_interval);
       usage_.remove_reports_before(context_.runtime.get_time() - kReportLifetime);
-      std::map<TeamId, TeamBacklog> backlogs;
-      if (usage_.get_max_commit_bytes_per_second() > 0 ||
-          backpressure_.get_limited_team_count() > 0) {
-        backlogs = co_await fetch_backlogs();
-      }
-      backpressure_.update(backlogs, usage_.get_max_commit_bytes_per_second());
+      if (!usage_.has_commit_reports() && lagging_teams_.empty()) continue;
+      lagging_teams_ = co_await fetch_team_lags();
+      std::erase_if(lagging_teams_,
+                    [this](const auto& entry) { return entry.second <= options_.max_team_lag; });
     }
   }
 
-  Task<std::map<TeamId, TeamBacklog>> fetch_backlogs() {
+  Task<TeamLags> fetch_team_lags() {
     const std::shared_ptr<const ClusterView> view = context_.views.get();
     auto nodes_call =
         context_.transport.call({view->controller, kControllerService}, ListNodesRequest{});
@@ -73,14 +69,18 @@ class RateLimiter final : public Role {
     const Result<ListNodesReply> nodes = co_await nodes_call.get_result(kRequestTimeout);
     const Result<CommittedVersionReply> version = co_await version_call.get_result(kRequestTimeout);
     if (!nodes.is_ok() || !version.is_ok()) co_return {};
-    co_return measure_backlogs(nodes->nodes, get_metadata(), view->get_generation(),
-                               version->committed_version);
+    co_return measure_team_lags(nodes->nodes, get_metadata(), view->get_generation(),
+                                version->committed_version);
   }
 
   Task<Result<DescribeLoadReply>> handle_describe_load(DescribeLoadRequest request) {
     DescribeLoadReply reply;
     reply.hottest_ranges = co_await fetch_hottest_ranges();
-    reply.throttling_reasons = backpressure_.describe_limits();
+    for (const auto& [team, lag] : lagging_teams_) {
+      reply.throttling_reasons.push_back(
+          fmt::format("storage team {} lags by {:.2f} s; its heaviest writers wait for it", team,
+                      to_seconds(lag)));
+    }
     history_.describe_tenants(get_metadata(), request.window, context_.runtime.get_time(), reply);
     usage_.describe_refusals(get_metadata(), reply.throttling_reasons);
     describe_refused_growth(reply.throttling_reasons);
@@ -132,7 +132,7 @@ class RateLimiter final : public Role {
   rpc::ServiceId service_id_;
   UsageTable usage_;
   UsageHistory history_;
-  TeamBackpressure backpressure_;
+  TeamLags lagging_teams_;
   TaskGroup tasks_;
   rpc::Service service_;
 };

@@ -61,12 +61,9 @@ void UsageTable::remove_reports_before(Instant time) {
   });
 }
 
-double UsageTable::get_max_commit_bytes_per_second() const {
-  double rate = 0;
-  for (const auto& [key, total] : totals_) {
-    if (key.kind == OperationKind::commit) rate = std::max(rate, total.usage.bytes_per_second);
-  }
-  return rate;
+bool UsageTable::has_commit_reports() const {
+  return std::ranges::any_of(
+      reports_, [](const auto& entry) { return entry.first.first == OperationKind::commit; });
 }
 
 void UsageTable::describe_refusals(const Metadata& metadata,

@@ -19,8 +19,7 @@ class UsageTable {
   // Removes the reports of roles that have stopped reporting.
   void remove_reports_before(Instant time);
 
-  // The byte rate of the tenant that commits the most.
-  double get_max_commit_bytes_per_second() const;
+  bool has_commit_reports() const;
 
   // Appends a sentence for each tenant whose operations are being refused.
   void describe_refusals(const Metadata& metadata, std::vector<std::string>& reasons) const;

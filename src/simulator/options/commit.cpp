@@ -1,4 +1,3 @@
-#include "roles/rate_limiter/rate_limiter.h"
 #include "simulator/option_randomization.h"
 
 namespace cirrus::simulator {
@@ -57,11 +56,6 @@ void randomize_options(Random& random, ResolverOptions& options) {
   if (random.draw_boolean(0.2)) options.max_wait = random.draw_duration(1ms, 200ms);
   if (random.draw_boolean(0.2)) options.max_reservation = random.draw_duration(100us, 20ms);
   if (random.draw_boolean(0.3)) options.max_history_bytes = 1 << random.draw_between(10, 20);
-}
-
-void randomize_options(Random& random, RateLimiterOptions& options) {
-  if (random.draw_boolean(0.3)) options.max_team_lag = random.draw_duration(5ms, 200ms);
-  if (random.draw_boolean(0.2)) options.max_team_queued_bytes = 64 * kKibibyte;
 }
 
 }  // namespace cirrus::simulator
