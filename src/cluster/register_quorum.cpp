@@ -10,8 +10,8 @@ namespace {
 
 constexpr Duration kRoundTimeout = 2s;
 
-// How long a survey waits for a majority after the first value.
-constexpr Duration kSurveyStragglerTimeout = 200ms;
+// How long a survey waits for a majority after the first value, and a write after a refusal.
+constexpr Duration kStragglerTimeout = 200ms;
 
 struct Vote {
   NodeInfo voter;
@@ -67,6 +67,7 @@ Task<Result<std::vector<Vote>>> collect_votes(rpc::Transport& transport, VoteReq
     quorum.record_failure(voter, "promised a higher ballot");
     // A claimant can simply pick a higher ballot. A writer may still get a majority.
     if (is_claim) break;
+    calls.shorten_timeout(kStragglerTimeout);
   }
   if (quorum.is_reached()) co_return votes;
   if (!is_superseded) co_return make_no_quorum_error(quorum);
@@ -156,7 +157,7 @@ Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Addr
     survey.replies.push_back(*std::move(reply));
     if (has_value && extent == SurveyExtent::majority) {
       if (++value_count >= get_majority_size(addresses.size())) break;
-      calls.shorten_timeout(kSurveyStragglerTimeout);
+      calls.shorten_timeout(kStragglerTimeout);
     }
   }
   co_return survey;
