@@ -159,6 +159,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   bool is_commit_started_ = false;
   uint32_t running_read_count_ = 0;
   uint32_t pending_request_count_ = 0;
+  uint64_t request_window_ = UINT64_MAX;  // Bounds pending_request_count_.
   uint64_t served_request_count_ = 0;
   WriteBuffer writes_;
   Status write_status_;
@@ -173,10 +174,13 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
 
 // The attempt's own requests may have filled the read queues, and would do so in every retry. A
 // refused request is therefore sent again after the others, provided that one of them was served.
+// The window then shrinks, because each refusal costs a hedge delay if a replica is silent.
 // Likewise they may have used up the tenant's read quota, and the request then waits for more.
 template <typename Request>
 Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Request& request) {
+  constexpr uint64_t kMinRequestWindow = 8;
   for (uint32_t refusal_count = 0;; ++refusal_count) {
+    while (pending_request_count_ >= request_window_) co_await progressed_.wait();
     const uint64_t initial_served_count = served_request_count_;
     ++pending_request_count_;
     absl::Cleanup end_request = [this] {
@@ -199,6 +203,8 @@ Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Re
       co_return co_await translate_error(reply.get_error());
     }
     CIRRUS_PROBE("client resends a refused read");
+    request_window_ =
+        std::max(kMinRequestWindow, (served_request_count_ - initial_served_count) / 2);
   }
 }
 

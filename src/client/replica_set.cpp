@@ -27,7 +27,7 @@ void Replica::record_reply(Instant send_time, Instant now) {
       reply_count_ == 0 ? sample : latency_ + (bounded_sample - latency_) / kLatencySmoothing;
   recent_latencies_[reply_count_++ % recent_latencies_.size()] = sample;
   reply_time_ = now;
-  failures_.record_success();
+  failures_ = {};
 }
 
 void Replica::record_failure(Instant now) { failures_.record_failure(kAvoidance, now); }

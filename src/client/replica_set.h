@@ -23,7 +23,8 @@ class Replica {
   void end_request() { --outstanding_count_; }
   void record_reply(Instant send_time, Instant now);
 
-  // Makes the replica the last choice, for a time that grows with consecutive failures.
+  // Makes the replica the last choice until it replies, or for a time that grows with consecutive
+  // failures.
   void record_failure(Instant now);
   bool is_avoided(Instant now) const { return failures_.is_avoided(now); }
 

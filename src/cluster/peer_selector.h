@@ -22,7 +22,6 @@ class PeerFailures {
     if (!is_avoided(now) || failure_count_ == 0) ++failure_count_;
     avoided_until_ = now + apply_backoff(policy.minimum, failure_count_ - 1, policy.maximum);
   }
-  void record_success() { failure_count_ = 0; }
 
   bool is_avoided(Instant now) const { return now < avoided_until_; }
   Duration get_remaining_avoidance(Instant now) const {
