@@ -211,12 +211,15 @@ class MovePlanner {
     for (auto& [id, team] : teams_) sources.push_back(&team);
     std::ranges::stable_sort(sources, std::greater<>(),
                              [quantity](const TeamLoad* team) { return team->load.*quantity; });
+    // Traffic may change before a move ends, so it moves about one full shard of a team at a time.
+    // For sizes, further shards are copied while one waits to become durable.
+    const double max_moving_bytes =
+        layout_.shard_limit.weight * (quantity == &Load::traffic ? 0.5 : 2.5);
     for (TeamLoad* source : sources) {
       while (source->load.*quantity > layout_.team_mean.*quantity && can_send(*source)) {
         TeamLoad* destination = find_lightest_destination(*source, quantity, 0);
-        // Balancing is not urgent, so it moves about one full shard of a team at a time.
-        if (destination == nullptr || std::max(source->moving_bytes, destination->moving_bytes) >=
-                                          layout_.shard_limit.weight / 2) {
+        if (destination == nullptr ||
+            std::max(source->moving_bytes, destination->moving_bytes) >= max_moving_bytes) {
           break;
         }
         if (source->load.*quantity - destination->load.*quantity <= tolerance) break;

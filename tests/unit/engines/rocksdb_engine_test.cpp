@@ -60,23 +60,27 @@ class RocksDbCompaction : public testing::Test {
   std::shared_ptr<Engine> engine_ = open_engine();
 };
 
-TEST_F(RocksDbCompaction, LoadedRowsAreWrittenAboutOnce) {
+TEST_F(RocksDbCompaction, LoadedTablesNeedNoCompaction) {
   load_rows();
   const Bytes prefix = make_key(20'000);
   RangeLoader& loader = engine_->get_range_loader(0);
-  file_system_.take_work();
-  int64_t byte_count = 0;
+  std::vector<std::string> loaded_names;
   for (uint64_t number = 0; number < 40'000;) {
     KeyValueList rows;
-    while (rows.size() < 500)
-      rows.push_back({prefix + make_key(number++), random_.draw_bytes(100)});
-    byte_count += std::ssize(rows.get_encoded());
+    while (rows.size() < 500) rows.push_back({prefix + make_key(number++), Bytes(100, 'v')});
+    const std::vector<std::string> old_names = *file_system_.list_directory("engine");
     ASSERT_TRUE(loader.begin(prefix + "\xff").is_ok());
     ASSERT_TRUE(loader.add_rows(rows).is_ok());
     ASSERT_TRUE(loader.commit().is_ok());
+    std::ranges::set_difference(*file_system_.list_directory("engine"), old_names,
+                                std::back_inserter(loaded_names));
     finish_background_work();
   }
-  EXPECT_LT(file_system_.take_work().compacted_bytes, byte_count / 2);
+  ASSERT_EQ(loaded_names.size(), 80);
+  const auto is_rewritten = [this](const std::string& name) {
+    return device_.image.find("engine/" + name) == nullptr;
+  };
+  EXPECT_LE(std::ranges::count_if(loaded_names, is_rewritten), 8);
   EXPECT_EQ(read_all_rows(*engine_)->size(), 90'001);
 }
 
