@@ -68,7 +68,6 @@ CIRRUS_METRIC(log_known_committed_version, "Highest version that the log knows t
 CIRRUS_METRIC(log_disk_bytes, "Disk space of the log's segments")
 CIRRUS_METRIC(log_cache_bytes, "Memory of the cached stream entries")
 CIRRUS_METRIC(log_subscriber_count, "Open stream subscriptions")
-CIRRUS_METRIC(log_draft_count, "Drafts of records that wait for their order, and the reverse")
 CIRRUS_METRIC(log_records_total, "Appended records")
 CIRRUS_METRIC(log_syncs_total, "Durable writes")
 CIRRUS_METRIC(log_batches_sent_total, "Stream batches sent to subscribers")

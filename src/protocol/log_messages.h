@@ -24,10 +24,6 @@ struct LogRecord {
   CIRRUS_FIELDS((1, previous_version), (2, version), (3, known_committed_version), (4, payloads));
 };
 
-// Identifies a RecordDraft within its generation.
-using DraftId = uint64_t;
-inline constexpr DraftId kNoDraft = 0;
-
 // One-way, from a commit proxy. Records of different proxies arrive in any order, and the log
 // appends them in chain order. A fenced log discards them. A duplicate is ignored.
 struct AppendMessage {
@@ -35,19 +31,13 @@ struct AppendMessage {
 
   LogRecord record;
   bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
-  DraftId replaced_draft = kNoDraft;
-  CIRRUS_FIELDS((1, record), (2, is_contended), (3, replaced_draft));
-};
-
-struct DurableReply {
-  Version version = 0;  // Of the awaited record.
-  CIRRUS_FIELDS((1, version));
+  CIRRUS_FIELDS((1, record), (2, is_contended));
 };
 
 // Replies once the log has made `version` durable, which may be never.
 struct AwaitDurableRequest {
   static constexpr rpc::MessageSpec kSpec{"log.await_durable"};
-  using Reply = DurableReply;
+  using Reply = rpc::Empty;
 
   Version version = 0;
   CIRRUS_FIELDS((1, version));

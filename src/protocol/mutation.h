@@ -67,11 +67,6 @@ void apply_atomic_operation_in_place(MutationType type, std::optional<Bytes>& va
 // Checks a client's mutation: its type, its sizes, its range and its versionstamp offset.
 Status check_mutation(const MutationView& mutation);
 
-inline bool is_versionstamped(MutationType type) {
-  return type == MutationType::set_versionstamped_key ||
-         type == MutationType::set_versionstamped_value;
-}
-
 // The commit version (8 bytes) and the index within the batch (2 bytes), both big-endian.
 inline constexpr size_t kVersionstampBytes = 10;
 Bytes make_versionstamp(Version version, uint16_t batch_index);

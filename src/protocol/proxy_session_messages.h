@@ -5,13 +5,12 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/log_messages.h"
 #include "protocol/metadata.h"
 #include "protocol/resolver_messages.h"
 
 namespace cirrus {
 
-// One link of the version chain. No later version commits until the logs have this one.
+// One link of the version chain. No later version commits until a proxy has logged this one.
 struct VersionGrant {
   Version previous_version = 0;
   Version version = 0;
@@ -31,9 +30,7 @@ struct BatchGrant {
   static constexpr uint32_t kVariantNumber = 2;
   VersionGrant grant;
   std::vector<Rejection> rejections;
-  // If set, the logs complete the batch's draft. Otherwise the proxy must append its record.
-  bool is_draft_ordered = false;
-  CIRRUS_FIELDS((1, grant), (2, rejections), (3, is_draft_ordered));
+  CIRRUS_FIELDS((1, grant), (2, rejections));
 };
 
 // A version without transactions, which the sequencer has started by itself.
@@ -104,12 +101,7 @@ struct SubmitBatchMessage {
   uint32_t proxy_index = 0;
   PackedList<SubmittedTransaction> transactions;  // By batch index.
   bool is_contended = false;                      // Whether many transactions are waiting for keys.
-  // The draft that the proxy has sent to the logs, and the metadata that has admitted and routed
-  // it.
-  DraftId draft = kNoDraft;
-  MetadataVersion metadata_version = 0;
-  CIRRUS_FIELDS((1, proxy_index), (2, transactions), (3, is_contended), (4, draft),
-                (5, metadata_version));
+  CIRRUS_FIELDS((1, proxy_index), (2, transactions), (3, is_contended));
 };
 
 }  // namespace cirrus

@@ -6,7 +6,6 @@
 #include "protocol/coordinator_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/metadata_snapshot.h"
-#include "protocol/record_draft.h"
 #include "protocol/storage_messages.h"
 #include "protocol/tenant_messages.h"
 #include "protocol/view_messages.h"
@@ -35,12 +34,13 @@ void check_selected_message(uint8_t selector, BytesView input) {
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   using namespace cirrus;
   if (size == 0) return 0;
-  check_selected_message<
-      CommitRequest, LocateRequest, LocateReply, FindTenantReply, GetValueRequest, GetRangeRequest,
-      GetRangeReply, FindOutcomeRequest, WatchRequest, EstimateSizeRequest, ChangeTenantsRequest,
-      ListTenantsReply, ConfigureRequest, ControllerStatus, ClientView, ClusterView,
-      HeartbeatMessage, RecruitRoleRequest, RecruitLogRequest, VoteRequest, RegisterState,
-      ElectionState, AppendMessage, StreamBatch, MutationList, MetadataStreamEntry, SnapshotPart,
-      std::optional<Error>, StageDraftRequest, OrderDraftsMessage>(data[0], {data + 1, size - 1});
+  check_selected_message<CommitRequest, LocateRequest, LocateReply, FindTenantReply,
+                         GetValueRequest, GetRangeRequest, GetRangeReply, FindOutcomeRequest,
+                         WatchRequest, EstimateSizeRequest, ChangeTenantsRequest, ListTenantsReply,
+                         ConfigureRequest, ControllerStatus, ClientView, ClusterView,
+                         HeartbeatMessage, RecruitRoleRequest, RecruitLogRequest, VoteRequest,
+                         RegisterState, ElectionState, AppendMessage, StreamBatch, MutationList,
+                         MetadataStreamEntry, SnapshotPart, std::optional<Error>>(
+      data[0], {data + 1, size - 1});
   return 0;
 }

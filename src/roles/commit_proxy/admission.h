@@ -12,6 +12,8 @@ class Admission {
  public:
   Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant);
 
+  const Metadata& get_metadata() const { return metadata_; }
+
   // Checks the state of the tenant and of the disks.
   Status check_permission(const CommitRequest& request, const RequestSummary& summary) const;
 

@@ -44,32 +44,20 @@ Batch::Batch(std::vector<Commit> commits, const Admission& admission,
   }
 }
 
-bool Batch::write_draft(Admission admission, Version min_version, RecordBuilder& record) const {
-  for (uint16_t index = 0; const auto& [id, request, summary] : submitted_) {
-    if (!admission.admit_transaction(request, summary).is_ok() ||
-        !record.add_commit(request, index++, {min_version, request.expiry_version})) {
-      CIRRUS_PROBE("the record of a batch depends on its version");
-      return false;
-    }
-  }
-  return true;
-}
-
 BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
-                                 RecordBuilder& record) {
+                                 TenantId outcome_bucket, RecordBuilder& record) {
   const Version version = event.grant.version;
+  const RangeMap<Shard>& shards = admission.get_metadata().get_shards();
   std::vector<Verdict> verdicts(submitted_.size(), Verdict::accepted);
   for (const auto& [index, verdict] : event.rejections) verdicts.at(index) = verdict;
 
   BatchDecision decision;
   decision.answers.reserve(get_commit_count());
+  Bytes outcomes;
   for (size_t position = 0; position < submitted_.size(); ++position) {
     const auto index = static_cast<uint16_t>(position);
     auto& [id, request, summary] = submitted_[index];
-    // The logs apply an ordered draft whatever this proxy has learned since.
-    const Status status =
-        event.is_draft_ordered ? Status() : admission.admit_transaction(request, summary);
-    if (!status.is_ok()) {
+    if (const Status status = admission.admit_transaction(request, summary); !status.is_ok()) {
       CIRRUS_PROBE("a submitted commit is refused at its version");
       decision.answers.push_back({id, status.get_error()});
     } else if (verdicts[index] == Verdict::conflict) {
@@ -77,13 +65,21 @@ BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
     } else if (verdicts[index] != Verdict::accepted) {
       decision.answers.push_back({id, make_verdict_error(verdicts[index], request, version)});
     } else {
-      if (!event.is_draft_ordered) record.add_commit(request, index, {version, version});
+      if (summary.has_versionstamps) {
+        substitute_versionstamps(request.mutations, make_versionstamp(version, index));
+      }
+      record.add_transaction(shards, request.tenant, request.mutations);
+      Writer(outcomes).write_fixed(OutcomeEntry{request.id.client, request.id.sequence, index});
       decision.answers.push_back({id, CommitReply{version, index}});
       ++decision.accepted_count;
     }
   }
   for (const Commit& commit : withheld_) {
     decision.answers.push_back({commit.id, make_withheld_error(commit, admission)});
+  }
+  if (!outcomes.empty()) {
+    const Bytes key = make_outcome_key(outcome_bucket, version);
+    record.add_mutation(shards.find(key).value, {MutationType::set, key, outcomes});
   }
   return decision;
 }

@@ -43,14 +43,12 @@ class Batch {
   // resolvers, and so abort the clears that are meant to end a refusal of growth.
   Batch(std::vector<Commit> commits, const Admission& admission, SubmitBatchMessage& submission);
 
-  // Adds every submitted commit to `record`, for any version from `min_version` at which it has not
-  // expired. Returns false if no such draft exists.
-  bool write_draft(Admission admission, Version min_version, RecordBuilder& record) const;
-
-  // Adds the accepted commits to `record`, unless the grant has ordered the draft.
+  // Adds the accepted commits and their outcome record to `record`.
   // Requires: `admission` has the metadata of the granted version.
-  BatchDecision apply_grant(const BatchGrant& event, Admission admission, RecordBuilder& record);
+  BatchDecision apply_grant(const BatchGrant& event, Admission admission, TenantId outcome_bucket,
+                            RecordBuilder& record);
 
+  // Requires: the batch has not been sent to any log.
   void abort(const Error& error, std::vector<Answer>& answers) const;
 
   size_t get_commit_count() const { return submitted_.size() + withheld_.size(); }

@@ -153,53 +153,37 @@ class CommitProxy final : public Role {
     context_.transport.send(layout_.roles.sequencer.get_endpoint(),
                             state_.submit_batch(std::move(commits), charges.byte_count,
                                                 *context_.views.get(), get_time()));
-    send_output();
   }
 
   // With several groups, each read version would have to ask all of them.
   bool should_ask_logs() const {
-    return layout_.generation.log_groups.size() == 1 && state_.is_sequencer_remote();
+    return layout_.generation.log_groups.size() == 1 &&
+           layout_.roles.sequencer.node.id != context_.node.id;
   }
 
   // Saves the hop through the sequencer, whose notice still answers the batch if a call fails.
-  void ask_logs(const auto& request) {
-    std::vector<rpc::Call<DurableReply>> calls;
+  Task<> await_logs(Version version) {
+    std::vector<rpc::Call<rpc::Empty>> calls;
     for (const RoleInstance& log : layout_.generation.log_groups.front().replicas) {
-      calls.push_back(context_.transport.call(log.get_endpoint(), request));
+      calls.push_back(context_.transport.call(log.get_endpoint(), AwaitDurableRequest{version}));
     }
-    tasks_.spawn(await_logs(std::move(calls)));
-  }
-
-  Task<> await_logs(std::vector<rpc::Call<DurableReply>> calls) {
-    Version version = 0;
-    for (rpc::Call<DurableReply>& call : calls) {
-      const Result<DurableReply> acknowledgment = co_await call;
+    for (rpc::Call<rpc::Empty>& call : calls) {
+      const Result<rpc::Empty> acknowledgment = co_await call;
       if (!acknowledgment.is_ok()) co_return;
-      version = acknowledgment->version;
     }
     state_.record_commit(version, get_time());
     send_output();
     changed_.notify_all();
   }
 
-  void send_to_group(size_t group_index, const auto& message) {
-    for (const RoleInstance& log : layout_.generation.log_groups[group_index].replicas) {
-      context_.transport.send(log.get_endpoint(), message);
-    }
-  }
-
-  void send_drafts(const std::vector<StageDraftRequest>& requests) {
-    if (should_ask_logs()) return ask_logs(requests.front());
-    for (size_t index = 0; index < requests.size(); ++index) send_to_group(index, requests[index]);
-  }
-
   void send_output() {
     const ProxyOutput output = state_.take_output();
-    if (state_.is_cluster_contended()) context_.runtime.request_polling();
-    for (const auto& requests : output.drafts) send_drafts(requests);
     for (const auto& [group_index, message, is_awaited] : output.appends) {
-      send_to_group(group_index, message);
-      if (is_awaited && should_ask_logs()) ask_logs(AwaitDurableRequest{message.record.version});
+      if (message.is_contended) context_.runtime.request_polling();
+      for (const RoleInstance& log : layout_.generation.log_groups[group_index].replicas) {
+        context_.transport.send(log.get_endpoint(), message);
+      }
+      if (is_awaited && should_ask_logs()) tasks_.spawn(await_logs(message.record.version));
     }
     for (const auto& [id, result] : output.answers) {
       const auto position = open_commits_.find(id);

@@ -4,17 +4,11 @@
 
 namespace cirrus::commit_proxy {
 
-// The upper bits of a DraftId are the index of its proxy.
-constexpr int kDraftNumberBits = 48;
-
 ProxyState::ProxyState(const CommitProxyOptions& options, const GenerationLayout& layout,
                        uint32_t proxy_index)
     : options_(options),
       generation_(layout.generation),
       proxy_index_(proxy_index),
-      is_sequencer_remote_(layout.roles.sequencer.node.id !=
-                           layout.roles.commit_proxies.at(proxy_index).node.id),
-      last_draft_(DraftId{proxy_index} << kDraftNumberBits),
       pacer_(options.pacing, layout.roles.commit_proxies.size(), generation_.log_groups.size()),
       committed_version_(generation_.start_version) {
   if (proxy_index == 0) maintenance_.emplace(options);
@@ -41,27 +35,12 @@ Duration ProxyState::get_submit_delay(bool has_ready_commits, Instant now) const
 SubmitBatchMessage ProxyState::submit_batch(std::vector<Commit> commits, size_t work_bytes,
                                             const ClusterView& view, Instant now) {
   SubmitBatchMessage submission{.proxy_index = proxy_index_,
-                                .is_contended = conflicts_.is_contended(),
-                                .metadata_version = metadata_.get_version()};
+                                .is_contended = conflicts_.is_contended()};
   const Admission admission(metadata_, view, last_grant_);
-  Batch batch(std::move(commits), admission, submission);
-  submission.draft = stage_draft(batch, admission, now);
-  submitted_batches_.push_back({std::move(batch), work_bytes, now, submission.draft});
+  submitted_batches_.push_back({Batch(std::move(commits), admission, submission), work_bytes, now});
   open_bytes_ += work_bytes;
   pacer_.record_batch_start(now);
   return submission;
-}
-
-DraftId ProxyState::stage_draft(const Batch& batch, const Admission& admission, Instant now) {
-  if (!is_sequencer_remote_ || is_maintenance_due(now)) return kNoDraft;
-  RecordBuilder record = make_record();
-  if (!batch.write_draft(admission, get_min_next_version(), record)) return kNoDraft;
-  ++last_draft_;
-  std::vector<StageDraftRequest>& requests = output_.drafts.emplace_back();
-  for (RecordDraft& draft : std::move(record).take_drafts(generation_)) {
-    requests.push_back({last_draft_, committed_version_, std::move(draft)});
-  }
-  return last_draft_;
 }
 
 void ProxyState::apply_update(const SessionUpdate& update, const ClusterView& view, Instant now) {
@@ -70,7 +49,7 @@ void ProxyState::apply_update(const SessionUpdate& update, const ClusterView& vi
   if (const auto* batch = std::get_if<BatchGrant>(&update.event)) {
     apply_batch_grant(*batch, view, now);
   } else if (const auto* empty = std::get_if<EmptyGrant>(&update.event)) {
-    append_record(empty->grant, make_record());
+    append_record(empty->grant, {});
   } else if (const auto* delta = std::get_if<DeltaGrant>(&update.event)) {
     apply_delta_grant(*delta);
   } else if (const auto* release = std::get_if<RetryRelease>(&update.event)) {
@@ -87,33 +66,27 @@ void ProxyState::record_commit(Version version, Instant now) {
 
 void ProxyState::apply_batch_grant(const BatchGrant& event, const ClusterView& view, Instant now) {
   CIRRUS_ASSERT(!submitted_batches_.empty());
-  auto& [batch, work_bytes, submit_time, draft] = submitted_batches_.front();
+  auto& [batch, work_bytes, submit_time] = submitted_batches_.front();
   const Version version = event.grant.version;
-  RecordBuilder record = make_record();
-  if (!event.is_draft_ordered && is_maintenance_due(now)) {
+  RecordBuilder record;
+  if (maintenance_.has_value() && now >= maintenance_->get_due_time()) {
     maintenance_->write(metadata_, view.state, version, now, record);
   }
-  BatchDecision decision =
-      batch.apply_grant(event, Admission(metadata_, view, event.grant), record);
-  last_grant_ = event.grant;
-  if (!event.is_draft_ordered) {
-    append_record(event.grant, std::move(record));
-    for (GroupAppend& append : std::span(output_.appends).last(generation_.log_groups.size())) {
-      append.message.replaced_draft = draft;
-      append.is_awaited = draft == kNoDraft;
-    }
+  BatchDecision decision = batch.apply_grant(event, Admission(metadata_, view, event.grant),
+                                             get_outcome_bucket(proxy_index_), record);
+  append_record(event.grant, std::move(record));
+  for (GroupAppend& append : std::span(output_.appends).last(generation_.log_groups.size())) {
+    append.is_awaited = true;
   }
   conflicts_.add_batch(version, decision);
   resolution_durations_.record_duration(now - submit_time, batch.get_commit_count());
   logged_batches_.push_back({version, std::move(decision), work_bytes, submit_time, now});
   submitted_batches_.pop_front();
-  // The answers of the logs can overtake the grant.
-  answer_committed_batches(now);
 }
 
 void ProxyState::apply_delta_grant(const DeltaGrant& event) {
   if (event.writer_index != proxy_index_) return metadata_.apply(event.delta, event.grant.version);
-  RecordBuilder record = make_record();
+  RecordBuilder record;
   apply_and_write_delta(event, metadata_, record);
   append_record(event.grant, std::move(record));
 }
@@ -121,10 +94,10 @@ void ProxyState::apply_delta_grant(const DeltaGrant& event) {
 // The sequencer detects a lost append, because the committed version stalls.
 void ProxyState::append_record(const VersionGrant& grant, RecordBuilder record) {
   last_grant_ = grant;
-  std::vector<RecordDraft> drafts = std::move(record).take_drafts(generation_);
-  for (size_t index = 0; index < drafts.size(); ++index) {
+  std::vector<std::vector<StreamPayload>> payloads = record.take_payloads(generation_);
+  for (size_t index = 0; index < payloads.size(); ++index) {
     LogRecord group_record{grant.previous_version, grant.version, committed_version_,
-                           complete_draft(std::move(drafts[index]), grant.version, {})};
+                           std::move(payloads[index])};
     output_.appends.push_back({index, {std::move(group_record), grant.is_contended}});
   }
 }
@@ -145,13 +118,12 @@ void ProxyState::answer_committed_batches(Instant now) {
 }
 
 void ProxyState::close(const Error& error) {
-  const Error unknown_outcome{ErrorCode::request_dropped, {}};
   for (const SubmittedBatch& submitted : std::exchange(submitted_batches_, {})) {
-    submitted.batch.abort(submitted.draft == kNoDraft ? error : unknown_outcome, output_.answers);
+    submitted.batch.abort(error, output_.answers);
   }
   for (const LoggedBatch& batch : std::exchange(logged_batches_, {})) {
     for (const Answer& answer : batch.decision.answers) {
-      output_.answers.push_back({answer.id, unknown_outcome});
+      output_.answers.push_back({answer.id, Error{ErrorCode::request_dropped, {}}});
     }
   }
   conflicts_.answer_all();

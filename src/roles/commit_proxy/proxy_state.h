@@ -12,13 +12,11 @@ namespace cirrus::commit_proxy {
 struct GroupAppend {
   size_t group_index = 0;
   AppendMessage message;
-  bool is_awaited = false;  // Whether answers wait for its commit, and it replaces no draft.
+  bool is_awaited = false;  // Whether answers wait for its commit.
 };
 
 // What the caller must send. The order within each list matters.
 struct ProxyOutput {
-  // Each element has one request for each log group.
-  std::vector<std::vector<StageDraftRequest>> drafts;
   std::vector<GroupAppend> appends;
   std::vector<Answer> answers;
   // One for each call of submit_batch(), when that batch has committed.
@@ -26,7 +24,8 @@ struct ProxyOutput {
 };
 
 // The decisions of a commit proxy from the submission of a batch to its answers, without I/O. Each
-// commit gets exactly one answer. Call take_output() after each input.
+// commit gets exactly one answer. Call take_output() after apply_update(), record_commit() and
+// close().
 class ProxyState {
  public:
   ProxyState(const CommitProxyOptions& options, const GenerationLayout& layout,
@@ -36,9 +35,6 @@ class ProxyState {
 
   // `metadata` is that of the generation's start version.
   OpenProxySessionRequest open_session(Metadata metadata);
-
-  // Drafts and the answers of logs save hops only if the sequencer is on another node.
-  bool is_sequencer_remote() const { return is_sequencer_remote_; }
 
   void count_arrival() { pacer_.count_transactions(1); }
 
@@ -53,8 +49,7 @@ class ProxyState {
   // Requires: every log has made `version` durable.
   void record_commit(Version version, Instant now);
 
-  // Answers every commit; with `error` if no log has its record or its draft, and it has no
-  // conflict.
+  // Answers every commit; with `error` if it has reached no log and has no conflict.
   void close(const Error& error);
 
   ProxyOutput take_output() { return std::exchange(output_, {}); }
@@ -74,7 +69,6 @@ class ProxyState {
   Version get_min_next_version() const {
     return std::max(last_grant_.version, committed_version_) + 1;
   }
-  bool is_cluster_contended() const { return last_grant_.is_contended; }
   Version get_committed_version() const { return committed_version_; }
   // The session reports every commit through this version.
   Version get_watched_version() const { return watched_version_; }
@@ -85,7 +79,6 @@ class ProxyState {
     Batch batch;
     size_t work_bytes = 0;
     Instant submit_time;
-    DraftId draft = kNoDraft;
   };
 
   struct LoggedBatch {
@@ -96,11 +89,6 @@ class ProxyState {
     Instant grant_time;
   };
 
-  RecordBuilder make_record() const { return {metadata_, get_outcome_bucket(proxy_index_)}; }
-  DraftId stage_draft(const Batch& batch, const Admission& admission, Instant now);
-  bool is_maintenance_due(Instant now) const {
-    return maintenance_.has_value() && now >= maintenance_->get_due_time();
-  }
   void apply_batch_grant(const BatchGrant& event, const ClusterView& view, Instant now);
   void apply_delta_grant(const DeltaGrant& event);
   void append_record(const VersionGrant& grant, RecordBuilder record);
@@ -109,8 +97,6 @@ class ProxyState {
   CommitProxyOptions options_;
   Generation generation_;
   uint32_t proxy_index_;
-  bool is_sequencer_remote_;
-  DraftId last_draft_;
   BatchPacer pacer_;
   std::optional<Maintenance> maintenance_;  // Only in the first proxy.
   Metadata metadata_;                       // With every delta that the session has delivered.

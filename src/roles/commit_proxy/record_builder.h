@@ -1,59 +1,35 @@
 #pragma once
 
-#include <optional>
+#include <absl/container/btree_map.h>
+
 #include <vector>
 
-#include "base/hash_map.h"
+#include "protocol/log_messages.h"
 #include "protocol/metadata.h"
-#include "protocol/proxy_messages.h"
-#include "protocol/record_draft.h"
+#include "protocol/mutation.h"
 
 namespace cirrus::commit_proxy {
-
-// The versions, both included, at which a transaction may commit.
-struct VersionInterval {
-  Version first = 0;
-  Version last = 0;
-};
 
 // Collects the stream payloads of one version.
 class RecordBuilder {
  public:
-  RecordBuilder(const Metadata& metadata, TenantId outcome_bucket)
-      : metadata_(metadata), outcome_bucket_(outcome_bucket) {}
+  void add_payload(StreamId stream, BytesView payload) { payloads_[stream].append(payload); }
 
-  // These three must precede add_commit(). The keys of a mutation are absolute, and those of a
-  // range clear tenant-relative.
-  void add_payload(StreamId stream, BytesView payload) { drafts_[stream].payload.append(payload); }
+  // Appends a mutation with absolute keys to the teams of `shard`.
   void add_mutation(const Shard& shard, const MutationView& mutation);
-  void add_range_clear(TenantId tenant, const MutationView& clear);
 
-  // Routes the mutations, and lists the commit in the outcome record. Returns false, which leaves
-  // the builder unusable, if a versionstamped key has different shards within `versions`.
-  bool add_commit(const CommitRequest& request, uint16_t batch_index, VersionInterval versions);
+  // Routes the tenant-relative `mutations`. A range clear is clipped to each shard.
+  void add_transaction(const RangeMap<Shard>& shards, TenantId tenant,
+                       const MutationList& mutations);
 
-  // Returns the draft of each log group.
-  std::vector<RecordDraft> take_drafts(const Generation& generation) &&;
+  // Returns the payloads of each log group, and leaves the builder empty.
+  std::vector<std::vector<StreamPayload>> take_payloads(const Generation& generation);
 
  private:
-  struct OpenDraft : PayloadDraft {
-    std::optional<uint16_t> last_batch_index;
-  };
+  void reserve_payload(const RangeMap<Shard>& shards, TenantId tenant,
+                       const MutationList& mutations);
 
-  const Shard& find_shard(BytesView key) const { return metadata_.get_shards().find(key).value; }
-  // The result is valid until the next call.
-  BytesView make_key(BytesView relative_key);
-  bool add_versionstamped(const MutationView& mutation, VersionInterval versions);
-  void reserve_payload(const MutationList& mutations);
-  // Returns the draft of `team`, whose last span is then that of the current commit.
-  OpenDraft& open_span(TeamId team);
-
-  const Metadata& metadata_;
-  TenantId outcome_bucket_;
-  HashMap<StreamId, OpenDraft> drafts_;
-  Bytes outcomes_;
-  // Of the commit that is being added.
-  std::optional<uint16_t> batch_index_;
+  absl::btree_map<StreamId, Bytes> payloads_;
   Bytes key_buffer_;
 };
 

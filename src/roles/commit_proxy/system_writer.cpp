@@ -23,10 +23,11 @@ void apply_and_write_delta(const DeltaGrant& event, Metadata& metadata, RecordBu
                         {MutationType::control, {}, serialize(entry.control)});
   }
   // An empty tenant may still have reserved keys, such as its metadata version.
+  MutationList clear;
+  clear.push_back({MutationType::clear_range, kUserKeyEnd, kRelativeKeyEnd});
   for (const MetadataChange& change : event.delta.changes) {
     if (const auto* removal = std::get_if<RemoveTenant>(&change)) {
-      record.add_range_clear(removal->tenant,
-                             {MutationType::clear_range, kUserKeyEnd, kRelativeKeyEnd});
+      record.add_transaction(metadata.get_shards(), removal->tenant, clear);
     }
   }
 }

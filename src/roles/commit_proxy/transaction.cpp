@@ -22,6 +22,11 @@ Status check_ranges(const KeyRangeList& ranges, size_t& key_bytes) {
   return {};
 }
 
+bool is_versionstamped(MutationType type) {
+  return type == MutationType::set_versionstamped_key ||
+         type == MutationType::set_versionstamped_value;
+}
+
 }  // namespace
 
 Result<RequestSummary> validate_request(const CommitRequest& request,
@@ -41,6 +46,7 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
   for (const MutationView& mutation : request.mutations) {
     CIRRUS_RETURN_IF_ERROR(check_mutation(mutation));
     content_bytes += mutation.key.size() + mutation.value.size();
+    summary.has_versionstamps |= is_versionstamped(mutation.type);
     if (mutation.type == MutationType::clear_range) ++summary.range_clear_count;
     if (mutation.type == MutationType::set_versionstamped_key) ++summary.versionstamped_key_count;
     summary.can_grow |= can_grow(mutation.type);
@@ -51,6 +57,22 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
                       kMaxTransactionBytes);
   }
   return summary;
+}
+
+void substitute_versionstamps(MutationList& mutations, BytesView versionstamp) {
+  const MutationList original = std::exchange(mutations, {});
+  mutations.reserve_bytes(original.get_byte_size());
+  for (const MutationView& mutation : original) {
+    if (mutation.type == MutationType::set_versionstamped_key) {
+      mutations.push_back(
+          {MutationType::set, substitute_versionstamp(mutation.key, versionstamp), mutation.value});
+    } else if (mutation.type == MutationType::set_versionstamped_value) {
+      mutations.push_back(
+          {MutationType::set, mutation.key, substitute_versionstamp(mutation.value, versionstamp)});
+    } else {
+      mutations.push_back(mutation);
+    }
+  }
 }
 
 Error make_expiry_error(const CommitRequest& request, Version version) {

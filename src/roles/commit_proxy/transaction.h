@@ -11,6 +11,7 @@ namespace cirrus::commit_proxy {
 struct RequestSummary {
   uint32_t range_clear_count = 0;
   uint32_t versionstamped_key_count = 0;
+  bool has_versionstamps = false;
   bool can_grow = false;  // False if every mutation only removes data.
   // Whether the reduction has covered the versionstamped keys with write conflict ranges.
   bool are_versionstamped_keys_listed = false;
@@ -35,6 +36,9 @@ struct Transaction {
 };
 
 using TransactionPointer = std::unique_ptr<Transaction>;
+
+// Turns each versionstamped mutation into a `set`.
+void substitute_versionstamps(MutationList& mutations, BytesView versionstamp);
 
 Error make_expiry_error(const CommitRequest& request, Version version);
 

@@ -24,12 +24,9 @@ LogServer::LogServer(RoleContext context, const LogOptions& options, LogId id,
       store_(std::move(store)),
       reorder_buffer_(options.max_reorder_bytes),
       subscriptions_(context.runtime, options, *store_),
-      reply_tasks_(context.runtime.get_scheduler()),
       service_(context.transport, id.service),
       open_tasks_(context.runtime.get_scheduler()) {
   service_.add_handler(this, &LogServer::handle_append);
-  service_.add_handler(this, &LogServer::handle_stage_draft);
-  service_.add_handler(this, &LogServer::handle_order_drafts);
   service_.add_handler(this, &LogServer::handle_await_durable);
   service_.add_handler(this, &LogServer::handle_confirm_open);
   service_.add_handler(this, &LogServer::handle_fence);
@@ -44,8 +41,6 @@ LogServer::LogServer(RoleContext context, const LogOptions& options, LogId id,
 
 void LogServer::fence() {
   open_tasks_.cancel_all();
-  drafts_.clear();
-  draft_responders_.clear();
   reorder_buffer_.clear();
   if (store_->is_closed()) return;
   store_->close();
@@ -59,12 +54,6 @@ void LogServer::handle_append(AppendMessage message) {
   if (store_->is_closed() || record.previous_version < store_->get_last_version() ||
       record.version <= record.previous_version) {
     return;
-  }
-  drafts_.remove_draft(message.replaced_draft);
-  if (const auto entry = draft_responders_.find(message.replaced_draft);
-      entry != draft_responders_.end()) {
-    handle_await_durable({record.version}, std::move(entry->second));
-    draft_responders_.erase(entry);
   }
   ++record_count_;
   is_contended_ = message.is_contended;
@@ -87,34 +76,10 @@ void LogServer::handle_append(AppendMessage message) {
   }
 }
 
-void LogServer::handle_stage_draft(StageDraftRequest request,
-                                   rpc::Responder<DurableReply> responder) {
-  if (store_->is_closed()) return responder.fail(make_fenced_error());
-  if (const Status status = check_draft(request.draft); !status.is_ok())
-    return responder.fail(status.get_error());
-  draft_responders_.emplace(request.id, std::move(responder));
-  if (auto joined = drafts_.add_draft(std::move(request))) {
-    CIRRUS_PROBE("a draft reaches a log after its order");
-    handle_append(*std::move(joined));
-  }
-}
-
-void LogServer::handle_order_drafts(OrderDraftsMessage message) {
-  for (DraftOrder& order : message.orders) {
-    if (store_->is_closed()) return;
-    if (auto joined = drafts_.add_order(std::move(order))) handle_append(*std::move(joined));
-  }
-}
-
-void LogServer::handle_await_durable(const AwaitDurableRequest& request,
-                                     rpc::Responder<DurableReply> responder) {
+Task<Result<rpc::Empty>> LogServer::handle_await_durable(AwaitDurableRequest request) {
   awaited_version_ = std::max(awaited_version_, request.version);
-  reply_tasks_.spawn(reply_when_durable(request.version, std::move(responder)));
-}
-
-Task<> LogServer::reply_when_durable(Version version, rpc::Responder<DurableReply> responder) {
-  co_await store_->wait_until_durable(version);
-  responder.reply({version});
+  co_await store_->wait_until_durable(request.version);
+  co_return rpc::Empty{};
 }
 
 Result<ConfirmOpenReply> LogServer::handle_confirm_open(const ConfirmOpenRequest& /*request*/) {
@@ -158,7 +123,7 @@ void LogServer::send_durable_version(const rpc::Endpoint& sequencer) {
 
 // Under contention, retries wait until the sequencer announces the commits of other proxies.
 Duration LogServer::get_report_interval() const {
-  if (group_count_ == 1 && awaited_version_ >= store_->get_durable_version() && !is_contended_) {
+  if (awaited_version_ >= store_->get_durable_version() && !is_contended_) {
     return options_.max_report_interval;
   }
   return std::min(options_.report_interval_per_group * static_cast<int64_t>(group_count_ - 1),
@@ -265,7 +230,6 @@ std::vector<Metric> LogServer::get_metrics() const {
       make_metric("disk_bytes", store_->get_disk_byte_count()),
       make_metric("cache_bytes", store_->get_cache().get_byte_count()),
       make_metric("subscriber_count", subscriptions_.get_subscriber_count()),
-      make_metric("draft_count", drafts_.get_entry_count()),
       make_metric("records_total", record_count_),
       make_metric("syncs_total", store_->get_sync_count()),
       make_metric("batches_sent_total", subscriptions_.get_batch_count()),

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "cluster/role.h"
-#include "roles/log/draft_table.h"
 #include "roles/log/reorder_buffer.h"
 #include "roles/log/subscriptions.h"
 #include "rpc/service.h"
@@ -41,16 +40,12 @@ class LogServer final : public Role {
 
  private:
   void handle_append(AppendMessage message);
-  void handle_stage_draft(StageDraftRequest request, rpc::Responder<DurableReply> responder);
-  void handle_order_drafts(OrderDraftsMessage message);
-  void handle_await_durable(const AwaitDurableRequest& request,
-                            rpc::Responder<DurableReply> responder);
+  Task<Result<rpc::Empty>> handle_await_durable(AwaitDurableRequest request);
   Result<ConfirmOpenReply> handle_confirm_open(const ConfirmOpenRequest& request);
   Task<Result<FenceReply>> handle_fence(FenceRequest request);
   void handle_trim(const TrimMessage& message);
   Task<Result<EntryPage>> handle_read_tail(ReadTailRequest request);
 
-  Task<> reply_when_durable(Version version, rpc::Responder<DurableReply> responder);
   Error make_fenced_error() const;
   void set_failure(std::optional<Error>& slot, std::optional<Error> failure);
 
@@ -66,8 +61,6 @@ class LogServer final : public Role {
   bool has_restarted_;
   size_t group_count_;
   std::unique_ptr<LogStore> store_;
-  DraftTable drafts_;
-  HashMap<DraftId, rpc::Responder<DurableReply>> draft_responders_;
   ReorderBuffer reorder_buffer_;
   Subscriptions subscriptions_;
 
@@ -75,10 +68,9 @@ class LogServer final : public Role {
   std::optional<Error> sequencer_failure_;
   Condition gap_opened_;
   uint64_t record_count_ = 0;
-  Version awaited_version_ = 0;  // The highest that a proxy has asked about.
+  Version awaited_version_ = 0;  // The highest of any AwaitDurableRequest.
   bool is_contended_ = false;
 
-  TaskGroup reply_tasks_;
   rpc::Service service_;
   TaskGroup open_tasks_;  // Cancelled by fence().
 };

@@ -1,7 +1,5 @@
 #include "roles/sequencer/sequencer.h"
 
-#include <algorithm>
-#include <iterator>
 #include <map>
 
 #include "cluster/health_reporter.h"
@@ -55,7 +53,7 @@ class Sequencer final : public Role {
   Task<> run() {
     co_await context_.views.wait_for_generation(layout_.generation.id);
     state_.record_publication(get_time());
-    co_await race(run_timers(), collect_verdicts(), send_orders(), balance_resolvers(),
+    co_await race(run_timers(), collect_verdicts(), balance_resolvers(),
                   health_.wait_for_failure());
     for (std::optional<Session>& session : sessions_) {
       if (session.has_value()) session->fail(make_ended_error());
@@ -85,22 +83,6 @@ class Sequencer final : public Role {
       }
       state_.apply_verdicts(replies);
       send_output();
-    }
-  }
-
-  // The first message is empty, and opens the connections before a commit needs them.
-  Task<> send_orders() {
-    const std::vector<LogGroup>& groups = layout_.generation.log_groups;
-    const Duration interval = std::min(options_.order_interval_per_group * (std::ssize(groups) - 1),
-                                       options_.max_order_interval);
-    while (true) {
-      const OrderDraftsMessage message{std::exchange(unsent_orders_, {})};
-      for (const LogGroup& group : groups) {
-        for (const RoleInstance& log : group.replicas)
-          context_.transport.send(log.get_endpoint(), message);
-      }
-      if (interval > 0s) co_await sleep_for(interval);
-      while (unsent_orders_.empty()) co_await has_orders_.wait();
     }
   }
 
@@ -182,8 +164,6 @@ class Sequencer final : public Role {
     SequencerOutput output = state_.take_output();
     if (health_.has_failed()) return;
     if (state_.is_contended(get_time())) context_.runtime.request_polling();
-    std::ranges::move(output.orders, std::back_inserter(unsent_orders_));
-    if (!output.orders.empty()) has_orders_.notify_all();
     for (const AddressedUpdate& update : output.updates) send_update(update);
     for (const auto& requests : output.resolve_requests) call_resolvers(requests);
     for (PendingRetry& retry : output.retries) tasks_.spawn(await_retry(std::move(retry)));
@@ -220,8 +200,6 @@ class Sequencer final : public Role {
   ProposalId last_proposal_id_ = 0;
   std::deque<rpc::Call<ResolveReply>> resolve_calls_;  // By version, then by resolver index.
   Condition has_resolve_calls_;
-  std::vector<DraftOrder> unsent_orders_;
-  Condition has_orders_;
   Instant awaited_deadline_;
   Condition deadline_advanced_;
   TaskGroup tasks_;

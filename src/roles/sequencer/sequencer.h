@@ -12,10 +12,6 @@ struct SequencerOptions {
   // An empty batch follows a commit after this delay unless another batch does, so that the logs
   // and their readers learn the committed version.
   Duration follow_up_delay = 3ms;
-  // The orders of drafts go to every log, so each log group beyond the first adds this interval
-  // between their messages, up to the maximum.
-  Duration order_interval_per_group = 250us;
-  Duration max_order_interval = 1ms;
   // The generation fails if granted versions make no progress for this long, not counting the time
   // in which all replicas of a log group wait for their disks.
   Duration stall_timeout = 2s;

@@ -116,14 +116,13 @@ void SequencerState::start_batch(BatchKind kind, SubmitBatchMessage submission, 
   for (ResolveRequest& request : output_.resolve_requests.back()) {
     request.has_unlisted_writes = std::ranges::any_of(delta.changes, can_change_rows);
   }
-  const bool is_draft_current = submission.metadata_version == *metadata_version_;
-  unresolved_batches_.push_back({chain_.get_open_batches().back(), grant, std::move(resolution),
-                                 std::move(delta), is_draft_current ? submission.draft : kNoDraft});
+  unresolved_batches_.push_back(
+      {chain_.get_open_batches().back(), grant, std::move(resolution), std::move(delta)});
 }
 
 // A delta needs no verdict, but must not overtake the grant of an earlier version.
 void SequencerState::apply_verdicts(const std::vector<ResolveReply>& replies) {
-  auto& [batch, grant, resolution, delta, draft] = unresolved_batches_.front();
+  auto& [batch, grant, resolution, delta] = unresolved_batches_.front();
   grant.is_growth_paused = !logs_short_of_space_.empty();
   if (batch.kind == BatchKind::empty) {
     send_event(batch.proxy_index, EmptyGrant{grant});
@@ -131,14 +130,7 @@ void SequencerState::apply_verdicts(const std::vector<ResolveReply>& replies) {
     send_event(std::nullopt, DeltaGrant{grant, std::move(delta), batch.proxy_index});
   } else {
     BatchVerdicts verdicts = resolution.merge_replies(replies);
-    const bool is_draft_ordered = draft != kNoDraft && !grant.is_growth_paused;
-    if (is_draft_ordered) {
-      output_.orders.push_back({draft, grant.previous_version, grant.version,
-                                chain_.get_committed_version(), verdicts.rejections,
-                                grant.is_contended});
-    }
-    send_event(batch.proxy_index,
-               BatchGrant{grant, std::move(verdicts.rejections), is_draft_ordered});
+    send_event(batch.proxy_index, BatchGrant{grant, std::move(verdicts.rejections)});
     for (Retry& retry : verdicts.retries) {
       output_.retries.push_back({batch.proxy_index, batch.version, std::move(retry)});
     }

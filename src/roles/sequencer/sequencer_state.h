@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/record_draft.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/sequencer/resolution.h"
 #include "roles/sequencer/sequencer.h"
@@ -39,7 +38,6 @@ struct SequencerFailure {
 struct SequencerOutput {
   // Each element has one request for each resolver; answer it with apply_verdicts(), in order.
   std::vector<std::vector<ResolveRequest>> resolve_requests;
-  std::vector<DraftOrder> orders;  // For every log.
   std::vector<AddressedUpdate> updates;
   std::vector<PendingRetry> retries;  // Answer each with release_retry().
   std::vector<ProposalResult> proposal_results;
@@ -100,7 +98,6 @@ class SequencerState {
     VersionGrant grant;
     Resolution resolution;
     MetadataDelta delta;
-    DraftId draft = kNoDraft;  // Only one that is valid at the version.
   };
 
   void start_if_ready(Instant now);

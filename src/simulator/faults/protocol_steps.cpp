@@ -2,7 +2,6 @@
 
 #include "protocol/coordinator_messages.h"
 #include "protocol/log_messages.h"
-#include "protocol/record_draft.h"
 #include "protocol/sequencer_messages.h"
 #include "protocol/shard_messages.h"
 #include "roles/storage/transfer/transfer_messages.h"
@@ -35,8 +34,6 @@ void subscribe_to_steps(MessageTap& tap,
   };
   tap.subscribe<FenceRequest>(TapPoint::reply_sent, report(ProtocolStep::fence_answered));
   tap.subscribe<AppendMessage>(TapPoint::request_received, report(ProtocolStep::append_received));
-  tap.subscribe<OrderDraftsMessage>(TapPoint::request_received,
-                                    report(ProtocolStep::append_received));
   tap.subscribe<ProposeDeltaRequest>(TapPoint::request_sent, report(ProtocolStep::delta_proposed));
   tap.subscribe<storage::FetchPageRequest>(TapPoint::request_sent,
                                            report(ProtocolStep::page_requested));

@@ -15,7 +15,6 @@ void randomize_pacing(Random& random, PacingOptions& options) {
 void randomize_options(Random& random, SequencerOptions& options) {
   if (random.draw_boolean(0.3)) options.idle_batch_interval = random.draw_duration(20ms, 200ms);
   if (random.draw_boolean(0.3)) options.follow_up_delay = random.draw_duration(100us, 20ms);
-  if (random.draw_boolean(0.3)) options.order_interval_per_group = random.draw_duration(0ms, 1ms);
   if (random.draw_boolean(0.7)) {
     options.balance_interval = random.draw_duration(300ms, 3s);
     options.min_balanced_transactions_per_second = 1;

@@ -4,7 +4,6 @@
 #include "protocol/log_messages.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/rate_limiter_messages.h"
-#include "protocol/record_draft.h"
 #include "protocol/resolver_messages.h"
 #include "protocol/storage_messages.h"
 
@@ -28,7 +27,6 @@ CpuModel make_calibrated_cpu_model() {
       {rpc::kMessageType<CommitRequest>, 6us},
       {rpc::kMessageType<ResolveRequest>, 70us},  // A batch of about 64 commits.
       {rpc::kMessageType<AppendMessage>, 3us},
-      {rpc::kMessageType<StageDraftRequest>, 3us},
       {rpc::kMessageType<HeartbeatMessage>, 10us},
       {rpc::kMessageType<ReportUsageRequest>, 45us},
   };

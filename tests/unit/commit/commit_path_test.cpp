@@ -193,11 +193,11 @@ TEST_F(CommitPath, UnreachableLogGivesUnknownOutcomeAndIsSuspected) {
   EXPECT_EQ(health.suspected_nodes, std::vector<NodeId>{logs[3]->node.id});
 }
 
-TEST_F(CommitPath, LostResolverFailsTheProxy) {
+TEST_F(CommitPath, LostResolverFailsTheProxyWithADefiniteError) {
   const CommitRequest request = make_commit({}, {"key"});
   const NodeId resolver = resolvers[1]->node.id;
   resolvers[1]->process.crash();
-  EXPECT_TRUE(commit(request).has_error(ErrorCode::request_dropped));
+  EXPECT_TRUE(commit(request).has_error(ErrorCode::generation_ended));
   EXPECT_TRUE(commit_proxies[0]->role->get_health().failure.has_value());
   const RoleHealth health = sequencer->role->get_health();
   EXPECT_TRUE(health.failure.has_value());
@@ -209,7 +209,7 @@ TEST_F(CommitPath, ProxyThatOnlyHearsTheSequencerFails) {
   world.get_network().partition_one_way({&commit_proxies[1]->process}, {&sequencer->process});
   const auto reply = start_call(*commit_proxies[1], request);
   ASSERT_TRUE(world.run_until([&] { return reply.is_ready(); }, 3s));
-  EXPECT_TRUE(reply.get_value().has_error(ErrorCode::request_dropped));
+  EXPECT_TRUE(reply.get_value().has_error(ErrorCode::generation_ended));
   EXPECT_EQ(commit_proxies[1]->role->get_health().suspected_nodes,
             std::vector<NodeId>{sequencer->node.id});
 }

@@ -10,10 +10,7 @@ TEST(ProxyState, ClosingGivesADefiniteErrorOnlyToCommitsThatReachedNoLog) {
   Metadata metadata;
   metadata.apply({0, {PutTeam{{kFirstTeamId}}, PutTenant{tenant}}}, 1);
   const ClusterView view;
-  ProxyState state({},
-                   {.generation = {.start_version = 10, .log_groups = {{}}},
-                    .roles = {.commit_proxies = {{}, {}}}},
-                   1);
+  ProxyState state({}, {.generation = {.start_version = 10, .log_groups = {{}}}}, 1);
   state.open_session(metadata);
   const auto make_commit = [&](RequestId id) { return Commit{id, {tenant.id}}; };
   state.submit_batch({make_commit(1), make_commit(2)}, 0, view, {});

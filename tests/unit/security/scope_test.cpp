@@ -6,7 +6,6 @@
 #include "protocol/coordinator_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/rate_limiter_messages.h"
-#include "protocol/record_draft.h"
 #include "protocol/sequencer_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
@@ -151,8 +150,7 @@ class Scope : public testing::Test {
     expect_denied<ReadRegisterRequest, VoteRequest, ConfirmBootRequest, WatchElectionRequest,
                   CampaignMessage>({node, kCoordinatorService});
     expect_denied<RecruitRoleRequest, RecruitLogRequest>({node, kNodeService});
-    expect_denied<AppendMessage, StageDraftRequest, OrderDraftsMessage, FenceRequest,
-                  ConfirmOpenRequest, TrimMessage, SubscribeRequest>(
+    expect_denied<AppendMessage, FenceRequest, ConfirmOpenRequest, TrimMessage, SubscribeRequest>(
         view_.get_generation().log_groups.front().replicas.front().get_endpoint());
     expect_denied<ProposeDeltaRequest, CommittedVersionRequest>(
         view_.transaction_roles.sequencer.get_endpoint());

@@ -28,7 +28,7 @@ TEST_P(CommitHopCount, IsThatOfTheLayoutWhetherBusyOrIdle) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, CommitHopCount,
-                         testing::Values(Layout{0, 0, 4}, Layout{3, 1, 5}, Layout{3, 2, 6}));
+                         testing::Values(Layout{0, 0, 4}, Layout{3, 1, 6}, Layout{3, 2, 7}));
 
 }  // namespace
 }  // namespace cirrus::simulator
