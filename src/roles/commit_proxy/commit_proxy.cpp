@@ -155,10 +155,12 @@ class CommitProxy final : public Role {
                                                 *context_.views.get(), get_time()));
   }
 
-  // With several groups, each read version would have to ask all of them.
+  // With several groups, each read version would have to ask all of them. A log that
+  // answers any proxy delays its reports, so only a sole proxy can rely on its local sequencer.
   bool should_ask_logs() const {
     return layout_.generation.log_groups.size() == 1 &&
-           layout_.roles.sequencer.node.id != context_.node.id;
+           (layout_.roles.commit_proxies.size() > 1 ||
+            layout_.roles.sequencer.node.id != context_.node.id);
   }
 
   // Saves the hop through the sequencer, whose notice still answers the batch if a call fails.
