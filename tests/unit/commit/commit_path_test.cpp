@@ -204,6 +204,15 @@ TEST_F(CommitPath, LostResolverFailsTheProxyWithADefiniteError) {
   EXPECT_EQ(health.suspected_nodes, std::vector<NodeId>{resolver});
 }
 
+TEST_F(CommitPath, ReadVersionRequestHasALimitOfFirstReads) {
+  ReadVersionRequest request;
+  const FirstRead read{tenant.id, {"a", "b"}};
+  for (size_t count = 0; count < kMaxFirstReadCount; ++count) request.first_reads.push_back(read);
+  EXPECT_EQ(call(*read_version_proxy, request)->last_writes.versions.size(), kMaxFirstReadCount);
+  request.first_reads.push_back(read);
+  EXPECT_TRUE(call(*read_version_proxy, request).has_error(ErrorCode::invalid_argument));
+}
+
 TEST_F(CommitPath, ProxyThatOnlyHearsTheSequencerFails) {
   const CommitRequest request = make_commit({}, {"key"});
   world.get_network().partition_one_way({&commit_proxies[1]->process}, {&sequencer->process});

@@ -99,6 +99,22 @@ TEST(LastWrite, IsAtLeastTheHandoverOfTheRange) {
   EXPECT_EQ(conflicts.find_last_write(read), 10);
 }
 
+TEST(LastWrite, IsAtLeastTheStartOfTheGeneration) {
+  ConflictSet conflicts(500, 1000, {});
+  conflicts.begin_batch(510, {{}, Bytes(kAbsoluteKeyEnd)});
+  EXPECT_EQ(conflicts.find_last_write({1, {"a", "z"}}), 500);
+}
+
+TEST(LastWrite, IncludesARangeClearBeforeTheScanHorizon) {
+  ConflictSet conflicts(0, 5 * kVersionsPerSecond, {});
+  KeyRangeList writes;
+  writes.push_back({"a", "z"});
+  conflicts.begin_batch(10, {{}, Bytes(kAbsoluteKeyEnd)});
+  conflicts.record_writes({.tenant = 1, .writes = {writes.get_encoded()}});
+  conflicts.begin_batch(kVersionsPerSecond, {{}, Bytes(kAbsoluteKeyEnd)});
+  EXPECT_EQ(conflicts.find_last_write({1, {"key", get_key_after("key")}}), 10);
+}
+
 TEST(LastWrite, ScansOfOneTenantExhaustOnlyItsOwnAllowance) {
   ConflictSet conflicts(0, 5 * kVersionsPerSecond, {});
   KeyRangeList writes;
