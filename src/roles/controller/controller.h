@@ -70,6 +70,8 @@ struct ControllerOptions {
   double proxy_packets_per_second = 4000;
   Duration proxy_sample_period = 1s;
   Duration proxy_retention = 600s;
+  // Likewise, the CPU time that a node with a commit proxy or the sequencer should use.
+  double commit_node_core_count = 0.7;
   Duration coordinator_replacement_timeout = 10s;
   Duration coordinator_removal_timeout = 30s;  // If no replacement exists.
   uint32_t max_listed_shard_count = 1000;

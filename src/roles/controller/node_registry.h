@@ -101,6 +101,8 @@ class NodeRegistry {
   void compare_speeds(const std::set<NodeId>& critical_nodes);
   const SpeedComparison& get_speeds() const { return speeds_; }
 
+  // The nodes that the CPU time of the commit proxies and the sequencer needs.
+  uint32_t get_commit_node_demand() const { return commit_cpu_demand_.get_node_count(); }
   const ProxyDemand& get_proxy_demand(RoleKind kind) const { return proxy_demands_.at(kind); }
   // Starts from the proxy counts that the previous controller chose.
   void adopt_proxy_counts(const ClusterView& view);
@@ -146,6 +148,7 @@ class NodeRegistry {
   void update_engine_speed(NodeRecord& record, Duration interval);
   static void update_disk_space(NodeRecord& record);
   void update_cpu_usage(NodeRecord& record) const;
+  void count_commit_cpu_time(const NodeRecord& record, const NodeReport& report);
   void count_proxy_packets(const NodeRecord& record, const NodeReport& report);
 
   const ControllerOptions& options_;
@@ -158,6 +161,7 @@ class NodeRegistry {
   // Further commit proxies cost a recovery, so a burst must not add any.
   std::map<RoleKind, ProxyDemand> proxy_demands_{{RoleKind::read_version_proxy, {options_, 2}},
                                                  {RoleKind::commit_proxy, {options_, 8}}};
+  ProxyDemand commit_cpu_demand_{options_, 2};
   SpeedComparison speeds_{options_};
   Duration clock_{};
   Duration last_registration_time_{};

@@ -41,10 +41,6 @@ uint32_t get_role_load(RoleKind kind) {
   return is_light ? kLightRoleLoad : kBusyRoleLoad;
 }
 
-bool needs_own_sequencer_node(const RoleCounts& counts) {
-  return counts.commit_proxies > kMaxCommitProxiesBesideSequencer;
-}
-
 uint32_t choose_count(uint32_t configured_count, uint32_t storage_node_count,
                       uint32_t storage_nodes_per_instance, uint32_t max_count) {
   if (configured_count != 0) return configured_count;
@@ -129,20 +125,25 @@ RoleCounts Placement::get_role_counts() const {
       .log_groups =
           choose_count(configuration_.log_group_count, storage_count, kStorageNodesPerLogGroup,
                        log_count / configuration_.replica_count)};
-  add_proxies_for_load(stateless_hosts.size(), counts);
+  add_proxies_for_load(stateless_hosts.size(), stateless_count, counts);
   return counts;
 }
 
-// Packets limit a machine, so only a proxy on a further machine helps.
-void Placement::add_proxies_for_load(uint32_t machine_count, RoleCounts& counts) const {
+// Packets limit a machine, so only a proxy on a further machine helps. CPU time limits each node.
+void Placement::add_proxies_for_load(uint32_t machine_count, uint32_t node_count,
+                                     RoleCounts& counts) const {
   const auto raise_count = [this](RoleKind kind, uint32_t max_count, uint32_t& count) {
-    count =
-        std::max(count, std::min(registry_.get_proxy_demand(kind).get_machine_count(), max_count));
+    count = std::max(count, std::min(registry_.get_proxy_demand(kind).get_node_count(), max_count));
   };
+  const uint32_t busy_node_count = registry_.get_commit_node_demand();
   if (configuration_.commit_proxy_count == 0) {
     raise_count(RoleKind::commit_proxy, machine_count / 3, counts.commit_proxies);
+    counts.commit_proxies =
+        std::max(counts.commit_proxies, std::min(busy_node_count - 1, node_count / 2));
   }
-  const uint32_t used_count = counts.commit_proxies + (needs_own_sequencer_node(counts) ? 1 : 0);
+  counts.has_sequencer_node = counts.commit_proxies > kMaxCommitProxiesBesideSequencer ||
+                              counts.commit_proxies < busy_node_count;
+  const uint32_t used_count = counts.commit_proxies + (counts.has_sequencer_node ? 1 : 0);
   if (configuration_.read_version_proxy_count == 0 && machine_count > used_count) {
     raise_count(RoleKind::read_version_proxy, machine_count - used_count,
                 counts.read_version_proxies);
@@ -161,7 +162,7 @@ Result<GenerationRoles> Placement::place_generation(Random& random) {
   CIRRUS_RETURN_IF_ERROR(place_stateless_roles(RoleKind::commit_proxy, counts.commit_proxies,
                                                random, stateless.commit_proxies));
   // Each of these roles would add two hops to a commit on a node of its own.
-  const Candidate& sequencer_node = needs_own_sequencer_node(counts)
+  const Candidate& sequencer_node = counts.has_sequencer_node
                                         ? *find_best_candidate(RoleKind::sequencer, {})
                                         : candidates_.at(stateless.commit_proxies.front().node.id);
   stateless.sequencer = assign_role(RoleKind::sequencer, sequencer_node, random);

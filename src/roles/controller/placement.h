@@ -15,6 +15,7 @@ struct RoleCounts {
   uint32_t read_version_proxies = 1;
   uint32_t resolvers = 1;
   uint32_t log_groups = 1;
+  bool has_sequencer_node = false;  // If not, the sequencer shares the first commit proxy's.
 };
 
 // The roles whose loss ends a generation.
@@ -91,7 +92,7 @@ class Placement {
     uint32_t* zone_load = nullptr;
   };
 
-  void add_proxies_for_load(uint32_t machine_count, RoleCounts& counts) const;
+  void add_proxies_for_load(uint32_t machine_count, uint32_t node_count, RoleCounts& counts) const;
   static PlacementCost compute_cost(RoleKind kind, const Candidate& candidate);
   const Candidate* find_best_candidate(RoleKind kind, const std::vector<RoleInstance>& group) const;
   RoleInstance assign_role(RoleKind kind, const Candidate& candidate, Random& random);

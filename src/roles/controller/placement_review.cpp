@@ -59,6 +59,15 @@ bool differs_from_needed_counts(const ClusterView& view, const RoleCounts& count
          is_different(counts.log_groups, view.get_generation().log_groups.size());
 }
 
+// The sequencer leaves the nodes of the proxies while they lack CPU time, and returns afterwards.
+bool should_move_sequencer(const TransactionRoles& current, const TransactionRoles& proposed,
+                           const RoleCounts& counts, uint32_t busy_node_count) {
+  const size_t proxy_count = current.commit_proxies.size();
+  if (!is_sequencer_apart(current))
+    return busy_node_count > proxy_count && is_sequencer_apart(proposed);
+  return !counts.has_sequencer_node && counts.commit_proxies == proxy_count;
+}
+
 }  // namespace
 
 bool PlacementReview::has_lost_replaceable_role(const ClusterView& view) const {
@@ -189,7 +198,8 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   }
 
   Placement proposed(registry_, view.state.configuration, controller_);
-  if (!proposed.place_generation(random_).is_ok()) return std::nullopt;
+  const Result<GenerationRoles> proposed_roles = proposed.place_generation(random_);
+  if (!proposed_roles.is_ok()) return std::nullopt;
   if (differs_from_configuration(view)) return Fault{"the configured role counts changed"};
 
   const Placement current = make_placement(view);
@@ -203,7 +213,11 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
     return fault;
   }
 
-  const bool is_resized = differs_from_needed_counts(view, proposed.get_role_counts());
+  const RoleCounts counts = proposed.get_role_counts();
+  const bool is_resized =
+      differs_from_needed_counts(view, counts) ||
+      should_move_sequencer(view.transaction_roles, proposed_roles->transaction_roles, counts,
+                            registry_.get_commit_node_demand());
   const bool is_as_healthy = proposed.get_cost().unfitness <= current.get_cost().unfitness &&
                              proposed.get_cost().penalty <= current.get_cost().penalty;
   const std::optional<std::string> slowness = describe_slow_node(registry_, view);

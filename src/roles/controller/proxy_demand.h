@@ -1,33 +1,39 @@
 #pragma once
 
+#include "protocol/cluster_state.h"
 #include "roles/controller/controller.h"
 
 namespace cirrus::controller {
 
-// The number of machines that the client packets of one kind of proxy need. It rises when several
-// consecutive samples exceed it, and falls only after it has long been more than twice too high.
+// The number of nodes that a load needs, such as the packets of one kind of proxy. It rises when
+// several consecutive samples exceed it, and falls only after it has long been more than twice too
+// high.
 class ProxyDemand {
  public:
   ProxyDemand(const ControllerOptions& options, uint32_t growth_sample_count)
       : options_(options), growth_sample_count_(growth_sample_count) {}
 
-  void count_packets(uint64_t packet_count) { packet_count_ += packet_count; }
+  // Adds work that would occupy one node for `seconds`.
+  void add_work(double seconds) { work_seconds_ += seconds; }
   void advance_clock(Duration now);
 
-  uint32_t get_machine_count() const { return machine_count_; }
-  void set_machine_count(uint32_t machine_count) { machine_count_ = machine_count; }
+  uint32_t get_node_count() const { return node_count_; }
+  void set_node_count(uint32_t node_count) { node_count_ = node_count; }
 
  private:
-  // `load` is in machines.
+  // `load` is in nodes.
   void record_sample(double load);
 
   const ControllerOptions& options_;
   uint32_t growth_sample_count_;
-  uint32_t machine_count_ = 1;
-  uint64_t packet_count_ = 0;
+  uint32_t node_count_ = 1;
+  double work_seconds_ = 0;
   Duration sample_time_{};
-  std::vector<double> excess_loads_;  // Of the latest samples, if above machine_count_.
+  std::vector<double> excess_loads_;  // Of the latest samples, if above node_count_.
   Duration last_needed_time_{};
 };
+
+// Whether there are commit proxies, and none is on the node of the sequencer.
+bool is_sequencer_apart(const TransactionRoles& roles);
 
 }  // namespace cirrus::controller
