@@ -14,7 +14,7 @@ slowest proxy also delayed every later batch.
 | The logs answer the proxy | Built, for one log group. 6 hops. With several groups each read version would have to ask all logs. |
 | A sole proxy in the sequencer's process | Built. 4 hops, for a few lines in the placement. That node also serves the read version batches, so it is used only while one proxy suffices. |
 | Payloads pass through the sequencer | Not built. 6 hops, but one node would send three times all written bytes. |
-| Payloads go to the logs in parallel, and the sequencer orders them | Not built. It is the only way to 6 hops with several groups. The log would have to drop rejected transactions and fill in versionstamps, and the sequencer would send to every log, which doubles its packets. |
+| Payloads go to the logs in parallel, and the sequencer orders them | Built, measured and removed; see parallel-payloads.md. |
 
 `benchmarks/count_hops.py --duration 5` with 20 ms for each hop, medians of one run each. The four clusters ran at the same time, at a
 load average of 160 on 32 cores, which adds 0.8 to 1.2 hops to a blind write. `hot-range` ran on the same clusters with 300

@@ -66,3 +66,29 @@ Prefetching all keys of a node before its binary search gave 0.79, 0.95 and 0.99
 in concurrent runs at a load average of 150. That is within the noise, and was not kept.
 
 The list was later [halved to 32,768](bugs-commit.md#one-transaction-moved-a-full-list-of-writes), whose throughput was not measured.
+
+## A cheaper tree for single keys
+
+A tenant above 6,500 writes/s overflowed its list, so each of its writes paid for two spans in the tree of ranges.
+
+| Option | Assessment |
+|---|---|
+| Sorted runs of sealed writes | Not built. The cheapest writes, but a query searches hundreds of runs unless they are merged. |
+| A B-tree whose leaves are unsorted lists in version order | Built. A write compares only separators, and a full leaf splits at a sampled median. |
+| The list as blocks of that same format, scanned with one integer comparison of prefixes | Built. An append touches one buffer, and nothing is shifted or doubled. |
+
+`resolver_benchmark` with 15% range reads, in millions of transactions for each CPU second. The machine had a load average of 70 to 90, which
+about halves the figures. The first pair of columns ran concurrently, and so did the last three.
+
+| Case | Before | New tree alone | 690f78b | Before | With blocks, two prefetch stages and 4 times the slots |
+|---|---|---|---|---|---|
+| 250,000 writes/s, 2 ms old | 0.80 | 1.22 | | 0.61 | 1.98 |
+| 2 million writes/s, 2 ms old | 0.45 | 0.59 | 1.46 | 0.59 | 1.56 |
+| The same in one tenant | 0.22 | 0.43 | 0.71 | 0.21 | 0.37 |
+| 2 million writes/s, 100 ms old | 0.15 | 0.20 | 0.08 | 0.16 | 0.20 |
+
+I had expected the tree alone to restore the common case. But its profile was then cache misses on the tenants' entries, and the growth of
+their vectors. One tenant with all the writes remains slower than with the unbounded summaries.
+
+In a real process, first reads were 23% of the CPU time, more than twice the conflict checks. A first read of one key now needs only the slot
+and a 32-byte entry of its tenant, unless the tenant cleared a range in the last 100 ms.

@@ -62,3 +62,18 @@ from the log's disk. The log's resident memory went from 71 to at most 76 MB, an
 The first limit was 50,000 batches a second for each log. On a fleet of small machines, with 20-25 subscribers for each
 log, that exceeded the 25,000 packets a second that a machine sustains. The limit is now 10,000, with at most 2.5 ms between
 a subscriber's batches, because a read at a new version waits that long. The effect on a small cluster is not measured.
+
+## Zeros in new segments
+
+Zeros doubled a log's writes until its first trim, and whenever it retained more for a dead storage node. Direct writes with `RWF_DSYNC`,
+500 of each kind in turn, on ext4 at a load average of 115, in two runs:
+
+| New segment | 4 KiB: p50 (ms); CPU (µs) | 64 KiB: p50; CPU |
+|---|---|---|
+| Empty | 0.55, 0.83; 217, 332 | 1.04, 1.01; 355, 358 |
+| `fallocate` (chosen) | 0.53, 0.64; 191, 252 | 0.77, 0.80; 263, 270 |
+| Zeros | 0.44, 0.52; 149, 195 | 0.66, 0.66; 209, 225 |
+
+The first comparison had left out `fallocate`. It costs 0.1 ms and 50 µs for each write, and only until the segment is reused. Zeros below
+some byte rate would keep that 0.1 ms, for a second mechanism; that was not built. A disk with slow cache flushes may pay more for the
+metadata, which was not measured.

@@ -23,7 +23,7 @@ Result<std::optional<Segment>> recycle_segment(const LogDirectory& directory, ui
                                                uint64_t min_free_bytes) {
   Result<std::unique_ptr<File>> file = directory.open_segment(old_number);
   const Result<uint64_t> size = file.is_ok() ? (*file)->get_size() : file.get_error();
-  // A segment that had no zeros ends short of its capacity by less than a frame.
+  // A segment that was not allocated in advance ends short of its capacity by less than a frame.
   if (size.is_ok() && *size > capacity_bytes / 4 * 3 && directory.has_free_space(min_free_bytes)) {
     CIRRUS_RETURN_IF_ERROR(directory.rename_segment(old_number, new_number));
     return Segment{new_number, *std::move(file), std::min(*size, capacity_bytes), *size};

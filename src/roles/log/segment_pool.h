@@ -19,7 +19,7 @@ struct Segment {
   uint64_t allocated_bytes = 0;  // Before the first frame.
 };
 
-// Prepares segment files in the background, so that a sync on the commit path allocates no block,
+// Allocates segment files in the background, so that a sync on the commit path allocates no block,
 // and reuses or deletes the trimmed ones.
 class SegmentPool {
  public:
