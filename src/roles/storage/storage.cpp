@@ -15,6 +15,8 @@ constexpr Duration kMinRebuildDelay = 200ms;
 constexpr Duration kMaxRebuildDelay = 2s;
 // How long an interrupted copy waits to resume: for its source, or for its node's membership.
 constexpr Duration kResumeTimeout = 30s;
+// A new checkpoint is at most this old, unless its source lags.
+constexpr Version kMaxCheckpointAge = 60 * kVersionsPerSecond;
 
 // Follows the node's team membership, and keeps a Replica open while it lasts.
 class StorageNode final : public StorageRole {
@@ -331,6 +333,7 @@ class StorageNode final : public StorageRole {
     Runtime& runtime = context_.runtime;
     for (std::optional<Instant> deadline;;) {
       const Instant start_time = runtime.get_time();
+      const Version start_version = context_.metadata.get_position();
       const Result<StoredReplica> stored = co_await store_.fetch_copy(membership_, source);
       if (stored.is_ok()) {
         CIRRUS_PROBE("storage is rebuilt from a checkpoint");
@@ -340,6 +343,11 @@ class StorageNode final : public StorageRole {
       runtime.log(Severity::info, "storage_copy_failed", "from {}: {}", source.address.to_string(),
                   stored.get_error().to_string());
       const Instant now = runtime.get_time();
+      const bool has_own_copy =
+          store_.get_membership().value_or(Membership()).team == membership_.team;
+      if (now - start_time > kResumeTimeout && !has_own_copy) {
+        retained_version_ = std::max(retained_version_, start_version - kMaxCheckpointAge);
+      }
       if (!deadline.has_value() || now - start_time > kResumeTimeout) {
         deadline = now + std::min(now - start_time, kResumeTimeout);
       }

@@ -53,6 +53,8 @@ struct StorageOptions {
   // A new member of a team older than this copies a checkpoint instead of replaying the stream.
   Version max_replay_versions = 10 * kVersionsPerSecond;
   size_t checkpoint_chunk_bytes = 256 * kKibibyte;
+  // A longer copy continues from a new checkpoint, so that the logs can be trimmed.
+  Duration checkpoint_lifetime = 5min;
 
   // The duration of one pass of the scrubber over all files of the engine.
   Duration scrub_interval = 24h;

@@ -38,6 +38,8 @@ void randomize_options(Random& random, StorageOptions& options) {
   if (random.draw_boolean())
     options.max_replay_versions = random.draw_between(1, 5) * kVersionsPerSecond;
   randomize_size(random, options.fetch_batch_bytes, 8, 16);
+  // Each batch changes files, so the two durations keep their proportion.
+  options.checkpoint_lifetime = 10 * options.persist_interval;
 }
 
 }  // namespace cirrus::simulator

@@ -347,6 +347,41 @@ class InterruptedRebuild : public StorageFixture {
   }
 };
 
+using LongRebuild = StorageFixture;
+
+TEST_F(LongRebuild, LetsTheLogsBeTrimmedAndRepeatsFewFiles) {
+  constexpr uint64_t kRowCount = 200;
+  const auto make_value = [](uint64_t index) { return Random(index).draw_bytes(10'000); };
+  open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+  options_.memory_bytes = 512 * kKibibyte;
+  options_.persist_interval = 30s;
+  options_.checkpoint_chunk_bytes = 4 * kKibibyte;
+  options_.checkpoint_lifetime = 40s;
+  options_.min_transfer_bytes_per_second = options_.max_transfer_bytes_per_second = 7000;
+  start_cluster();
+  for (uint64_t index = 0; index < kRowCount; ++index) {
+    set(encode_big_endian(index), make_value(index));
+    world_.run_for(100ms);
+  }
+  world_.run_for(60s);
+  const Version joined_version = assign_members(kTeam, {0, 1, 4});
+  world_.run_for(1s);
+  Version trim_version = 0;
+  for (int seconds = 0; !nodes_[4].role->get_progress().has_complete_copy; ++seconds) {
+    ASSERT_LT(seconds, 450) << "the rows alone take 286 s";
+    trim_version = std::min({nodes_[0].role->get_progress().retained_version,
+                             nodes_[1].role->get_progress().retained_version,
+                             nodes_[4].role->get_progress().retained_version});
+    log_.trim_teams(trim_version);
+    world_.run_for(1s);
+  }
+  EXPECT_GT(trim_version, joined_version + 60 * kVersionsPerSecond);
+  EXPECT_EQ(get_metric(4, "rebuilds_total"), 1);
+  for (uint64_t index = 0; index < kRowCount; ++index) {
+    EXPECT_TRUE(get(4, encode_big_endian(index)) == make_value(index)) << index;
+  }
+}
+
 TEST_F(InterruptedRebuild, ResumesAfterARestart) {
   std::vector<uint64_t> received_byte_counts;
   world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {

@@ -211,9 +211,11 @@ TEST_F(ShardMoves, ReplayAfterARebootCountsAsNoTraffic) {
   EXPECT_EQ(call(0, ShardLoadsRequest{{range_}})->shards.at(0).writes_per_second, 0);
 }
 
+size_t find_relay_index(const KeyRange& range) { return 2 + compute_checksum(range.end) % 2; }
+
 class RelayedMove : public ShardMoves {
  protected:
-  size_t relay_ = 2 + compute_checksum(range_.end) % 2;
+  size_t relay_ = find_relay_index(range_);
   size_t follower_ = 5 - relay_;
 };
 
@@ -243,6 +245,23 @@ TEST_F(RelayedMove, FallsBackToTheOwnerIfTheRelayReceivesNothing) {
   begin_move();
   world_.run_for(4s);
   EXPECT_EQ(scan(follower_), "a=0 b=0 c=0");
+}
+
+using PacedMove = StorageFixture;
+
+TEST_F(PacedMove, SpeedsUpUntilTheNetworkQueues) {
+  options_.fetch_page_bytes = 1000;
+  options_.min_transfer_bytes_per_second = 50'000;
+  start_cluster();
+  for (int index = 0; index < 2000; ++index) set(std::to_string(index), Bytes(1000, 'v'));
+  const KeyRange range = get_tenant_range(tenant_);
+  const size_t relay = find_relay_index(range);
+  log_.append_delta({AssignShard{range, {kTeam, kOtherTeam}}});
+  world_.run_for(2s);
+  EXPECT_GT(get_metric(relay, "transfer_limit_bytes_per_second"), 500'000);
+  world_.get_network().delay_traffic(*nodes_[relay].process, client_, 20ms);
+  world_.run_for(700ms);
+  EXPECT_LT(get_metric(relay, "transfer_limit_bytes_per_second"), 150'000);
 }
 
 using ShardMovesFromALaggingSource = StorageFixture;

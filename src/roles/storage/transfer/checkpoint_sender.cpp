@@ -10,6 +10,10 @@ namespace {
 
 constexpr size_t kMaxTransferCount = 2;
 
+// Of the files that a receiver gets from a checkpoint, the next one should lack at most one in this
+// many.
+constexpr size_t kFilesPerObsoleteFile = 4;
+
 // One read at a time would limit a transfer by the latency of the disk.
 constexpr size_t kMaxPendingReadCount = 3;
 
@@ -102,7 +106,15 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory,
     const bool is_equal = co_await comparison;
     if (is_equal && missing_names.erase(held.name) > 0) writer.write({held.name, {}, true});
   }
-  for (const std::string& name : missing_names) {
+  const Instant expiry_time = state_.get_runtime().get_time() + state_.options.checkpoint_lifetime;
+  const size_t obsolete_count = held_files.size() + missing_names.size() - names->size();
+  for (size_t sent_count = 0; const std::string& name : missing_names) {
+    if (sent_count++ > kFilesPerObsoleteFile * obsolete_count &&
+        state_.get_runtime().get_time() > expiry_time) {
+      CIRRUS_PROBE("a checkpoint expires during its transfer");
+      co_return make_error(ErrorCode::timed_out,
+                           "the checkpoint has expired; resume from a new one");
+    }
     const Status status = co_await send_file(directory, name, writer);
     if (status.has_error(ErrorCode::io_error)) {
       state_.context.transport.send(state_.context.node.get_storage_endpoint(),
