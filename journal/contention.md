@@ -112,9 +112,24 @@ rate only if the window at 2,000 clients is at least 1.6 times theirs, so each g
 | After 10 million dequeues a head read took 3.2 ms, against 0.14 ms. | One request for each emptied shard; shards merge only after compaction. | Adjacent shards of one team are located as one. |
 | Two storage nodes stopped for good. | See `bugs-commit.md`. | |
 
+## Reading before the conflicting write commits
+
+With 20 ms for each hop, the simulator showed a hand-over of 10.00 hops: two for the early reply, four for the read version, two for the
+read and two for the commit. The retry now reads at the version of the early reply at once, as a first read. That version may never commit,
+but the validation of first reads accepts a result only if the range has no write between it and the read version.
+
+| | Before | After |
+|---|---|---|
+| Simulated hops of a hand-over | 10.00 | 8.47 |
+| Simulated, two of 50 keys, 2,000 clients in 50 processes, 1 ms hops, no CPU cost | 2,306/s, p99 2.53 s | 2,929/s, p99 2.05 s |
+| The same in 3 processes | 2,203/s, p99 2.36 s | 2,625/s, p99 1.81 s |
+
+Eight hops and 25 pairs allow 3,125/s, so little is left without removing hops. The client also keeps the higher version when early replies
+of two proxies cross. With constant latencies that changed no figure.
+
 ## Not built
 
 - Sending the read version with the held reply saves as much as the early reply, but the retry could
   then miss a commit acknowledged before it began.
-- Reading at the conflicting version before it is durable would take two more hops out of the window. The client would have
-  to withhold the result until that version commits and proves to be its read version.
+- Releasing the next waiter one turn early would take its read version out of the window, which leaves about six hops. Its attempt
+  would have to wait for a second message that names its turn.
