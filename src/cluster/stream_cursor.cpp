@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "cluster/stream_cursor_failover.h"
-#include "protocol/stream_demand.h"
 #include "runtime/combinators.h"
 
 namespace cirrus {
@@ -59,10 +58,6 @@ class StreamCursor::Implementation {
   }
 
   const std::shared_ptr<const ClusterView>& get_view() const { return view_; }
-
-  void demand_versions() {
-    if (subscription_.has_value()) transport_.send(endpoint_, StreamDemandMessage{stream_});
-  }
 
  private:
   struct Subscription {
@@ -165,7 +160,6 @@ class StreamCursor::Implementation {
     if (next != generations.end()) {
       request.end_version = group.last_surviving_version.value_or(next->begin_version);
     }
-    endpoint_ = replica.get_endpoint();
     subscription_.emplace(Subscription{transport_.open_stream(replica.get_endpoint(), request),
                                        replica.node.id, request.end_version, runtime_.get_time()});
     return {};
@@ -226,7 +220,6 @@ class StreamCursor::Implementation {
   ReplicaFailover failover_;
   Instant retry_time_;
   std::optional<Subscription> subscription_;
-  rpc::Endpoint endpoint_;  // Of the subscription.
 };
 
 StreamCursor::StreamCursor(rpc::Transport& transport, ViewHolder& views, StreamId stream,
@@ -235,8 +228,6 @@ StreamCursor::StreamCursor(rpc::Transport& transport, ViewHolder& views, StreamI
           std::make_unique<Implementation>(transport, views, stream, position, options)) {}
 
 StreamCursor::~StreamCursor() = default;
-
-void StreamCursor::demand_versions() { implementation_->demand_versions(); }
 
 Task<Result<CursorBatch>> StreamCursor::read_next() { return implementation_->read_next(); }
 

@@ -42,9 +42,6 @@ class StreamCursor {
   // committed. Cancelling the task loses no batch.
   Task<Result<CursorBatch>> read_next();
 
-  // Asks the log to send the newest versions without delay.
-  void demand_versions();
-
   // The view under which the last batch was read.
   const std::shared_ptr<const ClusterView>& get_view() const;
 

@@ -33,7 +33,6 @@ LogServer::LogServer(RoleContext context, const LogOptions& options, LogId id,
   service_.add_handler(this, &LogServer::handle_trim);
   service_.add_handler(this, &LogServer::handle_read_tail);
   service_.add_handler(&subscriptions_, &Subscriptions::serve);
-  service_.add_handler(&subscriptions_, &Subscriptions::record_demand);
   if (!sequencer.has_value()) return;
   open_tasks_.spawn(report_durable_versions(*sequencer));
   open_tasks_.spawn(monitor_sequencer(*sequencer));

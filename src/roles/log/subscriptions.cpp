@@ -14,24 +14,7 @@ constexpr Duration kMaxHeartbeatInterval = 10s;
 // A subscriber saves up its unused share for this long, so a burst of records is not delayed.
 constexpr Duration kBurstDuration = 2ms;
 
-// On a slow network, the batches of a stream for which no read has waited lately are this far
-// apart.
-constexpr Duration kUndemandedInterval = 20ms;
-constexpr Duration kDemandLifetime = 40ms;
-
 }  // namespace
-
-void Subscriptions::record_demand(const StreamDemandMessage& message) {
-  demand_times_[message.stream] = runtime_.get_time();
-  has_demand_.notify_all();
-}
-
-Task<> Subscriptions::wait_for_demand(StreamId stream, Instant deadline) {
-  while (runtime_.get_time() < deadline &&
-         runtime_.get_time() > demand_times_[stream] + kDemandLifetime) {
-    co_await has_demand_.wait(deadline - runtime_.get_time());
-  }
-}
 
 Task<> Subscriptions::serve(SubscribeRequest request, rpc::StreamWriter<StreamBatch> writer) {
   request.heartbeat_interval =
@@ -87,12 +70,7 @@ Task<Error> Subscriptions::send_batches(SubscribeRequest& request,
       co_await store_.wait_for_append(get_time_until_tick(runtime_, request.heartbeat_interval));
       const Duration delay =
           std::max(send_time, batch_time + compute_commit_slack()) - runtime_.get_time();
-      const Instant earliest_time = runtime_.get_time() + delay;
-      if (2 * compute_commit_slack() >= options_.max_batch_interval) {
-        co_await wait_for_demand(request.stream, batch_time + kUndemandedInterval);
-      }
-      if (runtime_.get_time() < earliest_time)
-        co_await sleep_for(earliest_time - runtime_.get_time());
+      if (delay > 0s) co_await sleep_for(delay);
     }
   }
 }

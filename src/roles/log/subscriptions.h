@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/stream_demand.h"
 #include "roles/log/log_store.h"
 #include "rpc/responder.h"
 
@@ -15,7 +14,6 @@ class Subscriptions {
 
   Task<> serve(SubscribeRequest request, rpc::StreamWriter<StreamBatch> writer);
 
-  void record_demand(const StreamDemandMessage& message);
   void set_contended(bool is_contended) { is_contended_ = is_contended; }
 
   size_t get_subscriber_count() const { return subscriber_count_; }
@@ -28,7 +26,6 @@ class Subscriptions {
   Version get_readable_version(const SubscribeRequest& request) const;
   Task<Result<StreamBatch>> read_from_disk(const SubscribeRequest& request, Version end_version);
   Task<> wait_for_committed_entry(const SubscribeRequest& request);
-  Task<> wait_for_demand(StreamId stream, Instant deadline);
 
   // Charges one batch to a subscriber's share of max_batches_per_second.
   Instant compute_next_send_time(Instant previous_send_time) const;
@@ -40,8 +37,6 @@ class Subscriptions {
   LogStore& store_;
   size_t subscriber_count_ = 0;  // Without the committed-only ones, which get few batches.
   bool is_contended_ = false;
-  HashMap<StreamId, Instant> demand_times_;
-  Condition has_demand_;
   uint64_t batch_count_ = 0;
   uint64_t disk_batch_count_ = 0;
 };

@@ -129,7 +129,6 @@ Task<Status> RowReader::wait_for_version(ReadPoint point) {
       co_return make_error(ErrorCode::future_version, "read version {} is above version {}",
                            point.version, get_frontier(point));
     }
-    state_.versions.demand_versions();
     if (point.is_known_committed) {
       co_await state_.versions.wait_until_applied(point.version, timeout);
     } else {

@@ -21,14 +21,6 @@ void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
   prefetcher.prefetch_rows().prefetch_revisions();
 }
 
-Task<> forward_demand(VersionTracker& versions, StreamCursor& cursor) {
-  while (true) {
-    co_await versions.wait_for_demand();
-    cursor.demand_versions();
-    co_await sleep_for(20ms);
-  }
-}
-
 }  // namespace
 
 Task<> StreamApplier::follow_stream() {
@@ -36,8 +28,6 @@ Task<> StreamApplier::follow_stream() {
       state_.context.transport, state_.context.views, state_.team, state_.versions.get_applied(),
       {.local_node = state_.context.node.id,
        .timeline = state_.versions.locate_version(state_.versions.get_applied()).timeline});
-  TaskGroup forwarder(state_.get_runtime().get_scheduler());
-  forwarder.spawn(forward_demand(state_.versions, cursor));
   while (!state_.termination.is_stranded()) {
     const Result<CursorBatch> batch = co_await cursor.read_next();
     if (!batch.is_ok()) {

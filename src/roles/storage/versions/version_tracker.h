@@ -62,8 +62,6 @@ class VersionTracker {
 
   // For the stream.
 
-  void demand_versions() { has_demand_.notify_all(); }
-  Suspension wait_for_demand() { return has_demand_.wait(); }
   void set_followed_view(const std::shared_ptr<const ClusterView>& view) {
     if (followed_view_ != view) followed_view_ = view;
   }
@@ -101,7 +99,6 @@ class VersionTracker {
   std::multiset<Version> held_versions_;
   std::set<Version> requested_versions_;
   Condition has_persistence_work_;
-  Condition has_demand_;
 };
 
 }  // namespace cirrus::storage
