@@ -1,7 +1,5 @@
 #include "client/proxy_caller.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -49,8 +47,7 @@ void ProxyCaller::redraw_instance() {
 size_t ProxyCaller::find_preferred_instance(Instant now) const {
   const std::span<const rpc::Endpoint> instances = get_instances();
   const auto get_rank = [this](const rpc::Endpoint& instance) {
-    return compute_checksum(encode_big_endian(static_cast<uint64_t>(getpid())) +
-                            instance.address.to_string());
+    return compute_checksum(encode_big_endian(hash_seed_) + instance.address.to_string());
   };
   return selector_.choose_peer(instances, &rpc::Endpoint::service, get_rank, now) -
          instances.begin();
