@@ -16,7 +16,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -25,12 +25,12 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parents[1]
 TENANT_MIX = "--keys 300000"
 FLOOD = "--workload read-modify-write --tenants 1 --keys 300000 --clients 2000 --processes 2"
-SLOW_NEIGHBOR = "--workload blind-write --tenants 1 --keys 1000 --rate 1 --processes 1"
+# Those that leave work for the storage engines come last.
 NEIGHBORS = {
     "hot-range": "--workload hot-range --keys-per-write 1 --processes 2",
-    "bulk-load": "--workload bulk-load --processes 2",
     "reverse-scan": "--workload reverse-scan --processes 2",
     "flood": FLOOD,
+    "bulk-load": "--workload bulk-load --processes 2",
     "large-transactions": "--workload large-transactions --processes 2",
 }
 
@@ -67,6 +67,9 @@ class Cluster:
 
     def get_status(self) -> Any:
         return json.loads(run_command([self.program, "status", "--json", *self.connection]))
+
+    def commit_small_write(self) -> None:
+        run_command([self.program, "shell", "--execute", "set key value", *self.connection])
 
     def list_recovery_reasons(self) -> list[str]:
         texts = (path.read_text() for path in self.directory.glob("*.log"))
@@ -165,7 +168,13 @@ def measure_bulk_writer(cluster: Cluster) -> None:
     """The runs alone precede and follow the other, because compaction slows a cluster over time."""
     options = f"{NEIGHBORS['bulk-load']} --no-audit"
     before = cluster.run_bench(f"{options} --dataset before", cluster.quiet_cores)
-    beside, _ = cluster.run_beside(f"{options} --dataset beside", SLOW_NEIGHBOR)
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(cluster.run_bench, f"{options} --dataset beside", cluster.quiet_cores)
+        while not run.done():
+            commit = executor.submit(cluster.commit_small_write)
+            wait([run], timeout=1)
+            commit.result()
+    beside = run.result()
     after = cluster.run_bench(f"{options} --dataset after", cluster.quiet_cores)
     alone_rate = (before["commits_per_second"] + after["commits_per_second"]) / 2
     print_report("bulk-load alone", before)
