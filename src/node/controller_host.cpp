@@ -24,15 +24,18 @@ bool has_proxy(const ClusterView& view, NodeId node) {
          std::ranges::any_of(view.transaction_roles.commit_proxies, is_local);
 }
 
-// Nobody else would detect the failure of a role on the controller's own node. A large commit may
-// delay the renewals.
+// A failure comes up to one renewal interval after the last renewal.
+Duration compute_short_lease(const ClusterView& view) {
+  return view.failure_timeout * kRenewalsPerLease / (kRenewalsPerLease - 1);
+}
+
+// A large commit may delay the renewals.
 Duration compute_lease_limit(const RoleContext& context) {
   const std::shared_ptr<const ClusterView>& view = context.views.get();
-  const bool is_limited = view != nullptr && view->failure_timeout > 0s &&
-                          view->is_on_transaction_path(context.node.address) &&
+  const bool is_limited = view != nullptr && view->colocated_node.has_value() &&
+                          view->colocated_node->zone == context.node.zone &&
                           context.transport.get_reserved_bytes() == 0;
-  // A failure comes up to one renewal interval after the last renewal.
-  return is_limited ? view->failure_timeout * 5 / 4 : kNoTimeout;
+  return is_limited ? compute_short_lease(*view) : kNoTimeout;
 }
 
 }  // namespace
@@ -44,6 +47,7 @@ ControllerHost::ControllerHost(RoleContext context, const NodeOptions& options, 
       elector_(elector),
       links_(links),
       tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(extend_leases());
   if (!options.capabilities.stateless) return;
   elector_.set_penalty(get_penalty(options.capabilities, false));
   tasks_.spawn(serve_terms());
@@ -103,6 +107,23 @@ Task<> ControllerHost::follow_fitness() {
     if (std::exchange(penalty, new_penalty) != new_penalty) elector_.set_penalty(penalty);
     if (unfitness > previous) elector_.resign();
     elector_.limit_term_lease(compute_lease_limit(context_));
+  }
+}
+
+// A pause of the controller's process alone stops no transaction, and must not end the short lease.
+Task<> ControllerHost::extend_leases() {
+  for (Duration interval{};;) {
+    co_await context_.views.wait_for_change(interval);
+    interval = kNoTimeout;
+    const std::shared_ptr<const ClusterView>& view = context_.views.get();
+    if (view == nullptr || view->colocated_node != context_.node) continue;
+    if (view->controller == context_.node.address) continue;
+    const ExtendLeaseMessage message{view->controller, compute_short_lease(*view),
+                                     options_.roles.coordinator.election_lease};
+    for (const NodeInfo& coordinator : view->state.coordinators) {
+      context_.transport.send({coordinator.address, kCoordinatorService}, message);
+    }
+    interval = message.lease / kRenewalsPerLease;
   }
 }
 

@@ -24,6 +24,7 @@ class ControllerHost {
   Task<> wait_until_term_ends(uint64_t term_id);
   Task<> resign_on_failure();
   Task<> follow_fitness();
+  Task<> extend_leases();
 
   RoleContext context_;
   const NodeOptions& options_;

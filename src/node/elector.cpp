@@ -7,7 +7,6 @@
 namespace cirrus::node {
 namespace {
 
-constexpr int kRenewalsPerLease = 5;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 250ms;
 

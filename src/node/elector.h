@@ -8,6 +8,8 @@
 
 namespace cirrus::node {
 
+inline constexpr int kRenewalsPerLease = 5;
+
 // Watches the election at every coordinator, follows changes of the coordinators, and sends the
 // node's candidacy.
 class Elector {

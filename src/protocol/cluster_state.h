@@ -196,19 +196,19 @@ struct ClusterView {
   bool is_log_space_low = false;
   // Roughly how long a node on the transaction path may be silent; zero if it is unknown.
   Duration failure_timeout{};
+  // Such a node in the controller's zone, preferably its own. If the zone fails, only an election
+  // replaces that node's roles, so the controller's lease then follows `failure_timeout`.
+  std::optional<NodeInfo> colocated_node;
   CIRRUS_FIELDS((1, id), (2, state), (3, controller), (4, transaction_roles),
                 (5, read_version_proxies), (6, distributor), (7, rate_limiter),
                 (8, is_log_space_low), (9, register_stamp), (10, membership_number),
-                (14, failure_timeout));
+                (14, failure_timeout), (15, colocated_node));
 
   // Of the register value that holds `state`.
   WriteStamp register_stamp;
   uint64_t membership_number = 0;
 
   const Generation& get_generation() const { return state.generations.back(); }
-
-  // Whether read versions or commits wait for a role at `address`.
-  bool is_on_transaction_path(const Address& address) const;
 };
 
 }  // namespace cirrus

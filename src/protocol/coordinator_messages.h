@@ -180,4 +180,15 @@ struct CampaignMessage {
   CIRRUS_FIELDS((1, watch_id), (2, candidacy), (3, lease));
 };
 
+// One-way, from another node in the zone of `nominee`. Renews its `lease`, but only until
+// `max_lease` after its own last renewal.
+struct ExtendLeaseMessage {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.extend_lease"};
+
+  Address nominee;
+  Duration lease{};
+  Duration max_lease{};
+  CIRRUS_FIELDS((1, nominee), (2, lease), (3, max_lease));
+};
+
 }  // namespace cirrus

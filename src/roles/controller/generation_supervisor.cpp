@@ -11,6 +11,19 @@
 #include "runtime/ticks.h"
 
 namespace cirrus::controller {
+namespace {
+
+std::optional<NodeInfo> find_colocated_node(const ClusterView& view, const NodeInfo& controller) {
+  std::optional<NodeInfo> colocated_node;
+  for (const auto& [node, peers] : list_needed_links(
+           {view.get_generation().log_groups, view.transaction_roles}, view.read_version_proxies)) {
+    if (node.id == controller.id) return node;
+    if (node.zone == controller.zone) colocated_node = node;
+  }
+  return colocated_node;
+}
+
+}  // namespace
 
 GenerationSupervisor::GenerationSupervisor(const ControllerContext& context,
                                            ViewPublisher& publisher, StallMonitor& stalls,
@@ -45,6 +58,7 @@ void GenerationSupervisor::adopt_written_value() {
 
 void GenerationSupervisor::publish_view() {
   view_.failure_timeout = stalls_.get_timeout();
+  view_.colocated_node = find_colocated_node(view_, context_.node);
   publisher_.publish(view_, view_.register_stamp.ballot);
   view_published_.notify_all();
 }

@@ -25,10 +25,13 @@ void penalize_previous_controller(const ControllerContext& context) {
 
 bool has_nodes_of_last_view(const ControllerContext& context) {
   const std::shared_ptr<const ClusterView>& view = context.views.get();
-  return view != nullptr && std::ranges::all_of(list_duties(*view), [&](const NodeDuty& duty) {
-           return !duty.is_current || duty.node.address == view->controller ||
-                  context.registry.is_alive(duty.node.id);
-         });
+  if (view == nullptr) return false;
+  return std::ranges::all_of(list_duties(*view), [&](const NodeDuty& duty) {
+    const bool may_have_failed =
+        duty.node.address == view->controller ||
+        (view->colocated_node.has_value() && duty.node.zone == view->colocated_node->zone);
+    return !duty.is_current || may_have_failed || context.registry.is_alive(duty.node.id);
+  });
 }
 
 }  // namespace

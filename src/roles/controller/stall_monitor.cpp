@@ -28,7 +28,7 @@ StallMonitor::StallMonitor(const ControllerContext& context)
   if (view == nullptr) return;
   timeout_.adopt_timeout(view->failure_timeout, context.registry.get_clock());
   // The lease of such a controller follows the timeout, so its expiry was a verdict too.
-  if (view->is_on_transaction_path(view->controller)) {
+  if (view->colocated_node.has_value()) {
     reviews_.spawn(review_verdict({{NodeInfo{.address = view->controller}, {}}}));
   }
 }

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMaxLease = 60s;
 constexpr Duration kMaxResumptionDelay = 50ms;
 
+Duration clamp_lease(Duration lease) { return std::clamp(lease, Duration::zero(), kMaxLease); }
+
 }  // namespace
 
 ElectionServer::ElectionServer(Runtime& runtime)
@@ -21,6 +23,7 @@ void ElectionServer::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ElectionServer::handle_get);
   service.add_handler(this, &ElectionServer::handle_watch);
   service.add_handler(this, &ElectionServer::handle_campaign);
+  service.add_handler(this, &ElectionServer::handle_extend_lease);
 }
 
 void ElectionServer::set_membership(std::optional<Membership> membership,
@@ -46,12 +49,17 @@ void ElectionServer::handle_campaign(const CampaignMessage& message) {
   if (!open_watches_.contains(message.watch_id)) return;
   const Instant now = runtime_.get_time();
   if (message.candidacy.has_value()) {
-    const Duration lease = std::clamp(message.lease, Duration::zero(), kMaxLease);
-    nomination_.renew(message.watch_id, *message.candidacy, now + lease, now);
+    nomination_.renew(message.watch_id, *message.candidacy, now + clamp_lease(message.lease), now);
   } else {
     nomination_.withdraw(message.watch_id, now);
   }
   publish_nominee();
+}
+
+void ElectionServer::handle_extend_lease(const ExtendLeaseMessage& message) {
+  nomination_.extend_lease(
+      {message.nominee, clamp_lease(message.lease), clamp_lease(message.max_lease)},
+      runtime_.get_time());
 }
 
 Task<> ElectionServer::serve_watch(uint64_t watch_id, rpc::StreamWriter<ElectionState> writer) {

@@ -19,6 +19,7 @@ class ElectionServer {
   Result<ElectionState> handle_get(const GetElectionRequest& request);
   void handle_watch(const WatchElectionRequest& request, rpc::StreamWriter<ElectionState> writer);
   void handle_campaign(const CampaignMessage& message);
+  void handle_extend_lease(const ExtendLeaseMessage& message);
 
   Task<> serve_watch(uint64_t watch_id, rpc::StreamWriter<ElectionState> writer);
   Task<> write_changes(rpc::StreamWriter<ElectionState>& writer);

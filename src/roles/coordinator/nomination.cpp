@@ -1,5 +1,6 @@
 #include "roles/coordinator/nomination.h"
 
+#include <algorithm>
 #include <tuple>
 
 namespace cirrus::coordinator {
@@ -16,8 +17,15 @@ void Nomination::renew(uint64_t watch_id, const Candidacy& candidacy, Instant ex
                        Instant now) {
   Entry& entry = entries_[watch_id];
   const bool is_unchanged = entry.candidacy == candidacy;
-  entry = {candidacy, expiry_time};
+  entry = {candidacy, now, expiry_time};
   if (!is_unchanged) choose_nominee(now);
+}
+
+void Nomination::extend_lease(const ExtendLeaseMessage& message, Instant now) {
+  if (nominee_ == nullptr || nominee_->candidacy.address != message.nominee) return;
+  const Instant expiry_time =
+      std::min(now + message.lease, nominee_->renewal_time + message.max_lease);
+  nominee_->expiry_time = std::max(nominee_->expiry_time, expiry_time);
 }
 
 void Nomination::withdraw(uint64_t watch_id, Instant now) {
@@ -27,7 +35,7 @@ void Nomination::withdraw(uint64_t watch_id, Instant now) {
 void Nomination::choose_nominee(Instant now) {
   std::erase_if(entries_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
   nominee_ = nullptr;
-  for (const auto& [watch_id, entry] : entries_) {
+  for (auto& [watch_id, entry] : entries_) {
     if (nominee_ == nullptr ||
         get_rank(entry.candidacy, incumbent_id_) < get_rank(nominee_->candidacy, incumbent_id_)) {
       nominee_ = &entry;

@@ -14,6 +14,7 @@ class Nomination {
  public:
   // Enters or renews the candidacy of `watch_id`.
   void renew(uint64_t watch_id, const Candidacy& candidacy, Instant expiry_time, Instant now);
+  void extend_lease(const ExtendLeaseMessage& message, Instant now);
   void withdraw(uint64_t watch_id, Instant now);
 
   // Chooses again. Call it at get_expiry_time().
@@ -25,11 +26,12 @@ class Nomination {
  private:
   struct Entry {
     Candidacy candidacy;
+    Instant renewal_time;
     Instant expiry_time;
   };
 
   std::map<uint64_t, Entry> entries_;
-  const Entry* nominee_ = nullptr;
+  Entry* nominee_ = nullptr;
   // The nominee, if it is elected. It outranks a predecessor whose renewals arrive late.
   uint64_t incumbent_id_ = 0;
 };

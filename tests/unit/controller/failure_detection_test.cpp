@@ -45,8 +45,8 @@ constexpr RoleKind kTransactionPathRoles[] = {RoleKind::log, RoleKind::sequencer
 
 // Every kind of role has a node of its own, and the controller a machine.
 ClusterOptions make_separate_role_options() {
-  ClusterOptions options{.machines = std::vector<MachineLayout>(8, {kStatelessOnly}),
-                         .configuration = {.commit_proxy_count = 2, .resolver_count = 2}};
+  ClusterOptions options{.machines = std::vector<MachineLayout>(9, {kStatelessOnly}),
+                         .configuration = {.commit_proxy_count = 3, .resolver_count = 2}};
   options.machines.insert(options.machines.end(), 5, {kLogOnly, kStorageOnly});
   return options;
 }
@@ -85,7 +85,7 @@ TEST_F(FailureDetection, CutOrSlowLinkCostsNoMoreThanAPause) {
 
 TEST_F(FailureDetection, RoleOnTheControllersNodeIsReplacedQuickly) {
   ClusterOptions options = make_separate_role_options();
-  options.configuration.commit_proxy_count = 8;
+  options.configuration.commit_proxy_count = 9;
   start_cluster(options);
   Process& controller = cluster->find_role(RoleKind::controller);
   ASSERT_TRUE(has_role(controller, RoleKind::commit_proxy));
@@ -94,6 +94,19 @@ TEST_F(FailureDetection, RoleOnTheControllersNodeIsReplacedQuickly) {
   controller.resume();
   EXPECT_LT(run_transactions(2s), kMaxOutage);
   EXPECT_EQ(recovery_count, 1);
+}
+
+TEST_F(FailureDetection, MachineWithTheControllerAndALogIsReplacedQuickly) {
+  for (const Duration delay : {Duration(200ms), Duration(1h)}) {
+    start_cluster({.configuration = {.log_group_count = 2}});
+    const ProcessList nodes = cluster->get_machine(cluster->find_role(RoleKind::controller)).nodes;
+    ASSERT_TRUE(has_role(*nodes[1], RoleKind::log));
+    for (const Process* peer : get_other_nodes(nodes)) {
+      for (const Process* node : nodes) get_network().delay_traffic(*node, *peer, delay);
+    }
+    EXPECT_LT(run_transactions(2s), kMaxOutage);
+    check_acknowledged_commits();
+  }
 }
 
 TEST_F(FailureDetection, PausedStorageNodeHardlyDelaysReads) {
