@@ -60,3 +60,16 @@ again. With the default options, 25,000 concurrent reads for each replica would 
 progress, and a transaction with a single read still backs off.
 
 **Test.** `SmallReadQueue.TransactionWithMoreConcurrentReadsCompletes`.
+
+## One unexplained SIGSEGV
+
+**Symptom.** One of 200 `libfdb_c.so` processes of `cirruskv bench` crashed on the slice at 7c49de3, with TLS, while shards moved and proxies
+changed. There was no core file.
+
+**Search.** An AddressSanitizer build of the client and the benchmark at 67671d2 ran six times for 40 s: 6 processes of 3 threads, TLS,
+3,000 transactions/s, and every few seconds a kill, a pause, or a change of the proxy or spare counts. It reported nothing. The run did not
+record whether shards moved, and ThreadSanitizer was not tried.
+
+**Finding.** A model's review of the lifetimes found one read past the end of a vector. `Committer::await_commit` checked a proxy index, and
+the task that used it began one scheduling step later. A view with fewer commit proxies could arrive in between. `call_instance` now makes
+the check itself. The proxy count probably rose in the crashed run, so **this is not shown to be the cause**, and it has no regression test.

@@ -29,3 +29,10 @@ A pure hash would put a hot key on one node. A read therefore spills to another 
 
 One batch instead of two gave 32,700 and 32,800 commits/s per server core, against 32,100 and 36,200: no measurable
 difference. Two stay, because a transaction then rarely waits for another's round trip.
+
+## Light clients and noisy latencies
+
+On the slice a client sends about 4 reads a second to each replica, with latencies of 3 to 30 ms. A latency older than 1 s counted as
+500 µs, and the next sample then replaced the mean, so by reading, the ratio of two was often met by noise. The mean now never resets,
+and the hashed replica is judged by the lowest of its last four samples. `ReplicaChoice.LightClientKeepsToTheHashedReplicaDespiteNoise`
+models that client, and requires that under 1% of its reads are diverted. The effect on cache hits was not measured by itself.
