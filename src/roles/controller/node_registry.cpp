@@ -249,6 +249,7 @@ void NodeRegistry::count_commit_cpu_time(const NodeRecord& record, const NodeRep
 }
 
 void NodeRegistry::adopt_proxy_counts(const ClusterView& view) {
+  set_commit_proxy_count(view.transaction_roles.commit_proxies.size());
   if (is_sequencer_apart(view.transaction_roles)) {
     commit_cpu_demand_.set_node_count(view.transaction_roles.commit_proxies.size() + 1);
   }

@@ -106,6 +106,9 @@ class NodeRegistry {
   const ProxyDemand& get_proxy_demand(RoleKind kind) const { return proxy_demands_.at(kind); }
   // Starts from the proxy counts that the previous controller chose.
   void adopt_proxy_counts(const ClusterView& view);
+  // Of the current or the last generation.
+  void set_commit_proxy_count(uint32_t count) { commit_proxy_count_ = count; }
+  uint32_t get_commit_proxy_count() const { return commit_proxy_count_; }
 
   void record_commit_progress() { last_commit_time_ = clock_; }
 
@@ -162,6 +165,7 @@ class NodeRegistry {
   std::map<RoleKind, ProxyDemand> proxy_demands_{{RoleKind::read_version_proxy, {options_, 2}},
                                                  {RoleKind::commit_proxy, {options_, 8}}};
   ProxyDemand commit_cpu_demand_{options_, 2};
+  uint32_t commit_proxy_count_ = 0;
   SpeedComparison speeds_{options_};
   Duration clock_{};
   Duration last_registration_time_{};

@@ -23,8 +23,8 @@ constexpr uint32_t kStorageLoad = 8;
 constexpr uint32_t kBusyRoleLoad = 4;
 constexpr uint32_t kControllerLoad = 2;
 constexpr uint32_t kLightRoleLoad = 1;
-// A role is better off beside another one than on a slow node, but not beside a storage replica.
-constexpr uint32_t kSlowNodeLoad = 7;
+// A role is better off on a slow node than beside another busy role.
+constexpr uint32_t kSlowNodeLoad = 3;
 
 // If only unfit nodes are left, the least unfit one gets the role.
 constexpr uint32_t kDrainedUnfitness = 1;
@@ -137,7 +137,10 @@ void Placement::add_proxies_for_load(uint32_t machine_count, uint32_t node_count
   };
   const uint32_t busy_node_count = registry_.get_commit_node_demand();
   if (configuration_.commit_proxy_count == 0) {
-    raise_count(RoleKind::commit_proxy, machine_count / 3, counts.commit_proxies);
+    // If the loss of a machine removed a proxy, its return would cost a second recovery.
+    const uint32_t kept_count = std::min(registry_.get_commit_proxy_count(), machine_count / 2);
+    raise_count(RoleKind::commit_proxy, std::max(machine_count / 3, kept_count),
+                counts.commit_proxies);
     counts.commit_proxies =
         std::max(counts.commit_proxies, std::min(busy_node_count - 1, node_count / 2));
   }

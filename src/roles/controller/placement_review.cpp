@@ -86,6 +86,7 @@ bool PlacementReview::update_replaceable_roles(ClusterView& view) {
   std::set<NodeId> critical_nodes = list_generation_nodes(view);
   for (const RoleInstance& proxy : view.read_version_proxies) critical_nodes.insert(proxy.node.id);
   registry_.compare_speeds(critical_nodes);
+  registry_.set_commit_proxy_count(view.transaction_roles.commit_proxies.size());
 
   Placement placement = make_placement(view);
   update_instances(RoleKind::read_version_proxy, placement.get_role_counts().read_version_proxies,

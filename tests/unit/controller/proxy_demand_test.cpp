@@ -96,6 +96,8 @@ TEST_F(ProxyDemandTest, ANewControllerKeepsTheCounts) {
   view.transaction_roles.commit_proxies.resize(2);
   registry.adopt_proxy_counts(view);
   EXPECT_EQ(run_load(0, 0, 20s), Counts(3, 2));
+  disconnect_node(6);
+  EXPECT_EQ(run_load(0, 0, 1s), Counts(3, 2));
 }
 
 using BusyCommitNode = simulator::ClusterFixture;
