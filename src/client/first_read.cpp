@@ -13,10 +13,13 @@ ReadContext make_speculative_context(const DatabaseContext& database, const Tena
   const VersionObservation& observation = database.observation;
   const Duration age =
       observation.time.has_value() ? database.runtime.get_time() - *observation.time : kNoTimeout;
+  // A read has half the hops of a read version, and may wait twice: for its turn and for a disk.
+  const Duration tolerated_delay = database.read_versions.get_latency() / 4;
   return {.tenant = tenant.id,
           .version = observation.version,
           .max_version = age > kMaxObservationAge ? std::numeric_limits<Version>::max()
-                                                  : observation.version + to_versions(age)};
+                                                  : observation.version + to_versions(age),
+          .tolerated_delay_microseconds = static_cast<uint32_t>(tolerated_delay / 1us)};
 }
 
 // Whether read `index` is certain to have the same result at both committed versions.

@@ -110,7 +110,12 @@ class Node {
       log_host_ = *std::move(log_host);
     }
     if (options_.capabilities.storage) {
-      auto storage = co_await open_storage(context_, options_.roles.storage, options_.open_engine);
+      StorageOptions storage_options = options_.roles.storage;
+      // Other roles would share the event loop, and every commit waits for them.
+      if (options_.capabilities.log || options_.capabilities.stateless) {
+        storage_options.max_input_delay = 0s;
+      }
+      auto storage = co_await open_storage(context_, storage_options, options_.open_engine);
       CIRRUS_CO_RETURN_IF_ERROR(storage);
       storage_ = *std::move(storage);
     }

@@ -20,7 +20,10 @@ struct ReadContext {
   // If not 0, a read of a value or a range waits for no version. The node chooses the newest one up
   // to this limit that it has applied and knows to be committed, as `version` is.
   Version max_version = 0;
-  CIRRUS_FIELDS((1, tenant), (2, version), (3, is_known_committed), (4, max_version));
+  // The client waits for its read version anyway, so such a delay does not slow it.
+  uint32_t tolerated_delay_microseconds = 0;
+  CIRRUS_FIELDS((1, tenant), (2, version), (3, is_known_committed), (4, max_version),
+                (5, tolerated_delay_microseconds));
 };
 
 struct GetValueReply {

@@ -12,6 +12,7 @@
 #include "runtime/network.h"
 #include "runtime/scheduler.h"
 #include "runtime/wait.h"
+#include "runtime/wake_moderator.h"
 
 namespace cirrus {
 
@@ -52,6 +53,14 @@ class Runtime {
   void request_polling() { polling_end_ = get_time() + kPollingDuration; }
   bool is_polling_requested() const { return get_time() < polling_end_; }
 
+  // A hint that a request could have waited for `delay` at no cost to its sender.
+  void tolerate_input_delay(Duration delay) { moderator_.record_request(delay, get_time()); }
+
+  // Before this time only a timer or a runnable coroutine needs to begin the next turn.
+  Instant get_next_input_time() const {
+    return is_polling_requested() ? get_time() : moderator_.get_next_input_time(get_time());
+  }
+
   // Records an event. `event` is a constant snake_case name.
   template <typename... Arguments>
   void log(Severity severity, std::string_view event, fmt::format_string<Arguments...> format,
@@ -81,6 +90,7 @@ class Runtime {
   Scheduler scheduler_;
   Random random_;
   Instant polling_end_;
+  WakeModerator moderator_;
   Severity minimum_severity_ = Severity::info;
 };
 

@@ -34,6 +34,8 @@ struct StorageOptions {
   size_t max_concurrent_load_count = 16;
   // The reads of one tenant in one event-loop turn; a read counts once more for each KiB.
   size_t tenant_turn_budget = 256;
+  // The longest that input waits to share a wake-up, if the reads tolerate it.
+  Duration max_input_delay = 2ms;
   // A range read that loads more rows than this from the engine bypasses the cache.
   size_t max_cached_load_row_count = 128;
   // One tenant may hold half of them.

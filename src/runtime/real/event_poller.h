@@ -83,6 +83,7 @@ class EventPoller {
   // whether the mailbox may have functions. It does not sleep during the first `spin_duration`.
   bool poll(Instant deadline, Duration spin_duration = {});
 
+  bool has_backlog() const { return !backlog_.empty(); }
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
 
  private:

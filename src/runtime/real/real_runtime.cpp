@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/tcp_network.h"
@@ -93,6 +94,9 @@ void RealRuntime::run(Task<> task) {
   main_task.spawn(std::move(task));
   while (main_task.size() > 0) {
     const Instant deadline = scheduler.get_next_deadline().value_or(Instant::max());
+    if (!poller_->has_backlog()) {
+      std::this_thread::sleep_until(std::min(deadline, get_next_input_time()));
+    }
     const bool may_have_mail =
         poller_->poll(deadline, is_polling_requested() ? kSpinDuration : 0us);
     scheduler.begin_turn(std::chrono::steady_clock::now());

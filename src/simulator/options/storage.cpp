@@ -20,6 +20,7 @@ void randomize_options(Random& random, StorageOptions& options) {
   randomize_size(random, options.max_pending_read_count, 5, 10);
   randomize_size(random, options.max_concurrent_load_count, 0, 3);
   randomize_size(random, options.tenant_turn_budget, 0, 4);
+  if (random.draw_boolean(0.2)) options.max_input_delay = random.draw_duration(0ms, 5ms);
   randomize_size(random, options.max_cached_load_row_count, 0, 5);
   randomize_size(random, options.traffic_sample_interval, 0, 4);
   randomize_size(random, options.fetch_page_bytes, 8, 14);

@@ -233,10 +233,15 @@ Duration Process::queue_packet(Duration cost) {
 }
 
 void Process::wake() {
-  if (!is_running_ || is_paused_ || is_in_turn_) return;
+  if (is_running_ && !is_in_turn_) schedule_turn(get_runtime().get_next_input_time());
+}
+
+void Process::schedule_turn(Instant earliest_time) {
+  if (is_paused_) return;
   const std::optional<Instant> deadline = get_runtime().get_scheduler().get_next_deadline();
   if (!deadline.has_value()) return;
-  world_.get_events().schedule_by(turn_, std::max(busy_until_, convert_to_world_time(*deadline)));
+  world_.get_events().schedule_by(
+      turn_, std::max(busy_until_, convert_to_world_time(std::max(*deadline, earliest_time))));
 }
 
 void Process::run_turn() {
@@ -250,7 +255,7 @@ void Process::run_turn() {
   max_turn_step_count_ =
       std::max(max_turn_step_count_, WorkCounter::get_step_count() - start_step_count);
   is_in_turn_ = false;
-  is_running_ ? wake() : release_memory();
+  is_running_ ? schedule_turn(get_runtime().get_time()) : release_memory();
 }
 
 void Process::log(Severity severity, std::string_view event, std::string_view message) {

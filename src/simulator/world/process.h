@@ -134,6 +134,7 @@ class Process {
   Duration convert_to_world_time(Instant instant) const;
   void stop();
   void release_memory();
+  void schedule_turn(Instant earliest_time);
   void run_turn();
   void log(Severity severity, std::string_view event, std::string_view message = {});
 

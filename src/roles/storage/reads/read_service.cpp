@@ -137,6 +137,11 @@ void ReadService::serve_range_reads() {
   range_reads_.clear();
 }
 
+void ReadService::record_tolerated_delay(const ReadContext& context) {
+  state_.get_runtime().tolerate_input_delay(std::min<Duration>(
+      context.tolerated_delay_microseconds * 1us, state_.options.max_input_delay));
+}
+
 void ReadService::choose_version(ReadContext& context) const {
   if (context.max_version == 0) return;
   const Version committed_version = std::max(context.version, state_.versions.get_committed());
@@ -157,6 +162,7 @@ Task<Status> ReadService::wait_for_version(ReadPoint point) {
 void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& responder) {
   const TenantId tenant = request.context.tenant;
   if (!accept(meter_.admit_operation(tenant), responder)) return;
+  record_tolerated_delay(request.context);
   choose_version(request.context);
   if (turns_.can_run(tenant, responder) && try_get_value(request, responder)) return;
   if (std::optional<Slot> slot = acquire_read_slot(tenant, request.key.size(), responder)) {
@@ -205,6 +211,7 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
 }
 
 void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& responder) {
+  record_tolerated_delay(request.context);
   choose_version(request.context);
   const ReadContext& context = request.context;
   if (!accept(meter_.admit_operation(context.tenant), responder)) return;
