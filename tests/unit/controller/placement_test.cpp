@@ -222,6 +222,7 @@ TEST_F(SlowMachinePlacement, LogsLeaveOneSlowMachineAfterAnother) {
 }
 
 TEST_F(SlowMachinePlacement, LoadOfTheRolesThemselvesCausesNoRecovery) {
+  options.commit_node_core_count = 1;  // The load below must not add nodes.
   for (const NodeId node : get_log_nodes()) reports[node].probe_times->durable_write *= 5;
   NodeReport& sequencer = reports[view.transaction_roles.sequencer.node.id];
   sequencer.probe_times->round_trip *= 5;
