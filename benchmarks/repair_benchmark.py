@@ -262,7 +262,10 @@ def print_latency_by_phase(report: Any, statuses: list[Any]) -> None:
             if (second in moving_seconds) == is_moving
         ]
         medians = (statistics.median(map(float, kind)) for kind in zip(*pairs, strict=True))
-        print(f"median second {label}, read-only and writing p99 in ms:", *medians)
+        print(
+            f"median second {label}, read-only and writing p99 in ms:",
+            *(f"{median:.1f}" for median in medians),
+        )
 
 
 def measure_evacuation(cluster: Cluster, disk: DiskMonitor) -> None:
@@ -315,7 +318,7 @@ def measure_outage(
         restart.result()
 
     report = pending_report.result()
-    print_latency("with evacuation", report)
+    print_latency("with the outage", report)
     disk.print_last(options.duration)
     print_peak_memory(cluster)
     print_fetch_rate(statuses)

@@ -47,3 +47,54 @@ fell seconds behind during the evacuation. Moves do not yield to reads, and only
 Teammates have different files, so a checkpoint has one source. Starting a member with all ranges incomplete would use all sources and need no log
 retention, but each fetched table passes through compaction, while a checkpoint is written once. It was not built. A copy now resumes by whole files,
 with no state at the source, so an absent receiver still holds no logs.
+
+## Where clients waited during a move
+
+On the slice, the slowest transaction of an evacuation took 74 s. On one machine (9 nodes of 0.8 GB, `--memory 256MiB`, 30,000/s, a warm page cache) the
+same code passed with 0.2 s, so that run was not reproduced. Profiles and metrics of it showed three costs beside the fixed rate. The fourth row is from reading.
+
+| Finding | Change |
+|---|---|
+| 67% of the storage nodes' CPU during balancing was compaction. Each fetched table ended with the engine's reserved key, so it overlapped everything and went through level 0. | Narrow tables, ingested into the last level. Compaction was 6% in a later profile, of an evacuation under load. |
+| 8 MB more resident memory shrank the row table from 115 to 30 MiB, because eviction frees few whole pages. The stream then paused, and mean version waits reached 200 ms. | Pages stream into the file (60 to 80 MiB remained), and transfers may exceed the ceiling by 10 MiB (85 to 125 MiB on destinations). |
+| The two survivors sent every shard three times. | Relays. |
+| Up to 48 page reads shared a source's 8 read threads with its clients. | Three at once. |
+
+Streams still pause at 60,000/s on two teams of such small nodes, without any transfer. The memory feedback is that steep.
+
+## A limit that follows the delay
+
+| Option | Verdict |
+|---|---|
+| A lower fixed rate | Rejected: no rate suits both a tunnel on four cores and idle NVMe disks. |
+| Thread and I/O priorities | Rejected: they reach neither the event loop nor the network. |
+| A fixed target delay | Rejected: the usual delay is 0.3 ms on loopback and 5 ms on the slice. |
+| A multiple of the usual delay | Built. |
+
+Runs on the slice at 25,000/s, one each. The changes within a row were not measured apart, and the last row also has the new table reader.
+
+| Build | Slowest transaction | p99 read-only/writing (ms) | Fully replicated after |
+|---|---|---|---|
+| Fixed rate | 74 s | | 142 s |
+| 51fa0db: 1.5 times the usual delay, narrow tables, three page reads; 2.2 GB for each node | 0.11 s | 30/47, as without a fault | 245 s |
+| ffa6c4f: twice the delay, that of commits included; relays; the planning below; 1.7 GB | 0.31 s | 27/47, against 21/35 | 93 s |
+
+The second run showed two faults of planning. Three teams shared two machines, so the first team's survivors could repair only one other, and a second team was
+evacuated. That evacuation continued after a replacement had joined, and took most of its source's limit. New teams now avoid repeated pairs of zones, and such
+moves are cancelled. A third fault came from reading: nodes that time out in different rounds each made their team the one to evacuate.
+
+The first guess for forgetting an outdated usual delay was to learn from every sample below a quarter of it. That drags the mean of a skewed distribution
+down, so it compares two averages instead. After a bulk load on a throttled disk, targets of 170 ms were still seen.
+
+## Rebuilds from all sources, and spooling
+
+Fetched tables no longer pass through compaction, so a rebuild could fetch rows from both teammates and follow the stream meanwhile. It was again not built. On
+the slice a survivor sent rows at 45 to 80 MB/s, and one source sent files at 50 to 120 MB/s. Two sources would gain at most a factor of two, at the CPU cost of
+decoding every row, and a damaged copy would still need the path for files. In the last run the pacer allowed twice the rate of the files; what limited them is unknown.
+
+A spool on the spare would need the rollback rules of a log. Expiring checkpoints bound the retention with the code that already resumes a copy.
+
+## A reboot looked like a burst
+
+The first run of `--scenario reboot` failed: the member replayed ten minutes of writes within seconds, its traffic sample reported that rate, and 215 MB
+moved away and partly back. Mutations that are over 5 s old no longer count as traffic.
