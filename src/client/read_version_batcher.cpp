@@ -36,6 +36,8 @@ std::optional<Validation> ReadVersionBatcher::request_validation(const FirstRead
 Future<Result<Version>> ReadVersionBatcher::request_read_version(
     const std::optional<Future<Version>>& min_version) {
   if (!min_version.has_value() || min_version->is_ready()) return request_read_version();
+  // A hot key is idle until its next writer has a read version.
+  if (!std::exchange(is_unsent_batch_urgent_, true)) can_send_.notify_all();
   const Future<Result<Version>> result;
   tasks_.spawn(raise_version(request_read_version(), *min_version, result));
   return result;
@@ -54,12 +56,12 @@ Task<> ReadVersionBatcher::raise_version(Future<Result<Version>> read_version,
 // While batches have only a few transactions, a wait adds latency and saves hardly any request.
 bool ReadVersionBatcher::can_send_batch() const {
   constexpr uint32_t kSmallBatchSize = 3;
-  return sent_batch_count_ < options_.max_read_version_batches ||
+  return is_unsent_batch_urgent_ || sent_batch_count_ < options_.max_read_version_batches ||
          sent_transaction_count_ < kSmallBatchSize * options_.max_read_version_batches;
 }
 
 Task<> ReadVersionBatcher::send_batch() {
-  while (!can_send_batch()) co_await batch_answered_.wait();
+  while (!can_send_batch()) co_await can_send_.wait();
   co_await wait_for_phase(TurnPhase::end_of_turn);
 
   const Instant send_time = runtime_.get_time();
@@ -67,13 +69,14 @@ Task<> ReadVersionBatcher::send_batch() {
   const uint32_t transaction_count = std::max(request_.transaction_count, 1U);
   sent_transaction_count_ += transaction_count;
   ++sent_batch_count_;
+  is_unsent_batch_urgent_ = false;
   ReadVersionRequest request = std::exchange(request_, {.transaction_count = 0});
   const Batch batch = *std::exchange(unsent_batch_, std::nullopt);
   Result<ReadVersionReply> reply = co_await proxies_.call_until_answered(std::move(request));
   latency_ = runtime_.get_time() - send_time;
   sent_transaction_count_ -= transaction_count;
   --sent_batch_count_;
-  batch_answered_.notify_all();
+  can_send_.notify_all();
 
   batch.last_writes.set_value(reply.is_ok() ? std::move(reply->last_writes) : LastWrites{});
   if (!reply.is_ok()) co_return batch.version.set_value(reply.get_error());

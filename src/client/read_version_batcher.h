@@ -69,7 +69,8 @@ class ReadVersionBatcher {
   Duration latency_{};
   uint32_t sent_batch_count_ = 0;
   uint32_t sent_transaction_count_ = 0;  // At least one for each batch in flight.
-  Condition batch_answered_;
+  bool is_unsent_batch_urgent_ = false;
+  Condition can_send_;
   TaskGroup tasks_;
 };
 
