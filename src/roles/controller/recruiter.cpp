@@ -46,7 +46,9 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
   std::optional<std::set<NodeId>> lost_nodes;
   co_await race(
       store_result(check_links(context_.transport, list_needed_links(*roles), timeout), check),
-      store_result(wait_for_lost_nodes(*roles), lost_nodes));
+      store_result(wait_for_lost_nodes(*roles), lost_nodes),
+      wait_for_fitter_nodes(*roles, configuration));
+  if (!check.has_value() && !lost_nodes.has_value()) co_return co_await select_roles(configuration);
   const std::set<NodeId>& blamed_nodes = check ? check->blamed_nodes : *lost_nodes;
   if (blamed_nodes.empty()) co_return roles;
 
@@ -70,6 +72,24 @@ Task<std::set<NodeId>> Recruiter::wait_for_lost_nodes(const GenerationRoles& rol
     }
   }
   co_return lost_nodes;
+}
+
+// A node whose connection was reset returns at once, and a recovery over a slow link takes seconds.
+Task<> Recruiter::wait_for_fitter_nodes(const GenerationRoles& roles,
+                                        const ClusterConfiguration& configuration) {
+  for (;;) {
+    co_await context_.nodes_changed.wait();
+    Placement current(context_.registry, configuration, context_.node.id);
+    for (const PlacedRole& role : list_roles(roles.log_groups, roles.transaction_roles)) {
+      current.add_role(role);
+    }
+    if (current.get_cost().unfitness == 0) continue;
+    Placement proposed(context_.registry, configuration, context_.node.id);
+    if (proposed.place_generation(context_.runtime.get_random()).is_ok() &&
+        proposed.get_cost().unfitness < current.get_cost().unfitness) {
+      co_return;
+    }
+  }
 }
 
 void Recruiter::abandon_generation(GenerationId generation) {

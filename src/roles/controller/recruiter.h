@@ -33,6 +33,8 @@ class Recruiter {
   };
 
   Task<std::set<NodeId>> wait_for_lost_nodes(const GenerationRoles& roles);
+  Task<> wait_for_fitter_nodes(const GenerationRoles& roles,
+                               const ClusterConfiguration& configuration);
   Task<> wait_for_registrations();
   Task<Result<GenerationRoles>> place_roles(const ClusterConfiguration& configuration);
   std::vector<Recruit> send_requests(const GenerationLayout& layout,

@@ -1,4 +1,4 @@
-// A machine that stays three times slower than its peers, in one resource.
+// A machine that stays slower than its peers, in one resource.
 
 #include "unit/controller/cluster_fixture.h"
 
@@ -52,6 +52,17 @@ TEST_F(SlowMachine, LogLeavesASlowNetwork) {
   const Duration slow_latency = run_transactions(1s);
   expect_one_move(node, RoleKind::log, 1);
   EXPECT_LT(run_transactions(1s), slow_latency - 4ms);
+}
+
+TEST_F(SlowMachine, RecoveryAvoidsASlowLinkOnceAResetNodeReturns) {
+  const Process& node = cluster->find_role(RoleKind::log);
+  for (const Process* peer : cluster->get_nodes()) get_network().delay_traffic(node, *peer, 300ms);
+  run_transactions(5s);
+  ASSERT_FALSE(has_role(node, RoleKind::log));
+  recovery_count = 0;
+  get_network().reset_connections(cluster->find_role(RoleKind::log));
+  EXPECT_LT(run_transactions(5s), 500ms);
+  EXPECT_EQ(recovery_count, 1);
 }
 
 }  // namespace
