@@ -38,8 +38,13 @@ def full_cluster(tmp_path):
         subprocess.run(["umount", "--lazy", directory], check=True)
 
 
+def find_filling_tenant(cluster):
+    return next(name for name in cluster.run("tenant", "list").stdout.split() if "large" in name)
+
+
 def try_growth(cluster):
-    return cluster.run("shell", "--execute", "set new value", check=False)
+    tenant = find_filling_tenant(cluster)
+    return cluster.run("shell", "--tenant", tenant, "--execute", "set new value", check=False)
 
 
 def wait_until_growth_is_accepted(cluster):
@@ -54,9 +59,10 @@ def test_full_disk_refuses_only_growth_and_a_clear_ends_it(full_cluster):
     full_cluster.start(*MEMORY)
     assert "value" in full_cluster.run("shell", "--execute", "get kept").stdout
     full_cluster.run("shell", "--execute", "clear cleared")
+    full_cluster.run("shell", "--execute", "set neighbor value")
+    assert "almost full" in try_growth(full_cluster).stderr
 
-    names = full_cluster.run("tenant", "list").stdout.split()
-    tenant = next(name for name in names if "large" in name)
+    tenant = find_filling_tenant(full_cluster)
     full_cluster.run("shell", "--tenant", tenant, "--execute", r'clearrange "" \xff')
     wait_until_growth_is_accepted(full_cluster)
 
