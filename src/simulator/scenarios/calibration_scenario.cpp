@@ -49,6 +49,7 @@ FleetLayout make_saturated_layout(uint32_t clients_per_machine) {
 
 }  // namespace
 
+// The resolver shares the process of the sequencer, so it has no CPU time of its own to compare.
 RunResult run_calibration_scenario(const RunRequest& request) {
   return compare_with_real_fleet(request, make_measured_layout(),
                                  {{"commits_per_second", 250'003},
@@ -57,7 +58,6 @@ RunResult run_calibration_scenario(const RunRequest& request) {
                                   {"sequencer_cores", 0.18},
                                   {"read_version_proxy_cores", 3.95},
                                   {"commit_proxy_cores", 1.67},
-                                  {"resolver_cores", 0.14},
                                   {"log_cores", 2.15},
                                   {"storage_cores", 21.66}});
 }
