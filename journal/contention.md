@@ -127,6 +127,13 @@ but the validation of first reads accepts a result only if the range has no writ
 Eight hops and 25 pairs allow 3,125/s, so little is left without removing hops. The client also keeps the higher version when early replies
 of two proxies cross. With constant latencies that changed no figure.
 
+With 3 processes, a retry's read version request waited for the client's limit of batches in flight. It now goes at once. Together with
+other changes of the commit path that arrived meanwhile, the simulation then gave 7.63 hops, and 3,267/s and 3,289/s with 3 and 50 processes.
+
+On one real machine the gain was lost in the noise of a load average near 90. Alternating clients on one cluster made 4,644, 3,371 and 4,091
+commits/s without these changes, and 3,721, 4,442 and 4,332 with them. An earlier series with only the first change gave 2,589, 2,862 and 3,706
+against 2,617, 2,252 and 4,139.
+
 ## Not built
 
 - Sending the read version with the held reply saves as much as the early reply, but the retry could
