@@ -75,3 +75,6 @@ planner's functions in a `perf` profile of all servers; it misses what is inline
 Counters for a changing set of tenants lose the increase before a series first appears, which is the spike that an operator looks for. The
 series are therefore averages over a minute. The largest tenants need no sweep: the key that halves each shard, which the distributor has
 anyway, is a sample weighted by bytes.
+
+The first version labelled the series with names. That broke the promise of 0.1.0 that the unauthenticated endpoint shows none, so the label is
+the id unless `--metrics-tenant-names` is given.

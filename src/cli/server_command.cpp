@@ -28,6 +28,7 @@ struct ServerOptions {
   std::string listen_address;
   std::string public_address;
   std::string metrics_address;
+  bool do_metrics_name_tenants = false;
   std::string data_directory;
   std::string zone;
   std::vector<std::string> roles{"stateless", "log", "storage"};
@@ -96,6 +97,7 @@ Status set_addresses(const ServerOptions& options, NodeOptions& node) {
   const Result<Address> metrics_address = parse_address(options.metrics_address);
   CIRRUS_RETURN_IF_ERROR(metrics_address);
   node.metrics_address = *metrics_address;
+  node.do_metrics_name_tenants = options.do_metrics_name_tenants;
   return {};
 }
 
@@ -191,6 +193,8 @@ void add_server_command(CommandSet& commands) {
                      "HOST:PORT that peers and clients use; by default that of --listen");
   command.add_option("--metrics-listen", options->metrics_address,
                      "HOST:PORT for /metrics and /health over HTTP");
+  command.add_flag("--metrics-tenant-names", options->do_metrics_name_tenants,
+                   "Label tenant series with names instead of ids; /metrics has no authentication");
   command.add_option("--data-directory", options->data_directory, "Created if it is absent")
       ->required();
   command.add_option("--zone", options->zone,

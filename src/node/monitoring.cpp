@@ -57,7 +57,10 @@ Task<std::string> Monitoring::collect_metrics(NodeObservation observation) {
     // With this window, a spike between two scrapes still shows in the later one.
     const StatusOptions options{.include_largest_tenants = true,
                                 .load_window = DescribeLoadRequest::kMaxWindow};
-    text.add_cluster(co_await fetch_cluster_status(transport_, std::move(cluster_file), options));
+    const ClusterStatus status =
+        co_await fetch_cluster_status(transport_, std::move(cluster_file), options);
+    text.add_cluster(status);
+    text.add_tenants(status, options_.do_metrics_name_tenants);
   }
   co_return text.to_string();
 }

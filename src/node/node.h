@@ -51,6 +51,8 @@ struct NodeOptions {
   // Serves /metrics and /health over HTTP. It is off by default because it has no authentication;
   // set it on a network that only the monitoring system reaches (docs/monitoring.md).
   std::optional<Address> metrics_address;
+  // Off, because the endpoint has no authentication. Tenant series are then labelled with ids.
+  bool do_metrics_name_tenants = false;
   NodeShutdown shutdown;
 };
 

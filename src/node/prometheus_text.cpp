@@ -45,8 +45,9 @@ std::string make_header(std::string_view name) {
                      find_help_text(family), type);
 }
 
-std::string make_tenant_label(BytesView name) {
-  return fmt::format(R"(tenant="{}")", escape_label(name));
+std::string make_tenant_label(const auto& tenant, bool uses_name) {
+  return fmt::format(R"(tenant="{}")",
+                     uses_name ? escape_label(tenant.name) : fmt::format("{:016x}", tenant.id));
 }
 
 }  // namespace
@@ -102,13 +103,12 @@ void PrometheusText::add_cluster(const ClusterStatus& status) {
                                                   &Team::refuses_any_growth, &TeamStatus::team);
     add("cluster_full_teams", static_cast<double>(full_count));
   }
-  add_tenants(status);
 }
 
-void PrometheusText::add_tenants(const ClusterStatus& status) {
+void PrometheusText::add_tenants(const ClusterStatus& status, bool uses_names) {
   add("cluster_work_per_second", status.load.total_work_per_second);
   for (const HeavyTenant& tenant : status.load.heaviest_tenants) {
-    const std::string label = make_tenant_label(tenant.name);
+    const std::string label = make_tenant_label(tenant, uses_names);
     add("tenant_work_per_second", tenant.work_per_second, label);
     add("tenant_reads_per_second", tenant.reads_per_second, label);
     add("tenant_read_bytes_per_second", tenant.read_bytes_per_second, label);
@@ -117,7 +117,7 @@ void PrometheusText::add_tenants(const ClusterStatus& status) {
     add("tenant_refusals_per_second", tenant.refusals_per_second, label);
   }
   for (const TenantSize& tenant : status.largest_tenants) {
-    const std::string label = make_tenant_label(tenant.name);
+    const std::string label = make_tenant_label(tenant, uses_names);
     add("tenant_stored_bytes", static_cast<double>(tenant.stored_bytes), label);
     if (tenant.quota_bytes == 0) continue;
     add("tenant_storage_quota_bytes", static_cast<double>(tenant.quota_bytes), label);

@@ -17,12 +17,13 @@ class PrometheusText {
 
   void add_node(const DescribeNodeReply& node);
   void add_cluster(const ClusterStatus& status);
+  // The label `tenant` has the name if `uses_names`, and otherwise the id.
+  void add_tenants(const ClusterStatus& status, bool uses_names);
 
   std::string to_string() const;
 
  private:
   void add_roles(const std::vector<RoleMetrics>& roles);
-  void add_tenants(const ClusterStatus& status);
 
   std::map<std::string, std::string, std::less<>> lines_by_header_;
 };

@@ -76,9 +76,10 @@ struct HeavyTenant {
   double read_bytes_per_second = 0;
   double work_per_second = 0;
   double refusals_per_second = 0;  // By a rate quota or for overload. The other rates omit them.
+  TenantId id = 0;
   CIRRUS_FIELDS((1, name), (2, reads_per_second), (3, commits_per_second),
                 (4, commit_bytes_per_second), (5, read_bytes_per_second), (6, work_per_second),
-                (7, refusals_per_second));
+                (7, refusals_per_second), (8, id));
 };
 
 struct DescribeLoadReply {

@@ -31,10 +31,13 @@ class MonitoredCluster(LocalCluster):
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def cluster(tmp_path, request):
     cluster = MonitoredCluster(tmp_path)
     port = cluster.get_metrics_port(0)
-    cluster.start("--combined-nodes", SERVER_COUNT, "--tls", "--metrics-base-port", port)
+    arguments = getattr(request, "param", ())
+    cluster.start(
+        "--combined-nodes", SERVER_COUNT, "--tls", "--metrics-base-port", port, *arguments
+    )
     yield cluster
     cluster.stop()
 
@@ -70,14 +73,17 @@ def wait_for_pages(cluster, *expected_texts):
     return wait_until(fetch_pages, f"metrics with {expected_texts}")
 
 
-def test_tenant_series_are_bounded(cluster):
+def test_tenant_series_are_bounded_and_show_no_names(cluster):
     options = ("--tenants", 300, "--keys", 3000, "--rate", 2000, "--processes", 1)
     cluster.run("bench", *options, "--warmup", 0, "--duration", 2, "--no-audit", "--quiet")
     text = "".join(wait_for_pages(cluster, "cirruskv_tenant_stored_bytes{"))
     assert 20 <= text.count("cirruskv_tenant_work_per_second{") <= 30
     assert text.count("cirruskv_tenant_stored_bytes{") == 20
+    tenants = json.loads(cluster.run("tenant", "list", "--json").stdout)
+    assert set(re.findall(r'tenant="(.*)"', text)) <= {tenant["id"] for tenant in tenants}
 
 
+@pytest.mark.parametrize("cluster", [("--", "--metrics-tenant-names")], indirect=True)
 def test_metrics_parse_and_include_those_of_the_alert_rules_and_the_dashboard(cluster):
     # The names differ only in their last byte.
     for suffix in "ab":

@@ -85,6 +85,7 @@ void UsageHistory::describe_tenants(const Metadata& metadata, Duration window, I
     }
   }
   for (auto& [id, rates] : select_tenants(tenants, kDescribedTenantCount)) {
+    rates.id = id;
     rates.name = metadata.find_tenant(id)->name;
     reply.heaviest_tenants.push_back(std::move(rates));
   }
