@@ -136,8 +136,8 @@ void scan_deleted_rows(benchmark::State& state) {
   constexpr uint64_t kLoadRowCount = 5'000;
   Table table;
   for (const uint64_t index : shuffle_indexes()) table.write(make_key(index), std::nullopt);
-  std::vector<Bytes> keys;
-  for (uint64_t index = 0; index < kRowCount; ++index) keys.push_back(make_key(index));
+  std::vector<Bytes> keys(kRowCount);
+  for (uint64_t index = 0; index < kRowCount; ++index) keys[index] = make_key(index);
   std::ranges::sort(keys);
   keys.emplace_back(kAbsoluteKeyEnd);
   std::vector<LoadedRows> loads;

@@ -336,6 +336,20 @@ TEST(RowTable, RowsThatAreReadOnceDoNotDisplaceReusedRows) {
   for (int index = 0; index < 100; ++index) ASSERT_TRUE(read_row(index));
 }
 
+TEST(RowTable, FullTableKeepsWhatItHasMissedTwice) {
+  RowTable table(1, kHashSeed);
+  const LoadedRows loaded{{"x", "y"}};
+  EXPECT_TRUE(table.admit_range(loaded));
+  table.cache_value("large", Bytes(10'000, 'v'), 1);
+  ASSERT_EQ(table.evict(0, 2), 1);
+  for (const bool is_second_miss : {false, true}) {
+    table.cache_value("key", "value", 1);
+    table.evict(0, 2);
+    EXPECT_EQ(table.find("key", 1).has_value(), is_second_miss);
+    EXPECT_EQ(table.admit_range(loaded), is_second_miss);
+  }
+}
+
 TEST(RowTable, AppendsTakeMemoryInProportionToTheirOperands) {
   RowTable table(1, kHashSeed);
   table.write("key", "", 2);

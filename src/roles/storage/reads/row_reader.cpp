@@ -243,7 +243,7 @@ bool RowReader::consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, R
       result.is_stopped || result.is_paused
           ? loaded.rows.size()
           : std::min(loaded.rows.size(), row_limit - scan.limits.row_count);
-  if (new_row_count <= max_row_count) {
+  if (new_row_count <= max_row_count && state_.rows.admit_range(loaded)) {
     state_.rows.cache_range(loaded, turns_.get_step_budget());
     state_.memory.request_eviction();
   }

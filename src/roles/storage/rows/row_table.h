@@ -11,6 +11,7 @@
 #include "roles/storage/persistence/engine_batch.h"
 #include "roles/storage/rows/byte_sample.h"
 #include "roles/storage/rows/empty_spans.h"
+#include "roles/storage/rows/miss_history.h"
 #include "roles/storage/rows/row_index.h"
 #include "roles/storage/rows/wide_clears.h"
 
@@ -116,6 +117,10 @@ class RowTable {
   void cache_value(BytesView key, OptionalValue value, Version engine_version);
   // Records the gaps as empty only for the first `max_row_count` rows in memory.
   void cache_range(const LoadedRows& loaded, size_t max_row_count = SIZE_MAX);
+
+  // Records the miss, and returns whether the rows are worth caching. Once the table has been full,
+  // that takes a second scan from the same key.
+  bool admit_range(const LoadedRows& loaded);
 
   // Lets scans cross `span` in one step. Unlike cache_range(), it visits none of its deleted rows.
   // Requires: the preceding scan_loaded() has visited it, and found that it stays empty.
@@ -298,6 +303,7 @@ class RowTable {
   std::deque<Bytes> deleted_keys_;
 
   Sweep sweep_;
+  MissHistory misses_;
 
   uint64_t step_count_ = 0;
   // The last value that a read has computed from operands.

@@ -7,7 +7,14 @@
 namespace cirrus::storage {
 
 void RowTable::cache_value(BytesView key, OptionalValue value, Version engine_version) {
-  set_base_value(find_or_insert(key), value, engine_version);
+  Row& row = find_or_insert(key);
+  set_base_value(row, value, engine_version);
+  if (misses_.record_miss(key)) row.use_count = std::max(row.use_count, Row::kReusedCount);
+}
+
+bool RowTable::admit_range(const LoadedRows& loaded) {
+  return !misses_.is_recording() ||
+         misses_.record_miss(loaded.is_reverse ? loaded.range.end : loaded.range.begin);
 }
 
 void RowTable::cache_range(const LoadedRows& loaded, size_t max_row_count) {
@@ -110,6 +117,7 @@ bool RowTable::remove_deleted_rows(size_t max_row_count) {
 // rows that are not reused, and age the others only after a sweep that has removed few.
 size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
   constexpr size_t kMaxRowsPerRemoval = 5;
+  misses_.adapt_to_cache(get_memory_bytes());
   size_t removed_count = 0;
   Iterator position = index_.find_at_or_after(sweep_.next_key);
   for (size_t count = 0; count < max_row_count && get_memory_bytes() > target_memory_bytes;
