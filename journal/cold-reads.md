@@ -61,3 +61,5 @@ was measured at 100 times its memory.
 Disk use is sampled between compactions. A lower ratio saves little, and on large nodes adds levels and filters, which every cold read pays for.
 The other two exceed the goal of 1.5 for space. Neither was tuned.
 The model with 1,000 batches, 100 times the memory, did not finish in 20 minutes, so the goals at that size are unmeasured.
+
+[table-reader.md](table-reader.md) and [table-layouts.md](table-layouts.md) continue this.
