@@ -151,13 +151,15 @@ Task<Result<Version>> Committer::fetch_expiry(Duration margin, bool has_arrived_
 Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcomeRequest request) {
   const TenantId bucket_id = get_outcome_bucket(proxy_index);
   TenantShards& bucket = outcome_buckets_.try_emplace(bucket_id, bucket_id).first->second;
+  // Any key locates the bucket. One for each client spreads the lookups over its replicas.
+  const Bytes replica_key = '\0' + encode_big_endian(request.id.client);
   for (uint32_t failure_count = 0;; ++failure_count) {
     const Future<Result<Version>> read_version = read_versions_.request_read_version();
     const Result<Version>& version = co_await read_version;
     Result<FindOutcomeReply> reply = version.is_ok() ? Error{} : version.get_error();
     if (version.is_ok()) {
       request.context = {bucket_id, *version};
-      reply = co_await storage_.read_shard(bucket, {}, request);
+      reply = co_await storage_.read_shard(bucket, {replica_key}, request);
     }
     if (reply.has_error(ErrorCode::permission_denied)) {
       co_return make_error(ErrorCode::commit_outcome_denied, "cannot look up the outcome: {}",

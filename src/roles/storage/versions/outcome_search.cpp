@@ -7,6 +7,11 @@ using Outcome = FindOutcomeReply::Outcome;
 
 // The search checks its turn budget after this many bytes of records.
 constexpr size_t kSliceBytes = 32 * kKibibyte;
+// Comparing ids costs much less than copying the same bytes into a reply.
+constexpr size_t kSearchedBytesPerChargedByte = 16;
+// The lookups after a recovery have nearly the same range. With its end rounded up, they share one
+// read of the engine.
+constexpr Version kRangeEndStep = kVersionsPerSecond / 4;
 
 std::optional<uint16_t> find_batch_index(BytesView record, CommitId id) {
   for (Reader reader(record); !reader.is_at_end();) {
@@ -31,12 +36,13 @@ Task<Result<FindOutcomeReply>> find_outcome(RowReader& reader, TurnScheduler& tu
 
   const Version last_version = std::clamp<Version>(request.expiry_version, 0, point.version);
   const Version first_version = std::clamp<Version>(request.after_version, 0, last_version) + 1;
-  const Bytes end_key = make_outcome_key(bucket, last_version + 1);
+  const Version end_version = last_version - last_version % kRangeEndStep + kRangeEndStep;
+  const Bytes end_key = make_outcome_key(bucket, end_version);
   Bytes last_key;
   FindOutcomeReply reply;
   const auto search_record = [&](BytesView key, BytesView record) {
     last_key = key;
-    turns.charge_read(tenant, record.size());
+    turns.charge_read(tenant, record.size() / kSearchedBytesPerChargedByte);
     const std::optional<uint16_t> batch_index = find_batch_index(record, request.id);
     if (!batch_index.has_value()) return true;
     const uint64_t version = decode_big_endian(key.substr(key.size() - sizeof(Version)));
