@@ -83,6 +83,39 @@ TEST_F(FailureDetection, CutOrSlowLinkCostsNoMoreThanAPause) {
   }
 }
 
+// One of two proxies shares the sequencer's node. The client draws a proxy anew every 256 commits,
+// so it soon uses the other one.
+TEST_F(FailureDetection, CutBetweenTheSecondProxyAndTheSequencerIsFoundQuickly) {
+  for (const Duration delay : {Duration(300ms), Duration(1h)}) {
+    ClusterOptions options = make_separate_role_options();
+    options.configuration.commit_proxy_count = 2;
+    start_cluster(options);
+    const Process& sequencer = cluster->find_role(RoleKind::sequencer);
+    const Process& proxy = *cluster->find_roles(RoleKind::commit_proxy).back();
+    ASSERT_NE(&proxy, &sequencer);
+    get_network().delay_traffic(proxy, sequencer, delay);
+    for (int round = 0; round < 30 && recovery_count == 0; ++round) {
+      EXPECT_LT(run_transactions(2s), kMaxOutage);
+    }
+    EXPECT_EQ(recovery_count, 1);
+  }
+}
+
+// The recovery begins while the first log still counts as alive, and may recruit its node.
+TEST_F(FailureDetection, SecondLogCrashesJustBeforeTheFailureTimeout) {
+  start_cluster({.machines = std::vector<MachineLayout>(5, {kAnyRole})});
+  ProcessList logs = cluster->find_roles(RoleKind::log);
+  std::erase(logs, &cluster->find_role(RoleKind::controller));
+  logs[0]->lose_power();
+  get_world().run_for(100ms);
+  ASSERT_EQ(recovery_count, 0);
+  logs[1]->crash();
+  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 600ms));
+  run_transactions(1s);
+  EXPECT_EQ(fetch_status().controller->recovery.attempt_count, 2);
+  check_acknowledged_commits();
+}
+
 TEST_F(FailureDetection, RoleOnTheControllersNodeIsReplacedQuickly) {
   ClusterOptions options = make_separate_role_options();
   options.configuration.commit_proxy_count = 9;
