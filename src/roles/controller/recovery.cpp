@@ -47,12 +47,18 @@ Task<RecoveredGeneration> Recovery::run() {
 Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   Status status = co_await claim_register();
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  const Result<RecoveryPoint> point = co_await fence_logs();
+  std::optional<LogFence> fence;
+  Result<RecoveryPoint> point = RecoveryPoint{};
+  if (status_.previous_generation != 0) {
+    fence.emplace(context_, context_.store.get_state().generations.back());
+    point = co_await wait_for_fence(*fence);
+  }
   CIRRUS_CO_RETURN_IF_ERROR(point);
 
   ClusterState state = context_.store.begin_change();
   const Result<GenerationRoles> roles = co_await recruiter_.select_roles(state.configuration);
   CIRRUS_CO_RETURN_IF_ERROR(roles);
+  if (fence.has_value()) include_late_replies(*fence, *point);
   const RecoveryKind kind = classify_recovery(*point);
   const Version start_version = draw_start_version(point->recovery_version, state.limits, kind,
                                                    context_.runtime.get_random());
@@ -151,9 +157,14 @@ Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration ela
                     to_seconds(context_.options.absent_log_wait));
 }
 
-Task<Result<RecoveryPoint>> Recovery::fence_logs() {
-  if (status_.previous_generation == 0) co_return RecoveryPoint{};
-  const LogFence fence(context_, context_.store.get_state().generations.back());
+// Each further reply is another source of the tail, for recruits that cannot reach the first ones.
+void Recovery::include_late_replies(const LogFence& fence, RecoveryPoint& point) {
+  if (is_forced()) return;
+  Result<RecoveryPoint> later_point = choose_point(fence, Duration());
+  if (later_point.is_ok()) point = *std::move(later_point);
+}
+
+Task<Result<RecoveryPoint>> Recovery::wait_for_fence(const LogFence& fence) {
   const ControllerOptions& options = context_.options;
   const Instant start_time = context_.runtime.get_time();
   for (;;) {

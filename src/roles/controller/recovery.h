@@ -31,7 +31,8 @@ class Recovery {
  private:
   Task<Result<RecoveredGeneration>> run_attempt();
   Task<Status> claim_register();
-  Task<Result<RecoveryPoint>> fence_logs();
+  Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
+  void include_late_replies(const LogFence& fence, RecoveryPoint& point);
   Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
   void record_lost_versions(const RecoveryPoint& point, ClusterState& state);
   Task<Status> write_generation(ClusterState state, Generation generation, RecoveryKind kind);
