@@ -98,3 +98,11 @@ A spool on the spare would need the rollback rules of a log. Expiring checkpoint
 
 The first run of `--scenario reboot` failed: the member replayed ten minutes of writes within seconds, its traffic sample reported that rate, and 215 MB
 moved away and partly back. Mutations that are over 5 s old no longer count as traffic.
+
+## Remaining figures
+
+One plain TCP flow between the slice's machines carries 233 MB/s, so the last rebuilds there used 21 and 35% of it. An earlier run reached 112 MB/s with one read at a time, on
+other machines; three parallel reads have shown no gain. On one machine, a rebuild left the writing p99 of each second at 8 to 10 ms while the disk took 865 MB/s. The disk then slowed
+for 6 s, with 42 to 99 ms.
+
+On nodes with 1.1 GB, a request for the loads of 1,140 ranges, of which 338 and 490 had rows, took 25 to 58 ms. Directly after commits of 0.1, 1 and 5 MB, size estimates were within 5%.
