@@ -65,3 +65,10 @@ In a profile, the event loop spent two thirds of its time caching the stored val
 row with that pass, and 0.16-0.25 µs without. Such a load now becomes one empty span. The reader passes a stored entry in 0.1 µs.
 
 The scan after 5 million deletions took 5.0 s before, at a load average of 55, and 2.7 to 3.1 s after, at about 120.
+A second run at a load average of 80 took 2.8 to 3.7 s, against a limit of 5 s. Loading and merging still alternate; overlapping them is the next gain.
+
+## Large nodes
+
+A node with 11 GB of 1,000-byte values and `--memory 256MiB` made 1.07-1.08 device reads for a get and 3.1-4.0 for a scan of 16 rows, in two runs. Both figures include
+the compaction that followed the load. The node of 40 GB wrote 30 bytes for each overwritten byte in the 90 s after its load, probably for the same reason.
+Its read figures were lost: the machine lacked `fio`, and I had kept only the end of the output.
