@@ -23,6 +23,22 @@ std::optional<NodeInfo> find_colocated_node(const ClusterView& view, const NodeI
   return colocated_node;
 }
 
+// Whether a role outside the controller's zone has also failed to reach a silent node.
+bool is_silence_confirmed(const LinkCheck& check, const NodeInfo& controller) {
+  return std::ranges::any_of(check.broken_links, [&](const auto& link) {
+    return link.first.zone != controller.zone && check.silent_nodes.contains(link.second.id);
+  });
+}
+
+size_t count_log_zones(const NodeRegistry& registry, const std::set<NodeId>& excluded_nodes) {
+  std::set<std::string_view> zones;
+  for (const auto& [id, record] : registry.get_records()) {
+    if (!registry.is_alive(record) || excluded_nodes.contains(id)) continue;
+    if (record.report.capabilities.log) zones.insert(record.report.node.zone);
+  }
+  return zones.size();
+}
+
 }  // namespace
 
 GenerationSupervisor::GenerationSupervisor(const ControllerContext& context,
@@ -122,10 +138,13 @@ Task<> GenerationSupervisor::wait_for_other_proxies(
 
 // watch_roles() responds to a silent node, which need not end the generation.
 std::optional<Fault> GenerationSupervisor::record_broken_links(const LinkCheck& check) {
-  if (check.is_caller_suspect) {
+  if (check.is_caller_suspect && !is_silence_confirmed(check, context_.node)) {
     return Fault{.reason = "roles in several zones are silent", .is_controller_suspect = true};
   }
   NodeRegistry& registry = context_.registry;
+  // Without a spare log node, a recovery would have to wait for the silent nodes too.
+  const size_t zone_count = count_log_zones(registry, check.silent_nodes);
+  if (zone_count < view_.state.configuration.replica_count) return std::nullopt;
   for (const NodeId node : check.blamed_nodes) registry.record_link_fault(node);
   for (const NodeId node : check.silent_nodes) registry.record_silence(node);
   context_.nodes_changed.notify_all();

@@ -167,6 +167,22 @@ TEST_F(FailureDetection, PauseOfTheWholeClusterCausesNoRecovery) {
   EXPECT_EQ(recovery_count, 0);
 }
 
+TEST_F(FailureDetection, BriefPauseOfLogsWithoutSparesCausesNoRecovery) {
+  for (const size_t paused_count : {1, 2}) {
+    ClusterOptions options{.machines = std::vector<MachineLayout>(3, {kStatelessOnly})};
+    options.machines.insert(options.machines.end(), 3, {kLogOnly, kStorageOnly});
+    start_cluster(options);
+    ProcessList logs = cluster->find_roles(RoleKind::log);
+    logs.resize(paused_count);
+    for (Process* log : logs) {
+      log->pause();
+      get_world().call_after(600ms, [log] { log->resume(); });
+    }
+    EXPECT_LT(run_transactions(2s), 700ms);
+    EXPECT_EQ(recovery_count, 0);
+  }
+}
+
 TEST_F(FailureDetection, RepeatedBriefPausesStopCausingRecoveries) {
   start_cluster();
   for (int round = 0; round < 8; ++round) {
