@@ -87,3 +87,43 @@ reproduce that run.
 A new controller has never seen the dead nodes, so it takes them from the last view of its own node. The threshold of half a
 core is a guess, and the final rule was checked in simulation only: `RecoveryScenario.ReturningMachineCausesNoSecondRecovery`.
 The gray-failure tests had watched for flapping for 20 s, less than one penalty. They now watch for 140 s.
+
+## From a fixed second to a measured timeout
+
+A paused log stopped commits for 1,004 ms, and a killed one for 49 ms. The goal was 250 ms on one machine, and 500 ms on the slice, where
+messages take 20 to 100 ms at p99 and one needless recovery in 30 minutes is allowed.
+
+| Option | Assessment |
+|---|---|
+| Faster heartbeats with a shorter timeout | Not built. They miss cuts between roles, and one retransmission to the controller would cause a recovery. |
+| Continuous pings on every needed link | Not built: about 21,000 packets/s for 300 nodes. |
+| The sequencer compares the logs' reports | Not built. It covers logs only, and only while commits run. |
+| Probe each node, and run the existing link check when a batch waits | Chosen. It costs one round trip for each node every 30 ms; an idle controller now uses 2.0% of a core. |
+
+Twice the recent peak alone would start too low, because an idle cluster has seen no stall when load arrives. The mean round trip covers that. With a
+factor of 20, the slice's timeout was 200 to 241 ms at the peak, where probes took up to 75 ms. That left room, so the factor is 25.
+Pauses there then cost half of the clients 0.41 to 0.61 s. No run of 30 minutes without faults was made.
+
+| Step | Before | After |
+|---|---|---|
+| The stall monitor, paused log | 1,004 ms | 204-209 ms |
+| A short lease if the controller's process has a role, paused read version proxy | 1,081 ms | 247 ms |
+| The same if its zone has one, isolated machine | 999 ms | 244 ms |
+| Resigning when two zones are silent, with the first short lease; longest outage behind a slow link, simulated | 3.2 s | 2.0 s |
+
+The middle rows are single trials.
+
+**Wrong guesses.**
+
+- The old test for an overloaded link counted the whole process's bytes. A proxy that still receives commits would meet it, so it now
+  counts one connection. That misses a record in the socket buffers, hence the term for large commits.
+- I took a quick verdict for harmless when no spare log exists. But pausing a log for 300 ms to copy its directory then ended the generation, gained
+  nothing, and left a copy without the last generation. Two such copies made the next recovery wait for the operator.
+
+**Open: the slowest transactions.** On the slice at 100,000/s, writes took up to 2.8 s after a pause, and reads under 0.9 s. The histogram is flat from
+1.4 to 1.9 s, which suggests a queue. One candidate is the outcome lookups: on one machine, the slowest of 741 took over 500 ms in one trial, although
+eight other trials stayed under 150 ms. They now spread over the replicas, share engine reads, and are charged less. On one machine that made no
+measurable difference (slowest transaction 274 to 508 ms before, 393 to 606 ms after). The other candidate is that the backlog is shed with
+`server_overloaded`, whose retries wait 100 ms or more.
+
+**Not done.** Recruiting a log takes five syncs in series, which is 25 to 40 ms of a recovery. Prepared directories could save two.
