@@ -13,6 +13,10 @@ namespace {
 constexpr size_t kMaxLockCount = 8;
 constexpr size_t kMaxComparedRangePairs = 1024;
 constexpr size_t kMaxExaminedWaiters = 128;
+constexpr size_t kMaxSpanKeyBytes = 128;
+
+// Below the count at which a client begins to back off, which would outlast the reservation.
+constexpr uint32_t kMinSpanConflictCount = 4;
 
 using LockHashes = boost::container::small_vector<uint64_t, kMaxLockCount + 1>;
 
@@ -37,6 +41,27 @@ LockHashes compute_lock_hashes(const ConflictRanges& transaction) {
   return hashes;
 }
 
+uint64_t compute_tenant_lock_hash(TenantId tenant) { return compute_checksum({}, ~tenant); }
+
+bool needs_read_span(const ConflictRanges& transaction, const LockHashes& hashes) {
+  return transaction.conflict_count >= kMinSpanConflictCount &&
+         (std::ranges::distance(transaction.reads) > std::ssize(hashes) ||
+          !std::ranges::all_of(transaction.reads, &KeyRangeView::is_single_key));
+}
+
+// Requires: `transaction` has a read.
+KeyRange compute_read_span(const ConflictRanges& transaction) {
+  std::optional<KeyRange> span;
+  for (const KeyRangeView& read : transaction.reads) {
+    const Bytes begin(read.begin.substr(0, kMaxSpanKeyBytes));
+    Bytes end(read.end.substr(0, kMaxSpanKeyBytes));
+    if (end.size() < read.end.size()) end.push_back('\xff');
+    span = span.has_value() ? KeyRange{std::min(span->begin, begin), std::max(span->end, end)}
+                            : KeyRange{begin, end};
+  }
+  return *span;
+}
+
 }  // namespace
 
 RetryScheduler::Lock* RetryScheduler::find_lock(uint64_t hash) const {
@@ -44,10 +69,23 @@ RetryScheduler::Lock* RetryScheduler::find_lock(uint64_t hash) const {
   return position == locks_.end() ? nullptr : position->second.get();
 }
 
+// A blind write never conflicts, so an application may not expect to retry it.
+bool RetryScheduler::does_write_reserved_span(const ConflictRanges& transaction) const {
+  const Lock* lock = find_lock(compute_tenant_lock_hash(transaction.tenant));
+  if (lock == nullptr || lock->holder == nullptr) return false;
+  if (transaction.reads.empty() || transaction.retry_id == lock->holder->retry_id) return false;
+  const KeyRange& span = lock->holder->read_span;
+  return std::ranges::any_of(transaction.writes, [&](const KeyRangeView& write) {
+    return do_ranges_intersect({span.begin, span.end}, write);
+  });
+}
+
 // Only a holder with an earlier conflict is known to identify its retry. Any other holder may
 // return as a first attempt, and must not be blocked by its own reservation.
 bool RetryScheduler::is_blocked(const ConflictRanges& transaction) const {
-  if (!options_.do_reservations_block || transaction.conflict_count > 0) return false;
+  if (!options_.do_reservations_block) return false;
+  if (does_write_reserved_span(transaction)) return true;
+  if (transaction.conflict_count > 0) return false;
   return std::ranges::any_of(compute_lock_hashes(transaction), [&](uint64_t hash) {
     const Lock* lock = find_lock(hash);
     return lock != nullptr && lock->holder != nullptr &&
@@ -67,7 +105,9 @@ void RetryScheduler::record_verdict(const ConflictRanges& transaction, bool is_a
 
 std::optional<RetryScheduler::WaiterId> RetryScheduler::add_waiter(
     const ConflictRanges& transaction, Duration attempt_duration, Instant now) {
-  const LockHashes hashes = compute_lock_hashes(transaction);
+  LockHashes hashes = compute_lock_hashes(transaction);
+  const bool has_read_span = needs_read_span(transaction, hashes);
+  if (has_read_span) hashes.push_back(compute_tenant_lock_hash(transaction.tenant));
   const auto tenant_count = entry_counts_.find(transaction.tenant);
   // A tenant may take only as many entries as remain free.
   const size_t held_count = tenant_count == entry_counts_.end() ? 0 : tenant_count->second;
@@ -78,6 +118,7 @@ std::optional<RetryScheduler::WaiterId> RetryScheduler::add_waiter(
   entry.priority = {-int64_t{transaction.conflict_count}, id};
   entry.tenant = transaction.tenant;
   entry.retry_id = transaction.retry_id;
+  if (has_read_span) entry.read_span = compute_read_span(transaction);
   entry.reservation_duration =
       std::min(options_.min_reservation + 2 * attempt_duration, options_.max_reservation);
   for (const uint64_t hash : hashes) {

@@ -19,6 +19,9 @@ namespace cirrus::resolver {
 // A transaction's locks are the hashes of what it both reads and writes. A waiter is released when
 // all its locks are free, and then reserves them until its retry arrives, another transaction
 // writes one of them, or the reservation times out.
+//
+// Locks do not protect the keys that a transaction only reads. After several conflicts it therefore
+// also takes one lock of its whole tenant, whose holder reserves the span of all its reads.
 class RetryScheduler {
  public:
   using WaiterId = uint64_t;
@@ -30,7 +33,7 @@ class RetryScheduler {
     return !entry_counts_.empty() && entry_counts_.contains(tenant);
   }
 
-  // Whether a first attempt would overtake the retry of a transaction that has lost repeatedly.
+  // Whether `transaction` would overtake the retry of one that has lost repeatedly.
   bool is_blocked(const ConflictRanges& transaction) const;
 
   void record_verdict(const ConflictRanges& transaction, bool is_accepted);
@@ -66,12 +69,14 @@ class RetryScheduler {
     TenantId tenant = 0;
     uint64_t retry_id = 0;
     boost::container::small_vector<Lock*, 2> locks;
+    KeyRange read_span;  // Empty without the tenant's lock.
     Duration reservation_duration{};
     Instant deadline;
     bool is_released = false;
   };
 
   Lock* find_lock(uint64_t hash) const;
+  bool does_write_reserved_span(const ConflictRanges& transaction) const;
   std::vector<Entry*> find_candidates();
   void reserve_locks(Entry& entry, Instant now);
   void set_deadline(Entry& entry, Instant deadline);
