@@ -52,3 +52,18 @@ checksums 7-11%, and most of the rest was the kernel. Every later version waits,
 | Space the commits so that they delay under 1% of the others | Not built. It allows one in 5 to 10 s, beyond the read window, and only moves the delay to the p99.9. |
 | Log the commit in parts at earlier versions, and apply them with a last small record | Not built, and the only way to meet the goal. Storage would have to keep the parts across restarts, rebuilds, shard moves and rollbacks. |
 | Let the pause grow with the commit, to 400 ms | Chosen. About a quarter of the other transactions are delayed. |
+
+## Results
+
+`docs/contention.md` has the runs beside 0.1.0. All but the first version's ran on a loaded machine, and the builds also differ in other changes, so the gains of the longer pause
+and of the background page faults were not measured apart.
+
+- A bulk writer beside one commit a second keeps 84-109% of its preceding run alone, against 7-8%.
+- The quiet write p99 beside the bulk loader is no better than before (26-68 ms against 22-33), and the loader gets more (86-128 commits/s against 45-99).
+  The credit grows with the commit latency, which the other load had raised. That is the first thing to check on an idle machine.
+- `repair_benchmark.py --scenario evacuation --gigabytes 0.15 --rate 50000`: the slowest transaction took 0.11 s.
+- With a whole team paused for 0.8 s at 40,000 transactions/s, the slowest took 852 ms. 0.1.0 took 909 ms, so this fault does not reproduce the slow recovery:
+  the rate limiter does not count a silent node as lagging. `StorageLagAdmission.LimitsAllTenantsOnlyWhileTheTeamLags` delays the streams instead.
+- 500 seeds with `tenant_flood`, 401 with `delayed_cold_reads`, 301 with `memory_pressure` and 301 with `expensive-requests` passed.
+- With one stateless node the peak is a quarter below that of 0.1.0. I suspected the credits, but 67671d2 has the same loss (144,000/s against 226,000, and 151,000 now).
+  Admission takes about 4% of that node's time.
