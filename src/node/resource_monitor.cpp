@@ -32,6 +32,7 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
                                disk.get_stall_duration(DiskLane::log_write));
   report.engine_call_stall = disk.get_engine_call_stall();
   report.cpu_time = usage_.cpu_time;
+  report.background_cpu_time = usage_.background_cpu_time;
   report.is_polling = runtime_.is_polling_requested();
   report.resident_bytes = usage_.resident_bytes;
   report.quarantined_directory_count = quarantined_directory_count_;

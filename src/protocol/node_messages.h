@@ -106,8 +106,9 @@ struct NodeReport {
   // The same for a single read, write or sync call of the storage engine.
   Duration engine_call_stall{};
   Duration cpu_time{};
-  bool is_polling =
-      false;  // If set, `cpu_time` grows without work; see Runtime::request_polling().
+  Duration background_cpu_time{};  // The part of `cpu_time` outside the event loop.
+  // If set, `cpu_time` grows without work; see Runtime::request_polling().
+  bool is_polling = false;
   uint64_t resident_bytes = 0;
   uint32_t quarantined_directory_count = 0;
 
@@ -124,7 +125,7 @@ struct NodeReport {
                 (14, disk_stall), (15, cpu_time), (16, resident_bytes),
                 (20, quarantined_directory_count), (17, register_stamp), (18, move_count),
                 (21, engine_call_stall), (22, software_version), (23, lacks_metadata),
-                (30, probe_times), (35, is_polling));
+                (30, probe_times), (35, is_polling), (31, background_cpu_time));
 };
 
 struct RoleMetrics {

@@ -22,6 +22,7 @@ struct ProcessUsage {
   uint32_t process_id = 0;
   Duration cpu_time{};  // All threads, user and system.
   uint64_t resident_bytes = 0;
+  Duration background_cpu_time{};  // The part of `cpu_time` outside the event loop.
 };
 
 // Everything that one process observes of the outside world. There are two implementations,

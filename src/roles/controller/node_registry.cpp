@@ -243,9 +243,11 @@ void NodeRegistry::count_commit_cpu_time(const NodeRecord& record, const NodeRep
     return role.kind == RoleKind::commit_proxy || role.kind == RoleKind::sequencer;
   });
   if (!is_commit_node || report.is_polling || report.storage.has_value()) return;
-  commit_cpu_demand_.add_work(
-      to_seconds(std::max(report.cpu_time - record.report.cpu_time, Duration())) /
-      options_.commit_node_core_count);
+  const Duration cpu_time = report.cpu_time - record.report.cpu_time;
+  const Duration background_time = report.background_cpu_time - record.report.background_cpu_time;
+  // Busy worker threads mean a burst of TLS handshakes, and a new proxy would cause another one.
+  if (cpu_time <= 0s || background_time > cpu_time / 4) return;
+  commit_cpu_demand_.add_work(to_seconds(cpu_time) / options_.commit_node_core_count);
 }
 
 void NodeRegistry::adopt_proxy_counts(const ClusterView& view) {

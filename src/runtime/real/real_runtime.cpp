@@ -138,11 +138,17 @@ Disk& RealRuntime::get_disk() {
 }
 
 ProcessUsage RealRuntime::get_usage() const {
-  timespec cpu_time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
+  const auto read_clock = [](clockid_t clock) {
+    timespec time{};
+    clock_gettime(clock, &time);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  };
+  const Duration event_loop_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  const Duration cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
   return {.process_id = static_cast<uint32_t>(getpid()),
-          .cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec),
-          .resident_bytes = read_resident_bytes()};
+          .cpu_time = cpu_time,
+          .resident_bytes = read_resident_bytes(),
+          .background_cpu_time = cpu_time - event_loop_time};
 }
 
 void RealRuntime::write_log(Severity severity, std::string_view event, std::string_view message) {

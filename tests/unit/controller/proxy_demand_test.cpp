@@ -89,6 +89,14 @@ TEST_F(ProxyDemandTest, PollingForHotKeysIsNoCpuLoad) {
   EXPECT_FALSE(run_cpu_load(1, 20s).has_sequencer_node);
 }
 
+TEST_F(ProxyDemandTest, HandshakesAreNoCpuLoad) {
+  add_stateless_nodes(1);
+  for (int step = 0; step < 100; ++step) {
+    reports[1].background_cpu_time += 100ms;
+    ASSERT_FALSE(run_cpu_load(2, 100ms).has_sequencer_node);
+  }
+}
+
 TEST_F(ProxyDemandTest, ANewControllerKeepsTheCounts) {
   add_stateless_nodes(6);
   ClusterView view;
