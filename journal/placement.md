@@ -23,6 +23,16 @@ The table has the longest read or commit in each of the seeds 1 to 500 of `--scr
 |---|---|---|
 | 67671d2 | 1.00, 1.49, 2.09, 2.56 | 1.11, 2.37, 3.37, 3.47 |
 | dc2a137, with this ranking and the adaptive failure timeout | 0.30, 1.05, 1.78, 2.32 | 0.41, 1.70, 3.16, 3.22 |
+| 493fe77: a controller resigns when two zones are silent, and a refused register write waits 200 ms at most | 0.28, 0.78, 1.58, 2.45 | 0.29, 0.81, 1.70, 2.09 |
+| dc3f8ea: recruits are selected again when fitter nodes register | 0.26, 0.79, 1.90, 2.12 | 0.28, 0.63, 1.14, 2.67 |
+| 5c801cc: logs that answer the fence late are sources of the tail too | 0.25, 0.71, 1.24, 1.55 | 0.28, 0.63, 1.12, 2.67 |
+
+Other changes landed between the rows, except between the last two. The 2.67 s is seed 365, whose recoveries each took under 0.1 s; its cause
+was not found. With all faults before the script, 595 partial faults at 493fe77 had a p99 of 1.8 s and a maximum of 2.58 s.
+
+On real processes at dc3f8ea (`benchmarks/partial_faults.py --seconds 10`, one run for each of three layouts, load averages of 86 to 121), the
+slowest transaction took 0.27 to 0.63 s after a cut and 0.40 to 0.84 s on a link of 4 Mbit/s. After the isolation of the controller's
+machine, which often has no other role, it took 0.08 to 0.24 s. So a partial fault still costs more than that.
 
 ## Slow machines
 
@@ -38,7 +48,7 @@ minute there, so a rule that follows the speeds would recover every minute.
 The first version passed every simulated scenario, and **did not notice a real process that was stopped for 6 ms in every 9**: the
 writing p50 stayed at 11 to 19 ms for 70 s, against 4.7 ms before. A process starts a probe only while it runs, usually just after it
 has been resumed. The round trip now includes the mean delay of five timers, which expire at any moment. With that, the same run moved the
-sequencer after about 30 s, and p50 fell from 12 ms to 3.4 ms.
+sequencer after about 30 s, and p50 fell from 12 ms to 3.4 ms (commit dc2a137).
 
 Slowness adds contention, not unfitness. As unfitness, it would move a commit proxy from a half-speed node of its own to a storage node.
 
@@ -48,6 +58,12 @@ from 24 ms to 33 ms**. Hosts throttle a virtual machine that has many packets, s
 Hysteresis alone cannot bound needless moves, because a machine can recover just after any threshold. So each move is reviewed for 100 s, and
 a needless one blocks the next for 30 minutes. The price is that a machine that really stays slow may keep its roles for that long. A slow
 CPU, a slow disk and a slow network were each tested in the simulator only.
+
+## Needless recoveries from the role counts
+
+- On the slice, a pause of one of six stateless machines cut the commit proxies from two to one, and its return cost a second recovery. Any
+  bound has such a step, so running proxies now have a higher one than new ones.
+- 4,000 new TLS connections moved the sequencer, because the handshake threads counted as commit load. Such samples are now ignored.
 
 ## The simulator's speed
 
