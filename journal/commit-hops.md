@@ -65,3 +65,27 @@ succeed in a tenant that a later lookup did not find. Lookups now wait for the l
 In the simulated `calibration` scenario (300 storage nodes, 250,000 transactions/s) the process with the sequencer and the resolver
 is 23% busy. The scenario fails its checks of those two roles, whose real figures (0.18 and 0.14 cores) are from separate processes
 and the earlier protocol. It needs a new real run.
+
+## When the shared process lacks CPU time
+
+With 10 client processes on an idle machine, the process of the sole proxy, the sequencer and the resolver saturated at 396,000 to 460,000
+transactions/s, where 690f78b made 663,000 to 676,000.
+
+| Option | Assessment |
+|---|---|
+| Make that process cheaper | The figures above already include a faster conflict set. Its profile is flat: no function exceeds 8%. |
+| Separate the roles whenever another node is on the same host | Not built. It would cost two hops at any load, also behind a slow relay. |
+| Separate them above a rate of commits | Not built. A slow machine saturates below the threshold. |
+| Separate them, and then add proxies, above 0.7 cores for each node | Built. It takes 5 s and a recovery. |
+
+`bench --warmup 8 --duration 6 --processes 10 --clients 6000`, alternately, at load averages of 65 to 123. The last row also has other changes.
+
+| Build | Transactions/s |
+|---|---|
+| 690f78b | 349,146; 340,882; 364,066 |
+| 67671d2 | 202,140; 178,696; 206,910 |
+| b1910d7 and, in the third run, 5c801cc | 308,772; 341,208; 419,487 |
+
+The guess that this process also limits the loop with 4 client processes was wrong: with the roles apart, it made 327,000 to 351,000/s, against
+349,000 to 363,000 before on another machine. Its clients do about 105,000 transactions for each core, against 130,000 at 690f78b, so the client's
+share of first reads is the next suspect. The sequencer's process takes 1.0 to 1.3 µs for each transaction, which limits it to about 900,000/s.

@@ -92,3 +92,6 @@ their vectors. One tenant with all the writes remains slower than with the unbou
 
 In a real process, first reads were 23% of the CPU time, more than twice the conflict checks. A first read of one key now needs only the slot
 and a 32-byte entry of its tenant, unless the tenant cleared a range in the last 100 ms.
+
+On an idle machine, three runs of the final code checked 3.08-3.29 million/s at 250,000 writes/s, 1.86-2.17 million/s at 2 million, and
+0.70-0.82 million/s with read versions 100 ms old.
