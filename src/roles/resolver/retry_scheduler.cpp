@@ -74,6 +74,8 @@ bool RetryScheduler::does_write_reserved_span(const ConflictRanges& transaction)
   const Lock* lock = find_lock(compute_tenant_lock_hash(transaction.tenant));
   if (lock == nullptr || lock->holder == nullptr) return false;
   if (transaction.reads.empty() || transaction.retry_id == lock->holder->retry_id) return false;
+  // Unless the transaction with the most conflicts passes, successive holders abort each other.
+  if (transaction.conflict_count >= -lock->holder->priority.negated_conflict_count) return false;
   const KeyRange& span = lock->holder->read_span;
   return std::ranges::any_of(transaction.writes, [&](const KeyRangeView& write) {
     return do_ranges_intersect({span.begin, span.end}, write);
