@@ -12,6 +12,9 @@ namespace {
 constexpr int kTimeoutPartCount = 4;
 // Probes of all nodes share a wake-up while the timeout varies by less than this.
 constexpr Duration kProbeIntervalStep = 5ms;
+// The queue of a slow link grows gradually. If each late probe raised the timeout at once, the
+// timeout would stay above the growing round trip and never expire.
+constexpr Duration kLateProbeDeferral = 2s;
 
 template <typename Value>
 Value find_maximum(const std::map<NodeId, ProgressReply>& progress, Value ProgressReply::* field) {
@@ -23,13 +26,16 @@ Value find_maximum(const std::map<NodeId, ProgressReply>& progress, Value Progre
 }  // namespace
 
 StallMonitor::StallMonitor(const ControllerContext& context)
-    : context_(context), timeout_(context.options), reviews_(context.runtime.get_scheduler()) {
+    : context_(context),
+      timeout_(context.options),
+      deferral_start_time_(context.runtime.get_time() + kLateProbeDeferral),
+      tasks_(context.runtime.get_scheduler()) {
   const std::shared_ptr<const ClusterView>& view = context.views.get();
   if (view == nullptr) return;
   timeout_.adopt_timeout(view->failure_timeout, context.registry.get_clock());
   // The lease of such a controller follows the timeout, so its expiry was a verdict too.
   if (view->colocated_node.has_value()) {
-    reviews_.spawn(review_verdict({{NodeInfo{.address = view->controller}, {}}}));
+    tasks_.spawn(review_verdict({{NodeInfo{.address = view->controller}, {}}}));
   }
 }
 
@@ -51,7 +57,9 @@ Task<LinkCheck> StallMonitor::wait_for_failure(NeededLinks links) {
                                (has_check_passed || !check.is_caller_suspect);
     if (has_stall_lasted && is_conclusive) {
       CIRRUS_PROBE("a link check explains a stall");
-      reviews_.spawn(review_verdict(std::move(links)));
+      deferral_start_time_ = context_.runtime.get_time() + kLateProbeDeferral;
+      verdict_reached_.notify_all();
+      tasks_.spawn(review_verdict(std::move(links)));
       co_return check;
     }
     do {
@@ -82,12 +90,20 @@ Task<> StallMonitor::probe_node(NodeInfo node, ProgressReply& progress) {
 }
 
 void StallMonitor::record_round_trip(const NodeInfo& node, Duration round_trip) {
-  const bool is_late = round_trip >= get_probe_interval();
-  timeout_.record_round_trip(round_trip, context_.registry.get_clock());
-  if (!is_late) return;
+  if (round_trip < get_probe_interval()) {
+    return timeout_.record_round_trip(round_trip, context_.registry.get_clock());
+  }
   context_.runtime.log(Severity::info, "probe_delayed",
                        "{} answered after {} ms; the failure timeout is {} ms",
                        node.address.to_string(), round_trip / 1ms, get_timeout() / 1ms);
+  tasks_.spawn(record_late_round_trip(round_trip));
+}
+
+Task<> StallMonitor::record_late_round_trip(Duration round_trip) {
+  if (context_.runtime.get_time() >= deferral_start_time_) {
+    co_await verdict_reached_.wait(kLateProbeDeferral);
+  }
+  timeout_.record_round_trip(round_trip, context_.registry.get_clock());
 }
 
 // Without this backoff, a stall that a request causes would end every generation that retries it.

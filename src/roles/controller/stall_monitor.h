@@ -26,6 +26,7 @@ class StallMonitor {
 
   Task<> probe_node(NodeInfo node, ProgressReply& progress);
   void record_round_trip(const NodeInfo& node, Duration round_trip);
+  Task<> record_late_round_trip(Duration round_trip);
   Task<> review_verdict(NeededLinks links);
 
   Duration get_probe_interval() const;
@@ -33,9 +34,13 @@ class StallMonitor {
 
   ControllerContext context_;
   FailureTimeout timeout_;
+  // Late probes count at once just after an election or a verdict, so that a timeout that is too
+  // short for the whole network causes no series of recoveries.
+  Instant deferral_start_time_;
   uint64_t false_alarm_count_ = 0;
   Condition stall_seen_;
-  TaskGroup reviews_;
+  Condition verdict_reached_;
+  TaskGroup tasks_;
 };
 
 }  // namespace cirrus::controller

@@ -83,6 +83,25 @@ TEST_F(FailureDetection, CutOrSlowLinkCostsNoMoreThanAPause) {
   }
 }
 
+// Models a queue that fills: the delay grows by 10 ms every 20 ms, up to 600 ms.
+TEST_F(FailureDetection, GraduallySlowerLinkDoesNotRaiseTheTimeoutAheadOfItsDelay) {
+  start_cluster(make_separate_role_options());
+  run_transactions(3s);
+  Process& log = *cluster->find_roles(RoleKind::log).back();
+  for (int step = 1; step <= 60; ++step) {
+    get_world().call_after(step * 20ms, [this, &log, step] {
+      for (const Process* peer : get_other_nodes({&log})) {
+        get_network().delay_traffic(log, *peer, step * 10ms);
+      }
+    });
+  }
+  // The delay reaches kMaxOutage after 500 ms.
+  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 500ms));
+  run_transactions(2s);
+  EXPECT_EQ(recovery_count, 1);
+  check_acknowledged_commits();
+}
+
 // One of two proxies shares the sequencer's node. The client draws a proxy anew every 256 commits,
 // so it soon uses the other one.
 TEST_F(FailureDetection, CutBetweenTheSecondProxyAndTheSequencerIsFoundQuickly) {
