@@ -127,3 +127,31 @@ measurable difference (slowest transaction 274 to 508 ms before, 393 to 606 ms a
 `server_overloaded`, whose retries wait 100 ms or more.
 
 **Not done.** Recruiting a log takes five syncs in series, which is 25 to 40 ms of a recovery. Prepared directories could save two.
+
+## The timeout followed the queue of a slow link
+
+With a 4 Mbit/s link at the controller's machine, `benchmarks/partial_faults.py --seconds 8` once had a transaction of 2,490 ms, with no commit gap above 324 ms.
+The first guesses were a storage node that follows the slow log, a stale view, and an outcome lookup. Client traces of the two slowest of eight runs
+showed slow proxy requests instead, all before the recovery. The 2,490 ms did not recur in 17 runs, so its cause is inferred.
+
+The link's queue grows over about a second. Each late probe raised the timeout to twice its round trip, in one run from 145 to 698 ms within 1.1 s, so no ping
+expired. The machine lost its roles only after its own `link_slow` report, up to 1.7 s into the fault. The simulator's slow links had a constant delay, which hid this.
+
+A late probe now counts after 2 s. Cells are the slowest transaction of each run, in ms, with nine clusters at a time (load average 79 to 105).
+
+| Layout | Slow link, before | Slow link, after | Isolation, after |
+|---|---|---|---|
+| `dedicated` | 565, 573, 590 | 430, 598, 836 | 73, 81, 93 |
+| `logs-with-storage` | 639, 844, 967 | 451, 729, 745 | 79, 90, 101 |
+| `shared` | 75, 868, 1,024 | 68, 532, 532 | 76, 225, 279 |
+| `shared`, with client traces | 60 to 1,540 in eight runs | 94 to 877 in four runs | Not run |
+
+The change helps in `shared`, where the slow machine has a log. A slow link still costs more than isolation, for three reasons:
+
+- In the other layouts, the requested recovery places the read version proxy behind the idle slow link. Probes then mostly take 35 to 70 ms, and neither detector
+  reacts in the remaining 4 s. The change does not address this. Avoiding it would need a bandwidth test before recruitment.
+- Transactions need several round trips, and already queue while one round trip is below the timeout.
+- In the run with 877 ms, the slow controller blamed a healthy commit proxy and began a recovery over its own link, 0.3 s before it resigned.
+
+Deferring timely probes too was not tried, because their mean raises the timeout when load arrives. The rate of needless recoveries on separate machines
+was not measured after this change.
