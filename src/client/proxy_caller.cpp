@@ -25,29 +25,39 @@ std::optional<size_t> ProxyCaller::choose_instance() {
   constexpr uint32_t kTurnsPerChoice = 256;
   const bool is_new_turn = std::exchange(choice_time_, now) != now;
   if (role_ == RoleKind::commit_proxy && is_new_turn && ++turn_count_ % kTurnsPerChoice == 0) {
-    redraw_instance();
+    set_hash_seed(transport_.get_runtime().get_random().draw_bits());
   }
 
   const bool is_resized = std::exchange(instance_count_, instances.size()) != instances.size();
   if (is_resized || instances[index_].service != service_ || selector_.is_avoided(service_, now)) {
-    index_ = find_preferred_instance(now);
+    index_ = find_preferred_instance(hash_seed_, now);
     service_ = instances[index_].service;
   }
   return index_;
 }
 
-void ProxyCaller::redraw_instance() {
-  hash_seed_ = transport_.get_runtime().get_random().draw_bits();
+Task<> ProxyCaller::move_to_another_instance() {
+  if (get_instances().empty() || std::exchange(is_moving_, true)) co_return;
+  const uint64_t hash_seed = transport_.get_runtime().get_random().draw_bits();
+  const size_t index = find_preferred_instance(hash_seed, transport_.get_runtime().get_time());
+  auto ping = transport_.call({get_instances()[index].address, kLinkService}, PingRequest{});
+  const auto reply = co_await ping;
+  if (reply.is_ok()) set_hash_seed(hash_seed);
+  is_moving_ = false;
+}
+
+void ProxyCaller::set_hash_seed(uint64_t hash_seed) {
+  hash_seed_ = hash_seed;
   service_ = 0;
 }
 
 // Rendezvous hashing of the addresses lets a client keep its connection across a recovery. No
 // choice depends on the previous one: in an outage all clients end up at the instance that hangs,
 // and would otherwise stay together afterwards.
-size_t ProxyCaller::find_preferred_instance(Instant now) const {
+size_t ProxyCaller::find_preferred_instance(uint64_t hash_seed, Instant now) const {
   const std::span<const rpc::Endpoint> instances = get_instances();
-  const auto get_rank = [this](const rpc::Endpoint& instance) {
-    return compute_checksum(encode_big_endian(hash_seed_) + instance.address.to_string());
+  const auto get_rank = [hash_seed](const rpc::Endpoint& instance) {
+    return compute_checksum(encode_big_endian(hash_seed) + instance.address.to_string());
   };
   return selector_.choose_peer(instances, &rpc::Endpoint::service, get_rank, now) -
          instances.begin();

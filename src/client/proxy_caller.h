@@ -19,8 +19,9 @@ class ProxyCaller {
 
   // Returns the index of the instance to use, or nothing if the view lists none.
   std::optional<size_t> choose_instance();
-  // The next request goes to an instance that is drawn anew.
-  void redraw_instance();
+  // Draws another instance, and uses it once its node has answered. No request thus waits for the
+  // handshake, which takes seconds in a connection storm.
+  Task<> move_to_another_instance();
 
   // An idle connection may date from before a reboot of its node, and a request that is sent on it
   // has an unknown outcome. check_connection() pings the node of instance `index`, which closes
@@ -91,7 +92,8 @@ class ProxyCaller {
   Task<> wait_until_unlisted(rpc::ServiceId service);
 
   std::span<const rpc::Endpoint> get_instances() const;
-  size_t find_preferred_instance(Instant now) const;
+  void set_hash_seed(uint64_t hash_seed);
+  size_t find_preferred_instance(uint64_t hash_seed, Instant now) const;
   bool is_listed(rpc::ServiceId service) const { return find_instance(service).has_value(); }
   void record_failure(rpc::ServiceId service, const Error& error);
 
@@ -106,6 +108,7 @@ class ProxyCaller {
   rpc::ServiceId service_ = 0;
   Instant choice_time_;
   uint32_t turn_count_ = 0;
+  bool is_moving_ = false;
   PeerSelector selector_{options_.proxy_avoidance_time};
   HashSet<rpc::ServiceId> checked_services_;
 };

@@ -80,7 +80,7 @@ Task<> ReadVersionBatcher::send_batch() {
 
   batch.last_writes.set_value(reply.is_ok() ? std::move(reply->last_writes) : LastWrites{});
   if (!reply.is_ok()) co_return batch.version.set_value(reply.get_error());
-  if (reply->should_redraw_proxy) proxies_.redraw_instance();
+  if (reply->should_redraw_proxy) tasks_.spawn(proxies_.move_to_another_instance());
   // The cluster was restored from snapshots, and would refuse every expiry of the lost history.
   if (reply->version < known_version) observation_ = {};
   observation_.record(reply->version, runtime_.get_time());
