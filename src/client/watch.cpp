@@ -1,5 +1,9 @@
 #include "client/watch.h"
 
+#include <algorithm>
+#include <utility>
+#include <vector>
+
 #include "base/backoff.h"
 #include "client/reads.h"
 #include "client/watch_state.h"
@@ -18,17 +22,31 @@ Task<Status> Watch::wait_for_change() const { return wait_for_outcome(state_); }
 namespace client {
 namespace {
 
+// Returns the members of `replicas`: first the new ones, then those of `previous` in their order
+// from `next_index` on. A change of the team thus never repeats the two replicas of the last round.
+std::vector<Replica*> order_replicas(const ReplicaSet& replicas,
+                                     const std::vector<Replica*>& previous, size_t next_index) {
+  std::vector<Replica*> order = replicas.get_replicas();
+  std::ranges::rotate(order, std::next(order.begin(), next_index % order.size()));
+  for (size_t offset = 0; offset < previous.size(); ++offset) {
+    Replica* replica = previous[(next_index + offset) % previous.size()];
+    if (std::erase(order, replica) > 0) order.push_back(replica);
+  }
+  return order;
+}
+
 // Holds one WatchRequest open at two replicas. The streams are not monitored, and a lagging
 // replica may not know that it lags, so the second stream replaces a failure detector.
 class WatchRound {
  public:
   // Uses each of `replicas` at most once, from `next_index` on, and advances `next_index`. Once no
   // replica is left to replace a failed one, the other stream lasts for `single_stream_timeout`.
-  WatchRound(DatabaseContext& context, const WatchRequest& request, const ReplicaSet& replicas,
-             size_t& next_index, Duration single_stream_timeout)
+  WatchRound(DatabaseContext& context, const WatchRequest& request,
+             const std::vector<Replica*>& replicas, size_t& next_index,
+             Duration single_stream_timeout)
       : context_(context),
         request_(request),
-        replicas_(replicas.get_replicas()),
+        replicas_(replicas),
         next_index_(next_index),
         end_index_(next_index + replicas_.size()),
         single_stream_timeout_(single_stream_timeout) {}
@@ -142,12 +160,14 @@ Task<Status> WatchState::wait_for_change() {
   const DatabaseOptions& options = context_.options;
   const ShardTarget target{request_.key};
   uint32_t failure_count = 0;
+  std::vector<Replica*> replicas;
   for (size_t replica_index = static_cast<uint32_t>(random.draw_bits());;) {
     const Result<ReplicaSet*> replica_set =
         co_await context_.storage.locate_shard(*tenant_, target);
     CIRRUS_CO_RETURN_IF_ERROR(replica_set);
+    replicas = order_replicas(**replica_set, replicas, std::exchange(replica_index, 0));
     const Duration interval = options.watch_renewal_interval;
-    WatchRound round(context_, request_, **replica_set, replica_index,
+    WatchRound round(context_, request_, replicas, replica_index,
                      draw_backoff(random, failure_count, interval / 16, interval));
     const Status fired =
         co_await round.wait_for_change(random.draw_duration(interval / 2, interval));
