@@ -140,3 +140,13 @@ against 2,617, 2,252 and 4,139.
   then miss a commit acknowledged before it began.
 - Releasing the next waiter one turn early would take its read version out of the window, which leaves about six hops. Its attempt
   would have to wait for a second message that names its turn.
+
+## Readers of hot keys
+
+An independent check by a model found that a transaction starves if it reads hot keys that it does not write: 49 attempts and 25 s, with 12 threads on six keys.
+Version 0.1.0 has the same defect. From its fifth conflict, such a transaction now reserves the span of its reads, under one lock for each tenant.
+
+In one run each on a loaded machine, the worst transaction went from 40 attempts and 18.7 s to 8 attempts and 2.2 s. All commits fell from 5,431 to 3,901
+in 25 s, though the machine was busier. `queue` stayed at 247/s.
+
+The first version aborted every other writer of the span, also one with more conflicts. Clients that back off then aborted each other forever, in one seed of about 300.

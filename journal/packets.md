@@ -76,6 +76,9 @@ Different loads differ by up to 10 ms at p99 with the same settings.
 which every batch visits anyway, and asks its excess clients to draw again: 16,800 to 18,100. Rotating on each request would be exact, but four times
 fewer requests on a connection lose the piggybacked ACKs. Probing other proxies would connect every client to all of them.
 
+A redirected client first switched at once. In a storm of 20,000 connections its next request then waited 3 to 4 s for the handshake, in three runs.
+It now pings the other node in the background, and switches after the answer.
+
 **One connection** saved no packet: the stateless machines had 115,000 a second without it and 117,000 with it, against 94,000 in the default layout.
 One machine had no read version proxy in that run, so a sixth of the clients still used two connections.
 

@@ -75,7 +75,7 @@ The run is not clean. The cluster was not fully replicated before the kill, for 
 where one machine should cost one. So a second machine was probably down. An evacuation may move 300 MiB/s for each node and does not yield
 to reads; that is the first suspect.
 
-## Open seeds
+## Failed seeds
 
 At a5ec025, 2 of 10,000 fresh seeds failed, both on liveness under a lasting partial fault; 2f669ee makes both pass, one at 4.96 s of the 5 s allowed.
 An unfinished run at dc9c434 had three more liveness failures:
@@ -83,4 +83,29 @@ An unfinished run at dc9c434 had three more liveness failures:
 | Seed | Cause | State |
 |---|---|---|
 | 320003838, and also 1157 | A transaction's concurrent requests for split points exceeded a node's slots in every attempt | Fixed: they wait in a fair queue |
-| 320001426, 320001582 | Logs stay behind a link with round trips of 0.6 to 1 s. By reading, earlier faults penalize the other nodes as much as the slow link | Open |
+| 320001426, 320001582 | Logs stay behind a link with round trips of 0.6 to 1 s. By reading, earlier faults penalize the other nodes as much as the slow link | Fixed; see `placement.md` |
+
+## A second set of machines
+
+`packets.md` and `wake-ups.md` have the comparisons of single changes. The whole runs, in order:
+
+| Build | Read-only | Writing | Cores | Device reads for each transaction | Peak/s | Per core | Note |
+|---|---|---|---|---|---|---|---|
+| 67671d2 | 9.8/35 | 23/55 | 9.2 | 0.82 | | | 24 nodes in teams; the load took 342 s |
+| About f747b2e: our table reader, four read version proxies | 7.7/21 | 18/35 | 8.8 | 0.63 | 141,003 | 7,513 | New data on 30 nodes; the load took 271 s |
+| 52b7c9f: shared wake-ups | 8.4/22 | 19/38 | 8.2 | 0.79 | 139,325 | 7,650 | 27 nodes from here on |
+| 5759ff5 | 10.5/25 | 26/47 | 8.1 | 0.80 | 131,464 | 7,549 | |
+| 5759ff5 | 9.5/23 | 22/40 | 8.4 | 0.78 | 131,409 | 7,776 | Directly after a peak |
+| 5759ff5 | 8.8/20 | 21/37 | 8.9 | 0.77 | 130,753 | 7,490 | The same |
+
+**The row table is too small.** After the peaks it held 32 to 103 MB of a node's 268 MB, with a resident size of about 195 MB. The budget shrinks it when
+the resident size nears its ceiling, but scattered evictions probably free few pages, so it never grows back. Batches shrink with it, which adds compaction.
+That would explain why device reads returned from 0.63 to 0.8. This is the next gain, and is not attempted yet.
+
+**FoundationDB could not be loaded** on these machines, in two attempts. All data stayed on one team. In the first, the disks' free share of 7% was probably
+below its limit for moves. In the second, with that limit lowered, the moves timed out while the load saturated the team, and three disks filled.
+
+| Loss of a storage machine at 25,000/s, no spares | Slowest transaction | p99 | Fully replicated |
+|---|---|---|---|
+| 51fa0db: transfers yield to clients | 106 ms | 30/47 | Last evacuation done after 245 s |
+| About f747b2e: relayed shards, a wider tolerance | 307 ms | 27/47 | After 93 s |
