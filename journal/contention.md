@@ -150,3 +150,5 @@ In one run each on a loaded machine, the worst transaction went from 40 attempts
 in 25 s, though the machine was busier. `queue` stayed at 247/s.
 
 The first version aborted every other writer of the span, also one with more conflicts. Clients that back off then aborted each other forever, in one seed of about 300.
+It also reserved one span from the first read to the last, which cut an uncontended writer between them to a quarter of its rate. Up to eight reads now
+have a span each.

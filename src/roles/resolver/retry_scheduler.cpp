@@ -49,17 +49,17 @@ bool needs_read_span(const ConflictRanges& transaction, const LockHashes& hashes
           !std::ranges::all_of(transaction.reads, &KeyRangeView::is_single_key));
 }
 
-// Requires: `transaction` has a read.
-KeyRange compute_read_span(const ConflictRanges& transaction) {
-  std::optional<KeyRange> span;
+// The last of kMaxLockCount ranges covers all further reads.
+std::vector<KeyRange> compute_read_spans(const ConflictRanges& transaction) {
+  std::vector<KeyRange> spans;
   for (const KeyRangeView& read : transaction.reads) {
     const Bytes begin(read.begin.substr(0, kMaxSpanKeyBytes));
     Bytes end(read.end.substr(0, kMaxSpanKeyBytes));
     if (end.size() < read.end.size()) end.push_back('\xff');
-    span = span.has_value() ? KeyRange{std::min(span->begin, begin), std::max(span->end, end)}
-                            : KeyRange{begin, end};
+    if (spans.size() < kMaxLockCount) spans.push_back({begin, end});
+    spans.back() = {std::min(spans.back().begin, begin), std::max(spans.back().end, end)};
   }
-  return *span;
+  return spans;
 }
 
 }  // namespace
@@ -76,9 +76,10 @@ bool RetryScheduler::does_write_reserved_span(const ConflictRanges& transaction)
   if (transaction.reads.empty() || transaction.retry_id == lock->holder->retry_id) return false;
   // Unless the transaction with the most conflicts passes, successive holders abort each other.
   if (transaction.conflict_count >= -lock->holder->priority.negated_conflict_count) return false;
-  const KeyRange& span = lock->holder->read_span;
   return std::ranges::any_of(transaction.writes, [&](const KeyRangeView& write) {
-    return do_ranges_intersect({span.begin, span.end}, write);
+    return std::ranges::any_of(lock->holder->read_spans, [&](const KeyRange& span) {
+      return do_ranges_intersect({span.begin, span.end}, write);
+    });
   });
 }
 
@@ -120,7 +121,7 @@ std::optional<RetryScheduler::WaiterId> RetryScheduler::add_waiter(
   entry.priority = {-int64_t{transaction.conflict_count}, id};
   entry.tenant = transaction.tenant;
   entry.retry_id = transaction.retry_id;
-  if (has_read_span) entry.read_span = compute_read_span(transaction);
+  if (has_read_span) entry.read_spans = compute_read_spans(transaction);
   entry.reservation_duration =
       std::min(options_.min_reservation + 2 * attempt_duration, options_.max_reservation);
   for (const uint64_t hash : hashes) {

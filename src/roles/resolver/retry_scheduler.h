@@ -21,7 +21,7 @@ namespace cirrus::resolver {
 // writes one of them, or the reservation times out.
 //
 // Locks do not protect the keys that a transaction only reads. After several conflicts it therefore
-// also takes one lock of its whole tenant, whose holder reserves the span of all its reads.
+// also takes one lock of its whole tenant, whose holder reserves all its reads.
 class RetryScheduler {
  public:
   using WaiterId = uint64_t;
@@ -69,7 +69,7 @@ class RetryScheduler {
     TenantId tenant = 0;
     uint64_t retry_id = 0;
     boost::container::small_vector<Lock*, 2> locks;
-    KeyRange read_span;  // Empty without the tenant's lock.
+    std::vector<KeyRange> read_spans;  // Empty without the tenant's lock.
     Duration reservation_duration{};
     Instant deadline;
     bool is_released = false;
