@@ -1,5 +1,7 @@
 #include "node/link_monitor.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 #include "runtime/ticks.h"
 
@@ -11,9 +13,19 @@ constexpr Duration kControllerProbeTimeout = 300ms;
 constexpr Duration kCoordinatorProbeInterval = 200ms;
 constexpr Duration kRoundTripResolution = 10ms;
 
+constexpr Duration kBandwidthProbeInterval = 1s;
+constexpr size_t kPaddingBytes = 64 * kKibibyte;
+// Limits the padding that a coordinator receives to 512 KiB/s.
+constexpr Duration kPaddingGrantInterval = 125ms;
+constexpr Duration kMaxPaddingDelay = 60s;
+// TCP's slow start needs three round trips for kPaddingBytes, at any bandwidth.
+constexpr int kMaxPaddedRoundTripCount = 4;
+constexpr Duration kMaxFastTransferTime = 10ms;
+constexpr Duration kMinSlowTransferTime = 60ms;
+
 }  // namespace
 
-LinkMonitor::LinkMonitor(RoleContext context, const Elector& elector)
+LinkMonitor::LinkMonitor(RoleContext context, const Elector& elector, NodeCapabilities capabilities)
     : context_(context),
       elector_(elector),
       service_(context.transport, kLinkMonitorService),
@@ -21,10 +33,19 @@ LinkMonitor::LinkMonitor(RoleContext context, const Elector& elector)
   service_.add_handler(this, &LinkMonitor::handle_probe);
   tasks_.spawn(probe_controller());
   tasks_.spawn(probe_coordinators());
+  if (capabilities.log || capabilities.stateless) tasks_.spawn(probe_bandwidth());
 }
 
-Result<LinkProbeReply> LinkMonitor::handle_probe(const LinkProbeRequest& /*request*/) {
-  return LinkProbeReply{context_.node.zone, elector_.get_campaign().is_elected(), round_trip_};
+Result<LinkProbeReply> LinkMonitor::handle_probe(const LinkProbeRequest& request) {
+  Duration padding_delay{};
+  if (!request.padding.empty()) {
+    const Instant now = context_.runtime.get_time();
+    last_granted_padding_time_ =
+        std::clamp(last_granted_padding_time_ + kPaddingGrantInterval, now, now + kMaxPaddingDelay);
+    padding_delay = last_granted_padding_time_ - now;
+  }
+  return LinkProbeReply{context_.node.zone, elector_.get_campaign().is_elected(), round_trip_,
+                        has_high_bandwidth_, padding_delay};
 }
 
 Task<> LinkMonitor::probe_controller() {
@@ -44,11 +65,8 @@ Task<> LinkMonitor::probe_controller() {
 Task<> LinkMonitor::probe_coordinators() {
   while (true) {
     co_await sleep_until_tick(context_.runtime, kCoordinatorProbeInterval);
-    if (!should_probe_coordinators_ || context_.views.get() == nullptr) continue;
-    std::vector<Address> peers;
-    for (const NodeInfo& coordinator : context_.views.get()->state.coordinators) {
-      if (coordinator.zone != context_.node.zone) peers.push_back(coordinator.address);
-    }
+    if (!should_probe_coordinators_) continue;
+    std::vector<Address> peers = list_remote_coordinators();
     // The round trip to a single peer does not show which end is slow.
     if (peers.size() < 2) continue;
     const auto answer = co_await measure_round_trip(std::move(peers), kNoTimeout);
@@ -56,14 +74,81 @@ Task<> LinkMonitor::probe_coordinators() {
   }
 }
 
+Task<> LinkMonitor::probe_bandwidth() {
+  for (int64_t probe_count = 0;;) {
+    co_await sleep_until_tick(context_.runtime, kBandwidthProbeInterval);
+    std::vector<Address> peers = list_remote_coordinators();
+    if (peers.size() < 2) continue;
+    // Other nodes compare themselves with the coordinators, whose results must therefore be recent.
+    const bool is_coordinator = std::ranges::count(context_.views.get()->state.coordinators,
+                                                   context_.node.id, &NodeInfo::id) > 0;
+    if (!is_coordinator && context_.runtime.get_time() < next_bandwidth_probe_time_) continue;
+    std::ranges::rotate(peers, peers.begin() + probe_count++ % std::ssize(peers));
+    const bool is_bandwidth_low = co_await check_bandwidth(std::move(peers));
+    const bool was_slow = is_link_slow();
+    speed_.record_bandwidth_probe(context_.runtime.get_time(), is_bandwidth_low);
+    if (was_slow || !is_link_slow()) continue;
+    context_.runtime.log(Severity::warning, "link_slow",
+                         "sending {} bytes to other zones takes {:.2f} s or more from here",
+                         kPaddingBytes, to_seconds(kMinSlowTransferTime));
+    context_.health_changed.notify_all();
+  }
+}
+
+// Requires slow transfers to two peers, one of which has measured a fast transfer itself.
+Task<bool> LinkMonitor::check_bandwidth(std::vector<Address> peers) {
+  int slow_transfer_count = 0;
+  bool has_fast_peer = false;
+  for (const Address& peer : peers) {
+    const Duration round_trip = co_await measure_min_round_trip(peer);
+    // Padding would lengthen the queue of a congested link, which probe_coordinators() detects.
+    if (round_trip >= LinkSpeed::kMinSlowRoundTrip) continue;
+    const std::vector<Address> target{peer};
+    const auto padded = co_await measure_round_trip(target, kNoTimeout, kPaddingBytes);
+    if (!padded.has_value()) continue;
+    const Duration transfer_time = padded->round_trip - kMaxPaddedRoundTripCount * round_trip;
+    if (transfer_time < kMinSlowTransferTime) {
+      has_high_bandwidth_ = transfer_time <= kMaxFastTransferTime;
+      next_bandwidth_probe_time_ = context_.runtime.get_time() + padded->reply.padding_delay;
+      co_return false;
+    }
+    has_fast_peer |= padded->reply.has_high_bandwidth;
+    if (++slow_transfer_count == 2) break;
+  }
+  has_high_bandwidth_ = false;
+  co_return slow_transfer_count == 2 && has_fast_peer;
+}
+
+std::vector<Address> LinkMonitor::list_remote_coordinators() const {
+  std::vector<Address> peers;
+  if (context_.views.get() == nullptr) return peers;
+  for (const NodeInfo& coordinator : context_.views.get()->state.coordinators) {
+    if (coordinator.zone != context_.node.zone) peers.push_back(coordinator.address);
+  }
+  return peers;
+}
+
+// A single reply may be queued behind the padding that another node sends to this one.
+Task<Duration> LinkMonitor::measure_min_round_trip(Address peer) {
+  constexpr int kMaxProbeCount = 3;
+  const std::vector<Address> target{std::move(peer)};
+  Duration round_trip = kControllerProbeTimeout;
+  for (int index = 0; index < kMaxProbeCount && round_trip > 0s; ++index) {
+    const auto answer = co_await measure_round_trip(target, kControllerProbeTimeout);
+    if (answer.has_value()) round_trip = std::min(round_trip, answer->round_trip);
+  }
+  co_return round_trip;
+}
+
 // Counts timeouts rather than elapsed time, so that a pause or a long turn of this process does not
 // look like a slow link.
 Task<std::optional<LinkMonitor::Measurement>> LinkMonitor::measure_round_trip(
-    std::vector<Address> peers, Duration timeout) {
+    std::vector<Address> peers, Duration timeout, size_t padding_bytes) {
   Condition completed;
   std::vector<rpc::Call<LinkProbeReply>> calls;
   for (const Address& peer : peers) {
-    calls.push_back(context_.transport.call({peer, kLinkMonitorService}, LinkProbeRequest{}));
+    calls.push_back(context_.transport.call({peer, kLinkMonitorService},
+                                            LinkProbeRequest{Bytes(padding_bytes, '\0')}));
     calls.back().set_listener(completed);
   }
   for (Duration round_trip{}; !calls.empty() && round_trip < timeout;) {

@@ -9,10 +9,11 @@
 namespace cirrus::node {
 
 // Probes the controller. If that gives no prompt answer from another zone, it also probes the
-// coordinators, to tell a fault of this node's link from one of the controller.
+// coordinators, to tell a fault of this node's link from one of the controller. Log and stateless
+// nodes also send padded probes, because an idle link with low bandwidth has short round trips.
 class LinkMonitor {
  public:
-  LinkMonitor(RoleContext context, const Elector& elector);
+  LinkMonitor(RoleContext context, const Elector& elector, NodeCapabilities capabilities);
 
   // The elected controller, if it answered the last probe in time.
   const std::optional<Address>& get_reachable_controller() const { return reachable_controller_; }
@@ -32,14 +33,23 @@ class LinkMonitor {
   Result<LinkProbeReply> handle_probe(const LinkProbeRequest& request);
   Task<> probe_controller();
   Task<> probe_coordinators();
+  Task<> probe_bandwidth();
+  // Returns whether the bandwidth of this node's own link is low.
+  Task<bool> check_bandwidth(std::vector<Address> peers);
+  std::vector<Address> list_remote_coordinators() const;
+  Task<Duration> measure_min_round_trip(Address peer);
   // Returns the first answer of any of `peers`.
-  Task<std::optional<Measurement>> measure_round_trip(std::vector<Address> peers, Duration timeout);
+  Task<std::optional<Measurement>> measure_round_trip(std::vector<Address> peers, Duration timeout,
+                                                      size_t padding_bytes = 0);
   void record_measurement(const Measurement& measurement);
 
   RoleContext context_;
   const Elector& elector_;
   std::optional<Address> reachable_controller_;
   bool should_probe_coordinators_ = false;
+  bool has_high_bandwidth_ = false;
+  Instant next_bandwidth_probe_time_;
+  Instant last_granted_padding_time_;  // The end of the latest `padding_delay` given to a peer.
   Duration round_trip_{};
   LinkSpeed speed_;
   rpc::Service service_;

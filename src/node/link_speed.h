@@ -36,18 +36,26 @@ class LinkSpeed {
     first_slow_sample_ = sample;
   }
 
+  // Only consecutive probes count, because a stall of either process can delay a single one.
+  void record_bandwidth_probe(Instant now, bool is_bandwidth_low) {
+    low_bandwidth_count_ = is_bandwidth_low ? low_bandwidth_count_ + 1 : 0;
+    if (low_bandwidth_count_ >= kMinLowBandwidthCount) last_slow_time_ = now;
+  }
+
   bool is_slow(Instant now) const { return now < last_slow_time_ + kMaxSampleDistance; }
   // A congested link is fast again as soon as its roles have left.
   bool was_recently_slow(Instant now) const { return now < last_slow_time_ + kMemoryDuration; }
 
  private:
   static constexpr int kSlowdownFactor = 4;
+  static constexpr int kMinLowBandwidthCount = 3;
   static constexpr Duration kMinCongestionDuration = 500ms;
   static constexpr Duration kMinSampleDistance = 100ms;
   static constexpr Duration kMaxSampleDistance = 2s;
   static constexpr Duration kMemoryDuration = 60s;
 
   std::optional<Sample> first_slow_sample_;
+  int64_t low_bandwidth_count_ = 0;
   Instant last_slow_time_ = Instant::min();
 };
 

@@ -46,7 +46,7 @@ class Node {
         resources_(context_.runtime, space),
         elector_(transport, info_.address, options.cluster_file.coordinators,
                  options.roles.coordinator.election_lease),
-        links_(context_, elector_),
+        links_(context_, elector_, options.capabilities),
         address_check_(context_, elector_),
         role_host_(context_, options.roles, identity.newest_generation),
         client_views_(context_, [this] { return is_view_current(); }),

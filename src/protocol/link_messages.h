@@ -34,14 +34,20 @@ struct ProgressRequest {
 struct LinkProbeReply {
   std::string zone;
   bool is_controller = false;
-  Duration round_trip{};  // From the answering node to its nearest other zone.
-  CIRRUS_FIELDS((1, zone), (2, is_controller), (3, round_trip));
+  Duration round_trip{};            // From the answering node to its nearest other zone.
+  bool has_high_bandwidth = false;  // In the answering node's last bandwidth probe.
+  Duration padding_delay{};         // How long the caller should wait before its next padded probe.
+  CIRRUS_FIELDS((1, zone), (2, is_controller), (3, round_trip), (4, has_high_bandwidth),
+                (5, padding_delay));
 };
 
 // To kLinkMonitorService.
 struct LinkProbeRequest {
   static constexpr rpc::MessageSpec kSpec{"link_monitor.probe"};
   using Reply = LinkProbeReply;
+
+  Bytes padding;  // Ignored by the receiver.
+  CIRRUS_FIELDS((1, padding));
 };
 
 struct PingPeersReply {

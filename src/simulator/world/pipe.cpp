@@ -83,7 +83,9 @@ void Pipe::send_segment(BytesView bytes) {
   arrival_time += sender_.process.queue_packet(interface_cost);
   arrival_time += receiver_.process.queue_packet(interface_cost);
   if (!in_flight_.empty()) arrival_time = std::max(arrival_time, in_flight_.back().arrival_time);
-  arrival_time += Duration(1s) * std::ssize(bytes) / model.bytes_per_second;
+  arrival_time += Duration(1s) * std::ssize(bytes) /
+                  std::min(world.get_network().get_bytes_per_second(sender_.process),
+                           world.get_network().get_bytes_per_second(receiver_.process));
   in_flight_.push_back({arrival_time, Bytes(bytes)});
   if (in_flight_.size() == 1) world.get_events().schedule(delivery_, arrival_time);
 }

@@ -104,6 +104,7 @@ void SimulatedNetwork::heal() {
   blocked_routes_.clear();
   route_delays_.clear();
   lookup_delays_.clear();
+  bandwidth_limits_.clear();
   retransmit_all();
 }
 
@@ -119,6 +120,16 @@ void SimulatedNetwork::heal_one_way(const ProcessList& senders, const ProcessLis
 void SimulatedNetwork::delay_traffic(const Process& sender, const Process& receiver,
                                      Duration delay) {
   route_delays_[get_route_key(sender, receiver)] = delay;
+}
+
+void SimulatedNetwork::limit_bandwidth(const Process& process, int64_t bytes_per_second) {
+  bandwidth_limits_[process.get_index()] = bytes_per_second;
+}
+
+int64_t SimulatedNetwork::get_bytes_per_second(const Process& process) const {
+  const auto limit = bandwidth_limits_.find(process.get_index());
+  return limit == bandwidth_limits_.end() ? world_.get_options().network.bytes_per_second
+                                          : limit->second;
 }
 
 void SimulatedNetwork::delay_name_lookups(const Process& process, Duration delay) {

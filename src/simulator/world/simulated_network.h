@@ -35,6 +35,9 @@ class SimulatedNetwork {
   // Adds `delay` to all that `sender` sends to `receiver`, until heal().
   void delay_traffic(const Process& sender, const Process& receiver, Duration delay);
 
+  // Limits each connection of `process` in both directions, until heal().
+  void limit_bandwidth(const Process& process, int64_t bytes_per_second);
+
   // Makes each name lookup of `process` take `delay`, until heal().
   void delay_name_lookups(const Process& process, Duration delay);
 
@@ -43,6 +46,7 @@ class SimulatedNetwork {
 
   bool can_reach(const Process& sender, const Process& receiver) const;
   Duration draw_latency(const Process& sender, const Process& receiver);
+  int64_t get_bytes_per_second(const Process& process) const;
 
   // The remaining members serve Process and its Runtime.
   Task<HostResolver::Resolution> look_up_name(const Process& client, Address address);
@@ -82,7 +86,8 @@ class SimulatedNetwork {
   std::map<Address, SimulatedListener*> listeners_;
   HashSet<uint64_t> blocked_routes_;
   HashMap<uint64_t, Duration> route_delays_;
-  HashMap<size_t, Duration> lookup_delays_;  // By process index.
+  HashMap<size_t, Duration> lookup_delays_;    // By process index.
+  HashMap<size_t, int64_t> bandwidth_limits_;  // By process index.
 };
 
 }  // namespace cirrus::simulator

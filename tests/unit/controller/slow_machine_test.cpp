@@ -5,6 +5,8 @@
 namespace cirrus::simulator {
 namespace {
 
+constexpr int64_t kLowBytesPerSecond = 500'000;
+
 class SlowMachine : public ClusterFixture {
  protected:
   SlowMachine() {
@@ -52,6 +54,29 @@ TEST_F(SlowMachine, LogLeavesASlowNetwork) {
   const Duration slow_latency = run_transactions(1s);
   expect_one_move(node, RoleKind::log, 1);
   EXPECT_LT(run_transactions(1s), slow_latency - 4ms);
+}
+
+TEST_F(SlowMachine, RolesLeaveAnIdleLinkWithLowBandwidth) {
+  for (const RoleKind role : {RoleKind::controller, RoleKind::log}) {
+    const Process& node = cluster->find_role(role);
+    get_network().limit_bandwidth(node, kLowBytesPerSecond);
+    get_world().run_for(4s);
+    EXPECT_FALSE(has_role(node, role)) << get_role_name(role);
+    get_network().heal();
+    run_transactions(1s);
+  }
+  check_acknowledged_commits();
+}
+
+TEST_F(SlowMachine, EquallyLowBandwidthMovesNoRole) {
+  get_world().run_for(3s);
+  const Process& controller = cluster->find_role(RoleKind::controller);
+  for (const Process* node : cluster->get_nodes()) {
+    get_network().limit_bandwidth(*node, kLowBytesPerSecond);
+  }
+  get_world().run_for(30s);
+  EXPECT_TRUE(has_role(controller, RoleKind::controller));
+  EXPECT_EQ(recovery_count, 0);
 }
 
 TEST_F(SlowMachine, RecoveryAvoidsASlowLinkOnceAResetNodeReturns) {
