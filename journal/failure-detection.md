@@ -155,3 +155,25 @@ The change helps in `shared`, where the slow machine has a log. A slow link stil
 
 Deferring timely probes too was not tried, because their mean raises the timeout when load arrives. The rate of needless recoveries on separate machines
 was not measured after this change.
+
+## A bandwidth probe for idle links
+
+Log and stateless nodes now send 64 KiB to a coordinator once a second, and compare the time with an unpadded probe. Three consecutive rounds are required:
+when all links slow down at once, the coordinators need one round to stop reporting a high bandwidth. Coordinators assign the next probe's delay, because 300 nodes would
+otherwise send each of three 6.5 MB/s.
+
+The first version took one unpadded probe as its reference. In four runs with an idle link it reported after 2.8 to 3.9 s three times, and once not at all (slowest
+transaction 1,278 ms). The inferred cause is that the slow node was a coordinator, so its reference was queued behind other nodes' padding. With the minimum of up to three probes,
+all six runs reported after 2.5 to 3.1 s. One of them reported again 4 s later, so the state can still lapse; the zone's link fault lasts 10 s and covers that.
+
+Cells are the slowest transaction of each run of `benchmarks/partial_faults.py --seconds 8`, in ms, with nine clusters at a time (load average 73 and 87).
+Unit tests ran beside the slow-link runs, and simulator seeds beside both.
+
+| Layout | Slow link, before | Slow link, after | Isolation, after |
+|---|---|---|---|
+| `dedicated` | 430, 598, 836 | 162, 195, 215 | 127, 176, 180 |
+| `logs-with-storage` | 451, 729, 745 | 162, 168, 190 | 113, 129, 156 |
+| `shared` | 68, 532, 532 | 70, 549, 778 | 221, 242, 266 |
+
+**Open.** `shared` did not improve, because its link is already busy when it slows down. In the two slow runs the controller resigned 0.53 and 0.81 s into the fault, without
+first beginning a recovery itself, and the recovery took 60 ms. The cost is the time that the queue needs to exceed the failure timeout. False positives were not measured on separate machines.
