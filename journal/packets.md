@@ -55,7 +55,8 @@ At 25,000/s the read-only p99 was 32 to 39 ms, although no process was busy. A U
 | Read version proxy, 2 cores, at 16,000 transactions/s | 14,000-20,000 | 1.7-2.4, 8-12 |
 | The same at 25,000/s | 21,000-25,000 | 3.2-4.1, 23 |
 
-The host probably throttles a machine whose tunnel and virtual devices exceed its cores. A transaction needs two packets at a read version
+Measured from outside, the proxies' machines used 94 to 97% of their cores, tunnel and virtual devices included, so the host probably throttles them.
+A transaction needs two packets at a read version
 proxy, so the only remedies are fewer packets between servers and a more even spread.
 
 A temporary build switched between settings every 5 or 6 s during one load, for two to five rounds. Rows that share a letter are from one load.
