@@ -99,6 +99,8 @@ rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files,
   // RocksDB opens tables only to compact them, and keeps the filters of an open one in memory.
   database.max_open_files = 20;
   database.table_cache_numshardbits = 0;
+  // Further threads would race on a simulated disk.
+  database.max_file_opening_threads = 1;
 
   // A failed write ends the process, so RocksDB must not retry it.
   database.max_bgerror_resume_count = 0;
