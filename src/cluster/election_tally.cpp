@@ -1,6 +1,7 @@
 #include "cluster/election_tally.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace cirrus {
 
@@ -88,6 +89,14 @@ std::vector<const ElectionState*> ElectionTally::get_coordinator_states() const 
 
 bool ElectionTally::has_answers_of_majority() const {
   return membership_.has_value() && get_coordinator_states().size() >= get_required_count();
+}
+
+bool ElectionTally::is_undelivered(const Candidacy& candidacy) const {
+  return std::ranges::any_of(get_coordinator_states(), [&](const ElectionState* state) {
+    const std::optional<Candidacy>& nominee = state->nominee;
+    return nominee.has_value() && !nominee->is_elected &&
+           std::pair(nominee->penalty, nominee->id) > std::pair(candidacy.penalty, candidacy.id);
+  });
 }
 
 std::map<uint64_t, ElectionTally::NominationCount> ElectionTally::count_nominations() const {

@@ -34,6 +34,9 @@ class ElectionTally {
 
   bool has_answers_of_majority() const;
 
+  // Whether a coordinator nominates a worse candidate, and so has not received `candidacy`.
+  bool is_undelivered(const Candidacy& candidacy) const;
+
   // The candidacy that a majority of the coordinators nominates.
   std::optional<Candidacy> find_majority_nominee() const;
 

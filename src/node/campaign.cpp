@@ -41,6 +41,21 @@ void Campaign::observe_membership(const ElectionTally& tally, Instant now) {
   }
 }
 
+// Behind a one-way cut, the best candidate still hears a majority, and keeps the votes of a
+// minority.
+void Campaign::end_split_vote(const ElectionTally& tally, Instant now) {
+  const std::optional<Candidacy> candidacy = get_candidacy();
+  if (!candidacy.has_value() || !tally.is_undelivered(*candidacy) ||
+      tally.find_majority_nominee().has_value()) {
+    return split_start_time_.reset();
+  }
+  if (!split_start_time_.has_value()) split_start_time_ = now;
+  if (now - *split_start_time_ <= lease_) return;
+  ++resignation_count_;
+  last_resignation_time_ = now;
+  split_start_time_.reset();
+}
+
 void Campaign::update(const ElectionTally& tally, Instant now) {
   const bool was_paused = now - std::exchange(last_update_time_, now) > lease_;
   if (now - last_resignation_time_ > kResignationMemory) resignation_count_ = 0;
@@ -55,6 +70,7 @@ void Campaign::update(const ElectionTally& tally, Instant now) {
     return;
   }
 
+  end_split_vote(tally, now);
   const std::optional<Candidacy> nominee = tally.find_majority_nominee();
   if (nominee.has_value() && nominee->id == candidacy_.id) {
     last_majority_time_ = now;

@@ -32,6 +32,7 @@ class Campaign {
 
  private:
   void end_term();
+  void end_split_vote(const ElectionTally& tally, Instant now);
   void observe_membership(const ElectionTally& tally, Instant now);
 
   Random& random_;
@@ -45,6 +46,7 @@ class Campaign {
   Instant last_update_time_;
   Instant last_majority_time_;
   Instant last_resignation_time_;
+  std::optional<Instant> split_start_time_;
   Instant earliest_term_time_;
 };
 

@@ -86,6 +86,18 @@ class TwoCandidates : public testing::Test {
   node::Campaign other_{random_, make_address('o'), kLease};
 };
 
+TEST_F(TwoCandidates, CandidateThatHalfOfTheCoordinatorsCannotHearYields) {
+  node::Campaign unheard(random_, make_address('u'), kLease);
+  unheard.set_penalty(0);
+  ElectionTally tally(make_addresses("abcd"));
+  for (int step = 0; step < 10; ++step) {
+    record_answers(tally, "ab", {make_membership(1, "abcd"), {}, unheard.get_candidacy()});
+    record_answers(tally, "cd", {make_membership(1, "abcd"), {}, other_.get_candidacy()});
+    unheard.update(tally, now_ += kLease / 5);
+  }
+  EXPECT_GT(unheard.get_candidacy()->penalty, other_.get_candidacy()->penalty);
+}
+
 TEST_F(TwoCandidates, ResignationsAlternate) {
   for (node::Campaign* expected : {&preferred_, &other_, &preferred_, &other_}) {
     ASSERT_TRUE(expected->is_elected());
