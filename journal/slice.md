@@ -109,3 +109,6 @@ below its limit for moves. In the second, with that limit lowered, the moves tim
 |---|---|---|---|
 | 51fa0db: transfers yield to clients | 106 ms | 30/47 | Last evacuation done after 245 s |
 | About f747b2e: relayed shards, a wider tolerance | 307 ms | 27/47 | After 93 s |
+
+Seven pauses of 3 s at 100,000/s gave gaps of 0.41 to 0.61 s and a slowest transaction of 2.8 s at about 23b7f5d, and 0.34 to 0.50 s and 1.4 s at ae0144c.
+A run of 30 minutes at 5759ff5 had p99s of 40 and 86 ms, 8.2 cores and two recoveries. Its row tables ended at 38 to 90 MB.
