@@ -90,15 +90,18 @@ TEST(ProxyBalance, BusyReadVersionProxiesRedirectTheirExcessClients) {
   tap.subscribe<ReadVersionRequest>(TapPoint::request_received,
                                     [&](const auto& call) { ++request_counts[call.service]; });
   ClusterOptions options{.configuration = {.read_version_proxy_count = kProxyCount}, .tap = &tap};
-  options.machines.insert(options.machines.end(), kProxyCount, {kStatelessOnly});
+  options.machines.insert(options.machines.end(), 2 * kProxyCount, {kStatelessOnly});
   options.roles.read_version_proxy.min_balanced_requests_per_second = 10;
   SimulatedCluster cluster(1, std::move(options));
   ASSERT_TRUE(cluster.wait_until_fully_replicated().is_ok());
-  start_clients(cluster);
-  cluster.get_world().run_for(1s);
-  EXPECT_GT(compute_largest_share(request_counts), 1.25 / kProxyCount);
-
+  ProcessList proxies = cluster.find_roles(RoleKind::read_version_proxy);
+  proxies.resize(kProxyCount / 2);
+  cluster.get_world().get_network().partition(start_clients(cluster), proxies);
   cluster.get_world().run_for(8s);
+  EXPECT_GE(compute_largest_share(request_counts), 2.0 / kProxyCount);
+
+  cluster.get_world().get_network().heal();
+  cluster.get_world().run_for(12s);
   request_counts.clear();
   cluster.get_world().run_for(8s);
   EXPECT_LT(compute_largest_share(request_counts), 1.15 / kProxyCount);
