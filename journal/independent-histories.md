@@ -270,3 +270,51 @@ The changes were read, not run. No seeded bug was dropped.
 | `CommitsOnlyWhatEveryLogHasMadeDurable` | **Less strict:** it does not assert the last delta version before the commit. |
 | Seeds limit `fetch_page_bytes` to a 32nd of the fetch rate | **Narrower.** The defaults are far inside that limit. |
 | `long-pause` is unchanged | A dead member is now retained for an hour, so the fault passes the trim only if the member is replaced. |
+
+## After the table reader, relayed moves and the measured failure timeout
+
+A model that had written none of the code did this check. Two clients, which are not in the repository, ran beside the history test:
+
+- The *row model* is the only client of its tenant, and compares every get, key selector and scan, in both directions and at old versions, with an exact
+  model. It writes sets, clears, range clears and ten atomic operations. Keys have 0 to 10,000 bytes, long shared prefixes, and runs of `\x00` and `\xff`.
+- The *hot client* rewrites 6 keys from 12 threads, and checks the reads of each attempt at its read version or commit version. It also checks watches.
+
+As a control, the shell wrote into their tenants, and both reported wrong answers.
+
+### One machine
+
+The nodes had TLS and `--memory 256MiB`, the tenants about 260 MB, and the load average was 50 to 120. The faults were kills of one, two and all nodes,
+pauses of 0.15 to 2 s, old and empty disks, flipped bits in tables, changed role counts, and drains and rebuilds that a kill interrupted.
+
+| Commit | Data first written by | Faults | Gets and selectors | Scans | Hot reads | Watches | Wrong |
+|---|---|---|---|---|---|---|---|
+| c40fef8 | 0.1.0 | 21 | 322,159 | 115,399 | Not checked: an error in the hot client | | 0 |
+| b1910d7 | | 18 | 242,212 | 87,036 | 157,880 | 2,864 | 0 |
+| b1910d7 | | 17 | 251,139 | 89,807 | 163,128 | 3,044 | 0 |
+| 5c801cc | 0.1.0 | 11 | 211,869 | 76,017 | 117,829 | 2,009 | 0 |
+
+The history test with seed 9101 and `-hot-reads` had 48 faults, 580,855 operations and no violation at c40fef8. Its longest commit gap, 6.6 s, was not
+examined. At that commit, quotas of 1 MB/s admitted 100 to 109% over 5 s. A storage quota of 2 MB admitted 2.05 to 2.25 MB at about 2 MB/s, for sets,
+atomic operations and versionstamped keys, and survived a restart.
+
+**Readers of hot keys starved**, also without faults and also in 0.1.0, because a retry reserved only the keys that it wrote. One run each:
+
+| Transaction | Before 5759ff5 | At 060128f |
+|---|---|---|
+| Reads a range of hot keys and writes one | Up to 49 attempts and 24.7 s | 7 attempts and 0.5 s |
+| Rewrites a private key that lies between the two keys of such a reader | Always 1 attempt; 4,745 commits in 12 s | Up to 11 attempts; 1,199 commits |
+| Reads a key that constant blind writes change | Starves | Starves, which is now a documented limit |
+
+### Changed tests since 67671d2
+
+The changes were read, not run. The one removed seeded bug, `engine_trusts_iterator_status`, was replaced along with its mechanism.
+
+| Change | Verdict |
+|---|---|
+| `LinkCheckEndsOnceARecruitCountsAsFailed` sets the longest timeout; `CutOrSlowLinkCostsNoMoreThanAPause` has three proxies | They were narrower. 68b22d2 added cases for the default timeout and for two proxies. |
+| `RecoveryVersion.*`, `full_commit_queue_refuses_every_tenant`, `engine_ignores_block_checksum`, `RowTable.MatchesModel`, `SmallReadQueue` | As strict, for the new mechanisms |
+| `FullQueueRefusesOnlyTenantsAboveTheirShare` | **Less strict:** the bound was twice the limit, and is now the limit plus one commit for each tenant. |
+| `test_full_disk.py` probes the tenant that filled the disk | Right for the new behaviour, but no process test asserts the refusal of all tenants any more. |
+| `AddedMachinesEndARestriction`, which is new | **Weak:** it checks the quiet tenant's last commit, and allows earlier refusals. |
+| Workloads retry `storage_quota_exceeded` | **Less strict:** seeds now set storage quotas, and no longer notice a brief refusal without one. |
+| Seeds limit `checkpoint_chunk_bytes` to a 32nd of the transfer rate | **Narrower.** The defaults are inside that limit. |
