@@ -305,6 +305,32 @@ atomic operations and versionstamped keys, and survived a restart.
 | Rewrites a private key that lies between the two keys of such a reader | Always 1 attempt; 4,745 commits in 12 s | Up to 11 attempts; 1,199 commits |
 | Reads a key that constant blind writes change | Starves | Starves, which is now a documented limit |
 
+Since 0a654c0 a retry does not reserve the keys between its reads. At ae0144c the private key again needed 1 attempt, and the range reader at most 7.
+
+### Separate machines
+
+Seven servers had two cores and `--memory 512MiB` each, and the clients an eighth machine. All used TLS, and the two clients above had tenant credentials.
+`histories record -hot-reads` ran beside them and `tenant-mix` at 3,000/s. The data grew to about 850 MB, so the two large row models were still loading
+during the first faults. Halfway, the layout changed from one to two of each role.
+
+Each run had six power losses, two of them of all servers, five pauses of 0.4 to 6 s, an old disk, an empty disk and a drain of two nodes. Power losses
+interrupted the repair of both disks, and the drain.
+
+| Commit | Seconds | Partitions | Operations | Row model reads | Hot reads | Watches | Violations |
+|---|---|---|---|---|---|---|---|
+| ae0144c | 200 | 3, one of them one-way | 408,650 | 123,493 | 129,499 | 2,675 | 0 |
+| 6a0d867 | 230 | 5, three of them one-way | 366,832 | 66,828 | 67,281 | 2,495 | 0 |
+
+| Situation | Longest commit gap in each run |
+|---|---|
+| One or two servers lost, paused or cut off | 1.2 s, 1.1 s |
+| All servers without power for 2 s | 3.0 s, 2.9 s |
+| The clients cut off with one server, for 4 s | 5.1 s, of which healing took up to 0.8 s; 4.2 s |
+
+No node exited by itself, the audit of `tenant-mix` passed, and all replicas agreed. In the second run, the pause of the sequencer's node and the power loss
+of a log's node cost 1.1 and 0.8 s, above the goal of 0.5 s. This power loss keeps direct writes, so it cannot show a missing sync of a log. Full disks,
+the latency of quiet tenants and the speed goals were not checked.
+
 ### Changed tests since 67671d2
 
 The changes were read, not run. The one removed seeded bug, `engine_trusts_iterator_status`, was replaced along with its mechanism.
@@ -318,3 +344,4 @@ The changes were read, not run. The one removed seeded bug, `engine_trusts_itera
 | `AddedMachinesEndARestriction`, which is new | **Weak:** it checks the quiet tenant's last commit, and allows earlier refusals. |
 | Workloads retry `storage_quota_exceeded` | **Less strict:** seeds now set storage quotas, and no longer notice a brief refusal without one. |
 | Seeds limit `checkpoint_chunk_bytes` to a 32nd of the transfer rate | **Narrower.** The defaults are inside that limit. |
+| `BusyReadVersionProxiesRedirectTheirExcessClients` causes its imbalance by a partition | The final limit is the same. The imbalance is larger, and has 12 s instead of 8 s to end. |
