@@ -319,3 +319,9 @@ cost of each ingestion then keeps a member behind once it lags.
 
 A trial let expiry continue while the window is full and the dirty rows are below a batch. That seed then passed, with 36 batches in its
 first 10 s instead of 376. Commit 202adc1 made that change, with a test and a measurement on real nodes.
+
+## Long runs with the availability prober
+
+Without the prober, all 100,000 seeds from 92000000 passed at 2ff875f: 53 simulated days, 261 million commits and 2.55 million faults.
+With it, about 30,000 seeds on the commits before 6a0d867 had three rare liveness failures: 17522162 (wide reads beside a silent replica),
+410001686 (a watch that repeated two frozen replicas) and 430005646 (a split vote). After their fixes, the 20,000 new seeds from 440000001 passed at 6a0d867.
