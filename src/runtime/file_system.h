@@ -32,6 +32,9 @@ class File {
   virtual Status resize(uint64_t size) = 0;
   virtual Status sync() = 0;
   virtual Result<uint64_t> get_size() = 0;
+
+  // After sync(), makes later reads return what the disk holds.
+  virtual void evict_cached_pages() {}
 };
 
 enum class OpenMode : uint8_t {

@@ -101,6 +101,10 @@ class PosixFile final : public File {
     return make_sync_error(path_);
   }
 
+  void evict_cached_pages() override {
+    posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+
   Result<uint64_t> get_size() override {
     struct stat status{};
     if (fstat(descriptor_.get(), &status) != 0) return make_file_error("stat", path_);
