@@ -42,6 +42,29 @@ struct Maintenance {
   friend bool operator==(const Maintenance&, const Maintenance&) = default;
 };
 
+// The nodes that an operator has named for a drain. Exactly one field is set.
+struct DrainTarget {
+  std::string address;  // HOST:PORT, or HOST for all its nodes.
+  std::string zone;
+  CIRRUS_STORED_FIELDS((1, address), (2, zone));
+
+  bool contains(const NodeInfo& node) const {
+    if (!zone.empty()) return node.zone == zone;
+    return node.address.host == address || node.address.to_string() == address;
+  }
+
+  friend bool operator==(const DrainTarget&, const DrainTarget&) = default;
+};
+
+// The outcome of all requests for the configuration version `base_version`.
+struct ConfigurationChange {
+  uint64_t base_version = 0;
+  uint64_t request_id = 0;  // Of the only one that applied; 0 if none did, or it had no id.
+  CIRRUS_STORED_FIELDS((1, base_version), (2, request_id));
+
+  friend bool operator==(const ConfigurationChange&, const ConfigurationChange&) = default;
+};
+
 // The settings that an operator can change on a live cluster. A count of 0 means automatic.
 struct ClusterConfiguration {
   uint32_t replica_count = 3;
@@ -55,16 +78,34 @@ struct ClusterConfiguration {
   std::vector<NodeId> drained_nodes;
   // The ids of credentials that nodes refuse. An entry is never removed.
   std::vector<uint64_t> revoked_credentials;
-  // The count of applied changes, including those that altered no other field.
+  // The count of applied and refused changes, including those that altered no other field.
   uint64_t version = 0;
   Maintenance maintenance;
+  // The drained nodes whose drain has finished, sorted. They may be wiped at any time, so they get
+  // no role even if no other node can take it.
+  std::vector<NodeId> retired_nodes;
+  // The unfinished drains. A node that appears in one is drained too.
+  std::vector<DrainTarget> drain_targets;
+  std::vector<ConfigurationChange> recent_changes;  // Oldest first.
   CIRRUS_STORED_FIELDS((1, replica_count), (2, commit_proxy_count), (3, read_version_proxy_count),
                        (4, resolver_count), (5, log_group_count), (6, spare_storage_count),
                        (7, drained_nodes), (8, revoked_credentials), (9, version),
-                       (12, maintenance));
+                       (12, maintenance), (13, retired_nodes), (14, drain_targets),
+                       (15, recent_changes));
 
   bool is_drained(NodeId node) const {
     return std::ranges::find(drained_nodes, node) != drained_nodes.end();
+  }
+
+  bool is_retired(NodeId node) const {
+    return std::ranges::binary_search(retired_nodes, node) && is_drained(node);
+  }
+
+  // Null if no request for `base_version` has been decided, or its outcome is not recorded.
+  const ConfigurationChange* find_change(uint64_t base_version) const {
+    const auto change =
+        std::ranges::find(recent_changes, base_version, &ConfigurationChange::base_version);
+    return change == recent_changes.end() ? nullptr : &*change;
   }
 
   friend bool operator==(const ClusterConfiguration&, const ClusterConfiguration&) = default;
@@ -137,8 +178,11 @@ struct ClusterState {
   History history;
   // The last move of each node that has moved, by node id.
   std::vector<NodeMove> node_moves;
+  // The nodes whose last report, to any controller, named quarantined or stranded data.
+  std::vector<NodeInfo> unused_data_holders;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
-                       (5, generations), (6, recent_jumps), (7, history), (8, node_moves));
+                       (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
+                       (13, unused_data_holders));
 
   std::vector<Address> get_coordinator_addresses() const {
     std::vector<Address> addresses(coordinators.size());

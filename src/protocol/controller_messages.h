@@ -102,6 +102,15 @@ struct TeamStatus {
   CIRRUS_FIELDS((1, team), (2, shard_count), (3, incoming_shard_count));
 };
 
+// A reading of one controller's monotonic clock, which also advances while versions do not.
+struct ControllerTime {
+  uint64_t term_id = 0;  // Random for each term of a controller.
+  Duration elapsed{};    // Since the term began.
+  CIRRUS_FIELDS((1, term_id), (2, elapsed));
+
+  friend bool operator==(const ControllerTime&, const ControllerTime&) = default;
+};
+
 struct ControllerStatus {
   Address address;
   RecoveryStatus recovery;
@@ -114,9 +123,11 @@ struct ControllerStatus {
   Version metadata_position = 0;
   std::vector<TeamStatus> teams;
   uint64_t tenant_count = 0;
+
+  std::optional<ControllerTime> time;  // Absent from version 0.2.0.
   CIRRUS_FIELDS((1, address), (2, recovery), (3, view), (4, nodes), (5, committed_version),
                 (6, planned_coordinator_count), (7, metadata_position), (8, teams),
-                (9, tenant_count));
+                (9, tenant_count), (13, time));
 };
 
 struct ControllerStatusRequest {
@@ -147,7 +158,8 @@ struct ListShardsRequest {
 
 // Changes the fields that are set, and replies with the configuration once it is in the register.
 // An empty request only reads it. Any other applies only to `configuration_version`, so a delayed
-// duplicate undoes no later request; it fails with not_committed unless its change is in effect.
+// duplicate undoes no later request. It fails with not_committed if it has expired, or if another
+// request has used that version; ClusterConfiguration::find_change() has the outcome.
 struct ConfigureRequest {
   static constexpr rpc::MessageSpec kSpec{"controller.configure", rpc::Access::administrator};
   using Reply = ClusterConfiguration;
@@ -161,11 +173,20 @@ struct ConfigureRequest {
   std::vector<NodeId> nodes_to_undrain;
   std::vector<uint64_t> credentials_to_revoke;
   uint64_t configuration_version = 0;
+  // One with a zone fails with invalid_argument or operation_failed unless that zone may stop.
   std::optional<Maintenance> maintenance;
+  // If not 0, `maintenance` ends this many versions after the change, whatever its end_version.
+  Version maintenance_span = 0;
+  std::vector<DrainTarget> targets_to_drain;
+  std::vector<DrainTarget> targets_to_undrain;
+  // Without an id, a duplicate succeeds exactly while its change is in effect.
+  uint64_t request_id = 0;
+  std::optional<ControllerTime> expiry;  // The request also expires with that term.
   CIRRUS_FIELDS((1, commit_proxy_count), (2, read_version_proxy_count), (3, resolver_count),
                 (4, log_group_count), (5, spare_storage_count), (6, nodes_to_drain),
                 (7, nodes_to_undrain), (8, credentials_to_revoke), (9, configuration_version),
-                (12, maintenance));
+                (12, maintenance), (13, maintenance_span), (14, targets_to_drain),
+                (15, targets_to_undrain), (16, request_id), (17, expiry));
 
   friend bool operator==(const ConfigureRequest&, const ConfigureRequest&) = default;
 };

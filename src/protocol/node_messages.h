@@ -111,6 +111,8 @@ struct NodeReport {
   bool is_polling = false;
   uint64_t resident_bytes = 0;
   uint32_t quarantined_directory_count = 0;
+  // Set unless the node is drained, and has since found no log, copy or quarantine on its disk.
+  bool may_hold_data = false;
 
   // Of the register value on the disk; zero until the node has caught up after its start.
   WriteStamp register_stamp;
@@ -125,7 +127,8 @@ struct NodeReport {
                 (14, disk_stall), (15, cpu_time), (16, resident_bytes),
                 (20, quarantined_directory_count), (17, register_stamp), (18, move_count),
                 (21, engine_call_stall), (22, software_version), (23, lacks_metadata),
-                (30, probe_times), (35, is_polling), (31, background_cpu_time));
+                (30, probe_times), (35, is_polling), (31, background_cpu_time),
+                (41, may_hold_data));
 };
 
 struct RoleMetrics {
