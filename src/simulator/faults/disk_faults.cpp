@@ -1,4 +1,5 @@
 #include "roles/coordinator/coordinator.h"
+#include "roles/storage/rocksdb/conversions.h"
 #include "runtime/disk_space.h"
 #include "simulator/faults/fault_catalog.h"
 
@@ -101,6 +102,22 @@ bool fail_sync(FaultContext& context, Process& target) {
     return --entry->second == 0;
   };
   context.end_fault_after(10s, [&target] { target.get_device().should_fail_sync = {}; });
+  return true;
+}
+
+// Fails or corrupts one of the next reads of a log segment or a table.
+bool inject_read_fault(FaultContext& context, Process& target) {
+  if (!context.budget.try_damage(context.get_zone(target))) return false;
+  context.processes_with_disk_faults.insert(target.get_name());
+  const ReadFault fault =
+      context.random.draw_boolean() ? ReadFault::io_error : ReadFault::flipped_bit;
+  int64_t countdown = context.random.draw_between(1, 20);
+  target.get_device().choose_read_fault = [fault, countdown](const std::string& path) mutable {
+    const bool is_eligible =
+        path.find("/segment-") != std::string::npos || rocksdb_engine::is_table_path(path);
+    return is_eligible && --countdown == 0 ? fault : ReadFault::none;
+  };
+  context.end_fault_after(10s, [&target] { target.get_device().choose_read_fault = {}; });
   return true;
 }
 
@@ -230,6 +247,7 @@ constexpr auto kFaults = std::to_array<FaultKind>({
     {"hung_disk_power_loss", FaultLevel::transient, cut_power_of_hung_disks},
     {"write_error", FaultLevel::transient, fail_write},
     {"sync_error", FaultLevel::transient, fail_sync},
+    {"read_error", FaultLevel::all, inject_read_fault},
     {"full_disk", FaultLevel::all, fill_disk},
     {"empty_disk", FaultLevel::all, wipe_disk},
     {"old_disk", FaultLevel::all, restore_old_disk},

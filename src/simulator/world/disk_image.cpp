@@ -139,6 +139,7 @@ void DiskImage::lose_power(const PowerLossModel& model, Random& random) {
   visit_tree("", *root_, [&](const std::string& /*path*/, Inode& inode) {
     inode.entries = inode.durable_entries;
     inode.content.lose_power(model, random);
+    inode.cached_bytes.reset();
   });
 }
 

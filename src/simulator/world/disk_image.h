@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct Inode {
   Entries entries;
   Entries durable_entries;
   bool is_unreadable = false;  // Reads fail with io_error.
+  // If it is set, reads return it instead of `content`: the page cache after a failed writeback.
+  std::optional<SparseBytes> cached_bytes;
 };
 
 // The directory tree of one data directory, with what a power loss would leave of it.

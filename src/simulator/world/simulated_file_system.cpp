@@ -15,8 +15,15 @@ class SimulatedFileSystem::SimulatedFile final : public File {
 
   Result<Bytes> read(uint64_t offset, size_t size) override {
     CIRRUS_RETURN_IF_ERROR(owner_.check_connected());
-    if (inode_->is_unreadable) return make_error(ErrorCode::io_error, "injected read failure");
-    Bytes bytes = inode_->content.get_bytes().read(offset, size);
+    const auto& choose_fault = owner_.device_.choose_read_fault;
+    const ReadFault fault = choose_fault ? choose_fault(path_) : ReadFault::none;
+    if (inode_->is_unreadable || fault == ReadFault::io_error) {
+      return make_error(ErrorCode::io_error, "injected read failure");
+    }
+    const SparseBytes& content =
+        inode_->cached_bytes.has_value() ? *inode_->cached_bytes : inode_->content.get_bytes();
+    Bytes bytes = content.read(offset, size);
+    if (fault == ReadFault::flipped_bit && !bytes.empty()) bytes[bytes.size() / 2] ^= 1;
     ++owner_.work_.read_count;
     owner_.work_.byte_count += std::ssize(bytes);
     return bytes;
@@ -41,6 +48,8 @@ class SimulatedFileSystem::SimulatedFile final : public File {
     inode_->content.sync();
     return {};
   }
+
+  void evict_cached_pages() override { inode_->cached_bytes.reset(); }
 
   Result<uint64_t> get_size() override { return inode_->content.get_bytes().size(); }
 

@@ -15,6 +15,9 @@ struct ReadDelay {
   Duration max_delay{};
 };
 
+// A transient fault of one read, which leaves the file intact.
+enum class ReadFault : uint8_t { none, io_error, flipped_bit };
+
 // A disk, which outlives the processes that use it.
 struct DiskDevice {
   static constexpr uint64_t kDefaultCapacityBytes = 1024 * kGibibyte;
@@ -33,6 +36,8 @@ struct DiskDevice {
   bool should_fail_next_write = false;
   // If it is set, it decides for each sync of a file or a directory whether that fails likewise.
   std::function<bool(const std::string& path)> should_fail_sync;
+  // If it is set, it is called for each read.
+  std::function<ReadFault(const std::string& path)> choose_read_fault;
 
   // Sees each file just before it is synced.
   std::function<void(const FileContent&)> sync_observer;
