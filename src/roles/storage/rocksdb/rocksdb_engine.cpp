@@ -13,6 +13,7 @@
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/database_options.h"
 #include "roles/storage/rocksdb/file_verification.h"
+#include "roles/storage/rocksdb/ingestion_environment.h"
 #include "roles/storage/rocksdb/manifest_repair.h"
 #include "roles/storage/rocksdb/posix_environment.h"
 #include "roles/storage/rocksdb/range_sizes.h"
@@ -33,11 +34,13 @@ constexpr uint64_t kReadCountPerScan = 4;
 
 class RocksDbEngine final : public Engine {
  public:
-  RocksDbEngine(std::unique_ptr<ObsoleteFiles> obsolete_files,
+  RocksDbEngine(std::shared_ptr<IngestionEnvironment> environment,
+                std::unique_ptr<ObsoleteFiles> obsolete_files,
                 std::unique_ptr<rocksdb::DB> database, const ReaderOptions& reader_options,
                 std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, std::string root_path,
                 const EngineOptions& options)
-      : obsolete_files_(std::move(obsolete_files)),
+      : environment_(std::move(environment)),
+        obsolete_files_(std::move(obsolete_files)),
         database_(std::move(database)),
         tables_(*database_, reader_options),
         batch_file_options_(make_batch_file_options(*database_->GetEnv())),
@@ -161,13 +164,11 @@ class RocksDbEngine final : public Engine {
 
   Status ingest_table(const std::string& path) {
     compactions_.wait_for_level0();
-    rocksdb::IngestExternalFileOptions ingestion;
-    ingestion.move_files = true;
-    ingestion.write_global_seqno = false;
-    CIRRUS_RETURN_IF_ERROR(to_status(database_->IngestExternalFile({path}, ingestion)));
+    CIRRUS_RETURN_IF_ERROR(environment_->ingest_table(*database_, path));
     return refresh_tables();
   }
 
+  std::shared_ptr<IngestionEnvironment> environment_;
   std::unique_ptr<ObsoleteFiles> obsolete_files_;
   std::unique_ptr<rocksdb::DB> database_;
   LiveTables tables_;
@@ -198,7 +199,8 @@ Result<std::shared_ptr<Engine>> open_engine(
   }
   const auto original_names = truncate_torn_manifests(file_system, options.directory);
   CIRRUS_RETURN_IF_ERROR(original_names);
-  auto obsolete_files = std::make_unique<ObsoleteFiles>(std::move(environment), path);
+  auto ingestion_environment = std::make_shared<IngestionEnvironment>(std::move(environment));
+  auto obsolete_files = std::make_unique<ObsoleteFiles>(ingestion_environment, path);
   for (const std::string& name : *original_names) {
     obsolete_files->add_file(fmt::format("{}/{}", path, name));
   }
@@ -208,8 +210,9 @@ Result<std::shared_ptr<Engine>> open_engine(
   CIRRUS_RETURN_IF_ERROR(
       to_repeatable_status(rocksdb::DB::Open(database_options, path, &database)));
   auto engine = std::make_shared<RocksDbEngine>(
-      std::move(obsolete_files), std::unique_ptr<rocksdb::DB>(database), reader_options,
-      std::move(batch_rate_limiter), file_system.get_root_path(), options);
+      std::move(ingestion_environment), std::move(obsolete_files),
+      std::unique_ptr<rocksdb::DB>(database), reader_options, std::move(batch_rate_limiter),
+      file_system.get_root_path(), options);
   CIRRUS_RETURN_IF_ERROR(engine->refresh_tables());
   return engine;
 }

@@ -37,6 +37,12 @@ void search_index(BytesView index, BytesView key, bool is_reverse, BlockPosition
   }
 }
 
+// RocksDB does not shorten the key of the last index entry, so it is the table's last row key.
+Bytes find_last_key(BytesView index) {
+  BlockCursor cursor(index, BlockFormat::index);
+  return cursor.seek_before(get_key_after(kEngineKeyEnd)) ? Bytes(cursor.get_key()) : Bytes();
+}
+
 }  // namespace
 
 Status Table::open() {
@@ -50,8 +56,21 @@ Status Table::open() {
   CIRRUS_RETURN_IF_ERROR(metaindex);
   properties_handle_ = find_handle(*metaindex, "rocksdb.properties");
   CIRRUS_RETURN_IF_ERROR(read_properties());
+  if (find_last_key(top_index_) > last_key_) {
+    return file_.make_damage_error("rows outside the key range that the MANIFEST records");
+  }
   const BlockHandle tombstones = find_handle(*metaindex, "rocksdb.range_del");
   return tombstones.size == 0 ? Status() : read_range_tombstones(tombstones);
+}
+
+Status Table::verify_boundary_blocks() const {
+  for (const Bytes& key : {Bytes(), find_last_key(top_index_)}) {
+    const Result<BlockPosition> position = find_block(key, false, ReadMode::blocking);
+    CIRRUS_RETURN_IF_ERROR(position);
+    if (!position->handle.has_value()) return file_.make_damage_error("no data block");
+    CIRRUS_RETURN_IF_ERROR(file_.read_block(*position->handle, ReadMode::blocking));
+  }
+  return {};
 }
 
 Status Table::read_properties() {

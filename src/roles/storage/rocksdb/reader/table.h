@@ -52,6 +52,9 @@ class Table {
 
   Status open();
 
+  // Reads the first and the last data block, and their index partitions. Blocking.
+  Status verify_boundary_blocks() const;
+
   // `last_key` may be the end of a range tombstone, and then also the next table's first key.
   const Bytes& get_first_key() const { return first_key_; }
   const Bytes& get_last_key() const { return last_key_; }
