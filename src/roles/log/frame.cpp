@@ -26,7 +26,7 @@ uint64_t make_frame_tag(uint64_t segment_key, uint64_t offset) {
   return Random(segment_key ^ offset).draw_bits() | 1;
 }
 
-// The checksum's seed tells the two disk formats apart.
+// The checksum's seed tells the two disk formats apart, provided that frame_bytes is aligned.
 uint64_t compute_header_checksum(const FrameHeader& header, BytesView directory,
                                  bool is_format_1 = false) {
   return compute_checksum(directory, header.tag + header.frame_bytes + (is_format_1 ? 0 : 1));
@@ -87,7 +87,7 @@ Result<std::optional<FrameInfo>> FrameReader::read_frame_info(uint64_t offset) {
   CIRRUS_RETURN_IF_ERROR(header_bytes);
   const auto header = Reader(*header_bytes).read_fixed<FrameHeader>();
   if (header.tag != make_frame_tag(segment_key_, offset) ||
-      header.directory_bytes > kMaxDirectoryBytes) {
+      header.directory_bytes > kMaxDirectoryBytes || header.frame_bytes % kFrameAlignment != 0) {
     return std::nullopt;
   }
   const uint64_t directory_offset = offset + sizeof(FrameHeader);

@@ -135,15 +135,17 @@ class DiskLogHost final : public LogHost {
     CIRRUS_CO_RETURN_IF_ERROR(records);
 
     const LogDirectory directory = get_directory(id);
+    const LogManifest manifest{.id = id,
+                               .begin_version = request.generation.begin_version,
+                               .start_version = request.generation.start_version,
+                               .has_trim_marker = true};
     const Result<std::shared_ptr<File>> first_segment = co_await run_when_space_permits(
-        runtime_, DiskLane::log_write, [directory]() -> Result<std::shared_ptr<File>> {
-          CIRRUS_RETURN_IF_ERROR(directory.create());
+        runtime_, DiskLane::log_write, [directory, manifest]() -> Result<std::shared_ptr<File>> {
+          CIRRUS_RETURN_IF_ERROR(directory.create(manifest.begin_version));
           return directory.create_segment(0);
         });
     if (!first_segment.is_ok()) co_await runtime_.terminate_process(first_segment.get_error());
 
-    const LogManifest manifest{id, request.generation.begin_version,
-                               request.generation.start_version};
     auto store = std::make_unique<LogStore>(runtime_, options_, directory, manifest.begin_version,
                                             *first_segment);
     for (LogRecord& record : *records) store->append(std::move(record));

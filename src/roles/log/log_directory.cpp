@@ -14,6 +14,8 @@ namespace {
 
 constexpr const char* kLogsPath = "logs";
 constexpr std::string_view kSegmentPrefix = "segment-";
+constexpr std::string_view kTrimMarkerPrefix = "trimmed-";
+constexpr std::string_view kRemovedSuffix = ".removed";
 constexpr size_t kNumberWidth = 16;
 
 // Small frames are read many at a time. In a large frame, the chunks of other streams are skipped.
@@ -36,17 +38,23 @@ std::optional<LogId> parse_log_name(std::string_view name) {
 
 Status read_extent(FrameReader reader, const Extent& extent, const EntryQuery& query,
                    std::vector<LogEntry>& entries) {
-  for (uint64_t offset = extent.begin_offset; offset < extent.end_offset;) {
+  const Version end_version = std::min(extent.last_version, query.end_version);
+  uint64_t offset = extent.begin_offset;
+  for (Version version = extent.previous_version; version < end_version;) {
     const Result<std::optional<FrameInfo>> found = reader.read_frame_info(offset);
     CIRRUS_RETURN_IF_ERROR(found);
     if (!found->has_value()) {
       return make_error(ErrorCode::data_corrupt, "no valid frame is at offset {}", offset);
     }
     const FrameInfo& frame = **found;
-    if (frame.directory.previous_version >= query.end_version) break;
-    if (frame.directory.last_version > query.position) {
-      CIRRUS_RETURN_IF_ERROR(reader.read_entries(frame, query, entries));
+    if (frame.directory.previous_version != version) {
+      return make_error(ErrorCode::data_corrupt,
+                        "the frame at offset {} has previous_version {}; expected {}", offset,
+                        frame.directory.previous_version, version);
     }
+    version = frame.directory.last_version;
+    if (version > query.position)
+      CIRRUS_RETURN_IF_ERROR(reader.read_entries(frame, query, entries));
     offset = frame.end_offset;
   }
   return {};
@@ -68,6 +76,8 @@ Result<std::vector<LogId>> LogDirectory::list_logs(FileSystem& file_system) {
   std::vector<LogId> ids;
   for (const std::string& name : *names) {
     if (const std::optional<LogId> id = parse_log_name(name)) ids.push_back(*id);
+    if (!name.ends_with(kRemovedSuffix)) continue;
+    CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(fmt::format("{}/{}", kLogsPath, name)));
   }
   return ids;
 }
@@ -77,17 +87,59 @@ bool LogDirectory::has_free_space(uint64_t byte_count) const {
   return space.is_ok() && space->available_bytes >= byte_count;
 }
 
-Status LogDirectory::create() const {
+Status LogDirectory::create(Version trim_point) const {
   CIRRUS_RETURN_IF_ERROR(file_system_->create_directory(path_));
+  for (const std::string& path :
+       {get_temporary_manifest_path(), get_trim_marker_path(trim_point)}) {
+    CIRRUS_RETURN_IF_ERROR(file_system_->open_file(path, OpenMode::truncate));
+  }
   return file_system_->sync_directory(kLogsPath);
 }
 
-// The manifest goes first, so that a crash cannot leave a log with some of its segments.
+// The directory is renamed first, so that a crash cannot leave a log with some of its files.
 Status LogDirectory::remove() const {
-  CIRRUS_RETURN_IF_ERROR(file_system_->remove_recursively(get_manifest_path()));
-  CIRRUS_RETURN_IF_ERROR(file_system_->sync_directory(path_));
-  CIRRUS_RETURN_IF_ERROR(file_system_->remove_recursively(path_));
+  const std::string removed_path = fmt::format("{}{}", path_, kRemovedSuffix);
+  const Status renamed = file_system_->rename(path_, removed_path);
+  if (!renamed.has_error(ErrorCode::file_not_found)) CIRRUS_RETURN_IF_ERROR(renamed);
+  CIRRUS_RETURN_IF_ERROR(file_system_->sync_directory(kLogsPath));
+  CIRRUS_RETURN_IF_ERROR(file_system_->remove_recursively(removed_path));
   return file_system_->sync_directory(kLogsPath);
+}
+
+Status LogDirectory::write_trim_point(Version version) const {
+  const Result<std::optional<Version>> old_version = read_trim_point();
+  CIRRUS_RETURN_IF_ERROR(old_version);
+  const std::string path = get_trim_marker_path(version);
+  if (!old_version->has_value()) {
+    CIRRUS_RETURN_IF_ERROR(file_system_->open_file(path, OpenMode::truncate));
+  } else if (**old_version < version) {
+    CIRRUS_RETURN_IF_ERROR(file_system_->rename(get_trim_marker_path(**old_version), path));
+  }
+  return file_system_->sync_directory(path_);
+}
+
+Result<std::optional<Version>> LogDirectory::read_trim_point() const {
+  const Result<std::vector<uint64_t>> versions = list_numbers(kTrimMarkerPrefix);
+  CIRRUS_RETURN_IF_ERROR(versions);
+  if (versions->empty()) return std::nullopt;
+  return static_cast<Version>(versions->back());
+}
+
+// The temporary manifest is durable before any segment has content.
+Result<bool> LogDirectory::is_recruitment_unfinished() const {
+  const auto manifest = file_system_->open_file(get_temporary_manifest_path(), OpenMode::existing);
+  if (manifest.is_ok()) return true;
+  if (!manifest.has_error(ErrorCode::file_not_found)) return manifest.get_error();
+  const Result<std::vector<uint64_t>> numbers = list_segments();
+  CIRRUS_RETURN_IF_ERROR(numbers);
+  for (const uint64_t number : *numbers) {
+    const Result<std::unique_ptr<File>> segment = open_segment(number);
+    CIRRUS_RETURN_IF_ERROR(segment);
+    const Result<uint64_t> size = (*segment)->get_size();
+    CIRRUS_RETURN_IF_ERROR(size);
+    if (*size > 0) return false;
+  }
+  return true;
 }
 
 Status LogDirectory::write_manifest(const LogManifest& manifest) const {
@@ -105,6 +157,10 @@ Result<LogManifest> LogDirectory::read_manifest() const {
 
 std::string LogDirectory::get_segment_path(uint64_t number) const {
   return fmt::format("{}/{}{:016x}", path_, kSegmentPrefix, number);
+}
+
+std::string LogDirectory::get_trim_marker_path(Version version) const {
+  return fmt::format("{}/{}{:016x}", path_, kTrimMarkerPrefix, version);
 }
 
 Result<std::shared_ptr<File>> LogDirectory::create_segment(uint64_t number) const {
@@ -131,12 +187,16 @@ Status LogDirectory::rename_segment(uint64_t old_number, uint64_t new_number) co
 }
 
 Result<std::vector<uint64_t>> LogDirectory::list_segments() const {
+  return list_numbers(kSegmentPrefix);
+}
+
+Result<std::vector<uint64_t>> LogDirectory::list_numbers(std::string_view prefix) const {
   const Result<std::vector<std::string>> names = file_system_->list_directory(path_);
   CIRRUS_RETURN_IF_ERROR(names);
   std::vector<uint64_t> numbers;
   for (const std::string_view name : *names) {
-    if (!name.starts_with(kSegmentPrefix)) continue;
-    if (const auto number = parse_number(name.substr(kSegmentPrefix.size()))) {
+    if (!name.starts_with(prefix)) continue;
+    if (const auto number = parse_number(name.substr(prefix.size()))) {
       numbers.push_back(*number);
     }
   }

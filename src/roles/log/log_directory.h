@@ -17,12 +17,14 @@ struct LogId {
   friend auto operator<=>(const LogId&, const LogId&) = default;
 };
 
-// Written last at recruitment: a directory without it is not a log.
+// Written last at recruitment.
 struct LogManifest {
   LogId id;
   Version begin_version = 0;
   Version start_version = 0;
-  CIRRUS_FIELDS((1, id), (2, begin_version), (3, start_version));
+  // False if the log's creator freed segments without a trim marker, as releases up to 0.2.0 do.
+  bool has_trim_marker = false;
+  CIRRUS_FIELDS((1, id), (2, begin_version), (3, start_version), (4, has_trim_marker));
 };
 
 // The files of one log. Every operation blocks; Disk jobs hold copies of this handle.
@@ -30,7 +32,8 @@ class LogDirectory {
  public:
   LogDirectory(FileSystem& file_system, LogId id);
 
-  // Creates the parent directory of all logs if it is absent, and lists the logs in it.
+  // Creates the parent directory of all logs if it is absent, finishes interrupted removals, and
+  // lists the logs.
   static Result<std::vector<LogId>> list_logs(FileSystem& file_system);
 
   const LogId& get_id() const { return id_; }
@@ -38,15 +41,25 @@ class LogDirectory {
   uint64_t get_segment_key(uint64_t number) const { return make_segment_key(id_.service, number); }
   bool has_free_space(uint64_t byte_count) const;
 
+  // Marks the new directory as unfinished until write_manifest(). That and the initial trim point
+  // are durable once the first segment is.
+  Status create(Version trim_point = 0) const;
+
   // The following changes are durable on return.
-  Status create() const;
   Status remove() const;
+  // Permits the removal of versions up to `version`. It is the name of an empty file, the trim
+  // marker, so that a full disk does not prevent the trim that frees space.
+  Status write_trim_point(Version version) const;
   Status write_manifest(const LogManifest& manifest) const;
   Result<std::shared_ptr<File>> create_segment(uint64_t number) const;
   Status remove_segment(uint64_t number) const;
   Status rename_segment(uint64_t old_number, uint64_t new_number) const;
 
   Result<LogManifest> read_manifest() const;
+  // Requires: the manifest is absent. Returns false if it has been lost.
+  Result<bool> is_recruitment_unfinished() const;
+  // Returns nothing if the log has no trim marker.
+  Result<std::optional<Version>> read_trim_point() const;
   Result<std::vector<uint64_t>> list_segments() const;
   Result<std::unique_ptr<File>> open_segment(uint64_t number) const;
 
@@ -55,7 +68,12 @@ class LogDirectory {
                                  size_t max_bytes) const;
 
  private:
+  // Returns the numbers that follow `prefix` in file names, in ascending order.
+  Result<std::vector<uint64_t>> list_numbers(std::string_view prefix) const;
   std::string get_segment_path(uint64_t number) const;
+  std::string get_trim_marker_path(Version version) const;
+  // write_manifest() renames this file, which ends the recruitment atomically.
+  std::string get_temporary_manifest_path() const { return get_manifest_path() + ".tmp"; }
   std::string get_manifest_path() const { return path_ + "/manifest"; }
 
   FileSystem* file_system_;

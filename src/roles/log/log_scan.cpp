@@ -1,5 +1,7 @@
 #include "roles/log/log_scan.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace cirrus::log_role {
@@ -7,88 +9,141 @@ namespace {
 
 constexpr size_t kScanReadaheadBytes = 1 * kMebibyte;
 
-// Adds the segment's frames to `index`. Returns whether the segment has any.
-Result<bool> scan_segment(const LogDirectory& directory, uint64_t number, File& file,
-                          SegmentIndex& index) {
-  const Result<uint64_t> file_size = file.get_size();
-  CIRRUS_RETURN_IF_ERROR(file_size);
-  FrameReader reader(file, directory.get_segment_key(number), kScanReadaheadBytes);
-  uint64_t valid_bytes = 0;
-  for (uint64_t offset = 0; offset < *file_size;) {
-    const Result<std::optional<FrameInfo>> found = reader.read_frame_info(offset);
-    CIRRUS_RETURN_IF_ERROR(found);
-    if (!found->has_value()) {
-      offset += kFrameAlignment;
-      continue;
+class LogScanner {
+ public:
+  LogScanner(const LogDirectory& directory, Version trim_point, size_t extent_bytes)
+      : directory_(directory),
+        log_{.index = SegmentIndex(trim_point, extent_bytes), .trim_point = trim_point} {}
+
+  Status scan_segment(uint64_t number) {
+    const Result<std::unique_ptr<File>> file = directory_.open_segment(number);
+    CIRRUS_RETURN_IF_ERROR(file);
+    // After a process crash, the page cache may hold a frame that the disk does not.
+    CIRRUS_RETURN_IF_ERROR((*file)->sync());
+    // A failed writeback leaves its pages cached and clean, so that no later sync writes them.
+    (*file)->evict_cached_pages();
+    const Result<bool> has_frames = scan_frames(number, **file);
+    record_damage(has_frames.to_status());
+    if (has_frames.is_ok() && !*has_frames) log_.unused_segments.push_back(number);
+    has_empty_first_segment_ |= log_.index.is_empty();
+    return {};
+  }
+
+  // For a log that has not recorded its trims. No trim leaves an empty segment before the frames.
+  void infer_trim_point() {
+    if (!has_empty_first_segment_) log_.trim_point = log_.index.get_trimmed_version();
+  }
+
+  ScannedLog finish_scan(const Result<LogManifest>& manifest) && {
+    record_damage(manifest.is_ok() ? check_coverage(*manifest) : manifest.to_status());
+    if (log_.damage.has_value()) log_.unused_segments.clear();
+    // A crash may have come between the record of a trim and the removal of its segments.
+    log_.trim_point = std::min(log_.trim_point, log_.index.get_trimmed_version());
+    return std::move(log_);
+  }
+
+ private:
+  // Returns whether it has added frames to the index.
+  Result<bool> scan_frames(uint64_t number, File& file) {
+    const Result<uint64_t> file_size = file.get_size();
+    CIRRUS_RETURN_IF_ERROR(file_size);
+    FrameReader reader(file, directory_.get_segment_key(number), kScanReadaheadBytes);
+    uint64_t valid_bytes = 0;
+    for (uint64_t offset = 0; offset < *file_size;) {
+      const Result<std::optional<FrameInfo>> found = reader.read_frame_info(offset);
+      CIRRUS_RETURN_IF_ERROR(found);
+      if (!found->has_value()) {
+        offset += kFrameAlignment;
+        continue;
+      }
+      const FrameInfo& frame = **found;
+      offset = frame.end_offset;
+      log_.last_seen_version = std::max(log_.last_seen_version, frame.directory.last_version);
+      log_.seen_committed_version =
+          std::max(log_.seen_committed_version, frame.directory.known_committed_version);
+      if (!log_.damage.has_value()) record_damage(check_chain(number, frame, valid_bytes));
+      if (log_.damage.has_value()) continue;
+      const Status status = reader.verify_chunks(frame);
+      if (status.has_error(ErrorCode::data_corrupt)) {
+        CIRRUS_PROBE("log has a frame with an invalid chunk");
+        continue;
+      }
+      CIRRUS_RETURN_IF_ERROR(status);
+      log_.index.add_frame(number, frame);
+      valid_bytes = offset;
     }
-    const FrameInfo& frame = **found;
+    return valid_bytes > 0;
+  }
+
+  Status check_chain(uint64_t number, const FrameInfo& frame, uint64_t expected_offset) const {
+    const SegmentIndex& index = log_.index;
     const bool is_chained =
         index.is_empty() || frame.directory.previous_version == index.get_last_version();
-    if (offset != valid_bytes || !is_chained) {
-      CIRRUS_PROBE("log has a valid frame after an invalid one");
+    if (frame.offset == expected_offset && is_chained) return {};
+    CIRRUS_PROBE("log has a valid frame after an invalid one");
+    return make_error(ErrorCode::data_corrupt,
+                      "the frame at offset {} of segment {:x} follows version {}, but the intact "
+                      "frames end at version {}",
+                      frame.offset, number, frame.directory.previous_version,
+                      index.get_last_version());
+  }
+
+  Status check_coverage(const LogManifest& manifest) const {
+    const SegmentIndex& index = log_.index;
+    // A trim keeps the last segment.
+    if (index.get_last_version() < std::max(manifest.start_version, log_.trim_point + 1)) {
       return make_error(ErrorCode::data_corrupt,
-                        "the frame at offset {} of segment {:x} follows version {}, but the intact "
-                        "frames end at version {}",
-                        offset, number, frame.directory.previous_version, index.get_last_version());
+                        "the log ends at version {}, but has start_version {} and trim point {}",
+                        index.get_last_version(), manifest.start_version, log_.trim_point);
     }
-    offset = frame.end_offset;
-    const Status status = reader.verify_chunks(frame);
-    if (status.has_error(ErrorCode::data_corrupt)) {
-      CIRRUS_PROBE("log has a frame with an invalid chunk");
-      continue;
+    if (index.get_trimmed_version() > log_.trim_point) {
+      CIRRUS_PROBE("log lacks versions that it has not trimmed");
+      return make_error(ErrorCode::data_corrupt, "the log lacks the untrimmed versions ({}, {}]",
+                        log_.trim_point, index.get_trimmed_version());
     }
-    CIRRUS_RETURN_IF_ERROR(status);
-    index.add_frame(number, frame);
-    valid_bytes = offset;
+    if (index.get_trimmed_version() > index.get_known_committed_version()) {
+      return make_error(ErrorCode::data_corrupt,
+                        "the log begins after version {}, above known_committed_version {}",
+                        index.get_trimmed_version(), index.get_known_committed_version());
+    }
+    return {};
   }
-  return valid_bytes > 0;
-}
 
-Status check_coverage(const SegmentIndex& index, const LogManifest& manifest) {
-  if (index.get_last_version() < manifest.start_version) {
-    return make_error(ErrorCode::data_corrupt,
-                      "the log ends at version {}, before start_version {}",
-                      index.get_last_version(), manifest.start_version);
+  // Keeps the first error.
+  void record_damage(const Status& status) {
+    if (status.is_ok() || log_.damage.has_value()) return;
+    log_.damage = make_error(ErrorCode::data_corrupt, "{}: {}", directory_.get_path(),
+                             status.get_error().message);
   }
-  if (index.get_trimmed_version() > index.get_known_committed_version()) {
-    return make_error(ErrorCode::data_corrupt,
-                      "the log begins after version {}, above known_committed_version {}",
-                      index.get_trimmed_version(), index.get_known_committed_version());
-  }
-  return {};
-}
 
-ScannedLog mark_damaged(ScannedLog log, const LogDirectory& directory, const Error& cause) {
-  log.unused_segments.clear();
-  log.damage = make_error(ErrorCode::data_corrupt, "{}: {}", directory.get_path(), cause.message);
-  return log;
-}
+  const LogDirectory& directory_;
+  ScannedLog log_;
+  bool has_empty_first_segment_ = false;
+};
 
 }  // namespace
 
 Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes) {
   const Result<LogManifest> manifest = directory.read_manifest();
-  if (manifest.has_error(ErrorCode::data_corrupt)) {
-    return mark_damaged({SegmentIndex(0, extent_bytes)}, directory, manifest.get_error());
+  if (manifest.has_error(ErrorCode::file_not_found)) {
+    const Result<bool> is_unfinished = directory.is_recruitment_unfinished();
+    CIRRUS_RETURN_IF_ERROR(is_unfinished);
+    if (*is_unfinished) return manifest.get_error();
+  } else if (!manifest.has_error(ErrorCode::data_corrupt)) {
+    CIRRUS_RETURN_IF_ERROR(manifest);
   }
-  CIRRUS_RETURN_IF_ERROR(manifest);
+  const Result<std::optional<Version>> trim_point = directory.read_trim_point();
+  CIRRUS_RETURN_IF_ERROR(trim_point);
   const Result<std::vector<uint64_t>> numbers = directory.list_segments();
   CIRRUS_RETURN_IF_ERROR(numbers);
 
-  ScannedLog log{SegmentIndex(manifest->begin_version, extent_bytes)};
-  for (const uint64_t number : *numbers) {
-    const Result<std::unique_ptr<File>> file = directory.open_segment(number);
-    CIRRUS_RETURN_IF_ERROR(file);
-    // After a process crash, the page cache may hold a frame that the disk does not.
-    CIRRUS_RETURN_IF_ERROR((*file)->sync());
-    const Result<bool> has_frames = scan_segment(directory, number, **file, log.index);
-    if (!has_frames.is_ok()) return mark_damaged(std::move(log), directory, has_frames.get_error());
-    if (*has_frames) continue;
-    log.unused_segments.push_back(number);
+  const Version begin_version = manifest.is_ok() ? manifest->begin_version : 0;
+  LogScanner scanner(directory, trim_point->value_or(begin_version), extent_bytes);
+  for (const uint64_t number : *numbers) CIRRUS_RETURN_IF_ERROR(scanner.scan_segment(number));
+  if (!trim_point->has_value() && manifest.is_ok() && !manifest->has_trim_marker) {
+    scanner.infer_trim_point();
   }
-  const Status coverage = check_coverage(log.index, *manifest);
-  if (!coverage.is_ok()) return mark_damaged(std::move(log), directory, coverage.get_error());
-  return log;
+  return std::move(scanner).finish_scan(manifest);
 }
 
 }  // namespace cirrus::log_role

@@ -9,22 +9,29 @@ namespace cirrus::log_role {
 
 // What a restart finds in a log's directory.
 struct ScannedLog {
-  // The intact frames before any damage.
+  // The first sequence of consecutive intact frames.
   SegmentIndex index;
   std::vector<uint64_t> unused_segments;
   std::optional<Error> damage;
+  // Trims account for the missing versions up to this one. Only a damaged index begins later.
+  Version trim_point = 0;
+  // The highest last and known committed version in any valid frame directory. They include a torn
+  // frame, and the frames after damage.
+  Version last_seen_version = 0;
+  Version seen_committed_version = 0;
 };
 
 // Syncs and verifies the log's files. It blocks. A write starts only after the previous one is
 // synced, which tells a torn write from damage:
 //
 //   Finding                                            Conclusion
-//   no manifest                                        unfinished recruitment: file_not_found
+//   no manifest, and a temporary one or no frame       unfinished recruitment: file_not_found
 //   invalid frame, and no frame header after it        torn write: the log ends before it
 //   invalid frame, and a frame header after it         damage
 //   a frame that does not follow its predecessor       damage
 //   no start record, or a missing uncommitted tail     damage
-//   a read error, or an invalid manifest               damage
+//   a missing version after the recorded trim point    damage
+//   a read error, or an invalid or lost manifest       damage
 //
 // Also fails with unsupported_format, or with the error of a sync.
 Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes);

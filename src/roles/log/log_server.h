@@ -31,8 +31,8 @@ class LogServer final : public Role {
   // A salvage may also lose any version before its recovery, by choosing an older storage copy.
   bool may_have_lost_commits(const History& history) const {
     if (store_->get_last_version() < history.forced_timeline.start_version) return true;
-    const Version version = store_->get_known_committed_version();
-    return version < store_->get_last_version() && history.is_lost(version);
+    const Version version = store_->get_seen_committed_version();
+    return version < store_->get_last_seen_version() && history.is_lost(version);
   }
 
   RoleHealth get_health() const override;

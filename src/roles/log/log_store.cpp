@@ -18,6 +18,7 @@ LogStore::LogStore(Runtime& runtime, const LogOptions& options, const LogDirecto
       options_(options),
       directory_(directory),
       index_(begin_version, options.extent_bytes),
+      trim_point_(begin_version),
       last_version_(begin_version),
       known_committed_version_(begin_version),
       durable_version_(begin_version),
@@ -36,6 +37,9 @@ LogStore::LogStore(Runtime& runtime, const LogOptions& options, const LogDirecto
       index_(std::move(scanned.index)),
       damage_(std::move(scanned.damage)),
       is_closed_(true),
+      trim_point_(scanned.trim_point),
+      last_seen_version_(scanned.last_seen_version),
+      seen_committed_version_(scanned.seen_committed_version),
       last_version_(index_.get_last_version()),
       known_committed_version_(index_.get_known_committed_version()),
       durable_version_(last_version_),
@@ -72,7 +76,10 @@ void LogStore::close() {
 }
 
 void LogStore::trim(Version version) {
-  for (const uint64_t number : index_.trim(version)) segments_.release_segment(number);
+  for (const uint64_t number : index_.trim(version)) {
+    trim_point_ = index_.get_trimmed_version();
+    segments_.release_segment(number, trim_point_);
+  }
 }
 
 // One write is in flight at a time; the records that arrive meanwhile form the next group.
@@ -143,10 +150,10 @@ Task<Result<LogStore::WrittenFrame>> LogStore::write_next_group() {
 // The read and any later disposal of its segments share a lane, so the read comes first.
 Task<Result<EntryPage>> LogStore::read_from_disk(EntryQuery query) {
   if (query.position < get_trimmed_version()) {
-    if (damage_.has_value()) co_return *damage_;
     co_return make_error(ErrorCode::stream_trimmed, "position {} is below trimmed_version {}",
                          query.position, get_trimmed_version());
   }
+  if (query.position < index_.get_trimmed_version()) co_return damage_.value();
   const size_t max_bytes = options_.max_batch_bytes;
   ReadPlan plan = index_.plan_read(query, kScanBytesPerBatchByte * max_bytes);
   if (plan.extents.empty()) co_return EntryPage{.end_version = plan.end_version};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -41,10 +42,16 @@ class LogStore {
   // Set once the files have failed a check. A damaged store is closed.
   const std::optional<Error>& get_damage() const { return damage_; }
 
-  Version get_trimmed_version() const { return index_.get_trimmed_version(); }
+  // Never includes versions that are missing because of damage.
+  Version get_trimmed_version() const { return trim_point_; }
   Version get_last_version() const { return last_version_; }
   Version get_durable_version() const { return durable_version_.get(); }
   Version get_known_committed_version() const { return known_committed_version_; }
+  // The last and the known committed version, counting frames that are torn or follow damage.
+  Version get_last_seen_version() const { return std::max(last_version_, last_seen_version_); }
+  Version get_seen_committed_version() const {
+    return std::max(known_committed_version_, seen_committed_version_);
+  }
   uint64_t get_disk_byte_count() const { return index_.get_byte_count(); }
   uint64_t get_spare_byte_count() const { return segments_.get_spare_byte_count(); }
   const SpaceGauge& get_space_gauge() const { return space_gauge_; }
@@ -78,6 +85,9 @@ class LogStore {
   std::optional<Error> damage_;
   bool is_closed_ = false;
 
+  Version trim_point_;
+  Version last_seen_version_ = 0;
+  Version seen_committed_version_ = 0;
   Version last_version_;
   Version known_committed_version_;
   MonotonicValue durable_version_;

@@ -69,8 +69,8 @@ std::optional<Segment> SegmentPool::take_segment() {
   return segment;
 }
 
-void SegmentPool::release_segment(uint64_t number) {
-  released_numbers_.push_back(number);
+void SegmentPool::release_segment(uint64_t number, Version trim_point) {
+  released_segments_.push_back({number, trim_point});
   has_work_.notify_all();
 }
 
@@ -98,9 +98,11 @@ void SegmentPool::close() {
 Task<> SegmentPool::maintain_segments() {
   for (SpaceWaiter waiter(runtime_);;) {
     Status status;
-    if (!released_numbers_.empty()) {
-      status = co_await dispose_segment(released_numbers_.front());
-      if (status.is_ok()) released_numbers_.pop_front();
+    if (!released_segments_.empty()) {
+      const ReleasedSegment released = released_segments_.front();
+      status = co_await write_trim_point(released.trim_point);
+      if (status.is_ok()) status = co_await dispose_segment(released.number);
+      if (status.is_ok()) released_segments_.pop_front();
     } else if (is_closed_ && !spare_segments_.empty()) {
       release_segment(take_segment()->number);
     } else if (!is_closed_ && is_segment_requested_ && spare_segments_.empty()) {
@@ -130,6 +132,15 @@ Duration SegmentPool::get_time_until_expiry() const {
 void SegmentPool::add_spare(Segment segment) {
   spare_segments_.push_back(
       {std::move(segment), runtime_.get_time() + options_.spare_segment_lifetime});
+}
+
+Task<Status> SegmentPool::write_trim_point(Version version) {
+  if (version <= durable_trim_point_) co_return Status();
+  const Status status = co_await runtime_.get_disk().run(
+      DiskLane::log_background,
+      [directory = directory_, version] { return directory.write_trim_point(version); });
+  if (status.is_ok()) durable_trim_point_ = version;
+  co_return status;
 }
 
 Task<Status> SegmentPool::allocate_segment() {

@@ -33,8 +33,8 @@ class SegmentPool {
   std::optional<Segment> take_segment();
 
   // Hands over a segment without needed frames. Release the oldest first, so that a crash leaves
-  // no hole.
-  void release_segment(uint64_t number);
+  // no hole. The pool makes `trim_point` durable before it reuses or deletes the segment.
+  void release_segment(uint64_t number, Version trim_point = 0);
 
   // During a shortage the pool keeps one spare at most, and segments end early unless their space
   // is allocated already, because trimming frees only finished ones.
@@ -52,9 +52,15 @@ class SegmentPool {
     Instant expiry_time;
   };
 
+  struct ReleasedSegment {
+    uint64_t number = 0;
+    Version trim_point = 0;
+  };
+
   Task<> maintain_segments();
   Duration get_time_until_expiry() const;
   void add_spare(Segment segment);
+  Task<Status> write_trim_point(Version version);
   Task<Status> allocate_segment();
   Task<Status> dispose_segment(uint64_t number);
   Task<Status> remove_segment(uint64_t number);
@@ -69,7 +75,8 @@ class SegmentPool {
   bool is_closed_ = false;
   Instant next_expiry_time_;
   std::deque<SpareSegment> spare_segments_;
-  std::deque<uint64_t> released_numbers_;
+  std::deque<ReleasedSegment> released_segments_;
+  Version durable_trim_point_ = 0;
   Condition has_work_;
   TaskGroup tasks_;
 };

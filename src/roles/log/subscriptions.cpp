@@ -32,7 +32,7 @@ Task<Error> Subscriptions::send_batches(SubscribeRequest& request,
   while (true) {
     if (!writer.is_writable()) co_await writer.wait_until_writable();
     if (writer.is_closed()) co_return Error{ErrorCode::end_of_stream, {}};
-    if (request.skips_trimmed_versions && !store_.get_damage().has_value()) {
+    if (request.skips_trimmed_versions) {
       const Version skipped_version =
           std::min(store_.get_trimmed_version(), get_readable_version(request));
       request.position = std::max(request.position, skipped_version);

@@ -1,0 +1,216 @@
+// Damage to a log's files must not pass as a trim, an unfinished recruitment or the end of a read.
+
+#include "roles/log/log_directory.h"
+#include "unit/log/log_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+using log_role::LogDirectory;
+
+// Every test damages the log of node 0.
+class LogDamage : public LogFixture {
+ protected:
+  DiskImage& get_image() { return nodes_[0].process.get_device().image; }
+  std::string get_segment_path(size_t index) { return nodes_[0].list_files("segment").at(index); }
+  FileContent& get_segment(size_t index) {
+    return get_image().find(get_segment_path(index))->content;
+  }
+
+  LogDirectory get_directory(FileSystem& file_system) {
+    return {file_system, {get_generation().id, get_replica(0).service}};
+  }
+
+  Result<log_role::EntryPage> read_stream(Version position) {
+    return call_log(get_replica(0),
+                    log_role::ReadTailRequest{{{0, kStream}, position, last_version_}});
+  }
+
+  bool is_damaged_after_restart() {
+    nodes_[0].restart();
+    return fence_log(get_replica(0)).has_error(ErrorCode::data_corrupt);
+  }
+
+  // Returns the trim point, after which several segments remain.
+  Version start_trimmed_log() {
+    start_first_generation();
+    commit_records(50);
+    const Version version = last_version_;
+    commit_records(100);
+    trim_logs(version);
+    const auto trim_point = static_cast<Version>(nodes_[0].get_metric("trimmed_version"));
+    EXPECT_GT(trim_point, 0);
+    return trim_point;
+  }
+
+  // Leaves the files that release 0.2.0 would have written.
+  void remove_trim_marker_support() {
+    SimulatedFileSystem file_system(nodes_[0].process.get_device());
+    log_role::LogManifest manifest = *get_directory(file_system).read_manifest();
+    manifest.has_trim_marker = false;
+    ASSERT_TRUE(get_directory(file_system).write_manifest(manifest).is_ok());
+    for (const std::string& path : nodes_[0].list_files("trimmed-")) get_image().remove(path);
+  }
+
+  void retire_generation() {
+    publish_generation(recruit_generation({{3}}, last_version_, last_version_));
+    view_.state.generations = {get_generation()};
+    publish_view();
+  }
+};
+
+TEST_F(LogDamage, EveryBitOfAFrameHeaderIsVerified) {
+  constexpr size_t kHeaderBytes = 24;
+  DiskDevice device;
+  SimulatedFileSystem file_system(device);
+  const std::unique_ptr<File> file = *file_system.open_file("segment", OpenMode::truncate);
+  // At these versions and this size, the frame's directory also decodes as disk format 1.
+  constexpr Version kVersion = Version{2} << 40;
+  log_role::FrameBuilder builder;
+  builder.add_record({kVersion, kVersion + 1, kVersion, {{kStream, Bytes(3 * kMebibyte, 'x')}}});
+  ASSERT_TRUE(file->write(0, builder.encode(1, 0, 4 * kKibibyte).bytes).is_ok());
+  for (size_t bit_index = 0; bit_index < 8 * kHeaderBytes; ++bit_index) {
+    FileContent& content = device.image.find("segment")->content;
+    content.flip_bit(bit_index / 8, static_cast<int>(bit_index % 8));
+    const auto frame = log_role::FrameReader(*file, 1, 0).read_frame_info(0);
+    EXPECT_TRUE(frame.is_ok() && !frame->has_value()) << "bit_index " << bit_index;
+    content.flip_bit(bit_index / 8, static_cast<int>(bit_index % 8));
+  }
+}
+
+TEST_F(LogDamage, TailCopyRejectsAValidFrameOutsideTheVersionChain) {
+  options_.cache_bytes = 0;
+  start_first_generation();
+  const Version begin_version = last_version_;
+  commit_records(20);
+  SimulatedFileSystem file_system(nodes_[0].process.get_device());
+  log_role::FrameBuilder builder;
+  builder.add_record({256 * last_version_, 257 * last_version_, 0, {}});
+  const uint64_t offset = 2 * options_.block_bytes;
+  const uint64_t segment_key = get_directory(file_system).get_segment_key(1);
+  get_segment(1).write(offset, builder.encode(segment_key, offset, options_.block_bytes).bytes);
+
+  EXPECT_TRUE(read_stream(begin_version).has_error(ErrorCode::data_corrupt));
+  publish_generation(recruit_generation({{3, 4, 5}}, begin_version, last_version_));
+  expect_complete_stream(start_reader(kStream, begin_version), kStream);
+}
+
+TEST_F(LogDamage, EmptyFirstSegmentIsNotATrim) {
+  start_first_generation();
+  commit_records(100);
+  get_segment(0).resize(0);
+  EXPECT_TRUE(is_damaged_after_restart());
+  EXPECT_TRUE(read_stream(0).has_error(ErrorCode::data_corrupt));
+  // The metadata follower searches for a snapshot with these options.
+  expect_complete_stream(
+      start_reader(kStream, 0, {.skips_trimmed_versions = true, .local_node = nodes_[0].info.id}),
+      kStream);
+}
+
+TEST_F(LogDamage, ReaderOfAMissingFirstSegmentWaitsForAnIntactReplica) {
+  start_first_generation();
+  commit_records(100);
+  get_image().remove(get_segment_path(0));
+  nodes_[0].restart();
+  nodes_[1].process.crash();
+  nodes_[2].process.crash();
+  const StreamReader& reader = start_reader(kStream, 0);
+  world_.run_for(20s);
+  nodes_[1].restart();
+  expect_complete_stream(reader, kStream);
+}
+
+TEST_F(LogDamage, TrimPointSeparatesTrimmedFromMissingVersions) {
+  const Version trim_point = start_trimmed_log();
+  nodes_[0].process.lose_power(PowerLossModel{});
+  EXPECT_FALSE(is_damaged_after_restart());
+  get_image().remove(get_segment_path(0));
+  EXPECT_TRUE(is_damaged_after_restart());
+  EXPECT_TRUE(read_stream(trim_point - 1).has_error(ErrorCode::stream_trimmed));
+  EXPECT_TRUE(read_stream(trim_point).has_error(ErrorCode::data_corrupt));
+}
+
+TEST_F(LogDamage, LostTrimMarkerIsDamage) {
+  const Version trim_point = start_trimmed_log();
+  for (const std::string& path : nodes_[0].list_files("trimmed-")) get_image().remove(path);
+  EXPECT_TRUE(is_damaged_after_restart());
+  EXPECT_TRUE(read_stream(trim_point).is_ok());
+}
+
+TEST_F(LogDamage, LogFromBeforeTrimMarkersIsDamagedOnlyByAnEmptyFirstSegment) {
+  const Version trim_point = start_trimmed_log();
+  remove_trim_marker_support();
+  EXPECT_FALSE(is_damaged_after_restart());
+  EXPECT_TRUE(read_stream(trim_point - 1).has_error(ErrorCode::stream_trimmed));
+  get_segment(0).resize(0);
+  EXPECT_TRUE(is_damaged_after_restart());
+}
+
+TEST_F(LogDamage, TrimNeedsNoFreeSpace) {
+  start_first_generation();
+  commit_records(100);
+  ASSERT_TRUE(fence_log(get_replica(0)).is_ok());
+  const std::string path = get_segment_path(0);
+  nodes_[0].process.get_device().capacity_bytes = 0;
+  trim_logs(last_version_);
+  EXPECT_EQ(get_image().find(path), nullptr);
+  EXPECT_FALSE(is_damaged_after_restart());
+}
+
+TEST_F(LogDamage, LogWithoutManifestServesItsFramesUntilItRetires) {
+  publish_generation(recruit_generation({{0}}));
+  commit_records(20);
+  get_image().remove(nodes_[0].list_files("manifest").at(0));
+  EXPECT_TRUE(is_damaged_after_restart());
+  expect_complete_stream(start_reader(kStream, 0), kStream);
+  retire_generation();
+  world_.run_for(1s);
+  EXPECT_TRUE(nodes_[0].list_files("segment").empty());
+}
+
+TEST_F(LogDamage, InterruptedRemovalLeavesTheWholeLogOrNoFile) {
+  start_first_generation();
+  commit_records(50);
+  const DiskImage intact_disk = nodes_[0].process.snapshot_disk();
+  for (uint64_t round_index = 0; round_index < 50; ++round_index) {
+    nodes_[0].process.crash();
+    nodes_[0].process.restore_disk(intact_disk);
+    SimulatedFileSystem file_system(nodes_[0].process.get_device());
+    file_system.disconnect_after(round_index % 4);
+    ASSERT_FALSE(get_directory(file_system).remove().is_ok());
+    get_image().lose_power({.survival_probability = 0.5}, world_.get_random());
+    EXPECT_FALSE(is_damaged_after_restart());
+    EXPECT_EQ(nodes_[0].host->get_roles().empty(), nodes_[0].list_files("logs/").empty());
+  }
+}
+
+TEST_F(LogDamage, FrameOfAFailedSyncIsNotReportedAsDurable) {
+  start_first_generation();
+  const FileContent durable_content = get_segment(0);
+  commit_records(1);
+  nodes_[0].process.crash();
+  Inode& segment = *get_image().find(get_segment_path(0));
+  segment.cached_bytes = std::exchange(segment.content, durable_content).get_bytes();
+
+  nodes_[0].restart();
+  const Version reported_version = fence_log(get_replica(0))->durable_version;
+  nodes_[0].process.lose_power();
+  nodes_[0].restart();
+  EXPECT_EQ(fence_log(get_replica(0))->durable_version, reported_version);
+}
+
+TEST_F(LogDamage, LostCommitsAfterTheDamageAreQuarantined) {
+  start_first_generation();
+  commit_records(50);
+  const Version fork_version = last_version_;
+  commit_records(5);
+  get_segment(1).flip_bit(2 * options_.block_bytes, 0);
+  ASSERT_TRUE(is_damaged_after_restart());
+  view_.state.history.timelines = {{last_version_ + kRecoveryJump, fork_version}};
+  retire_generation();
+  world_.run_for(1s);
+  EXPECT_FALSE(nodes_[0].list_files("quarantine-").empty());
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
