@@ -41,7 +41,10 @@ struct DescribeCopyRequest {
 
   // Whether the node must first stop following its stream, so that the copy becomes stranded.
   bool should_strand = false;
-  CIRRUS_FIELDS((1, should_strand));
+  // The start version of the forced recovery. A copy that a trim has stranded is `changing` until
+  // the node has tried the logs again after that recovery.
+  Version forced_version = 0;
+  CIRRUS_FIELDS((1, should_strand), (2, forced_version));
 };
 
 }  // namespace cirrus

@@ -26,12 +26,13 @@ Task<> Salvager::run_step() {
 
 Task<> Salvager::survey_copies() {
   survey_.clear();
+  const Version forced_version = context_.views.get()->state.history.forced_timeline.start_version;
   std::vector<std::pair<NodeId, rpc::Call<CopyDescription>>> calls;
   for (const NodeReport* report : census_.list_live_nodes()) {
     const NodeInfo& node = report->node;
     survey_[node.id] = {{.node = node, .is_ready = true, .boot_id = report->boot_id},
                         {CopyDescription::State::changing, report->storage->team}};
-    const DescribeCopyRequest request{nodes_to_strand_.contains(node.id)};
+    const DescribeCopyRequest request{nodes_to_strand_.contains(node.id), forced_version};
     calls.emplace_back(node.id, context_.transport.call(node.get_storage_endpoint(), request));
   }
   nodes_to_strand_.clear();

@@ -1,7 +1,10 @@
 #include "roles/storage/storage.h"
 
+#include <functional>
+
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "cluster/stream_cursor.h"
 #include "roles/storage/persistence/replica_store.h"
 #include "roles/storage/reads/refusing_service.h"
 #include "roles/storage/replica.h"
@@ -15,6 +18,8 @@ constexpr Duration kMinRebuildDelay = 200ms;
 constexpr Duration kMaxRebuildDelay = 2s;
 // How long an interrupted copy waits to resume: for its source, or for its node's membership.
 constexpr Duration kResumeTimeout = 30s;
+// How long a trimmed copy waits for any log to answer. A salvage waits longer for the result.
+constexpr Duration kLogRetryTimeout = 5s;
 // A new checkpoint is at most this old, unless its source lags.
 constexpr Version kMaxCheckpointAge = 60 * kVersionsPerSecond;
 
@@ -103,6 +108,7 @@ class StorageNode final : public StorageRole {
     close_replica();
     membership_ = {};
     is_copy_damaged_ = false;
+    is_copy_trimmed_ = false;
     retained_version_ = 0;
     replaced_durable_version_ = 0;
     co_await store_.close_copy();
@@ -250,6 +256,7 @@ class StorageNode final : public StorageRole {
     const bool is_trimmed = error.code == ErrorCode::stream_trimmed;
     if (!is_damaged && !is_stranded()) co_await context_.runtime.terminate_process(error);
     is_copy_damaged_ = is_damaged;
+    is_copy_trimmed_ = is_trimmed;
     should_recheck_copy_ = !is_trimmed;
     const char* stranded_event = is_trimmed ? "storage_trimmed" : "storage_diverged";
     context_.runtime.log(Severity::warning, is_damaged ? "storage_damaged" : stranded_event, "{}",
@@ -261,7 +268,8 @@ class StorageNode final : public StorageRole {
   Task<> rebuild_replica() {
     for (uint32_t failure_count = 0;; ++failure_count) {
       const Duration delay = apply_backoff(kMinRebuildDelay, failure_count, kMaxRebuildDelay);
-      co_await wait_for_current_metadata();
+      co_await retry_logs_until_metadata_is_current();
+      if (replica_ != nullptr) co_return;
       const bool is_redundant = co_await check_redundancy(closed_copy_);
       if (find_membership() == membership_ && (is_redundant || must_quarantine_copy())) {
         co_await try_rebuild();
@@ -272,7 +280,53 @@ class StorageNode final : public StorageRole {
     }
   }
 
+  bool is_log_retry_due(Version forced_version) const {
+    return is_copy_trimmed_ && retried_forced_version_ < forced_version;
+  }
+
+  Task<> wait_until_log_retry_is_due() {
+    while (!is_log_retry_due(get_history().forced_timeline.start_version)) {
+      co_await context_.views.wait_for_change();
+    }
+  }
+
+  // Retries once for each forced recovery. The copy must then stay as the salvage has surveyed it.
+  Task<> retry_logs_until_metadata_is_current() {
+    co_await context_.views.wait_for_generation(0);
+    while (replica_ == nullptr) {
+      co_await race(wait_for_current_metadata(), wait_until_log_retry_is_due());
+      const Version forced_version = get_history().forced_timeline.start_version;
+      if (!is_log_retry_due(forced_version)) co_return;
+      co_await retry_logs();
+      retried_forced_version_ = forced_version;
+    }
+  }
+
+  // A log that was unreachable when another reported the trim may still have the copy's position.
+  Task<> retry_logs() {
+    const std::optional<bool> can_continue =
+        co_await run_with_timeout(can_logs_continue_copy(), kLogRetryTimeout);
+    if (!can_continue.value_or(false)) co_return;
+    CIRRUS_PROBE("a log continues a trimmed copy");
+    const Status status = co_await open_stored_copy();
+    if (!status.is_ok()) co_await handle_failure(status.get_error());
+  }
+
+  Task<bool> can_logs_continue_copy() {
+    const HistoryPoint point = closed_copy_.point;
+    StreamCursor cursor(context_.transport, context_.views, closed_copy_.team, point.version,
+                        {.local_node = context_.node.id, .timeline = point.timeline});
+    while (true) {
+      const Result<CursorBatch> next = co_await cursor.read_next();
+      if (!next.is_ok() || next->batch.end_version > point.version) co_return next.is_ok();
+    }
+  }
+
   Task<> recheck_copy() {
+    if (is_copy_trimmed_ && find_membership() == membership_ && !must_quarantine_copy() &&
+        !get_metadata().is_salvage_pending(get_history())) {
+      co_return co_await retry_logs();
+    }
     if (store_.get_membership() == membership_ &&
         get_history().contains(closed_copy_.point, membership_.team) &&
         std::exchange(should_recheck_copy_, false)) {
@@ -361,6 +415,7 @@ class StorageNode final : public StorageRole {
                          stored.marker.team, stored.marker.version);
     refusing_service_.reset();
     is_copy_damaged_ = false;
+    is_copy_trimmed_ = false;
     closed_copy_ = {};
     replica_ = std::make_unique<Replica>(context_, options_, stored);
     replica_->request_durability(replaced_durable_version_);
@@ -370,9 +425,17 @@ class StorageNode final : public StorageRole {
 
   void close_replica() {
     replica_.reset();
-    if (!refusing_service_)
-      refusing_service_.emplace(context_.transport, context_.node.id, closed_copy_);
+    if (!refusing_service_) {
+      refusing_service_.emplace(context_.transport, context_.node.id,
+                                std::bind_front(&StorageNode::describe_closed_copy, this));
+    }
     context_.health_changed.notify_all();
+  }
+
+  CopyDescription describe_closed_copy(const DescribeCopyRequest& request) const {
+    CopyDescription copy = closed_copy_;
+    if (is_log_retry_due(request.forced_version)) copy.state = CopyDescription::State::changing;
+    return copy;
   }
 
   RoleContext context_;
@@ -387,6 +450,10 @@ class StorageNode final : public StorageRole {
   Version replaced_durable_version_ = 0;
   uint64_t rebuild_count_ = 0;
   bool is_copy_damaged_ = false;
+  // Whether the copy is stranded because a log has trimmed its position.
+  bool is_copy_trimmed_ = false;
+  // The start version of the last forced recovery after which the node has retried the logs.
+  Version retried_forced_version_ = 0;
   // A read error may have been transient, and a view outdated. If no teammate helps, the node
   // verifies its own copy once.
   bool should_recheck_copy_ = false;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "protocol/salvage_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
@@ -10,8 +12,10 @@ namespace cirrus::storage {
 // The storage endpoint of a node without an open copy. It sends clients to other replicas.
 class RefusingService {
  public:
-  RefusingService(rpc::Transport& transport, NodeId node, const CopyDescription& closed_copy)
-      : closed_copy_(closed_copy), service_(transport, node) {
+  using DescribeFunction = std::function<CopyDescription(const DescribeCopyRequest&)>;
+
+  RefusingService(rpc::Transport& transport, NodeId node, DescribeFunction describe_copy)
+      : describe_copy_(std::move(describe_copy)), service_(transport, node) {
     service_.add_handler(this, &RefusingService::handle_describe_copy);
     refuse_requests<GetValueRequest, GetRangeRequest, FindOutcomeRequest, EstimateSizeRequest,
                     WatchRequest, RangeDigestRequest>();
@@ -28,11 +32,11 @@ class RefusingService {
     handle.fail({ErrorCode::wrong_shard, "the storage node has no open copy of any shard"});
   }
 
-  Result<CopyDescription> handle_describe_copy(const DescribeCopyRequest& /*request*/) {
-    return closed_copy_;
+  Result<CopyDescription> handle_describe_copy(const DescribeCopyRequest& request) {
+    return describe_copy_(request);
   }
 
-  const CopyDescription& closed_copy_;
+  DescribeFunction describe_copy_;
   rpc::Service service_;
 };
 

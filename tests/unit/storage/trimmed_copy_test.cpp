@@ -1,0 +1,69 @@
+#include "protocol/salvage_messages.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace cirrus::storage {
+namespace {
+
+using enum CopyDescription::State;
+
+// Node 0 has the team's only running copy, and the log has answered it with stream_trimmed.
+class TrimmedCopy : public StorageFixture {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    set("a", "0");
+    world_.run_for(2 * kPersistenceDelay);
+    nodes_[0].process->crash();
+    nodes_[1].process->crash();
+    log_.trim_teams(set("a", "1"));
+    restart_node(0);
+    world_.run_for(20s);
+    ASSERT_TRUE(nodes_[0].role->get_progress().is_stranded);
+  }
+
+  // As if a replica of the log that has missed the trim became reachable.
+  void restore_trimmed_versions() { log_.trim_teams(0); }
+
+  Version get_forced_version() const { return log_.get_view().get_generation().start_version; }
+
+  void publish_forced_recovery() {
+    ClusterView view = log_.get_view();
+    ++view.id.sequence;
+    view.state.history.forced_timeline = {get_forced_version(), get_forced_version()};
+    nodes_[0].views->update(view);
+  }
+
+  CopyDescription survey_copy() {
+    return *call(0, DescribeCopyRequest{.forced_version = get_forced_version()});
+  }
+};
+
+TEST_F(TrimmedCopy, ContinuesOnceALogServesItsPosition) {
+  restore_trimmed_versions();
+  world_.run_for(5s);
+  EXPECT_FALSE(nodes_[0].role->get_progress().is_stranded);
+  EXPECT_EQ(get(0, "a"), "1");
+}
+
+TEST_F(TrimmedCopy, ReadsTheLogsBeforeASalvageUsesIt) {
+  const Version committed_version = log_.get_version();
+  EXPECT_EQ(survey_copy().state, changing);
+  restore_trimmed_versions();
+  publish_forced_recovery();
+  world_.run_for(5s);
+  const CopyDescription copy = survey_copy();
+  EXPECT_EQ(copy.state, following);
+  EXPECT_GE(copy.point.version, committed_version);
+}
+
+TEST_F(TrimmedCopy, StaysUnchangedOnceASalvageHasSurveyedIt) {
+  publish_forced_recovery();
+  world_.run_for(5s);
+  EXPECT_EQ(survey_copy().state, stranded);
+  restore_trimmed_versions();
+  world_.run_for(20s);
+  EXPECT_EQ(survey_copy().state, stranded);
+}
+
+}  // namespace
+}  // namespace cirrus::storage
