@@ -4,15 +4,15 @@
 
 #include "cli/command.h"
 #include "cli/controller_call.h"
-#include "cluster/cluster_health.h"
+#include "cluster/stop_conditions.h"
 
 namespace cirrus::cli {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
 
-// A team change that began just before the drain may commit after the first clear poll.
-constexpr int kRequiredClearPollCount = 3;
+// Every running node registers with a new controller within this time.
+constexpr Duration kRegistrationTime = 1s;
 
 struct DrainOptions {
   ConnectionOptions connection;
@@ -22,37 +22,23 @@ struct DrainOptions {
   double timeout_seconds = 0;
 };
 
-// A target without a port selects every node of that host.
-bool matches_address(const Address& address, const std::string& target) {
-  return address.to_string() == target || address.host == target;
+using DrainTargets = std::vector<DrainTarget>;
+
+DrainTargets list_targets(const DrainOptions& options) {
+  DrainTargets targets;
+  for (const std::string& address : options.addresses) targets.push_back({.address = address});
+  for (const std::string& zone : options.zones) targets.push_back({.zone = zone});
+  return targets;
 }
 
-Result<std::vector<NodeInfo>> select_nodes(const ClusterStatus& status,
-                                           const DrainOptions& options) {
-  std::vector<NodeInfo> nodes;
-  const auto add_matches = [&](std::string_view kind, const std::string& target,
-                               auto matches) -> Status {
-    bool is_found = false;
-    for (const ObservedNode& observed : status.nodes) {
-      const NodeInfo& node = observed.report.node;
-      if (!matches(node)) continue;
-      is_found = true;
-      if (std::ranges::find(nodes, node) == nodes.end()) nodes.push_back(node);
-    }
-    if (is_found) return {};
+Status check_targets(const ClusterStatus& status, const DrainTargets& targets) {
+  for (const DrainTarget& target : targets) {
+    if (!select_nodes(status, {target}).empty()) continue;
     return make_error(ErrorCode::invalid_argument,
-                      "no node has the {} '{}'; `cirruskv status` lists the nodes", kind, target);
-  };
-  for (const std::string& target : options.addresses) {
-    CIRRUS_RETURN_IF_ERROR(add_matches("address", target, [&](const NodeInfo& node) {
-      return matches_address(node.address, target);
-    }));
+                      "no node has the {} '{}'; `cirruskv status` lists the nodes",
+                      target.address.empty() ? "zone" : "address", target.address + target.zone);
   }
-  for (const std::string& zone : options.zones) {
-    CIRRUS_RETURN_IF_ERROR(
-        add_matches("zone", zone, [&](const NodeInfo& node) { return node.zone == zone; }));
-  }
-  return nodes;
+  return {};
 }
 
 Task<ClusterStatus> fetch_status(ClusterSession& session) {
@@ -63,14 +49,16 @@ Task<ClusterStatus> fetch_status(ClusterSession& session) {
   co_return status;
 }
 
-// Only a controller that has completed a recovery has heard from the nodes.
 Task<Result<std::vector<NodeInfo>>> find_nodes(ClusterSession& session,
-                                               const DrainOptions& options) {
+                                               const DrainTargets& targets) {
   const Instant deadline = session.runtime.get_time() + kControllerCallTimeout;
   for (;;) {
     const ClusterStatus status = co_await fetch_status(session);
-    if (status.controller && status.controller->recovery.phase == RecoveryPhase::complete) {
-      co_return select_nodes(status, options);
+    const std::optional<ControllerStatus>& controller = status.controller;
+    if (controller && (controller->time ? controller->time->elapsed >= kRegistrationTime
+                                        : controller->recovery.phase == RecoveryPhase::complete)) {
+      CIRRUS_CO_RETURN_IF_ERROR(check_targets(status, targets));
+      co_return select_nodes(status, targets);
     }
     if (session.runtime.get_time() >= deadline) {
       co_return make_error(ErrorCode::unavailable, "{}", fmt::join(status.problems, "; "));
@@ -79,26 +67,70 @@ Task<Result<std::vector<NodeInfo>>> find_nodes(ClusterSession& session,
   }
 }
 
-std::string describe_blockers(const ClusterStatus& status, const std::vector<NodeInfo>& nodes) {
+// Also adds to `nodes` those that have appeared in `targets`. Fails if one is no longer covered.
+Result<std::string> describe_blockers(const ClusterStatus& status, const DrainTargets& targets,
+                                      uint64_t configuration_version,
+                                      std::vector<NodeInfo>& nodes) {
+  if (!status.is_available || !status.controller ||
+      status.view->state.configuration.version < configuration_version) {
+    return std::string("  the cluster to be available\n");
+  }
+  for (const NodeInfo& node : select_nodes(status, targets)) {
+    if (std::ranges::count(nodes, node.id, &NodeInfo::id) == 0) nodes.push_back(node);
+  }
+  const ClusterConfiguration& configuration = status.view->state.configuration;
   std::string text;
   for (const NodeInfo& node : nodes) {
-    const std::vector<std::string> blockers = find_drain_blockers(status, node.id);
+    const bool is_covered = contains_node(configuration.drain_targets, node);
+    if (!is_covered && !configuration.is_drained(node.id)) {
+      return make_error(ErrorCode::operation_failed,
+                        "{} is not drained and must not be wiped: its drain was undone, or it "
+                        "appeared as the drain finished; repeat the command to drain it",
+                        node.address.to_string());
+    }
+    std::vector<std::string> blockers = find_drain_blockers(status, node.id);
+    if (blockers.empty() && !configuration.is_retired(node.id)) {
+      blockers.emplace_back(status.controller->time
+                                ? "the end of its drain is not recorded yet"
+                                : "the controller must be upgraded to record the end of a drain");
+    }
     if (blockers.empty()) continue;
     text += fmt::format("  {}: {}\n", node.address.to_string(), fmt::join(blockers, ", "));
   }
+  // Until then, a replacement that starts at one of the addresses would be drained too.
+  const bool is_target_pending =
+      std::ranges::find_first_of(targets, configuration.drain_targets) != targets.end();
+  if (text.empty() && is_target_pending) text = "  the controller to record the end of the drain\n";
   return text;
 }
 
-Task<Status> wait_until_drained(ClusterSession& session, std::vector<NodeInfo> nodes,
+void print_retired_nodes(const ClusterStatus& status, const std::vector<NodeInfo>& nodes) {
+  for (const NodeInfo& node : nodes) {
+    if (can_inspect_disk(status, node.id)) continue;
+    fmt::print("{} is down or its disk hangs, so it was not checked for quarantined data.\n",
+               node.address.to_string());
+  }
+  for (const NodeInfo& node : nodes) {
+    fmt::print("{} can be stopped and wiped.\n", node.address.to_string());
+  }
+}
+
+Task<Status> wait_until_drained(ClusterSession& session, const DrainTargets& targets,
+                                uint64_t configuration_version, std::vector<NodeInfo> nodes,
                                 double timeout_seconds) {
   const Instant start_time = session.runtime.get_time();
   std::string printed_blockers;
-  for (int clear_poll_count = 0; clear_poll_count < kRequiredClearPollCount;) {
+  for (;;) {
     co_await sleep_for(kPollInterval);
     const ClusterStatus status = co_await fetch_status(session);
-    const std::string blockers = describe_blockers(status, nodes);
-    clear_poll_count = blockers.empty() ? clear_poll_count + 1 : 0;
-    if (blockers.empty()) continue;
+    const Result<std::string> description =
+        describe_blockers(status, targets, configuration_version, nodes);
+    CIRRUS_CO_RETURN_IF_ERROR(description);
+    const std::string& blockers = *description;
+    if (blockers.empty()) {
+      print_retired_nodes(status, nodes);
+      co_return Status();
+    }
     const double elapsed_seconds = to_seconds(session.runtime.get_time() - start_time);
     if (blockers != std::exchange(printed_blockers, blockers)) {
       fmt::print("Waiting after {:.0f} s for:\n{}", elapsed_seconds, blockers);
@@ -111,29 +143,32 @@ Task<Status> wait_until_drained(ClusterSession& session, std::vector<NodeInfo> n
                            timeout_seconds);
     }
   }
-  co_return Status();
 }
 
 Task<Status> drain_nodes(ClusterSession& session, const DrainOptions& options) {
-  if (options.addresses.empty() && options.zones.empty()) {
+  const DrainTargets targets = list_targets(options);
+  if (targets.empty()) {
     co_return make_error(ErrorCode::invalid_argument, "name an address, a host or a --zone");
   }
-  const Result<std::vector<NodeInfo>> nodes = co_await find_nodes(session, options);
+  const Result<std::vector<NodeInfo>> nodes = co_await find_nodes(session, targets);
   CIRRUS_CO_RETURN_IF_ERROR(nodes);
   ConfigureRequest request;
+  (options.is_undo ? request.targets_to_undrain : request.targets_to_drain) = targets;
+  // The request may reach a later controller, which does not know the nodes that are down.
   for (const NodeInfo& node : *nodes) {
     (options.is_undo ? request.nodes_to_undrain : request.nodes_to_drain).push_back(node.id);
   }
   const Result<ClusterConfiguration> configuration =
       co_await change_configuration(session, request);
   CIRRUS_CO_RETURN_IF_ERROR(configuration);
-  if (!options.is_undo) {
-    const Status status = co_await wait_until_drained(session, *nodes, options.timeout_seconds);
+  if (options.is_undo) {
+    for (const NodeInfo& node : *nodes) {
+      fmt::print("{} accepts roles and data again.\n", node.address.to_string());
+    }
+  } else {
+    const Status status = co_await wait_until_drained(session, targets, configuration->version,
+                                                      *nodes, options.timeout_seconds);
     CIRRUS_CO_RETURN_IF_ERROR(status);
-  }
-  for (const NodeInfo& node : *nodes) {
-    fmt::print("{} {}.\n", node.address.to_string(),
-               options.is_undo ? "accepts roles and data again" : "can be stopped and wiped");
   }
   if (session.discovery.get_cluster_file() != session.settings.cluster_file) {
     fmt::print("The coordinators have changed. The cluster file is now:\n{}\n",

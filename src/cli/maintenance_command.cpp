@@ -2,13 +2,10 @@
 
 #include "cli/command.h"
 #include "cli/controller_call.h"
-#include "cluster/cluster_status.h"
+#include "cluster/stop_conditions.h"
 
 namespace cirrus::cli {
 namespace {
-
-// The logs retain the stream of a dead storage node for no longer.
-constexpr int64_t kMaxDurationSeconds = 3600;
 
 struct MaintenanceOptions {
   ConnectionOptions connection;
@@ -17,35 +14,27 @@ struct MaintenanceOptions {
   bool should_end = false;
 };
 
-Status check_zone_may_stop(const ClusterStatus& status, const std::string& zone) {
-  if (status.get_maintenance_seconds() > 0) {
-    const std::string& current_zone = status.view->state.configuration.maintenance.zone;
-    if (current_zone == zone) return {};
-    return make_error(ErrorCode::invalid_argument,
-                      "zone '{}' is in maintenance; end that first with --end",
-                      escape_bytes(current_zone));
-  }
-  if (!status.controller || !status.is_available || !status.is_fully_replicated) {
-    return make_error(ErrorCode::unavailable, "the cluster is not fully replicated: {}",
-                      fmt::join(status.problems, "; "));
-  }
-  const auto is_in_zone = [&](const ObservedNode& node) { return node.report.node.zone == zone; };
-  if (std::ranges::any_of(status.nodes, is_in_zone)) return {};
-  return make_error(ErrorCode::invalid_argument,
-                    "no node has the zone '{}'; `cirruskv status` lists the nodes", zone);
+// The controller decides, but only an outside observer can tell that clients get read versions.
+Task<Result<Maintenance>> propose_maintenance(ClusterSession& session, std::string zone,
+                                              Version span) {
+  const ClusterStatus status =
+      co_await fetch_cluster_status(session.transport, session.discovery.get_cluster_file());
+  if (status.refusal.has_value()) co_return *status.refusal;
+  const Maintenance current =
+      status.view ? status.view->state.configuration.maintenance : Maintenance();
+  CIRRUS_CO_RETURN_IF_ERROR(check_zone_may_stop(status, current, zone));
+  co_return Maintenance{std::move(zone), status.get_committed_version() + span};
 }
 
 Task<Status> change_maintenance(ClusterSession& session, const MaintenanceOptions& options) {
-  Maintenance maintenance{options.zone};
+  ConfigureRequest request{.maintenance = Maintenance()};
   if (!options.should_end) {
-    const ClusterStatus status =
-        co_await fetch_cluster_status(session.transport, session.discovery.get_cluster_file());
-    if (status.refusal.has_value()) co_return *status.refusal;
-    CIRRUS_CO_RETURN_IF_ERROR(check_zone_may_stop(status, options.zone));
-    maintenance.end_version =
-        status.controller->committed_version + options.duration_seconds * kVersionsPerSecond;
+    request.maintenance_span = options.duration_seconds * kVersionsPerSecond;
+    const Result<Maintenance> maintenance =
+        co_await propose_maintenance(session, options.zone, request.maintenance_span);
+    CIRRUS_CO_RETURN_IF_ERROR(maintenance);
+    request.maintenance = *maintenance;
   }
-  const ConfigureRequest request{.maintenance = maintenance};
   const Result<ClusterConfiguration> configuration =
       co_await change_configuration(session, request);
   CIRRUS_CO_RETURN_IF_ERROR(configuration);
@@ -72,7 +61,7 @@ void add_maintenance_command(CommandSet& commands) {
   action.add_option("--zone", options->zone, "Begin or extend the maintenance of this zone");
   action.add_flag("--end", options->should_end, "End the maintenance now");
   command.add_option("--duration", options->duration_seconds, "Seconds until it ends by itself")
-      ->check(CLI::Range(int64_t{1}, kMaxDurationSeconds));
+      ->check(CLI::Range(int64_t{1}, kMaxMaintenanceSeconds));
 }
 
 }  // namespace cirrus::cli

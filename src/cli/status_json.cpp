@@ -42,6 +42,7 @@ Json convert_node(const ClusterStatus& status, const ObservedNode& node) {
       {"alive", node.is_alive},
       {"suspect", node.is_suspect},
       {"drained", status.view && status.view->state.configuration.is_drained(report.node.id)},
+      {"retired", status.view && status.view->state.configuration.is_retired(report.node.id)},
       {"cpu_seconds", to_seconds(report.cpu_time)},
       {"resident_bytes", report.resident_bytes},
       {"disk_total_bytes", report.disk_space.total_bytes},

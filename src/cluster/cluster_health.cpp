@@ -259,24 +259,4 @@ void assess_health(ClusterStatus& status, const Status& probe_status) {
   HealthAssessment(status).assess_cluster(probe_status);
 }
 
-std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId node) {
-  // The read version shows that the view is current, and the position that the teams are.
-  if (!status.controller || !status.view || !status.is_available ||
-      status.controller->metadata_position < status.view->get_generation().start_version) {
-    return {"the cluster is unavailable"};
-  }
-  if (!status.view->state.configuration.is_drained(node)) return {"not marked as drained"};
-
-  std::set<std::string> blockers;
-  for (const NodeDuty& duty : list_duties(*status.view)) {
-    if (duty.node.id != node) continue;
-    blockers.emplace(duty.is_current ? get_role_name(duty.kind) : "log of an earlier generation");
-  }
-  for (const TeamStatus& team : status.controller->teams) {
-    if (team.team.find_member(node) == nullptr) continue;
-    blockers.insert(fmt::format("member of team {} ({} shards)", team.team.id, team.shard_count));
-  }
-  return {blockers.begin(), blockers.end()};
-}
-
 }  // namespace cirrus

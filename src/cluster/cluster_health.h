@@ -19,7 +19,4 @@ std::vector<NodeDuty> list_duties(const ClusterView& view);
 // outcome of a request for a read version.
 void assess_health(ClusterStatus& status, const Status& probe_status);
 
-// Returns what the cluster still needs `node` for. If that is nothing, its disk may be wiped.
-std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId node);
-
 }  // namespace cirrus

@@ -12,6 +12,41 @@
 namespace cirrus {
 namespace {
 
+using NodeMap = std::map<NodeId, ObservedNode>;
+
+void adopt_controller_status(ControllerStatus controller, ClusterStatus& status, NodeMap& nodes) {
+  for (NodeStatus& node : std::exchange(controller.nodes, {})) {
+    const NodeId id = node.report.node.id;
+    nodes[id] = {std::move(node)};
+  }
+  status.view = std::exchange(controller.view, std::nullopt);
+  status.controller = std::move(controller);
+}
+
+// Lists as dead each node that the cluster depends on and that has not been heard from.
+void add_referenced_nodes(const ClusterStatus& status, NodeMap& nodes) {
+  const auto add_node = [&](const NodeInfo& info) {
+    nodes.try_emplace(info.id, ObservedNode{{.report = {.node = info}}});
+  };
+  if (status.view) {
+    for (const NodeDuty& duty : list_duties(*status.view)) add_node(duty.node);
+  }
+  if (!status.controller) return;
+  for (const TeamStatus& team : status.controller->teams) {
+    for (const TeamMember& member : team.team.members) add_node(member.node);
+  }
+}
+
+std::vector<ObservedNode> sort_by_address(NodeMap nodes) {
+  std::vector<ObservedNode> sorted_nodes;
+  sorted_nodes.reserve(nodes.size());
+  for (auto& [id, node] : nodes) sorted_nodes.push_back(std::move(node));
+  std::ranges::sort(sorted_nodes, {}, [](const ObservedNode& node) {
+    return std::tie(node.report.node.address, node.report.node.id);
+  });
+  return sorted_nodes;
+}
+
 class StatusCollector {
  public:
   StatusCollector(rpc::Transport& transport, ClusterFile cluster_file, StatusOptions options)
@@ -30,17 +65,14 @@ class StatusCollector {
       co_await describe_nodes(options_.known_addresses);
     }
     if (!status_.view) co_await describe_nodes(list_first_addresses());
-    add_referenced_nodes();
+    add_referenced_nodes(status_, nodes_);
     if (options_.include_metrics || !status_.controller)
       co_await describe_nodes(list_node_addresses());
     const Status probe_status = co_await probe_read_version();
     if (probe_status.is_ok()) co_await describe_load();
     if (probe_status.is_ok() && options_.include_largest_tenants) co_await find_largest_tenants();
 
-    for (auto& [id, node] : nodes_) status_.nodes.push_back(std::move(node));
-    std::ranges::sort(status_.nodes, {}, [](const ObservedNode& node) {
-      return std::tie(node.report.node.address, node.report.node.id);
-    });
+    status_.nodes = sort_by_address(std::move(nodes_));
     assess_health(status_, probe_status);
     co_return std::move(status_);
   }
@@ -64,12 +96,7 @@ class StatusCollector {
     Result<ControllerStatus> reply =
         co_await send_request({*address, kControllerService}, ControllerStatusRequest{});
     CIRRUS_CO_RETURN_IF_ERROR(reply);
-    for (NodeStatus& node : std::exchange(reply->nodes, {})) {
-      const NodeId id = node.report.node.id;
-      nodes_[id] = {std::move(node)};
-    }
-    status_.view = std::exchange(reply->view, std::nullopt);
-    status_.controller = *std::move(reply);
+    adopt_controller_status(*std::move(reply), status_, nodes_);
     co_return Status();
   }
 
@@ -108,20 +135,6 @@ class StatusCollector {
     }
   }
 
-  // Lists as dead each node that the cluster depends on and that has not been heard from.
-  void add_referenced_nodes() {
-    const auto add_node = [&](const NodeInfo& info) {
-      nodes_.try_emplace(info.id, ObservedNode{{.report = {.node = info}}});
-    };
-    if (status_.view) {
-      for (const NodeDuty& duty : list_duties(*status_.view)) add_node(duty.node);
-    }
-    if (!status_.controller) return;
-    for (const TeamStatus& team : status_.controller->teams) {
-      for (const TeamMember& member : team.team.members) add_node(member.node);
-    }
-  }
-
   Task<Status> probe_read_version() {
     if (!status_.view || status_.view->read_version_proxies.empty()) {
       co_return make_error(ErrorCode::unavailable, "no read version proxy is known");
@@ -151,7 +164,7 @@ class StatusCollector {
   ControllerDiscovery discovery_;
   StatusOptions options_;
   ClusterStatus status_;
-  std::map<NodeId, ObservedNode> nodes_;
+  NodeMap nodes_;
   std::set<Address> described_addresses_;
 };
 
@@ -166,11 +179,13 @@ bool is_role_active(const ClusterStatus& status, const NodeReport& report, const
 
 }  // namespace
 
+Version ClusterStatus::get_committed_version() const {
+  return std::max(controller->committed_version, view->get_generation().start_version);
+}
+
 int64_t ClusterStatus::get_maintenance_seconds() const {
   if (!view || !controller) return 0;
-  const Version span =
-      view->state.configuration.maintenance.end_version -
-      std::max(controller->committed_version, view->get_generation().start_version);
+  const Version span = view->state.configuration.maintenance.end_version - get_committed_version();
   return std::max<int64_t>(0, (span + kVersionsPerSecond - 1) / kVersionsPerSecond);
 }
 
@@ -184,6 +199,16 @@ Task<ClusterStatus> fetch_cluster_status(rpc::Transport& transport, ClusterFile 
                                          StatusOptions options) {
   StatusCollector collector(transport, std::move(cluster_file), std::move(options));
   co_return co_await collector.collect_status();
+}
+
+ClusterStatus assess_controller_status(ControllerStatus controller) {
+  ClusterStatus status;
+  NodeMap nodes;
+  adopt_controller_status(std::move(controller), status, nodes);
+  add_referenced_nodes(status, nodes);
+  status.nodes = sort_by_address(std::move(nodes));
+  assess_health(status, Status());
+  return status;
 }
 
 std::vector<RoleKind> get_active_roles(const ClusterStatus& status, const ObservedNode& node) {

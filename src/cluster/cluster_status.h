@@ -53,6 +53,8 @@ struct ClusterStatus {
 
   GenerationId get_generation() const { return view ? view->get_generation().id : 0; }
   const ObservedNode* find_node(NodeId node) const;
+  // A recently committed version. Requires: `view` and `controller` are set.
+  Version get_committed_version() const;
   // How long the view's maintenance still lasts; 0 if there is none, or no controller.
   int64_t get_maintenance_seconds() const;
 };
@@ -60,6 +62,9 @@ struct ClusterStatus {
 // Asks the controller or, in an outage, the coordinators' nodes and every node that they know of.
 Task<ClusterStatus> fetch_cluster_status(rpc::Transport& transport, ClusterFile cluster_file,
                                          StatusOptions options = {});
+
+// The controller's own judgment, which assumes that its last complete generation is current.
+ClusterStatus assess_controller_status(ControllerStatus controller);
 
 // Returns the distinct roles that `node` runs, in the order of RoleKind. A log counts only in the
 // current generation, and storage only in a team.

@@ -43,7 +43,7 @@ class Node {
                  views_,
                  metadata_,
                  health_changed_},
-        resources_(context_.runtime, space),
+        resources_(context_, space),
         elector_(transport, info_.address, options.cluster_file.coordinators,
                  options.roles.coordinator.election_lease),
         links_(context_, elector_, options.capabilities),

@@ -148,4 +148,14 @@ Status store_identity(FileSystem& file_system, const NodeIdentity& identity) {
   return {};
 }
 
+Result<bool> has_role_data(FileSystem& file_system) {
+  for (const char* directory : kRoleDirectoryNames) {
+    const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+    if (names.has_error(ErrorCode::file_not_found)) continue;
+    CIRRUS_RETURN_IF_ERROR(names);
+    if (!names->empty()) return true;
+  }
+  return false;
+}
+
 }  // namespace cirrus::node

@@ -54,4 +54,7 @@ Result<NodeIdentity> move_identity(FileSystem& file_system, const Address& addre
 
 Status store_identity(FileSystem& file_system, const NodeIdentity& identity);
 
+// Whether the directory of the logs or of storage has an entry, whichever roles the node runs.
+Result<bool> has_role_data(FileSystem& file_system);
+
 }  // namespace cirrus::node

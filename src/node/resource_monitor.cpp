@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/quarantine.h"
+#include "node/node_identity.h"
 #include "runtime/disk_space.h"
 #include "runtime/ticks.h"
 
@@ -12,15 +13,30 @@ namespace {
 constexpr Duration kSampleInterval = 500ms;
 constexpr Duration kQuarantineInterval = 2s;
 
+struct DirectoryScan {
+  bool may_have_role_data = true;
+  uint32_t quarantined_directory_count = 0;
+};
+
+// Data moves only from the roles' directories into quarantine, so this order misses none.
+Result<DirectoryScan> scan_directories(FileSystem& file_system, bool should_scan_roles) {
+  const Result<bool> has_data = should_scan_roles ? has_role_data(file_system) : Result<bool>(true);
+  const Result<uint32_t> count = count_quarantined_directories(file_system);
+  CIRRUS_RETURN_IF_ERROR(count);
+  return DirectoryScan{!has_data.is_ok() || *has_data, *count};
+}
+
 }  // namespace
 
-ResourceMonitor::ResourceMonitor(Runtime& runtime, DiskSpace initial_space)
-    : runtime_(runtime),
+ResourceMonitor::ResourceMonitor(const RoleContext& context, DiskSpace initial_space)
+    : runtime_(context.runtime),
+      views_(context.views),
+      node_id_(context.node.id),
       space_(initial_space),
-      usage_(runtime.get_usage()),
-      tasks_(runtime.get_scheduler()) {
+      usage_(runtime_.get_usage()),
+      tasks_(runtime_.get_scheduler()) {
   tasks_.spawn(sample_periodically());
-  tasks_.spawn(watch_quarantine());
+  tasks_.spawn(watch_data_directory());
 }
 
 void ResourceMonitor::fill_report(NodeReport& report) const {
@@ -36,6 +52,7 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
   report.is_polling = runtime_.is_polling_requested();
   report.resident_bytes = usage_.resident_bytes;
   report.quarantined_directory_count = quarantined_directory_count_;
+  report.may_hold_data = !is_disk_unused_ || !is_drained();
 }
 
 Task<> ResourceMonitor::sample_periodically() {
@@ -55,16 +72,27 @@ Task<> ResourceMonitor::sample_periodically() {
   }
 }
 
-Task<> ResourceMonitor::watch_quarantine() {
-  Disk& disk = runtime_.get_disk();
+// The first scan precedes the opening of the coordinator on its lane, and so every report.
+Task<> ResourceMonitor::watch_data_directory() {
   while (true) {
-    co_await sleep_until_tick(runtime_, kQuarantineInterval);
-    const auto listing = disk.run(DiskLane::control, [&file_system = disk.get_file_system()] {
-      return count_quarantined_directories(file_system);
-    });
-    const Result<uint32_t>& count = co_await listing;
-    if (count.is_ok()) quarantined_directory_count_ = *count;
+    co_await scan_data_directory();
+    co_await sleep_until_tick(runtime_, is_drained() ? kSampleInterval : kQuarantineInterval);
   }
+}
+
+Task<> ResourceMonitor::scan_data_directory() {
+  Disk& disk = runtime_.get_disk();
+  const auto listing = disk.run(
+      DiskLane::control, [&file_system = disk.get_file_system(), should_scan_roles = is_drained()] {
+        return scan_directories(file_system, should_scan_roles);
+      });
+  const Result<DirectoryScan>& scan = co_await listing;
+  if (scan.is_ok()) quarantined_directory_count_ = scan->quarantined_directory_count;
+  is_disk_unused_ = scan.is_ok() && !scan->may_have_role_data && quarantined_directory_count_ == 0;
+}
+
+bool ResourceMonitor::is_drained() const {
+  return views_.get() != nullptr && views_.get()->state.configuration.is_drained(node_id_);
 }
 
 }  // namespace cirrus::node

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/role.h"
 #include "protocol/node_messages.h"
 #include "runtime/runtime.h"
 #include "runtime/task_group.h"
@@ -10,7 +11,7 @@ namespace cirrus::node {
 // It also maintains the ballast file.
 class ResourceMonitor {
  public:
-  ResourceMonitor(Runtime& runtime, DiskSpace initial_space);
+  ResourceMonitor(const RoleContext& context, DiskSpace initial_space);
 
   void sample_usage() { usage_ = runtime_.get_usage(); }
 
@@ -19,12 +20,17 @@ class ResourceMonitor {
 
  private:
   Task<> sample_periodically();
-  Task<> watch_quarantine();
+  Task<> watch_data_directory();
+  Task<> scan_data_directory();
+  bool is_drained() const;
 
   Runtime& runtime_;
+  ViewHolder& views_;
+  NodeId node_id_;
   DiskSpace space_;
   ProcessUsage usage_;
   uint32_t quarantined_directory_count_ = 0;
+  bool is_disk_unused_ = false;  // By a scan that began while the node was drained.
   TaskGroup tasks_;
 };
 

@@ -38,7 +38,8 @@ class Controller final : public Role {
              std::vector<Address> coordinators)
       : options_(options),
         registry_(options_),
-        store_(context.transport, std::move(coordinators)),
+        store_(context.transport, std::move(coordinators),
+               [this] { return *handle_get_status({}); }),
         context_{context, options_, registry_, store_, nodes_changed_},
         service_(context.transport, kControllerService),
         tasks_(context.runtime.get_scheduler()) {
@@ -175,7 +176,8 @@ class Controller final : public Role {
                             .nodes = registry_.list_nodes(),
                             .metadata_position = context_.metadata.get_position(),
                             .teams = summarize_teams(metadata),
-                            .tenant_count = metadata.get_tenant_names().size()};
+                            .tenant_count = metadata.get_tenant_names().size(),
+                            .time = store_.get_time()};
     if (publisher_.get_view() != nullptr) {
       status.view = *publisher_.get_view();
       status.planned_coordinator_count =

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/controller/coordinator_plan.h"
+#include "roles/controller/drain_review.h"
 #include "roles/controller/link_check.h"
 #include "roles/controller/state_changes.h"
 #include "runtime/combinators.h"
@@ -30,11 +31,13 @@ bool is_silence_confirmed(const LinkCheck& check, const NodeInfo& controller) {
   });
 }
 
-size_t count_log_zones(const NodeRegistry& registry, const std::set<NodeId>& excluded_nodes) {
+size_t count_log_zones(const NodeRegistry& registry, const ClusterConfiguration& configuration,
+                       const std::set<NodeId>& excluded_nodes) {
   std::set<std::string_view> zones;
   for (const auto& [id, record] : registry.get_records()) {
     if (!registry.is_alive(record) || excluded_nodes.contains(id)) continue;
-    if (record.report.capabilities.log) zones.insert(record.report.node.zone);
+    if (record.report.capabilities.log && !configuration.is_retired(id))
+      zones.insert(record.report.node.zone);
   }
   return zones.size();
 }
@@ -107,9 +110,17 @@ Task<> GenerationSupervisor::watch_roles() {
 Task<> GenerationSupervisor::probe_commits() {
   for (;;) {
     co_await sleep_until_tick(context_.runtime, context_.options.commit_probe_interval);
+    const NodeRecord* sequencer_node =
+        context_.registry.find_node(view_.transaction_roles.sequencer.node.id);
+    const ViewId known_view_id =
+        sequencer_node == nullptr ? ViewId() : sequencer_node->report.view_id;
     const Result<CommittedVersionReply> reply = co_await context_.transport.call(
         view_.transaction_roles.sequencer.get_endpoint(), CommittedVersionRequest{});
     detector_.discount_disk_wait();
+    if (reply.is_ok() && known_view_id > fenced_view_id_) {
+      fenced_view_id_ = known_view_id;
+      fenced_delta_version_ = reply->last_delta_version;
+    }
     if (!reply.is_ok() || reply->committed_version <= detector_.get_committed_version()) continue;
     detector_.record_committed_version(reply->committed_version);
     context_.registry.record_commit_progress();
@@ -143,7 +154,8 @@ std::optional<Fault> GenerationSupervisor::record_broken_links(const LinkCheck& 
   }
   NodeRegistry& registry = context_.registry;
   // Without a spare log node, a recovery would have to wait for the silent nodes too.
-  const size_t zone_count = count_log_zones(registry, check.silent_nodes);
+  const size_t zone_count =
+      count_log_zones(registry, view_.state.configuration, check.silent_nodes);
   if (zone_count < view_.state.configuration.replica_count) return std::nullopt;
   for (const NodeId node : check.blamed_nodes) registry.record_link_fault(node);
   for (const NodeId node : check.silent_nodes) registry.record_silence(node);
@@ -227,6 +239,12 @@ Task<Status> GenerationSupervisor::update_register() {
   }
   make_trim_plan().retire_generations(state);
   update_addresses(state, context_.registry);
+  record_unused_data(context_.registry, state);
+  if (has_unfinished_drain(state.configuration)) {
+    const ClusterStatus cluster = store.assess_cluster();
+    extend_drains(cluster, state.configuration);
+    if (are_memberships_final()) finish_drains(cluster, state.configuration);
+  }
   state.coordinators = plan_coordinators(state, context_.registry, context_.options);
   if (!store.is_write_needed(state)) co_return Status();
 
@@ -240,6 +258,16 @@ Task<Status> GenerationSupervisor::update_register() {
   adopt_written_value();
   publish_view();
   co_return Status();
+}
+
+// Whether the view and the metadata show every duty and team of the view's drained nodes. The
+// sequencer lets no node join a team once it knows that the node is drained.
+bool GenerationSupervisor::are_memberships_final() const {
+  const StateStore& store = context_.store;
+  return fenced_view_id_ == publisher_.get_view()->id &&
+         context_.metadata.get_position() >= fenced_delta_version_ &&
+         !context_.metadata.get_metadata().is_salvage_pending(view_.state.history) &&
+         store.get_value().stamp == view_.register_stamp;
 }
 
 TrimPlan GenerationSupervisor::make_trim_plan() const {

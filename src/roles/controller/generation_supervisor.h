@@ -39,6 +39,7 @@ class GenerationSupervisor {
   Task<> maintain_register();
   Task<Status> update_register();
 
+  bool are_memberships_final() const;
   TrimPlan make_trim_plan() const;
   void trim_logs();
   bool is_log_space_low() const;
@@ -51,6 +52,10 @@ class GenerationSupervisor {
   ClusterView view_;
   FaultDetector detector_;
   std::optional<Fault> fault_;
+  // The metadata at `fenced_delta_version_` has every delta that the sequencer accepted before it
+  // knew the view `fenced_view_id_`.
+  ViewId fenced_view_id_;
+  Version fenced_delta_version_ = 0;
 };
 
 }  // namespace cirrus::controller

@@ -41,6 +41,10 @@ uint32_t get_role_load(RoleKind kind) {
   return is_light ? kLightRoleLoad : kBusyRoleLoad;
 }
 
+bool accepts_role(const NodeReport& report, RoleKind kind) {
+  return kind == RoleKind::log ? report.capabilities.log : report.capabilities.stateless;
+}
+
 uint32_t choose_count(uint32_t configured_count, uint32_t storage_node_count,
                       uint32_t storage_nodes_per_instance, uint32_t max_count) {
   if (configured_count != 0) return configured_count;
@@ -98,6 +102,7 @@ Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& c
   for (const NodeId node : configuration.drained_nodes) {
     if (const auto entry = candidates_.find(node); entry != candidates_.end()) {
       entry->second.is_drained = true;
+      entry->second.is_retired = configuration.is_retired(node);
     }
   }
 }
@@ -178,7 +183,8 @@ Result<GenerationRoles> Placement::place_generation(Random& random) {
 Result<RoleInstance> Placement::place_stateless_role(RoleKind kind, Random& random) {
   const Candidate* candidate = find_best_candidate(kind, {});
   if (candidate == nullptr) {
-    return make_error(ErrorCode::unavailable, "a live node that accepts stateless roles");
+    return make_error(ErrorCode::unavailable, "a live node that accepts stateless roles{}",
+                      describe_retired_nodes(kind));
   }
   return assign_role(kind, *candidate, random);
 }
@@ -199,8 +205,9 @@ Result<LogGroup> Placement::place_log_group(Random& random) {
     const Candidate* candidate = find_best_candidate(RoleKind::log, group.replicas);
     if (candidate == nullptr) {
       return make_error(ErrorCode::unavailable,
-                        "live nodes that accept logs in {} zones (found in {})",
-                        configuration_.replica_count, group.replicas.size());
+                        "live nodes that accept logs in {} zones (found in {}){}",
+                        configuration_.replica_count, group.replicas.size(),
+                        describe_retired_nodes(RoleKind::log));
     }
     group.replicas.push_back(assign_role(RoleKind::log, *candidate, random));
   }
@@ -283,14 +290,25 @@ const Placement::Candidate* Placement::find_best_candidate(
   const Candidate* best = nullptr;
   for (const auto& [id, candidate] : candidates_) {
     const NodeReport& report = candidate.record->report;
-    const bool is_capable =
-        kind == RoleKind::log ? report.capabilities.log : report.capabilities.stateless;
     const bool is_zone_used = std::ranges::any_of(
         group, [&](const RoleInstance& member) { return member.node.zone == report.node.zone; });
-    if (!is_capable || is_zone_used) continue;
+    if (candidate.is_retired || !accepts_role(report, kind) || is_zone_used) continue;
     if (best == nullptr || get_rank(candidate) < get_rank(*best)) best = &candidate;
   }
   return best;
+}
+
+// Returns a suffix for the description of missing nodes.
+std::string Placement::describe_retired_nodes(RoleKind kind) const {
+  std::string addresses;
+  for (const auto& [id, candidate] : candidates_) {
+    const NodeReport& report = candidate.record->report;
+    if (candidate.is_retired && accepts_role(report, kind)) {
+      addresses += " " + report.node.address.to_string();
+    }
+  }
+  if (addresses.empty()) return {};
+  return ", or for `cirruskv drain --undo` of drained nodes that will not be wiped:" + addresses;
 }
 
 RoleInstance Placement::assign_role(RoleKind kind, const Candidate& candidate, Random& random) {

@@ -48,7 +48,8 @@ struct PlacementCost {
 };
 
 // Assigns roles to live nodes, one at a time, each to the node where it costs least. An unfit node
-// ranks above only those that probably cannot run the role at all. Equal inputs give equal nodes.
+// ranks above only those that probably cannot run the role at all, and a retired node gets no role.
+// Equal inputs give equal nodes.
 class Placement {
  public:
   Placement(const NodeRegistry& registry, const ClusterConfiguration& configuration,
@@ -83,6 +84,7 @@ class Placement {
   struct Candidate {
     const NodeRecord* record = nullptr;
     bool is_drained = false;
+    bool is_retired = false;
     bool has_hung_disk = false;
     bool is_slow = false;
     bool is_avoided = false;  // See SpeedComparison.
@@ -95,6 +97,7 @@ class Placement {
   void add_proxies_for_load(uint32_t machine_count, uint32_t node_count, RoleCounts& counts) const;
   static PlacementCost compute_cost(RoleKind kind, const Candidate& candidate);
   const Candidate* find_best_candidate(RoleKind kind, const std::vector<RoleInstance>& group) const;
+  std::string describe_retired_nodes(RoleKind kind) const;
   RoleInstance assign_role(RoleKind kind, const Candidate& candidate, Random& random);
   Result<LogGroup> place_log_group(Random& random);
   Status place_stateless_roles(RoleKind kind, uint32_t count, Random& random,

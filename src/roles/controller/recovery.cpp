@@ -47,6 +47,8 @@ Task<RecoveredGeneration> Recovery::run() {
 Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   Status status = co_await claim_register();
   CIRRUS_CO_RETURN_IF_ERROR(status);
+  status = co_await write_waiting_requests();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
   std::optional<LogFence> fence;
   Result<RecoveryPoint> point = RecoveryPoint{};
   if (status_.previous_generation != 0) {
@@ -55,7 +57,7 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   }
   CIRRUS_CO_RETURN_IF_ERROR(point);
 
-  ClusterState state = context_.store.begin_change();
+  ClusterState state = context_.store.get_state();
   const Result<GenerationRoles> roles = co_await recruiter_.select_roles(state.configuration);
   CIRRUS_CO_RETURN_IF_ERROR(roles);
   if (fence.has_value()) include_late_replies(*fence, *point);
@@ -91,6 +93,18 @@ Task<Status> Recovery::claim_register() {
   context_.registry.learn_moves(state.node_moves);
   status_.previous_generation = state.generations.empty() ? 0 : state.generations.back().id;
   co_return check_node_knowledge();
+}
+
+// A change of the configuration may be what a blocked recovery needs. The nodes first get the time
+// to register, because the write would give a stale register the newest stamp.
+Task<Status> Recovery::write_waiting_requests() {
+  StateStore& store = context_.store;
+  const Duration elapsed = context_.registry.get_clock() - start_time_;
+  if (!store.has_request_for_recovery() || elapsed < context_.options.max_registration_wait) {
+    co_return Status();
+  }
+  CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
+  co_return co_await store.write(store.begin_change());
 }
 
 // Another controller may have published since the claim. The next claim then reads its generation,
@@ -184,6 +198,8 @@ Task<Result<RecoveryPoint>> Recovery::wait_for_fence(const LogFence& fence) {
     }
     co_await context_.nodes_changed.wait();
     CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
+    const Status status = co_await write_waiting_requests();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
   }
 }
 

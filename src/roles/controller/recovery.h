@@ -31,6 +31,7 @@ class Recovery {
  private:
   Task<Result<RecoveredGeneration>> run_attempt();
   Task<Status> claim_register();
+  Task<Status> write_waiting_requests();
   Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
   void include_late_replies(const LogFence& fence, RecoveryPoint& point);
   Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
@@ -49,6 +50,7 @@ class Recovery {
   const GenerationId& forced_generation_;
   Recruiter recruiter_;
   Duration last_progress_time_;
+  Duration start_time_ = last_progress_time_;
   // When the recovery stops waiting for the absent logs of groups that have a majority.
   std::optional<Instant> absence_deadline_;
   bool is_starting_roles_ = false;

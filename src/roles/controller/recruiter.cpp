@@ -123,7 +123,8 @@ Task<Result<GenerationRoles>> Recruiter::place_roles(const ClusterConfiguration&
                                         .place_generation(context_.runtime.get_random());
     if (roles.is_ok()) co_return roles;
     report_progress_(roles.get_error().message);
-    if (context_.runtime.get_time() >= deadline) {
+    // The next attempt begins with the request, which may undrain the missing nodes.
+    if (context_.runtime.get_time() >= deadline || context_.store.has_request_for_recovery()) {
       co_return make_error(ErrorCode::timed_out, "waiting for {}", roles.get_error().message);
     }
     co_await context_.nodes_changed.wait();

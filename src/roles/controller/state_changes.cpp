@@ -1,12 +1,17 @@
 #include "roles/controller/state_changes.h"
 
 #include <algorithm>
+#include <limits>
+
+#include "cluster/stop_conditions.h"
 
 namespace cirrus::controller {
 namespace {
 
 constexpr size_t kMaxDrainedNodeCount = 10'000;
 constexpr size_t kMaxRevokedCredentialCount = 10'000;
+constexpr size_t kMaxDrainTargetCount = 10'000;
+constexpr size_t kRecordedChangeCount = 64;
 
 // The random part of a start version, which makes it identify its timeline: about a second.
 constexpr Version kMaxStartJitter = Version{1} << 20;
@@ -36,10 +41,15 @@ constexpr CountSetting kCountSettings[] = {
      &ClusterConfiguration::spare_storage_count, 1000},
 };
 
-void append_missing(const std::vector<uint64_t>& ids, std::vector<uint64_t>& list) {
-  for (const uint64_t id : ids) {
-    if (std::ranges::find(list, id) == list.end()) list.push_back(id);
+template <typename Value>
+void append_missing(const std::vector<Value>& values, std::vector<Value>& list) {
+  for (const Value& value : values) {
+    if (std::ranges::find(list, value) == list.end()) list.push_back(value);
   }
+}
+
+bool begins_maintenance(const ConfigureRequest& request) {
+  return request.maintenance.has_value() && !request.maintenance->zone.empty();
 }
 
 bool is_empty(const ConfigureRequest& request) {
@@ -51,14 +61,54 @@ void set_requested_fields(const ConfigureRequest& request, ClusterConfiguration&
     if (const auto& count = request.*setting.requested) configuration.*setting.configured = *count;
   }
   if (request.maintenance.has_value()) configuration.maintenance = *request.maintenance;
-  std::vector<NodeId>& drained = configuration.drained_nodes;
-  for (const NodeId node : request.nodes_to_undrain) std::erase(drained, node);
-  append_missing(request.nodes_to_drain, drained);
-  append_missing(request.credentials_to_revoke, configuration.revoked_credentials);
-  // The oldest entries name nodes that were wiped long ago.
-  if (drained.size() > kMaxDrainedNodeCount) {
-    drained.erase(drained.begin(), drained.end() - kMaxDrainedNodeCount);
+  for (const NodeId node : request.nodes_to_undrain) std::erase(configuration.drained_nodes, node);
+  mark_nodes_drained(request.nodes_to_drain, configuration);
+  for (const DrainTarget& target : request.targets_to_undrain) {
+    std::erase(configuration.drain_targets, target);
   }
+  append_missing(request.targets_to_drain, configuration.drain_targets);
+  append_missing(request.credentials_to_revoke, configuration.revoked_credentials);
+}
+
+// Adds the nodes of the request's targets. An undrained node ends each drain that covers it, which
+// would otherwise drain it again.
+void resolve_drain_targets(const ClusterStatus& status, const ClusterConfiguration& configuration,
+                           ConfigureRequest& request) {
+  for (const NodeInfo& node : select_nodes(status, request.targets_to_drain)) {
+    request.nodes_to_drain.push_back(node.id);
+  }
+  for (const NodeInfo& node : select_nodes(status, request.targets_to_undrain)) {
+    request.nodes_to_undrain.push_back(node.id);
+  }
+  const auto is_undrained = [&](const NodeInfo& node) {
+    return std::ranges::count(request.nodes_to_undrain, node.id) > 0;
+  };
+  for (const DrainTarget& target : configuration.drain_targets) {
+    if (std::ranges::any_of(select_nodes(status, {target}), is_undrained)) {
+      request.targets_to_undrain.push_back(target);
+    }
+  }
+}
+
+// Checks the preconditions of `request`, and sets the fields that depend on the cluster's state.
+Status resolve_request(const ClusterStatus& status, const ClusterConfiguration& configuration,
+                       ConfigureRequest& request) {
+  if (is_request_expired(request, *status.controller->time)) {
+    return make_error(ErrorCode::not_committed, "the request has expired");
+  }
+  CIRRUS_RETURN_IF_ERROR(check_configure_request(request, configuration));
+  resolve_drain_targets(status, configuration, request);
+  if (!begins_maintenance(request)) return {};
+
+  Maintenance& maintenance = *request.maintenance;
+  CIRRUS_RETURN_IF_ERROR(check_zone_may_stop(status, configuration.maintenance, maintenance.zone));
+  const Version version = status.get_committed_version();
+  if (request.maintenance_span != 0) maintenance.end_version = version + request.maintenance_span;
+  if (maintenance.end_version > version) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "end_version {} of the maintenance is not above the committed version {}; "
+                    "repeat the command",
+                    maintenance.end_version, version);
 }
 
 void append_timeline(ClusterState& state, const Generation& generation, RecoveryKind kind) {
@@ -91,6 +141,12 @@ Version draw_start_version(Version recovery_version, const VersionLimits& limits
 
 void append_generation(ClusterState& state, Generation generation, RecoveryKind kind) {
   append_timeline(state, generation, kind);
+  // The skipped versions are no elapsed time.
+  Version& maintenance_end = state.configuration.maintenance.end_version;
+  if (maintenance_end > generation.recovery_version) {
+    maintenance_end += std::min(generation.start_version - generation.recovery_version,
+                                std::numeric_limits<Version>::max() - maintenance_end);
+  }
   std::vector<VersionJump>& jumps = state.recent_jumps;
   if (!jumps.empty() && jumps.back().to_version == generation.recovery_version) {
     jumps.back().to_version = generation.start_version;
@@ -127,6 +183,17 @@ Status check_configure_request(const ConfigureRequest& request,
     return make_error(ErrorCode::invalid_argument, "the request names {} nodes; the maximum is {}",
                       node_count, kMaxDrainedNodeCount);
   }
+  const size_t target_count = configuration.drain_targets.size() + request.targets_to_drain.size();
+  if (std::max(target_count, request.targets_to_undrain.size()) > kMaxDrainTargetCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the unfinished drains would name more than {} addresses and zones",
+                      kMaxDrainTargetCount);
+  }
+  if (request.maintenance_span < 0 ||
+      request.maintenance_span > kMaxMaintenanceSeconds * kVersionsPerSecond) {
+    return make_error(ErrorCode::invalid_argument, "maintenance_span {} is not from 0 to {} s",
+                      request.maintenance_span, kMaxMaintenanceSeconds);
+  }
   const size_t revoked_count =
       configuration.revoked_credentials.size() + request.credentials_to_revoke.size();
   if (!request.credentials_to_revoke.empty() && revoked_count > kMaxRevokedCredentialCount) {
@@ -143,9 +210,50 @@ void apply_configure_request(const ConfigureRequest& request, ClusterConfigurati
   ++configuration.version;
 }
 
+Status decide_configure_request(ConfigureRequest request, const ClusterStatus& status,
+                                ClusterConfiguration& configuration) {
+  if (is_empty(request) || request.configuration_version != configuration.version) return {};
+  Status outcome = resolve_request(status, configuration, request);
+  std::vector<ConfigurationChange>& changes = configuration.recent_changes;
+  if (changes.size() >= kRecordedChangeCount) changes.erase(changes.begin());
+  changes.push_back({configuration.version, outcome.is_ok() ? request.request_id : 0});
+  if (outcome.is_ok()) {
+    apply_configure_request(request, configuration);
+  } else {
+    ++configuration.version;
+  }
+  return outcome;
+}
+
+bool is_request_expired(const ConfigureRequest& request, const ControllerTime& now) {
+  return request.expiry.has_value() &&
+         (request.expiry->term_id != now.term_id || request.expiry->elapsed <= now.elapsed);
+}
+
+// Nodes learn of a revocation only from a view.
+bool needs_running_generation(const ConfigureRequest& request) {
+  return begins_maintenance(request) || !request.credentials_to_revoke.empty();
+}
+
+void mark_nodes_drained(const std::vector<NodeId>& nodes, ClusterConfiguration& configuration) {
+  std::vector<NodeId>& drained = configuration.drained_nodes;
+  const HashSet<NodeId> previous_nodes(drained.begin(), drained.end());
+  std::erase_if(configuration.retired_nodes,
+                [&](NodeId node) { return !previous_nodes.contains(node); });
+  append_missing(nodes, drained);
+  // The oldest entries name nodes that were wiped long ago.
+  if (drained.size() > kMaxDrainedNodeCount) {
+    drained.erase(drained.begin(), drained.end() - kMaxDrainedNodeCount);
+  }
+}
+
 bool is_request_in_effect(const ConfigureRequest& request,
                           const ClusterConfiguration& configuration) {
   if (is_empty(request)) return true;
+  if (request.request_id != 0) {
+    const ConfigurationChange* change = configuration.find_change(request.configuration_version);
+    return change != nullptr && change->request_id == request.request_id;
+  }
   ClusterConfiguration expected = configuration;
   set_requested_fields(request, expected);
   return configuration.version > request.configuration_version && configuration == expected;

@@ -2,6 +2,7 @@
 
 // The changes that the controller makes to the value of the register.
 
+#include "cluster/cluster_status.h"
 #include "protocol/controller_messages.h"
 #include "roles/controller/node_registry.h"
 
@@ -34,8 +35,21 @@ Status check_configure_request(const ConfigureRequest& request,
 // Ignores a request for another version of the configuration.
 void apply_configure_request(const ConfigureRequest& request, ClusterConfiguration& configuration);
 
-// Whether `configuration` has the requested values, and refuses every request that is as old.
+// Applies or refuses a request for the version of `configuration`, and records that outcome. Either
+// uses up the version, so a refused request never applies later. Ignores every other request.
+Status decide_configure_request(ConfigureRequest request, const ClusterStatus& status,
+                                ClusterConfiguration& configuration);
+
+bool is_request_expired(const ConfigureRequest& request, const ControllerTime& now);
+
+// Whether the request can neither be judged nor take effect during a recovery.
+bool needs_running_generation(const ConfigureRequest& request);
+
+// Whether `configuration` shows that the request has applied, or that it only reads.
 bool is_request_in_effect(const ConfigureRequest& request,
                           const ClusterConfiguration& configuration);
+
+// Adds `nodes` to the drained nodes. A node that was not drained is not retired afterwards.
+void mark_nodes_drained(const std::vector<NodeId>& nodes, ClusterConfiguration& configuration);
 
 }  // namespace cirrus::controller

@@ -8,10 +8,21 @@ namespace {
 constexpr size_t kMaxWaitingRequestCount = 64;
 constexpr Duration kConfigureTimeout = 5s;
 
+constexpr auto kIsAbandoned = [](const auto& request) { return request.expired(); };
+
 }  // namespace
+
+StateStore::StateStore(rpc::Transport& transport, std::vector<Address> coordinators,
+                       std::function<ControllerStatus()> describe_cluster)
+    : runtime_(transport.get_runtime()),
+      term_id_(draw_identifier(runtime_.get_random())),
+      start_time_(runtime_.get_time()),
+      describe_cluster_(std::move(describe_cluster)),
+      client_(transport, std::move(coordinators)) {}
 
 Task<Status> StateStore::claim() {
   is_claimed_ = false;
+  decided_requests_.clear();
   Result<ClusterState> state = co_await client_.claim();
   CIRRUS_CO_RETURN_IF_ERROR(state);
   state_ = *std::move(state);
@@ -28,51 +39,78 @@ Task<Status> StateStore::write(ClusterState state) {
   state_ = std::move(state);
   is_claimed_ = true;
   is_written_ = true;
-  const auto request_count = static_cast<int64_t>(std::exchange(applied_request_count_, 0));
-  waiting_requests_.erase(waiting_requests_.begin(), waiting_requests_.begin() + request_count);
-  written_request_count_.advance_to(written_request_count_.get() + request_count);
+  for (const auto& entry : std::exchange(decided_requests_, {})) {
+    const std::shared_ptr<PendingRequest> pending = entry.lock();
+    std::erase_if(waiting_requests_, [&](const auto& other) { return other.lock() == pending; });
+    if (pending != nullptr) pending->write_count.advance_to(1);
+  }
   co_return Status();
 }
 
 ClusterState StateStore::begin_change() {
   ClusterState state = state_;
-  for (const ConfigureRequest& request : waiting_requests_) {
-    apply_configure_request(request, state.configuration);
+  decided_requests_.clear();
+  std::erase_if(waiting_requests_, kIsAbandoned);
+  if (waiting_requests_.empty()) return state;
+  const ClusterStatus status = assess_cluster();
+  const bool is_recovering = status.controller->recovery.phase != RecoveryPhase::complete;
+  for (const auto& entry : waiting_requests_) {
+    const std::shared_ptr<PendingRequest> pending = entry.lock();
+    if (is_recovering && !can_decide_in_recovery(pending->request)) continue;
+    // A write that failed may have recorded the refusal, which then stays the answer.
+    if (pending->request.configuration_version == state.configuration.version) {
+      pending->refusal = decide_configure_request(pending->request, status, state.configuration);
+    }
+    decided_requests_.push_back(entry);
   }
-  applied_request_count_ = waiting_requests_.size();
   return state;
 }
 
+bool StateStore::can_decide_in_recovery(const ConfigureRequest& request) const {
+  return !needs_running_generation(request) || is_request_expired(request, get_time());
+}
+
+bool StateStore::has_request_for_recovery() const {
+  return std::ranges::any_of(waiting_requests_, [this](const auto& entry) {
+    return !entry.expired() && can_decide_in_recovery(entry.lock()->request);
+  });
+}
+
 bool StateStore::is_write_needed(const ClusterState& state) const {
-  return !is_written_ || applied_request_count_ > 0 || state != state_;
+  return !is_written_ || !decided_requests_.empty() || state != state_;
 }
 
 Task<> StateStore::wait_for_request(Duration timeout) {
-  if (waiting_requests_.empty()) co_await request_added_.wait(timeout);
+  if (std::ranges::all_of(waiting_requests_, kIsAbandoned)) co_await request_added_.wait(timeout);
 }
 
 Task<Result<ClusterConfiguration>> StateStore::configure(ConfigureRequest request) {
-  CIRRUS_CO_RETURN_IF_ERROR(check_configure_request(request, state_.configuration));
+  // A limit that depends on the configuration must not refuse the duplicate of an applied request.
+  CIRRUS_CO_RETURN_IF_ERROR(check_configure_request(request, {}));
+  std::erase_if(waiting_requests_, kIsAbandoned);
   if (waiting_requests_.size() >= kMaxWaitingRequestCount) {
     co_return make_error(ErrorCode::server_overloaded,
                          "{} configuration changes are waiting for a write of the register",
                          waiting_requests_.size());
   }
-  waiting_requests_.push_back(request);
+  const auto pending = std::make_shared<PendingRequest>();
+  pending->request = request;
+  waiting_requests_.push_back(pending);
   request_added_.notify_all();
-  const int64_t number = written_request_count_.get() + std::ssize(waiting_requests_);
-  const bool is_written =
-      co_await written_request_count_.wait_until_at_least(number, kConfigureTimeout);
+  const bool is_written = co_await pending->write_count.wait_until_at_least(1, kConfigureTimeout);
   if (!is_written) {
     co_return make_error(ErrorCode::timed_out,
                          "the change is waiting for a recovery or for the coordinators");
   }
-  if (!is_request_in_effect(request, state_.configuration)) {
-    co_return make_error(ErrorCode::not_committed,
-                         "the configuration has version {}, not configuration_version {}",
-                         state_.configuration.version, request.configuration_version);
+  // Without an id, another request may have set the same values.
+  const bool may_have_applied = pending->refusal.is_ok() || request.request_id != 0;
+  if (may_have_applied && is_request_in_effect(request, state_.configuration)) {
+    co_return state_.configuration;
   }
-  co_return state_.configuration;
+  CIRRUS_CO_RETURN_IF_ERROR(pending->refusal);
+  co_return make_error(ErrorCode::not_committed,
+                       "the configuration has version {}, not configuration_version {}",
+                       state_.configuration.version, request.configuration_version);
 }
 
 }  // namespace cirrus::controller

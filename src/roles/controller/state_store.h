@@ -1,7 +1,9 @@
 #pragma once
 
-#include <deque>
+#include <functional>
+#include <memory>
 
+#include "cluster/cluster_status.h"
 #include "cluster/register_client.h"
 #include "protocol/controller_messages.h"
 #include "runtime/monotonic_value.h"
@@ -12,24 +14,33 @@ namespace cirrus::controller {
 // One claim or write may run at a time, and either may be cancelled.
 class StateStore {
  public:
-  StateStore(rpc::Transport& transport, std::vector<Address> coordinators)
-      : client_(transport, std::move(coordinators)) {}
+  // `describe_cluster` returns the controller's status, by which requests are judged.
+  StateStore(rpc::Transport& transport, std::vector<Address> coordinators,
+             std::function<ControllerStatus()> describe_cluster);
 
   Task<Status> claim();
 
-  // Writes a value that was derived from the last begin_change(). Requires: is_claimed().
+  // Writes a value that was derived from begin_change(), or from get_state() if begin_change() has
+  // not been called since the last claim or write. Requires: is_claimed().
   Task<Status> write(ClusterState state);
 
-  // Returns the value of the register with the waiting configuration changes applied.
+  // Returns the value of the register with the waiting configuration changes applied or refused.
   ClusterState begin_change();
+
+  // Whether begin_change() would decide a request during a recovery.
+  bool has_request_for_recovery() const;
 
   // Whether a write of `state` would complete a configuration change or alter the register.
   bool is_write_needed(const ClusterState& state) const;
 
-  // Returns once the change is in the register. After timed_out it may still be applied.
+  // Returns once the change is in the register. After timed_out it applies only if its write
+  // had begun.
   Task<Result<ClusterConfiguration>> configure(ConfigureRequest request);
 
   Task<> wait_for_request(Duration timeout);
+
+  ControllerTime get_time() const { return {term_id_, runtime_.get_time() - start_time_}; }
+  ClusterStatus assess_cluster() const { return assess_controller_status(describe_cluster_()); }
 
   // False after a write that failed or was cancelled.
   bool is_claimed() const { return is_claimed_; }
@@ -42,15 +53,27 @@ class StateStore {
   const RegisterValue& get_value() const { return client_.get_value(); }
 
  private:
+  struct PendingRequest {
+    ConfigureRequest request;
+    Status refusal;
+    MonotonicValue write_count;  // 1 once its outcome is in the register.
+  };
+
+  bool can_decide_in_recovery(const ConfigureRequest& request) const;
+
+  Runtime& runtime_;
+  uint64_t term_id_;
+  Instant start_time_;
+  std::function<ControllerStatus()> describe_cluster_;
   RegisterClient client_;
   ClusterState state_;
   bool is_claimed_ = false;
   bool is_written_ = false;
 
-  std::deque<ConfigureRequest> waiting_requests_;
-  size_t applied_request_count_ = 0;  // By the last begin_change().
+  // The call to configure() owns its request, which therefore ends with that call.
+  std::vector<std::weak_ptr<PendingRequest>> waiting_requests_;
+  std::vector<std::weak_ptr<PendingRequest>> decided_requests_;  // By the last begin_change().
   Condition request_added_;
-  MonotonicValue written_request_count_;
 };
 
 }  // namespace cirrus::controller

@@ -80,6 +80,11 @@ class Distributor final : public Role {
 
   Task<> commit_plans() {
     co_await commit_plan([this](const Metadata& metadata) {
+      // The sequencer refuses a drained node, and a retry with this census could choose it again.
+      if (census_.get_configuration().drained_nodes !=
+          context_.views.get()->state.configuration.drained_nodes) {
+        return Changes();
+      }
       Random& random = context_.runtime.get_random();
       const NextIds next_ids{choose_next_team_id(metadata, get_history(), random),
                              choose_next_tenant_number(metadata, context_.views.get()->state)};

@@ -1,5 +1,5 @@
-#include "cluster/cluster_health.h"
 #include "cluster/replica_verifier.h"
+#include "cluster/stop_conditions.h"
 #include "runtime/disk_space.h"
 #include "unit/controller/cluster_fixture.h"
 

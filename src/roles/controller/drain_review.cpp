@@ -1,0 +1,72 @@
+#include "roles/controller/drain_review.h"
+
+#include <algorithm>
+
+#include "cluster/stop_conditions.h"
+#include "roles/controller/state_changes.h"
+
+namespace cirrus::controller {
+namespace {
+
+// A member replaces its stranded copy by itself, and its team blocks a drain until then.
+bool has_unused_data(const NodeReport& report) {
+  return report.quarantined_directory_count > 0 ||
+         (report.storage && report.storage->is_stranded && report.storage->team == kNoTeam);
+}
+
+// A node at the address of a dead one reports what is left in that data directory.
+bool is_replaced(const NodeInfo& node, const NodeRegistry& registry) {
+  return std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
+    return entry.first != node.id && entry.second.report.node.address == node.address &&
+           registry.is_alive(entry.second);
+  });
+}
+
+std::vector<NodeId> list_unretired_nodes(const ClusterConfiguration& configuration) {
+  std::vector<NodeId> nodes;
+  for (const NodeId node : configuration.drained_nodes) {
+    if (!std::ranges::binary_search(configuration.retired_nodes, node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+}  // namespace
+
+void record_unused_data(const NodeRegistry& registry, ClusterState& state) {
+  std::vector<NodeInfo>& holders = state.unused_data_holders;
+  std::erase_if(holders,
+                [&](const NodeInfo& node) { return registry.find_node(node.id) != nullptr; });
+  for (const auto& [id, record] : registry.get_records()) {
+    if (has_unused_data(record.report)) holders.push_back(record.report.node);
+  }
+  std::erase_if(holders, [&](const NodeInfo& node) { return is_replaced(node, registry); });
+  std::ranges::sort(holders, {}, &NodeInfo::id);
+}
+
+bool has_unfinished_drain(const ClusterConfiguration& configuration) {
+  return !configuration.drain_targets.empty() || !list_unretired_nodes(configuration).empty();
+}
+
+void extend_drains(const ClusterStatus& status, ClusterConfiguration& configuration) {
+  std::vector<NodeId> nodes;
+  for (const NodeInfo& node : select_nodes(status, configuration.drain_targets)) {
+    if (!configuration.is_drained(node.id)) nodes.push_back(node.id);
+  }
+  if (!nodes.empty()) mark_nodes_drained(nodes, configuration);
+}
+
+void finish_drains(const ClusterStatus& status, ClusterConfiguration& configuration) {
+  std::vector<NodeId>& retired = configuration.retired_nodes;
+  for (const NodeId node : list_unretired_nodes(configuration)) {
+    if (find_drain_blockers(status, node).empty()) {
+      retired.insert(std::ranges::lower_bound(retired, node), node);
+    }
+  }
+  std::erase_if(configuration.drain_targets, [&](const DrainTarget& target) {
+    return std::ranges::all_of(select_nodes(status, {target}), [&](const NodeInfo& node) {
+      return configuration.is_retired(node.id);
+    });
+  });
+}
+
+}  // namespace cirrus::controller

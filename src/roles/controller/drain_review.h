@@ -1,0 +1,22 @@
+#pragma once
+
+// The changes to the register that carry each drain to its end, with or without a waiting command.
+
+#include "cluster/cluster_status.h"
+#include "roles/controller/node_registry.h"
+
+namespace cirrus::controller {
+
+// Updates `state.unused_data_holders`, so that such data also blocks the drain of a dead node.
+void record_unused_data(const NodeRegistry& registry, ClusterState& state);
+
+bool has_unfinished_drain(const ClusterConfiguration& configuration);
+
+// Drains the nodes that have appeared in the target of an unfinished drain.
+void extend_drains(const ClusterStatus& status, ClusterConfiguration& configuration);
+
+// Retires the drained nodes without a blocker, and ends each drain whose nodes are all retired.
+// Requires: no drained node can gain a log, a team or a vote that `status` does not show.
+void finish_drains(const ClusterStatus& status, ClusterConfiguration& configuration);
+
+}  // namespace cirrus::controller
