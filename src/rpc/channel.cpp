@@ -96,6 +96,8 @@ Task<Result<Hello>> Channel::exchange_hellos(Connection& connection, bool is_nod
     CIRRUS_CO_RETURN_IF_ERROR(received);
     const auto frame = parse_frame({input_.data(), input_size_}, kMaxHelloBytes);
     if (!frame.is_ok()) {
+      // The queued requests fail with request_not_sent, so they must not leave with the refusal.
+      output_.clear();
       refuse_input(connection, frame.get_error());
       co_return frame.get_error();
     }
