@@ -105,42 +105,44 @@ Task<Status> list_tenants(Database& database, const TenantOptions& options) {
   co_return Status();
 }
 
-// Applies the given options to `quota`, stores it if there are any, and prints it.
-Task<Status> edit_quota(const TenantOptions& options, TenantQuota quota,
-                        std::function<Task<Status>(TenantQuota)> store_quota) {
-  bool has_changes = false;
-  for (size_t index = 0; index < kQuotaFields.size(); ++index) {
-    const std::optional<uint64_t>& value = options.quota_values[index];
-    if (value.has_value()) quota.*kQuotaFields[index].member = *value;
-    has_changes |= value.has_value();
+Task<Result<TenantQuota>> read_quota(Database& database, std::optional<Bytes> name) {
+  if (!name.has_value()) co_return co_await database.get_default_quota();
+  const auto tenants = co_await database.list_tenants(make_single_key_range(*name));
+  CIRRUS_CO_RETURN_IF_ERROR(tenants);
+  if (tenants->empty()) {
+    co_return make_error(ErrorCode::tenant_not_found, "tenant {} does not exist",
+                         escape_bytes(*name));
   }
-  if (has_changes) {
-    const Status status = co_await store_quota(quota);
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-  }
+  co_return tenants->front().quota;
+}
+
+// Applies the given options, if any, to the quota of tenant `name` or else to the default quota,
+// and prints the result.
+Task<Status> edit_quota(Database& database, const TenantOptions& options,
+                        std::optional<Bytes> name) {
+  const auto apply_options = [&options](TenantQuota& quota) {
+    for (size_t index = 0; index < kQuotaFields.size(); ++index) {
+      const std::optional<uint64_t>& value = options.quota_values[index];
+      if (value.has_value()) quota.*kQuotaFields[index].member = *value;
+    }
+  };
+  const bool has_changes = std::ranges::any_of(options.quota_values,
+                                               [](const auto& value) { return value.has_value(); });
+  const Result<TenantQuota> quota = co_await (
+      has_changes ? database.update_quota(name, apply_options) : read_quota(database, name));
+  CIRRUS_CO_RETURN_IF_ERROR(quota);
   for (const QuotaField& field : kQuotaFields) {
-    fmt::print("{} {}\n", field.name, quota.*field.member);
+    fmt::print("{} {}\n", field.name, (*quota).*field.member);
   }
   co_return Status();
 }
 
 Task<Status> update_quota(Database& database, const TenantOptions& options) {
-  const Bytes& name = options.names.front();
-  const auto tenants = co_await database.list_tenants(make_single_key_range(name));
-  CIRRUS_CO_RETURN_IF_ERROR(tenants);
-  if (tenants->empty()) {
-    co_return make_error(ErrorCode::tenant_not_found, "tenant {} does not exist",
-                         escape_bytes(name));
-  }
-  co_return co_await edit_quota(options, tenants->front().quota,
-                                std::bind_front(&Database::set_tenant_quota, &database, name));
+  return edit_quota(database, options, options.names.front());
 }
 
 Task<Status> update_default_quota(Database& database, const TenantOptions& options) {
-  const Result<TenantQuota> quota = co_await database.get_default_quota();
-  CIRRUS_CO_RETURN_IF_ERROR(quota);
-  co_return co_await edit_quota(options, *quota,
-                                std::bind_front(&Database::set_default_quota, &database));
+  return edit_quota(database, options, std::nullopt);
 }
 
 void add_quota_options(CLI::App& command, TenantOptions& options) {

@@ -141,17 +141,35 @@ void Attempt::finish_commit(Status status) {
   progressed_.notify_all();
 }
 
-Task<Status> Attempt::commit(size_t size_limit_bytes, Duration conflict_delay) {
+Task<Status> Attempt::commit(size_t size_limit_bytes, Duration conflict_delay,
+                             TenantCommit tenant_commit) {
   CIRRUS_ASSERT(check_usable().is_ok());
   is_commit_started_ = true;
   while (running_read_count_ > 0) co_await progressed_.wait();
   Status status = read_status_;
+  if (status.is_ok() && tenant_commit) status = co_await run_tenant_commit(tenant_commit);
   if (status.is_ok() && !writes_.is_read_only()) status = co_await send_commit(size_limit_bytes);
   if (conflict_delay > Duration::zero() && status.has_error(ErrorCode::not_committed)) {
     co_await sleep_for(conflict_delay);
   }
   finish_commit(status);
   co_return status;
+}
+
+Task<Status> Attempt::run_tenant_commit(const TenantCommit& tenant_commit) {
+  // Tenant changes bypass the commit proxies, so they cannot be atomic with other writes.
+  if (!writes_.is_read_only()) {
+    co_return make_error(ErrorCode::unsupported_operation,
+                         "a transaction that changes tenants cannot also write keys or add write "
+                         "conflict ranges");
+  }
+  std::optional<KeyReads> key_reads;
+  if (const KeyRangeList& ranges = writes_.get_request().read_ranges; !ranges.empty()) {
+    const Status status = co_await prepare_reads();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    key_reads = {tenant_->id, *read_version_, ranges};
+  }
+  co_return co_await tenant_commit(std::move(key_reads));
 }
 
 Task<Status> Attempt::send_commit(size_t size_limit_bytes) {

@@ -5,6 +5,7 @@
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
+#include "client/database.h"
 #include "client/database_context.h"
 #include "client/write_buffer.h"
 #include "runtime/block_cache.h"
@@ -126,8 +127,9 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   bool is_commit_local() const;
 
   // Requires: check_usable() has succeeded.
-  // Reports a conflict only after `conflict_delay`.
-  Task<Status> commit(size_t size_limit_bytes, Duration conflict_delay);
+  // Reports a conflict only after `conflict_delay`. `tenant_commit`, if set, replaces the request
+  // to the commit proxy.
+  Task<Status> commit(size_t size_limit_bytes, Duration conflict_delay, TenantCommit tenant_commit);
   // Publishes the commit's outcome to the watches and get_versionstamp(). Requires: it has none
   // yet.
   void finish_commit(Status status);
@@ -147,6 +149,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   void request_read_version();
   Duration draw_quota_delay(uint32_t refusal_count) const;
   Task<Status> send_commit(size_t size_limit_bytes);
+  Task<Status> run_tenant_commit(const TenantCommit& tenant_commit);
 
   DatabaseContext& context_;
   boost::local_shared_ptr<TenantEntry> tenant_entry_;

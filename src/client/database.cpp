@@ -1,6 +1,7 @@
 #include "client/database.h"
 
 #include "client/database_context.h"
+#include "client/tenant_committer.h"
 #include "protocol/tenant_messages.h"
 #include "rpc/tls/tls_context.h"
 #include "runtime/combinators.h"
@@ -69,42 +70,38 @@ Task<Status> Database::delete_tenant(Bytes name) {
 }
 
 Task<Status> Database::change_tenants(TenantChanges changes) {
-  for (const Bytes& name : changes.created_names) {
-    CIRRUS_CO_RETURN_IF_ERROR(check_tenant_name(name));
-  }
   Result<std::vector<TenantId>> deleted_ids = std::move(changes.deleted_ids);
   if (deleted_ids->empty()) {
     deleted_ids = co_await find_tenant_ids(*this, changes.deleted_names, changes.is_strict);
   }
   CIRRUS_CO_RETURN_IF_ERROR(deleted_ids);
 
-  ChangeTenantsRequest request{.request_id = draw_identifier(context_->runtime.get_random()),
-                               .deleted_tenants = *std::move(deleted_ids),
+  ChangeTenantsRequest request{.deleted_tenants = *std::move(deleted_ids),
                                .created_names = std::move(changes.created_names),
                                .is_exclusive = changes.is_strict,
-                               .are_deletions_strict = changes.is_strict};
-  const auto relax_deletions = [&request](ChangeTenantsRequest& copy) {
-    request.are_deletions_strict = copy.are_deletions_strict = false;
+                               .are_deletions_strict = changes.is_strict,
+                               .tenant_reads = std::move(changes.tenant_reads),
+                               .key_reads = std::move(changes.key_reads)};
+  CIRRUS_CO_RETURN_IF_ERROR(validate_tenant_changes(request));
+  const auto prepare = [&request](const ListTenantsReply& listing) {
+    request.removed_tenant_count = listing.removed_tenant_count;
+    return Status();
   };
+  const bool has_reads = !request.tenant_reads.empty() || request.key_reads.has_value();
   while (true) {
-    const Result<ListTenantsReply> listing =
-        co_await context_->distributor.call_until_answered(ListTenantsRequest{.limit = 1});
-    CIRRUS_CO_RETURN_IF_ERROR(listing);
-    request.removed_tenant_count = listing->removed_tenant_count;
-    const Result<rpc::Empty> reply =
-        co_await context_->distributor.call_until_answered(request, relax_deletions);
-    if (reply.has_error(ErrorCode::not_committed)) continue;
+    const Status status = co_await client::commit_tenant_request(*context_, request, {}, prepare);
+    if (status.has_error(ErrorCode::not_committed) && !has_reads) continue;
     for (const Bytes& name : changes.deleted_names) context_->locations.forget_tenant(name);
-    co_return reply.to_status();
+    co_return status;
   }
 }
 
 Task<Status> Database::set_tenant_quota(Bytes name, TenantQuota quota) {
-  return set_quota({std::move(name), std::move(quota)});
+  return set_quota(std::move(name), std::move(quota));
 }
 
 Task<Status> Database::set_default_quota(TenantQuota quota) {
-  return set_quota({.quota = std::move(quota), .is_default = true});
+  return set_quota(std::nullopt, std::move(quota));
 }
 
 Task<Result<TenantQuota>> Database::get_default_quota() {
@@ -127,23 +124,48 @@ Task<Result<std::vector<TenantSize>>> Database::measure_tenants(std::vector<Tena
   co_return sizes;
 }
 
-Task<Status> Database::set_quota(SetTenantQuotaRequest request) {
+Task<Status> Database::set_quota(std::optional<Bytes> name, TenantQuota quota) {
+  const Result<TenantQuota> result =
+      co_await update_quota(std::move(name), [&quota](TenantQuota& current) { current = quota; });
+  co_return result.to_status();
+}
+
+Task<Result<TenantQuota>> Database::update_quota(std::optional<Bytes> name,
+                                                 std::function<void(TenantQuota&)> edit) {
+  SetTenantQuotaRequest request{.name = name.value_or(""), .is_default = !name.has_value()};
+  const auto prepare = [&](const ListTenantsReply& listing) -> Status {
+    if (request.is_default) {
+      request.quota = listing.default_quota;
+    } else if (listing.tenants.empty()) {
+      return make_error(ErrorCode::tenant_not_found, "tenant {} does not exist",
+                        escape_bytes(request.name));
+    } else {
+      request.quota = listing.tenants.front().quota;
+      request.tenant = listing.tenants.front().id;
+    }
+    edit(request.quota);
+    return {};
+  };
+  const KeyRange names = make_single_key_range(request.name);
   while (true) {
-    const Result<ListTenantsReply> listing =
-        co_await context_->distributor.call_until_answered(ListTenantsRequest{.limit = 1});
-    CIRRUS_CO_RETURN_IF_ERROR(listing);
-    request.metadata_version = listing->metadata_version;
-    const Result<rpc::Empty> reply = co_await context_->distributor.call_until_answered(request);
-    if (!reply.has_error(ErrorCode::not_committed)) co_return reply.to_status();
+    const Status status =
+        co_await client::commit_tenant_request(*context_, request, names, prepare);
+    if (status.is_ok()) co_return request.quota;
+    if (!status.has_error(ErrorCode::not_committed)) co_return status.get_error();
   }
 }
 
-Task<Result<std::vector<TenantInfo>>> Database::list_tenants(KeyRange names, uint32_t limit) {
+Task<Result<std::vector<TenantInfo>>> Database::list_tenants(KeyRange names, uint32_t limit,
+                                                             Version read_version) {
+  // No name is longer, so the shortened bounds select the same tenants.
+  for (Bytes* bound : {&names.begin, &names.end}) {
+    bound->resize(std::min(bound->size(), kMaxTenantNameBytes + 1));
+  }
   std::vector<TenantInfo> tenants;
   while (!names.is_empty() && (limit == 0 || tenants.size() < limit)) {
     const uint32_t remaining_count = limit == 0 ? 0 : limit - tenants.size();
     Result<ListTenantsReply> reply = co_await context_->distributor.call_until_answered(
-        ListTenantsRequest{names, remaining_count});
+        ListTenantsRequest{names, remaining_count, read_version});
     CIRRUS_CO_RETURN_IF_ERROR(reply);
     std::ranges::move(reply->tenants, std::back_inserter(tenants));
     if (!reply->has_more || tenants.empty()) break;

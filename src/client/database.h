@@ -1,7 +1,9 @@
 #pragma once
 
 #include <boost/smart_ptr/local_shared_ptr.hpp>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "client/options.h"
@@ -38,7 +40,13 @@ struct TenantChanges {
   bool is_strict = true;
   // If not empty, the ids of `deleted_names`. A newer tenant with such a name is then not deleted.
   std::vector<TenantId> deleted_ids;
+  // The changes fail with not_committed unless these reads are true when they apply.
+  std::vector<TenantRead> tenant_reads;
+  std::optional<KeyReads> key_reads;
 };
+
+// Applies the tenant changes of a transaction that has read `key_reads`.
+using TenantCommit = std::function<Task<Status>(std::optional<KeyReads> key_reads)>;
 
 // One client's connections and caches, shared by all of its transactions. Use it on the event
 // loop of `runtime` only. It must outlive its transactions, watches and tasks.
@@ -64,7 +72,8 @@ class Database {
   // Reflects every tenant change acknowledged before the call. Fails with tenant_not_found.
   Task<Result<TenantId>> find_tenant_id(Bytes name);
 
-  // Lost replies are retried safely. Deletion fails with tenant_not_empty if a key remains.
+  // Each change of tenants or quotas applies at most once, with the errors of
+  // Transaction::commit(). Deletion fails with tenant_not_empty if a key remains.
   Task<Status> create_tenant(Bytes name);
   Task<Status> delete_tenant(Bytes name);
   Task<Status> change_tenants(TenantChanges changes);
@@ -74,12 +83,18 @@ class Database {
   Task<Result<TenantQuota>> get_default_quota();
   Task<Status> set_default_quota(TenantQuota quota);
 
+  // Atomically edits the quota of tenant `name`, or else the default quota, and returns the result.
+  // `edit` may run several times.
+  Task<Result<TenantQuota>> update_quota(std::optional<Bytes> name,
+                                         std::function<void(TenantQuota&)> edit);
+
   // Omits a tenant that does not exist, or that has a shard of which no replica answers.
   Task<Result<std::vector<TenantSize>>> measure_tenants(std::vector<TenantId> tenants);
 
-  // Returns the tenants in name order. A `limit` of 0 means all of them.
+  // Returns the tenants in name order. A `limit` of 0 means all of them. With a `read_version`,
+  // only their names and ids are valid.
   Task<Result<std::vector<TenantInfo>>> list_tenants(KeyRange names = {"", "\xff"},
-                                                     uint32_t limit = 0);
+                                                     uint32_t limit = 0, Version read_version = 0);
 
   // Changes affect the transactions that are created or reset afterwards.
   DatabaseOptions& get_options();
@@ -89,7 +104,7 @@ class Database {
  private:
   friend class Transaction;
 
-  Task<Status> set_quota(SetTenantQuotaRequest request);
+  Task<Status> set_quota(std::optional<Bytes> name, TenantQuota quota);
 
   std::unique_ptr<client::DatabaseContext> context_;
 };

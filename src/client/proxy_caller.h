@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <span>
 
 #include "client/view_follower.h"
@@ -9,6 +8,12 @@
 #include "runtime/combinators.h"
 
 namespace cirrus::client {
+
+// Whether the error is permanent, or calls for a retry of the caller's whole transaction.
+inline bool is_final_error(const Error& error) {
+  return error.get_class() == ErrorClass::permanent || error.code == ErrorCode::not_committed ||
+         error.code == ErrorCode::transaction_too_old || error.code == ErrorCode::future_version;
+}
 
 // Sends requests to the instances of one role in the view: read_version_proxy, commit_proxy or
 // distributor.
@@ -59,11 +64,9 @@ class ProxyCaller {
     co_return reply;
   }
 
-  // Repeats an idempotent request until it succeeds, fails permanently or is not_committed.
-  // `prepare_resend`, if given, changes the request after each transmission without such an answer.
+  // Repeats an idempotent request until it succeeds or has a final error.
   template <typename Request>
-  Task<Result<typename Request::Reply>> call_until_answered(
-      Request request, std::function<void(std::type_identity_t<Request>&)> prepare_resend = {}) {
+  Task<Result<typename Request::Reply>> call_until_answered(Request request) {
     for (uint32_t failure_count = 0;; ++failure_count) {
       if (follower_.get_view() == nullptr) {
         const Status status = co_await follower_.wait_for_view();
@@ -71,11 +74,7 @@ class ProxyCaller {
       }
       if (const std::optional<size_t> index = choose_instance()) {
         auto reply = co_await call_instance(*index, request);
-        if (reply.is_ok() || reply.has_error(ErrorCode::not_committed) ||
-            reply.get_error().get_class() == ErrorClass::permanent) {
-          co_return reply;
-        }
-        if (prepare_resend) prepare_resend(request);
+        if (reply.is_ok() || is_final_error(reply.get_error())) co_return reply;
       }
       co_await follower_.back_off(failure_count);
       CIRRUS_CO_RETURN_IF_ERROR(follower_.check_cluster());

@@ -33,6 +33,16 @@ Task<Status> run_to_completion(Task<> task) {
   co_return Status();
 }
 
+Task<Result<std::vector<TenantInfo>>> read_tenant_map(Database& database, Attempt& attempt,
+                                                      KeyRange names, Isolation isolation) {
+  const Result<Version> version = co_await attempt.obtain_read_version();
+  CIRRUS_CO_RETURN_IF_ERROR(version);
+  if (isolation == Isolation::serializable) {
+    attempt.get_writes().get_request().tenant_map_read_version = *version;
+  }
+  co_return co_await database.list_tenants(std::move(names), 0, *version);
+}
+
 Task<Status> sleep_before_retry(Duration delay) {
   if (delay > Duration::zero()) co_await sleep_for(delay);
   co_return Status();
@@ -50,7 +60,8 @@ Transaction::Transaction(Database& database)
     : Transaction(database, database.get_default_tenant()) {}
 
 Transaction::Transaction(Database& database, Tenant tenant)
-    : context_(*database.context_),
+    : database_(database),
+      context_(*database.context_),
       tenant_(std::move(tenant)),
       options_(context_.options.transaction),
       start_time_(context_.runtime.get_time()),
@@ -209,6 +220,14 @@ Task<Result<std::vector<Address>>> Transaction::get_addresses(Bytes key) {
       [key = std::move(key)](Attempt& attempt) { return client::find_addresses(attempt, key); });
 }
 
+Task<Result<std::vector<TenantInfo>>> Transaction::list_tenants(KeyRange names,
+                                                                Isolation isolation) {
+  return run_read<std::vector<TenantInfo>>(
+      Status(), [this, names = std::move(names), isolation](Attempt& attempt) mutable {
+        return read_tenant_map(database_, attempt, std::move(names), isolation);
+      });
+}
+
 void Transaction::add_mutation(const MutationView& mutation) {
   if (check_usable().is_ok()) attempt_->add_mutation(mutation);
 }
@@ -220,6 +239,7 @@ void Transaction::set(BytesView key, BytesView value) {
 void Transaction::clear(BytesView key) { add_mutation({MutationType::clear, key, {}}); }
 
 void Transaction::clear_range(BytesView begin, BytesView end) {
+  if (!check_usable().is_ok()) return;
   if (begin > end) return attempt_->record_write_failure(check_ordered_range(begin, end));
   add_mutation({MutationType::clear_range, begin, end});
 }
@@ -229,6 +249,7 @@ void Transaction::apply_atomic(MutationType type, BytesView key, BytesView opera
       type == MutationType::set_versionstamped_value) {
     return add_mutation({type, key, operand});
   }
+  if (!check_usable().is_ok()) return;
   attempt_->record_write_failure(make_error(ErrorCode::invalid_mutation_type,
                                             "mutation type {} is not an atomic operation",
                                             static_cast<int>(type)));
@@ -288,27 +309,18 @@ bool Transaction::try_commit_locally() {
   return true;
 }
 
-Task<Status> Transaction::commit() {
-  if (try_commit_locally()) co_return Status();
+Task<Status> Transaction::commit(TenantCommit tenant_commit) {
+  if (!tenant_commit && try_commit_locally()) co_return Status();
   const boost::intrusive_ptr<Attempt> attempt = attempt_;
   CIRRUS_CO_RETURN_IF_ERROR(check_committable());
   auto cancellation = cancel_on_destruction(*attempt);
   attempt->get_writes().get_request().transaction_id = identity_.transaction_id;
   attempt->get_writes().get_request().conflict_count = identity_.conflict_count;
   const Status status = co_await attempt->run_interruptibly(
-      attempt->commit(options_.size_limit_bytes, draw_conflict_delay()), get_remaining_time());
+      attempt->commit(options_.size_limit_bytes, draw_conflict_delay(), std::move(tenant_commit)),
+      get_remaining_time());
   std::move(cancellation).Cancel();
   co_return attempt->is_committed() ? Status() : status;
-}
-
-Task<Status> Transaction::run_commit_step(Task<Status> step) {
-  const boost::intrusive_ptr<Attempt> attempt = attempt_;
-  CIRRUS_CO_RETURN_IF_ERROR(check_committable());
-  auto cancellation = cancel_on_destruction(*attempt);
-  const Status status = co_await attempt->run_interruptibly(std::move(step), get_remaining_time());
-  std::move(cancellation).Cancel();
-  if (!status.is_ok() && !attempt->is_commit_started()) attempt->finish_commit(status);
-  co_return status;
 }
 
 std::optional<CommitPosition> Transaction::get_commit_position() const {

@@ -76,6 +76,12 @@ class Transaction {
   // Returns the addresses of the storage nodes that hold `key`.
   Task<Result<std::vector<Address>>> get_addresses(Bytes key);
 
+  // Returns the names and ids of the tenants in `names` at the read version. Unless it is a
+  // snapshot read, the commit of any keys conflicts with each later creation or deletion of a
+  // tenant.
+  Task<Result<std::vector<TenantInfo>>> list_tenants(KeyRange names,
+                                                     Isolation isolation = Isolation::serializable);
+
   void set(BytesView key, BytesView value);
   void clear(BytesView key);
   void clear_range(BytesView begin, BytesView end);
@@ -89,6 +95,10 @@ class Transaction {
   // As with a read, keys that the transaction has already set or cleared are left out.
   Status add_read_conflict_range(BytesView begin, BytesView end);
   Status add_write_conflict_range(BytesView begin, BytesView end);
+
+  // Fails if the attempt accepts no more reads or writes, and then interrupts a running commit if
+  // that is protected.
+  Status check_usable();
 
   // Makes every later read and the commit fail with `error`, as an invalid write does.
   void fail_attempt(Error error);
@@ -104,10 +114,9 @@ class Transaction {
   // commit_unknown_result_fatal (the outcome is past its retention), commit_outcome_denied,
   // transaction_timed_out, transaction_cancelled and used_during_commit. The same holds if the Task
   // is destroyed while it runs, which cancels the transaction.
-  Task<Status> commit();
-
-  // Runs a part of the commit that precedes commit(). Its failure or cancellation is the commit's.
-  Task<Status> run_commit_step(Task<Status> step);
+  //
+  // With `tenant_commit`, the transaction changes tenants, and must not write keys.
+  Task<Status> commit(TenantCommit tenant_commit = {});
 
   // If the transaction is read-only and nothing has failed or is running, returns the time until
   // which its commit is certain to succeed.
@@ -137,8 +146,6 @@ class Transaction {
   void reset();
 
  private:
-  // As Attempt::check_usable(), but also interrupts a running commit if that is protected.
-  Status check_usable();
   // As check_usable(), but a failure also ends the futures that wait for the commit.
   Status check_committable();
   void add_mutation(const MutationView& mutation);
@@ -157,6 +164,7 @@ class Transaction {
   template <typename Value, typename Start>
   Task<Result<Value>> run_read(Status argument_status, Start start_read);
 
+  Database& database_;
   client::DatabaseContext& context_;
   Tenant tenant_;
   TransactionOptions options_;

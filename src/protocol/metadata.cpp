@@ -22,6 +22,7 @@ class Metadata::Update {
   void operator()(const PutTenant& change) {
     const TenantInfo& tenant = change.tenant;
     if (!metadata_.put_tenant(tenant)) return;
+    metadata_.tenant_map_history_.record_change(commit_version_, tenant.name, std::nullopt);
     // A salvage restores tenants whose numbers were skipped.
     const uint64_t next_number =
         std::max(metadata_.next_tenant_number_, get_tenant_number(tenant.id) + 1);
@@ -34,6 +35,7 @@ class Metadata::Update {
   void operator()(const RemoveTenant& change) {
     const TenantInfo* tenant = metadata_.find_tenant(change.tenant);
     CIRRUS_ASSERT(tenant != nullptr, "tenant {:x} is removed twice", change.tenant);
+    metadata_.tenant_map_history_.record_change(commit_version_, tenant->name, tenant->id);
     metadata_.tenant_names_.erase(tenant->name);
     metadata_.restricted_tenants_.erase(tenant->name);
     metadata_.tenants_.erase(change.tenant);
@@ -151,6 +153,7 @@ void Metadata::apply(const MetadataDelta& delta, Version commit_version,
   Update update(*this, commit_version, controls);
   for (const MetadataChange& change : delta.changes) std::visit(update, change);
   update.add_tenant_controls();
+  request_outcomes_.get_mutable().record_delta(delta.request_outcome);
   ++version_;
 }
 

@@ -11,6 +11,8 @@
 #include "base/serialization.h"
 #include "protocol/history.h"
 #include "protocol/key_space.h"
+#include "protocol/request_outcomes.h"
+#include "protocol/tenant_map_history.h"
 
 namespace cirrus {
 
@@ -199,7 +201,8 @@ using MetadataChange = std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam
 struct MetadataDelta {
   MetadataVersion base_version = 0;
   std::vector<MetadataChange> changes;
-  CIRRUS_STORED_FIELDS((1, base_version), (2, changes));
+  std::optional<RequestOutcome> request_outcome;
+  CIRRUS_STORED_FIELDS((1, base_version), (2, changes), (3, request_outcome));
 };
 
 // The tenants, the teams and the shard map at one metadata version. A copy shares the tenants and
@@ -227,6 +230,8 @@ class Metadata {
   // Those that are locked or over their storage quota.
   const PagedMap<TenantId>& get_restricted_tenants() const { return restricted_tenants_; }
   const TenantQuota& get_default_quota() const { return default_quota_; }
+  const TenantMapHistory& get_tenant_map_history() const { return tenant_map_history_; }
+  const RequestOutcomes& get_request_outcomes() const { return *request_outcomes_; }
   const std::map<TeamId, Team>& get_teams() const { return teams_; }
 
   // Covers all absolute keys. Every owner is kNoTeam until the first teams exist.
@@ -265,6 +270,8 @@ class Metadata {
   PagedHashMap<TenantInfo> tenants_;
   PagedMap<TenantId> tenant_names_;
   PagedMap<TenantId> restricted_tenants_;
+  TenantMapHistory tenant_map_history_{0};
+  CopyOnWrite<RequestOutcomes> request_outcomes_;
   std::map<TeamId, Team> teams_;
   RangeMap<Shard> shards_{kAbsoluteKeyEnd};
   UnknownFields unknown_fields_;

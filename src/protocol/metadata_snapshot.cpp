@@ -18,6 +18,7 @@ SnapshotPart SnapshotSplitter::take_part(Version version, size_t max_bytes) {
     part.salvage_version = metadata_.salvage_version_;
     part.abandoned_teams = metadata_.abandoned_teams_;
     part.default_quota = metadata_.default_quota_;
+    part.request_outcomes = *metadata_.request_outcomes_;
     part.unknown_fields = metadata_.unknown_fields_;
     for (const auto& [id, team] : metadata_.teams_) part.teams.push_back(team);
   }
@@ -47,6 +48,12 @@ Result<std::optional<Snapshot>> SnapshotAssembler::add_entry(Version version, By
     metadata.salvage_version_ = part->salvage_version;
     metadata.abandoned_teams_ = part->abandoned_teams;
     metadata.default_quota_ = part->default_quota;
+    metadata.tenant_map_history_ = TenantMapHistory(version);
+    RequestOutcomes& outcomes = metadata.request_outcomes_.get_mutable();
+    outcomes = part->request_outcomes;
+    // A writer that does not know the field omits it, or repeats that of an earlier snapshot.
+    if (outcomes.end_version != part->version) outcomes.begin_version = part->version;
+    outcomes.end_version = part->version;
     metadata.unknown_fields_ = part->unknown_fields;
     for (const Team& team : part->teams) metadata.teams_.emplace(team.id, team);
   } else if (part->previous_part_version != previous_part_version_) {

@@ -33,10 +33,11 @@ struct SnapshotPart {
   // The commit version of the preceding part, or 0 in the first part.
   Version previous_part_version = 0;
   bool is_last = true;
+  RequestOutcomes request_outcomes;
   CIRRUS_STORED_FIELDS((1, version), (2, next_tenant_number), (3, next_team_id), (4, tenants),
                        (5, teams), (6, shards), (7, skipped_tenant_count), (8, salvage_version),
                        (9, abandoned_teams), (14, default_quota), (10, previous_part_version),
-                       (11, is_last));
+                       (11, is_last), (20, request_outcomes));
 };
 
 class SnapshotSplitter {

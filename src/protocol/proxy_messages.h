@@ -107,9 +107,11 @@ struct CommitRequest {
   uint64_t transaction_id = 0;
   uint32_t conflict_count = 0;
   bool accepts_early_conflict = false;
+  // If set, the commit conflicts with each creation or deletion of a tenant after this version.
+  std::optional<Version> tenant_map_read_version;
   CIRRUS_FIELDS((1, tenant), (2, id), (3, read_version), (4, expiry_version), (5, read_ranges),
                 (6, mutations), (7, do_mutations_conflict), (8, write_ranges), (9, transaction_id),
-                (10, conflict_count), (11, accepts_early_conflict));
+                (10, conflict_count), (11, accepts_early_conflict), (12, tenant_map_read_version));
 };
 
 // Waits for the version of an early conflict. The reply is a committed version, but not a read

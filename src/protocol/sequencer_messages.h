@@ -2,7 +2,7 @@
 
 // Messages to the sequencer, except those of the commit proxies.
 
-#include "protocol/metadata.h"
+#include "protocol/tenant_messages.h"
 
 namespace cirrus {
 
@@ -28,7 +28,11 @@ struct ProposeDeltaRequest {
   using Reply = ProposeDeltaReply;
 
   MetadataDelta delta;
-  CIRRUS_FIELDS((1, delta));
+  // Unless it is 0, the delta fails with commit_expired as a CommitRequest does.
+  Version expiry_version = 0;
+  // Checked as those of a commit at the delta's version. Requires: `expiry_version` is set.
+  std::optional<KeyReads> key_reads;
+  CIRRUS_FIELDS((1, delta), (2, expiry_version), (3, key_reads));
 };
 
 struct CommittedVersionReply {

@@ -1,9 +1,15 @@
 #pragma once
 
 // Tenant management requests to the distributor.
+//
+// A change applies at most once: its sender lists the tenants, and then transmits it once to the
+// same distributor, with a new `request_id`, the listing's `metadata_version`, and an
+// `expiry_version` after which it cannot commit. After an error of class unknown_outcome it sends
+// CancelTenantChangeRequest. After any other error the change never applies.
 
 #include <vector>
 
+#include "base/packed_list.h"
 #include "protocol/metadata.h"
 
 namespace cirrus {
@@ -14,8 +20,10 @@ struct ListTenantsReply {
   uint64_t removed_tenant_count = 0;
   MetadataVersion metadata_version = 0;
   TenantQuota default_quota;
+  // A fresh read version, or 0 if the distributor neither enforces expiries nor records outcomes.
+  Version committed_version = 0;
   CIRRUS_FIELDS((1, tenants), (2, has_more), (3, removed_tenant_count), (4, metadata_version),
-                (5, default_quota));
+                (5, default_quota), (6, committed_version));
 };
 
 // Reflects every tenant change acknowledged before the request.
@@ -25,15 +33,33 @@ struct ListTenantsRequest {
 
   KeyRange names;
   uint32_t limit = 0;  // 0 means the server's limit.
-  CIRRUS_FIELDS((1, names), (2, limit));
+  // Unless it is 0, the names and ids are those at this version. The request may then fail with
+  // transaction_too_old or future_version.
+  Version read_version = 0;
+  CIRRUS_FIELDS((1, names), (2, limit), (3, read_version));
 };
 
-// Deletes and creates tenants atomically. After an unknown outcome, send the same request again.
+// The ids of the tenants with `names`, in name order, as a transaction has read them.
+struct TenantRead {
+  KeyRange names;
+  std::vector<TenantId> ids;
+  CIRRUS_FIELDS((1, names), (2, ids));
+};
+
+// The read conflict ranges of a transaction on ordinary keys.
+struct KeyReads {
+  TenantId tenant = 0;
+  Version read_version = 0;
+  KeyRangeList ranges;
+  CIRRUS_FIELDS((1, tenant), (2, read_version), (3, ranges));
+};
+
+// Deletes and creates tenants atomically.
 //
 // Fails with tenant_not_empty; with tenant_already_exists if `is_exclusive` and a name was created
-// by another request; and with not_committed if the request would create a tenant and some tenant
-// has been removed since the caller read `removed_tenant_count`. That last check keeps a delayed
-// duplicate from creating a deleted tenant again. Deleting an absent id succeeds.
+// by another request; and with not_committed if a read is no longer true. Without an expiry, a
+// creation is also not_committed if some tenant has been removed since the caller read
+// `removed_tenant_count`, so that a delayed duplicate cannot create a deleted tenant again.
 struct ChangeTenantsRequest {
   static constexpr rpc::MessageSpec kSpec{"distributor.change_tenants", rpc::Access::administrator};
   using Reply = rpc::Empty;
@@ -43,15 +69,21 @@ struct ChangeTenantsRequest {
   std::vector<TenantId> deleted_tenants;
   std::vector<Bytes> created_names;
   bool is_exclusive = true;
-  // If true, an absent id fails with tenant_not_found. Clear it before sending the request again,
-  // because the first transmission may have deleted the tenant.
-  bool are_deletions_strict = false;
+  bool are_deletions_strict = false;  // If true, an absent id fails with tenant_not_found.
+  MetadataVersion metadata_version = 0;
+  Version expiry_version = 0;
+  std::vector<TenantRead> tenant_reads;
+  std::optional<KeyReads> key_reads;
   CIRRUS_FIELDS((1, request_id), (2, removed_tenant_count), (3, deleted_tenants),
-                (4, created_names), (5, is_exclusive), (6, are_deletions_strict));
+                (4, created_names), (5, is_exclusive), (6, are_deletions_strict),
+                (7, metadata_version), (8, expiry_version), (9, tenant_reads), (10, key_reads));
 };
 
-// Fails with not_committed if some quota may have changed since the caller read `metadata_version`.
-// That keeps a delayed duplicate from undoing a later request.
+// Checks the names, the key ranges and the size limits.
+Status validate_tenant_changes(const ChangeTenantsRequest& request);
+
+// Fails with not_committed if some quota may have changed since the caller read `metadata_version`,
+// or if the name no longer has the id `tenant`.
 struct SetTenantQuotaRequest {
   static constexpr rpc::MessageSpec kSpec{"distributor.set_tenant_quota",
                                           rpc::Access::administrator};
@@ -61,7 +93,24 @@ struct SetTenantQuotaRequest {
   TenantQuota quota;
   MetadataVersion metadata_version = 0;
   bool is_default = false;  // Sets the quota of future tenants, and ignores `name`.
-  CIRRUS_FIELDS((1, name), (2, quota), (3, metadata_version), (4, is_default));
+  uint64_t request_id = 0;
+  Version expiry_version = 0;
+  std::optional<TenantId> tenant;
+  CIRRUS_FIELDS((1, name), (2, quota), (3, metadata_version), (4, is_default), (5, request_id),
+                (6, expiry_version), (7, tenant));
+};
+
+// Cancels a change of tenants or of a quota unless it has applied, and returns its final outcome.
+// Fails with commit_unknown_result_fatal if that is no longer recorded.
+struct CancelTenantChangeRequest {
+  static constexpr rpc::MessageSpec kSpec{"distributor.cancel_tenant_change",
+                                          rpc::Access::administrator};
+  using Reply = RequestOutcome;
+
+  // Both are those of the change.
+  uint64_t request_id = 0;
+  MetadataVersion metadata_version = 0;
+  CIRRUS_FIELDS((1, request_id), (2, metadata_version));
 };
 
 // An estimate of the keys and values of one replica, before compression.

@@ -70,29 +70,33 @@ Error make_no_module_error(ErrorCode code, BytesView key) {
 
 }  // namespace
 
-Task<Result<std::optional<Bytes>>> SpecialKeys::get(DatabaseHandle& database, BytesView key,
+Task<Result<std::optional<Bytes>>> SpecialKeys::get(DatabaseHandle& database,
+                                                    Transaction& transaction, BytesView key,
                                                     Isolation isolation) {
   const bool is_tenant_key = key.starts_with(kTenantMapPrefix);
-  return read_key(is_tenant_key ? copy_for_read(isolation) : SpecialKeys(), database, Bytes(key));
+  return read_key(is_tenant_key ? copy_for_read(isolation) : SpecialKeys(), database, transaction,
+                  Bytes(key));
 }
 
-Task<Result<RangeResult>> SpecialKeys::get_range(Database& database, SelectedRange range) {
+Task<Result<RangeResult>> SpecialKeys::get_range(Transaction& transaction, SelectedRange range) {
   SpecialKeys copy = copy_for_read(range.options.isolation);
-  return read_range(std::move(copy), database, std::move(range));
+  return read_range(std::move(copy), transaction, std::move(range));
 }
 
 SpecialKeys SpecialKeys::copy_for_read(Isolation isolation) {
   if (reads_ == nullptr && isolation == Isolation::serializable) {
     reads_ = std::make_shared<std::vector<TenantRead>>();
   }
+  expected_existence_.clear();
   SpecialKeys copy = *this;
   if (isolation == Isolation::snapshot) copy.reads_ = nullptr;
   return copy;
 }
 
-Task<Result<std::vector<TenantInfo>>> SpecialKeys::list_tenants(Database& database,
+Task<Result<std::vector<TenantInfo>>> SpecialKeys::list_tenants(Transaction& transaction,
                                                                 KeyRange names) const {
-  Result<std::vector<TenantInfo>> tenants = co_await database.list_tenants(names);
+  Result<std::vector<TenantInfo>> tenants = co_await transaction.list_tenants(
+      names, reads_ == nullptr ? Isolation::snapshot : Isolation::serializable);
   if (tenants.is_ok() && reads_ != nullptr && !names.is_empty()) {
     TenantRead& read = reads_->emplace_back(std::move(names));
     for (const TenantInfo& tenant : *tenants) read.ids.push_back(tenant.id);
@@ -100,8 +104,20 @@ Task<Result<std::vector<TenantInfo>>> SpecialKeys::list_tenants(Database& databa
   co_return tenants;
 }
 
-Task<Status> SpecialKeys::commit(Database& database) const {
-  return change_tenants(*this, database);
+TenantCommit SpecialKeys::make_commit(Database& database) const {
+  return std::bind_front(&SpecialKeys::change_tenants, *this, std::ref(database));
+}
+
+SpecialKeys SpecialKeys::prepare_retry(bool has_conflicted) const {
+  SpecialKeys next;
+  next.expected_existence_ = expected_existence_;
+  if (!has_conflicted || reads_ == nullptr) return next;
+  for (const auto& [names, ids] : *reads_) {
+    if (names == make_single_key_range(names.begin)) {
+      next.expected_existence_[names.begin] = !ids.empty();
+    }
+  }
+  return next;
 }
 
 Status SpecialKeys::add_mutation(const MutationView& mutation) {
@@ -131,7 +147,7 @@ bool SpecialKeys::is_deleted(BytesView name) const {
 }
 
 Task<Result<std::optional<Bytes>>> SpecialKeys::read_key(SpecialKeys keys, DatabaseHandle& database,
-                                                         Bytes key) {
+                                                         Transaction& transaction, Bytes key) {
   if (key == "\xff\xff/connection_string") co_return database.cluster_file.to_string();
   if (key == "\xff\xff/cluster_file_path") co_return database.cluster_file_path;
   if (!key.starts_with(kTenantMapPrefix)) {
@@ -141,19 +157,19 @@ Task<Result<std::optional<Bytes>>> SpecialKeys::read_key(SpecialKeys keys, Datab
   if (keys.created_names_.contains(name)) co_return Bytes();
   if (keys.is_deleted(name)) co_return std::nullopt;
   const Result<std::vector<TenantInfo>> tenants =
-      co_await keys.list_tenants(*database.database, make_single_key_range(name));
+      co_await keys.list_tenants(transaction, make_single_key_range(name));
   CIRRUS_CO_RETURN_IF_ERROR(tenants);
   if (tenants->empty()) co_return std::nullopt;
   co_return describe_tenant(tenants->front());
 }
 
-Task<Result<RangeResult>> SpecialKeys::read_range(SpecialKeys keys, Database& database,
+Task<Result<RangeResult>> SpecialKeys::read_range(SpecialKeys keys, Transaction& transaction,
                                                   SelectedRange range) {
   if (range.begin.key > kTenantMapEnd || range.end.key < kTenantMapPrefix) {
     co_return make_no_module_error(ErrorCode::special_keys_no_module_found, range.begin.key);
   }
   const Result<std::vector<TenantInfo>> tenants =
-      co_await keys.list_tenants(database, get_suffix_range(range, kTenantMapPrefix));
+      co_await keys.list_tenants(transaction, get_suffix_range(range, kTenantMapPrefix));
   CIRRUS_CO_RETURN_IF_ERROR(tenants);
   Rows rows;
   for (const Bytes& name : keys.created_names_) rows[concatenate(kTenantMapPrefix, name)];
@@ -172,29 +188,48 @@ KeyRange SpecialKeys::get_checked_names() const {
   };
   const KeyRangeList cleared_ranges = cleared_names_.to_list();
   for (const KeyRangeView& range : cleared_ranges) include_range(range.begin, range.end);
+  if (reads_ == nullptr && expected_existence_.empty()) return names;
+  for (const Bytes& name : created_names_) include_range(name, get_key_after(name));
   if (reads_ == nullptr) return names;
   for (const TenantRead& read : *reads_) include_range(read.names.begin, read.names.end);
-  for (const Bytes& name : created_names_) include_range(name, get_key_after(name));
   return names;
 }
 
 Result<TenantChanges> SpecialKeys::plan_changes(const std::vector<TenantInfo>& tenants) const {
-  const auto find_tenant = [&tenants](const Bytes& name) {
-    return std::ranges::lower_bound(tenants, name, {}, &TenantInfo::name);
-  };
-  if (reads_ != nullptr) {
-    for (const auto& [names, ids] : *reads_) {
-      const std::ranges::subrange current(find_tenant(names.begin), find_tenant(names.end));
-      if (std::ranges::equal(current, ids, {}, &TenantInfo::id)) continue;
-      return make_error(ErrorCode::not_committed, "the tenants in [{}, {}) changed after the read",
-                        escape_bytes(names.begin), escape_bytes(names.end));
+  const auto select_tenants = [&tenants](KeyRange names) {
+    TenantRead read{std::move(names)};
+    auto tenant = std::ranges::lower_bound(tenants, read.names.begin, {}, &TenantInfo::name);
+    for (; tenant != tenants.end() && tenant->name < read.names.end; ++tenant) {
+      read.ids.push_back(tenant->id);
     }
+    return read;
+  };
+  for (const auto& [name, is_expected] : expected_existence_) {
+    const bool is_present = std::ranges::binary_search(tenants, name, {}, &TenantInfo::name);
+    if (is_present == is_expected) continue;
+    if (is_present && created_names_.contains(name)) {
+      return Error{ErrorCode::tenant_already_exists, {}};
+    }
+    if (!is_present && is_deleted(name)) return Error{ErrorCode::tenant_not_found, {}};
   }
-  // After a read, the distributor refuses a name that has been created since the listing.
-  TenantChanges changes{.is_strict = reads_ != nullptr};
+
+  // The distributor checks each part of the listing on which the changes depend.
+  TenantChanges changes{.is_strict = reads_ != nullptr || !expected_existence_.empty()};
+  if (reads_ != nullptr) changes.tenant_reads = *reads_;
+  for (const auto& [names, ids] : changes.tenant_reads) {
+    if (select_tenants(names).ids != ids) return Error{ErrorCode::not_committed, {}};
+  }
+  const KeyRangeList cleared_ranges = cleared_names_.to_list();
+  for (const KeyRangeView& range : cleared_ranges) {
+    changes.tenant_reads.push_back(select_tenants({Bytes(range.begin), Bytes(range.end)}));
+  }
   for (const Bytes& name : created_names_) {
-    const auto tenant = find_tenant(name);
-    if (tenant == tenants.end() || tenant->name != name) changes.created_names.push_back(name);
+    TenantRead read = select_tenants(make_single_key_range(name));
+    if (read.ids.empty()) {
+      changes.created_names.push_back(name);
+    } else {
+      changes.tenant_reads.push_back(std::move(read));
+    }
   }
   for (const TenantInfo& tenant : tenants) {
     if (!is_deleted(tenant.name)) continue;
@@ -204,18 +239,25 @@ Result<TenantChanges> SpecialKeys::plan_changes(const std::vector<TenantInfo>& t
   return changes;
 }
 
-Task<Status> SpecialKeys::change_tenants(SpecialKeys keys, Database& database) {
-  const Result<std::vector<TenantInfo>> tenants =
-      co_await database.list_tenants(keys.get_checked_names());
-  CIRRUS_CO_RETURN_IF_ERROR(tenants);
-  Result<TenantChanges> changes = keys.plan_changes(*tenants);
-  CIRRUS_CO_RETURN_IF_ERROR(changes);
-  const Status status = co_await database.change_tenants(*std::move(changes));
-  if (status.has_error(ErrorCode::tenant_already_exists) ||
-      status.has_error(ErrorCode::tenant_not_found)) {
-    co_return Error{ErrorCode::not_committed, status.get_error().message};
+Task<Status> SpecialKeys::change_tenants(Database& database,
+                                         std::optional<KeyReads> key_reads) const {
+  while (true) {
+    const Result<std::vector<TenantInfo>> tenants =
+        co_await database.list_tenants(get_checked_names());
+    CIRRUS_CO_RETURN_IF_ERROR(tenants);
+    Result<TenantChanges> changes = plan_changes(*tenants);
+    CIRRUS_CO_RETURN_IF_ERROR(changes);
+    changes->key_reads = key_reads;
+    const Status status = co_await database.change_tenants(*std::move(changes));
+    const bool has_conflicted = status.has_error(ErrorCode::not_committed) ||
+                                status.has_error(ErrorCode::tenant_already_exists) ||
+                                status.has_error(ErrorCode::tenant_not_found);
+    if (!has_conflicted) co_return status;
+    // Otherwise the next listing shows whether the conflict is on one of the transaction's reads.
+    if (key_reads.has_value()) {
+      co_return Error{ErrorCode::not_committed, status.get_error().message};
+    }
   }
-  co_return status;
 }
 
 bool is_shard_boundary_range(const SelectedRange& range) {

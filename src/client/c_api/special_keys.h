@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "client/c_api/database_handle.h"
@@ -30,23 +31,27 @@ class SpecialKeys {
   void enable_writes() { are_writes_enabled_ = true; }
   bool has_writes() const { return !created_names_.empty() || !cleared_names_.is_empty(); }
 
-  Task<Result<std::optional<Bytes>>> get(DatabaseHandle& database, BytesView key,
-                                         Isolation isolation);
-  Task<Result<RangeResult>> get_range(Database& database, SelectedRange range);
+  Task<Result<std::optional<Bytes>>> get(DatabaseHandle& database, Transaction& transaction,
+                                         BytesView key, Isolation isolation);
+  Task<Result<RangeResult>> get_range(Transaction& transaction, SelectedRange range);
   Status add_mutation(const MutationView& mutation);
 
-  // Fails with not_committed if a serializable read of the tenant map is no longer true.
-  Task<Status> commit(Database& database) const;
+  // The commit fails with not_committed if a serializable read is no longer true.
+  TenantCommit make_commit(Database& database) const;
+
+  // Returns the state for the next attempt.
+  //
+  // The bindings' create_tenant and delete_tenant check the name's existence in their first attempt
+  // only, because FoundationDB may have applied a failed commit. A conflicting commit has not
+  // applied here. If its retry writes such a name without reading the map again, the commit
+  // therefore repeats the check, and fails with tenant_already_exists or tenant_not_found.
+  SpecialKeys prepare_retry(bool has_conflicted) const;
 
  private:
-  struct TenantRead {
-    KeyRange names;
-    std::vector<TenantId> ids;
-  };
-
   // Returns a copy that records its reads in this object, unless they are snapshot reads.
   SpecialKeys copy_for_read(Isolation isolation);
-  Task<Result<std::vector<TenantInfo>>> list_tenants(Database& database, KeyRange names) const;
+  Task<Result<std::vector<TenantInfo>>> list_tenants(Transaction& transaction,
+                                                     KeyRange names) const;
 
   // Returns a range of all the names on which the commit depends. It is empty for blind creations.
   KeyRange get_checked_names() const;
@@ -55,10 +60,10 @@ class SpecialKeys {
   Result<TenantChanges> plan_changes(const std::vector<TenantInfo>& tenants) const;
 
   static Task<Result<std::optional<Bytes>>> read_key(SpecialKeys keys, DatabaseHandle& database,
-                                                     Bytes key);
-  static Task<Result<RangeResult>> read_range(SpecialKeys keys, Database& database,
+                                                     Transaction& transaction, Bytes key);
+  static Task<Result<RangeResult>> read_range(SpecialKeys keys, Transaction& transaction,
                                               SelectedRange range);
-  static Task<Status> change_tenants(SpecialKeys keys, Database& database);
+  Task<Status> change_tenants(Database& database, std::optional<KeyReads> key_reads) const;
   bool is_deleted(BytesView name) const;
 
   bool are_writes_enabled_ = false;
@@ -67,6 +72,8 @@ class SpecialKeys {
   client::RangeSet cleared_names_;
   // Null until the first serializable read.
   std::shared_ptr<std::vector<TenantRead>> reads_;
+  // By name: whether the tenant existed when an earlier attempt read it. See prepare_retry().
+  std::map<Bytes, bool> expected_existence_;
 };
 
 bool is_shard_boundary_range(const SelectedRange& range);

@@ -17,7 +17,7 @@ Isolation to_isolation(fdb_bool_t is_snapshot) {
 void post_mutation(FDBTransaction* transaction, MutationType type, BytesView key, BytesView value) {
   transaction->record_modification();
   transaction->get_thread().post(
-      Urgency::deferred,
+      transaction->get_write_urgency(),
       [transaction, type](BytesView key_copy, BytesView value_copy) {
         transaction->add_mutation({type, key_copy, value_copy});
       },
@@ -216,7 +216,7 @@ void fdb_transaction_atomic_op(FDBTransaction* transaction, const uint8_t* key, 
                                const uint8_t* operand, int operand_length, FDBMutationType type) {
   transaction->record_modification();
   transaction->get_thread().post(
-      Urgency::deferred,
+      transaction->get_write_urgency(),
       [=](BytesView key_copy, BytesView operand_copy) {
         transaction->apply_atomic(type, key_copy, operand_copy);
       },
@@ -235,7 +235,7 @@ fdb_error_t fdb_transaction_add_conflict_range(FDBTransaction* transaction,
     return to_number(ErrorCode::client_invalid_operation);
   }
   transaction->get_thread().post(
-      Urgency::deferred,
+      transaction->get_write_urgency(),
       [=](BytesView begin, BytesView end) {
         Transaction& native = transaction->get_transaction();
         const Status status = type == FDB_CONFLICT_RANGE_TYPE_READ
@@ -269,6 +269,7 @@ FDBFuture* fdb_transaction_commit(FDBTransaction* transaction) {
     future->publish();
     return future;
   }
+  transaction->record_commit();
   return transaction->start_operation([=](BytesView, BytesView) { return transaction->commit(); });
 }
 

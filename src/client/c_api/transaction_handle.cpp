@@ -25,6 +25,7 @@ void FDB_transaction::record_reset() {
   committed_version_ = kNoVersion;
   local_commit_deadline_ = Instant::min();
   is_modified_ = false;
+  is_commit_requested_ = false;
 }
 
 bool FDB_transaction::claim_local_commit() {
@@ -100,6 +101,7 @@ void FDB_transaction::set_option(FDBTransactionOption option, BytesView value) {
 void FDB_transaction::add_mutation(const MutationView& mutation) {
   const auto& [type, key, value] = mutation;
   if (key.starts_with(kSpecialKeyPrefix) && (type != MutationType::clear_range || key <= value)) {
+    if (!transaction_->check_usable().is_ok()) return;
     const Status status = attempt_.special_keys.add_mutation(mutation);
     if (!status.is_ok()) transaction_->fail_attempt(status.get_error());
     return;
@@ -131,7 +133,8 @@ void FDB_transaction::apply_atomic(FDBMutationType type, BytesView key, BytesVie
 
 Task<Result<std::optional<Bytes>>> FDB_transaction::get(BytesView key, Isolation isolation) {
   if (key.starts_with(kSpecialKeyPrefix)) {
-    return run_interruptibly(*transaction_, attempt_.special_keys.get(*database_, key, isolation));
+    return run_interruptibly(*transaction_,
+                             attempt_.special_keys.get(*database_, *transaction_, key, isolation));
   }
   attempt_.has_reads = true;
   if (attempt_.can_read_system_keys && key >= kUserKeyEnd && key != kMetadataVersionKey) {
@@ -149,8 +152,8 @@ Task<Result<Bytes>> FDB_transaction::get_key(KeySelector selector, Isolation iso
 Task<Result<RangeResult>> FDB_transaction::get_range(SelectedRange range) {
   if (range.begin.key.starts_with(kSpecialKeyPrefix) &&
       range.end.key.starts_with(kSpecialKeyPrefix)) {
-    return run_interruptibly(
-        *transaction_, attempt_.special_keys.get_range(*database_->database, std::move(range)));
+    return run_interruptibly(*transaction_,
+                             attempt_.special_keys.get_range(*transaction_, std::move(range)));
   }
   attempt_.has_reads = true;
   if (attempt_.can_read_system_keys && is_shard_boundary_range(range)) {
@@ -169,14 +172,12 @@ void FDB_transaction::limit_to_user_keys(KeySelector& selector) const {
 }
 
 Task<Status> FDB_transaction::commit() {
+  TenantCommit tenant_commit;
   if (attempt_.special_keys.has_writes()) {
-    // Tenant changes bypass the commit proxies, so they cannot be atomic with other writes.
-    if (attempt_.has_writes) transaction_->fail_attempt({ErrorCode::unsupported_operation, {}});
-    const Status status =
-        co_await transaction_->run_commit_step(attempt_.special_keys.commit(*database_->database));
-    CIRRUS_CO_RETURN_IF_ERROR(status);
+    tenant_commit = attempt_.special_keys.make_commit(*database_->database);
   }
-  const Status status = co_await transaction_->commit();
+  const Status status = co_await transaction_->commit(std::move(tenant_commit));
+  if (status.has_error(ErrorCode::not_committed)) attempt_.has_conflicted = true;
   if (const std::optional<CommitPosition> position = transaction_->get_commit_position()) {
     committed_version_ = position->version;
   }
@@ -193,6 +194,8 @@ Task<Status> FDB_transaction::on_error(ErrorCode code) {
   options.timeout = previous.timeout;
   options.retry_limit = previous.retry_limit;
   options.max_retry_delay = previous.max_retry_delay;
+  SpecialKeys special_keys = attempt_.special_keys.prepare_retry(attempt_.has_conflicted);
   begin_attempt();
+  attempt_.special_keys = std::move(special_keys);
   co_return Status();
 }

@@ -16,6 +16,13 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
   // An option takes effect before the next read, which makes the commit local again.
   void record_option() { local_commit_deadline_ = cirrus::Instant::min(); }
 
+  // A write must fail a pending commit, so it cannot wait for another call to wake the thread.
+  void record_commit() { is_commit_requested_.store(true, std::memory_order_relaxed); }
+  cirrus::c_api::Urgency get_write_urgency() const {
+    return is_commit_requested_.load(std::memory_order_relaxed) ? get_urgency()
+                                                                : cirrus::c_api::Urgency::deferred;
+  }
+
   // Returns true once if the transaction has only read, successfully. Its commit then needs no
   // round trip to the network thread.
   bool claim_local_commit();
@@ -51,6 +58,7 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
     bool can_read_system_keys = false;
     bool has_reads = false;
     bool has_writes = false;
+    bool has_conflicted = false;
   };
 
   void finish_operation() override;
@@ -63,6 +71,7 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
 
   std::atomic<int64_t> committed_version_ = kNoVersion;
   std::atomic<bool> is_modified_ = false;
+  std::atomic<bool> is_commit_requested_ = false;
   std::atomic<cirrus::Instant> local_commit_deadline_{cirrus::Instant::min()};
 
   alignas(

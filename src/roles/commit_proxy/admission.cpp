@@ -27,6 +27,11 @@ Status Admission::check_permission(const CommitRequest& request,
     return make_error(ErrorCode::tenant_locked, "tenant \"{}\" is being deleted",
                       escape_bytes(tenant->name));
   }
+  if (request.tenant_map_read_version.has_value() &&
+      metadata_.get_tenant_map_history().may_have_changed_after(*request.tenant_map_read_version)) {
+    return make_error(ErrorCode::not_committed, "the tenant map has changed after read version {}",
+                      *request.tenant_map_read_version);
+  }
   return summary.can_grow ? check_growth(request, *tenant) : Status();
 }
 

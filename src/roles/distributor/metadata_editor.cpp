@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "protocol/proxy_messages.h"
-#include "protocol/sequencer_messages.h"
 
 namespace cirrus::distributor {
 namespace {
@@ -17,19 +16,25 @@ MetadataEditor::MetadataEditor(RoleContext context)
       sequencer_(context.views.get()->transaction_roles.sequencer.get_endpoint()),
       generation_(context.views.get()->get_generation().id) {}
 
-Task<Status> MetadataEditor::commit(Edit edit) {
+Task<Status> MetadataEditor::commit(Edit edit, ProposeDeltaRequest request) {
+  const bool has_outcome = request.delta.request_outcome.has_value();
   const Mutex::Guard guard = co_await mutex_.lock();
   while (true) {
     const Metadata& metadata = context_.metadata.get_metadata();
     Result<Changes> changes = edit(metadata);
-    if (!changes.is_ok() || changes->empty()) co_return changes.to_status();
+    if (!changes.is_ok() || (changes->empty() && !has_outcome)) co_return changes.to_status();
 
-    const ProposeDeltaRequest request{{metadata.get_version(), *std::move(changes)}};
+    request.delta.base_version = metadata.get_version();
+    request.delta.changes = *std::move(changes);
     const Result<ProposeDeltaReply> reply = co_await context_.transport.call(sequencer_, request);
     if (reply.is_ok()) {
       co_await context_.metadata.wait_for_position(reply->commit_version);
       ++own_delta_count_;
       co_return Status();
+    }
+    if (reply.has_error(ErrorCode::commit_expired) ||
+        (has_outcome && !reply.has_error(ErrorCode::stale_metadata))) {
+      co_return reply.get_error();
     }
     CIRRUS_PROBE("distributor retries a metadata delta");
     co_await sleep_for(kRetryDelay);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/role.h"
+#include "protocol/sequencer_messages.h"
 #include "runtime/mutex.h"
 
 namespace cirrus::distributor {
@@ -22,7 +23,12 @@ class MetadataEditor {
 
   // Runs `edit` and commits its changes, until it succeeds or returns an error. On return the
   // follower includes the changes.
-  Task<Status> commit(Edit edit);
+  //
+  // `request` supplies all fields but the delta's base version and changes. With an expiry, the
+  // commit may fail with commit_expired. With a request outcome, even a delta without changes is
+  // committed, and only stale_metadata is retried: after an unknown outcome, an error from another
+  // run of `edit` would hide that the delta may still apply.
+  Task<Status> commit(Edit edit, ProposeDeltaRequest request = {});
 
   // Returns a read version, once the follower has every delta acknowledged before the call.
   Task<Version> synchronize();

@@ -7,9 +7,29 @@ namespace {
 
 constexpr uint32_t kMaxListedTenants = 5'000;
 
+Status check_tenant_read(const Metadata& metadata, const TenantRead& read) {
+  const auto& names = metadata.get_tenant_names();
+  const std::ranges::subrange current(
+      names.lower_bound(read.names.begin),
+      names.lower_bound(std::max(read.names.begin, read.names.end)));
+  if (std::ranges::equal(current, read.ids, {}, &PagedMap<TenantId>::Entry::second)) return {};
+  return make_error(ErrorCode::not_committed, "the tenants in [{}, {}) changed after the read",
+                    escape_bytes(read.names.begin), escape_bytes(read.names.end));
+}
+
 }  // namespace
 
-ListTenantsReply list_tenants(const Metadata& metadata, const ListTenantsRequest& request) {
+Result<ListTenantsReply> list_tenants(const Metadata& metadata, const ListTenantsRequest& request) {
+  TenantMapHistory::IdsByName previous_ids;
+  if (request.read_version != 0) {
+    const TenantMapHistory& history = metadata.get_tenant_map_history();
+    if (request.read_version < history.get_oldest_version()) {
+      return make_error(ErrorCode::transaction_too_old,
+                        "read_version {} is below the oldest version {} of the tenant map",
+                        request.read_version, history.get_oldest_version());
+    }
+    previous_ids = history.find_previous_ids(request.names, request.read_version);
+  }
   const uint32_t limit =
       request.limit == 0 ? kMaxListedTenants : std::min(request.limit, kMaxListedTenants);
   ListTenantsReply reply{.removed_tenant_count = metadata.get_removed_tenant_count(),
@@ -18,10 +38,16 @@ ListTenantsReply list_tenants(const Metadata& metadata, const ListTenantsRequest
   const auto& names = metadata.get_tenant_names();
   for (auto name = names.lower_bound(request.names.begin);
        name != names.end() && name->first < request.names.end; ++name) {
-    reply.has_more = reply.tenants.size() == limit;
-    if (reply.has_more) break;
+    if (reply.tenants.size() > limit) break;
+    if (previous_ids.contains(name->first)) continue;
     reply.tenants.push_back(*metadata.find_tenant(name->second));
   }
+  for (const auto& [name, id] : previous_ids) {
+    if (id.has_value()) reply.tenants.push_back({*id, name});
+  }
+  std::ranges::sort(reply.tenants, {}, &TenantInfo::name);
+  reply.has_more = reply.tenants.size() > limit;
+  if (reply.has_more) reply.tenants.resize(limit);
   return reply;
 }
 
@@ -29,22 +55,22 @@ Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenant
                                     uint64_t next_tenant_number) {
   CIRRUS_ASSERT(next_tenant_number >= metadata.get_next_tenant_number(),
                 "tenant number {} has been used", next_tenant_number);
-  const size_t tenant_count = request.deleted_tenants.size() + request.created_names.size();
-  if (tenant_count > kMaxTenantsPerRequest) {
-    return make_error(ErrorCode::transaction_too_large,
-                      "the request changes {} tenants; the limit is {}", tenant_count,
-                      kMaxTenantsPerRequest);
+  for (const TenantRead& read : request.tenant_reads) {
+    CIRRUS_RETURN_IF_ERROR(check_tenant_read(metadata, read));
   }
 
   Changes changes;
   const std::set<TenantId> deleted(request.deleted_tenants.begin(), request.deleted_tenants.end());
   for (const TenantId id : deleted) {
-    if (metadata.find_tenant(id) != nullptr) changes.emplace_back(RemoveTenant{id});
+    if (metadata.find_tenant(id) != nullptr) {
+      changes.emplace_back(RemoveTenant{id});
+    } else if (request.are_deletions_strict) {
+      return make_error(ErrorCode::tenant_not_found, "tenant {:016x} has been deleted", id);
+    }
   }
 
   HashSet<BytesView> seen_names;
   for (const Bytes& name : request.created_names) {
-    CIRRUS_RETURN_IF_ERROR(check_tenant_name(name));
     if (!seen_names.insert(name).second) continue;
     const TenantInfo* existing = metadata.find_tenant_by_name(name);
     if (existing != nullptr && !deleted.contains(existing->id)) {
@@ -52,7 +78,8 @@ Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenant
       return make_error(ErrorCode::tenant_already_exists, "tenant '{}' exists already",
                         escape_bytes(name));
     }
-    if (request.removed_tenant_count != metadata.get_removed_tenant_count()) {
+    if (request.expiry_version == 0 &&
+        request.removed_tenant_count != metadata.get_removed_tenant_count()) {
       return make_error(ErrorCode::not_committed,
                         "a tenant was removed while tenant '{}' was being created",
                         escape_bytes(name));

@@ -7,12 +7,10 @@
 
 namespace cirrus::distributor {
 
-inline constexpr size_t kMaxTenantsPerRequest = 100'000;
-
-ListTenantsReply list_tenants(const Metadata& metadata, const ListTenantsRequest& request);
+Result<ListTenantsReply> list_tenants(const Metadata& metadata, const ListTenantsRequest& request);
 
 // Returns the removals and creations that remain to be applied, or the reason to refuse them. It
-// does not check that the removed tenants are empty.
+// does not check that the removed tenants are empty. Requires: validate_tenant_changes() succeeds.
 Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenantsRequest& request,
                                     uint64_t next_tenant_number);
 

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxPendingChanges = 1000;
 constexpr int kMaxEmptinessCheckAttempts = 5;
 constexpr Duration kEmptinessCheckRetryDelay = 100ms;
+constexpr Duration kResendTimeout = 2s;
 
 Result<rpc::Empty> to_empty_reply(const Status& status) {
   CIRRUS_RETURN_IF_ERROR(status);
@@ -31,22 +32,80 @@ void TenantManager::add_handlers(rpc::Service& service) {
   service.add_handler(this, &TenantManager::handle_list);
   service.add_handler(this, &TenantManager::handle_change);
   service.add_handler(this, &TenantManager::handle_set_quota);
+  service.add_handler(this, &TenantManager::handle_cancel);
 }
 
 // Also waits for the first teams, because the default tenant is created with them.
-Task<> TenantManager::synchronize() {
-  co_await editor_.synchronize();
+Task<Version> TenantManager::synchronize() {
   while (context_.metadata.get_metadata().get_teams().empty()) {
     co_await context_.metadata.wait_for_change();
   }
+  co_return co_await editor_.synchronize();
 }
 
 Task<Result<ListTenantsReply>> TenantManager::handle_list(ListTenantsRequest request) {
+  const Version version = co_await synchronize();
+  if (request.read_version > version) {
+    co_return make_error(ErrorCode::future_version,
+                         "read_version {} is above the committed version {}", request.read_version,
+                         version);
+  }
+  Result<ListTenantsReply> reply = list_tenants(context_.metadata.get_metadata(), request);
+  if (reply.is_ok()) reply->committed_version = version;
+  co_return reply;
+}
+
+template <typename Request>
+std::optional<Status> TenantManager::find_recorded_status(const Request& request) const {
+  const RequestOutcomes& outcomes = context_.metadata.get_metadata().get_request_outcomes();
+  const RequestOutcome* outcome = outcomes.find_outcome(request.request_id);
+  if (outcome != nullptr && outcome->is_applied) return Status();
+  const bool may_be_forgotten =
+      request.expiry_version != 0 && request.metadata_version < outcomes.begin_version;
+  if (outcome == nullptr && !may_be_forgotten) return std::nullopt;
+  return Status(make_error(ErrorCode::commit_expired, "request {:016x} is cancelled or too old",
+                           request.request_id));
+}
+
+template <typename Request>
+Task<Status> TenantManager::commit_once(const Request& request, Edit edit,
+                                        std::optional<KeyReads> key_reads) {
+  ProposeDeltaRequest proposal{{}, request.expiry_version, std::move(key_reads)};
+  if (request.request_id != 0) proposal.delta.request_outcome = {request.request_id, true};
+  std::optional<Status> recorded_status;
+  const auto edit_once = [&](const Metadata& metadata) -> Result<Changes> {
+    recorded_status = find_recorded_status(request);
+    if (recorded_status.has_value()) return Error{ErrorCode::operation_cancelled, {}};
+    return edit(metadata);
+  };
+  const Status status = co_await editor_.commit(edit_once, std::move(proposal));
+  co_return recorded_status.value_or(status);
+}
+
+// The delta also makes stale any proposal of the change that is still on its way to the sequencer.
+Task<Result<RequestOutcome>> TenantManager::handle_cancel(CancelTenantChangeRequest request) {
+  if (request.request_id == 0) co_return make_error(ErrorCode::invalid_argument, "request_id is 0");
   co_await synchronize();
-  co_return list_tenants(context_.metadata.get_metadata(), request);
+  RequestOutcome outcome{request.request_id, false};
+  const auto cancel_change = [&](const Metadata& metadata) -> Result<Changes> {
+    const RequestOutcomes& outcomes = metadata.get_request_outcomes();
+    if (const RequestOutcome* recorded = outcomes.find_outcome(request.request_id)) {
+      outcome = *recorded;
+      return Error{ErrorCode::operation_cancelled, {}};
+    }
+    if (request.metadata_version >= outcomes.begin_version) return Changes{};
+    return make_error(ErrorCode::commit_unknown_result_fatal,
+                      "the outcomes between metadata versions {} and {} are no longer recorded",
+                      request.metadata_version, outcomes.begin_version);
+  };
+  const ProposeDeltaRequest proposal{{.request_outcome = outcome}};
+  const Status status = co_await editor_.commit(cancel_change, proposal);
+  if (!status.has_error(ErrorCode::operation_cancelled)) CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return outcome;
 }
 
 Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest request) {
+  CIRRUS_CO_RETURN_IF_ERROR(validate_tenant_changes(request));
   if (pending_change_count_ == kMaxPendingChanges) {
     co_return make_error(ErrorCode::server_overloaded, "{} tenant changes are pending",
                          pending_change_count_);
@@ -57,15 +116,14 @@ Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest reque
 
   Mutex::Guard guard;
   if (!request.deleted_tenants.empty()) guard = co_await deletion_mutex_.lock();
-  // Checked once and not in the plan, which runs again after a delta with an unknown outcome.
-  for (const TenantId id : request.deleted_tenants) {
-    if (request.are_deletions_strict &&
-        context_.metadata.get_metadata().find_tenant(id) == nullptr) {
-      co_return make_error(ErrorCode::tenant_not_found, "tenant {:016x} has been deleted", id);
-    }
+  if (const std::optional<Status> recorded_status = find_recorded_status(request)) {
+    co_return to_empty_reply(*recorded_status);
   }
   Status status = Error{ErrorCode::stale_metadata, {}};
   while (status.has_error(ErrorCode::stale_metadata)) status = co_await apply_request(request);
+  if (!status.has_error(ErrorCode::commit_expired)) {
+    for (const TenantId id : request.deleted_tenants) empty_tenants_.erase(id);
+  }
   if (!status.is_ok()) co_await unlock_tenants(request.deleted_tenants);
   co_return to_empty_reply(status);
 }
@@ -73,25 +131,29 @@ Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest reque
 // Deltas bypass the resolvers, so a removal must follow a lock, and a check for emptiness at or
 // after the lock's version.
 Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
-  int64_t foreign_delta_count = 0;
-  if (!request.deleted_tenants.empty()) {
-    const Status locked = co_await editor_.commit([&](const Metadata& metadata) -> Result<Changes> {
-      CIRRUS_RETURN_IF_ERROR(plan_changes(metadata, request));
-      foreign_delta_count = editor_.get_foreign_delta_count();
-      return plan_tenant_locks(metadata, request.deleted_tenants, true);
-    });
-    CIRRUS_CO_RETURN_IF_ERROR(locked);
-    const Status emptiness = co_await check_tenants_are_empty(request.deleted_tenants);
-    CIRRUS_CO_RETURN_IF_ERROR(emptiness);
-  }
-  co_return co_await editor_.commit([&](const Metadata& metadata) -> Result<Changes> {
+  const auto lock_tenants = [&](const Metadata& metadata) -> Result<Changes> {
+    CIRRUS_RETURN_IF_ERROR(plan_changes(metadata, request));
+    const int64_t count = editor_.get_foreign_delta_count();
+    if (std::exchange(lock_foreign_delta_count_, count) != count) empty_tenants_.clear();
+    return plan_tenant_locks(metadata, request.deleted_tenants, true);
+  };
+  const auto change_tenants = [&](const Metadata& metadata) -> Result<Changes> {
     if (!request.deleted_tenants.empty() &&
-        foreign_delta_count != editor_.get_foreign_delta_count()) {
+        lock_foreign_delta_count_ != editor_.get_foreign_delta_count()) {
       CIRRUS_PROBE("another distributor may have unlocked a tenant during its deletion");
       return Error{ErrorCode::stale_metadata, {}};
     }
     return plan_changes(metadata, request);
-  });
+  };
+  if (!request.deleted_tenants.empty()) {
+    const ProposeDeltaRequest proposal{.expiry_version = request.expiry_version};
+    const Status locked = co_await editor_.commit(lock_tenants, proposal);
+    CIRRUS_CO_RETURN_IF_ERROR(locked);
+    const Status emptiness = co_await check_tenants_are_empty(request.deleted_tenants);
+    CIRRUS_CO_RETURN_IF_ERROR(emptiness);
+    resend_deadline_ = context_.runtime.get_time() + kResendTimeout;
+  }
+  co_return co_await commit_once(request, change_tenants, request.key_reads);
 }
 
 Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>& tenants) {
@@ -99,18 +161,23 @@ Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>&
   int failure_count = 0;
   for (size_t index = 0; index < tenants.size();) {
     const TenantInfo* tenant = context_.metadata.get_metadata().find_tenant(tenants[index]);
-    if (tenant == nullptr) {
+    if (tenant == nullptr || empty_tenants_.contains(tenant->id)) {
       ++index;
       continue;
     }
     const Bytes name = tenant->name;
     const Result<bool> is_empty = co_await check_tenant_is_empty(context_, tenant->id, version);
     if (!is_empty.is_ok()) {
-      if (++failure_count == kMaxEmptinessCheckAttempts) co_return is_empty.get_error();
+      if (++failure_count == kMaxEmptinessCheckAttempts) {
+        const Error& error = is_empty.get_error();
+        if (error.get_class() == ErrorClass::permanent) co_return error;
+        co_return make_error(ErrorCode::unavailable, "cannot read tenant '{}': {}",
+                             escape_bytes(name), error.to_string());
+      }
       co_await sleep_for(kEmptinessCheckRetryDelay);
       version = co_await editor_.synchronize();
     } else if (*is_empty) {
-      ++index;
+      empty_tenants_.insert(tenants[index++]);
       failure_count = 0;
     } else {
       co_return make_error(ErrorCode::tenant_not_empty,
@@ -121,15 +188,20 @@ Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>&
   co_return Status();
 }
 
-Task<> TenantManager::unlock_tenants(const std::vector<TenantId>& tenants) {
+Task<> TenantManager::unlock_tenants(std::vector<TenantId> tenants) {
+  if (context_.runtime.get_time() < resend_deadline_) {
+    std::erase_if(tenants, [this](TenantId id) { return empty_tenants_.contains(id); });
+  }
+  if (tenants.empty()) co_return;
+  for (const TenantId id : tenants) empty_tenants_.erase(id);
   static_cast<void>(co_await editor_.commit(
       [&](const Metadata& metadata) { return plan_tenant_locks(metadata, tenants, false); }));
 }
 
 Task<Result<rpc::Empty>> TenantManager::handle_set_quota(SetTenantQuotaRequest request) {
   co_await synchronize();
-  const Status status = co_await editor_.commit(
-      [&](const Metadata& metadata) { return plan_quota_change(metadata, request); });
+  const Status status = co_await commit_once(
+      request, [&](const Metadata& metadata) { return plan_quota_change(metadata, request); }, {});
   if (status.is_ok()) {
     context_.runtime.log(
         Severity::info, "tenant_quota_set", "{}",
@@ -143,6 +215,10 @@ Result<Changes> TenantManager::plan_quota_change(const Metadata& metadata,
   const TenantInfo* tenant = metadata.find_tenant_by_name(request.name);
   if (tenant == nullptr && !request.is_default) {
     return make_error(ErrorCode::tenant_not_found, "tenant '{}' does not exist",
+                      escape_bytes(request.name));
+  }
+  if (tenant != nullptr && request.tenant.value_or(tenant->id) != tenant->id) {
+    return make_error(ErrorCode::not_committed, "tenant '{}' has been replaced",
                       escape_bytes(request.name));
   }
   // Any delta of another distributor may have changed a quota.
@@ -179,7 +255,8 @@ Task<> TenantManager::remove_stale_locks(Duration interval) {
     for (const auto& [name, id] : metadata.get_restricted_tenants()) {
       if (metadata.find_tenant(id)->is_locked) locked_tenants.push_back(id);
     }
-    co_await unlock_tenants(locked_tenants);
+    if (!locked_tenants.empty()) scanned_version = -1;
+    co_await unlock_tenants(std::move(locked_tenants));
   }
 }
 

@@ -18,18 +18,33 @@ class TenantManager {
   Task<Result<ListTenantsReply>> handle_list(ListTenantsRequest request);
   Task<Result<rpc::Empty>> handle_change(ChangeTenantsRequest request);
   Task<Result<rpc::Empty>> handle_set_quota(SetTenantQuotaRequest request);
+  Task<Result<RequestOutcome>> handle_cancel(CancelTenantChangeRequest request);
 
-  Task<> synchronize();
+  // Returns a read version.
+  Task<Version> synchronize();
+  // Returns the final result of `request`, if the recorded outcomes determine it.
+  template <typename Request>
+  std::optional<Status> find_recorded_status(const Request& request) const;
+  // Commits the changes of `edit` along with the outcome of `request`, unless that has one.
+  template <typename Request>
+  Task<Status> commit_once(const Request& request, Edit edit, std::optional<KeyReads> key_reads);
   Result<Changes> plan_quota_change(const Metadata& metadata, const SetTenantQuotaRequest& request);
   Task<Status> apply_request(const ChangeTenantsRequest& request);
   Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants);
-  Task<> unlock_tenants(const std::vector<TenantId>& tenants);
+  // Leaves out the tenants that stay locked for the next transmission of an expired deletion.
+  Task<> unlock_tenants(std::vector<TenantId> tenants);
   Task<> remove_stale_locks(Duration interval);
   Result<Changes> plan_changes(const Metadata& metadata, const ChangeTenantsRequest& request) const;
 
   RoleContext context_;
   MetadataEditor& editor_;
-  Mutex deletion_mutex_;  // Held while this manager has tenants locked.
+  Mutex deletion_mutex_;  // Held while this manager locks, checks, removes or unlocks tenants.
+  // Tenants that were found empty and have been locked since, unless the count of foreign deltas
+  // has changed. The check of many tenants can outlast every expiry, so they stay locked until
+  // `resend_deadline_`, and the next transmission does not check them again.
+  HashSet<TenantId> empty_tenants_;
+  int64_t lock_foreign_delta_count_ = 0;
+  Instant resend_deadline_ = Instant::min();
   size_t pending_change_count_ = 0;
   // No quota has changed after this version, unless the count of foreign deltas has.
   MetadataVersion last_quota_version_ = 0;

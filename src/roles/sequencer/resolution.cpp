@@ -13,8 +13,7 @@ Verdict check_versions(const SubmittedTransaction& transaction, Version version,
   if (!transaction.ranges.reads.empty() && transaction.ranges.read_version >= version) {
     return Verdict::too_new;
   }
-  if (transaction.expiry_version < version ||
-      transaction.expiry_version > version + max_commit_expiry) {
+  if (is_expired(transaction.expiry_version, version, max_commit_expiry)) {
     CIRRUS_PROBE("a commit expires");
     return Verdict::expired;
   }

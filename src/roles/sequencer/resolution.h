@@ -18,6 +18,11 @@ struct BatchVerdicts {
   std::vector<Retry> retries;
 };
 
+// Whether a commit or a delta with `expiry_version` must not apply at `version`.
+inline bool is_expired(Version expiry_version, Version version, Version max_commit_expiry) {
+  return expiry_version < version || expiry_version > version + max_commit_expiry;
+}
+
 // The conflict check of one batch, from the requests to the resolvers to the merged verdicts.
 class Resolution {
  public:

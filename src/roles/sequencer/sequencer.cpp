@@ -81,7 +81,7 @@ class Sequencer final : public Role {
         if (!reply.is_ok()) co_return report_resolver_failure(resolver.node, reply.get_error());
         replies.push_back(*std::move(reply));
       }
-      state_.apply_verdicts(replies);
+      state_.apply_verdicts(replies, get_time());
       send_output();
     }
   }
@@ -149,7 +149,7 @@ class Sequencer final : public Role {
                             rpc::Responder<ProposeDeltaReply> responder) {
     if (health_.has_failed()) return responder.fail(make_ended_error());
     proposers_.emplace(++last_proposal_id_, std::move(responder));
-    state_.propose_delta(last_proposal_id_, std::move(request.delta), get_time());
+    state_.propose_delta(last_proposal_id_, std::move(request), get_time());
     send_output();
   }
 

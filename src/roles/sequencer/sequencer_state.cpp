@@ -15,6 +15,12 @@ bool can_change_rows(const MetadataChange& change) {
   return std::holds_alternative<RemoveTenant>(change) || std::holds_alternative<Salvage>(change);
 }
 
+ErrorCode get_rejection_code(Verdict verdict) {
+  if (verdict == Verdict::conflict) return ErrorCode::not_committed;
+  if (verdict == Verdict::expired) return ErrorCode::commit_expired;
+  return verdict == Verdict::too_new ? ErrorCode::version_invalid : ErrorCode::transaction_too_old;
+}
+
 }  // namespace
 
 SequencerState::SequencerState(const SequencerOptions& options, const GenerationLayout& layout,
@@ -63,21 +69,24 @@ void SequencerState::move_boundaries(const std::vector<Bytes>& boundaries) {
   partition_ = std::make_shared<ResolverPartition>(boundaries);
 }
 
-void SequencerState::propose_delta(ProposalId id, MetadataDelta delta, Instant now) {
+void SequencerState::propose_delta(ProposalId id, ProposeDeltaRequest request, Instant now) {
   if (proposals_.size() >= kMaxQueuedProposals) {
     output_.proposal_results.push_back(
         {id, make_error(ErrorCode::server_overloaded, "{} deltas are waiting for a version",
                         proposals_.size())});
     return;
   }
-  proposals_.push_back({id, std::move(delta)});
+  proposals_.push_back(
+      {id, std::move(request.delta), request.expiry_version, std::move(request.key_reads)});
   issue_grants(now);
 }
 
 // Metadata deltas have priority over transactions.
 void SequencerState::issue_grants(Instant now) {
-  while (is_granting_ && chain_.can_grant()) {
-    if (!proposals_.empty()) {
+  while (is_granting_ && chain_.can_grant() && !read_check_version_.has_value()) {
+    if (!proposals_.empty() && proposals_.front().unchecked_reads.has_value()) {
+      start_read_check(proposals_.front(), now);
+    } else if (!proposals_.empty()) {
       bind_delta(std::move(proposals_.front()), now);
       proposals_.pop_front();
     } else if (!submissions_.empty()) {
@@ -89,6 +98,28 @@ void SequencerState::issue_grants(Instant now) {
   }
 }
 
+// A granted delta cannot be rejected. Its reads are therefore checked at an earlier version, and no
+// transaction gets a version in between.
+void SequencerState::start_read_check(const Proposal& proposal, Instant now) {
+  const KeyReads& reads = *proposal.unchecked_reads;
+  SubmitBatchMessage submission{choose_proxy()};
+  submission.transactions.push_back(
+      {{reads.tenant, reads.read_version, {reads.ranges.get_encoded()}}, proposal.expiry_version});
+  start_batch(BatchKind::empty, std::move(submission), {}, now);
+  read_check_version_ = chain_.get_granted_version();
+}
+
+void SequencerState::finish_read_check(const std::vector<Rejection>& rejections) {
+  read_check_version_.reset();
+  Proposal& proposal = proposals_.front();
+  if (rejections.empty()) return proposal.unchecked_reads.reset();
+  output_.proposal_results.push_back(
+      {proposal.id, make_error(get_rejection_code(rejections.front().verdict),
+                               "the reads at read_version {} failed the conflict check",
+                               proposal.unchecked_reads->read_version)});
+  proposals_.pop_front();
+}
+
 void SequencerState::bind_delta(Proposal proposal, Instant now) {
   if (proposal.delta.base_version != *metadata_version_) {
     CIRRUS_PROBE("a stale delta is refused");
@@ -96,6 +127,15 @@ void SequencerState::bind_delta(Proposal proposal, Instant now) {
         {proposal.id, make_error(ErrorCode::stale_metadata,
                                  "base_version {} differs from the metadata version {}",
                                  proposal.delta.base_version, *metadata_version_)});
+    return;
+  }
+  const Version version = chain_.get_next_version(now);
+  const Version expiry_version = proposal.expiry_version;
+  if (expiry_version != 0 && is_expired(expiry_version, version, max_commit_expiry_)) {
+    CIRRUS_PROBE("a delta expires");
+    output_.proposal_results.push_back(
+        {proposal.id, make_error(ErrorCode::commit_expired, "expiry_version {} excludes version {}",
+                                 expiry_version, version)});
     return;
   }
   ++*metadata_version_;
@@ -121,7 +161,7 @@ void SequencerState::start_batch(BatchKind kind, SubmitBatchMessage submission, 
 }
 
 // A delta needs no verdict, but must not overtake the grant of an earlier version.
-void SequencerState::apply_verdicts(const std::vector<ResolveReply>& replies) {
+void SequencerState::apply_verdicts(const std::vector<ResolveReply>& replies, Instant now) {
   auto& [batch, grant, resolution, delta] = unresolved_batches_.front();
   grant.is_growth_paused = !logs_short_of_space_.empty();
   if (batch.kind == BatchKind::empty) {
@@ -134,6 +174,10 @@ void SequencerState::apply_verdicts(const std::vector<ResolveReply>& replies) {
     for (Retry& retry : verdicts.retries) {
       output_.retries.push_back({batch.proxy_index, batch.version, std::move(retry)});
     }
+  }
+  if (batch.version == read_check_version_) {
+    finish_read_check(resolution.merge_replies(replies).rejections);
+    issue_grants(now);
   }
   unresolved_batches_.pop_front();
 }

@@ -55,11 +55,11 @@ class SequencerState {
   void open_session(const OpenProxySessionRequest& request, Instant now);
 
   void submit_batch(SubmitBatchMessage submission, Instant now);
-  void apply_verdicts(const std::vector<ResolveReply>& replies);
+  void apply_verdicts(const std::vector<ResolveReply>& replies, Instant now);
   void release_retry(const PendingRetry& pending, Version min_read_version);
   // The boundaries apply to the versions that are granted from now on.
   void move_boundaries(const std::vector<Bytes>& boundaries);
-  void propose_delta(ProposalId id, MetadataDelta delta, Instant now);
+  void propose_delta(ProposalId id, ProposeDeltaRequest request, Instant now);
   void record_durable_version(const DurableVersionMessage& message, Instant now);
 
   // Starts the empty batches, and detects a lost message of the commit chain.
@@ -86,6 +86,8 @@ class SequencerState {
   struct Proposal {
     ProposalId id = 0;
     MetadataDelta delta;
+    Version expiry_version = 0;
+    std::optional<KeyReads> unchecked_reads;
   };
 
   struct UncommittedDelta {
@@ -102,6 +104,8 @@ class SequencerState {
 
   void start_if_ready(Instant now);
   void issue_grants(Instant now);
+  void start_read_check(const Proposal& proposal, Instant now);
+  void finish_read_check(const std::vector<Rejection>& rejections);
   void bind_delta(Proposal proposal, Instant now);
   uint32_t choose_proxy() const { return batch_count_ % proxies_.size(); }
   void start_batch(BatchKind kind, SubmitBatchMessage submission, MetadataDelta delta, Instant now);
@@ -118,6 +122,8 @@ class SequencerState {
   std::deque<UnresolvedBatch> unresolved_batches_;
   std::vector<rpc::ServiceId> logs_short_of_space_;
   std::deque<Proposal> proposals_;
+  // Of the empty batch in which the resolvers are checking the reads of the first proposal.
+  std::optional<Version> read_check_version_;
   std::deque<UncommittedDelta> uncommitted_deltas_;
   std::optional<MetadataVersion> metadata_version_;
   Version max_commit_expiry_;

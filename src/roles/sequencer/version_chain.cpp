@@ -27,10 +27,18 @@ VersionChain::VersionChain(const Generation& generation, Version max_versions_in
   }
 }
 
+Version VersionChain::get_version_step(Instant now) const {
+  return std::max<Version>(1, (now - granted_time_) / kVersionDuration);
+}
+
+Version VersionChain::get_next_version(Instant now) const {
+  return std::min(granted_version_ + get_version_step(now), get_version_limit());
+}
+
 VersionGrant VersionChain::grant_version(uint32_t proxy_index, BatchKind kind, Instant now) {
   CIRRUS_ASSERT(can_grant());
   const Version previous_version = granted_version_;
-  const Version step = std::max<Version>(1, (now - granted_time_) / kVersionDuration);
+  const Version step = get_version_step(now);
   granted_time_ += step * kVersionDuration;
   granted_version_ += step;
   if (granted_version_ > get_version_limit()) {

@@ -25,7 +25,8 @@ class VersionChain {
 
   bool can_grant() const { return granted_version_ < get_version_limit(); }
 
-  // Requires: can_grant().
+  // Both require can_grant(). The first returns the version that the second would grant.
+  Version get_next_version(Instant now) const;
   VersionGrant grant_version(uint32_t proxy_index, BatchKind kind, Instant now);
 
   // Returns the batches that this report commits. An unknown log is ignored.
@@ -51,6 +52,7 @@ class VersionChain {
     bool is_writing = false;
   };
 
+  Version get_version_step(Instant now) const;
   Version get_version_limit() const { return committed_version_ + max_versions_in_flight_; }
 
   size_t log_group_count_;

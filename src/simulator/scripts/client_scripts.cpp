@@ -100,6 +100,43 @@ bool outlast_outcome_retention(FaultContext& context, Violations& violations) {
   return true;
 }
 
+// Loses the reply to a tenant's creation, and deletes the tenant before the creator reconnects.
+bool lose_tenant_reply(FaultContext& context, Violations& violations) {
+  const Bytes name = "script/tenant";
+  World& world = context.world;
+  MessageTap tap;
+  ScriptClient creator(context, "creator", {}, &tap);
+  ScriptClient deleter(context, "deleter", {});
+  bool is_sent = false;
+  tap.subscribe<ChangeTenantsRequest>(TapPoint::request_sent, [&](const auto& call) {
+    if (std::exchange(is_sent, true)) return;
+    world.get_network().partition_one_way(context.get_nodes(), {&call.process});
+  });
+  const auto try_to_delete_tenant = [&] {
+    const std::optional<Status> status = world.try_run(
+        deleter.get_process(), deleter.get_database().delete_tenant(name), kTransactionTimeout);
+    if (!status.has_value()) violations.add("liveness: a tenant's deletion does not end");
+    return status.has_value() && status->is_ok();
+  };
+  const Future<Status> creation =
+      world.start(creator.get_process(), creator.get_database().create_tenant(name));
+  world.run_until([&] { return is_sent; }, kTransactionTimeout);
+  world.run_for(context.random.draw_duration(0s, 1s));
+  int deletion_count = try_to_delete_tenant() ? 1 : 0;
+  world.get_network().reset_connections(creator.get_process());
+  world.get_network().heal();
+  if (!world.run_until([&] { return creation.is_ready(); }, kTransactionTimeout)) {
+    violations.add("liveness: a tenant's creation does not end after its client has reconnected");
+    return true;
+  }
+  violations.add_if_error("a tenant's creation", creation.get_value());
+  if (try_to_delete_tenant()) ++deletion_count;
+  if (deletion_count != 1) {
+    violations.add("exactly once: {} deletions succeed after 1 creation", deletion_count);
+  }
+  return true;
+}
+
 // A commit on a connection from before the reboot would have to wait for its expiry.
 bool reboot_under_idle_client(FaultContext& context, Violations& violations) {
   constexpr int kRebootCount = 3;
@@ -158,6 +195,7 @@ constexpr auto kScripts = std::to_array<FaultScript>({
     {"all_machines_replaced", replace_all_machines, is_small_and_redundant},
     {"known_replicas_lag", lag_known_replicas, has_short_version_wait},
     {"forgotten_outcome", outlast_outcome_retention, has_short_retention},
+    {"lost_tenant_reply", lose_tenant_reply},
     {"reboot_under_idle_client", reboot_under_idle_client, has_separate_proxies},
     {"tenant_flood", flood_from_one_tenant, has_small_queues},
     kPartialFaultScript,

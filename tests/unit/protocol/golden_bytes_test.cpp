@@ -142,7 +142,8 @@ Samples make_samples() {
       SetTenantQuotaRequest, MeasureTenantsRequest, FindLargestTenantsRequest, TenantWritesMessage,
       RangeSizesRequest, log_role::ReadTailRequest, storage::FetchPageRequest,
       storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
-      RelayRequest, RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest>(samples);
+      RelayRequest, RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest,
+      CancelTenantChangeRequest>(samples);
   return samples;
 }
 

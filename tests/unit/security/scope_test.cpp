@@ -138,8 +138,8 @@ class Scope : public testing::Test {
                   RecoverFromFewerLogsRequest>({node, kControllerService});
     expect_denied<CreateClusterRequest, ForceCoordinatorsRequest>({node, kCoordinatorService});
     expect_denied<DescribeNodeRequest>({node, kNodeService});
-    expect_denied<ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest>(
-        view_.distributor->get_endpoint());
+    expect_denied<ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest,
+                  CancelTenantChangeRequest>(view_.distributor->get_endpoint());
     expect_denied<DescribeLoadRequest>(view_.rate_limiter->get_endpoint());
     expect_denied<RangeDigestRequest>(storage_);
   }

@@ -1,0 +1,64 @@
+#include "client/tenant_committer.h"
+
+#include "base/probe.h"
+
+namespace cirrus::client {
+namespace {
+
+Error make_unknown_outcome_error(const Error& cause) {
+  const bool is_denied = cause.code == ErrorCode::permission_denied;
+  return make_error(
+      is_denied ? ErrorCode::commit_outcome_denied : ErrorCode::commit_unknown_result_fatal,
+      "the change may have applied, but its outcome cannot be determined: {}", cause.to_string());
+}
+
+// Succeeds if the change has applied, and fails with commit_expired if it never will.
+Task<Status> resolve_outcome(ProxyCaller& distributor, CancelTenantChangeRequest request) {
+  const Result<RequestOutcome> outcome = co_await distributor.call_until_answered(request);
+  if (!outcome.is_ok()) co_return make_unknown_outcome_error(outcome.get_error());
+  if (!outcome->is_applied) co_return Error{ErrorCode::commit_expired, {}};
+  CIRRUS_PROBE("client finds that a tenant change with a lost reply applied");
+  co_return Status();
+}
+
+}  // namespace
+
+template <typename Request>
+Task<Status> commit_tenant_request(DatabaseContext& context, Request& request, KeyRange names,
+                                   std::function<Status(const ListTenantsReply&)> prepare) {
+  const Status connected = co_await context.follower.wait_for_view();
+  CIRRUS_CO_RETURN_IF_ERROR(connected);
+  const ListTenantsRequest list_request{std::move(names), 1};
+  for (uint32_t failure_count = 0;;) {
+    const std::optional<rpc::Endpoint> instance = context.follower.get_view()->distributor;
+    const Result<ListTenantsReply> listing =
+        co_await context.distributor.call_until_answered(list_request);
+    CIRRUS_CO_RETURN_IF_ERROR(listing);
+    // Only the listing tells whether its distributor records outcomes.
+    const std::optional<size_t> index =
+        instance.has_value() ? context.distributor.find_instance(instance->service) : std::nullopt;
+    if (!index.has_value()) continue;
+
+    request.request_id = draw_identifier(context.runtime.get_random());
+    request.metadata_version = listing->metadata_version;
+    request.expiry_version =
+        listing->committed_version + context.follower.get_view()->limits.max_commit_expiry;
+    CIRRUS_CO_RETURN_IF_ERROR(prepare(*listing));
+    const Result<rpc::Empty> reply = co_await context.distributor.call_instance(*index, request);
+    Status status = reply.to_status();
+    if (!status.is_ok() && status.get_error().get_class() == ErrorClass::unknown_outcome) {
+      if (listing->committed_version == 0) co_return make_unknown_outcome_error(status.get_error());
+      status = co_await resolve_outcome(context.distributor,
+                                        {request.request_id, request.metadata_version});
+    }
+    if (status.is_ok() || is_final_error(status.get_error())) co_return status;
+    co_await context.follower.back_off(failure_count++);
+  }
+}
+
+template Task<Status> commit_tenant_request(DatabaseContext&, ChangeTenantsRequest&, KeyRange,
+                                            std::function<Status(const ListTenantsReply&)>);
+template Task<Status> commit_tenant_request(DatabaseContext&, SetTenantQuotaRequest&, KeyRange,
+                                            std::function<Status(const ListTenantsReply&)>);
+
+}  // namespace cirrus::client

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "base/copy_on_write.h"
+#include "base/key_range.h"
+#include "protocol/identifiers.h"
+
+namespace cirrus {
+
+// An undo log of the recent creations and deletions of tenants, in memory only.
+class TenantMapHistory {
+ public:
+  using IdsByName = std::map<Bytes, std::optional<TenantId>>;
+
+  // The history has every change after `oldest_version`.
+  explicit TenantMapHistory(Version oldest_version) : oldest_version_(oldest_version) {}
+
+  Version get_oldest_version() const { return oldest_version_; }
+
+  bool may_have_changed_after(Version version) const {
+    return version < (changes_->empty() ? oldest_version_ : changes_->back().version);
+  }
+
+  // Requires: `version` is not below that of an earlier call.
+  void record_change(Version version, Bytes name, std::optional<TenantId> previous_id) {
+    std::deque<Change>& changes = changes_.get_mutable();
+    changes.push_back({version, std::move(name), previous_id});
+    for (; changes.front().version < version - kRetention; changes.pop_front()) {
+      oldest_version_ = changes.front().version;
+    }
+  }
+
+  // For each of `names` that has changed after `version`, returns its id at `version`, if any.
+  // Requires: version >= get_oldest_version().
+  IdsByName find_previous_ids(const KeyRange& names, Version version) const {
+    IdsByName ids;
+    for (auto change = changes_->rbegin(); change != changes_->rend(); ++change) {
+      if (change->version <= version) break;
+      if (names.contains(change->name)) ids[change->name] = change->previous_id;
+    }
+    return ids;
+  }
+
+ private:
+  static constexpr Version kRetention = 10 * kVersionsPerSecond;
+
+  struct Change {
+    Version version = 0;
+    Bytes name;
+    std::optional<TenantId> previous_id;
+  };
+
+  CopyOnWrite<std::deque<Change>> changes_;
+  Version oldest_version_;
+};
+
+}  // namespace cirrus

@@ -1,0 +1,78 @@
+#include "unit/transactions/transaction_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class TenantMap : public TransactionFixture {
+ protected:
+  Task<Status> commit_creation(Transaction& transaction, const Bytes& name) {
+    return transaction.commit([this, name](std::optional<KeyReads> key_reads) {
+      return database_.change_tenants({.created_names = {name}, .key_reads = std::move(key_reads)});
+    });
+  }
+
+  std::vector<Bytes> read_names(Transaction& transaction) {
+    std::vector<Bytes> names;
+    const auto tenants = cluster_.run(transaction.list_tenants({"a", "d"}));
+    std::ranges::transform(*tenants, std::back_inserter(names), &TenantInfo::name);
+    return names;
+  }
+};
+
+TEST_F(TenantMap, ReadsReturnTheStateAtTheReadVersion) {
+  ASSERT_EQ(run_to_outcome(database_.create_tenant("b")), "ok");
+  ASSERT_EQ(run_to_outcome(transaction_.get("key")), "ok");
+  ASSERT_EQ(run_to_outcome(database_.change_tenants({{"b"}, {"a", "c"}})), "ok");
+  ASSERT_EQ(run_to_outcome(database_.delete_tenant("c")), "ok");
+  EXPECT_EQ(read_names(transaction_), std::vector<Bytes>{"b"});
+  Transaction later(database_);
+  EXPECT_EQ(read_names(later), std::vector<Bytes>{"a"});
+
+  world_.run_for(11s);
+  ASSERT_EQ(run_to_outcome(database_.create_tenant("other")), "ok");
+  EXPECT_EQ(run_to_outcome(transaction_.list_tenants({"a", "d"})), "transaction_too_old");
+}
+
+TEST_F(TenantMap, OnlyOneOfTwoChangesThatReadEachOthersNameCommits) {
+  const auto start_creation = [this](const Bytes& name, BytesView absent_name) {
+    return start_task(database_.change_tenants(
+        {.created_names = {name}, .tenant_reads = {{make_single_key_range(absent_name), {}}}}));
+  };
+  const Future<Status> first = start_creation("a", "b");
+  const Future<Status> second = start_creation("b", "a");
+  EXPECT_EQ((std::set{wait_for_outcome(first), wait_for_outcome(second)}),
+            (std::set<std::string>{"ok", "not_committed"}));
+}
+
+TEST_F(TenantMap, HasNoWriteSkewWithOrdinaryKeys) {
+  std::set<std::string> creation_outcomes;
+  for (Duration delay = 0ms; delay < 20ms; delay += 100us) {
+    Transaction creator(database_);
+    Transaction writer(database_);
+    ASSERT_EQ(run_to_outcome(creator.get("key")), "ok");
+    ASSERT_TRUE(read_names(writer).empty());
+    writer.set("key", "new");
+    const Future<Status> creation = start_task(commit_creation(creator, "a"));
+    world_.run_for(delay);
+    const std::string write_outcome = run_to_outcome(writer.commit());
+    ASSERT_EQ(wait_for_outcome(creation), write_outcome == "ok" ? "not_committed" : "ok");
+    ASSERT_EQ(cluster_.run(database_.delete_tenant("a")).is_ok(), creation.get_value().is_ok());
+    creation_outcomes.insert(wait_for_outcome(creation));
+  }
+  EXPECT_EQ(creation_outcomes.size(), 2);
+}
+
+TEST_F(TenantMap, FailedCommitChangesNoTenant) {
+  ASSERT_EQ(run_to_outcome(transaction_.get_read_version()), "ok");
+  world_.run_for(8s);
+  ASSERT_EQ(run_to_outcome(transaction_.get("key")), "transaction_too_old");
+  EXPECT_EQ(run_to_outcome(commit_creation(transaction_, "a")), "transaction_too_old");
+
+  transaction_.reset();
+  ASSERT_TRUE(transaction_.add_write_conflict_range("a", "b").is_ok());
+  EXPECT_EQ(run_to_outcome(commit_creation(transaction_, "a")), "unsupported_operation");
+  EXPECT_EQ(run_to_outcome(database_.find_tenant_id("a")), "tenant_not_found");
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
