@@ -44,11 +44,13 @@ inline bool has_complete_copy(TeamId team, const NodeReport& report) {
 }
 
 // Whether the member's disk and the logs together hold all data of `team`. A trim before its
-// retention version may have passed its disk, even if it has the versions between in memory.
+// retention version may have passed its disk, even if it has the versions between in memory. Until
+// it has applied that version, it may also be unaware of a shard that the team has received.
 inline bool has_recoverable_copy(TeamId team, const TeamMember& member, const NodeReport& report) {
   const std::optional<StorageProgress>& progress = report.storage;
   return has_complete_copy(team, report) && progress->joined_version == member.joined_version &&
          report.boot_id == member.boot_id &&
+         progress->applied_version >= member.retention_version &&
          progress->durable_version >= member.retention_version - 1;
 }
 

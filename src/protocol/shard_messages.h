@@ -69,7 +69,9 @@ struct ConfirmCopyRequest {
 
   std::vector<KeyRange> ranges;
   Version version = 0;
-  CIRRUS_FIELDS((1, ranges), (2, version));
+  // The logs may be unable to continue a disk of an earlier version.
+  Version min_durable_version = 0;
+  CIRRUS_FIELDS((1, ranges), (2, version), (3, min_durable_version));
 };
 
 struct RangeDigestReply {

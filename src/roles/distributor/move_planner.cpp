@@ -30,7 +30,7 @@ struct TeamLoad {
   // What the team can receive and still stay well clear of its margin.
   double spare_bytes = std::numeric_limits<double>::infinity();
   size_t live_count = 0;
-  size_t surviving_count = 0;
+  CopyCounts copies;
   bool is_evacuating = false;
   bool is_full = false;
   bool is_short_of_space = false;  // It is full, must restrict a tenant, or is within its margin.
@@ -42,10 +42,7 @@ class MovePlanner {
  public:
   MovePlanner(const Metadata& metadata, const NodeCensus& census, const ShardLayout& layout,
               const DistributorOptions& options, MoveBudget& budget)
-      : layout_(layout),
-        options_(options),
-        budget_(budget),
-        replica_count_(census.get_configuration().replica_count) {
+      : layout_(layout), options_(options), budget_(budget) {
     const std::set<TeamId> incomplete_teams = find_teams_to_evacuate(metadata, census);
     for (const auto& [id, team] : metadata.get_teams()) {
       teams_[id] = assess_team(team, census, incomplete_teams.contains(id));
@@ -89,9 +86,9 @@ class MovePlanner {
     using enum MemberState;
     TeamLoad result{.id = team.id, .is_full = team.is_full, .is_short_of_space = team.is_full};
     result.live_count = census.count_members(team, {serving, copying, leaving});
-    result.surviving_count = census.count_surviving_members(team);
+    result.copies = census.count_copies(team);
     result.can_receive = !is_incomplete && can_receive_shards(team, census) &&
-                         result.live_count == result.surviving_count;
+                         result.live_count == census.count_surviving_members(team);
     for (const TeamMember& member : team.members) {
       if (const NodeReport* report = census.find_live_node(member.node.id)) {
         result.has_suspect |= !census.is_healthy(member.node.id);
@@ -148,13 +145,13 @@ class MovePlanner {
     return has_move_capacity(team) && team.live_count > 0 && !team.idle_shards.empty();
   }
 
-  // A move never lowers the number of copies, and only an evacuation adds load to a suspect.
+  // Only an evacuation adds load to a suspect.
   bool can_move(const TeamLoad& source, const TeamLoad& destination, double byte_count) const {
     return destination.id != source.id && destination.can_receive &&
            (source.is_evacuating || !destination.has_suspect) && has_move_capacity(destination) &&
            (source.is_evacuating || source.is_full ? destination.usable_bytes
                                                    : destination.spare_bytes) >= byte_count &&
-           destination.live_count >= std::min(replica_count_, source.surviving_count);
+           source.copies.permits_move_to(destination.copies, source.is_evacuating);
   }
 
   TeamLoad* find_lightest_destination(const TeamLoad& source, double Load::* quantity,
@@ -277,7 +274,6 @@ class MovePlanner {
   const ShardLayout& layout_;
   const DistributorOptions& options_;
   MoveBudget& budget_;
-  size_t replica_count_;
   std::map<TeamId, TeamLoad> teams_;
   Changes changes_;
 };

@@ -67,19 +67,24 @@ bool NodeCensus::has_copy(TeamId team, const TeamMember& member) const {
   return entry != nodes_.end() && has_recoverable_copy(team, member, entry->second.status.report);
 }
 
-MemberState NodeCensus::get_member_state(TeamId team, const TeamMember& member) const {
+bool NodeCensus::has_timed_out(const NodeInfo& node) const {
   const Maintenance& maintenance = configuration_.maintenance;
   const bool is_in_maintenance =
-      member.node.zone == maintenance.zone && committed_version_ < maintenance.end_version;
-  const bool has_timed_out =
-      !is_in_maintenance && get_unhealthy_duration(member.node.id) > options_.failure_timeout;
-  const bool is_drained = configuration_.is_drained(member.node.id);
+      node.zone == maintenance.zone && committed_version_ < maintenance.end_version;
+  return !is_in_maintenance && get_unhealthy_duration(node.id) > options_.failure_timeout;
+}
 
+bool NodeCensus::is_superseded(const NodeInfo& node) const {
+  return find_live_node(node.id) == nullptr && live_addresses_.contains(node.address);
+}
+
+MemberState NodeCensus::get_member_state(TeamId team, const TeamMember& member) const {
+  const bool needs_replacement = has_timed_out(member.node) || is_superseded(member.node) ||
+                                 configuration_.is_drained(member.node.id);
   if (find_live_node(member.node.id) == nullptr) {
-    const bool is_superseded = live_addresses_.contains(member.node.address);
-    return has_timed_out || is_superseded || is_drained ? MemberState::lost : MemberState::down;
+    return needs_replacement ? MemberState::lost : MemberState::down;
   }
-  if (has_timed_out || is_drained) return MemberState::leaving;
+  if (needs_replacement) return MemberState::leaving;
   return has_copy(team, member) ? MemberState::serving : MemberState::copying;
 }
 
@@ -90,14 +95,35 @@ size_t NodeCensus::count_members(const Team& team,
   });
 }
 
-bool NodeCensus::is_surviving(TeamId team, const TeamMember& member) const {
-  const MemberState state = get_member_state(team, member);
-  return state != MemberState::lost && !(state == MemberState::leaving && member.is_released());
+// A drain starts the replacement of a member, but says nothing about its disk.
+bool NodeCensus::is_surviving(const TeamMember& member) const {
+  if (!has_timed_out(member.node)) return !is_superseded(member.node);
+  return find_live_node(member.node.id) != nullptr && !member.is_released();
 }
 
 size_t NodeCensus::count_surviving_members(const Team& team) const {
-  return std::ranges::count_if(
-      team.members, [&](const TeamMember& member) { return is_surviving(team.id, member); });
+  return std::ranges::count_if(team.members,
+                               [&](const TeamMember& member) { return is_surviving(member); });
+}
+
+CopyCounts NodeCensus::count_copies(const Team& team) const {
+  const size_t replica_count = configuration_.replica_count;
+  const auto count_zones = [&](Duration max_absence) {
+    std::set<std::string_view> zones;
+    for (const TeamMember& member : team.members) {
+      const bool may_return_with_copy = member.is_ready && !member.is_released() &&
+                                        !is_superseded(member.node) &&
+                                        get_unhealthy_duration(member.node.id) < max_absence;
+      if (is_surviving(member) || may_return_with_copy) zones.insert(member.node.zone);
+    }
+    return std::min(zones.size(), replica_count);
+  };
+  const size_t surviving_count = count_zones(Duration::zero());
+  const size_t min_count =
+      std::min(count_zones(options_.reboot_trim_hold_timeout), (replica_count + 1) / 2);
+  return {.surviving_count = surviving_count,
+          .recoverable_count = count_zones(Duration::max()),
+          .min_repair_count = std::max(surviving_count, min_count)};
 }
 
 const NodeReport* NodeCensus::find_live_node(NodeId id) const {

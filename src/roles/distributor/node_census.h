@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -16,7 +17,23 @@ enum class MemberState : uint8_t {
   copying,  // Alive, without one.
   down,     // Dead, but it may yet return.
   leaving,  // Alive, but drained or long suspect: it must be replaced.
-  lost,     // Dead for too long, or replaced by a new disk at its address.
+  lost,     // Dead for too long, dead and drained, or replaced by a new disk at its address.
+};
+
+// The copies of a team's shards, in distinct zones and at most `replica_count`.
+struct CopyCounts {
+  size_t surviving_count = 0;
+  // Adds the absent members that are not released.
+  size_t recoverable_count = 0;
+  // Adds those absent for less than `reboot_trim_hold_timeout`, up to half of `replica_count`.
+  size_t min_repair_count = 0;
+
+  // Whether a shard may move from this team to `destination`. If every team lacks a member, only
+  // an evacuation frees the nodes for a repair, and its destination lacks a member too.
+  bool permits_move_to(const CopyCounts& destination, bool is_repair) const {
+    const size_t required_count = is_repair ? min_repair_count : recoverable_count;
+    return destination.surviving_count >= std::max<size_t>(required_count, 1);
+  }
 };
 
 // The controller's latest reports on the nodes, and how long each has been unhealthy.
@@ -41,8 +58,9 @@ class NodeCensus {
   size_t count_members(const Team& team, std::initializer_list<MemberState> states) const;
 
   // Whether the member has a copy or can be expected to regain one.
-  bool is_surviving(TeamId team, const TeamMember& member) const;
+  bool is_surviving(const TeamMember& member) const;
   size_t count_surviving_members(const Team& team) const;
+  CopyCounts count_copies(const Team& team) const;
 
   // Null unless the node is alive and runs the storage role.
   const NodeReport* find_live_node(NodeId id) const;
@@ -96,6 +114,10 @@ class NodeCensus {
   static DiskId get_disk_id(const NodeReport& report) {
     return {report.node.address.host, report.disk_space.device_id};
   }
+
+  bool has_timed_out(const NodeInfo& node) const;
+  // Whether another node runs at the address of the dead `node`.
+  bool is_superseded(const NodeInfo& node) const;
 
   // The usable bytes once the logs on the disk are trimmed. Unlike the free space, it stays the
   // same while recent writes move from the logs to the engines.

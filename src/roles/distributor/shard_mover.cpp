@@ -11,6 +11,19 @@ constexpr Duration kConfirmationTimeout = 3s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr uint32_t kMaxAnnouncedTenantCount = 4096;
 
+// A member that the move skips still reports a complete copy. With a new retention version, it
+// counts again only once it has applied the switch.
+Changes plan_owner_switch(const KeyRange& range, const Team& destination,
+                          const NodeCensus& census) {
+  Changes changes{AssignShard{range, {destination.id}}};
+  Team team = destination;
+  for (TeamMember& member : team.members) {
+    if (!census.is_surviving(member) && !member.is_released()) member.retention_version = 0;
+  }
+  if (team != destination) changes.emplace_back(PutTeam{std::move(team)});
+  return changes;
+}
+
 }  // namespace
 
 ShardMover::ShardMover(RoleContext context, MetadataEditor& editor, const NodeCensus& census)
@@ -69,21 +82,36 @@ Task<> ShardMover::supervise_move(KeyRange range, Shard shard) {
 Task<> ShardMover::collect_confirmations(const KeyRange& range, TeamId team_id,
                                          Confirmation& confirmation) {
   const AwaitRangeDurableRequest request{team_id, range, confirmation.move_version};
-  std::vector<std::pair<NodeId, rpc::Call<rpc::Empty>>> calls;
+  std::vector<std::pair<TeamMember, rpc::Call<rpc::Empty>>> calls;
   if (const Team* team = context_.metadata.get_metadata().find_team(team_id)) {
     for (const TeamMember& member : team->members) {
-      if (confirmation.nodes.contains(member.node.id)) continue;
-      if (census_.find_live_node(member.node.id) == nullptr) continue;
-      calls.emplace_back(member.node.id,
+      if (census_.find_live_node(member.node.id) == nullptr || !census_.is_surviving(member))
+        continue;
+      calls.emplace_back(member,
                          context_.transport.call(member.node.get_storage_endpoint(), request));
     }
   }
-  bool has_progressed = false;
-  for (auto& [node, call] : calls) {
-    const Result<rpc::Empty> reply = co_await call.get_result(kConfirmationTimeout);
-    if (reply.is_ok()) has_progressed = confirmation.nodes.insert(node).second;
+  const Instant deadline = context_.runtime.get_time() + kConfirmationTimeout;
+  confirmation.previous_round = std::exchange(confirmation.last_round, {});
+  for (auto& [member, call] : calls) {
+    const Result<rpc::Empty> reply =
+        co_await call.get_result(deadline - context_.runtime.get_time());
+    if (reply.is_ok()) confirmation.last_round.push_back(member);
   }
-  if (!has_progressed) co_await sleep_for(kRetryDelay);
+  if (confirmation.last_round.size() <= confirmation.previous_round.size()) {
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+// `incomplete_teams_` may precede the loss of a member of `destination`.
+bool ShardMover::keeps_enough_copies(const Metadata& metadata, const Team& source,
+                                     const Team& destination) const {
+  const CopyCounts source_copies = census_.count_copies(source);
+  const CopyCounts destination_copies = census_.count_copies(destination);
+  if (source_copies.permits_move_to(destination_copies, false)) return true;
+  const std::set<TeamId> teams = find_teams_to_evacuate(metadata, census_);
+  const bool is_repair = teams.contains(source.id) && !teams.contains(destination.id);
+  return source_copies.permits_move_to(destination_copies, is_repair);
 }
 
 // Returns unavailable while the move must continue.
@@ -94,14 +122,12 @@ Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRan
 
   const Team& source = *metadata.find_team(shard.owner);
   const Team& destination = *metadata.find_team(shard.destination);
-  const size_t required_count = std::clamp<size_t>(census_.count_surviving_members(source), 1,
-                                                   census_.get_configuration().replica_count);
   // It would slow the team's rebuild down, and balancing would reverse it.
   const bool is_obsolete =
       evacuated_ranges_.contains(range) && !incomplete_teams_.contains(source.id);
   if (is_obsolete) CIRRUS_PROBE("an evacuation ends because its team has regained a member");
   if (is_obsolete || !can_receive_shards(destination, census_) ||
-      census_.count_surviving_members(destination) < required_count) {
+      !keeps_enough_copies(metadata, source, destination)) {
     CIRRUS_PROBE("a shard move is cancelled");
     return Changes{AssignShard{range, {shard.owner}}};
   }
@@ -112,12 +138,13 @@ Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRan
                     .move_version = context_.metadata.get_position()};
   }
   const bool is_durable = std::ranges::all_of(destination.members, [&](const TeamMember& member) {
-    return !census_.is_surviving(destination.id, member) ||
-           (confirmation.nodes.contains(member.node.id) &&
+    return !census_.is_surviving(member) ||
+           (std::ranges::count(confirmation.previous_round, member) > 0 &&
+            std::ranges::count(confirmation.last_round, member) > 0 &&
             census_.has_copy(destination.id, member));
   });
   if (!is_durable) return Error{ErrorCode::unavailable, {}};
-  return Changes{AssignShard{range, {shard.destination}}};
+  return plan_owner_switch(range, destination, census_);
 }
 
 }  // namespace cirrus::distributor

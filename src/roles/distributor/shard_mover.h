@@ -22,9 +22,12 @@ class ShardMover {
 
  private:
   // The members of the destination whose copies are durable, for the move that runs at
-  // `move_version`.
+  // `move_version`. A restart or a rebuild may undo a copy, so every round asks all members. Those
+  // that confirm in two consecutive rounds had their copies at the same time.
   struct Confirmation {
-    std::set<NodeId> nodes;
+    // Each is the member's record at the time of the request, which a restart changes.
+    std::vector<TeamMember> last_round;
+    std::vector<TeamMember> previous_round;
     int64_t foreign_delta_count = -1;
     Version move_version = 0;
   };
@@ -32,6 +35,8 @@ class ShardMover {
   Task<> announce_tenants(TeamId team_id);
   Task<> supervise_move(KeyRange range, Shard shard);
   Task<> collect_confirmations(const KeyRange& range, TeamId team, Confirmation& confirmation);
+  bool keeps_enough_copies(const Metadata& metadata, const Team& source,
+                           const Team& destination) const;
   Result<Changes> plan_move_end(const Metadata& metadata, const KeyRange& range, const Shard& shard,
                                 Confirmation& confirmation);
 

@@ -280,7 +280,13 @@ std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCens
     best_team =
         std::max(best_team, {can_receive_shards(team, census), count_sources(team, census), id});
   }
-  if (teams.size() == metadata.get_teams().size()) teams.erase(std::get<TeamId>(best_team));
+  if (teams.empty() || teams.size() < metadata.get_teams().size()) return teams;
+  // A team in the same zones could neither repair that one nor gain a copy from it.
+  const std::set<std::string> kept_zones =
+      get_staying_zones(*metadata.find_team(std::get<TeamId>(best_team)), census);
+  std::erase_if(teams, [&](TeamId id) {
+    return get_staying_zones(*metadata.find_team(id), census) == kept_zones;
+  });
   return teams;
 }
 

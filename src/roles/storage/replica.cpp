@@ -59,9 +59,8 @@ StorageProgress Replica::get_progress() const {
   const uint64_t max_compaction_bytes =
       kCompactionBatchCount * MemoryBudget(state_.options.memory_bytes).get_batch_bytes();
   return {.team = state_.team,
-          .has_complete_copy = !state_.termination.is_stranded() &&
-                               persister_.has_complete_copy() &&
-                               state_.shards.get_latest().is_owned_data_complete(),
+          .has_complete_copy =
+              !state_.termination.is_stranded() && state_.shards.is_owned_data_recoverable(),
           .applied_version = state_.versions.get_applied(),
           .committed_version = state_.versions.get_committed(),
           .durable_version = durable_version,

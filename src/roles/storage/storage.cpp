@@ -122,7 +122,7 @@ class StorageNode final : public StorageRole {
 
   Task<> wait_until_redundant(CopyDescription copy) {
     while (true) {
-      const bool is_redundant = co_await check_redundancy(copy);
+      const bool is_redundant = co_await check_redundancy(copy, DeletionPurpose::free_space);
       if (is_redundant) co_return;
       co_await sleep_for(kConfirmationInterval);
     }
@@ -131,7 +131,8 @@ class StorageNode final : public StorageRole {
   // Returns early if the node joins a team, whose copy then replaces this one.
   Task<> delete_unused_copy() {
     while (store_.get_membership().has_value()) {
-      const bool is_redundant = co_await check_redundancy(closed_copy_);
+      const bool is_redundant =
+          co_await check_redundancy(closed_copy_, DeletionPurpose::free_space);
       if (is_redundant) {
         closed_copy_ = {};
         co_return co_await store_.delete_copy();
@@ -141,10 +142,10 @@ class StorageNode final : public StorageRole {
     }
   }
 
-  Task<bool> check_redundancy(CopyDescription copy) {
+  Task<bool> check_redundancy(CopyDescription copy, DeletionPurpose purpose) {
     if (must_quarantine_copy()) co_return false;
-    const bool is_confirmed =
-        co_await confirm_other_copies(context_, std::move(copy.ranges), copy.point.version);
+    const bool is_confirmed = co_await confirm_other_copies(context_, std::move(copy.ranges),
+                                                            copy.point.version, purpose);
     // A salvage may have chosen the copy meanwhile.
     co_return is_confirmed && !must_quarantine_copy() &&
         !get_metadata().is_salvage_pending(get_history());
@@ -270,7 +271,8 @@ class StorageNode final : public StorageRole {
       const Duration delay = apply_backoff(kMinRebuildDelay, failure_count, kMaxRebuildDelay);
       co_await retry_logs_until_metadata_is_current();
       if (replica_ != nullptr) co_return;
-      const bool is_redundant = co_await check_redundancy(closed_copy_);
+      const bool is_redundant =
+          co_await check_redundancy(closed_copy_, DeletionPurpose::replace_copy);
       if (find_membership() == membership_ && (is_redundant || must_quarantine_copy())) {
         co_await try_rebuild();
       }

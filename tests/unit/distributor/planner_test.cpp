@@ -69,6 +69,7 @@ class PlannerTest : public testing::Test {
             .joined_version =
                 team == nullptr ? 0 : team->find_member(node.report.node.id)->joined_version,
             .has_complete_copy = can_finish_copies || is_ready(node),
+            .applied_version = version,
             .durable_version = version};
       }
       census.update(nodes, configuration, now);

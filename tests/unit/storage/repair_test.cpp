@@ -150,6 +150,9 @@ TEST_P(StorageRepair, CopyWithoutAManifestIsDeletedIfTheNodeHasLeftItsTeam) {
   world_.run_for(1s);
   EXPECT_EQ(scan(0), "wrong_shard");
   simulator::SimulatedFileSystem file_system(nodes_[0].process->get_device());
+  // The copy of node 4 counts once its retention version is durable.
+  EXPECT_FALSE(file_system.list_directory("storage")->empty());
+  world_.run_for(kPersistenceDelay);
   EXPECT_TRUE(file_system.list_directory("storage")->empty());
 }
 

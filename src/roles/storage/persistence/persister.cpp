@@ -16,10 +16,7 @@ constexpr Duration kShortBudgetInterval = 20ms;
 }  // namespace
 
 Persister::Persister(ReplicaState& state, const Scrubber& scrubber, uint64_t stored_bytes)
-    : state_(state),
-      scrubber_(scrubber),
-      stored_bytes_(stored_bytes),
-      has_complete_copy_(state.shards.get_latest().is_owned_data_complete()) {
+    : state_(state), scrubber_(scrubber), stored_bytes_(stored_bytes) {
   schedule_batch();
 }
 
@@ -111,7 +108,7 @@ Task<Status> Persister::persist_batch() {
   state_.get_runtime().log(Severity::debug, "storage_persisted", "{} rows through version {}",
                            row_count, version);
   state_.rows.finish_batch();
-  has_complete_copy_ = state_.shards.get_at(version).is_owned_data_complete();
+  state_.shards.discard_before(version);
   stored_bytes_ = *stored_bytes;
   persisted_row_count_ += row_count;
   state_.versions.mark_durable(version);
@@ -143,7 +140,6 @@ Task<EngineBatch> Persister::collect_batch(Version version) {
   if (state_.shards.get_change_version(version) > state_.versions.get_durable()) {
     add_shard_map(batch, state_.shards.get_at(version));
   }
-  state_.shards.discard_before(version);
   for (const auto& [tenant, change] : state_.tenants.take_changes_through(version)) {
     add_tenant_change(batch, tenant, change.is_removal);
   }

@@ -16,7 +16,6 @@ class Persister {
   Task<> adapt_budget();
 
   // These describe the engine.
-  bool has_complete_copy() const { return has_complete_copy_; }
   uint64_t get_stored_bytes() const { return stored_bytes_; }
   uint64_t get_persisted_row_count() const { return persisted_row_count_; }
 
@@ -35,7 +34,6 @@ class Persister {
   ReplicaState& state_;
   const Scrubber& scrubber_;
   uint64_t stored_bytes_;
-  bool has_complete_copy_;
   uint64_t persisted_row_count_ = 0;
   Instant next_expiry_time_;
   Instant next_batch_time_;

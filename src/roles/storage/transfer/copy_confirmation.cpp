@@ -1,5 +1,8 @@
 #include "roles/storage/transfer/copy_confirmation.h"
 
+#include <algorithm>
+#include <set>
+
 #include "base/probe.h"
 #include "protocol/shard_messages.h"
 
@@ -8,32 +11,43 @@ namespace {
 
 constexpr Duration kConfirmationTimeout = 1s;
 
-Task<> query_member(rpc::Call<rpc::Empty> call, bool& is_confirmed) {
+Task<> query_member(rpc::Call<rpc::Empty> call, std::string zone,
+                    std::set<std::string>& confirmed_zones) {
   const Result<rpc::Empty> reply = co_await call.get_result(kConfirmationTimeout);
-  is_confirmed |= reply.is_ok();
+  if (reply.is_ok()) confirmed_zones.insert(std::move(zone));
 }
 
-// Returns at the first confirmation, so that a dead member costs no timeout.
-Task<bool> query_team(RoleContext context, TeamId team_id, ConfirmCopyRequest request) {
+// Returns as soon as it has enough confirmations, so that a further dead member costs no timeout.
+Task<bool> query_team(RoleContext context, TeamId team_id, ConfirmCopyRequest request,
+                      DeletionPurpose purpose) {
   const Team* team = context.metadata.get_metadata().find_team(team_id);
   if (team == nullptr) co_return false;
-  bool is_confirmed = false;
+  const bool is_final = purpose == DeletionPurpose::free_space;
+  std::set<std::string> zones;
+  std::set<std::string> confirmed_zones;
   TaskGroup queries(context.runtime.get_scheduler());
   size_t pending_count = 0;
   for (const TeamMember& member : team->members) {
-    if (member.node.id == context.node.id) continue;
+    if (member.node.id == context.node.id || (is_final && member.is_released())) continue;
+    if (is_final) request.min_durable_version = member.retention_version - 1;
+    zones.insert(member.node.zone);
     const rpc::Endpoint endpoint = member.node.get_storage_endpoint();
-    queries.spawn(query_member(context.transport.call(endpoint, request), is_confirmed));
+    queries.spawn(
+        query_member(context.transport.call(endpoint, request), member.node.zone, confirmed_zones));
     ++pending_count;
   }
-  while (pending_count > 0 && !is_confirmed) co_await queries.wait_until_at_most(--pending_count);
-  co_return is_confirmed;
+  const size_t max_count = is_final ? context.views.get()->state.configuration.replica_count : 1;
+  const size_t required_count = std::clamp<size_t>(zones.size(), 1, max_count);
+  while (pending_count > 0 && confirmed_zones.size() < required_count) {
+    co_await queries.wait_until_at_most(--pending_count);
+  }
+  co_return confirmed_zones.size() >= required_count;
 }
 
 }  // namespace
 
-Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> ranges,
-                                Version version) {
+Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> ranges, Version version,
+                                DeletionPurpose purpose) {
   std::map<TeamId, std::vector<KeyRange>> ranges_by_owner;
   const RangeMap<Shard>& shards = context.metadata.get_metadata().get_shards();
   for (const HeldRange& held : ranges) {
@@ -44,7 +58,7 @@ Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> rang
   }
   for (auto& [owner, owned_ranges] : ranges_by_owner) {
     ConfirmCopyRequest request{std::move(owned_ranges), version};
-    const bool is_confirmed = co_await query_team(context, owner, std::move(request));
+    const bool is_confirmed = co_await query_team(context, owner, std::move(request), purpose);
     if (is_confirmed) continue;
     CIRRUS_PROBE("storage keeps rows of which no other node confirms a copy");
     co_return false;

@@ -10,9 +10,17 @@ namespace cirrus::storage {
 
 inline constexpr Duration kConfirmationInterval = 200ms;
 
-// Returns whether, for each complete one of `ranges`, another node confirms a copy that is at least
-// as new as `version`.
-Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> ranges,
-                                Version version);
+enum class DeletionPurpose : uint8_t {
+  // Needs `replica_count` zones, or all in which the owner has a member that is not released.
+  free_space,
+  // The outdated rows make way for a current copy. That may be what restores `replica_count`
+  // copies, so it needs one confirmation.
+  replace_copy,
+};
+
+// Returns whether, for each complete one of `ranges`, enough other nodes confirm a durable copy
+// that is at least as new as `version`.
+Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> ranges, Version version,
+                                DeletionPurpose purpose);
 
 }  // namespace cirrus::storage

@@ -60,12 +60,10 @@ Task<Result<RangeSizesReply>> ShardService::handle_range_sizes(RangeSizesRequest
   co_return reply;
 }
 
-bool ShardService::is_range_durable(const AwaitRangeDurableRequest& request) const {
-  // While a batch is in flight, the map of the durable version is no longer in the history.
-  const Version version = state_.versions.get_durable();
-  const KeyRange& range = request.range;
-  return version >= request.move_version && state_.shards.get_change_version(version) <= version &&
-         state_.shards.get_at(version).has_copy_state(range.begin, range.end, CopyState::complete);
+bool ShardService::is_range_durable(const KeyRange& range, Version min_durable_version) const {
+  return !state_.termination.is_stranded() &&
+         state_.versions.get_durable() >= min_durable_version &&
+         state_.shards.is_durably_complete(range);
 }
 
 Task<Result<rpc::Empty>> ShardService::handle_await_range_durable(
@@ -76,7 +74,7 @@ Task<Result<rpc::Empty>> ShardService::handle_await_range_durable(
                          state_.team, request.team);
   }
   const Instant deadline = state_.get_runtime().get_time() + kAwaitTimeout;
-  while (!is_range_durable(request)) {
+  while (!is_range_durable(request.range, request.move_version)) {
     if (request.move_version <= state_.versions.get_applied())
       state_.versions.request_durability(request.move_version);
     const Duration timeout = deadline - state_.get_runtime().get_time();
@@ -90,13 +88,11 @@ Task<Result<rpc::Empty>> ShardService::handle_await_range_durable(
 }
 
 Result<rpc::Empty> ShardService::handle_confirm_copy(const ConfirmCopyRequest& request) {
-  bool has_copy = state_.versions.is_following_stream() && !state_.termination.is_stranded() &&
-                  state_.versions.get_committed() >= request.version;
+  bool has_copy =
+      state_.versions.is_following_stream() && state_.versions.get_committed() >= request.version;
   for (const KeyRange& range : request.ranges) {
     CIRRUS_RETURN_IF_ERROR(check_absolute_range(range));
-    has_copy &=
-        is_range_durable({.range = range}) &&
-        state_.shards.get_latest().has_copy_state(range.begin, range.end, CopyState::complete);
+    has_copy &= is_range_durable(range, request.min_durable_version);
   }
   if (has_copy) return rpc::Empty{};
   return make_error(ErrorCode::unavailable, "the node has no copy of the ranges at version {}",

@@ -30,7 +30,7 @@ class ShardService {
   Task<Result<FetchPageReply>> handle_fetch_page(FetchPageRequest request);
 
   Task<> wait_for_arrival(Bytes key, Duration timeout);
-  bool is_range_durable(const AwaitRangeDurableRequest& request) const;
+  bool is_range_durable(const KeyRange& range, Version min_durable_version) const;
 
   ReplicaState& state_;
   RowReader& reader_;

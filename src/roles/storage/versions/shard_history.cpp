@@ -52,10 +52,15 @@ bool ShardMap::has_copy_state(BytesView begin, BytesView end, CopyState copy) co
   return true;
 }
 
-bool ShardMap::is_owned_data_complete() const {
-  return !has_incomplete_range_ || std::ranges::none_of(list_records(), [](const auto& record) {
-    return record.state.is_owned && record.state.copy == CopyState::incomplete;
-  });
+bool ShardMap::owns_range_incomplete_in(const ShardMap& other) const {
+  if (!other.has_incomplete_range_) return false;
+  for (const auto entry : other.states_) {
+    if (entry.value.copy != CopyState::incomplete) continue;
+    for (const auto part : states_.find_intersecting(entry.begin, entry.end)) {
+      if (part.value.is_owned) return true;
+    }
+  }
+  return false;
 }
 
 std::vector<ShardRecord> ShardMap::list_records() const {
@@ -82,6 +87,18 @@ bool ShardHistory::is_incomplete_since(const KeyRange& range, Version version) c
     if (entry->version <= version) return true;
   }
   return false;
+}
+
+bool ShardHistory::is_durably_complete(const KeyRange& range) const {
+  return std::ranges::all_of(entries_, [&](const Entry& entry) {
+    return entry.map.has_copy_state(range.begin, range.end, CopyState::complete);
+  });
+}
+
+bool ShardHistory::is_owned_data_recoverable() const {
+  return std::ranges::none_of(entries_, [this](const Entry& entry) {
+    return get_latest().owns_range_incomplete_in(entry.map);
+  });
 }
 
 void ShardHistory::roll_back(Version version) {

@@ -58,7 +58,8 @@ class ShardMap {
   bool has_copy_state(BytesView begin, BytesView end, CopyState copy) const;
 
   bool has_incomplete_range() const { return has_incomplete_range_; }
-  bool is_owned_data_complete() const;
+  // Whether this map owns a key that is incomplete in `other`.
+  bool owns_range_incomplete_in(const ShardMap& other) const;
 
   // Like list_intersecting(), for all keys.
   std::vector<ShardRecord> list_records() const;
@@ -69,7 +70,7 @@ class ShardMap {
 };
 
 // The ShardMap of each readable version. A read uses the map of its own version, so a fetched
-// range never serves the versions before its completion.
+// range never serves the versions before its completion. The oldest map is that of the engine.
 class ShardHistory {
  public:
   ShardHistory(Version version, ShardMap map) { entries_.push_back({version, std::move(map)}); }
@@ -86,7 +87,15 @@ class ShardHistory {
   // Whether `range` has been incomplete at every version from `version` on.
   bool is_incomplete_since(const KeyRange& range, Version version) const;
 
+  // Whether the engine has all of `range`, and every later map has too.
+  bool is_durably_complete(const KeyRange& range) const;
+
+  // Whether the engine and the stream hold all that the latest map owns. A restart undoes each
+  // fetch after the engine's version, and the stream does not have its rows.
+  bool is_owned_data_recoverable() const;
+
   void roll_back(Version version);
+  // Requires: `version` is durable.
   void discard_before(Version version);
 
  private:

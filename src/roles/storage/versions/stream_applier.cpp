@@ -283,8 +283,12 @@ Task<> StreamApplier::delete_dropped_rows() {
     if (shards.empty()) co_await shards_changed_.wait();
     for (const HeldRange& shard : shards) {
       const std::vector<HeldRange> ranges{shard};
+      const bool is_returning = state_.shards.get_latest().has_copy_state(
+          shard.range.begin, shard.range.end, CopyState::incomplete);
+      const DeletionPurpose purpose =
+          is_returning ? DeletionPurpose::replace_copy : DeletionPurpose::free_space;
       const bool is_confirmed =
-          co_await confirm_other_copies(state_.context, ranges, shard.dropped_version);
+          co_await confirm_other_copies(state_.context, ranges, shard.dropped_version, purpose);
       if (!is_confirmed) continue;
       FairSemaphore::Permit lock(writer_lock_, 0);
       co_await lock.wait_until_granted();

@@ -1,0 +1,72 @@
+#include "unit/storage/storage_fixture.h"
+
+namespace cirrus::storage {
+namespace {
+
+// A range moves from kTeam to kOtherTeam, whose node 2 can fetch nothing.
+class DurableCopy : public StorageFixture {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    set("key", "value");
+    world_.get_network().partition({nodes_[2].process},
+                                   {nodes_[0].process, nodes_[1].process, nodes_[3].process});
+    log_.append_delta({AssignShard{range_, {kTeam, kOtherTeam}}});
+    world_.run_for(2 * kPersistenceDelay);
+    log_.append_delta({AssignShard{range_, {kOtherTeam}}});
+    world_.run_for(100ms);
+  }
+
+  bool has_engine(size_t index) {
+    return std::ranges::any_of(
+        nodes_[index].process->get_device().image.list_files(),
+        [](const std::string& path) { return path.starts_with("storage/engine-"); });
+  }
+
+  KeyRange range_{"", Bytes(kAbsoluteKeyEnd)};
+};
+
+TEST_F(DurableCopy, IsReportedCompleteOnlyOnceItSurvivesARestart) {
+  ASSERT_FALSE(nodes_[2].role->get_progress().has_complete_copy);
+  world_.get_network().heal();
+  ASSERT_TRUE(
+      world_.run_until([&] { return nodes_[2].role->get_progress().has_complete_copy; }, 30s));
+  for (const size_t index : {0, 1, 3}) nodes_[index].process->crash();
+  restart_node(2);
+  world_.run_for(1s);
+  EXPECT_EQ(get(2, "key"), "value");
+}
+
+TEST_F(DurableCopy, FormerOwnerKeepsItsRowsUntilAllOwnersConfirm) {
+  world_.run_for(2 * kPersistenceDelay);
+  EXPECT_GT(nodes_[0].role->get_progress().stored_bytes, 0);
+  world_.get_network().heal();
+  world_.run_for(3 * kPersistenceDelay);
+  EXPECT_EQ(nodes_[0].role->get_progress().stored_bytes, 0);
+}
+
+TEST_F(DurableCopy, MemberOfARemovedTeamKeepsItsEngineUntilAllOwnersConfirm) {
+  log_.append_delta({RemoveTeam{kTeam}});
+  world_.run_for(2 * kPersistenceDelay);
+  EXPECT_TRUE(has_engine(0));
+  world_.get_network().heal();
+  world_.run_for(3 * kPersistenceDelay);
+  EXPECT_FALSE(has_engine(0));
+}
+
+TEST_F(DurableCopy, KeptRowsDoNotBlockTheReturnOfTheirRange) {
+  set("key", "new");
+  log_.append_delta({AssignShard{range_, {kOtherTeam, kTeam}}});
+  world_.run_for(3 * kPersistenceDelay);
+  EXPECT_EQ(get(0, "key"), "new");
+}
+
+TEST_F(DurableCopy, KeptEngineDoesNotBlockTheRepairOfTheOwner) {
+  log_.append_delta({RemoveTeam{kTeam}});
+  assign_members(kOtherTeam, {3, 2, 0});
+  world_.run_for(3 * kPersistenceDelay);
+  EXPECT_EQ(get(0, "key"), "value");
+}
+
+}  // namespace
+}  // namespace cirrus::storage
