@@ -2,6 +2,7 @@
 
 #include "simulator/checks/availability_prober.h"
 #include "simulator/checks/commit_prober.h"
+#include "simulator/checks/copy_invariants.h"
 #include "simulator/checks/identity_invariants.h"
 #include "simulator/checks/register_invariants.h"
 #include "simulator/checks/replica_comparison.h"
@@ -243,6 +244,7 @@ class RandomRun {
   RegisterInvariants register_invariants_{tap_, violations_};
   LogInvariants log_invariants_{tap_, violations_};
   StorageInvariants storage_invariants_{tap_, log_invariants_, violations_};
+  CopyInvariants copy_invariants_{tap_, plan_.cluster, violations_};
   RetryInvariants retry_invariants_{tap_, violations_};
   SimulatedCluster cluster_;
   World& world_;

@@ -15,6 +15,7 @@ class WorkCounter {
     step_count_ += 1 + std::min(byte_count, kMaxCountedBytes) / kBytesPerStep;
   }
   static uint64_t get_step_count() { return step_count_; }
+  static void set_step_count(uint64_t step_count) { step_count_ = step_count; }
 
  private:
   // Filling this many bytes takes about as long as comparing two keys.

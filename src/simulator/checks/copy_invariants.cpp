@@ -1,0 +1,190 @@
+#include "simulator/checks/copy_invariants.h"
+
+#include <algorithm>
+
+#include "simulator/world.h"
+
+namespace cirrus::simulator {
+
+CopyInvariants::CopyInvariants(MessageTap& tap, const ClusterOptions& options,
+                               Violations& violations)
+    : options_(options), violations_(violations), disks_(options) {
+  tap.subscribe(TapPoint::reply_received, this, &CopyInvariants::record_node_list);
+  tap.subscribe(TapPoint::request_sent, this, &CopyInvariants::record_proposal);
+  tap.subscribe(TapPoint::reply_sent, this, &CopyInvariants::check_committed_proposal);
+  tap.subscribe(TapPoint::request_sent, this, &CopyInvariants::check_report);
+  tap.subscribe(TapPoint::reply_sent, this, &CopyInvariants::check_move_confirmation);
+  tap.subscribe(TapPoint::reply_sent, this, &CopyInvariants::check_copy_confirmation);
+}
+
+void CopyInvariants::record_node_list(const TappedCall<ListNodesRequest>& call) {
+  const Result<ListNodesReply> reply = call.decode_reply();
+  if (!reply.is_ok()) return;
+  NodeLists& lists = node_lists_.get_state(call.process);
+  lists.previous_present_nodes = std::exchange(lists.present_nodes, {});
+  const Instant now = call.process.get_runtime().get_time();
+  for (const NodeStatus& node : reply->nodes) {
+    const NodeId id = node.report.node.id;
+    if (node.is_alive && !node.is_suspect) lists.last_healthy_times[id] = now;
+    const auto healthy_time = lists.last_healthy_times.find(id);
+    const bool is_recent = healthy_time != lists.last_healthy_times.end() &&
+                           std::max(now - healthy_time->second, node.unhealthy_duration) <
+                               options_.roles.distributor.failure_timeout / 2;
+    if (is_recent || (node.is_alive && node.report.storage)) lists.present_nodes.insert(id);
+  }
+}
+
+void CopyInvariants::record_proposal(const TappedCall<ProposeDeltaRequest>& call) {
+  proposal_ = call.request;
+  proposal_violation_.clear();
+  const ProposeDeltaRequest request = call.decode_request();
+  for (const MetadataChange& change : request.delta.changes) {
+    if (const auto* assignment = std::get_if<AssignShard>(&change)) {
+      record_assignment(*assignment, call.process);
+    } else if (const auto* update = std::get_if<PutTeam>(&change)) {
+      std::erase_if(members_[update->team.id], [&](const TeamMember& member) {
+        return std::ranges::count(update->team.members, member) == 0;
+      });
+    } else if (std::holds_alternative<Salvage>(change)) {
+      moves_.clear();
+      completed_moves_.clear();
+    }
+  }
+}
+
+void CopyInvariants::record_assignment(const AssignShard& change, const Process& distributor) {
+  std::erase_if(completed_moves_, [&](const CompletedMove& move) {
+    return move.copy.team != change.shard.owner &&
+           !move.copy.range.intersect(change.range).is_empty();
+  });
+  if (change.shard.destination != kNoTeam) {
+    if (moves_[change.range].shard != change.shard) moves_[change.range] = {change.shard};
+    return;
+  }
+  const auto move = moves_.find(change.range);
+  if (move == moves_.end() || move->second.shard.destination != change.shard.owner) return;
+  const size_t copy_count = count_destination_copies(change.range, move->second);
+  if (copy_count >= options_.configuration.replica_count) return;
+  const TeamId source = move->second.shard.owner;
+  const size_t required_count = count_required_copies(change.range, source, distributor);
+  if (copy_count >= required_count) return;
+  proposal_violation_ =
+      fmt::format("{} moves from team {} to team {} with {} of {} required copies",
+                  change.range.to_string(), source, change.shard.owner, copy_count, required_count);
+}
+
+// A copy that was lost after all members had theirs counts, like one lost just after the switch.
+size_t CopyInvariants::count_destination_copies(const KeyRange& range, const Move& move) {
+  std::set<std::string> zones;
+  for (const auto& [id, time] : move.last_confirmation_times) {
+    const StorageNode& node = nodes_.at(id);
+    if (time >= move.last_new_confirmation_time ||
+        disks_.find_copy(*node.process, {range, move.shard.destination, move.start_version}) !=
+            CopyPresence::absent) {
+      zones.insert(node.zone);
+    }
+  }
+  return zones.size();
+}
+
+// A repair may give up members that have timed out, as long as half of the replicas remain.
+size_t CopyInvariants::count_required_copies(const KeyRange& range, TeamId source,
+                                             const Process& distributor) {
+  const NodeLists& lists = node_lists_.get_state(distributor);
+  std::set<std::string> zones;
+  std::set<std::string> present_zones;
+  for (const TeamMember& member : members_[source]) {
+    const NodeId id = member.node.id;
+    if (member.is_released() || !member.is_ready || !nodes_.contains(id) ||
+        disks_.find_copy(*nodes_.at(id).process, {range, source}) != CopyPresence::present) {
+      continue;
+    }
+    zones.insert(member.node.zone);
+    if (lists.present_nodes.contains(id) && lists.previous_present_nodes.contains(id)) {
+      present_zones.insert(member.node.zone);
+    }
+  }
+  const size_t replica_count = options_.configuration.replica_count;
+  const bool may_have_expired =
+      distributor.get_world().get_time() > options_.roles.distributor.reboot_trim_hold_timeout / 2;
+  const size_t min_count = may_have_expired ? 0 : std::min(zones.size(), (replica_count + 1) / 2);
+  return std::clamp(present_zones.size(), std::max<size_t>(min_count, 1), replica_count);
+}
+
+void CopyInvariants::check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call) {
+  const Result<ProposeDeltaReply> reply = call.decode_reply();
+  if (!reply.is_ok() || call.request != proposal_) return;
+  if (!proposal_violation_.empty()) violations_.add("copies: {}", proposal_violation_);
+  const Version version = reply->commit_version;
+  const ProposeDeltaRequest request = call.decode_request();
+  for (const MetadataChange& change : request.delta.changes) {
+    if (const auto* update = std::get_if<PutTeam>(&change)) {
+      for (TeamMember& member : members_[update->team.id] = update->team.members) {
+        if (member.joined_version == 0) member.joined_version = version;
+        if (member.retention_version == 0) member.retention_version = version;
+      }
+    }
+    const auto* assignment = std::get_if<AssignShard>(&change);
+    if (assignment == nullptr) continue;
+    const KeyRange& range = assignment->range;
+    const Shard& shard = assignment->shard;
+    if (shard.destination != kNoTeam) {
+      moves_[range].start_version = version;
+    } else if (const auto move = moves_.extract(range);
+               !move.empty() && move.mapped().shard.destination == shard.owner) {
+      completed_moves_.push_back({{range, shard.owner, move.mapped().start_version}, version});
+    }
+  }
+}
+
+void CopyInvariants::check_report(const TappedCall<HeartbeatMessage>& call) {
+  const NodeReport report = call.decode_request().report;
+  if (!report.storage.has_value()) return;
+  nodes_[report.node.id] = {&call.process, report.node.zone};
+  const TeamId team = report.storage->team;
+  Version& checked_version = checked_switch_versions_.get_state(call.process);
+  const bool is_counted = std::ranges::any_of(members_[team], [&](const TeamMember& member) {
+    return member.node.id == report.node.id && has_recoverable_copy(team, member, report);
+  });
+  if (!is_counted || completed_moves_.empty()) {
+    checked_version = 0;
+    return;
+  }
+  for (const CompletedMove& move : completed_moves_) {
+    if (move.copy.team != team || move.switch_version <= checked_version) continue;
+    check_disk(call.process, move.copy, "counts as a recoverable copy");
+  }
+  checked_version = completed_moves_.back().switch_version;
+}
+
+void CopyInvariants::check_move_confirmation(const TappedCall<AwaitRangeDurableRequest>& call) {
+  if (!call.decode_reply().is_ok()) return;
+  const AwaitRangeDurableRequest request = call.decode_request();
+  check_disk(call.process, {request.range, request.team, request.move_version}, "confirms a move");
+  const auto entry = moves_.find(request.range);
+  if (entry == moves_.end() || entry->second.shard.destination != request.team) return;
+  // The id of a storage service is that of its node.
+  nodes_.try_emplace(call.service, StorageNode{&call.process, call.process.get_name()});
+  Move& move = entry->second;
+  const Duration now = call.process.get_world().get_time();
+  if (move.last_confirmation_times.insert_or_assign(call.service, now).second) {
+    move.last_new_confirmation_time = now;
+  }
+}
+
+void CopyInvariants::check_copy_confirmation(const TappedCall<ConfirmCopyRequest>& call) {
+  if (!call.decode_reply().is_ok()) return;
+  const ConfirmCopyRequest request = call.decode_request();
+  for (const KeyRange& range : request.ranges) {
+    check_disk(call.process, {range}, "permits a deletion");
+  }
+}
+
+void CopyInvariants::check_disk(Process& process, const RangeCopy& copy, std::string_view claim) {
+  if (process.is_disk_damaged_since_start()) return;
+  if (disks_.find_copy(process, copy) != CopyPresence::absent) return;
+  violations_.add("copies: {} {}, but its disk lacks {}", process.get_name(), claim,
+                  copy.range.to_string());
+}
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/controller_messages.h"
+#include "protocol/sequencer_messages.h"
+#include "protocol/shard_messages.h"
+#include "simulator/checks/durable_copies.h"
+#include "workloads/violations.h"
+
+namespace cirrus::simulator {
+
+// Compares the copies that the cluster counts with the durable contents of the disks. It checks
+// each confirmation of a range, each report of a recoverable copy by a team that has received a
+// shard, and the number of copies before and after each switch of an owner.
+class CopyInvariants {
+ public:
+  // `options` must outlive the object.
+  CopyInvariants(MessageTap& tap, const ClusterOptions& options, Violations& violations);
+
+ private:
+  struct StorageNode {
+    Process* process = nullptr;
+    std::string zone;
+  };
+
+  struct Move {
+    Shard shard;
+    Version start_version = 0;  // 0 if the reply to its proposal was lost.
+    std::map<NodeId, Duration> last_confirmation_times;
+    Duration last_new_confirmation_time{};
+  };
+
+  struct CompletedMove {
+    RangeCopy copy;
+    Version switch_version = 0;
+  };
+
+  // What the controller has told the distributor of one process. A node is present if it is alive
+  // or well within `failure_timeout`. The distributor may still act on the previous list.
+  struct NodeLists {
+    std::map<NodeId, Instant> last_healthy_times;
+    std::set<NodeId> present_nodes;
+    std::set<NodeId> previous_present_nodes;
+  };
+
+  void record_node_list(const TappedCall<ListNodesRequest>& call);
+  void record_proposal(const TappedCall<ProposeDeltaRequest>& call);
+  void record_assignment(const AssignShard& change, const Process& distributor);
+  void check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call);
+  void check_report(const TappedCall<HeartbeatMessage>& call);
+  void check_move_confirmation(const TappedCall<AwaitRangeDurableRequest>& call);
+  void check_copy_confirmation(const TappedCall<ConfirmCopyRequest>& call);
+  void check_disk(Process& process, const RangeCopy& copy, std::string_view claim);
+  size_t count_destination_copies(const KeyRange& range, const Move& move);
+  size_t count_required_copies(const KeyRange& range, TeamId source, const Process& distributor);
+
+  const ClusterOptions& options_;
+  Violations& violations_;
+  DurableCopies disks_;
+  std::map<NodeId, StorageNode> nodes_;
+  // The committed members of each team, without those that a later proposal may have changed.
+  std::map<TeamId, std::vector<TeamMember>> members_;
+  std::map<KeyRange, Move> moves_;
+  std::vector<CompletedMove> completed_moves_;  // Those whose range has not moved again.
+  ProcessStates<Version> checked_switch_versions_;
+  ProcessStates<NodeLists> node_lists_;
+  // The last proposal, and the violation that it is if it commits.
+  Bytes proposal_;
+  std::string proposal_violation_;
+};
+
+}  // namespace cirrus::simulator

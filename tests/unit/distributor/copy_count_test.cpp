@@ -1,0 +1,288 @@
+#include "roles/storage/transfer/transfer_messages.h"
+#include "simulator/checks/copy_invariants.h"
+#include "simulator/scripts/fault_script.h"
+#include "unit/distributor/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// Two teams with rows and no spare. CopyInvariants compares every count with the disks.
+class CopyCount : public testing::Test {
+ protected:
+  static constexpr uint64_t kRowCount = 200;
+  static constexpr size_t kFirstStorageMachine = 5;
+  // Exceeds failure_timeout, and the duration of an evacuation.
+  static constexpr Duration kLongOutage = 60s;
+
+  // Zone `index` has `node_counts[index]` storage nodes.
+  void start_cluster(const std::vector<size_t>& node_counts) {
+    for (const size_t count : node_counts) options.machines.emplace_back(count, kStorageOnly);
+    options.roles.distributor.failure_timeout = DistributorOptions().failure_timeout;
+    options.tap = &tap;
+    cluster.emplace(1, options);
+    for (uint64_t index = 0; index < kRowCount; ++index) {
+      ASSERT_EQ(describe(cluster->set_value(encode_big_endian(index), make_value(index))), "ok");
+    }
+    run_for(90s);
+    ASSERT_EQ(describe(cluster->wait_until_fully_replicated()), "ok");
+    ASSERT_EQ(count_teams(), 2);
+  }
+
+  void TearDown() override { EXPECT_EQ(violations.get_messages(), std::vector<std::string>()); }
+
+  static Bytes make_value(uint64_t index) { return Random(index).draw_bytes(500); }
+
+  void run_for(Duration duration) { cluster->get_world().run_for(duration); }
+  Metadata get_metadata() { return *cluster->inspect_with_metadata().metadata; }
+  size_t count_teams() { return get_metadata().get_teams().size(); }
+
+  bool has_moving_shard() {
+    const Metadata metadata = get_metadata();
+    for (const auto shard : metadata.get_shards()) {
+      if (shard.value.destination != kNoTeam) return true;
+    }
+    return false;
+  }
+
+  void wait_for_move() {
+    for (int poll_count = 0; !has_moving_shard(); ++poll_count) {
+      ASSERT_LT(poll_count, 600);
+      run_for(100ms);
+    }
+  }
+
+  ProcessList list_zone_nodes(std::initializer_list<size_t> zone_indexes) {
+    ProcessList nodes;
+    for (const size_t index : zone_indexes) {
+      std::ranges::copy(cluster->get_machines()[kFirstStorageMachine + index].nodes,
+                        std::back_inserter(nodes));
+    }
+    return nodes;
+  }
+
+  ProcessList list_members(ptrdiff_t team_index) {
+    const Metadata metadata = get_metadata();
+    ProcessList nodes;
+    for (const TeamMember& member :
+         std::next(metadata.get_teams().begin(), team_index)->second.members) {
+      nodes.push_back(&cluster->get_process(member.node.address));
+    }
+    return nodes;
+  }
+
+  void drain_nodes(const ProcessList& nodes) {
+    ConfigureRequest request;
+    for (const auto& [id, report] : cluster->inspect().reports) {
+      if (std::ranges::count(nodes, &cluster->get_process(report.node.address)) > 0) {
+        request.nodes_to_drain.push_back(id);
+      }
+    }
+    ASSERT_EQ(describe(cluster->run(send_configuration(*cluster, request))), "ok");
+  }
+
+  // Drains the first team. On return, all destinations but the last have confirmed their copies,
+  // and the last is paused.
+  ProcessList start_move_with_paused_destination() {
+    ProcessList destinations = list_members(1);
+    drain_nodes(list_members(0));
+    wait_for_move();
+    run_for(3s);
+    destinations.back()->pause();
+    run_for(10s);
+    return destinations;
+  }
+
+  void expect_all_rows() {
+    for (uint64_t index = 0; index < kRowCount; ++index) {
+      const Result<std::optional<Bytes>> value = cluster->get_value(encode_big_endian(index));
+      ASSERT_EQ(describe(value.to_status()), "ok") << index;
+      ASSERT_EQ(*value, make_value(index)) << index;
+    }
+  }
+
+  void expect_repair_with_one_team() {
+    EXPECT_EQ(describe(cluster->wait_until_fully_replicated(120s)), "ok");
+    EXPECT_EQ(count_teams(), 1);
+    expect_all_rows();
+  }
+
+  // The node still follows its stream, but can fetch nothing.
+  void isolate_from_storage(Process& node) {
+    ProcessList others = list_zone_nodes({0, 1, 2});
+    std::erase(others, &node);
+    cluster->get_world().get_network().partition({&node}, others);
+  }
+
+  ClusterOptions options = make_cluster_options(0);
+  MessageTap tap;
+  Violations violations;
+  CopyInvariants invariants{tap, options, violations};
+  std::optional<SimulatedCluster> cluster;
+};
+
+TEST_F(CopyCount, TwoZonesThatReturnFromAnOutageHoldAllRows) {
+  start_cluster({2, 2, 2});
+  for (Process* node : list_zone_nodes({0, 1})) node->crash();
+  run_for(kLongOutage);
+  for (Process* node : list_zone_nodes({2})) node->crash();
+  for (Process* node : list_zone_nodes({0, 1})) node->restart();
+  expect_all_rows();
+}
+
+TEST_F(CopyCount, TwoZonesThatReturnHoldAllRowsAlthoughTheSurvivorsCouldFormATeam) {
+  start_cluster({2, 2, 1, 1});
+  for (Process* node : list_zone_nodes({0, 1})) node->crash();
+  run_for(kLongOutage);
+  for (Process* node : list_zone_nodes({2, 3})) node->crash();
+  for (Process* node : list_zone_nodes({0, 1})) node->restart();
+  expect_all_rows();
+}
+
+TEST_F(CopyCount, NoTeamIsEvacuatedIfItsSurvivorsCanRepairNothing) {
+  options.roles.distributor.reboot_trim_hold_timeout = 10s;
+  start_cluster({2, 2, 2});
+  for (Process* node : list_zone_nodes({0})) node->crash();
+  run_for(kLongOutage);
+  EXPECT_EQ(count_teams(), 2);
+}
+
+TEST_F(CopyCount, RepairFinishesIfEachTeamHasLostAMember) {
+  start_cluster({2, 2, 1, 1});
+  for (Process* node : list_zone_nodes({0})) node->crash();
+  expect_repair_with_one_team();
+}
+
+TEST_F(CopyCount, RepairFinishesIfOneTeamHasASingleSurvivor) {
+  start_cluster({2, 1, 1, 1, 1});
+  for (Process* node : list_zone_nodes({0, 1})) node->crash();
+  expect_repair_with_one_team();
+}
+
+TEST_F(CopyCount, SingleSurvivorsFormATeamAfterTheHoldTimeout) {
+  options.roles.distributor.reboot_trim_hold_timeout = 2 * kLongOutage;
+  start_cluster({2, 2, 1, 1});
+  for (Process* node : list_zone_nodes({0, 1})) node->crash();
+  run_for(3 * kLongOutage);
+  list_zone_nodes({2}).front()->crash();
+  expect_all_rows();
+}
+
+TEST_F(CopyCount, MemberThatMissedAMoveCountsOnlyOnceItsFetchIsDurable) {
+  start_cluster({2, 2, 1, 1});
+  // The survivors of the evacuated team become spares, which must not replace the paused member.
+  cluster->get_world().get_trace().add_observer([](const TraceEvent& event) {
+    if (event.name == "storage_left_team") event.process->stall_disk(1h);
+  });
+  for (Process* node : list_zone_nodes({0})) node->pause();
+  run_for(kLongOutage);
+  ASSERT_EQ(count_teams(), 1);
+  for (Process* node : list_zone_nodes({0})) node->resume();
+  const auto is_counted = [this] {
+    const ClusterSnapshot snapshot = cluster->inspect_with_metadata();
+    const Team& team = snapshot.metadata->get_teams().begin()->second;
+    return std::ranges::any_of(team.members, [&](const TeamMember& member) {
+      return member.node.zone == cluster->get_machines()[kFirstStorageMachine].zone &&
+             snapshot.reports.contains(member.node.id) &&
+             has_recoverable_copy(team.id, member, snapshot.reports.at(member.node.id));
+    });
+  };
+  for (int poll_count = 0; !is_counted(); ++poll_count) {
+    ASSERT_LT(poll_count, 600);
+    run_for(100ms);
+  }
+  for (Process* node : list_zone_nodes({0, 1, 2, 3})) node->crash();
+  for (Process* node : list_zone_nodes({0})) node->restart();
+  expect_all_rows();
+}
+
+TEST_F(CopyCount, DrainedNodesThatRestartHoldAllRows) {
+  start_cluster({2, 2, 1, 1});
+  drain_nodes(list_zone_nodes({0}));
+  for (Process* node : list_zone_nodes({0})) node->crash();
+  run_for(15s);
+  for (Process* node : list_zone_nodes({1, 2, 3})) node->crash();
+  for (Process* node : list_zone_nodes({0})) node->restart();
+  expect_all_rows();
+}
+
+TEST_F(CopyCount, DrainOfAZoneThatIsInEveryTeamFinishes) {
+  start_cluster({2, 2, 1, 1});
+  drain_nodes(list_zone_nodes({0}));
+  run_for(kLongOutage);
+  for (Process* node : list_zone_nodes({0})) node->crash();
+  EXPECT_EQ(describe(cluster->wait_until_fully_replicated(0s)), "ok");
+  expect_all_rows();
+}
+
+TEST_F(CopyCount, MoveWaitsForAMemberThatReturnsOnAnOldDiskAfterItsConfirmation) {
+  start_cluster({2, 2, 2});
+  const DiskImage old_disk = list_members(1).front()->snapshot_disk();
+  const ProcessList destinations = start_move_with_paused_destination();
+  Process& node = *destinations.front();
+  node.crash();
+  node.restore_disk(old_disk);
+  isolate_from_storage(node);
+  node.restart();
+  run_for(2s);
+  destinations.back()->resume();
+  run_for(15s);
+  EXPECT_EQ(count_teams(), 2);
+  cluster->get_world().get_network().heal();
+  run_for(kLongOutage);
+  expect_repair_with_one_team();
+}
+
+// The last destination has fetched nothing, so its checkpoint lacks the range that was confirmed.
+TEST_F(CopyCount, MoveWaitsForAMemberThatIsRebuiltAfterItsConfirmation) {
+  start_cluster({2, 2, 2});
+  const ProcessList sources = list_members(0);
+  const ProcessList destinations = list_members(1);
+  Process& node = *destinations[0];
+  SimulatedNetwork& network = cluster->get_world().get_network();
+  isolate_from_storage(*destinations[2]);
+  drain_nodes(sources);
+  run_for(15s);
+
+  bool is_rebuilt = false;
+  cluster->get_world().get_trace().add_observer([&](const TraceEvent& event) {
+    if (event.process == &node && event.name == "storage_checkpoint_received") is_rebuilt = true;
+  });
+  network.heal();
+  network.partition({destinations[2]}, sources);
+  network.partition({destinations[1]}, {&node, destinations[2]});
+  ASSERT_TRUE(node.corrupt_disk("storage/engine-").has_value());
+  for (const auto& [id, report] : cluster->inspect().reports) {
+    if (report.node.address != node.get_address()) continue;
+    cluster->get_transport().send(report.node.get_storage_endpoint(),
+                                  storage::SuspectDamageMessage{});
+  }
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return is_rebuilt; }, 10s));
+  network.heal();
+  isolate_from_storage(node);
+  run_for(20s);
+  EXPECT_EQ(node.get_start_count(), 1);
+  EXPECT_EQ(count_teams(), 2);
+  network.heal();
+  run_for(kLongOutage);
+  expect_repair_with_one_team();
+}
+
+// The new distributor does not know that the moves began as an evacuation.
+TEST_F(CopyCount, NewDistributorKeepsTheCopyOfASourceThatHasReturned) {
+  start_cluster({2, 2, 1, 1});
+  for (Process* node : list_zone_nodes({0})) node->crash();
+  wait_for_move();
+  const Metadata metadata = get_metadata();
+  cluster->find_role(RoleKind::distributor).restart();
+  for (const auto shard : metadata.get_shards()) {
+    if (shard.value.destination == kNoTeam) continue;
+    for (const TeamMember& member : metadata.find_team(shard.value.owner)->members) {
+      Process& node = cluster->get_process(member.node.address);
+      if (!node.is_running()) node.restart();
+    }
+  }
+  expect_repair_with_one_team();
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
