@@ -52,6 +52,7 @@ void LogInvariants::check_recruitment(const TappedCall<RecruitLogRequest>& call)
   for (size_t index = 0; index < groups.size(); ++index) {
     for (const RoleInstance& log : groups[index].replicas) {
       placements_[log.service] = {request.generation.id, index, groups.size(), groups[index]};
+      trim_limits_.emplace(log.service, request.generation.begin_version);
     }
   }
   const FenceReplies& replies = nodes_.get_state(call.process).received_replies;
@@ -101,6 +102,8 @@ void LogInvariants::record_fence_reply(const TappedCall<FenceRequest>& call) {
 
 // Files that lack the versions above their known committed version count as damaged.
 void LogInvariants::check_trim(const TappedCall<TrimMessage>& call) {
+  Version& trim_limit = trim_limits_[call.service];
+  trim_limit = std::max(trim_limit, call.decode_request().version);
   NodeState& node = nodes_.get_state(call.process);
   const auto reply = node.sent_replies.find(call.service);
   if (reply == node.sent_replies.end()) return;
@@ -136,6 +139,9 @@ void LogInvariants::check_files(Process& process, rpc::ServiceId log, Version la
   } else if (scanned->index.get_last_version() != last_version) {
     violations_.add("log: after {}, a log of {} is durable through version {}; it reported {}",
                     occasion, process.get_name(), scanned->index.get_last_version(), last_version);
+  } else if (scanned->trim_point > trim_limits_[log]) {
+    violations_.add("log: after {}, a log of {} has trim_point {}; its highest trim was {}",
+                    occasion, process.get_name(), scanned->trim_point, trim_limits_[log]);
   }
 }
 

@@ -48,7 +48,8 @@ class LogInvariants {
   void record_shortage(const TappedCall<DurableVersionMessage>& call);
   void check_grant(const TappedCall<OpenProxySessionRequest>& call);
 
-  // Reports a log whose durable files are damaged or end at another version than `last_version`.
+  // Reports a log whose durable files are damaged, pass a gap as a trim, or end at another version
+  // than `last_version`.
   void check_files(Process& process, rpc::ServiceId log, Version last_version,
                    std::string_view occasion);
   void check_files_later(Process& process, rpc::ServiceId log, Version last_version,
@@ -56,6 +57,8 @@ class LogInvariants {
 
   Violations& violations_;
   std::map<rpc::ServiceId, Placement> placements_;
+  // By log: its begin version, or the highest version of a trim that it has received.
+  std::map<rpc::ServiceId, Version> trim_limits_;
   ProcessStates<NodeState> nodes_;
 };
 

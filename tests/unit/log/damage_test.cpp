@@ -186,17 +186,16 @@ TEST_F(LogDamage, InterruptedRemovalLeavesTheWholeLogOrNoFile) {
 
 TEST_F(LogDamage, FrameOfAFailedSyncIsNotReportedAsDurable) {
   start_first_generation();
-  const FileContent durable_content = get_segment(0);
+  commit_records(5);
+  const Version durable_version = last_version_;
+  const FileContent durable_content = get_segment(1);
   commit_records(1);
   nodes_[0].process.crash();
-  Inode& segment = *get_image().find(get_segment_path(0));
+  Inode& segment = *get_image().find(get_segment_path(1));
   segment.cached_bytes = std::exchange(segment.content, durable_content).get_bytes();
 
   nodes_[0].restart();
-  const Version reported_version = fence_log(get_replica(0))->durable_version;
-  nodes_[0].process.lose_power();
-  nodes_[0].restart();
-  EXPECT_EQ(fence_log(get_replica(0))->durable_version, reported_version);
+  EXPECT_EQ(fence_log(get_replica(0))->durable_version, durable_version);
 }
 
 TEST_F(LogDamage, LostCommitsAfterTheDamageAreQuarantined) {
