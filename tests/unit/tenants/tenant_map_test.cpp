@@ -5,6 +5,9 @@ namespace {
 
 class TenantMap : public TransactionFixture {
  protected:
+  // A resolver outside the process of the sequencer lets commits arrive during a conflict check.
+  TenantMap() : TransactionFixture({.configuration = {.resolver_count = 3}}) {}
+
   Task<Status> commit_creation(Transaction& transaction, const Bytes& name) {
     return transaction.commit([this, name](std::optional<KeyReads> key_reads) {
       return database_.change_tenants({.created_names = {name}, .key_reads = std::move(key_reads)});
