@@ -278,6 +278,8 @@ void StreamApplier::clear_dropped_rows(const KeyRange& range, Version version,
 
 // Each shard is confirmed by itself, so that an unavailable team delays no other deletion.
 Task<> StreamApplier::delete_dropped_rows() {
+  // The first version of a seeded team restores dropped rows, and the copy may be just before it.
+  co_await state_.versions.wait_until_applied(state_.versions.get_durable() + 1, kNoTimeout);
   while (true) {
     const std::vector<HeldRange> shards = list_dropped_shards();
     if (shards.empty()) co_await shards_changed_.wait();
