@@ -48,10 +48,6 @@ void append_missing(const std::vector<Value>& values, std::vector<Value>& list) 
   }
 }
 
-bool begins_maintenance(const ConfigureRequest& request) {
-  return request.maintenance.has_value() && !request.maintenance->zone.empty();
-}
-
 bool is_empty(const ConfigureRequest& request) {
   return request == ConfigureRequest{.configuration_version = request.configuration_version};
 }
@@ -228,6 +224,10 @@ Status decide_configure_request(ConfigureRequest request, const ClusterStatus& s
 bool is_request_expired(const ConfigureRequest& request, const ControllerTime& now) {
   return request.expiry.has_value() &&
          (request.expiry->term_id != now.term_id || request.expiry->elapsed <= now.elapsed);
+}
+
+bool begins_maintenance(const ConfigureRequest& request) {
+  return request.maintenance.has_value() && !request.maintenance->zone.empty();
 }
 
 // Nodes learn of a revocation only from a view.

@@ -42,6 +42,9 @@ Status decide_configure_request(ConfigureRequest request, const ClusterStatus& s
 
 bool is_request_expired(const ConfigureRequest& request, const ControllerTime& now);
 
+// Whether the request begins or extends a maintenance.
+bool begins_maintenance(const ConfigureRequest& request);
+
 // Whether the request can neither be judged nor take effect during a recovery.
 bool needs_running_generation(const ConfigureRequest& request);
 

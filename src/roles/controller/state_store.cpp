@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kMaxWaitingRequestCount = 64;
 constexpr Duration kConfigureTimeout = 5s;
+// After any write, even that of a command's own read, the cluster counts as fully replicated only
+// once the coordinators' heartbeats have reported it.
+constexpr Duration kFullReplicationTimeout = 1s;
 
 constexpr auto kIsAbandoned = [](const auto& request) { return request.expired(); };
 
@@ -53,10 +56,10 @@ ClusterState StateStore::begin_change() {
   std::erase_if(waiting_requests_, kIsAbandoned);
   if (waiting_requests_.empty()) return state;
   const ClusterStatus status = assess_cluster();
-  const bool is_recovering = status.controller->recovery.phase != RecoveryPhase::complete;
   for (const auto& entry : waiting_requests_) {
     const std::shared_ptr<PendingRequest> pending = entry.lock();
-    if (is_recovering && !can_decide_in_recovery(pending->request)) continue;
+    pending->is_deferred = must_defer(*pending, status);
+    if (pending->is_deferred) continue;
     // A write that failed may have recorded the refusal, which then stays the answer.
     if (pending->request.configuration_version == state.configuration.version) {
       pending->refusal = decide_configure_request(pending->request, status, state.configuration);
@@ -64,6 +67,15 @@ ClusterState StateStore::begin_change() {
     decided_requests_.push_back(entry);
   }
   return state;
+}
+
+bool StateStore::must_defer(const PendingRequest& pending, const ClusterStatus& status) const {
+  if (status.controller->recovery.phase != RecoveryPhase::complete) {
+    return !can_decide_in_recovery(pending.request);
+  }
+  return begins_maintenance(pending.request) && !status.is_fully_replicated &&
+         status.get_maintenance_seconds() == 0 &&
+         runtime_.get_time() - pending.arrival_time < kFullReplicationTimeout;
 }
 
 bool StateStore::can_decide_in_recovery(const ConfigureRequest& request) const {
@@ -81,7 +93,10 @@ bool StateStore::is_write_needed(const ClusterState& state) const {
 }
 
 Task<> StateStore::wait_for_request(Duration timeout) {
-  if (std::ranges::all_of(waiting_requests_, kIsAbandoned)) co_await request_added_.wait(timeout);
+  const auto can_wait = [](const auto& entry) {
+    return entry.expired() || entry.lock()->is_deferred;
+  };
+  if (std::ranges::all_of(waiting_requests_, can_wait)) co_await request_added_.wait(timeout);
 }
 
 Task<Result<ClusterConfiguration>> StateStore::configure(ConfigureRequest request) {
@@ -95,6 +110,7 @@ Task<Result<ClusterConfiguration>> StateStore::configure(ConfigureRequest reques
   }
   const auto pending = std::make_shared<PendingRequest>();
   pending->request = request;
+  pending->arrival_time = runtime_.get_time();
   waiting_requests_.push_back(pending);
   request_added_.notify_all();
   const bool is_written = co_await pending->write_count.wait_until_at_least(1, kConfigureTimeout);

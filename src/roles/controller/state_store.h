@@ -55,10 +55,13 @@ class StateStore {
  private:
   struct PendingRequest {
     ConfigureRequest request;
+    Instant arrival_time;
+    bool is_deferred = false;  // By the last begin_change().
     Status refusal;
     MonotonicValue write_count;  // 1 once its outcome is in the register.
   };
 
+  bool must_defer(const PendingRequest& pending, const ClusterStatus& status) const;
   bool can_decide_in_recovery(const ConfigureRequest& request) const;
 
   Runtime& runtime_;

@@ -145,9 +145,32 @@ class Sequencer final : public Role {
     send_output();
   }
 
+  static bool is_new_seeded_team(const Team& team) {
+    return team.created_version == 0 && team.seed_version.has_value();
+  }
+
+  // A distributor may plan with an old view, and the controller ends a drain once this node knows
+  // of it. A salvage may still make a team of a copy that a drained node has already.
+  Status check_new_members(const MetadataDelta& delta) const {
+    const std::shared_ptr<const ClusterView>& view = context_.views.get();
+    for (const MetadataChange& change : delta.changes) {
+      const auto* put = std::get_if<PutTeam>(&change);
+      if (view == nullptr || put == nullptr || is_new_seeded_team(put->team)) continue;
+      for (const TeamMember& member : put->team.members) {
+        if (member.joined_version != 0 || !view->state.configuration.is_drained(member.node.id))
+          continue;
+        return make_error(ErrorCode::stale_metadata, "node {} is drained and cannot join team {}",
+                          member.node.address.to_string(), put->team.id);
+      }
+    }
+    return {};
+  }
+
   void handle_propose_delta(ProposeDeltaRequest request,
                             rpc::Responder<ProposeDeltaReply> responder) {
     if (health_.has_failed()) return responder.fail(make_ended_error());
+    const Status status = check_new_members(request.delta);
+    if (!status.is_ok()) return responder.fail(status.get_error());
     proposers_.emplace(++last_proposal_id_, std::move(responder));
     state_.propose_delta(last_proposal_id_, std::move(request), get_time());
     send_output();

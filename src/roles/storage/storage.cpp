@@ -137,9 +137,24 @@ class StorageNode final : public StorageRole {
         closed_copy_ = {};
         co_return co_await store_.delete_copy();
       }
+      const bool should_quarantine = co_await check_drained_copy();
       if (find_membership() != membership_) co_return;
+      if (should_quarantine) {
+        closed_copy_ = {};
+        co_return co_await store_.quarantine_copy("the drained node's copy may hold lost commits");
+      }
       co_await sleep_for(kConfirmationInterval);
     }
+  }
+
+  // Whether to quarantine the copy now: a drained node joins no team that would do so. The copy
+  // stays available to a salvage until the owners of its ranges have copies, however old.
+  Task<bool> check_drained_copy() {
+    const bool is_drained = context_.views.get()->state.configuration.is_drained(context_.node.id);
+    if (!is_drained || !must_quarantine_copy()) co_return false;
+    const bool has_other_copies = co_await confirm_other_copies(context_, closed_copy_.ranges, 0,
+                                                                DeletionPurpose::free_space);
+    co_return has_other_copies && !get_metadata().is_salvage_pending(get_history());
   }
 
   Task<bool> check_redundancy(CopyDescription copy, DeletionPurpose purpose) {

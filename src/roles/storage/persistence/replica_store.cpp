@@ -49,16 +49,10 @@ Task<Status> ReplicaStore::salvage_copy(bool is_manifest_damaged) {
   if (is_copy_salvaged_) co_return Status();
 
   if (is_manifest_damaged) {
-    const uint64_t id = context_.runtime.get_random().draw_bits();
-    auto move = run_job([id](FileSystem& file_system) {
-      return quarantine_directory(file_system, kStorageDirectory, id);
-    });
-    co_await require_success(std::move(move));
-    context_.runtime.log(Severity::error, "storage_quarantined",
-                         "the manifests and the engine are damaged, and are now in {}{:x}",
-                         kQuarantinePrefix, id);
+    co_await quarantine_copy("the manifests and the engine are damaged");
+  } else {
+    co_await clean_directory();
   }
-  co_await clean_directory();
   co_return Status();
 }
 
@@ -182,6 +176,20 @@ Task<> ReplicaStore::close_copy() {
 Task<> ReplicaStore::delete_copy() {
   co_await close_copy();
   manifest_.reset();
+  co_await clean_directory();
+}
+
+Task<> ReplicaStore::quarantine_copy(std::string reason) {
+  co_await close_copy();
+  const uint64_t id = context_.runtime.get_random().draw_bits();
+  auto move = run_job([id](FileSystem& file_system) {
+    return quarantine_directory(file_system, kStorageDirectory, id);
+  });
+  co_await require_success(std::move(move));
+  context_.runtime.log(Severity::error, "storage_quarantined", "{}; the files are now in {}{:x}",
+                       reason, kQuarantinePrefix, id);
+  manifest_.reset();
+  is_copy_preserved_ = false;
   co_await clean_directory();
 }
 

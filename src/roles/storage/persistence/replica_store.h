@@ -42,6 +42,8 @@ class ReplicaStore {
   // Returns once the engine that was last returned has no other user and is closed.
   Task<> close_copy();
   Task<> delete_copy();
+  // Leaves the store empty, and its files in a quarantine directory. `reason` is for the log.
+  Task<> quarantine_copy(std::string reason);
   // Deletes the files with which fetch_copy() would resume.
   Task<> delete_partial_copy();
 
