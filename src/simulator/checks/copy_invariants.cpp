@@ -57,10 +57,11 @@ void CopyInvariants::record_assignment(const AssignShard& change, const Process&
     return move.copy.team != change.shard.owner &&
            !move.copy.range.intersect(change.range).is_empty();
   });
-  if (change.shard.destination != kNoTeam) {
-    if (moves_[change.range].shard != change.shard) moves_[change.range] = {change.shard};
-    return;
-  }
+  // Any other change of its keys shows that a move has ended, even if that reply was lost.
+  std::erase_if(moves_, [&](const auto& entry) {
+    const bool is_move_end = entry.first == change.range && change.shard.destination == kNoTeam;
+    return !is_move_end && !entry.first.intersect(change.range).is_empty();
+  });
   const auto move = moves_.find(change.range);
   if (move == moves_.end() || move->second.shard.destination != change.shard.owner) return;
   const size_t copy_count = count_destination_copies(change.range, move->second);
@@ -129,7 +130,7 @@ void CopyInvariants::check_committed_proposal(const TappedCall<ProposeDeltaReque
     const KeyRange& range = assignment->range;
     const Shard& shard = assignment->shard;
     if (shard.destination != kNoTeam) {
-      moves_[range].start_version = version;
+      moves_[range] = {shard, version};
     } else if (const auto move = moves_.extract(range);
                !move.empty() && move.mapped().shard.destination == shard.owner) {
       completed_moves_.push_back({{range, shard.owner, move.mapped().start_version}, version});

@@ -27,7 +27,7 @@ class CopyInvariants {
 
   struct Move {
     Shard shard;
-    Version start_version = 0;  // 0 if the reply to its proposal was lost.
+    Version start_version = 0;
     std::map<NodeId, Duration> last_confirmation_times;
     Duration last_new_confirmation_time{};
   };
@@ -62,7 +62,7 @@ class CopyInvariants {
   std::map<NodeId, StorageNode> nodes_;
   // The committed members of each team, without those that a later proposal may have changed.
   std::map<TeamId, std::vector<TeamMember>> members_;
-  std::map<KeyRange, Move> moves_;
+  std::map<KeyRange, Move> moves_;              // Those whose start is known to have committed.
   std::vector<CompletedMove> completed_moves_;  // Those whose range has not moved again.
   ProcessStates<Version> checked_switch_versions_;
   ProcessStates<NodeLists> node_lists_;
