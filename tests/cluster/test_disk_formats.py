@@ -12,7 +12,7 @@ import pytest
 from harness import REPOSITORY, LocalCluster, make_command, wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests" / "fixtures"
-ARCHIVED_FORMATS = [1]
+ARCHIVED_FORMATS = [1, 2]
 CURRENT_FORMAT = 2
 
 
@@ -31,17 +31,27 @@ def move_coordinators(cluster, addresses):
     cluster.run("force-coordinators", "--accept-data-loss", *addresses)
 
 
+def get_addresses(cluster):
+    names = sorted(path.name for path in cluster.directory.iterdir() if path.is_dir())
+    return {name: f"127.0.0.1:{cluster.base_port + index}" for index, name in enumerate(names)}
+
+
 def extract_archive(archive_name, directory):
     with tarfile.open(FIXTURE_DIRECTORY / archive_name) as archive:
         archive.extractall(directory)
-    return LocalCluster(directory)
+    cluster = LocalCluster(directory)
+    for name, address in get_addresses(cluster).items():
+        # Since disk format 2, a directory records the address of its node.
+        if read_format_version(directory / name / "identity") >= 2:
+            location = ("--data-directory", directory / name, "--public-address", address)
+            cluster.run("move-node", *location)
+    return cluster
 
 
 @contextmanager
 def run_nodes(cluster):
     """Yields the nodes' addresses, and kills the nodes afterwards."""
-    names = sorted(path.name for path in cluster.directory.iterdir() if path.is_dir())
-    addresses = {name: f"127.0.0.1:{cluster.base_port + index}" for index, name in enumerate(names)}
+    addresses = get_addresses(cluster)
     cluster_id = cluster.cluster_file.read_text().splitlines()[-1].partition("@")[0]
     cluster.cluster_file.write_text(f"{cluster_id}@{','.join(addresses.values())}\n")
     processes = [start_node(cluster, name, address) for name, address in addresses.items()]
