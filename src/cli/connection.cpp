@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/literal_arguments.h"
 #include "runtime/real/real_runtime.h"
 
 namespace cirrus::cli {
@@ -22,8 +23,10 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   options.credential_path = read_environment_variable("CIRRUSKV_CREDENTIAL");
   command.add_option("-C,--cluster-file", options.cluster_file_path,
                      "The cluster file; by default $FDB_CLUSTER_FILE");
-  command.add_option("--credential", options.credential_path,
-                     "The PEM file that enables TLS; by default $CIRRUSKV_CREDENTIAL");
+  command
+      .add_option("--credential", options.credential_path,
+                  "The PEM file that enables TLS, or '' for none; by default $CIRRUSKV_CREDENTIAL")
+      ->type_name(kOptionalTextTypeName);
 }
 
 Result<ConnectionSettings> load_connection_settings(const ConnectionOptions& options) {

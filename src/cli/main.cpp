@@ -1,10 +1,13 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <exception>
 
 #include "base/software_version.h"
 #include "cli/command.h"
+#include "cli/literal_arguments.h"
 #include "cli/number_validation.h"
+#include "cli/standard_output.h"
 
 namespace {
 
@@ -12,6 +15,26 @@ namespace {
 std::string format_usage_error(const CLI::App* application, const CLI::Error& error) {
   if (error.get_name() != "RequiredError") return CLI::FailureMessage::simple(application, error);
   return fmt::format("{}\n\n{}", error.what(), application->help());
+}
+
+// Prints the errors of the command and of its output, and returns the exit status.
+int report_result(const cirrus::Status& command_status) {
+  int exit_status = EXIT_SUCCESS;
+  for (const cirrus::Status& status : {command_status, cirrus::cli::flush_standard_output()}) {
+    if (status.is_ok()) continue;
+    std::fputs(fmt::format("cirruskv: {}\n", status.get_error().to_string()).c_str(), stderr);
+    exit_status = EXIT_FAILURE;
+  }
+  return exit_status;
+}
+
+// fmt::print throws after a failed write, also in coroutines and threads, where nothing catches it.
+void handle_output_exceptions() {
+  static const std::terminate_handler kDefaultHandler = std::get_terminate();
+  std::set_terminate([] {
+    if (std::ferror(stdout) != 0) std::_Exit(report_result({}));
+    kDefaultHandler();
+  });
 }
 
 }  // namespace
@@ -43,11 +66,14 @@ int main(int argument_count, char** arguments) {
 #undef CIRRUS_COMMAND
   cirrus::cli::add_number_validation(application);
 
-  CLI11_PARSE(application, argument_count, arguments);
+  try {
+    cirrus::cli::parse_literal_arguments(application,
+                                         std::span(arguments, argument_count).subspan(1));
+  } catch (const CLI::ParseError& error) {
+    const int exit_status = application.exit(error);
+    return exit_status == EXIT_SUCCESS ? report_result({}) : exit_status;
+  }
 
-  const cirrus::Status status = action();
-  if (status.is_ok()) return 0;
-  std::fflush(stdout);
-  fmt::print(stderr, "cirruskv: {}\n", status.get_error().to_string());
-  return 1;
+  handle_output_exceptions();
+  return report_result(action());
 }

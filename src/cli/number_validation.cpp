@@ -16,7 +16,9 @@ CLI::Validator make_integer_validator(bool allows_unit) {
     CLI::detail::trim(text);
     Integer number = 0;
     const auto [unit, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-    if (error != std::errc() || (*unit != '\0' && !allows_unit)) {
+    const bool is_unit_valid =
+        allows_unit ? CLI::detail::isalpha(CLI::detail::trim_copy(unit)) : *unit == '\0';
+    if (error != std::errc() || !is_unit_valid) {
       return fmt::format("'{}' is not an integer from {} to {}", text,
                          std::numeric_limits<Integer>::min(), std::numeric_limits<Integer>::max());
     }
@@ -27,6 +29,9 @@ CLI::Validator make_integer_validator(bool allows_unit) {
 }
 
 std::string check_finite(const std::string& text) {
+  if (text.find_first_of("xX") != std::string::npos) {
+    return fmt::format("'{}' is not a decimal number", text);
+  }
   const bool is_finite = !text.empty() && std::isfinite(std::strtod(text.c_str(), nullptr));
   return is_finite ? "" : fmt::format("'{}' is not a finite number", text);
 }

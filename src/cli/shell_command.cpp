@@ -8,6 +8,7 @@
 #include "cli/connection.h"
 #include "cli/shell/interpreter.h"
 #include "cli/shell/line_editor.h"
+#include "cli/standard_output.h"
 #include "runtime/real/real_runtime.h"
 
 namespace cirrus::cli {
@@ -63,12 +64,17 @@ class Shell {
   Status run_script(std::istream& input) {
     std::string line;
     for (size_t number = 1; !interpreter_.has_exited() && std::getline(input, line); ++number) {
+      if (std::ferror(stdin) != 0) break;  // The line may be truncated.
       const Status status = run_line(line);
       if (status.is_ok()) continue;
       const Error& error = status.get_error();
       const std::string cause =
           error.message.empty() ? get_error_definition(error.code).description : error.message;
       return make_error(error.code, "line {}: {}", number, cause);
+    }
+    if (std::ferror(stdin) != 0) {
+      return make_error(ErrorCode::io_error, "cannot read the standard input: {}",
+                        describe_errno());
     }
     if (!interpreter_.is_in_transaction()) return {};
     return make_error(ErrorCode::invalid_argument,
@@ -87,24 +93,32 @@ class Shell {
       const std::optional<std::string> line = editor.read_line(interpreter_.get_prompt());
       if (!line) return fmt::print("\n");
       const Status status = run_line(*line);
-      if (status.is_ok()) continue;
-      interpreter_.fail_transaction();
-      fmt::print(stderr, "{}\n", status.get_error().to_string());
+      if (!status.is_ok()) fmt::print(stderr, "{}\n", status.get_error().to_string());
     }
   }
 
   Status run_line(std::string_view line) {
     const Result<std::vector<Statement>> statements = parse_statements(line);
-    CIRRUS_RETURN_IF_ERROR(statements);
-    for (const Statement& statement : *statements) {
-      if (interpreter_.has_exited()) break;
-      const Result<std::string> output =
-          run_on_event_loop<Result<std::string>>([&] { return interpreter_.execute(statement); });
-      CIRRUS_RETURN_IF_ERROR(output);
-      fmt::print("{}", *output);
-      std::fflush(stdout);
+    if (!statements.is_ok()) {
+      interpreter_.fail_statements(split_malformed_line(line));
+      return statements.get_error();
+    }
+    for (std::span remaining(*statements); !remaining.empty() && !interpreter_.has_exited();
+         remaining = remaining.subspan(1)) {
+      Status status = run_statement(remaining.front());
+      if (status.is_ok()) continue;
+      interpreter_.fail_statements(remaining);
+      return status;
     }
     return {};
+  }
+
+  Status run_statement(const Statement& statement) {
+    const Result<std::string> output =
+        run_on_event_loop<Result<std::string>>([&] { return interpreter_.execute(statement); });
+    CIRRUS_RETURN_IF_ERROR(output);
+    fmt::print("{}", *output);
+    return flush_standard_output();
   }
 
   RealRuntime& runtime_;

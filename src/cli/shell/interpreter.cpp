@@ -96,8 +96,18 @@ Task<Result<std::string>> Interpreter::execute(Statement statement) {
                         "`cirruskv status`",
                         to_seconds(timeout_));
   }
-  if (command.name == "commit") transaction_.reset();
+  if (command.name == "commit") end_transaction();
   co_return *std::move(output);
+}
+
+void Interpreter::fail_statements(std::span<const Statement> statements) {
+  const auto is_begin = [](const Statement& statement) { return statement.front() == "begin"; };
+  has_transaction_failed_ = is_in_transaction() || std::ranges::any_of(statements, is_begin);
+}
+
+void Interpreter::end_transaction() {
+  transaction_.reset();
+  has_transaction_failed_ = false;
 }
 
 Task<std::vector<Bytes>> Interpreter::find_completions(Statement preceding_words, Bytes prefix) {
@@ -116,12 +126,12 @@ Task<std::vector<Bytes>> Interpreter::find_completions(Statement preceding_words
 }
 
 std::string Interpreter::get_prompt() const {
-  const char* state = !transaction_ ? "" : has_transaction_failed_ ? " (failed)" : " (transaction)";
+  const char* state = has_transaction_failed_ ? " (failed)" : transaction_ ? " (transaction)" : "";
   return fmt::format("{}{}> ", quote_bytes(tenant_.get_name()), state);
 }
 
 Interpreter::Output Interpreter::run_data_command(const Command& command, Arguments arguments) {
-  if (!transaction_) {
+  if (!is_in_transaction()) {
     co_return co_await run_transaction(database_, tenant_, [&](Transaction& transaction) {
       return command.access_data(transaction, arguments);
     });
@@ -132,14 +142,14 @@ Interpreter::Output Interpreter::run_data_command(const Command& command, Argume
 }
 
 Interpreter::Output Interpreter::begin_transaction(Arguments) {
-  if (transaction_) co_return make_usage_error("a transaction is open; use commit or rollback");
+  if (is_in_transaction())
+    co_return make_usage_error("a transaction is open; use commit or rollback");
   transaction_.emplace(database_, tenant_);
-  has_transaction_failed_ = false;
   co_return "";
 }
 
 Interpreter::Output Interpreter::commit_transaction(Arguments) {
-  if (!transaction_) co_return make_usage_error("no transaction is open; use begin");
+  if (!is_in_transaction()) co_return make_usage_error("no transaction is open; use begin");
   if (has_transaction_failed_)
     co_return make_usage_error("the transaction had failed and is discarded");
   const Status status = co_await transaction_->commit();
@@ -149,13 +159,14 @@ Interpreter::Output Interpreter::commit_transaction(Arguments) {
 }
 
 Interpreter::Output Interpreter::roll_back_transaction(Arguments) {
-  if (!transaction_) co_return make_usage_error("no transaction is open");
-  transaction_.reset();
+  if (!is_in_transaction()) co_return make_usage_error("no transaction is open");
+  end_transaction();
   co_return "";
 }
 
 Interpreter::Output Interpreter::use_tenant(Arguments arguments) {
-  if (transaction_) co_return make_usage_error("a transaction stays in one tenant; end it first");
+  if (is_in_transaction())
+    co_return make_usage_error("a transaction stays in one tenant; end it first");
   const Result<TenantId> id = co_await database_.find_tenant_id(arguments[0]);
   CIRRUS_CO_RETURN_IF_ERROR(id);
   tenant_ = database_.open_tenant(arguments[0]);

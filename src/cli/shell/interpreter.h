@@ -19,16 +19,17 @@ class Interpreter {
   // Returns the statement's output.
   Task<Result<std::string>> execute(Statement statement);
 
-  // An open transaction stays open, so that the statements meant for it cannot apply on their own,
-  // but it can no longer read, write or commit.
-  void fail_transaction() { has_transaction_failed_ = true; }
+  // `statements` have failed or were skipped. A transaction that is open, or that they would have
+  // begun, stays open, so that the later statements meant for it cannot apply on their own. It can
+  // no longer read, write or commit.
+  void fail_statements(std::span<const Statement> statements);
 
   // Returns the commands, tenants or keys that can follow `preceding_words` and begin with
   // `prefix`.
   Task<std::vector<Bytes>> find_completions(Statement preceding_words, Bytes prefix);
 
   std::string get_prompt() const;
-  bool is_in_transaction() const { return transaction_.has_value(); }
+  bool is_in_transaction() const { return transaction_.has_value() || has_transaction_failed_; }
   bool has_exited() const { return has_exited_; }
 
  private:
@@ -49,6 +50,7 @@ class Interpreter {
   static std::span<const Command> get_commands();
   static Result<const Command*> find_command(const Statement& statement);
 
+  void end_transaction();
   Output run_data_command(const Command& command, Arguments arguments);
   Output begin_transaction(Arguments arguments);
   Output commit_transaction(Arguments arguments);

@@ -1,8 +1,12 @@
 #include "cli/shell/line_editor.h"
 
 #include <histedit.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <clocale>
+#include <cwchar>
+#include <cwctype>
 
 namespace cirrus::cli {
 namespace {
@@ -17,12 +21,39 @@ BytesView find_common_prefix(const std::vector<Bytes>& words) {
   return prefix;
 }
 
+// Reads one character. libedit would discard bytes above 0x7f that encode no printable character,
+// so those become escape sequences. The result is empty at the end of the input.
+std::wstring read_terminal_input() {
+  constexpr size_t kIncompleteSequence = -2;
+  constexpr size_t kInvalidSequence = -1;
+  Bytes bytes;
+  std::mbstate_t state{};
+  wchar_t character = 0;
+  size_t result = kIncompleteSequence;
+  for (char byte = 0; result == kIncompleteSequence; bytes.push_back(byte)) {
+    if (TEMP_FAILURE_RETRY(read(STDIN_FILENO, &byte, 1)) != 1) return {};
+    result = std::mbrtowc(&character, &byte, 1, &state);
+  }
+  if (result != kInvalidSequence && std::iswprint(character) != 0) return {character};
+  std::string text;
+  for (const char byte : bytes) {
+    text += isascii(byte) != 0 ? std::string{byte} : escape_bytes({&byte, 1});
+  }
+  return {text.begin(), text.end()};
+}
+
+// In the C locale, libedit discards all bytes above 0x7f.
+editline* create_editor() {
+  std::setlocale(LC_CTYPE, "C.UTF-8");
+  return el_init("cirruskv", stdin, stdout, stderr);
+}
+
 }  // namespace
 
 LineEditor::LineEditor(std::string history_path, Completer completer)
     : history_path_(std::move(history_path)),
       completer_(std::move(completer)),
-      editor_(el_init("cirruskv", stdin, stdout, stderr)),
+      editor_(create_editor()),
       history_(history_init()) {
   HistEvent event{};
   history(history_, &event, H_SETSIZE, kHistorySize);
@@ -32,6 +63,7 @@ LineEditor::LineEditor(std::string history_path, Completer completer)
   el_set(editor_, EL_EDITOR, "emacs");
   el_set(editor_, EL_SIGNAL, 1);
   el_set(editor_, EL_HIST, history, history_);
+  el_set(editor_, EL_GETCFN, &read_character);
   el_set(editor_, EL_PROMPT, &get_prompt);
   el_set(editor_, EL_ADDFN, "complete", "Complete the word", &handle_tab);
   el_set(editor_, EL_BIND, "^I", "complete", nullptr);
@@ -64,6 +96,15 @@ LineEditor& LineEditor::get_owner(editline* editor) {
 }
 
 char* LineEditor::get_prompt(editline* editor) { return get_owner(editor).prompt_.data(); }
+
+int LineEditor::read_character(editline* editor, wchar_t* character) {
+  std::wstring& pending = get_owner(editor).pending_characters_;
+  if (pending.empty()) pending = read_terminal_input();
+  if (pending.empty()) return 0;
+  *character = pending.front();
+  pending.erase(0, 1);
+  return 1;
+}
 
 unsigned char LineEditor::handle_tab(editline* editor, int) {
   return get_owner(editor).complete_word();

@@ -30,12 +30,14 @@ class LineEditor {
  private:
   static LineEditor& get_owner(editline* editor);
   static char* get_prompt(editline* editor);
+  static int read_character(editline* editor, wchar_t* character);
   static unsigned char handle_tab(editline* editor, int character);
   unsigned char complete_word();
 
   std::string history_path_;
   Completer completer_;
   std::string prompt_;
+  std::wstring pending_characters_;  // Read from the terminal, but not yet passed to libedit.
   editline* editor_;
   struct history* history_;
 };

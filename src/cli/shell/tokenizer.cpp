@@ -79,6 +79,12 @@ Result<std::vector<Statement>> parse_statements(std::string_view line) {
   return statements;
 }
 
+std::vector<Statement> split_malformed_line(std::string_view line) {
+  std::string plain_line(line);
+  std::erase_if(plain_line, [](char character) { return is_one_of(character, "\"'\\#"); });
+  return *parse_statements(plain_line);
+}
+
 std::string escape_word_suffix(BytesView bytes) {
   std::string text;
   for (const char character : escape_bytes(bytes, bytes.size())) {

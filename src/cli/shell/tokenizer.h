@@ -18,6 +18,10 @@ using Statement = std::vector<Bytes>;
 // begins with a single quote is an error.
 Result<std::vector<Statement>> parse_statements(std::string_view line);
 
+// Approximates the statements of a line that parse_statements() rejects, by ignoring quotes,
+// escape sequences and comments.
+std::vector<Statement> split_malformed_line(std::string_view line);
+
 // Returns one word that parse_statements() reads as `bytes`.
 std::string quote_bytes(BytesView bytes);
 
