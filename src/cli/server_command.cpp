@@ -14,6 +14,7 @@
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/tcp_network.h"
 #include "runtime/real/thread_priority.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::cli {
 namespace {
@@ -117,7 +118,8 @@ Result<NodeOptions> make_node_options(const ServerOptions& options) {
                    .capabilities = {has_role("stateless"), has_role("log"), has_role("storage")},
                    .transport = settings->transport};
   CIRRUS_RETURN_IF_ERROR(set_addresses(options, node));
-  if (options.zone.empty() && is_in_container() && !is_loopback_address(node.listen_address)) {
+  node.is_zone_guessed = options.zone.empty() && !is_loopback_address(node.listen_address);
+  if (node.is_zone_guessed && is_in_container()) {
     return make_error(ErrorCode::invalid_argument,
                       "a container needs --zone, the name of its physical machine or rack; with "
                       "host names such as '{}' as zones, one machine could hold every replica",
@@ -156,6 +158,20 @@ Task<> exit_on_signal(RealRuntime& runtime, NodeShutdown shutdown) {
   std::_Exit(EXIT_SUCCESS);
 }
 
+// The node's files stay those of the directory that it locked, but a restart would not find them.
+Task<> exit_on_replaced_directory(Runtime& runtime) {
+  constexpr Duration kCheckInterval = 500ms;
+  Disk& disk = runtime.get_disk();
+  while (true) {
+    co_await sleep_until_tick(runtime, kCheckInterval);
+    const Future<Status> check =
+        disk.run(DiskLane::control,
+                 [&file_system = disk.get_file_system()] { return file_system.check_root_path(); });
+    const Status& status = co_await check;
+    if (!status.is_ok()) co_await runtime.terminate_process(status.get_error());
+  }
+}
+
 Status run_server(const ServerOptions& options) {
   Result<NodeOptions> node = make_node_options(options);
   CIRRUS_RETURN_IF_ERROR(node);
@@ -172,6 +188,7 @@ Status run_server(const ServerOptions& options) {
   TaskGroup tasks(runtime.get_scheduler());
   tasks.spawn(heap.follow_resident_size(runtime));
   tasks.spawn(exit_on_signal(runtime, node->shutdown));
+  tasks.spawn(exit_on_replaced_directory(runtime));
   TaskGroup file_writer(runtime.get_scheduler());
   node->on_cluster_file_change = [&](const ClusterFile& cluster_file) {
     file_writer.cancel_all();  // An earlier write may still wait for disk space.
@@ -198,8 +215,8 @@ void add_server_command(CommandSet& commands) {
   command.add_option("--data-directory", options->data_directory, "Created if it is absent")
       ->required();
   command.add_option("--zone", options->zone,
-                     "The failure domain, which holds at most one replica of anything; by default "
-                     "the host name; required in a container, except on loopback");
+                     "The failure domain, which holds at most one replica of anything; required "
+                     "unless --listen is a loopback address");
   command.add_option("--roles", options->roles, "The kinds of work to accept; by default all")
       ->delimiter(',')
       ->check(CLI::IsMember({"stateless", "log", "storage"}));

@@ -251,8 +251,10 @@ Task<Result<OpenedDisk>> open_disk(Runtime& runtime, const NodeOptions& options)
   return run_when_space_permits(
       runtime, DiskLane::control,
       [&file_system = disk.get_file_system(), cluster_id = options.cluster_file.cluster_id,
-       address = options.public_address, unused_node_id]() -> Result<OpenedDisk> {
-        auto loaded = load_identity(file_system, cluster_id, address, unused_node_id);
+       address = options.public_address, unused_node_id,
+       zone = options.is_zone_guessed ? std::nullopt
+                                      : std::optional(options.zone)]() -> Result<OpenedDisk> {
+        auto loaded = load_identity(file_system, cluster_id, address, unused_node_id, zone);
         CIRRUS_RETURN_IF_ERROR(loaded);
         const Result<DiskSpace> space = file_system.get_space();
         CIRRUS_RETURN_IF_ERROR(space);

@@ -44,6 +44,8 @@ struct NodeOptions {
   // The address that peers use; it differs from listen_address when that is a wildcard.
   Address public_address;
   std::string zone;
+  // Whether `zone` is only the host name of a machine that may share its hardware with others.
+  bool is_zone_guessed = false;
   NodeCapabilities capabilities;
   rpc::TransportOptions transport;  // The node fills in the cluster id.
   RoleOptions roles;

@@ -88,12 +88,21 @@ Error make_copy_error(const FileSystem& file_system, const NodeIdentity& identit
 }  // namespace
 
 Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string& cluster_id,
-                                     const Address& address, NodeId unused_node_id) {
+                                     const Address& address, NodeId unused_node_id,
+                                     const std::optional<std::string>& zone) {
   const Result<std::vector<NodeIdentity>> copies = read_intact_copies(file_system);
   CIRRUS_RETURN_IF_ERROR(copies);
+  if (!zone.has_value() && (copies->empty() || !copies->front().zone.empty())) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the node in {} listens beyond loopback, so it needs --zone, the name of its "
+                      "physical machine or rack; with host names as zones, the virtual machines or "
+                      "containers of one machine could hold every replica",
+                      file_system.get_root_path());
+  }
   if (copies->empty()) {
     return format_directory(
-        file_system, {.cluster_id = cluster_id, .node_id = unused_node_id, .address = address});
+        file_system,
+        {.cluster_id = cluster_id, .node_id = unused_node_id, .address = address, .zone = *zone});
   }
 
   NodeIdentity identity = copies->front();
@@ -105,6 +114,7 @@ Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string&
                       file_system.get_root_path(), identity.cluster_id, cluster_id);
   }
   identity.cluster_id = cluster_id;
+  identity.zone = zone.value_or("");
   if (identity.address != address) {
     if (identity.instance_id == 0) {
       identity.node_id = unused_node_id;

@@ -26,9 +26,12 @@ struct NodeIdentity {
 
   // From the newest view, for `cirruskv force-coordinators`.
   std::optional<RegisterValue> published_value;
+
+  // The zone that was last chosen for the node. Releases before 0.3.0 recorded none.
+  std::string zone;
   CIRRUS_STORED_FIELDS((1, cluster_id), (2, node_id), (3, instance_id), (4, newest_generation),
                        (5, revoked_credentials), (6, address), (7, move_count),
-                       (8, previous_address), (9, published_value));
+                       (8, previous_address), (9, published_value), (10, zone));
 
   friend bool operator==(const NodeIdentity&, const NodeIdentity&) = default;
 };
@@ -44,9 +47,11 @@ struct LoadedIdentity {
 // Reads the identity from either of its two copies, and repairs the other. Without an intact copy,
 // the directory becomes the new node `unused_node_id`. Fails with wrong_cluster,
 // unsupported_format, duplicate_node for a node of another public `address`, or invalid_argument
-// for another program's directory; it then changes nothing.
+// for another program's directory; it then changes nothing. Without a chosen `zone`, it also
+// refuses every directory but one that has always run without.
 Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string& cluster_id,
-                                     const Address& address, NodeId unused_node_id);
+                                     const Address& address, NodeId unused_node_id,
+                                     const std::optional<std::string>& zone = "");
 
 // Lets the directory run at `address`, and makes the cluster refuse its earlier copies once it has
 // done so. Returns the new identity.

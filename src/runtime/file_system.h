@@ -75,8 +75,14 @@ class FileSystem {
 
   virtual Result<DiskSpace> get_space() = 0;
 
-  // The path of the data directory itself, for messages and for libraries that open files.
+  // The path of the data directory itself, for messages.
   virtual const std::string& get_root_path() const = 0;
+
+  // Fails if the root path has stopped naming the data directory, for example after a mount.
+  virtual Status check_root_path() { return {}; }
+
+  // A path that names the data directory even then, for libraries that open files.
+  virtual const std::string& get_access_path() const { return get_root_path(); }
 
   // Where such a library times its calls. Null unless the files are the operating system's.
   virtual IoCallTimer* get_library_call_timer() { return nullptr; }

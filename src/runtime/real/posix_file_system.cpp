@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 
 #include <algorithm>
 #include <array>
@@ -75,13 +74,13 @@ class PosixFile final : public File {
     }
     const auto blocks = std::make_unique_for_overwrite<Block[]>(bytes.size() / sizeof(Block));
     std::memcpy(blocks.get(), bytes.data(), bytes.size());
-    const iovec span{blocks.get(), bytes.size()};
     const ssize_t count =
-        TEMP_FAILURE_RETRY(pwritev2(descriptor_.get(), &span, 1, offset, RWF_DSYNC));
+        TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), blocks.get(), bytes.size(), offset));
     // These two errors reject the request before any I/O.
     if (count < 0 && errno != EINVAL && errno != EOPNOTSUPP) return make_file_error("write", path_);
     const size_t written_bytes = std::max<ssize_t>(count, 0);
-    if (written_bytes == bytes.size()) return {};
+    // RWF_DSYNC would save this call, but FUSE file systems in direct_io mode ignore that flag.
+    if (written_bytes == bytes.size()) return sync();
     return File::write_durably(offset + written_bytes, bytes.substr(written_bytes));
   }
 
@@ -89,7 +88,10 @@ class PosixFile final : public File {
     const Result<uint64_t> old_size = get_size();
     CIRRUS_RETURN_IF_ERROR(old_size);
     if (size > *old_size) {
-      const int error_number = posix_fallocate(descriptor_.get(), *old_size, size - *old_size);
+      int error_number = EINTR;
+      while (error_number == EINTR) {
+        error_number = posix_fallocate(descriptor_.get(), *old_size, size - *old_size);
+      }
       return error_number == 0 ? Status() : make_file_error("extend", path_, error_number);
     }
     if (TEMP_FAILURE_RETRY(ftruncate(descriptor_.get(), size)) == 0) return {};
@@ -130,22 +132,26 @@ class PosixFile final : public File {
   bool is_direct_ = false;
 };
 
-Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
+// In these three functions, `display_path` is the one that errors show.
+Result<FileDescriptor> open_descriptor(const std::string& path, const std::string& display_path,
+                                       int flags) {
   FileDescriptor descriptor(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0644)));
-  if (!descriptor.is_valid()) return make_file_error("open", path);
+  if (!descriptor.is_valid()) return make_file_error("open", display_path);
   return descriptor;
 }
 
-Result<std::unique_ptr<File>> open_posix_file(const std::string& path, int flags) {
-  Result<FileDescriptor> descriptor = open_descriptor(path, flags);
+Result<std::unique_ptr<File>> open_posix_file(const std::string& path,
+                                              const std::string& display_path, int flags) {
+  Result<FileDescriptor> descriptor = open_descriptor(path, display_path, flags);
   CIRRUS_RETURN_IF_ERROR(descriptor);
-  return std::make_unique<PosixFile>(*std::move(descriptor), path);
+  return std::make_unique<PosixFile>(*std::move(descriptor), display_path);
 }
 
-Status sync_posix_directory(const std::string& path) {
-  const Result<FileDescriptor> descriptor = open_descriptor(path, O_RDONLY | O_DIRECTORY);
+Status sync_posix_directory(const std::string& path, const std::string& display_path) {
+  const Result<FileDescriptor> descriptor =
+      open_descriptor(path, display_path, O_RDONLY | O_DIRECTORY);
   CIRRUS_RETURN_IF_ERROR(descriptor);
-  if (fsync(descriptor->get()) != 0) return make_sync_error(path);
+  if (fsync(descriptor->get()) != 0) return make_sync_error(display_path);
   return {};
 }
 
@@ -156,14 +162,15 @@ Status create_durable_directories(const std::filesystem::path& path, mode_t mode
   if (has_trailing_slash) return create_durable_directories(path.parent_path(), mode);
   CIRRUS_RETURN_IF_ERROR(create_durable_directories(path.parent_path(), 0755));
   if (mkdir(path.c_str(), mode) != 0 && errno != EEXIST) return make_file_error("create", path);
-  return sync_posix_directory(path.parent_path());
+  return sync_posix_directory(path.parent_path(), path.parent_path());
 }
 
 }  // namespace
 
 Status PosixFileSystem::create_and_lock_root() {
   CIRRUS_RETURN_IF_ERROR(create_durable_directories(root_path_, kPrivateDirectoryMode));
-  Result<FileDescriptor> descriptor = open_descriptor(root_path_, O_RDONLY | O_DIRECTORY);
+  Result<FileDescriptor> descriptor =
+      open_descriptor(root_path_, root_path_, O_RDONLY | O_DIRECTORY);
   CIRRUS_RETURN_IF_ERROR(descriptor);
   if (flock(descriptor->get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return make_file_error("lock", root_path_);
@@ -173,13 +180,28 @@ Status PosixFileSystem::create_and_lock_root() {
                       root_path_);
   }
   root_lock_ = *std::move(descriptor);
+  // RocksDB takes only paths, and this one resolves to the descriptor's own directory.
+  access_path_ = fmt::format("/proc/self/fd/{}", root_lock_.get());
+  if (access(access_path_.c_str(), F_OK) != 0) return make_file_error("access", access_path_);
   // Whoever created the directory may not have synced its entry. The parent may be unreadable.
-  static_cast<void>(sync_posix_directory(get_full_path("..")));
+  static_cast<void>(sync_directory(".."));
   return {};
 }
 
+// An error other than the absence of the path may be transient, and proves no replacement.
+Status PosixFileSystem::check_root_path() {
+  std::error_code error;
+  if (std::filesystem::equivalent(access_path_, root_path_, error)) return {};
+  if (error && (std::filesystem::exists(root_path_, error) || error)) return {};
+  return make_error(ErrorCode::io_error,
+                    "{} no longer names the directory that this node opened: it was removed, "
+                    "replaced or covered by a mount. Keep both directories, and start the node on "
+                    "the one that holds its data",
+                    root_path_);
+}
+
 Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path, OpenMode mode) {
-  return open_posix_file(get_full_path(path),
+  return open_posix_file(get_full_path(path), get_display_path(path),
                          mode == OpenMode::truncate ? O_RDWR | O_CREAT | O_TRUNC : O_RDWR);
 }
 
@@ -187,11 +209,11 @@ Status PosixFileSystem::create_directory(const std::string& path) {
   // The root keeps the mode that an operator gave it, so each subdirectory protects its own files.
   const std::string full_path = get_full_path(path);
   if (mkdir(full_path.c_str(), kPrivateDirectoryMode) == 0 || errno == EEXIST) return {};
-  return make_file_error("create", full_path);
+  return make_file_error("create", get_display_path(path));
 }
 
 Status PosixFileSystem::sync_directory(const std::string& path) {
-  return sync_posix_directory(get_full_path(path));
+  return sync_posix_directory(get_full_path(path), get_display_path(path));
 }
 
 Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::string& path) {
@@ -201,7 +223,7 @@ Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::stri
   for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     names.push_back(entry->path().filename());
   }
-  CIRRUS_RETURN_IF_ERROR(check_result(error, "list", get_full_path(path)));
+  CIRRUS_RETURN_IF_ERROR(check_result(error, "list", get_display_path(path)));
   std::ranges::sort(names);
   return names;
 }
@@ -209,26 +231,26 @@ Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::stri
 Status PosixFileSystem::rename(const std::string& old_path, const std::string& new_path) {
   std::error_code error;
   std::filesystem::rename(get_full_path(old_path), get_full_path(new_path), error);
-  return check_result(error, "rename", get_full_path(old_path));
+  return check_result(error, "rename", get_display_path(old_path));
 }
 
 Status PosixFileSystem::remove_recursively(const std::string& path) {
   std::error_code error;
   std::filesystem::remove_all(get_full_path(path), error);
-  return check_result(error, "remove", get_full_path(path));
+  return check_result(error, "remove", get_display_path(path));
 }
 
 Result<DiskSpace> PosixFileSystem::get_space() {
   std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(root_path_, error);
+  const std::filesystem::space_info space = std::filesystem::space(access_path_, error);
   CIRRUS_RETURN_IF_ERROR(check_result(error, "measure", root_path_));
   struct stat status{};
-  if (stat(root_path_.c_str(), &status) != 0) return make_file_error("stat", root_path_);
+  if (stat(access_path_.c_str(), &status) != 0) return make_file_error("stat", root_path_);
   return DiskSpace{space.capacity, space.available, status.st_dev};
 }
 
 Result<std::unique_ptr<File>> open_posix_file_for_reading(const std::string& path) {
-  return open_posix_file(path, O_RDONLY);
+  return open_posix_file(path, path, O_RDONLY);
 }
 
 }  // namespace cirrus

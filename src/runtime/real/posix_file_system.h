@@ -10,9 +10,11 @@ namespace cirrus {
 
 class PosixFileSystem final : public FileSystem {
  public:
-  explicit PosixFileSystem(std::string root_path) : root_path_(std::move(root_path)) {}
+  explicit PosixFileSystem(std::string root_path)
+      : root_path_(std::move(root_path)), access_path_(root_path_) {}
 
   // Creates the root directory if needed, and holds an exclusive lock on it until destruction.
+  // All later calls use the locked directory, whatever its path comes to name.
   Status create_and_lock_root();
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
@@ -23,12 +25,16 @@ class PosixFileSystem final : public FileSystem {
   Status remove_recursively(const std::string& path) override;
   Result<DiskSpace> get_space() override;
   const std::string& get_root_path() const override { return root_path_; }
+  Status check_root_path() override;
+  const std::string& get_access_path() const override { return access_path_; }
   IoCallTimer* get_library_call_timer() override { return &library_call_timer_; }
 
  private:
-  std::string get_full_path(const std::string& path) const { return root_path_ + "/" + path; }
+  std::string get_full_path(const std::string& path) const { return access_path_ + "/" + path; }
+  std::string get_display_path(const std::string& path) const { return root_path_ + "/" + path; }
 
   std::string root_path_;
+  std::string access_path_;
   IoCallTimer library_call_timer_;
   FileDescriptor root_lock_;
 };

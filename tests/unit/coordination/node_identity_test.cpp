@@ -41,6 +41,19 @@ TEST_F(Identity, EachCopyRepairsTheOther) {
   EXPECT_NE(device_.image.find("storage/data"), nullptr);
 }
 
+TEST_F(Identity, OnlyADirectoryThatNeverHadAZoneRunsWithout) {
+  EXPECT_EQ(load_identity(files_, "first", kAddress, 200, std::nullopt)->identity, joined_);
+  ASSERT_TRUE(load_identity(files_, "first", kAddress, 200, "rack-7").is_ok());
+  EXPECT_TRUE(load_identity(files_, "first", kAddress, 200, std::nullopt)
+                  .has_error(ErrorCode::invalid_argument));
+
+  DiskDevice empty_device;
+  SimulatedFileSystem empty_directory(empty_device);
+  EXPECT_TRUE(load_identity(empty_directory, "first", kAddress, 200, std::nullopt)
+                  .has_error(ErrorCode::invalid_argument));
+  EXPECT_TRUE(empty_directory.list_directory("")->empty());
+}
+
 TEST_F(Identity, OneUnreadableCopyIsRepairedAndTwoStopTheNode) {
   for (const char* name : {"identity", "identity.copy", "identity"}) {
     device_.image.find(name)->is_unreadable = true;

@@ -14,7 +14,7 @@
 
 namespace cirrus::rocksdb_engine {
 
-// Random bytes, which no value begins with that was stored before they were chosen.
+// Random bytes. Disk format 1 did not escape them; see value_migration.h.
 inline constexpr BytesView kAbsentValue =
     "\xf1\xfd\xbd\x79\x9d\xae\xff\xeb\xcb\xed\x8f\xb5\x51\xe2\x54\x21";
 

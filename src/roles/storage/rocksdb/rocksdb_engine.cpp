@@ -20,6 +20,7 @@
 #include "roles/storage/rocksdb/reader/live_tables.h"
 #include "roles/storage/rocksdb/reader/table_scan.h"
 #include "roles/storage/rocksdb/table_loader.h"
+#include "roles/storage/rocksdb/value_migration.h"
 #include "roles/storage/rocksdb/write_pacer.h"
 
 namespace cirrus {
@@ -75,17 +76,7 @@ class RocksDbEngine final : public Engine {
   Status write(MutationSpan batch) override {
     const std::scoped_lock lock(write_mutex_);
     CIRRUS_RETURN_IF_ERROR(confirm_state());
-    const std::string path = get_staging_path("batch");
-    const Result<BatchFile> file =
-        write_batch_file(*tables_.get_current(), database_->GetLatestSequenceNumber(),
-                         batch_file_options_, batch, path);
-    CIRRUS_RETURN_IF_ERROR(file);
-    if (!file->has_entries) return {};
-
-    compactions_.adapt_rate_limit(file->byte_count);
-    CIRRUS_RETURN_IF_ERROR(ingest_table(path));
-    compactions_.finish_batch(read_count_.exchange(0));
-    return {};
+    return ingest_batch(batch);
   }
 
   RangeLoader& get_range_loader(size_t index) override { return loaders_.at(index); }
@@ -151,8 +142,27 @@ class RocksDbEngine final : public Engine {
 
   // See Engine::write().
   Status confirm_state() {
+    if (!are_values_escaped_) {
+      const auto write = [this](MutationSpan batch) { return ingest_batch(batch); };
+      CIRRUS_RETURN_IF_ERROR(escape_format_1_values(*tables_.get_current(), write));
+      are_values_escaped_ = true;
+    }
     CIRRUS_RETURN_IF_ERROR(compactions_.start());
     obsolete_files_->allow_deletion();
+    return {};
+  }
+
+  Status ingest_batch(MutationSpan batch) {
+    const std::string path = get_staging_path("batch");
+    const Result<BatchFile> file =
+        write_batch_file(*tables_.get_current(), database_->GetLatestSequenceNumber(),
+                         batch_file_options_, batch, path);
+    CIRRUS_RETURN_IF_ERROR(file);
+    if (!file->has_entries) return {};
+
+    compactions_.adapt_rate_limit(file->byte_count);
+    CIRRUS_RETURN_IF_ERROR(ingest_table(path));
+    compactions_.finish_batch(read_count_.exchange(0));
     return {};
   }
 
@@ -180,6 +190,7 @@ class RocksDbEngine final : public Engine {
   std::deque<TableLoader> loaders_;
 
   std::mutex write_mutex_;
+  bool are_values_escaped_ = false;
   CompactionControl compactions_;
   std::atomic<uint64_t> read_count_ = 0;
   std::atomic<double> compression_ratio_ = 1;
@@ -189,13 +200,14 @@ Result<std::shared_ptr<Engine>> open_engine(
     std::shared_ptr<rocksdb::Env> environment, const ReaderOptions& reader_options,
     std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, FileSystem& file_system,
     const EngineOptions& options) {
-  const std::string path = file_system.get_root_path() + "/" + options.directory;
+  const std::string path = file_system.get_access_path() + "/" + options.directory;
   if (options.create_if_missing) {
     CIRRUS_RETURN_IF_ERROR(file_system.create_directory(options.directory));
     CIRRUS_RETURN_IF_ERROR(
         file_system.sync_directory(std::filesystem::path(options.directory).parent_path()));
   } else if (environment->FileExists(path + "/CURRENT").IsNotFound()) {
-    return make_error(ErrorCode::data_corrupt, "directory {} holds no RocksDB database", path);
+    return make_error(ErrorCode::data_corrupt, "directory {}/{} holds no RocksDB database",
+                      file_system.get_root_path(), options.directory);
   }
   const auto original_names = truncate_torn_manifests(file_system, options.directory);
   CIRRUS_RETURN_IF_ERROR(original_names);
@@ -212,7 +224,7 @@ Result<std::shared_ptr<Engine>> open_engine(
   auto engine = std::make_shared<RocksDbEngine>(
       std::move(ingestion_environment), std::move(obsolete_files),
       std::unique_ptr<rocksdb::DB>(database), reader_options, std::move(batch_rate_limiter),
-      file_system.get_root_path(), options);
+      file_system.get_access_path(), options);
   CIRRUS_RETURN_IF_ERROR(engine->refresh_tables());
   return engine;
 }

@@ -15,7 +15,9 @@ class EntryMerger {
   bool add_entry(const TableEntry& entry) {
     CIRRUS_ASSERT(entry.type <= TableEntry::Type::operands);
     if (entry.type == TableEntry::Type::operands) operands_.insert(0, entry.bytes);
-    if (entry.type == TableEntry::Type::value) base_ = decode_stored_value(entry.bytes);
+    if (entry.type == TableEntry::Type::value) {
+      base_ = entry.is_escaped ? decode_stored_value(entry.bytes) : entry.bytes;
+    }
     return entry.type != TableEntry::Type::operands;
   }
 

@@ -85,6 +85,8 @@ Status Table::read_properties() {
   }
   is_index_partitioned_ = get_number("rocksdb.block.based.table.index.type") ==
                           rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  // Exactly the tables of disk format 1 were written with one of RocksDB's own filters.
+  has_escaped_values_ = find_property(*block, "rocksdb.filter.policy").empty();
   const uint64_t entry_count = get_number("rocksdb.num.entries");
   statistics_ = {.entry_count = entry_count,
                  .deletion_count = get_number("rocksdb.deleted.keys"),
@@ -138,7 +140,8 @@ Result<BlockPosition> Table::find_block(BytesView bound, bool is_reverse, ReadMo
 TableEntry Table::get_entry(const BlockCursor& rows) const {
   const Span* tombstone = range_tombstones_.find(rows.get_key());
   if (tombstone != nullptr && tombstone->version > get_sequence_number(rows)) return {};
-  return {TableEntry::Type{static_cast<uint8_t>(rows.get_tag())}, rows.get_value()};
+  return {TableEntry::Type{static_cast<uint8_t>(rows.get_tag())}, rows.get_value(),
+          has_escaped_values_};
 }
 
 Result<uint64_t> Table::find_offset(BytesView key) const {

@@ -23,6 +23,7 @@ struct TableEntry {
 
   Type type = Type::deletion;
   BytesView bytes;
+  bool is_escaped = true;  // Whether a value comes from encode_stored_value().
 };
 
 struct TableStatistics {
@@ -61,6 +62,7 @@ class Table {
 
   const BlockFile& get_file() const { return file_; }
   const TableStatistics& get_statistics() const { return statistics_; }
+  bool has_escaped_values() const { return has_escaped_values_; }
 
   // Each has its sequence number as the version, and hides all entries of older sorted runs.
   const SpanMap& get_range_tombstones() const { return range_tombstones_; }
@@ -86,6 +88,7 @@ class Table {
   // Its entries point to index partitions or else to data blocks.
   Bytes top_index_;
   bool is_index_partitioned_ = false;
+  bool has_escaped_values_ = true;
   SpanMap range_tombstones_;
   BlockHandle properties_handle_;
   TableStatistics statistics_;

@@ -1,0 +1,75 @@
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/table.h>
+
+#include "roles/storage/rocksdb/database_options.h"
+#include "roles/storage/rocksdb/rocksdb_engine.h"
+#include "runtime/real/posix_file_system.h"
+#include "support/temporary_directory.h"
+#include "unit/engines/engine_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+using rocksdb_engine::kAbsentValue;
+
+class ValueMigration : public testing::Test {
+ protected:
+  std::unique_ptr<rocksdb::DB> open_database() {
+    rocksdb::Options options = rocksdb_engine::make_batch_file_options(*rocksdb::Env::Default());
+    options.create_if_missing = true;
+    rocksdb_engine::enable_merges(options);
+    rocksdb::DB* database = nullptr;
+    EXPECT_TRUE(rocksdb::DB::Open(options, directory_.get_path() + "/engine", &database).ok());
+    return std::unique_ptr<rocksdb::DB>(database);
+  }
+
+  void add_format_1_table(const Rows& rows) {
+    rocksdb::Options options = rocksdb_engine::make_batch_file_options(*rocksdb::Env::Default());
+    options.table_properties_collector_factories.clear();
+    options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->filter_policy.reset(
+        rocksdb::NewBloomFilterPolicy(10));
+    rocksdb::SstFileWriter writer({}, options);
+    const std::string path = directory_.get_path() + "/table";
+    ASSERT_TRUE(writer.Open(path).ok());
+    for (const auto& [key, value] : rows) ASSERT_TRUE(writer.Put(key, value).ok());
+    ASSERT_TRUE(writer.Finish().ok());
+    ASSERT_TRUE(open_database()->IngestExternalFile({path}, {}).ok());
+  }
+
+  std::shared_ptr<Engine> open_engine() {
+    return *open_rocksdb_engine(file_system_, make_engine_options("engine", false));
+  }
+
+ private:
+  TemporaryDirectory directory_;
+  PosixFileSystem file_system_{directory_.get_path()};
+};
+
+TEST_F(ValueMigration, KeepsValuesWithTheAbsentPrefixInTablesOfBothFormats) {
+  const std::vector<Bytes> values{"plain", Bytes(kAbsentValue), concatenate(kAbsentValue, "tail"),
+                                  concatenate(kAbsentValue, kAbsentValue)};
+  Rows expected;
+  for (size_t index = 0; index < 1000; ++index) {
+    expected.insert({fmt::format("a{:04}", index), values[index % values.size()]});
+  }
+  add_format_1_table(expected);
+  EXPECT_TRUE(*read_all_rows(*open_engine()) == expected);
+
+  MutationList batch;
+  for (size_t index = 0; index < values.size(); ++index) {
+    batch.push_back({MutationType::set, fmt::format("b{}", index), values[index]});
+    expected.insert({fmt::format("b{}", index), values[index]});
+  }
+  ASSERT_TRUE(write_list(*open_engine(), batch).is_ok());
+  EXPECT_TRUE(*read_all_rows(*open_engine()) == expected);
+
+  const rocksdb::CompactRangeOptions compaction{.bottommost_level_compaction =
+                                                    rocksdb::BottommostLevelCompaction::kForce};
+  ASSERT_TRUE(open_database()->CompactRange(compaction, nullptr, nullptr).ok());
+  EXPECT_TRUE(*read_all_rows(*open_engine()) == expected);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator

@@ -1,0 +1,50 @@
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <utility>
+
+#include "runtime/real/posix_file_system.h"
+#include "support/temporary_directory.h"
+
+namespace {
+
+thread_local int data_sync_count = 0;
+thread_local bool should_interrupt_allocation = false;
+
+}  // namespace
+
+// These two replace the C library's functions in this program.
+extern "C" int fdatasync(int descriptor) {
+  ++data_sync_count;
+  return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
+extern "C" int posix_fallocate(int descriptor, off_t offset, off_t size) {
+  if (std::exchange(should_interrupt_allocation, false)) return EINTR;
+  return posix_fallocate64(descriptor, offset, size);
+}
+
+namespace cirrus {
+namespace {
+
+TEST(SystemCalls, DirectDurableWriteEndsWithASync) {
+  const TemporaryDirectory directory;
+  const auto file = *PosixFileSystem(directory.get_path()).open_file("file", OpenMode::truncate);
+  data_sync_count = 0;
+  ASSERT_TRUE(file->write_durably(0, Bytes(4 * kKibibyte, 'x')).is_ok());
+  EXPECT_EQ(data_sync_count, 1);
+}
+
+TEST(SystemCalls, InterruptedAllocationIsRepeated) {
+  const TemporaryDirectory directory;
+  const auto file = *PosixFileSystem(directory.get_path()).open_file("file", OpenMode::truncate);
+  should_interrupt_allocation = true;
+  ASSERT_TRUE(file->resize(kMebibyte).is_ok());
+  EXPECT_FALSE(should_interrupt_allocation);
+  EXPECT_EQ(*file->get_size(), kMebibyte);
+}
+
+}  // namespace
+}  // namespace cirrus
