@@ -23,6 +23,12 @@ Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptio
   CIRRUS_CO_RETURN_IF_ERROR(status);
   const RecoveryStatus& recovery = status->recovery;
   const bool is_recovering = recovery.phase != RecoveryPhase::complete;
+  if (is_recovering && recovery.previous_generation == 0) {
+    co_return make_error(ErrorCode::unavailable,
+                         "the controller knows no generation to recover, and is waiting for {}; "
+                         "see `cirruskv status`",
+                         recovery.waiting_for);
+  }
   if (is_recovering) {
     fmt::print("The recovery is waiting for {}.\n", recovery.waiting_for);
   } else if (has_team_without_replica(*status)) {

@@ -88,6 +88,24 @@ class HealthAssessment {
     if (missing.empty()) return;
     status_.is_fully_replicated = false;
     add_problem("Of {} coordinators, {}", status_.view->state.coordinators.size(), missing);
+    check_restarted_coordinators(status_.view->state.coordinators);
+  }
+
+  // The generation may still commit, so that no recovery reports this wait.
+  void check_restarted_coordinators(const std::vector<NodeInfo>& coordinators) {
+    size_t live_count = 0;
+    size_t voter_count = 0;
+    for (const NodeInfo& node : coordinators) {
+      const NodeReport* report = find_live_report(node.id);
+      if (report == nullptr) continue;
+      ++live_count;
+      if (report->register_stamp != WriteStamp{}) ++voter_count;
+    }
+    const bool is_waiting = voter_count < live_count && live_count < coordinators.size();
+    if (!is_waiting || 2 * voter_count > coordinators.size()) return;
+    add_problem(
+        "The restarted coordinators cannot vote without those that are down; start them with their "
+        "disks, or if those are lost for good, run `cirruskv force-coordinators`");
   }
 
   void check_coordinator_count(uint32_t planned_count) {

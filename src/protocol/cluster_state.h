@@ -117,7 +117,10 @@ struct LogGroup {
   // Set if the replicas lack committed versions after this one, and an operator has accepted that
   // loss. Readers skip from here to the end of the generation.
   std::optional<Version> last_surviving_version;
-  CIRRUS_STORED_FIELDS((1, replicas), (2, last_surviving_version));
+  // Set once an operator has forced the recovery of the generation: the version that the replicas
+  // could supply at that time. Ending below it needs the operator's consent again.
+  std::optional<Version> forced_version;
+  CIRRUS_STORED_FIELDS((1, replicas), (2, last_surviving_version), (3, forced_version));
 
   friend bool operator==(const LogGroup&, const LogGroup&) = default;
 };

@@ -71,7 +71,9 @@ struct ReadRegisterReply {
   // The node has lost its state, and has not adopted that of its peers yet.
   bool is_damaged = false;
   RegisterState state;
-  CIRRUS_FIELDS((1, node), (2, is_damaged), (3, state));
+  // Whether `state` covers every vote that the node has ever cast, which rules out an old disk.
+  bool is_caught_up = false;
+  CIRRUS_FIELDS((1, node), (2, is_damaged), (3, state), (4, is_caught_up));
 };
 
 // Reads one node's state. The reply is not a vote: it may come from an old disk.

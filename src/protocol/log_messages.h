@@ -60,13 +60,23 @@ struct FenceReply {
   Version known_committed_version = 0;
   // False if the process has run since the generation began, which rules out an old disk.
   bool has_restarted = false;
-  CIRRUS_FIELDS((1, durable_version), (2, known_committed_version), (3, has_restarted));
+  // If set, the log may lack any version, so the reply is only evidence against other logs.
+  bool is_damaged = false;
+  // The last and the known committed version, counting frames that are invalid or follow damage.
+  Version last_seen_version = 0;
+  Version seen_committed_version = 0;
+  CIRRUS_FIELDS((1, durable_version), (2, known_committed_version), (3, has_restarted),
+                (4, is_damaged), (5, last_seen_version), (6, seen_committed_version));
 };
 
-// Ends appends and confirmations for good. A damaged log fails with data_corrupt.
+// Ends appends and confirmations for good.
 struct FenceRequest {
   static constexpr rpc::MessageSpec kSpec{"log.fence"};
   using Reply = FenceReply;
+
+  // Unless this is set, a damaged log fails with data_corrupt.
+  bool accepts_damaged_log = false;
+  CIRRUS_FIELDS((1, accepts_damaged_log));
 };
 
 // For one group of the previous generation: replicas whose durable version is at or above the

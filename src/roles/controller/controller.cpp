@@ -1,5 +1,7 @@
 #include "roles/controller/controller.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/backoff.h"
@@ -16,6 +18,7 @@ namespace controller {
 namespace {
 
 constexpr Duration kRepeatedStallDelay = 20ms;
+constexpr Duration kForceTimeout = 3s;
 constexpr int kPartitionSpeedup = 15;
 
 std::vector<TeamStatus> summarize_teams(const Metadata& metadata) {
@@ -124,7 +127,7 @@ class Controller final : public Role {
       CIRRUS_PROBE("consecutive generations commit nothing");
       co_await sleep_for(apply_backoff(kRepeatedStallDelay, stalled_generation_count_ - 2));
     }
-    recovery_.emplace(context_, recovery_status_, forced_generation_);
+    recovery_.emplace(context_, recovery_status_, force_requests_);
     RecoveredGeneration recovered = co_await recovery_->run();
     recovery_.reset();
     recovery_status_.duration = context_.runtime.get_time() - recovery_start_time_;
@@ -195,16 +198,33 @@ class Controller final : public Role {
     return store_.configure(std::move(request));
   }
 
-  Result<rpc::Empty> handle_recover_from_fewer_logs(RecoverFromFewerLogsRequest request) {
+  // Replies once the register has the request. After an error, only a write in flight can apply it.
+  Task<Result<rpc::Empty>> handle_recover_from_fewer_logs(RecoverFromFewerLogsRequest request) {
     const std::vector<Generation>& generations = store_.get_state().generations;
-    if (generations.empty() || request.generation != generations.back().id) {
-      return make_error(ErrorCode::invalid_argument, "generation {} is not the last generation",
-                        request.generation);
+    if (generations.empty()) {
+      co_return make_error(ErrorCode::unavailable, "the controller has read no generation yet");
     }
-    context_.runtime.log(Severity::warning, "recovery_forced", "generation {}", request.generation);
-    forced_generation_ = request.generation;
-    recovery_forced_.notify_all();
-    return rpc::Empty{};
+    if (request.generation == generations.back().id) {
+      const uint64_t number = ++force_request_count_;
+      force_requests_[number] = request.generation;
+      const absl::Cleanup withdraw_request = [&] { force_requests_.erase(number); };
+      recovery_forced_.notify_all();
+      // The running attempt may have passed its fence.
+      const Duration deadline = registry_.get_clock() + options_.phase_timeout + kForceTimeout;
+      while (force_requests_.contains(number) && request.generation == generations.back().id) {
+        if (registry_.get_clock() >= deadline) {
+          co_return make_error(ErrorCode::timed_out, "even a forced recovery is waiting for {}",
+                               recovery_status_.waiting_for);
+        }
+        co_await nodes_changed_.wait();
+      }
+    }
+    const auto generation = std::ranges::find(generations, request.generation, &Generation::id);
+    if (generation != generations.end() && generation->log_groups.front().forced_version) {
+      co_return rpc::Empty{};
+    }
+    co_return make_error(ErrorCode::invalid_argument, "generation {} is not the last generation",
+                         request.generation);
   }
 
   ControllerOptions options_;
@@ -216,7 +236,8 @@ class Controller final : public Role {
   NodeSessions sessions_{context_, publisher_};
   StallMonitor stalls_{context_};
 
-  GenerationId forced_generation_ = 0;
+  ForceRequests force_requests_;
+  uint64_t force_request_count_ = 0;
   Condition recovery_forced_;
   std::optional<Recovery> recovery_;
   std::optional<GenerationSupervisor> supervisor_;

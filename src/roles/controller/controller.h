@@ -41,10 +41,11 @@ struct ControllerOptions {
   Duration fence_retry_interval = 50ms;
   // How long to wait for further live logs, which may serve as sources of the tail.
   Duration live_log_wait = 100ms;
-  // How long to wait for every log of a group in which all that answered have restarted.
+  // How long a forced recovery waits for further logs, and any recovery for a source of the tail
+  // whose disk does not hang.
   Duration restarted_log_wait = 1s;
-  // The same, while a log that may return is missing. It may have commits that the others lack.
-  Duration absent_log_wait = 30s;
+  // How long a recovery from restarted logs waits for one member of each storage team.
+  Duration absent_team_wait = 30s;
   // Both grow when they expire repeatedly.
   Duration link_check_timeout = 400ms;
   Duration recruit_timeout = 1500ms;

@@ -17,7 +17,6 @@ class LogFence {
   bool is_live_log_pending() const;
 
  private:
-  bool has_live_node_at(const Address& address) const;
   Task<> fence_replica(FencedReplica& replica);
 
   ControllerContext context_;

@@ -16,10 +16,10 @@ constexpr uint64_t kMinForcedBallotGap = 100'000;
 }  // namespace
 
 Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status,
-                   const GenerationId& forced_generation)
+                   ForceRequests& force_requests)
     : context_(context),
       status_(status),
-      forced_generation_(forced_generation),
+      force_requests_(force_requests),
       recruiter_(context,
                  [this](std::string waiting_for) {
                    report_progress(RecoveryPhase::recruit, std::move(waiting_for));
@@ -56,6 +56,8 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
     point = co_await wait_for_fence(*fence);
   }
   CIRRUS_CO_RETURN_IF_ERROR(point);
+  if (is_force_requested()) status = co_await write_force_requests(*point);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
 
   ClusterState state = context_.store.get_state();
   const Result<GenerationRoles> roles = co_await recruiter_.select_roles(state.configuration);
@@ -125,8 +127,40 @@ Status Recovery::check_node_knowledge() const {
   return {};
 }
 
-bool Recovery::is_forced() const {
-  return forced_generation_ != 0 && forced_generation_ == status_.previous_generation;
+bool Recovery::is_force_requested() const {
+  return std::ranges::count(force_requests_, status_.previous_generation,
+                            &ForceRequests::value_type::second) > 0;
+}
+
+std::map<size_t, Version> Recovery::get_forced_versions() const {
+  const std::vector<Generation>& generations = context_.store.get_state().generations;
+  std::map<size_t, Version> versions;
+  if (generations.empty()) return versions;
+  const std::vector<LogGroup>& groups = generations.back().log_groups;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (groups[index].forced_version.has_value()) versions[index] = *groups[index].forced_version;
+  }
+  return versions;
+}
+
+bool Recovery::is_forced() const { return !get_forced_versions().empty(); }
+
+// The recovery may outlast this controller, for example while it lacks nodes to recruit.
+Task<Status> Recovery::write_force_requests(const RecoveryPoint& point) {
+  ClusterState state = context_.store.get_state();
+  std::vector<LogGroup>& groups = state.generations.back().log_groups;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    groups[index].forced_version = point.group_versions[index];
+  }
+  const Status status = co_await context_.store.write(std::move(state));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  context_.runtime.log(Severity::warning, "recovery_forced", "generation {}",
+                       status_.previous_generation);
+  std::erase_if(force_requests_, [this](const auto& request) {
+    return request.second == status_.previous_generation;
+  });
+  context_.nodes_changed.notify_all();
+  co_return Status();
 }
 
 RecoveryKind Recovery::classify_recovery(const RecoveryPoint& point) const {
@@ -139,10 +173,10 @@ RecoveryKind Recovery::classify_recovery(const RecoveryPoint& point) const {
 }
 
 // A forced recovery ends where the logs end. The salvage then restores what storage nodes hold.
-Version Recovery::get_known_committed_version() const {
+Version Recovery::get_known_committed_version(bool is_forced) const {
   const std::vector<Generation>& generations = context_.store.get_state().generations;
   Version version = generations.empty() ? 0 : generations.back().start_version;
-  if (is_forced()) return version;
+  if (is_forced) return version;
   for (const auto& [id, record] : context_.registry.get_records()) {
     if (!record.report.storage) continue;
     version = std::max(version, record.report.storage->committed_version);
@@ -151,29 +185,28 @@ Version Recovery::get_known_committed_version() const {
 }
 
 Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration elapsed) {
+  const bool is_loss_accepted = is_forced() || is_force_requested();
   RecoveryConditions conditions{
-      .known_committed_version = get_known_committed_version(),
+      .known_committed_version = get_known_committed_version(is_loss_accepted),
       .has_restart_wait_ended = elapsed >= context_.options.restarted_log_wait,
-      .may_use_minority = is_forced()};
+      .may_use_minority = is_loss_accepted};
+  if (!is_force_requested()) conditions.forced_versions = get_forced_versions();
   Result<RecoveryPoint> point = fence.choose_point(conditions);
-  if (point.is_ok()) return point;
-  conditions.has_absence_wait_ended = true;
-  point = fence.choose_point(conditions);
-  CIRRUS_RETURN_IF_ERROR(point);
+  if (!point.is_ok() || point->is_continuous || conditions.may_use_minority) return point;
 
-  const Instant now = context_.runtime.get_time();
-  if (!absence_deadline_.has_value()) absence_deadline_ = now + context_.options.absent_log_wait;
-  if (now >= *absence_deadline_) return point;
+  if (!team_wait_.has_value() || team_wait_->get_recovery_version() != point->recovery_version) {
+    team_wait_.emplace(context_, point->recovery_version);
+  }
+  const Status status = team_wait_->check_registrations();
+  if (status.is_ok()) return point;
   // A successor would begin this wait again, so it is no reason to resign.
   last_progress_time_ = context_.registry.get_clock();
-  return make_error(ErrorCode::unavailable,
-                    "the absent logs, for at most {:.0f} s, because all others have restarted",
-                    to_seconds(context_.options.absent_log_wait));
+  return status.get_error();
 }
 
 // Each further reply is another source of the tail, for recruits that cannot reach the first ones.
 void Recovery::include_late_replies(const LogFence& fence, RecoveryPoint& point) {
-  if (is_forced()) return;
+  if (is_forced() || is_force_requested()) return;
   Result<RecoveryPoint> later_point = choose_point(fence, Duration());
   if (later_point.is_ok()) point = *std::move(later_point);
 }
@@ -235,10 +268,11 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
                 generation.recovery_version < generation.start_version);
   // Nodes that have registered since the fence may know more.
   CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
-  if (get_known_committed_version() > generation.recovery_version) {
+  const Version committed_version = get_known_committed_version(is_forced());
+  if (committed_version > generation.recovery_version) {
     co_return make_error(ErrorCode::unavailable,
                          "a node has the committed version {}, above the recovery version {}",
-                         get_known_committed_version(), generation.recovery_version);
+                         committed_version, generation.recovery_version);
   }
   report_progress(RecoveryPhase::publish, "a majority of the coordinators");
   append_generation(state, std::move(generation), kind);

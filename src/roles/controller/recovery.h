@@ -5,6 +5,7 @@
 #include "roles/controller/log_fence.h"
 #include "roles/controller/recruiter.h"
 #include "roles/controller/state_changes.h"
+#include "roles/controller/team_wait.h"
 
 namespace cirrus::controller {
 
@@ -15,13 +16,15 @@ struct RecoveredGeneration {
   std::map<NodeId, BootId> boot_ids;
 };
 
+// By request number, the generation whose loss of data an operator accepts.
+using ForceRequests = std::map<uint64_t, GenerationId>;
+
 // One recovery: attempts that each claim, fence, choose, recruit and write, until one succeeds.
 class Recovery {
  public:
-  // Keeps `status` current, apart from its reason and duration. `forced_generation` is the one
-  // whose loss of data an operator has accepted, and may change during the recovery.
-  Recovery(const ControllerContext& context, RecoveryStatus& status,
-           const GenerationId& forced_generation);
+  // Keeps `status` current, apart from its reason and duration. `force_requests` may change during
+  // the recovery, which removes each request once the register has it.
+  Recovery(const ControllerContext& context, RecoveryStatus& status, ForceRequests& force_requests);
 
   Task<RecoveredGeneration> run();
 
@@ -33,26 +36,29 @@ class Recovery {
   Task<Status> claim_register();
   Task<Status> write_waiting_requests();
   Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
+  Task<Status> write_force_requests(const RecoveryPoint& point);
   void include_late_replies(const LogFence& fence, RecoveryPoint& point);
   Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
   void record_lost_versions(const RecoveryPoint& point, ClusterState& state);
   Task<Status> write_generation(ClusterState state, Generation generation, RecoveryKind kind);
 
+  bool is_force_requested() const;
+  // Both go by the register.
+  std::map<size_t, Version> get_forced_versions() const;
   bool is_forced() const;
   RecoveryKind classify_recovery(const RecoveryPoint& point) const;
   Result<RecoveryPoint> choose_point(const LogFence& fence, Duration elapsed);
   Status check_node_knowledge() const;
-  Version get_known_committed_version() const;
+  Version get_known_committed_version(bool is_forced) const;
   void report_progress(RecoveryPhase phase, std::string waiting_for);
 
   ControllerContext context_;
   RecoveryStatus& status_;
-  const GenerationId& forced_generation_;
+  ForceRequests& force_requests_;
   Recruiter recruiter_;
   Duration last_progress_time_;
   Duration start_time_ = last_progress_time_;
-  // When the recovery stops waiting for the absent logs of groups that have a majority.
-  std::optional<Instant> absence_deadline_;
+  std::optional<TeamWait> team_wait_;  // It spans attempts.
   bool is_starting_roles_ = false;
   bool has_recruitment_failed_ = false;
 };

@@ -8,24 +8,25 @@ namespace {
 
 constexpr Version kMaxVersion = std::numeric_limits<Version>::max();
 
+constexpr std::string_view kRemedy =
+    "start the nodes with their current disks, or if those are lost for good, run "
+    "`cirruskv recover --accept-data-loss`";
+
+bool has_answered(const FencedReplica& replica) { return replica.reply.has_value(); }
+
+bool is_intact(const FencedReplica& replica) { return replica.reply && !replica.reply->is_damaged; }
+
 bool is_continuous(const FencedReplica& replica) {
-  return replica.reply && !replica.reply->has_restarted;
+  return is_intact(replica) && !replica.reply->has_restarted;
 }
 
 bool has_enough_replies(const FencedGroup& group, const RecoveryConditions& conditions) {
   if (std::ranges::any_of(group, is_continuous)) return true;
-  const size_t reply_count =
-      std::ranges::count_if(group, [](const FencedReplica& replica) { return !!replica.reply; });
-  const size_t damaged_count = std::ranges::count_if(group, &FencedReplica::is_damaged);
+  const size_t intact_count = std::ranges::count_if(group, is_intact);
   const size_t required_count = conditions.may_use_minority ? 1 : group.size() / 2 + 1;
-  const bool is_complete = reply_count + damaged_count == group.size();
-  const bool may_return = std::ranges::any_of(group, [](const FencedReplica& replica) {
-    return !replica.reply && !replica.is_damaged() && !replica.is_gone;
-  });
-  const bool has_wait_ended = may_return && !conditions.may_use_minority
-                                  ? conditions.has_absence_wait_ended
-                                  : conditions.has_restart_wait_ended;
-  return reply_count >= required_count && (is_complete || has_wait_ended);
+  const bool may_omit_replicas = conditions.may_use_minority && conditions.has_restart_wait_ended;
+  return intact_count >= required_count &&
+         (may_omit_replicas || std::ranges::all_of(group, has_answered));
 }
 
 // Each continuous replica has every committed version, and at their minimum each can supply the
@@ -34,7 +35,7 @@ Version get_group_version(const FencedGroup& group) {
   Version maximum = 0;
   Version continuous_minimum = kMaxVersion;
   for (const FencedReplica& replica : group) {
-    if (!replica.reply) continue;
+    if (!is_intact(replica)) continue;
     const Version durable_version = replica.reply->durable_version;
     maximum = std::max(maximum, durable_version);
     if (is_continuous(replica)) continuous_minimum = std::min(continuous_minimum, durable_version);
@@ -42,74 +43,137 @@ Version get_group_version(const FencedGroup& group) {
   return std::min(maximum, continuous_minimum);
 }
 
-std::string describe_group(const FencedGroup& group) {
-  std::string text;
+// The last version that a replica may hold and that the group may have acknowledged. Restarted
+// replicas that end before it prove nothing: their disks may be old, or their last frames damaged.
+Version get_last_possible_commit(const FencedGroup& group) {
+  Version version = get_group_version(group);
+  if (std::ranges::any_of(group, is_continuous)) return version;
   for (const FencedReplica& replica : group) {
-    text +=
-        fmt::format("{}{} ", text.empty() ? "" : ", ", replica.instance.node.address.to_string());
-    if (replica.reply) {
-      text += fmt::format("{} version {}", is_continuous(replica) ? "has" : "restarted with",
-                          replica.reply->durable_version);
-    } else if (replica.is_damaged()) {
-      text += "is damaged";
-    } else if (replica.error && replica.error->code == ErrorCode::unknown_service) {
-      text += "does not have the log";
-    } else {
-      text += "does not answer";
-    }
+    if (!replica.reply || !replica.reply->is_damaged) continue;
+    version = std::max(version, replica.reply->last_seen_version);
   }
-  return text;
+  return version;
 }
 
-Version get_known_committed_version(const std::vector<FencedGroup>& groups) {
-  Version version = 0;
+std::string describe_replica(const FencedReplica& replica) {
+  if (is_intact(replica)) {
+    return fmt::format("{} version {}", is_continuous(replica) ? "has" : "restarted with",
+                       replica.reply->durable_version);
+  }
+  if (replica.reply && replica.reply->last_seen_version == kMaxVersion) return "is unreadable";
+  if (replica.reply) {
+    return fmt::format("is damaged and has seen version {}", replica.reply->last_seen_version);
+  }
+  if (replica.error && replica.error->code == ErrorCode::data_corrupt) return "is damaged";
+  if (replica.error && replica.error->code == ErrorCode::unknown_service) {
+    return "does not have the log";
+  }
+  return "does not answer";
+}
+
+// `missing_logs` completes the phrase "waiting for".
+Error make_wait_error(std::string_view missing_logs, const FencedGroup& group) {
+  std::string text;
+  for (const FencedReplica& replica : group) {
+    text += fmt::format("{}{} {}", text.empty() ? "" : ", ",
+                        replica.instance.node.address.to_string(), describe_replica(replica));
+  }
+  if (std::ranges::none_of(group, is_intact)) {
+    return make_error(ErrorCode::unavailable, "{} ({})", missing_logs, text);
+  }
+  return make_error(ErrorCode::unavailable, "{} ({}); {}", missing_logs, text, kRemedy);
+}
+
+// A forced recovery ends where the intact frames end.
+Version get_known_committed_version(const std::vector<FencedGroup>& groups,
+                                    const RecoveryConditions& conditions) {
+  Version version = conditions.known_committed_version;
   for (const FencedGroup& group : groups) {
     for (const FencedReplica& replica : group) {
-      if (replica.reply) version = std::max(version, replica.reply->known_committed_version);
+      if (is_intact(replica)) version = std::max(version, replica.reply->known_committed_version);
+      if (!replica.reply || conditions.may_use_minority) continue;
+      version = std::max(version, replica.reply->seen_committed_version);
     }
   }
   return version;
 }
 
-TailSource select_tail_source(const FencedGroup& group, Version recovery_version) {
-  TailSource source;
-  for (const FencedReplica& replica : group) {
-    if (replica.reply && replica.reply->durable_version >= recovery_version) {
-      source.replicas.push_back(replica.instance.get_endpoint());
-    }
+Status check_replies(const FencedGroup& group, size_t index, const RecoveryConditions& conditions) {
+  if (!has_enough_replies(group, conditions)) {
+    return make_wait_error(
+        fmt::format("one log of group {} that has not restarted, or else all of them with an "
+                    "undamaged majority",
+                    index),
+        group);
   }
-  return source;
+  const auto forced = conditions.forced_versions.find(index);
+  if (forced == conditions.forced_versions.end() || std::ranges::any_of(group, is_continuous) ||
+      get_group_version(group) >= forced->second) {
+    return {};
+  }
+  return make_wait_error(
+      fmt::format("a log of group {} that had version {} when the recovery was forced", index,
+                  forced->second),
+      group);
+}
+
+// A version that any group cannot have acknowledged was not committed.
+Status check_damaged_replicas(const std::vector<FencedGroup>& groups, Version recovery_version) {
+  const auto may_have_later_commit = [&](const FencedGroup& group) {
+    return get_last_possible_commit(group) > recovery_version;
+  };
+  if (!std::ranges::all_of(groups, may_have_later_commit)) return {};
+  const auto group = std::ranges::min_element(groups, {}, get_group_version);
+  return make_wait_error(
+      fmt::format("an undamaged log of group {} that has all versions of the damaged one",
+                  group - groups.begin()),
+      *group);
+}
+
+// A replica with a hung disk is the last resort.
+TailSource select_tail_source(const FencedGroup& group, Version recovery_version,
+                              bool may_use_hung_disk) {
+  TailSource source;
+  TailSource hung_source;
+  for (const FencedReplica& replica : group) {
+    if (!is_intact(replica) || replica.reply->durable_version < recovery_version) continue;
+    (replica.has_hung_disk ? hung_source : source)
+        .replicas.push_back(replica.instance.get_endpoint());
+  }
+  return source.replicas.empty() && may_use_hung_disk ? hung_source : source;
 }
 
 }  // namespace
 
 Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& groups,
                                             const RecoveryConditions& conditions) {
-  RecoveryPoint point{.begin_version = std::max(conditions.known_committed_version,
-                                                get_known_committed_version(groups)),
+  RecoveryPoint point{.begin_version = get_known_committed_version(groups, conditions),
                       .recovery_version = kMaxVersion};
   for (size_t index = 0; index < groups.size(); ++index) {
     const FencedGroup& group = groups[index];
-    if (!has_enough_replies(group, conditions)) {
-      return make_error(ErrorCode::unavailable,
-                        "one log of group {} that has not restarted, or else a majority ({})",
-                        index, describe_group(group));
-    }
+    CIRRUS_RETURN_IF_ERROR(check_replies(group, index, conditions));
     point.is_continuous &= std::ranges::any_of(group, is_continuous);
     const Version group_version = get_group_version(group);
+    point.group_versions.push_back(group_version);
     if (group_version < point.begin_version) {
       if (!conditions.may_use_minority || !conditions.has_restart_wait_ended) {
-        return make_error(ErrorCode::unavailable,
-                          "a log of group {} that has the committed version {} ({})", index,
-                          point.begin_version, describe_group(group));
+        return make_wait_error(fmt::format("a log of group {} that has the committed version {}",
+                                           index, point.begin_version),
+                               group);
       }
       point.last_surviving_versions[index] = group_version;
     }
     point.recovery_version = std::clamp(group_version, point.begin_version, point.recovery_version);
   }
   if (!point.last_surviving_versions.empty()) return point;
-  for (const FencedGroup& group : groups) {
-    point.tail_sources.push_back(select_tail_source(group, point.recovery_version));
+  if (!conditions.may_use_minority) {
+    CIRRUS_RETURN_IF_ERROR(check_damaged_replicas(groups, point.recovery_version));
+  }
+  for (size_t index = 0; index < groups.size(); ++index) {
+    point.tail_sources.push_back(select_tail_source(groups[index], point.recovery_version,
+                                                    conditions.has_restart_wait_ended));
+    if (!point.tail_sources.back().replicas.empty()) continue;
+    return make_error(ErrorCode::unavailable, "a log of group {} whose disk does not hang", index);
   }
   return point;
 }

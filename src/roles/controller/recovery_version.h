@@ -15,10 +15,8 @@ struct FencedReplica {
   RoleInstance instance;
   std::optional<FenceReply> reply;
   std::optional<Error> error;  // Of the last request, while there is no reply.
-  // Whether its node, or another one at its address, runs without the log.
-  bool is_gone = false;
-
-  bool is_damaged() const { return !reply && error && error->code == ErrorCode::data_corrupt; }
+  // An idle log on a hung disk can answer the fence, but cannot supply the tail.
+  bool has_hung_disk = false;
 };
 
 using FencedGroup = std::vector<FencedReplica>;
@@ -26,13 +24,13 @@ using FencedGroup = std::vector<FencedReplica>;
 struct RecoveryConditions {
   // A version that is known to be committed: at least the generation's start version.
   Version known_committed_version = 0;
-  // Whether the short wait for every replica of a restarted group has ended.
+  // Whether the short wait for further replicas has ended.
   bool has_restart_wait_ended = false;
-  // Whether the long wait for replicas that may yet return has ended.
-  bool has_absence_wait_ended = false;
   // Set by an operator: one restarted replica stands for its group, even if it lacks versions that
   // are known to be committed.
   bool may_use_minority = false;
+  // By group index, the version that the restarted replicas must reach nevertheless.
+  std::map<size_t, Version> forced_versions;
 };
 
 struct RecoveryPoint {
@@ -41,20 +39,21 @@ struct RecoveryPoint {
   std::vector<TailSource> tail_sources;
   // By group index, the last version of each group that ends below begin_version.
   std::map<size_t, Version> last_surviving_versions;
+  // The last version that each group can supply.
+  std::vector<Version> group_versions;
   // Whether every group has a continuous replica, which rules out old disks.
   bool is_continuous = true;
 };
 
 // A replica is continuous if it has run since the generation began. Only a restarted one can have
-// an old disk, and a damaged one never counts.
+// an old disk. A damaged one is present, but supplies no version.
 //
 //   Replies of a group                              Decision
 //   one or more continuous                          use the minimum of those
-//   restarted: every replica that is not damaged    use the group's maximum, if a majority
-//   restarted: a majority, and the others are gone  wait briefly, then use the group's maximum
-//   restarted: a majority                           wait long, then use the group's maximum
-//   restarted: a minority                           wait, unless an operator allows it
-//   none                                            wait
+//   restarted: all, and a majority is undamaged     use the group's maximum
+//   the same, but a damaged one has seen more       wait, unless an operator allows it
+//   restarted: fewer, or a majority is damaged      wait, unless an operator allows it
+//   none that is undamaged                          wait
 //
 // The recovery version is the minimum over the groups, and never below a known committed version.
 // If an operator allows a group to end below one, the recovery version is that committed version.

@@ -42,7 +42,8 @@ class RegisterReplica {
   // The number of undamaged peers that intersects every majority of `voters`.
   size_t get_required_peer_count(const VoterSet& voters) const;
 
-  // Requires: `peer_state` merges the states of get_required_peer_count() peers in `voters`.
+  // Requires: `peer_state` merges the states of get_required_peer_count() peers in `voters`. Those
+  // have caught up, or else every peer has answered.
   void adopt(const VoterSet& voters, const RegisterState& peer_state);
 
   // Both return whether the vote is granted.

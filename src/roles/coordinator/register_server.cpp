@@ -44,7 +44,8 @@ void RegisterServer::add_handlers(rpc::Service& service) {
 }
 
 Result<ReadRegisterReply> RegisterServer::handle_read(const ReadRegisterRequest& /*request*/) {
-  return ReadRegisterReply{context_.node, replica_.is_damaged(), replica_.get_state()};
+  return ReadRegisterReply{context_.node, replica_.is_damaged(), replica_.get_state(),
+                           replica_.is_caught_up()};
 }
 
 Task<Result<VoteReply>> RegisterServer::handle_vote(VoteRequest request) {
@@ -102,31 +103,41 @@ void RegisterServer::learn_value(const RegisterValue& value) {
   state_changed_.notify_all();
 }
 
-// Asks all peers rather than just enough of them, which also covers a second old disk unless the
-// peers with the newest state are slow or down.
+// A peer that has not caught up may have an old disk too, so it counts only if no peer is absent.
 Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& voters) {
-  CallSet<NodeId, ReadRegisterReply> calls(context_.runtime, kAdoptionTimeout);
+  CallSet<NodeInfo, ReadRegisterReply> calls(context_.runtime, kAdoptionTimeout);
+  VoterSet absent_peers;
   for (const NodeInfo& peer : voters) {
     if (peer.id == context_.node.id) continue;
-    calls.add(peer.id,
+    absent_peers.push_back(peer);
+    calls.add(peer,
               context_.transport.call({peer.address, kCoordinatorService}, ReadRegisterRequest{}));
   }
   const size_t required_count = replica_.get_required_peer_count(voters);
-  size_t answer_count = 0;
+  size_t intact_count = 0;
+  size_t caught_up_count = 0;
   RegisterState peer_state;
   while (const auto completion = co_await calls.read_next()) {
-    const auto& [peer_id, reply] = *completion;
-    if (!reply.is_ok() || reply->node.id != peer_id || reply->is_damaged) continue;
+    const auto& [peer, reply] = *completion;
+    if (!reply.is_ok() || reply->node.id != peer.id) continue;
+    std::erase(absent_peers, peer);
+    if (reply->is_damaged) continue;
     peer_state.merge(reply->state);
-    if (++answer_count == required_count) {
+    ++intact_count;
+    if (reply->is_caught_up && ++caught_up_count == required_count) {
       calls.shorten_timeout(options_.adoption_straggler_timeout);
     }
   }
+  const size_t answer_count = absent_peers.empty() ? intact_count : caught_up_count;
   if (answer_count >= required_count) co_return peer_state;
+  if (absent_peers.empty()) {
+    co_return make_error(ErrorCode::unavailable,
+                         "has restarted, and needs {} undamaged coordinators to vote, but found {}",
+                         required_count, intact_count);
+  }
   co_return make_error(ErrorCode::unavailable,
-                       "has restarted, and needs the state of {} other coordinators to vote, but "
-                       "{} answered",
-                       required_count, answer_count);
+                       "has restarted, and cannot vote without the disk of coordinator {}",
+                       absent_peers.front().address.to_string());
 }
 
 Task<> RegisterServer::persist_changes() {

@@ -1,6 +1,7 @@
 #include "roles/log/log_scan.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/probe.h"
 
@@ -24,6 +25,7 @@ class LogScanner {
     (*file)->evict_cached_pages();
     const Result<bool> has_frames = scan_frames(number, **file);
     record_damage(has_frames.to_status());
+    if (!has_frames.is_ok()) log_.last_seen_version = std::numeric_limits<Version>::max();
     if (has_frames.is_ok() && !*has_frames) log_.unused_segments.push_back(number);
     has_empty_first_segment_ |= log_.index.is_empty();
     return {};

@@ -16,7 +16,8 @@ struct ScannedLog {
   // Trims account for the missing versions up to this one. Only a damaged index begins later.
   Version trim_point = 0;
   // The highest last and known committed version in any valid frame directory. They include a torn
-  // frame, and the frames after damage.
+  // frame, and the frames after damage. A segment that cannot be read may hold any version, so it
+  // sets last_seen_version to the maximum.
   Version last_seen_version = 0;
   Version seen_committed_version = 0;
 };

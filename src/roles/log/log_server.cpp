@@ -87,12 +87,17 @@ Result<ConfirmOpenReply> LogServer::handle_confirm_open(const ConfirmOpenRequest
   return ConfirmOpenReply{store_->get_durable_version()};
 }
 
-Task<Result<FenceReply>> LogServer::handle_fence(FenceRequest /*request*/) {
+Task<Result<FenceReply>> LogServer::handle_fence(FenceRequest request) {
   fence();
   co_await store_->wait_until_durable(store_->get_last_version());
-  if (store_->get_damage().has_value()) co_return *store_->get_damage();
-  co_return FenceReply{store_->get_durable_version(), store_->get_known_committed_version(),
-                       has_restarted_};
+  const bool is_damaged = store_->get_damage().has_value();
+  if (is_damaged && !request.accepts_damaged_log) co_return *store_->get_damage();
+  co_return FenceReply{.durable_version = store_->get_durable_version(),
+                       .known_committed_version = store_->get_known_committed_version(),
+                       .has_restarted = has_restarted_,
+                       .is_damaged = is_damaged,
+                       .last_seen_version = store_->get_last_seen_version(),
+                       .seen_committed_version = store_->get_seen_committed_version()};
 }
 
 void LogServer::handle_trim(const TrimMessage& message) { store_->trim(message.version); }

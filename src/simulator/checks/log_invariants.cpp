@@ -18,6 +18,7 @@ LogInvariants::LogInvariants(MessageTap& tap, Violations& violations) : violatio
   tap.subscribe(TapPoint::reply_sent, this, &LogInvariants::check_start_record);
   tap.subscribe(TapPoint::reply_sent, this, &LogInvariants::check_fence_reply);
   tap.subscribe(TapPoint::reply_received, this, &LogInvariants::record_fence_reply);
+  tap.subscribe(TapPoint::request_received, this, &LogInvariants::record_forced_recovery);
   tap.subscribe(TapPoint::request_received, this, &LogInvariants::check_trim);
   tap.subscribe(TapPoint::request_received, this, &LogInvariants::record_shortage);
   tap.subscribe(TapPoint::reply_sent, this, &LogInvariants::check_grant);
@@ -46,6 +47,10 @@ void LogInvariants::check_grant(const TappedCall<OpenProxySessionRequest>& call)
   }
 }
 
+void LogInvariants::record_forced_recovery(const TappedCall<RecoverFromFewerLogsRequest>& call) {
+  forced_generations_.insert(call.decode_request().generation);
+}
+
 void LogInvariants::check_recruitment(const TappedCall<RecruitLogRequest>& call) {
   const RecruitLogRequest request = call.decode_request();
   const std::vector<LogGroup>& groups = request.generation.log_groups;
@@ -58,15 +63,19 @@ void LogInvariants::check_recruitment(const TappedCall<RecruitLogRequest>& call)
   const FenceReplies& replies = nodes_.get_state(call.process).received_replies;
   for (const TailSource& source : request.tail_sources) {
     const Placement& placement = get_placement(source.replicas.at(0).service);
+    if (forced_generations_.contains(placement.generation)) continue;
     size_t reply_count = 0;
+    bool has_absent_log = false;
     bool has_continuous_log = false;
     for (const RoleInstance& log : placement.group.replicas) {
+      has_absent_log |= !nodes_.get_state(call.process).present_logs.contains(log.service);
       const auto reply = replies.find(log.service);
       if (reply == replies.end()) continue;
       ++reply_count;
       has_continuous_log |= !reply->second.has_restarted;
     }
-    if (has_continuous_log || 2 * reply_count > placement.group.replicas.size()) continue;
+    if (has_continuous_log) continue;
+    if (!has_absent_log && 2 * reply_count > placement.group.replicas.size()) continue;
     violations_.add("log: {} recovers generation {} from {} restarted log of group {}",
                     call.process.get_name(), placement.generation, reply_count,
                     placement.group_index);
@@ -82,7 +91,7 @@ void LogInvariants::check_start_record(const TappedCall<RecruitLogRequest>& call
 
 void LogInvariants::check_fence_reply(const TappedCall<FenceRequest>& call) {
   const Result<FenceReply> reply = call.decode_reply();
-  if (!reply.is_ok()) return;
+  if (!reply.is_ok() || reply->is_damaged) return;
   if (!nodes_.get_state(call.process).sent_replies.emplace(call.service, *reply).second) return;
   if (reply->has_restarted) {
     check_files(call.process, call.service, reply->durable_version, "its fence reply");
@@ -94,6 +103,8 @@ void LogInvariants::check_fence_reply(const TappedCall<FenceRequest>& call) {
 void LogInvariants::record_fence_reply(const TappedCall<FenceRequest>& call) {
   const Result<FenceReply> reply = call.decode_reply();
   if (!reply.is_ok()) return;
+  nodes_.get_state(call.process).present_logs.insert(call.service);
+  if (reply->is_damaged) return;
   // A recovery may still use the reply of a log that has restarted since.
   FenceReply& first_reply =
       nodes_.get_state(call.process).received_replies.emplace(call.service, *reply).first->second;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/controller_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/proxy_session_messages.h"
 #include "protocol/sequencer_messages.h"
@@ -35,6 +36,7 @@ class LogInvariants {
   struct NodeState {
     FenceReplies sent_replies;
     FenceReplies received_replies;
+    std::set<rpc::ServiceId> present_logs;  // Those that have answered a fence, even if damaged.
     std::set<rpc::ServiceId> checked_trimmed_logs;
     // By sequencer and log: the durable version since which the log has reported a space shortage.
     std::map<std::pair<rpc::ServiceId, rpc::ServiceId>, Version> shortage_versions;
@@ -44,6 +46,7 @@ class LogInvariants {
   void check_start_record(const TappedCall<RecruitLogRequest>& call);
   void check_fence_reply(const TappedCall<FenceRequest>& call);
   void record_fence_reply(const TappedCall<FenceRequest>& call);
+  void record_forced_recovery(const TappedCall<RecoverFromFewerLogsRequest>& call);
   void check_trim(const TappedCall<TrimMessage>& call);
   void record_shortage(const TappedCall<DurableVersionMessage>& call);
   void check_grant(const TappedCall<OpenProxySessionRequest>& call);
@@ -59,6 +62,7 @@ class LogInvariants {
   std::map<rpc::ServiceId, Placement> placements_;
   // By log: its begin version, or the highest version of a trim that it has received.
   std::map<rpc::ServiceId, Version> trim_limits_;
+  std::set<GenerationId> forced_generations_;
   ProcessStates<NodeState> nodes_;
 };
 

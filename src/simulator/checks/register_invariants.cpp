@@ -48,8 +48,11 @@ void RegisterInvariants::record_first_read(const TappedCall<ReadRegisterRequest>
 
 void RegisterInvariants::record_peer_state(const TappedCall<ReadRegisterRequest>& call) {
   const Result<ReadRegisterReply> reply = call.decode_reply();
-  if (!reply.is_ok() || reply->is_damaged) return;
-  voters_.get_state(call.process).intact_peers.insert(reply->node.id);
+  if (!reply.is_ok()) return;
+  Voter& voter = voters_.get_state(call.process);
+  voter.present_peers.insert(reply->node.id);
+  if (!reply->is_damaged) voter.intact_peers.insert(reply->node.id);
+  if (reply->is_caught_up) voter.caught_up_peers.insert(reply->node.id);
 }
 
 void RegisterInvariants::check_request(const TappedCall<VoteRequest>& call) {
@@ -114,8 +117,12 @@ void RegisterInvariants::check_voter(const Process& process, const VoteRequest& 
   // A sole coordinator adopts without a read, so its first read may follow later changes.
   voter.membership_number = voter.membership_number.value_or(accepted_membership_number_);
   voter.intact_peers.erase(request.voter);
+  voter.caught_up_peers.erase(request.voter);
+  voter.present_peers.insert(request.voter);
   const auto is_adopted = [&](const VoterSet& voters) {
-    const size_t unread_count = voters.size() - count_members(voters, voter.intact_peers);
+    const bool has_absent_peer = count_members(voters, voter.present_peers) < voters.size();
+    const NodeSet& sources = has_absent_peer ? voter.caught_up_peers : voter.intact_peers;
+    const size_t unread_count = voters.size() - count_members(voters, sources);
     const bool is_sole_voter = voters.size() == 1 && voters.front().id == request.voter;
     return 2 * unread_count <= voters.size() || is_sole_voter;
   };

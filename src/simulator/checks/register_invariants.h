@@ -24,6 +24,8 @@ class RegisterInvariants {
     std::optional<NodeId> id;
     std::optional<BootId> boot_id;
     NodeSet intact_peers;  // Those that have sent it an undamaged state.
+    NodeSet caught_up_peers;
+    NodeSet present_peers;  // Damaged ones too.
     // The newest that had been accepted at its first read or vote. Older sets do not count.
     std::optional<uint64_t> membership_number;
   };

@@ -8,12 +8,16 @@ FaultBudget::FaultBudget(size_t replica_count, size_t coordinator_count)
     : tolerance_(std::min(replica_count - 1, (coordinator_count - 1) / 2)),
       can_restart_all_after_one_loss_(tolerance_ >= 2) {}
 
-bool FaultBudget::is_survivable(const Zones& lost_zones, Zones restarted_zones) const {
+bool FaultBudget::exceeds_tolerance(const Zones& lost_zones, Zones restarted_zones) const {
+  restarted_zones.insert(lost_zones.begin(), lost_zones.end());
+  return !lost_zones.empty() && restarted_zones.size() > tolerance_;
+}
+
+bool FaultBudget::is_survivable(const Zones& lost_zones, const Zones& restarted_zones) const {
   if (lost_zones.empty()) return true;
   if (!has_been_replicated_) return false;
   if (lost_zones.size() == 1 && can_restart_all_after_one_loss_) return true;
-  restarted_zones.insert(lost_zones.begin(), lost_zones.end());
-  return restarted_zones.size() <= tolerance_;
+  return !exceeds_tolerance(lost_zones, restarted_zones);
 }
 
 bool FaultBudget::try_restart(const Zones& zones) {

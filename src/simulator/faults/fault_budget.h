@@ -15,7 +15,8 @@ namespace cirrus::simulator {
 //   up to the tolerance      up to the tolerance                yes
 //
 // Restarts count because a restarted log or coordinator cannot vouch for its own disk, and so
-// needs more of its peers.
+// needs more of its peers. In the second row, the cluster may therefore wait for the lost disks
+// until an operator acts. It must lose nothing even then.
 class FaultBudget {
  public:
   using Zones = std::set<std::string>;
@@ -35,11 +36,14 @@ class FaultBudget {
 
   bool has_damage() const { return !damaged_zones_.empty(); }
 
+  bool may_need_operator() const { return exceeds_tolerance(lost_zones_, restarted_zones_); }
+
   // Call when the cluster is fully replicated and no fault is active.
   void reset();
 
  private:
-  bool is_survivable(const Zones& lost_zones, Zones restarted_zones) const;
+  bool exceeds_tolerance(const Zones& lost_zones, Zones restarted_zones) const;
+  bool is_survivable(const Zones& lost_zones, const Zones& restarted_zones) const;
 
   size_t tolerance_;
   bool can_restart_all_after_one_loss_;

@@ -46,6 +46,7 @@ class FaultInjector {
   bool has_disk_fault(const Process& process) const {
     return context_.processes_with_disk_faults.contains(process.get_name());
   }
+  bool may_need_operator() const { return context_.budget.may_need_operator(); }
   uint64_t get_fault_count() const { return fault_count_; }
 
  private:

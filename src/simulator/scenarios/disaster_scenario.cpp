@@ -1,8 +1,8 @@
-#include "cluster/controller_discovery.h"
 #include "cluster/register_client.h"
 #include "protocol/controller_messages.h"
 #include "simulator/checks/replica_comparison.h"
 #include "simulator/checks/row_ledger.h"
+#include "simulator/faults/recovery_commands.h"
 #include "simulator/scenarios/random_options.h"
 #include "simulator/scenarios/scenario.h"
 
@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kZoneCount = 3;
 constexpr Duration kCommandTimeout = 10s;
 constexpr Duration kRepairTimeout = 180s;
+// Longer than every timeout of a recovery.
+constexpr Duration kOperatorDelay = 40s;
 
 // The last node of each machine is only for storage.
 ClusterOptions draw_three_zones(const RunRequest& request) {
@@ -27,27 +29,6 @@ ClusterOptions draw_three_zones(const RunRequest& request) {
   options.engine = request.engine.value_or(options.engine);
   options.world.printed_severity = request.printed_severity;
   return options;
-}
-
-// Does what `cirruskv recover --accept-data-loss` does, if the recovery lacks logs or if
-// `has_unavailable_team`.
-Task<Status> force_recovery(SimulatedCluster& cluster, bool has_unavailable_team) {
-  rpc::Transport& transport = cluster.get_transport();
-  ControllerDiscovery discovery(transport, cluster.get_cluster_file());
-  const Result<Address> address = co_await discovery.find_controller();
-  CIRRUS_CO_RETURN_IF_ERROR(address);
-  const rpc::Endpoint controller{*address, kControllerService};
-  const Result<ControllerStatus> status =
-      co_await transport.call(controller, ControllerStatusRequest{});
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-  RecoverFromFewerLogsRequest request{status->recovery.previous_generation};
-  if (status->recovery.phase == RecoveryPhase::complete && has_unavailable_team) {
-    request.generation = status->view->get_generation().id;
-  } else if (status->recovery.phase != RecoveryPhase::fence || status->recovery.duration < 2s) {
-    co_return Status();
-  }
-  const Result<rpc::Empty> reply = co_await transport.call(controller, request);
-  co_return reply.to_status();
 }
 
 // Exceeds the fault tolerance once, and then acts as docs/operations.md says.
@@ -66,8 +47,9 @@ class DisasterRun {
   ~DisasterRun() { world_.shut_down(); }
 
   RunResult run() {
-    const auto disaster = random_.draw_boolean(0.8) ? &DisasterRun::lose_two_zones
-                                                    : &DisasterRun::roll_back_two_zones;
+    const auto rollback = random_.draw_boolean() ? &DisasterRun::roll_back_two_zones
+                                                 : &DisasterRun::roll_back_all_logs;
+    const auto disaster = random_.draw_boolean(0.7) ? &DisasterRun::lose_two_zones : rollback;
     for (const auto phase : {&DisasterRun::copy_disks_under_load, disaster,
                              &DisasterRun::start_late_nodes, &DisasterRun::check_data}) {
       if (violations_.get_count() == 0) (this->*phase)();
@@ -213,13 +195,33 @@ class DisasterRun {
     machine.nodes[index]->restart();
   }
 
-  // Nothing shows that the disks are old, so the recovery proceeds without being forced.
+  // The absent zone has the only current logs, so the recovery must wait for the operator.
   void roll_back_two_zones() {
     world_.log("two_zones_rolled_back", {});
     late_nodes_ = get_machine(0).nodes;
     for (Process* node : late_nodes_) node->lose_power();
     for (size_t index = 1; index < kZoneCount; ++index) {
       for (Process* node : get_machine(index).nodes) restart_on_old_disk(*node);
+    }
+    replace_lost_machines(1);
+    world_.run_for(kOperatorDelay);
+    if (cluster_.inspect().view.has_value()) {
+      return violations_.add("a recovery from two old logs has not waited for the operator");
+    }
+    last_kept_version_ = old_.acknowledged_version;
+    recover_until_repaired();
+    wait_for_commits(static_cast<uint64_t>(random_.draw_between(1, 200)));
+  }
+
+  // Only an absent storage node could show that the disks are old, so the recovery proceeds without
+  // being forced.
+  void roll_back_all_logs() {
+    world_.log("all_logs_rolled_back", {});
+    Process* const late_node = get_machine(0).nodes.back();
+    late_nodes_ = {late_node};
+    late_node->lose_power();
+    for (Process* node : cluster_.get_nodes()) {
+      if (node != late_node) restart_on_old_disk(*node);
     }
     replace_lost_machines(1);
     last_kept_version_ = old_.acknowledged_version;

@@ -9,6 +9,7 @@
 #include "simulator/checks/retry_invariants.h"
 #include "simulator/checks/storage_invariants.h"
 #include "simulator/faults/fault_injector.h"
+#include "simulator/faults/recovery_commands.h"
 #include "simulator/scenarios/random_options.h"
 #include "simulator/scenarios/scenario.h"
 #include "simulator/scenarios/workload_driver.h"
@@ -21,6 +22,8 @@ constexpr Duration kRecoveryLimit = AvailabilityProber::kRecoveryLimit;
 
 // Bounds each wait for commits, for repair and for the workloads' final checks.
 constexpr Duration kLivenessTimeout = 120s;
+
+constexpr Duration kOperatorInterval = 15s;
 
 // Bounds one event-loop turn of a node; see WorkCounter.
 constexpr uint64_t kMaxTurnStepCount = 2'000'000;
@@ -137,6 +140,17 @@ class RandomRun {
     return true;
   }
 
+  // Calls `wait` with timeouts that add up to kLivenessTimeout. If the faults have made the cluster
+  // wait for lost disks, an operator acts between the calls.
+  bool wait_with_operator(absl::FunctionRef<bool(Duration)> wait) {
+    const Duration deadline = world_.get_time() + kLivenessTimeout;
+    while (injector_.may_need_operator() && world_.get_time() + 2 * kOperatorInterval < deadline) {
+      if (wait(kOperatorInterval)) return true;
+      run_advised_command(cluster_);
+    }
+    return wait(deadline - world_.get_time());
+  }
+
   void check_exit(const TraceEvent& event) {
     if (event.name != Process::kExitEvent || injector_.has_disk_fault(*event.process)) return;
     violations_.add("{} exited without a disk fault: {}", event.process->get_name(), event.message);
@@ -163,7 +177,8 @@ class RandomRun {
 
   void wait_for_recovery() {
     const uint64_t commit_count = prober_.get_commit_count();
-    if (!wait_until([&] { return prober_.get_commit_count() > commit_count + 1; })) {
+    const auto has_committed = [&] { return prober_.get_commit_count() > commit_count + 1; };
+    if (!wait_with_operator([&](Duration timeout) { return wait_until(has_committed, timeout); })) {
       violations_.add("liveness: nothing commits after the faults have ended: {}",
                       describe_shortfall());
     }
@@ -188,8 +203,12 @@ class RandomRun {
 
   void wait_for_repair(std::string_view occasion) {
     if (has_failed()) return;
-    const Status status = cluster_.wait_until_fully_replicated(kLivenessTimeout);
-    if (status.is_ok()) return world_.log("fully_replicated", {});
+    Status status;
+    const bool is_repaired = wait_with_operator([&](Duration timeout) {
+      status = cluster_.wait_until_fully_replicated(timeout);
+      return status.is_ok();
+    });
+    if (is_repaired) return world_.log("fully_replicated", {});
     violations_.add("liveness: not fully replicated after {}: {}", occasion,
                     status.get_error().message);
   }

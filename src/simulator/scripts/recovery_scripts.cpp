@@ -3,8 +3,8 @@
 namespace cirrus::simulator {
 namespace {
 
-// Two old disks exceed the budget, but the running controller has heard from storage nodes which
-// versions are committed, and so must wait for the third log.
+// Two old disks exceed the budget, but the recovery must wait for the third log, for longer than
+// any of its timeouts.
 bool roll_back_two_logs(FaultContext& context, Violations& /*violations*/) {
   const GenerationId generation = get_generation_id(context);
   ProcessList logs = context.find_roles(RoleKind::log);
@@ -27,7 +27,7 @@ bool roll_back_two_logs(FaultContext& context, Violations& /*violations*/) {
     logs[index]->restore_disk(old_disks.at(index));
     logs[index]->restart();
   }
-  context.world.run_for(2500ms);
+  context.world.run_for(2500ms + context.cluster.get_options().roles.controller.absent_team_wait);
   logs[2]->resume();
   return true;
 }

@@ -19,6 +19,9 @@ import (
 
 const coordinatorCount = 5
 
+// operatorDelay is how long the status must name a command before completeRecovery runs it.
+const operatorDelay = 3 * time.Second
+
 // Options configures a triple-replicated cluster. Each node is a zone and accepts every role.
 type Options struct {
 	Executable       string
@@ -54,7 +57,12 @@ type status struct {
 	Available       bool
 	FullyReplicated bool `json:"fully_replicated"`
 	Problems        []string
-	Nodes           []struct {
+	Recovery        struct {
+		Phase      string
+		WaitingFor string `json:"waiting_for"`
+		LastError  string `json:"last_error"`
+	}
+	Nodes []struct {
 		ProcessID int `json:"pid"`
 		Alive     bool
 		Roles     []string
@@ -156,6 +164,58 @@ func (c *Cluster) waitUntilHealthy() error {
 			return fmt.Errorf("the cluster is not fully replicated after %s: %+v", c.options.Timeout, current)
 		}
 	}
+}
+
+// completeRecovery runs the commands that the status names, until a recovery completes. After
+// a restart of all nodes, the cluster waits for each lost disk of a coordinator or a log.
+func (c *Cluster) completeRecovery() error {
+	lastAdvice, adviceTime := "", time.Now()
+	for deadline := time.Now().Add(c.options.Timeout); ; time.Sleep(200 * time.Millisecond) {
+		if err := c.checkProcesses(); err != nil {
+			return err
+		}
+		current := c.getStatus()
+		if current.Recovery.Phase == "complete" {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the cluster has not recovered after %s: %+v", c.options.Timeout, current)
+		}
+		advice := findAdvisedCommand(current)
+		if advice != lastAdvice {
+			lastAdvice, adviceTime = advice, time.Now()
+		} else if advice != "" && time.Since(adviceTime) >= operatorDelay {
+			// The command fails if the recovery has just completed by itself.
+			logEvent("operator: %s, error %v", advice, c.runAdvisedCommand(advice))
+			lastAdvice = ""
+		}
+	}
+}
+
+// findAdvisedCommand returns the subcommand that the blocked recovery names, or "".
+func findAdvisedCommand(current status) string {
+	if strings.Contains(current.Recovery.WaitingFor, "cirruskv recover") {
+		return "recover"
+	}
+	if current.Recovery.Phase == "claim" && strings.Contains(current.Recovery.LastError, "cirruskv force-coordinators") {
+		return "force-coordinators"
+	}
+	return ""
+}
+
+// runAdvisedCommand keeps the addresses of the coordinators.
+func (c *Cluster) runAdvisedCommand(name string) error {
+	arguments := []string{name, "--accept-data-loss"}
+	if name == "force-coordinators" {
+		content, err := os.ReadFile(c.GetClusterFile())
+		if err != nil {
+			return err
+		}
+		_, addresses, _ := strings.Cut(strings.TrimSpace(string(content)), "@")
+		arguments = append(arguments, strings.Split(addresses, ",")...)
+	}
+	_, err := c.runCommand(arguments...)
+	return err
 }
 
 // VerifyReplicas waits for full replication and runs `cirruskv verify`.

@@ -87,5 +87,8 @@ func (i *injector) replaceDisk(name string, index int, changeDirectory func(stri
 	if err := changeDirectory(i.nodes[index].directory); err != nil {
 		return err
 	}
-	return i.startStoppedNodes()
+	if err := i.startStoppedNodes(); err != nil || len(killed) == 1 {
+		return err
+	}
+	return i.completeRecovery()
 }

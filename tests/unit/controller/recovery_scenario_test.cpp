@@ -259,6 +259,7 @@ TEST_F(RecoveryScenario, EmptyOrDamagedLogDiskLosesNothing) {
     start_cluster({}, seed);
     Process& log = cluster->find_role(RoleKind::log);
     run_transactions(500ms);
+    const GenerationId generation = cluster->inspect().view->get_generation().id;
     cut_power(cluster->get_nodes());
     if (seed == 1) {
       log.wipe_disk();
@@ -266,6 +267,11 @@ TEST_F(RecoveryScenario, EmptyOrDamagedLogDiskLosesNothing) {
       ASSERT_TRUE(log.corrupt_disk("log"));
     }
     restart_nodes(cluster->get_nodes());
+    if (seed == 1) {
+      get_world().run_for(10s);
+      ASSERT_EQ(recovery_count, 0);
+      ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{generation}).is_ok());
+    }
     EXPECT_LT(run_transactions(1s), 5s);
     check_acknowledged_commits();
     EXPECT_TRUE(cluster->wait_until_fully_replicated().is_ok());

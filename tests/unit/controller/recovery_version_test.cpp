@@ -13,7 +13,11 @@ FencedReplica make_continuous(Version durable_version, Version known_committed_v
 FencedReplica make_restarted(Version durable_version, Version known_committed_version = 0) {
   return {.reply = FenceReply{durable_version, known_committed_version, true}};
 }
-FencedReplica make_damaged() { return {.error = Error{ErrorCode::data_corrupt, {}}}; }
+FencedReplica make_damaged(Version last_seen_version = 0, Version seen_committed_version = 0) {
+  return {.reply = FenceReply{.is_damaged = true,
+                              .last_seen_version = last_seen_version,
+                              .seen_committed_version = seen_committed_version}};
+}
 FencedReplica make_silent() { return {}; }
 
 // Returns -1 for the decision to wait.
@@ -31,15 +35,53 @@ TEST(RecoveryVersion, OldDiskCannotLowerTheVersion) {
   EXPECT_EQ(choose_version({{make_restarted(10), make_continuous(50), make_silent()}}), 50);
 }
 
-TEST(RecoveryVersion, MajorityOfRestartedReplicasWaitsForALogThatMayReturn) {
-  const std::vector<FencedGroup> groups{{make_restarted(10), make_restarted(50), make_silent()}};
-  EXPECT_EQ(choose_version(groups), -1);
-  EXPECT_EQ(choose_version(groups, {.has_restart_wait_ended = true}), -1);
-  EXPECT_EQ(choose_version(groups, {.has_absence_wait_ended = true}), 50);
-  const FencedGroup with_wiped_log{make_restarted(10), make_restarted(50), {.is_gone = true}};
-  EXPECT_EQ(choose_version({with_wiped_log}), -1);
-  EXPECT_EQ(choose_version({with_wiped_log}, {.has_restart_wait_ended = true}), 50);
-  EXPECT_EQ(choose_version({{make_restarted(10), make_restarted(50), make_damaged()}}), 50);
+TEST(RecoveryVersion, RestartedReplicasWaitForEveryDiskOrForTheOperator) {
+  const FencedGroup absent_replicas{make_silent(),
+                                    {.error = Error{ErrorCode::unknown_service, {}}},
+                                    {.error = Error{ErrorCode::data_corrupt, {}}}};
+  for (const FencedReplica& absent : absent_replicas) {
+    const std::vector<FencedGroup> groups{{make_restarted(10), make_restarted(50), absent}};
+    EXPECT_EQ(choose_version(groups, {.has_restart_wait_ended = true}), -1);
+    EXPECT_EQ(choose_version(groups, {.may_use_minority = true}), -1);
+    EXPECT_EQ(choose_version(groups, {.has_restart_wait_ended = true, .may_use_minority = true}),
+              50);
+  }
+}
+
+TEST(RecoveryVersion, LaterVersionOfADamagedReplicaNeedsTheOperator) {
+  EXPECT_EQ(choose_version({{make_restarted(10), make_restarted(50), make_damaged(50)}}), 50);
+  const FencedGroup group{make_restarted(50), make_restarted(50), make_damaged(51)};
+  EXPECT_EQ(choose_version({group}, {.has_restart_wait_ended = true}), -1);
+  EXPECT_EQ(choose_version({group}, {.may_use_minority = true}), 50);
+  EXPECT_EQ(choose_version({group, {make_continuous(51)}}), -1);
+}
+
+TEST(RecoveryVersion, ContinuousReplicaRefutesTheLaterVersionOfADamagedOne) {
+  EXPECT_EQ(choose_version({{make_continuous(50), make_silent(), make_damaged(51)}}), 50);
+  EXPECT_EQ(choose_version({{make_restarted(50), make_restarted(50), make_damaged(51)},
+                            {make_continuous(50)}}),
+            50);
+}
+
+TEST(RecoveryVersion, InvalidLastFramesAreTornWritesButProveTheirCommittedVersion) {
+  FencedReplica torn = make_restarted(50, 40);
+  torn.reply->last_seen_version = 60;
+  torn.reply->seen_committed_version = 50;
+  EXPECT_EQ(choose_version({{torn, torn, torn}}), 50);
+  EXPECT_EQ(choose_version({{torn, torn, torn}, {make_restarted(45)}}), -1);
+}
+
+TEST(RecoveryVersion, HungDiskCountsForTheVersionAndIsTheLastSourceOfTheTail) {
+  FencedReplica hung = make_restarted(50);
+  hung.has_hung_disk = true;
+  const FencedGroup group{make_restarted(10), hung, make_restarted(10)};
+  EXPECT_EQ(choose_version({group}), -1);
+  EXPECT_EQ(choose_version({group}, {.has_restart_wait_ended = true, .may_use_minority = true}),
+            50);
+  const Result<RecoveryPoint> point =
+      choose_recovery_point({{hung, make_restarted(50)}}, {.has_restart_wait_ended = true});
+  ASSERT_TRUE(point.is_ok());
+  EXPECT_EQ(point->tail_sources[0].replicas.size(), 1);
 }
 
 TEST(RecoveryVersion, MinorityOfRestartedReplicasNeedsTheOperator) {
@@ -94,7 +136,7 @@ TEST(RecoveryVersion, EndsAtTheLowestContinuousReplica) {
   EXPECT_EQ(choose_version({{make_restarted(60), make_restarted(50), make_restarted(10)}}), 60);
 }
 
-// The model: every replica had the committed version, and at most one per group has an old disk.
+// The model: every replica had the committed version, and all but one per group may have old disks.
 TEST(RecoveryVersion, KeepsEveryCommittedVersionInRandomCases) {
   constexpr Version kCommittedVersion = 100;
   Random random(1);
@@ -103,17 +145,18 @@ TEST(RecoveryVersion, KeepsEveryCommittedVersionInRandomCases) {
     std::vector<FencedGroup> groups(random.draw_between(1, 3));
     const uint64_t replica_count = random.draw_between(2, 5);
     for (FencedGroup& group : groups) {
-      group.push_back(make_restarted(random.draw_between(0, kCommittedVersion)));
+      for (uint64_t count = 1 + random.draw_below(replica_count - 1); count > 0; --count) {
+        group.push_back(make_restarted(random.draw_between(0, kCommittedVersion)));
+      }
       while (group.size() < replica_count) {
         const Version version = kCommittedVersion + random.draw_between(0, 9);
-        const FencedGroup choices{make_continuous(version), make_restarted(version), make_damaged(),
-                                  make_silent()};
+        const FencedGroup choices{make_continuous(version), make_restarted(version),
+                                  make_damaged(version), make_silent()};
         group.push_back(random.draw_element(choices));
       }
     }
-    const Result<RecoveryPoint> point = choose_recovery_point(
-        groups,
-        {.has_restart_wait_ended = trial % 2 == 0, .has_absence_wait_ended = trial % 2 == 0});
+    const Result<RecoveryPoint> point =
+        choose_recovery_point(groups, {.has_restart_wait_ended = trial % 2 == 0});
     if (!point.is_ok()) continue;
     ++decision_count;
     ASSERT_GE(point->recovery_version, kCommittedVersion);

@@ -39,7 +39,14 @@ class RandomRegisterRun {
     for (Process* client : clients) client->crash();
     repair_all();
     test_.world.run_for(5s);
-    const auto entries = test_.read_entries(test_.add_client(test_.get_addresses(all_indexes)));
+    const auto reader = test_.add_client(test_.get_addresses(all_indexes));
+    auto entries = test_.read_entries(reader);
+    if (!entries.is_ok() && may_need_operator()) {
+      Task<Status> change = force_coordinators(reader.transport, test_.get_addresses(all_indexes),
+                                               test_.get_addresses({1, 2, 3, 4, 5}));
+      ASSERT_TRUE(test_.world.run(reader.process, std::move(change)).is_ok());
+      entries = test_.read_entries(reader);
+    }
     ASSERT_TRUE(entries.is_ok()) << entries.get_error().to_string();
     EXPECT_TRUE(is_prefix(committed_, *entries));
     check_liveness_after_permanent_failures();
@@ -50,6 +57,13 @@ class RandomRegisterRun {
  private:
   static bool is_prefix(const std::vector<uint64_t>& prefix, const std::vector<uint64_t>& list) {
     return std::ranges::mismatch(prefix, list).in1 == prefix.end();
+  }
+
+  // Two restarted coordinators of five wait for the disk of a wiped one.
+  bool may_need_operator() const {
+    const auto has_restarted = [](const Process* node) { return node->get_start_count() > 1; };
+    return is_disk_wiped_ &&
+           std::count_if(test_.nodes.begin() + 1, test_.nodes.end(), has_restarted) >= 2;
   }
 
   // No change of the membership may make the register depend on a minority that stays down.
@@ -138,6 +152,7 @@ class RandomRegisterRun {
     } else if (member_count_ == 5 && random_.draw_boolean(0.2)) {
       // Three coordinators cannot tolerate a stranger and a restart together.
       node.wipe_disk();
+      is_disk_wiped_ = true;
     } else {
       node.corrupt_disk(kCoordinatorFileName);
     }
@@ -160,6 +175,7 @@ class RandomRegisterRun {
   std::vector<uint64_t> committed_;
   std::set<uint64_t> ballots_;
   uint64_t last_entry_ = 0;
+  bool is_disk_wiped_ = false;
 };
 
 TEST(RandomRegister, AcknowledgedWritesFormOneHistory) {

@@ -26,6 +26,17 @@ TEST(FaultBudget, OneLostZoneAllowsAnyRestartsWithFiveCoordinators) {
   EXPECT_FALSE(budget.try_lose_data("b"));
 }
 
+TEST(FaultBudget, OnlyALossWithRestartsInThreeZonesMayNeedTheOperator) {
+  FaultBudget budget = make_replicated_budget(3, 5);
+  ASSERT_TRUE(budget.try_restart(kAllZones));
+  EXPECT_FALSE(budget.may_need_operator());
+  budget.reset();
+  ASSERT_TRUE(budget.try_lose_data("a") && budget.try_restart({"a", "b"}));
+  EXPECT_FALSE(budget.may_need_operator());
+  ASSERT_TRUE(budget.try_restart({"c"}));
+  EXPECT_TRUE(budget.may_need_operator());
+}
+
 TEST(FaultBudget, TwoLostZonesAllowNoOtherRestart) {
   FaultBudget budget = make_replicated_budget(3, 5);
   EXPECT_TRUE(budget.try_lose_data("a"));

@@ -1,0 +1,66 @@
+#include "simulator/faults/recovery_commands.h"
+
+#include <algorithm>
+
+#include "cluster/cluster_status.h"
+#include "cluster/controller_discovery.h"
+#include "cluster/register_client.h"
+#include "protocol/controller_messages.h"
+
+namespace cirrus::simulator {
+namespace {
+
+Status force_running_coordinators(SimulatedCluster& cluster) {
+  std::vector<Address> running_nodes;
+  for (const Process* node : cluster.get_nodes()) {
+    if (node->is_running()) running_nodes.push_back(node->get_address());
+  }
+  std::vector<Address> coordinators = cluster.get_cluster_file().coordinators;
+  std::erase_if(coordinators, [&](const Address& address) {
+    return std::ranges::count(running_nodes, address) == 0;
+  });
+  return cluster.run(force_coordinators(cluster.get_transport(), running_nodes, coordinators));
+}
+
+}  // namespace
+
+Task<Status> force_recovery(SimulatedCluster& cluster, bool has_unavailable_team) {
+  rpc::Transport& transport = cluster.get_transport();
+  ControllerDiscovery discovery(transport, cluster.get_cluster_file());
+  const Result<Address> address = co_await discovery.find_controller();
+  CIRRUS_CO_RETURN_IF_ERROR(address);
+  const rpc::Endpoint controller{*address, kControllerService};
+  const Result<ControllerStatus> status =
+      co_await transport.call(controller, ControllerStatusRequest{});
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  RecoverFromFewerLogsRequest request{status->recovery.previous_generation};
+  if (status->recovery.phase == RecoveryPhase::complete && has_unavailable_team) {
+    request.generation = status->view->get_generation().id;
+  } else if (status->recovery.phase != RecoveryPhase::fence || status->recovery.duration < 2s) {
+    co_return Status();
+  }
+  const Result<rpc::Empty> reply = co_await transport.call(controller, request);
+  co_return reply.to_status();
+}
+
+void run_advised_command(SimulatedCluster& cluster) {
+  const ClusterStatus status =
+      cluster.run(fetch_cluster_status(cluster.get_transport(), cluster.get_cluster_file()));
+  const auto is_advised = [&](std::string_view command) {
+    return std::ranges::any_of(status.problems, [&](const std::string& problem) {
+      return problem.find(command) != std::string::npos;
+    });
+  };
+  const auto log_result = [&](std::string_view command, const Status& result) {
+    cluster.get_world().log(
+        "operator_command",
+        fmt::format("{}: {}", command, result.is_ok() ? "ok" : result.get_error().to_string()));
+  };
+  if (is_advised("cirruskv recover")) {
+    log_result("recover", cluster.run(force_recovery(cluster, false)));
+  } else if (is_advised("cirruskv force-coordinators")) {
+    log_result("force-coordinators", force_running_coordinators(cluster));
+  }
+}
+
+}  // namespace cirrus::simulator

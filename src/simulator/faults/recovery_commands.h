@@ -1,0 +1,16 @@
+#pragma once
+
+// The commands with which an operator ends the wait for lost disks.
+
+#include "simulator/simulated_cluster.h"
+
+namespace cirrus::simulator {
+
+// Does what `cirruskv recover --accept-data-loss` does, if the recovery lacks logs or if
+// `has_unavailable_team`.
+Task<Status> force_recovery(SimulatedCluster& cluster, bool has_unavailable_team);
+
+// Runs the command that `cirruskv status` names for lost coordinators or logs, if it names one.
+void run_advised_command(SimulatedCluster& cluster);
+
+}  // namespace cirrus::simulator

@@ -1,0 +1,211 @@
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr const char* kRecoverCommand = "cirruskv recover --accept-data-loss";
+
+// Longer than every timeout of a recovery.
+constexpr Duration kOutageDuration = 90s;
+
+// The snapshots in `old_disks` lack the last commits.
+class RestartedLogs : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    logs = cluster->find_roles(RoleKind::log);
+    generation = fetch_status().get_generation();
+    for (Process* node : cluster->get_nodes()) old_disks.emplace(node, node->snapshot_disk());
+    for (const Machine& machine : cluster->get_machines()) {
+      stateless_nodes.push_back(machine.nodes[0]);
+      if (std::ranges::count(logs, machine.nodes[1]) == 0) spare_logs.push_back(machine.nodes[1]);
+      storage_nodes.push_back(machine.nodes[2]);
+    }
+    run_transactions(200ms);
+  }
+
+  // No storage node then knows that the last commits exist.
+  void cut_cluster_power() {
+    for (Process* node : cluster->get_nodes()) node->lose_power();
+    restore_old_disks(storage_nodes);
+  }
+
+  void restore_old_disks(const ProcessList& nodes) {
+    for (Process* node : nodes) node->restore_disk(old_disks.at(node));
+  }
+
+  static void restart_nodes(const ProcessList& nodes) {
+    for (Process* node : nodes) node->restart();
+  }
+
+  void expect_blocked_recovery(std::string_view problem, Duration duration = kOutageDuration) {
+    get_world().run_for(duration);
+    EXPECT_EQ(recovery_count, 0);
+    // A blocked controller resigns periodically, so one status may fall into an election.
+    if (!has_problem(problem)) get_world().run_for(2s);
+    EXPECT_TRUE(has_problem(problem)) << testing::PrintToString(fetch_status().problems);
+  }
+
+  Status force_recovery() {
+    return call_controller(RecoverFromFewerLogsRequest{generation}).to_status();
+  }
+
+  ProcessList logs;
+  ProcessList spare_logs;
+  ProcessList stateless_nodes;
+  ProcessList storage_nodes;
+  GenerationId generation = 0;
+  std::map<const Process*, DiskImage> old_disks;
+};
+
+TEST_F(RestartedLogs, TwoOldDisksWaitForAnAbsentLog) {
+  cut_cluster_power();
+  restore_old_disks({logs[0], logs[1]});
+  restart_nodes(get_other_nodes({logs[2]}));
+  expect_blocked_recovery(kRecoverCommand);
+  logs[2]->restart();
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, EmptyDiskIsNoVote) {
+  cut_cluster_power();
+  restore_old_disks({logs[0], logs[1]});
+  const DiskImage current_disk = logs[2]->snapshot_disk();
+  logs[2]->wipe_disk();
+  restart_nodes(cluster->get_nodes());
+  expect_blocked_recovery("does not have the log");
+  logs[2]->crash();
+  logs[2]->restore_disk(current_disk);
+  logs[2]->restart();
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, OperatorEndsTheWaitAndCurrentDisksLoseNothing) {
+  cut_cluster_power();
+  restart_nodes(get_other_nodes({logs[2]}));
+  expect_blocked_recovery(kRecoverCommand);
+  ASSERT_TRUE(force_recovery().is_ok());
+  EXPECT_LT(run_transactions(1s), 5s);
+  check_acknowledged_commits();
+  EXPECT_TRUE(cluster->wait_until_fully_replicated().is_ok());
+}
+
+TEST_F(RestartedLogs, TwoOldDisksDoNotOutvoteADamagedLog) {
+  cut_cluster_power();
+  const DiskImage current_disk = logs[0]->snapshot_disk();
+  restore_old_disks({logs[0], logs[1]});
+  DiskImage& image = logs[2]->get_device().image;
+  for (const std::string& path : image.list_files()) {
+    if (!path.starts_with("logs/") || !path.ends_with("/manifest")) continue;
+    image.find(path)->content.flip_bit(0, 0);
+  }
+  restart_nodes(cluster->get_nodes());
+  expect_blocked_recovery("is damaged and has seen version");
+  logs[0]->crash();
+  logs[0]->restore_disk(current_disk);
+  logs[0]->restart();
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, ThreeOldDisksWaitForWhatALateStorageNodeKnows) {
+  for (Process* node : storage_nodes) node->pause();
+  for (Process* node : get_other_nodes(storage_nodes)) node->crash();
+  const DiskImage current_disk = logs[0]->snapshot_disk();
+  restore_old_disks(logs);
+  restart_nodes(get_other_nodes(storage_nodes));
+  expect_blocked_recovery("a member of team", 20s);
+  for (Process* node : storage_nodes) node->resume();
+  expect_blocked_recovery("has the committed version");
+  logs[0]->crash();
+  logs[0]->restore_disk(current_disk);
+  logs[0]->restart();
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, ThreeOldDisksWaitForWhatARestartedStorageNodeHasStored) {
+  run_transactions(15s);
+  get_world().run_for(40s);
+  for (Process* node : cluster->get_nodes()) node->lose_power();
+  restore_old_disks(logs);
+  for (Process* node : storage_nodes) node->get_device().slowdown = 1000;
+  restart_nodes(cluster->get_nodes());
+  expect_blocked_recovery("has the committed version");
+}
+
+TEST_F(RestartedLogs, AbsentTeamDelaysTheRecoveryByThirtySeconds) {
+  cut_cluster_power();
+  restart_nodes(get_other_nodes(storage_nodes));
+  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 33s));
+  restart_nodes(storage_nodes);
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, ForcedRecoveryKeepsTheVersionsOfAStalledLog) {
+  cut_cluster_power();
+  restore_old_disks({logs[0]});
+  restart_nodes(get_other_nodes({logs[2]}));
+  get_world().run_for(3s);
+  const NodeId stalled_node = get_node_id(*logs[1]);
+  logs[1]->stall_disk(60s);
+  for (int count = 0; cluster->inspect().reports.at(stalled_node).disk_stall < 1s; ++count) {
+    ASSERT_LT(count, 100) << "the node does not report the stall";
+    get_world().run_for(100ms);
+  }
+  ASSERT_TRUE(force_recovery().is_ok());
+  get_world().run_for(3s);
+  logs[1]->stall_disk({});
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, ForcedRecoverySurvivesTheController) {
+  cut_cluster_power();
+  restart_nodes(get_other_nodes({logs[0], logs[1], spare_logs[0], spare_logs[1]}));
+  get_world().run_for(3s);
+  ASSERT_TRUE(force_recovery().is_ok());
+  for (Process* node : stateless_nodes) node->lose_power();
+  restart_nodes(stateless_nodes);
+  expect_blocked_recovery("live nodes that accept logs");
+  restart_nodes(spare_logs);
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, ForcedRecoveryLosesNoMoreThanTheOperatorAccepted) {
+  cut_cluster_power();
+  restore_old_disks({logs[0]});
+  restart_nodes(get_other_nodes({logs[2], spare_logs[0], spare_logs[1]}));
+  get_world().run_for(3s);
+  ASSERT_TRUE(force_recovery().is_ok());
+  logs[1]->crash();
+  restart_nodes(spare_logs);
+  expect_blocked_recovery("when the recovery was forced");
+  logs[1]->restart();
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, SecondCommandAcceptsAFurtherLoss) {
+  cut_cluster_power();
+  restore_old_disks({logs[0]});
+  restart_nodes(get_other_nodes({logs[2], spare_logs[0], spare_logs[1]}));
+  get_world().run_for(3s);
+  ASSERT_TRUE(force_recovery().is_ok());
+  logs[1]->crash();
+  restart_nodes(spare_logs);
+  expect_blocked_recovery(kRecoverCommand);
+  ASSERT_TRUE(force_recovery().is_ok());
+  EXPECT_LT(run_transactions(1s), 5s);
+}
+
+TEST_F(RestartedLogs, FailedCommandForcesNothingLater) {
+  cut_cluster_power();
+  restore_old_disks({logs[0]});
+  restart_nodes(get_other_nodes(logs));
+  get_world().run_for(3s);
+  EXPECT_FALSE(force_recovery().is_ok());
+  logs[0]->restart();
+  expect_blocked_recovery(kRecoverCommand);
+  restart_nodes(logs);
+  check_acknowledged_commits();
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
