@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/cluster_health.h"
 #include "roles/coordinator/register_server.h"
 
 namespace cirrus::simulator {
@@ -198,6 +199,12 @@ void RegisterInvariants::check_view(const TappedCall<RegisterNodeRequest>& call)
   if (std::exchange(checked_view_id_, view_id) == view_id) return;
   const Result<ClusterView> view = call.decode_item();
   if (!view.is_ok()) return;
+  for (const NodeDuty& duty : list_duties(*view)) {
+    const bool needs_disk = duty.kind == RoleKind::log || duty.kind == RoleKind::coordinator;
+    if (!needs_disk || !view->state.configuration.is_retired(duty.node.id)) continue;
+    violations_.add("register: {} publishes a {} on the retired node {}", call.process.get_name(),
+                    get_role_name(duty.kind), duty.node.address.to_string());
+  }
   const std::vector<GenerationId> ids = list_generation_ids(view->state);
   if (!chosen_generation_lists_.contains(ids)) {
     violations_.add("register: {} publishes the generations {}, which no majority has accepted",

@@ -61,6 +61,9 @@ class FaultContext {
   // The processes that have a reason to terminate themselves.
   std::set<std::string> processes_with_disk_faults;
 
+  // From the start of a drain until its machine is wiped or the undo has applied.
+  bool has_drain = false;
+
  private:
   void end_fault(uint64_t fault_index);
 

@@ -1,5 +1,8 @@
+#include "base/probe.h"
+#include "cluster/cluster_status.h"
 #include "node/node_identity.h"
 #include "runtime/combinators.h"
+#include "runtime/record_file.h"
 #include "simulator/faults/fault_catalog.h"
 #include "simulator/scripts/fault_script.h"
 
@@ -7,6 +10,8 @@ namespace cirrus::simulator {
 namespace {
 
 constexpr size_t kMaxMachineCount = 20;
+constexpr Duration kMaxDrainDuration = 40s;
+constexpr Duration kDrainPollInterval = 250ms;
 
 bool change_role_count(FaultContext& context, Process& /*target*/) {
   ConfigureRequest request;
@@ -74,6 +79,68 @@ bool replace_machine(FaultContext& context, Process& target) {
   return true;
 }
 
+struct DrainProgress {
+  ClusterConfiguration configuration;  // The last that the operator has seen.
+  bool has_ended = false;
+  bool is_wiped = false;
+};
+
+Task<> run_drain(FaultContext& context, DrainTarget target, std::shared_ptr<DrainProgress> drain) {
+  SimulatedCluster& cluster = context.cluster;
+  const ConfigureRequest request{.targets_to_drain = {target}};
+  for (bool is_applied = false; !drain->has_ended;) {
+    if (!is_applied) {
+      const Status status = co_await send_configuration(cluster, request);
+      is_applied = status.is_ok();
+    }
+    const ClusterStatus status =
+        co_await fetch_cluster_status(cluster.get_transport(), cluster.get_cluster_file());
+    if (is_applied && status.is_available) drain->configuration = status.view->state.configuration;
+    co_await sleep_for(kDrainPollInterval);
+  }
+  while (!drain->is_wiped) {
+    const ClusterStatus status =
+        co_await fetch_cluster_status(cluster.get_transport(), cluster.get_cluster_file());
+    // The target misses the nodes that the controller does not know.
+    ConfigureRequest undo{.targets_to_undrain = {target}};
+    if (status.view) undo.nodes_to_undrain = status.view->state.configuration.drained_nodes;
+    const Status outcome = co_await send_configuration(cluster, undo);
+    if (outcome.is_ok()) break;
+    co_await sleep_for(kDrainPollInterval);
+  }
+  context.has_drain = false;
+}
+
+// Another fault may have made a new node of the process.
+bool is_retired(const Process& node, const ClusterConfiguration& configuration) {
+  DiskDevice device{node.snapshot_disk()};
+  SimulatedFileSystem file_system(device);
+  const auto identity = read_record_file<node::NodeIdentity>(file_system, "identity");
+  return identity.is_ok() && configuration.is_retired(identity->node_id);
+}
+
+// Replaces a machine as an operator does. The wipe after a finished drain uses no fault budget, and
+// an unfinished drain is undone.
+bool drain_machine(FaultContext& context, Process& target) {
+  const Machine& machine = context.cluster.get_machine(target);
+  if (context.has_drain || context.cluster.get_machines().size() >= kMaxMachineCount) return false;
+  context.has_drain = true;
+  context.cluster.add_machine(machine.layout);
+  const auto drain = std::make_shared<DrainProgress>();
+  context.cluster.get_client().spawn(run_drain(context, {.zone = machine.zone}, drain));
+  context.end_fault_after(
+      context.random.draw_duration(1ms, kMaxDrainDuration), [&context, &machine, drain] {
+        drain->has_ended = true;
+        drain->is_wiped = std::ranges::all_of(machine.nodes, [&](const Process* node) {
+          return is_retired(*node, drain->configuration);
+        });
+        if (!drain->is_wiped) return;
+        CIRRUS_PROBE("a machine is wiped after its drain");
+        context.destroy_machine(machine);
+      });
+  return true;
+}
+
 // The copy of any other directory becomes a new node.
 bool has_joined(const Process& node) {
   DiskDevice device{node.snapshot_disk()};
@@ -111,6 +178,7 @@ constexpr auto kActions = std::to_array<FaultKind>({
     {"machine_addition", FaultLevel::all, add_machine},
     {"copied_nodes", FaultLevel::transient, start_copies},
     {"machine_replacement", FaultLevel::all, replace_machine},
+    {"machine_drain", FaultLevel::all, drain_machine},
 });
 
 }  // namespace
