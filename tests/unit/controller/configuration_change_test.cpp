@@ -71,8 +71,8 @@ TEST_F(ConfigurationChanges, ResentRequestSucceedsAndUndoesNoLaterOne) {
   ASSERT_EQ(get_configuration().spare_storage_count, 7);
   ASSERT_TRUE(configure({.spare_storage_count = 2}).is_ok());
   drop_reply_and_heal();
+  ASSERT_EQ(get_configuration().spare_storage_count, 2);
   EXPECT_TRUE(outcome.get_value().is_ok());
-  EXPECT_EQ(get_configuration().spare_storage_count, 2);
 }
 
 TEST_F(ConfigurationChanges, ForgottenOutcomeIsReportedAsUnknown) {
