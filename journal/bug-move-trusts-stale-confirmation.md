@@ -1,9 +1,10 @@
 # A move trusted a confirmation from before a restart or a rebuild
 
-**Found by** a model that tested leads on storage.
+**Found by** a model that tested leads on storage (the restart), and a model that tested the core (the rebuild).
 
 **Symptom.** A destination member confirmed its copy and then restarted on an old disk. The owner switched while it was still fetching, the sources
-deleted their rows, and `drain` exited 0 with two copies. The simulator shows the same after a rebuild from a teammate's checkpoint, without a restart.
+deleted their rows, and `drain` exited 0 with two copies. The same happened without a restart, when a member found damage and copied
+a teammate's incomplete checkpoint.
 
 **Cause.** `ShardMover` kept each confirmation, by node id, until the end of the move.
 
