@@ -1,6 +1,6 @@
 # Extending a maintenance during a recovery ended it
 
-**Found by** a model that tested moves and repair.
+**Found by** a model that tested moves and repair. A model that tested the operator's tools showed the same after a restart of all logs.
 
 **Symptom.** The command said that the zone may be down for 900 s, and a spare replaced its storage node after 30 s.
 
