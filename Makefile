@@ -46,11 +46,14 @@ test-simulator: build
 	build/bin/cirruskv-sim --seeds $(REPLAY_SEEDS) --jobs $(JOBS) --rerun --engine rocksdb
 	python3 scripts/run_mutations.py --check
 
-test-sanitizers: packages
+test-sanitizers: build $(VENV)
 	test -f build/sanitize/build.ninja || cmake --preset sanitize
-	cmake --build build/sanitize --parallel $(JOBS) --target cirruskv-sim unit_tests
+	cmake --build build/sanitize --parallel $(JOBS) --target cirruskv-sim fdb_c unit_tests
 	ctest --test-dir build/sanitize --parallel $(JOBS) --output-on-failure
 	build/sanitize/bin/cirruskv-sim --seeds $(SANITIZER_SEEDS) --jobs $(JOBS)
+	test -f build/thread/build.ninja || cmake --preset thread
+	cmake --build build/thread --parallel $(JOBS) --target fdb_c
+	$(VENV)/bin/pytest tests/bindings -m sanitized_library
 
 test-cluster: build test-packages $(VENV) build/tools/promtool
 	$(VENV)/bin/pytest tests --numprocesses $(CLUSTER_JOBS) --dist loadfile

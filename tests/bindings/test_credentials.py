@@ -4,9 +4,10 @@ import os
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
-from harness import BUILD_DIRECTORY, LocalCluster
+from harness import BUILD_DIRECTORY, REPOSITORY, LocalCluster
 
 # Prints the outcome of a read and of a write. The arguments are `option=value` network options.
 PROGRAM = """
@@ -82,6 +83,16 @@ def test_process_exits_during_handshakes_without_stopping_the_network(secure_clu
             secure_cluster, program=EXIT_DURING_HANDSHAKES, CIRRUSKV_CREDENTIAL=path
         )
         assert output == ["exiting"]
+
+
+def test_process_that_used_openssl_first_exits_during_handshakes(secure_cluster, tmp_path):
+    source = Path(__file__).parent / "c" / "exit_during_handshake.c"
+    flags = [f"-I{REPOSITORY / 'include'}", "-lssl", "-pthread", "-o", tmp_path / "program"]
+    subprocess.run(["clang-19", source, *flags], check=True)
+    environment = secure_cluster.get_environment() | {"LD_LIBRARY_PATH": BUILD_DIRECTORY / "lib"}
+    for delay_microseconds in range(0, 3000, 50):
+        command = [tmp_path / "program", str(delay_microseconds)]
+        subprocess.run(command, env=environment, check=True, timeout=120)
 
 
 def test_missing_credential_is_refused(secure_cluster):

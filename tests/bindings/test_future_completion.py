@@ -10,7 +10,7 @@ from test_python import TENANT_MAP_PREFIX, expect_error
 TENANT_NOT_EMPTY = 2133
 
 PROLOGUE = """
-import gc, os, signal, threading
+import gc, os, queue, signal, threading
 import fdb
 
 fdb.api_version(730)
@@ -47,6 +47,55 @@ database[b"key"] = b"changed"
 watch.wait()
 """
 
+FORK_IN_CALLBACK = """
+results = queue.Queue()
+
+def commit_and_fork(_):
+    transaction = database.create_transaction()
+    transaction.add(b"count", b"\\x01")
+    commit = transaction.commit()
+    child_id = os.fork()
+    signal.alarm(0 if child_id else 30)
+    results.put((transaction, commit, child_id))
+
+watch.on_ready(commit_and_fork)
+database[b"key"] = b"changed"
+_, commit, child_id = results.get()
+assert os.waitpid(child_id, 0)[1] == 0
+commit.wait()
+assert database[b"count"] == b"\\x01"
+"""
+
+EXIT_WITH_WAITING_THREAD = """
+watch.on_ready(lambda _: os._exit(1))
+"""
+
+DESCRIPTOR_LIMIT = """
+import ctypes, resource
+library = ctypes.CDLL("libfdb_c.so")
+library.fdb_select_api_version_impl(730, 730)
+limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+for descriptor_count in (3, 4, 5):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count, limits[1]))
+    assert library.fdb_setup_network() == 1510
+resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+assert library.fdb_setup_network() == 0
+"""
+
+THREAD_LIMIT = """
+import resource, tempfile
+with open(os.environ["FDB_CLUSTER_FILE"]) as original, tempfile.NamedTemporaryFile("w") as copy:
+    print(original.read().replace("127.0.0.1", "localhost"), file=copy, flush=True)
+    if os.getuid() == 0:  # The limit does not apply to root.
+        os.chown(copy.name, 65534, 65534)
+        os.setuid(65534)
+    resource.setrlimit(resource.RLIMIT_NPROC, (1, 1))
+    named_database = fdb.open(copy.name)
+    named_database.options.set_transaction_timeout(500)
+    assert get_error_code(lambda: named_database[b"key"]) == 1031
+os._exit(0)
+"""
+
 DESTROY_DATABASE = """
 del database
 gc.collect()
@@ -63,6 +112,22 @@ callback_event.wait()
 def test_pending_and_later_futures_complete(client_environment, program, thread_count):
     client_environment["FDB_NETWORK_OPTION_CLIENT_THREADS_PER_VERSION"] = thread_count
     command = [sys.executable, "-c", PROLOGUE + program]
+    result = subprocess.run(command, env=client_environment, capture_output=True, timeout=60)
+    assert result.returncode == 0, result.stderr.decode()
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        PROLOGUE + FORK_IN_CALLBACK,
+        PROLOGUE + EXIT_WITH_WAITING_THREAD,
+        DESCRIPTOR_LIMIT,
+        PROLOGUE + THREAD_LIMIT,
+    ],
+    ids=["fork-in-callback", "exit-wakes-no-thread", "descriptor-limit", "thread-limit"],
+)
+def test_application_is_unharmed(client_environment, program):
+    command = [sys.executable, "-c", program]
     result = subprocess.run(command, env=client_environment, capture_output=True, timeout=60)
     assert result.returncode == 0, result.stderr.decode()
 

@@ -5,9 +5,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import REPOSITORY
+from harness import BUILD_DIRECTORY, REPOSITORY, find_free_ports
 
 TIMEOUT_SECONDS = 600
+SANITIZERS_BY_PRESET = {"sanitize": "address,undefined", "thread": "thread"}
 
 # A toolchain from elsewhere is as good, so a package is installed only if its program is missing.
 DEBIAN_PACKAGES = {"go": "golang-go", "mvn": "maven default-jdk-headless", "npm": "npm"}
@@ -51,6 +52,33 @@ def test_c_program_races_cancellation_with_completion(
     assert "all checks passed" in run_in_project("c", "env", variable, "./a.out")
 
 
+def build_with_sanitizers(run_in_project, source_name, preset):
+    """Builds a.out against the preset's library, and returns the variables that it needs."""
+    library_directory = BUILD_DIRECTORY / preset / "lib"
+    flags = [f"-fsanitize={SANITIZERS_BY_PRESET[preset]}", "-fsanitize-link-c++-runtime"]
+    flags += [f"-I{REPOSITORY / 'include'}", f"-L{library_directory}", "-lfdb_c", "-lstdc++"]
+    run_in_project("c", "clang-19", source_name, *flags, "-pthread")
+    return [f"LD_LIBRARY_PATH={library_directory}"]
+
+
+@pytest.mark.sanitized_library
+@pytest.mark.parametrize("thread_count", [1, 3])
+@pytest.mark.parametrize("preset", SANITIZERS_BY_PRESET)
+def test_c_program_with_sanitizers(run_in_project, preset, thread_count):
+    variables = build_with_sanitizers(run_in_project, "stress.c", preset)
+    variables.append(f"FDB_NETWORK_OPTION_CLIENT_THREADS_PER_VERSION={thread_count}")
+    assert "all checks passed" in run_in_project("c", "env", *variables, "./a.out")
+
+
+def test_cancellation_ends_a_concurrent_read(run_in_project, client_environment, tmp_path):
+    cluster_file = tmp_path / "unavailable.cluster"
+    cluster_file.write_text(f"unavailable@127.0.0.1:{find_free_ports(1)}\n")
+    flags = [client_environment[name] for name in ("CGO_CFLAGS", "CGO_LDFLAGS")]
+    run_in_project("c", "clang-19", "-O2", "cancel_race.c", *flags, "-lfdb_c", "-pthread")
+    output = run_in_project("c", "env", f"FDB_CLUSTER_FILE={cluster_file}", "./a.out")
+    assert output == "1025\n"
+
+
 def test_go_binding(run_in_project):
     assert "--- PASS" in run_in_project("go", "go", "test", "-count=1", "-v", "./...")
 
@@ -67,3 +95,4 @@ def test_node_binding(run_in_project):
     output = run_in_project("node", "node", "--test", "--test-reporter=tap", "binding.test.js")
     assert "# fail 0" in output
     assert run_in_project("node", "node", "exit_with_watches.js") == "exiting\n"
+    assert run_in_project("node", "node", "exit_with_reads.js") == "exiting\n"

@@ -47,7 +47,16 @@ void FDB_future::store(const std::vector<Address>& addresses) {
 bool FDB_future::mark_ready() {
   const int flags = flags_.fetch_or(kReady, std::memory_order_acq_rel);
   if ((flags & kHasWaiter) != 0) syscall(SYS_futex, &flags_, FUTEX_WAKE_PRIVATE, INT_MAX);
-  return (flags & kHasCallback) != 0;
+  for (Callback* callback = callbacks_.exchange(get_closed_list()); callback != nullptr;) {
+    Callback* older_callback = std::exchange(callback->next, due_callbacks_);
+    due_callbacks_ = std::exchange(callback, older_callback);
+  }
+  return due_callbacks_ != nullptr;
+}
+
+FDB_future::Callback* FDB_future::get_closed_list() {
+  static constinit Callback sentinel;
+  return &sentinel;
 }
 
 void FDB_future::publish() {
@@ -55,10 +64,14 @@ void FDB_future::publish() {
 }
 
 void FDB_future::run_callbacks() {
-  // A callback may destroy this future, so all are taken first.
-  std::unique_ptr<ExtraCallback> extra(extra_callbacks_.exchange(nullptr));
-  if (const FDBCallback first = callback_.exchange(nullptr)) first(this, callback_parameter_);
-  for (; extra != nullptr; extra.reset(extra->next)) extra->callback(this, extra->parameter);
+  // A callback may release this future, but the network thread destroys it only later.
+  while (due_callbacks_ != nullptr) {
+    const Callback callback = *due_callbacks_;
+    if (due_callbacks_ != &first_callback_) delete due_callbacks_;
+    due_callbacks_ = callback.next;
+    callback.function(this, callback.parameter);
+    thread_->exit_thread_if_forked();
+  }
 }
 
 bool FDB_future::abandon(ErrorCode code) {
@@ -78,19 +91,16 @@ void FDB_future::block_until_ready() {
 
 fdb_error_t FDB_future::set_callback(FDBCallback callback, void* parameter) {
   const int flags = flags_.fetch_or(kIsCallbackClaimed, std::memory_order_acquire);
-  if ((flags & kReady) != 0) {
-    callback(this, parameter);
-    return 0;
-  }
-  if ((flags & kIsCallbackClaimed) == 0) {
-    callback_parameter_ = parameter;
-    callback_.store(callback, std::memory_order_release);
-  } else {
-    auto* extra = new ExtraCallback{callback, parameter, extra_callbacks_};
-    while (!extra_callbacks_.compare_exchange_weak(extra->next, extra)) {
+  if ((flags & kReady) == 0) {
+    Callback* entry = (flags & kIsCallbackClaimed) == 0 ? &first_callback_ : new Callback;
+    *entry = {callback, parameter, callbacks_.load()};
+    for (Callback* head = entry->next; head != get_closed_list(); entry->next = head) {
+      // This must be the last access, because the callback may run at once and destroy the future.
+      if (callbacks_.compare_exchange_weak(head, entry)) return 0;
     }
+    if (entry != &first_callback_) delete entry;
   }
-  if ((flags_.fetch_or(kHasCallback, std::memory_order_acq_rel) & kReady) != 0) run_callbacks();
+  callback(this, parameter);
   return 0;
 }
 
@@ -193,6 +203,11 @@ fdb_error_t fdb_future_get_key(FDBFuture* future, const uint8_t** key, int* key_
 
 fdb_error_t fdb_future_get_value(FDBFuture* future, fdb_bool_t* is_present, const uint8_t** value,
                                  int* value_length) {
+  // The Go binding reads the client status with this function, and the others read it as a key.
+  if (future->has_value_type<Bytes>()) {
+    *is_present = true;
+    return fdb_future_get_key(future, value, value_length);
+  }
   return future->read_value<std::optional<Bytes>>([&](const std::optional<Bytes>& bytes) {
     *is_present = bytes.has_value();
     if (!bytes.has_value()) return;

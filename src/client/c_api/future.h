@@ -82,6 +82,11 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   void release();
   fdb_error_t get_error() const;
 
+  template <typename Value>
+  bool has_value_type() const {
+    return is_ready() && std::holds_alternative<Value>(value_);
+  }
+
   // Passes the value to `read` if the future has succeeded with that type.
   template <typename Value>
   fdb_error_t read_value(const auto& read) {
@@ -94,17 +99,15 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   }
 
  private:
-  // A callback after the first. Python sets one for each on_ready() and each waiting thread.
-  struct ExtraCallback {
-    FDBCallback callback;
-    void* parameter;
-    ExtraCallback* next;
+  struct Callback {
+    FDBCallback function = nullptr;
+    void* parameter = nullptr;
+    Callback* next = nullptr;
   };
 
   static constexpr int kReady = 1;
-  static constexpr int kHasCallback = 2;
-  static constexpr int kHasWaiter = 4;
-  static constexpr int kIsCallbackClaimed = 8;
+  static constexpr int kHasWaiter = 2;
+  static constexpr int kIsCallbackClaimed = 4;
   static constexpr int64_t kReleased = -1;
   static constexpr size_t kMaxSmallValueBytes = 16 * cirrus::kKibibyte;
 
@@ -113,6 +116,8 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   void cancel_operation();
   // Returns whether a callback is due.
   bool mark_ready();
+  // The value of callbacks_ once the future is ready.
+  static Callback* get_closed_list();
 
   std::atomic<int> flags_ = 0;
   uint16_t error_ = 0;
@@ -120,10 +125,10 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   bool is_value_large_ = false;
   // The getter calls that release_memory() has not matched yet, or kReleased.
   std::atomic<int64_t> value_use_count_ = 0;
-  // The thread that replaces one of these with null runs it.
-  std::atomic<ExtraCallback*> extra_callbacks_ = nullptr;
-  std::atomic<FDBCallback> callback_ = nullptr;
-  void* callback_parameter_ = nullptr;
+  std::atomic<Callback*> callbacks_ = nullptr;  // Newest first.
+  Callback* due_callbacks_ = nullptr;           // Oldest first.
+  // Further ones are allocated. Python sets one for each on_ready() and each waiting thread.
+  Callback first_callback_;
   std::coroutine_handle<> operation_;
   cirrus::c_api::NetworkThread* thread_ = nullptr;  // Null after make_ready().
   std::variant<std::monostate, int64_t, cirrus::Bytes, std::optional<cirrus::Bytes>,

@@ -31,6 +31,16 @@ class Handle {
   }
   bool has_operations() const { return operation_count_.load() > 0; }
 
+  // Posts a command that ends operations, which another thread may be starting meanwhile.
+  void post_interruption(const auto& command) {
+    const Urgency urgency = get_urgency();
+    thread_->post(urgency, command);
+    // An operation that precedes the command in the queue has been counted by now.
+    if (urgency == Urgency::deferred && has_operations()) {
+      thread_->post(Urgency::immediate, [](BytesView, BytesView) {});
+    }
+  }
+
   // Releases the application's reference.
   virtual void destroy() { intrusive_ptr_release(this); }
 

@@ -4,8 +4,13 @@
 
 #include <pthread.h>
 
+#include <future>
+
 #include "base/software_version.h"
+#include "client/c_api/host_process.h"
 #include "client/c_api/option_values.h"
+#include "rpc/tls/library_context.h"
+#include "runtime/real/thread_start.h"
 
 namespace cirrus::c_api {
 namespace {
@@ -19,6 +24,7 @@ struct Library {
   std::atomic<bool> is_network_set_up = false;
   std::atomic<size_t> application_thread_count = 0;
   std::atomic<bool> has_network_run = false;
+  std::atomic<bool> is_stop_requested = false;
 
   std::mutex mutex;
   NetworkSettings settings;
@@ -53,6 +59,47 @@ void run_network_thread(size_t index) {
   const auto hooks = library.completion_hooks;
   lock.unlock();
   for (const auto& [hook, parameter] : hooks) hook(parameter);
+}
+
+Status run_network_threads() {
+  std::vector<std::jthread> other_threads;
+  Status status;
+  for (size_t index = 1; index < get_network_threads().size(); ++index) {
+    Result<std::jthread> thread = start_thread(run_network_thread, index);
+    if (thread.is_ok()) {
+      other_threads.push_back(*std::move(thread));
+      continue;
+    }
+    // A stopped loop only fails its futures.
+    status = thread.get_error();
+    fdb_stop_network();
+    run_network_thread(index);
+  }
+  run_network_thread(0);
+  return status;
+}
+
+// Returns after the stop even if a callback never does.
+Status run_network_threads_detached() {
+  std::packaged_task<Status()> task(run_network_threads);
+  std::future<Status> result = task.get_future();
+  Result<std::jthread> thread = start_thread(std::move(task));
+  CIRRUS_RETURN_IF_ERROR(thread);
+  thread->detach();
+  get_library().is_stop_requested.wait(false);
+  return result.wait_for(kCallbackTimeout) == std::future_status::ready ? result.get() : Status();
+}
+
+// Exit handlers run in reverse order, so this one ends the library's use of OpenSSL before
+// OpenSSL's own frees its state.
+[[gnu::constructor]] void register_exit_handler() {
+  if (rpc::disable_openssl_cleanup()) return;
+  std::atexit([] {
+    const Library& library = get_library();
+    const bool may_be_blocked = library.is_stop_requested && can_callback_block_the_stop();
+    if (!library.is_network_set_up || may_be_blocked) return;
+    for (NetworkThread& thread : get_network_threads()) thread.stop_for_exit();
+  });
 }
 
 }  // namespace
@@ -139,7 +186,11 @@ fdb_error_t fdb_setup_network() {
   if (library.is_network_set_up) return to_number(ErrorCode::network_already_setup);
   const Result<size_t> thread_count = library.settings.get_thread_count();
   if (!thread_count.is_ok()) return to_number(thread_count.get_error().code);
-  library.network_threads = std::vector<NetworkThread>(*thread_count);
+  try {
+    library.network_threads = std::vector<NetworkThread>(*thread_count);
+  } catch (const std::system_error&) {
+    return to_number(ErrorCode::io_error);
+  }
   library.is_network_set_up = true;
   pthread_atfork(lock_before_fork, unlock_after_fork<ForkSide::parent>,
                  unlock_after_fork<ForkSide::child>);
@@ -155,17 +206,15 @@ fdb_error_t fdb_run_network() {
   if (const Status status = get_network_threads()[0].check_open(); !status.is_ok()) {
     return to_number(status);
   }
-  std::vector<std::jthread> other_threads;
-  for (size_t index = 1; index < get_network_threads().size(); ++index) {
-    other_threads.emplace_back(run_network_thread, index);
-  }
-  run_network_thread(0);
-  return 0;
+  return to_number(can_callback_block_the_stop() ? run_network_threads_detached()
+                                                 : run_network_threads());
 }
 
 fdb_error_t fdb_stop_network() {
   if (!get_library().is_network_set_up) return to_number(ErrorCode::network_not_setup);
   for (NetworkThread& thread : get_network_threads()) thread.stop();
+  get_library().is_stop_requested = true;
+  get_library().is_stop_requested.notify_all();
   return 0;
 }
 

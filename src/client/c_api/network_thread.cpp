@@ -1,24 +1,33 @@
 #include "client/c_api/network_thread.h"
 
 #include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <future>
 
+#include "client/c_api/host_process.h"
 #include "client/c_api/transaction_handle.h"
+#include "runtime/real/thread_start.h"
 
 namespace cirrus::c_api {
 namespace {
 
+// Uses the calling thread if no other can start.
+void run_detached(const std::function<void()>& function) {
+  Result<std::jthread> thread = start_thread(function);
+  thread.is_ok() ? thread->detach() : function();
+}
+
 // A callback may wait for the thread that is joining the network thread: the Node.js binding passes
 // results to its main thread through a bounded queue. So these run on a thread of their own.
 void run_final_callbacks(std::vector<FDBFuture*> futures) {
-  constexpr Duration kCallbackTimeout = 1s;
   if (futures.empty()) return;
-  std::packaged_task<void()> task([futures = std::move(futures)] {
+  const auto task = std::make_shared<std::packaged_task<void()>>([futures = std::move(futures)] {
     for (FDBFuture* future : futures) future->run_callbacks();
   });
-  const std::future<void> completion = task.get_future();
-  std::thread(std::move(task)).detach();
+  const std::future<void> completion = task->get_future();
+  run_detached([task] { (*task)(); });
   completion.wait_for(kCallbackTimeout);
 }
 
@@ -27,26 +36,54 @@ void run_final_callbacks(std::vector<FDBFuture*> futures) {
 NetworkThread::NetworkThread() { runtime_.set_minimum_severity(Severity::warning); }
 
 void NetworkThread::run() {
+  std::unique_lock lock(mutex_);
+  if (is_process_exiting_) return;
   thread_id_ = std::this_thread::get_id();
-  {
-    const std::lock_guard lock(mutex_);
-    pthread_getcpuclockid(pthread_self(), &cpu_clock_.emplace());
-    cpu_sample_.time = std::chrono::steady_clock::now();
-  }
+  pthread_getcpuclockid(pthread_self(), &cpu_clock_.emplace());
+  cpu_sample_.time = std::chrono::steady_clock::now();
+  lock.unlock();
   runtime_.run(run_commands());
+  lock.lock();
   thread_id_ = std::thread::id();
-  close_after_stop();
+  loop_ended_.notify_all();
+  if (is_process_exiting_) return;
+  lock.unlock();
+
+  const Duration delay = get_failure_delay_after_stop();
+  if (delay == Duration::zero()) return close_after_stop();
+  run_detached([this, delay] {
+    std::this_thread::sleep_for(delay);
+    close_after_stop();
+  });
+}
+
+void NetworkThread::stop_for_exit() {
+  // It elapses only if a callback blocks.
+  constexpr Duration kExitTimeout = 10s;
+  std::unique_lock lock(mutex_);
+  if (close_reason_.has_value() || is_current_thread()) return;
+  is_process_exiting_ = true;
+  lock.unlock();
+  stop();
+  lock.lock();
+  loop_ended_.wait_for(lock, kExitTimeout,
+                       [this] { return thread_id_.load() == std::thread::id(); });
+}
+
+// Returns the futures whose callbacks are due. Requires: the caller holds mutex_.
+std::vector<FDBFuture*> NetworkThread::close_queue(ErrorCode reason) {
+  close_reason_ = reason;
+  std::vector<FDBFuture*> futures_with_callbacks;
+  for (FDBFuture* future : std::get<ObjectPool<FDBFuture>>(pools_).get_all_objects()) {
+    if (future->abandon(reason)) futures_with_callbacks.push_back(future);
+  }
+  return futures_with_callbacks;
 }
 
 void NetworkThread::close_after_stop() {
-  std::vector<FDBFuture*> futures_with_callbacks;
-  {
-    const std::lock_guard lock(mutex_);
-    close_reason_ = ErrorCode::network_stopped;
-    for (FDBFuture* future : std::get<ObjectPool<FDBFuture>>(pools_).get_all_objects()) {
-      if (future->abandon(*close_reason_)) futures_with_callbacks.push_back(future);
-    }
-  }
+  std::unique_lock lock(mutex_);
+  std::vector<FDBFuture*> futures_with_callbacks = close_queue(ErrorCode::network_stopped);
+  lock.unlock();
   run_final_callbacks(std::move(futures_with_callbacks));
 }
 
@@ -54,10 +91,13 @@ void NetworkThread::close_after_stop() {
 void NetworkThread::unlock_after_fork(ForkSide side) {
   const std::lock_guard lock(mutex_, std::adopt_lock);
   if (side == ForkSide::parent) return;
-  close_reason_ = ErrorCode::used_after_fork;
-  for (FDBFuture* future : std::get<ObjectPool<FDBFuture>>(pools_).get_all_objects()) {
-    future->abandon(*close_reason_);
-  }
+  is_fork_child_ = true;
+  close_queue(ErrorCode::used_after_fork);
+}
+
+// pthread_exit() would unwind the loop's frames, whose destructors also use the sockets.
+void NetworkThread::exit_thread_if_forked() const {
+  if (is_fork_child_) syscall(SYS_exit, 0);
 }
 
 Status NetworkThread::check_open() {

@@ -3,6 +3,7 @@
 #include <foundationdb/fdb_c.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 #include <tuple>
@@ -18,6 +19,9 @@ enum class Urgency : uint8_t {
   // Nobody waits for the command, so it runs with the next immediate one, saving a wake-up.
   deferred,
 };
+
+// How long fdb_run_network() waits for callbacks after the stop.
+inline constexpr Duration kCallbackTimeout = 1s;
 
 enum class ForkSide : uint8_t { parent, child };
 
@@ -74,11 +78,18 @@ class NetworkThread {
   void run();
   void stop();
 
+  // Stops the loop and waits for its end, but fails no future, because the process is exiting.
+  void stop_for_exit();
+
   // Fails with network_stopped or used_after_fork once the queue is closed.
   Status check_open();
 
   void lock_before_fork() { mutex_.lock(); }
   void unlock_after_fork(ForkSide side);
+
+  // Follows each callback. If that has forked, the child must not return into its copy of the loop,
+  // which would send the parent's requests again on the parent's sockets.
+  void exit_thread_if_forked() const;
 
   bool is_current_thread() const { return thread_id_.load() == std::this_thread::get_id(); }
 
@@ -106,6 +117,7 @@ class NetworkThread {
 
   void finish_post(Urgency urgency, std::unique_lock<std::mutex>& lock);
   void close_after_stop();
+  std::vector<FDBFuture*> close_queue(ErrorCode reason);
   void wake_loop();
   Duration compute_batch_interval() const;
   Task<> run_commands();
@@ -115,11 +127,14 @@ class NetworkThread {
   Condition woken_;
   bool is_woken_ = false;
   bool is_stopped_ = false;
+  bool is_fork_child_ = false;
   int request_count_ = 0;
 
   alignas(kCacheLineBytes) std::mutex mutex_;
   CommandBuffer queued_;
   std::optional<ErrorCode> close_reason_;
+  bool is_process_exiting_ = false;
+  std::condition_variable loop_ended_;
   // Whether the loop will take the queued commands without another wake-up.
   std::atomic<bool> is_wake_pending_ = false;
   std::tuple<ObjectPool<FDBFuture>, ObjectPool<FDBTransaction>> pools_;

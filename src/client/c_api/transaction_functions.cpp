@@ -92,15 +92,13 @@ void fdb_transaction_destroy(FDBTransaction* transaction) {
 
 void fdb_transaction_cancel(FDBTransaction* transaction) {
   transaction->record_modification();
-  transaction->get_thread().post(transaction->get_urgency(), [=](BytesView, BytesView) {
-    transaction->get_transaction().cancel();
-  });
+  transaction->post_interruption(
+      [=](BytesView, BytesView) { transaction->get_transaction().cancel(); });
 }
 
 void fdb_transaction_reset(FDBTransaction* transaction) {
   transaction->record_reset();
-  transaction->get_thread().post(
-      transaction->get_urgency(),
+  transaction->post_interruption(
       [=, now = read_clock()](BytesView, BytesView) { transaction->reset(now); });
 }
 

@@ -14,11 +14,7 @@ namespace {
 
 constexpr const char* kProviderName = "cirruskv";
 
-// OpenSSL's exit handler frees its state while the network thread or a worker may still use it. The
-// option has an effect only in the first call of the process.
-[[gnu::constructor]] void disable_openssl_cleanup() {
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-}
+[[gnu::constructor]] void initialize_openssl() { disable_openssl_cleanup(); }
 
 bool is_algorithm_needed(int operation, const OSSL_ALGORITHM& algorithm) {
   constexpr auto kKeyTypes =
@@ -89,6 +85,13 @@ OSSL_LIB_CTX* create_library_context() {
 }
 
 }  // namespace
+
+bool disable_openssl_cleanup() {
+  // Without functions to set, this call only tells whether OpenSSL has allocated nothing so far.
+  static const bool kIsFirstUse = CRYPTO_set_mem_functions(nullptr, nullptr, nullptr) == 1;
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  return kIsFirstUse;
+}
 
 OSSL_LIB_CTX* get_tls_library_context() {
   static OSSL_LIB_CTX* const kContext = create_library_context();

@@ -7,14 +7,23 @@
 
 #include <algorithm>
 #include <span>
+#include <system_error>
 #include <utility>
 
 #include "base/assert.h"
 
 namespace cirrus {
+namespace {
+
+// A constructor cannot return an error, and fdb_setup_network() must survive a lack of descriptors.
+void throw_unless(bool has_succeeded, const char* function_name) {
+  if (!has_succeeded) throw std::system_error(errno, std::generic_category(), function_name);
+}
+
+}  // namespace
 
 Mailbox::Mailbox() : event_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  CIRRUS_ASSERT(event_descriptor_.is_valid(), "eventfd: {}", describe_errno());
+  throw_unless(event_descriptor_.is_valid(), "eventfd");
 }
 
 void Mailbox::post(std::function<void()> function) {
@@ -37,7 +46,7 @@ void Mailbox::run_posted_functions() {
 }
 
 WakeTimer::WakeTimer() : descriptor_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
-  CIRRUS_ASSERT(descriptor_.is_valid(), "timerfd_create: {}", describe_errno());
+  throw_unless(descriptor_.is_valid(), "timerfd_create");
 }
 
 void WakeTimer::expire_by(Instant deadline, Instant now) {
@@ -49,10 +58,10 @@ void WakeTimer::expire_by(Instant deadline, Instant now) {
 }
 
 EventPoller::EventPoller() : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
-  CIRRUS_ASSERT(epoll_descriptor_.is_valid(), "epoll_create1: {}", describe_errno());
+  throw_unless(epoll_descriptor_.is_valid(), "epoll_create1");
   const bool is_added = add_descriptor(mailbox_->get_descriptor(), EPOLLIN, nullptr) &&
                         add_descriptor(timer_.get_descriptor(), EPOLLIN, nullptr);
-  CIRRUS_ASSERT(is_added, "epoll_ctl: {}", describe_errno());
+  throw_unless(is_added, "epoll_ctl");
 }
 
 bool EventPoller::watch(int descriptor, Watcher& watcher) {

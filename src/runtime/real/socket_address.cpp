@@ -5,9 +5,9 @@
 
 #include <array>
 #include <cstring>
-#include <thread>
 
 #include "runtime/future.h"
+#include "runtime/real/thread_start.h"
 
 namespace cirrus {
 namespace {
@@ -57,9 +57,11 @@ Result<SocketAddress> parse_numeric_address(const Address& address) {
 Task<HostResolver::Resolution> resolve(Address address, std::shared_ptr<Mailbox> mailbox) {
   if (parse_numeric_address(address).is_ok()) co_return std::vector{address};
   const Future<Resolution> future;
-  std::thread([address, mailbox, future] {
+  Result<std::jthread> thread = start_thread([address, mailbox, future] {
     mailbox->post([future, addresses = resolve_blocking(address)] { future.set_value(addresses); });
-  }).detach();
+  });
+  if (!thread.is_ok()) co_return Error{ErrorCode::connection_failed, thread.get_error().message};
+  thread->detach();
   const Resolution& resolution = co_await future;
   CIRRUS_CO_RETURN_IF_ERROR(resolution);
   std::vector<Address> addresses;

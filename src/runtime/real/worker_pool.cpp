@@ -5,17 +5,25 @@
 #include <algorithm>
 
 #include "runtime/real/thread_priority.h"
+#include "runtime/real/thread_start.h"
 
 namespace cirrus {
 
 void WorkerPool::submit(std::function<void()> job) {
   // Half of the cores remain for the event loop and the disk threads.
   static const size_t kMaxThreadCount = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
-  const std::scoped_lock lock(mutex_);
-  jobs_.push_back(std::move(job));
-  if (threads_.size() < std::min(++unfinished_job_count_, kMaxThreadCount)) {
-    threads_.emplace_back([this](const std::stop_token& stop_token) { run_jobs(stop_token); });
+  std::unique_lock lock(mutex_);
+  if (threads_.size() < std::min(unfinished_job_count_ + 1, kMaxThreadCount)) {
+    Result<std::jthread> thread =
+        start_thread([this](const std::stop_token& stop_token) { run_jobs(stop_token); });
+    if (thread.is_ok()) threads_.push_back(*std::move(thread));
   }
+  if (threads_.empty()) {
+    lock.unlock();
+    return job();
+  }
+  jobs_.push_back(std::move(job));
+  ++unfinished_job_count_;
   has_jobs_.notify_one();
 }
 

@@ -69,8 +69,12 @@ static void abandon_operations(FDBTransaction* transaction, unsigned* seed) {
     CHECK(fdb_future_set_callback(futures[index], count_callback, NULL) == 0);
   }
   if (rand_r(seed) % 2) {
-    ++pending_callback_count;
-    CHECK(fdb_future_set_callback(read_counter(transaction), count_callback, seed) == 0);
+    /* The last callback destroys the future. */
+    FDBFuture* future = read_counter(transaction);
+    for (int remaining_count = rand_r(seed) % 3; remaining_count >= 0; --remaining_count) {
+      ++pending_callback_count;
+      CHECK(fdb_future_set_callback(future, count_callback, remaining_count ? NULL : seed) == 0);
+    }
   }
   if (rand_r(seed) % 2) wait_and_destroy(fdb_transaction_get_read_version(transaction));
   if (rand_r(seed) % 2) fdb_transaction_cancel(transaction);

@@ -82,3 +82,10 @@ func TestOversizedValueIsRefused(t *testing.T) {
 		t.Errorf("got %v, expected error %d", err, valueTooLarge)
 	}
 }
+
+func TestClientStatusIsAnObject(t *testing.T) {
+	status, err := openDatabase().GetClientStatus()
+	if err != nil || !bytes.HasPrefix(status, []byte("{")) {
+		t.Fatalf("status %q, error %v", status, err)
+	}
+}

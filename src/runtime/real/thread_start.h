@@ -1,0 +1,21 @@
+#pragma once
+
+#include <system_error>
+#include <thread>
+
+#include "base/error.h"
+
+namespace cirrus {
+
+// Takes the arguments of std::jthread. Fails at the process's limit of threads, which must not end
+// an application that uses the client.
+template <typename... Arguments>
+Result<std::jthread> start_thread(Arguments&&... arguments) {
+  try {
+    return std::jthread(std::forward<Arguments>(arguments)...);
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::operation_failed, "cannot start a thread: {}", error.what());
+  }
+}
+
+}  // namespace cirrus
