@@ -1,5 +1,6 @@
 """A C program, and the Go, Java and Node.js bindings, unchanged from their registries."""
 
+import platform
 import shutil
 import subprocess
 from pathlib import Path
@@ -70,13 +71,27 @@ def test_c_program_with_sanitizers(run_in_project, preset, thread_count):
     assert "all checks passed" in run_in_project("c", "env", *variables, "./a.out")
 
 
-def test_cancellation_ends_a_concurrent_read(run_in_project, client_environment, tmp_path):
-    cluster_file = tmp_path / "unavailable.cluster"
-    cluster_file.write_text(f"unavailable@127.0.0.1:{find_free_ports(1)}\n")
-    flags = [client_environment[name] for name in ("CGO_CFLAGS", "CGO_LDFLAGS")]
-    run_in_project("c", "clang-19", "-O2", "cancel_race.c", *flags, "-lfdb_c", "-pthread")
-    output = run_in_project("c", "env", f"FDB_CLUSTER_FILE={cluster_file}", "./a.out")
-    assert output == "1025\n"
+@pytest.fixture
+def run_without_cluster(run_in_project, client_environment, tmp_path):
+    """Returns a function that builds a C program, and runs it against an unavailable cluster."""
+
+    def build_and_run(source_name):
+        cluster_file = tmp_path / "unavailable.cluster"
+        cluster_file.write_text(f"unavailable@127.0.0.1:{find_free_ports(1)}\n")
+        flags = [client_environment[name] for name in ("CGO_CFLAGS", "CGO_LDFLAGS")]
+        run_in_project("c", "clang-19", source_name, *flags, "-lfdb_c", "-pthread")
+        return run_in_project("c", "env", f"FDB_CLUSTER_FILE={cluster_file}", "./a.out")
+
+    return build_and_run
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the x86 trap flag")
+def test_second_callback_may_destroy_its_future(run_without_cluster):
+    assert "all checks passed" in run_without_cluster("two_callbacks.c")
+
+
+def test_cancellation_ends_a_concurrent_read(run_without_cluster):
+    assert run_without_cluster("cancel_race.c") == "1025\n"
 
 
 def test_go_binding(run_in_project):
