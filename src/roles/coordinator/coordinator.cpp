@@ -42,7 +42,8 @@ class CoordinatorRole final : public Coordinator {
   }
 
   WriteStamp get_durable_stamp() const override {
-    return register_.get_replica().is_caught_up() ? register_.get_durable_stamp() : WriteStamp{};
+    return register_.get_replica().can_vote_on_value() ? register_.get_durable_stamp()
+                                                       : WriteStamp{};
   }
 
   void observe_membership(const Membership& membership) override {
@@ -117,8 +118,10 @@ class CoordinatorRole final : public Coordinator {
         static_cast<void>(co_await register_.adopt_from_peers(voters));
       }
       if (voter_sets != voter_sets_) continue;
-      co_await voter_sets_changed_.wait(voter_sets.empty() ? kNoTimeout
-                                                           : options_.adoption_retry_delay);
+      const bool has_peers = std::ranges::any_of(voter_sets, [this](const VoterSet& voters) {
+        return register_.get_replica().get_required_peer_count(voters) > 0;
+      });
+      co_await voter_sets_changed_.wait(has_peers ? options_.adoption_retry_delay : kNoTimeout);
     }
   }
 

@@ -18,6 +18,12 @@ bool RegisterReplica::can_vote_in(const VoterSet& voters) const {
          });
 }
 
+bool RegisterReplica::can_vote_on_value() const {
+  return state_.value.has_value() &&
+         std::ranges::all_of(state_.value->get_voter_sets(),
+                             [this](const VoterSet& voters) { return can_vote_in(voters); });
+}
+
 size_t RegisterReplica::get_required_peer_count(const VoterSet& voters) const {
   // A sole coordinator has no peer to ask, so it can only trust an intact file.
   if (voters.size() == 1 && contains_node(voters, node_) && !is_damaged_) return 0;
@@ -33,7 +39,8 @@ void RegisterReplica::adopt(const VoterSet& voters, const RegisterState& peer_st
 
 // A set votes only after a majority of its predecessor has accepted the joint value, which an
 // adoption from the predecessor would have found. So if the newest value names adopted sets only,
-// no later set had voted when this process started.
+// no later set had voted when this process started. An adoption without peers finds nothing, and so
+// proves nothing.
 void RegisterReplica::merge_state(const RegisterState& state) {
   CIRRUS_ASSERT(!is_damaged_, "only an adoption may repair a damaged state file");
   if (state_.merge(state)) ++change_count_;
@@ -41,9 +48,11 @@ void RegisterReplica::merge_state(const RegisterState& state) {
                 "the value has ballot {}, above the promise {}", get_stamp().ballot,
                 state_.promise.number);
   if (is_caught_up_ || !state_.value.has_value()) return;
+  const auto has_peers = [this](const VoterSet& voters) {
+    return get_required_peer_count(voters) > 0;
+  };
   is_caught_up_ =
-      std::ranges::all_of(state_.value->get_voter_sets(),
-                          [this](const VoterSet& voters) { return can_vote_in(voters); });
+      can_vote_on_value() && std::ranges::all_of(state_.value->get_voter_sets(), has_peers);
 }
 
 bool RegisterReplica::claim(const Ballot& ballot) {

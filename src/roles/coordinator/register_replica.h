@@ -39,6 +39,10 @@ class RegisterReplica {
   // Whether the state covers the votes that earlier processes have cast in `voters`.
   bool can_vote_in(const VoterSet& voters) const;
 
+  // Whether it can vote in each set that its value names. For a restarted sole coordinator, that
+  // does not imply is_caught_up().
+  bool can_vote_on_value() const;
+
   // The number of undamaged peers that intersects every majority of `voters`.
   size_t get_required_peer_count(const VoterSet& voters) const;
 

@@ -80,5 +80,28 @@ TEST_F(RestartedCoordinators, EmptyDiskNeedsAForcedChangeThatLosesNothing) {
   expect_entry();
 }
 
+TEST(SoleCoordinator, OldDiskAdoptsBeforeItVotesInALaterSet) {
+  CoordinatorWorld test(1, 3, 1);
+  ASSERT_TRUE(test.create_cluster().is_ok());
+  const DiskImage old_disk = test.get_node(0).snapshot_disk();
+  const CoordinatorWorld::Client writer = test.add_client();
+  ClusterState state = *test.claim(writer);
+  state.coordinators = test.identify_nodes({0, 1, 2});
+  ASSERT_TRUE(test.write(writer, state).is_ok());
+  test.world.run_for(100ms);
+  test.world.get_network().partition({&writer.process}, {test.nodes[2]});
+  ASSERT_TRUE(test.append(writer, 1).is_ok());
+  for (Process* process : {&writer.process, test.nodes[0], test.nodes[1]}) process->crash();
+  test.get_node(0).restore_disk(old_disk);
+  test.get_node(0).restart();
+  test.world.run_for(3s);
+
+  const CoordinatorWorld::Client reader = test.add_client(test.get_addresses({2}));
+  EXPECT_FALSE(test.read_entries(reader).is_ok());
+  test.get_node(1).restart();
+  test.world.run_for(3s);
+  EXPECT_EQ(*test.read_entries(reader), std::vector<uint64_t>{1});
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
