@@ -20,9 +20,37 @@ Result<RecoveryPoint> LogFence::choose_point(const RecoveryConditions& condition
   for (FencedGroup& group : groups) {
     for (FencedReplica& replica : group) {
       replica.has_hung_disk = context_.registry.has_hung_disk(replica.instance.node.id);
+      if (may_have_resumed_from_snapshot(replica, group)) replica.reply->has_restarted = true;
     }
   }
   return choose_recovery_point(groups, conditions);
+}
+
+// A process cannot tell that its machine has resumed from a snapshot of its memory. A recovery must
+// trust it to survive the failure of all other zones of its group. It need not if a further zone
+// has restarted too, and no process of any other zone has outlasted the failure.
+bool LogFence::may_have_resumed_from_snapshot(const FencedReplica& replica,
+                                              const FencedGroup& group) const {
+  const auto claims_continuity = [](const FencedReplica& log) {
+    return log.reply.has_value() && !log.reply->has_restarted;
+  };
+  if (group.size() == 1 || !claims_continuity(replica)) return false;
+  if (std::ranges::count_if(group, claims_continuity) > 1) return false;
+  bool has_further_restart = false;
+  for (const auto& [id, record] : context_.registry.get_records()) {
+    const NodeReport& report = record.report;
+    const bool is_own_zone = report.node.zone == replica.instance.node.zone;
+    // A process has no view until a controller publishes one.
+    if (report.view_id != ViewId{}) {
+      if (!is_own_zone) return false;
+    } else if (report.newest_generation != 0) {
+      has_further_restart |=
+          is_own_zone || std::ranges::none_of(group, [&](const FencedReplica& log) {
+            return log.instance.node.zone == report.node.zone;
+          });
+    }
+  }
+  return has_further_restart;
 }
 
 bool LogFence::is_live_log_pending() const {

@@ -17,6 +17,7 @@ class LogFence {
   bool is_live_log_pending() const;
 
  private:
+  bool may_have_resumed_from_snapshot(const FencedReplica& replica, const FencedGroup& group) const;
   Task<> fence_replica(FencedReplica& replica);
 
   ControllerContext context_;

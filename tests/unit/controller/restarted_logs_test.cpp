@@ -67,6 +67,22 @@ TEST_F(RestartedLogs, TwoOldDisksWaitForAnAbsentLog) {
   check_acknowledged_commits();
 }
 
+// Its machine may have resumed from a snapshot of its memory.
+TEST_F(RestartedLogs, OnlyProcessThatHasNotRestartedDecidesNothing) {
+  for (Process* node : get_other_nodes({logs[0]})) node->lose_power();
+  restart_nodes(get_other_nodes(logs));
+  expect_blocked_recovery(kRecoverCommand);
+  restart_nodes({logs[1], logs[2]});
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, OneRunningLogSufficesWhileOtherZonesRun) {
+  for (Process* node : {logs[1], logs[2]}) node->lose_power();
+  restart_nodes(stateless_nodes);
+  EXPECT_LT(run_transactions(1s), 5s);
+  check_acknowledged_commits();
+}
+
 TEST_F(RestartedLogs, EmptyDiskIsNoVote) {
   cut_cluster_power();
   restore_old_disks({logs[0], logs[1]});
