@@ -3,8 +3,21 @@
 #include "base/probe.h"
 #include "cluster/stream_cursor.h"
 #include "protocol/metadata_snapshot.h"
+#include "runtime/combinators.h"
 
 namespace cirrus {
+namespace {
+
+Task<> wait_until_reached(MonotonicValue& position, Version version) {
+  co_await position.wait_until_at_least(version);
+}
+
+}  // namespace
+
+struct MetadataFollower::FoundSnapshot {
+  Snapshot snapshot;
+  Version timeline = 0;
+};
 
 MetadataFollower::MetadataFollower(rpc::Transport& transport, ViewHolder& views)
     : transport_(transport), views_(views), tasks_(transport.get_runtime().get_scheduler()) {
@@ -13,12 +26,12 @@ MetadataFollower::MetadataFollower(rpc::Transport& transport, ViewHolder& views)
 
 Task<> MetadataFollower::follow_streams() {
   while (true) {
-    Status status = co_await follow_deltas();
-    if (status.has_error(ErrorCode::stream_trimmed) ||
-        status.has_error(ErrorCode::malformed_message)) {
-      status = co_await load_snapshot();
+    Result<FoundSnapshot> found = co_await follow_deltas();
+    if (!found.is_ok()) {
+      discard_metadata(found.get_error());
+    } else if (found->snapshot.version > position_.get()) {
+      adopt_snapshot(*std::move(found));
     }
-    if (!status.is_ok()) discard_metadata(status.get_error());
   }
 }
 
@@ -37,12 +50,25 @@ void MetadataFollower::log_undecodable_entry(Version version, const Error& error
                                version, error.message);
 }
 
-// Returns the error that ends the cursor, or that of an undecodable entry.
-Task<Status> MetadataFollower::follow_deltas() {
+// Applies deltas while they are readable, and then returns a snapshot to continue from.
+Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::follow_deltas() {
   StreamCursor cursor(transport_, views_, kMetadataDeltaStream, position_.get(),
                       {.is_committed_only = true,
                        .fails_at_first_trim = true,
                        .timeline = std::exchange(loaded_timeline_, std::nullopt)});
+  std::optional<Error> error;
+  std::optional<Result<FoundSnapshot>> found;
+  co_await race(store_result(apply_deltas(cursor), error),
+                store_result(find_snapshot_after_gap(cursor), found));
+  if (!error.has_value()) co_return *std::move(found);
+  if (error->code != ErrorCode::stream_trimmed && error->code != ErrorCode::malformed_message) {
+    co_return *error;
+  }
+  co_return co_await find_snapshot(position_.get());
+}
+
+// Returns the error that ends the cursor, or that of an undecodable entry.
+Task<Error> MetadataFollower::apply_deltas(StreamCursor& cursor) {
   while (true) {
     const Result<CursorBatch> next = co_await cursor.read_next();
     CIRRUS_CO_RETURN_IF_ERROR(next);
@@ -51,7 +77,7 @@ Task<Status> MetadataFollower::follow_deltas() {
       if (status.is_ok()) continue;
       log_undecodable_entry(entry.version, status.get_error());
       position_.advance_to(entry.version - 1);
-      co_return status;
+      co_return status.get_error();
     }
     position_.advance_to(next->batch.end_version);
   }
@@ -70,12 +96,35 @@ Status MetadataFollower::apply_entry(const StreamEntry& entry) {
   return {};
 }
 
-// Adopts a retained snapshot after the position, and waits for one if there is none yet.
-Task<Status> MetadataFollower::load_snapshot() {
+// Returns a retained snapshot after `position`, and waits for one if there is none yet.
+Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::find_snapshot(Version position) {
   CIRRUS_PROBE("metadata follower bootstraps from a snapshot");
-  Runtime& runtime = transport_.get_runtime();
-  StreamCursor cursor(transport_, views_, kMetadataSnapshotStream, position_.get(),
+  StreamCursor cursor(transport_, views_, kMetadataSnapshotStream, position,
                       {.is_committed_only = true, .skips_trimmed_versions = true});
+  std::optional<Result<FoundSnapshot>> found;
+  std::optional<Result<FoundSnapshot>> found_after_gap;
+  co_await race(store_result(read_snapshot(cursor), found),
+                store_result(find_snapshot_after_gap(cursor), found_after_gap));
+  co_return *std::move(found.has_value() ? found : found_after_gap);
+}
+
+// Searches the later generations while no log of an ended one serves `cursor`. That generation
+// cannot retire before the controller has the metadata. The cursor must keep reading meanwhile,
+// because a proxy needs the metadata to write a later snapshot.
+Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::find_snapshot_after_gap(
+    StreamCursor& cursor) {
+  std::optional<Result<FoundSnapshot>> found;
+  while (!found.has_value()) {
+    const Version end_version = co_await cursor.wait_for_unavailable_generation();
+    CIRRUS_PROBE("metadata follower searches beyond an unavailable generation");
+    co_await race(store_result(find_snapshot(end_version), found),
+                  wait_until_reached(position_, end_version));
+  }
+  co_return *std::move(found);
+}
+
+Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::read_snapshot(
+    StreamCursor& cursor) {
   SnapshotAssembler assembler;
   std::optional<Snapshot> newest;
   while (!newest.has_value()) {
@@ -93,19 +142,23 @@ Task<Status> MetadataFollower::load_snapshot() {
       co_await wait_for_phase(TurnPhase::next_turn);
     }
   }
+  const HistoryPoint point =
+      cursor.get_view()->state.history.locate_version(newest->version, kMetadataDeltaStream);
+  co_return FoundSnapshot{*std::move(newest), point.timeline};
+}
 
-  if (newest->metadata.get_version() != metadata_.get_version()) {
-    metadata_ = std::move(newest->metadata);
+void MetadataFollower::adopt_snapshot(FoundSnapshot found) {
+  Snapshot& snapshot = found.snapshot;
+  if (snapshot.metadata.get_version() != metadata_.get_version()) {
+    metadata_ = std::move(snapshot.metadata);
     changed_.notify_all();
   }
-  snapshot_version_ = newest->version;
-  position_.advance_to(newest->version);
-  loaded_timeline_ = cursor.get_view()
-                         ->state.history.locate_version(newest->version, kMetadataDeltaStream)
-                         .timeline;
-  runtime.log(Severity::info, "metadata_snapshot_loaded", "version {}, metadata version {}",
-              newest->version, metadata_.get_version());
-  co_return Status();
+  snapshot_version_ = snapshot.version;
+  position_.advance_to(snapshot.version);
+  loaded_timeline_ = found.timeline;
+  transport_.get_runtime().log(Severity::info, "metadata_snapshot_loaded",
+                               "version {}, metadata version {}", snapshot.version,
+                               metadata_.get_version());
 }
 
 }  // namespace cirrus

@@ -8,6 +8,8 @@
 
 namespace cirrus {
 
+class StreamCursor;
+
 // Keeps the committed metadata in memory, by following the metadata streams. Every node runs one,
 // so a new role has the shard map at once, whatever its size.
 class MetadataFollower {
@@ -34,9 +36,15 @@ class MetadataFollower {
   Version get_snapshot_version() const { return snapshot_version_; }
 
  private:
+  struct FoundSnapshot;
+
   Task<> follow_streams();
-  Task<Status> follow_deltas();
-  Task<Status> load_snapshot();
+  Task<Result<FoundSnapshot>> follow_deltas();
+  Task<Error> apply_deltas(StreamCursor& cursor);
+  Task<Result<FoundSnapshot>> find_snapshot(Version position);
+  Task<Result<FoundSnapshot>> find_snapshot_after_gap(StreamCursor& cursor);
+  Task<Result<FoundSnapshot>> read_snapshot(StreamCursor& cursor);
+  void adopt_snapshot(FoundSnapshot found);
   void discard_metadata(const Error& reason);
   void log_undecodable_entry(Version version, const Error& error);
   Status apply_entry(const StreamEntry& entry);

@@ -57,6 +57,16 @@ class StreamCursor::Implementation {
     }
   }
 
+  Task<Version> wait_for_unavailable_generation() {
+    while (true) {
+      co_await replica_failed_.wait();
+      const auto next = find_next_generation();
+      if (failover_.has_failed_round() && next != view_->state.generations.end()) {
+        co_return next->begin_version;
+      }
+    }
+  }
+
   const std::shared_ptr<const ClusterView>& get_view() const { return view_; }
 
  private:
@@ -206,6 +216,7 @@ class StreamCursor::Implementation {
     const Instant now = runtime_.get_time();
     retry_time_ = now + failover_.record_failure(subscription_->node, error.code, now);
     subscription_.reset();
+    replica_failed_.notify_all();
   }
 
   rpc::Transport& transport_;
@@ -218,6 +229,7 @@ class StreamCursor::Implementation {
   Version position_;
   Version known_committed_version_;
   ReplicaFailover failover_;
+  Condition replica_failed_;
   Instant retry_time_;
   std::optional<Subscription> subscription_;
 };
@@ -230,6 +242,10 @@ StreamCursor::StreamCursor(rpc::Transport& transport, ViewHolder& views, StreamI
 StreamCursor::~StreamCursor() = default;
 
 Task<Result<CursorBatch>> StreamCursor::read_next() { return implementation_->read_next(); }
+
+Task<Version> StreamCursor::wait_for_unavailable_generation() {
+  return implementation_->wait_for_unavailable_generation();
+}
 
 const std::shared_ptr<const ClusterView>& StreamCursor::get_view() const {
   return implementation_->get_view();

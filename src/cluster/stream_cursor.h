@@ -42,6 +42,10 @@ class StreamCursor {
   // committed. Cancelling the task loses no batch.
   Task<Result<CursorBatch>> read_next();
 
+  // Returns the last version of an ended generation once all its replicas have failed to serve a
+  // concurrent read_next(), which keeps asking them. They may be gone for good.
+  Task<Version> wait_for_unavailable_generation();
+
   // The view under which the last batch was read.
   const std::shared_ptr<const ClusterView>& get_view() const;
 

@@ -38,6 +38,9 @@ class ReplicaFailover {
   // with `fails_at_first_trim`.
   bool is_position_trimmed() const { return is_position_trimmed_; }
 
+  // True once every replica has failed to serve the position.
+  bool has_failed_round() const { return failed_round_count_ > 0; }
+
  private:
   static constexpr Duration kMinGracePeriod = 200ms;
   static constexpr Duration kAvoidanceTime = 10min;

@@ -129,5 +129,30 @@ TEST_F(MetadataFollowing, BootstrapsFromASnapshotAfterAGenerationRetires) {
   expect_current_metadata(follower, commit_tenant("second", true));
 }
 
+TEST_F(MetadataFollowing, SkipsEndedGenerationsWhoseLogsAreGone) {
+  start_first_generation();
+  commit_tenant("first", true);
+  publish_generation(recruit_generation({{1, 2, 3}}, last_version_, last_version_));
+  commit_tenant("second", true);
+  publish_generation(recruit_generation({{4, 5}}, last_version_, last_version_));
+  const Version version = commit_tenant("third", true);
+  for (const size_t index : {0, 1, 2, 3}) nodes_[index].process.crash();
+  expect_current_metadata(start_follower(), version);
+}
+
+// No proxy can write a snapshot before its own follower has the metadata.
+TEST_F(MetadataFollowing, KeepsAskingAnEndedGenerationWhileNoLaterSnapshotExists) {
+  start_first_generation();
+  commit_tenant("first", true);
+  publish_generation(recruit_generation({{3, 4, 5}}, last_version_, last_version_));
+  const Version version = commit_tenant("second");
+  for (const size_t index : {0, 1, 2}) nodes_[index].process.crash();
+  const MetadataFollower& follower = start_follower();
+  world_.run_for(10s);
+  EXPECT_EQ(follower.get_position(), 0);
+  nodes_[0].restart();
+  expect_current_metadata(follower, version);
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
