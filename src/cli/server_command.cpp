@@ -195,6 +195,9 @@ Status run_server(const ServerOptions& options) {
     file_writer.spawn(
         rewrite_cluster_file(runtime, options.connection.cluster_file_path, cluster_file));
   };
+  node->reload_cluster_file = [path = options.connection.cluster_file_path] {
+    return read_cluster_file(path);
+  };
   return runtime.run(run_node(runtime, *std::move(node)));
 }
 

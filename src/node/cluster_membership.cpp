@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "runtime/disk_space.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::node {
 namespace {
 
 constexpr Duration kReportInterval = 5s;
+constexpr Duration kSearchInterval = 1s;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ ClusterMembership::ClusterMembership(RoleContext context, const NodeOptions& opt
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(enforce_revocations());
   tasks_.spawn(record_views());
+  tasks_.spawn(search_for_coordinators());
 }
 
 Task<> ClusterMembership::wait_until_joined() {
@@ -97,6 +100,24 @@ void ClusterMembership::report_missing_controller() {
   last_report_time_ = now;
   context_.runtime.log(Severity::warning, "controller_missing", "{}",
                        tally.describe_missing_controller().message);
+}
+
+// Every coordinator that the node knows may have been replaced during a pause or a partition. The
+// new ones are then named only by a view that a peer has relayed, or by the cluster file.
+Task<> ClusterMembership::search_for_coordinators() {
+  while (true) {
+    co_await sleep_until_tick(context_.runtime, kSearchInterval);
+    if (elector_.get_tally().find_majority_nominee().has_value()) continue;
+    if (const std::shared_ptr<const ClusterView>& view = context_.views.get()) {
+      for (const NodeInfo& node : view->state.coordinators) elector_.add_contact(node.address);
+    }
+    if (!options_.reload_cluster_file) continue;
+    const Future<Result<ClusterFile>> read =
+        context_.runtime.get_disk().run(DiskLane::control, options_.reload_cluster_file);
+    const Result<ClusterFile>& stored = co_await read;
+    if (!stored.is_ok() || stored->cluster_id != cluster_file_.cluster_id) continue;
+    for (const Address& address : stored->coordinators) elector_.add_contact(address);
+  }
 }
 
 // Separate from record_views(), so that a slow disk does not delay a revocation.

@@ -26,6 +26,7 @@ class ClusterMembership {
   Status check_cluster() const;
   void update_cluster_file(const Membership& membership);
   void report_missing_controller();
+  Task<> search_for_coordinators();
   Task<> enforce_revocations();
   Task<> record_views();
   void apply_view(const ClusterView& view);

@@ -40,6 +40,8 @@ struct NodeShutdown {
 struct NodeOptions {
   ClusterFile cluster_file;
   ControllerDiscovery::ChangeCallback on_cluster_file_change;
+  // Blocking, and optional. Returns the current content of the cluster file.
+  std::function<Result<ClusterFile>()> reload_cluster_file;
   Address listen_address;
   // The address that peers use; it differs from listen_address when that is a wildcard.
   Address public_address;
