@@ -35,6 +35,9 @@ std::string format_summary(const ClusterStatus& status) {
         view.get_generation().id, view.state.generations.size() - 1,
         view.get_generation().log_groups.size(), view.transaction_roles.commit_proxies.size(),
         view.transaction_roles.resolvers.size(), view.read_version_proxies.size());
+    const size_t coordinator_count = view.state.coordinators.size();
+    text += fmt::format("Quorum      coordinators {}, of which {} may fail\n", coordinator_count,
+                        (coordinator_count - 1) / 2);
   }
   if (!status.controller) return text;
   uint64_t shard_count = 0;

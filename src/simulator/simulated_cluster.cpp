@@ -121,6 +121,9 @@ Task<> SimulatedCluster::run_node_process(Runtime& runtime, Process& process) {
   options.on_cluster_file_change = [&settings](const ClusterFile& cluster_file) {
     settings.cluster_file = cluster_file;
   };
+  options.reload_cluster_file = [&settings]() -> Result<ClusterFile> {
+    return settings.cluster_file;
+  };
   options.listen_address = process.get_address();
   options.public_address = settings.public_address;
   options.zone = settings.machine->zone;
@@ -211,10 +214,12 @@ Process& SimulatedCluster::find_role(RoleKind role) {
   return *processes.front();
 }
 
-Status SimulatedCluster::wait_until_fully_replicated(Duration timeout) {
+Status SimulatedCluster::wait_until_fully_replicated(Duration timeout,
+                                                     bool allows_irreplaceable_coordinator) {
   const Duration deadline = world_.get_time() + timeout;
   while (true) {
-    const ClusterSnapshot snapshot = inspect_with_metadata();
+    ClusterSnapshot snapshot = inspect_with_metadata();
+    if (allows_irreplaceable_coordinator) snapshot.remove_irreplaceable_coordinator();
     Status status = snapshot.check_full_replication();
     if (status.is_ok()) status = snapshot.check_coordinator_count(options_.coordinator_count);
     if (status.is_ok() || world_.get_time() >= deadline) return status;

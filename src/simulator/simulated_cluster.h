@@ -95,8 +95,10 @@ class SimulatedCluster {
   Process& get_process(const Address& address) { return *world_.find_process(address.host); }
 
   // Fails with the last error of ClusterSnapshot::check_full_replication(), or if the cluster has
-  // fewer coordinators than at its creation although its zones permit them.
-  Status wait_until_fully_replicated(Duration timeout = kDefaultTimeout);
+  // fewer coordinators than at its creation although its zones permit them. For the flag, see
+  // ClusterSnapshot::remove_irreplaceable_coordinator().
+  Status wait_until_fully_replicated(Duration timeout = kDefaultTimeout,
+                                     bool allows_irreplaceable_coordinator = false);
 
  private:
   // What outlives a node's process, apart from its disk.

@@ -60,7 +60,8 @@ bool can_take_over(const std::vector<NodeInfo>& members, const NodeRegistry& reg
 }
 
 // Fills the vacancies in `members` from `unsound_members`. A member that may yet return is better
-// than none. Next come drained members, which can vote.
+// than none. Next come drained members, which can vote. An even set needs as many votes as the next
+// larger one, so the removal that leads to it would only discard the vote of a member that returns.
 void keep_unsound_members(const ClusterState& state, const NodeRegistry& registry,
                           const ControllerOptions& options, std::vector<NodeInfo> unsound_members,
                           std::vector<NodeInfo>& members) {
@@ -82,8 +83,10 @@ void keep_unsound_members(const ClusterState& state, const NodeRegistry& registr
              (other.zone == member.zone &&
               std::ranges::count(state.coordinators, other.id, &NodeInfo::id) == 0);
     });
-    if (!is_superseded && members.size() < (may_return(member) ? current_count : min_count))
-      members.push_back(member);
+    const bool makes_count_odd = members.size() % 2 == 0 && !configuration.is_drained(member.id) &&
+                                 !has_successor(member, registry);
+    const size_t max_count = may_return(member) || makes_count_odd ? current_count : min_count;
+    if (!is_superseded && members.size() < max_count) members.push_back(member);
   }
 }
 

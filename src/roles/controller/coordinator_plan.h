@@ -10,6 +10,7 @@ namespace cirrus::controller {
 // further zones up to 2 * replica_count - 1. A member that is drained or has been unhealthy for
 // coordinator_replacement_timeout gives way to such a node. Without one it is removed only if it is
 // drained, or still failing after coordinator_removal_timeout, and replica_count members are left.
+// A failing member stays if its removal would leave an even number.
 std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeRegistry& registry,
                                         const ControllerOptions& options);
 

@@ -24,6 +24,10 @@ struct ClusterSnapshot {
   // old generation is pending. Otherwise names the first shortfall.
   Status check_full_replication() const;
 
+  // Removes from `view` the one absent coordinator that keeps their number odd, if no running node
+  // is in a zone from which it could be replaced.
+  void remove_irreplaceable_coordinator();
+
   // Succeeds if there are `expected_count` coordinators, or if the reporting nodes span fewer
   // zones than that. Requires: a view.
   Status check_coordinator_count(size_t expected_count) const;

@@ -201,11 +201,11 @@ class RandomRun {
     if (injector_.try_run_script(*plan_.script, violations_)) wait_for_recovery();
   }
 
-  void wait_for_repair(std::string_view occasion) {
+  void wait_for_repair(std::string_view occasion, bool has_lost_machines = false) {
     if (has_failed()) return;
     Status status;
     const bool is_repaired = wait_with_operator([&](Duration timeout) {
-      status = cluster_.wait_until_fully_replicated(timeout);
+      status = cluster_.wait_until_fully_replicated(timeout, has_lost_machines);
       return status.is_ok();
     });
     if (is_repaired) return world_.log("fully_replicated", {});
@@ -240,7 +240,7 @@ class RandomRun {
       violations_.add("liveness: a tolerated failure blocked commits for more than {} s: {}",
                       to_seconds(kRecoveryLimit), describe_shortfall());
     }
-    if (can_compare_replicas_) wait_for_repair("a permanent failure");
+    if (can_compare_replicas_) wait_for_repair("a permanent failure", true);
   }
 
   void finish_workloads() {

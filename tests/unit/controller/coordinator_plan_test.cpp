@@ -69,16 +69,29 @@ TEST_F(CoordinatorPlanTest, NeverShrinksBelowTheReplicaCount) {
 }
 
 TEST_F(CoordinatorPlanTest, WithoutAReplacementRemovesOnlyAMemberThatStillFails) {
-  add_coordinators(5);
+  add_coordinators(6);
   disconnect_node(1);
   reports[2].disk_stall = 1s;
   run_for(2 * options.coordinator_replacement_timeout);
-  EXPECT_EQ(plan_members().size(), 5);
+  EXPECT_EQ(plan_members().size(), 6);
   run_for(options.coordinator_removal_timeout);
   reports[2].disk_stall = {};
   run_for(200ms);
   ASSERT_TRUE(registry.is_suspect(get_record(2)));
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, 4, 5, 6}));
+}
+
+TEST_F(CoordinatorPlanTest, OnlyADrainLeavesAnEvenNumber) {
+  add_coordinators(5);
+  disconnect_node(1);
+  run_for(2 * options.coordinator_removal_timeout);
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3, 4, 5}));
+  state.configuration.drained_nodes = {1};
   EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, 4, 5}));
+  state.configuration.drained_nodes = {};
+  disconnect_node(2);
+  run_for(2 * options.coordinator_removal_timeout);
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{3, 4, 5}));
 }
 
 TEST_F(CoordinatorPlanTest, WaitsWhileTheNewSetCouldNotTakeOver) {

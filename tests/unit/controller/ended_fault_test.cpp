@@ -1,0 +1,138 @@
+// The cluster must serve again, without an operator, once a fault has ended.
+
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class EndedFault : public ClusterFixture {
+ protected:
+  static constexpr size_t kStatelessIndex = 0;
+  static constexpr size_t kLogIndex = 1;
+  static constexpr size_t kStorageIndex = 2;
+
+  void SetUp() override {
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+         .coordinator_count = 3});
+  }
+
+  void TearDown() override { cluster.reset(); }
+
+  // The node at `node_index` of each of the three initial machines.
+  ProcessList list_nodes(size_t node_index) const {
+    ProcessList nodes;
+    for (size_t index = 0; index < 3; ++index) {
+      nodes.push_back(cluster->get_machines()[index].nodes[node_index]);
+    }
+    return nodes;
+  }
+
+  void check_service() {
+    ASSERT_TRUE(cluster->set_value("after", "fault").is_ok());
+    check_acknowledged_commits();
+  }
+};
+
+TEST_F(EndedFault, NodesLoadMetadataAfterAllLogsOfARetainedGenerationAreReplaced) {
+  Process& absent_member = *list_nodes(kStorageIndex).back();
+  absent_member.crash();
+  for (Process* log : list_nodes(kLogIndex)) {
+    cluster->add_machine({kLogOnly});
+    log->lose_power();
+    run_transactions(12s);
+  }
+  for (Process* node : list_nodes(kStatelessIndex)) {
+    node->restart();
+    get_world().run_for(3s);
+  }
+  absent_member.restart();
+  ASSERT_NO_FATAL_FAILURE(check_service());
+  const Status status = cluster->wait_until_fully_replicated(5min);
+  EXPECT_TRUE(status.is_ok()) << status.get_error().message;
+}
+
+// A log node is paused, and loses its connections, while all coordinators are replaced.
+class MissedCoordinatorChange : public EndedFault {
+ protected:
+  Process& add_outdated_node() {
+    for (size_t index = 0; index < 5; ++index) cluster->add_machine({kStatelessOnly});
+    run_transactions(5s);
+    Process& spare_log = *cluster->add_machine({kLogOnly}).nodes.front();
+    run_transactions(5s);
+    const ProcessList old_coordinators = cluster->find_roles(RoleKind::coordinator);
+    spare_log.pause();
+    for (size_t index = 0; index < 5; ++index) cluster->add_machine({kStatelessOnly});
+    ConfigureRequest request;
+    for (Process* node : old_coordinators) {
+      request.nodes_to_drain.push_back(get_node_id(*node));
+      node->restart();
+      run_transactions(2s);
+    }
+    EXPECT_TRUE(configure(request).is_ok());
+    run_transactions(20s);
+    for (Process* node : old_coordinators) {
+      EXPECT_FALSE(has_role(*node, RoleKind::coordinator));
+      node->crash();
+    }
+    return spare_log;
+  }
+};
+
+TEST_F(MissedCoordinatorChange, NodeRegistersThroughARelayedView) {
+  add_outdated_node().resume();
+  run_transactions(5s);
+  list_nodes(kLogIndex).front()->crash();
+  check_service();
+}
+
+TEST_F(MissedCoordinatorChange, NodeWithoutPeersRegistersThroughItsClusterFile) {
+  Process& spare_log = add_outdated_node();
+  Process* new_log = nullptr;
+  for (Process* old_log : list_nodes(kLogIndex)) {
+    new_log = cluster->add_machine({kLogOnly}).nodes.front();
+    old_log->crash();
+    run_transactions(12s);
+  }
+  cluster->update_cluster_file(spare_log);
+  spare_log.resume();
+  run_transactions(5s);
+  new_log->crash();
+  check_service();
+}
+
+using FiveMachines = ClusterFixture;
+
+TEST_F(FiveMachines, SurviveTwoFailuresAfterALongPauseOfAThird) {
+  start_cluster({.machines = std::vector<MachineLayout>(5, {kAnyRole})});
+  const ProcessList nodes = cluster->get_nodes();
+  nodes[4]->pause();
+  run_transactions(45s);
+  nodes[0]->crash();
+  nodes[1]->crash();
+  nodes[4]->resume();
+  ASSERT_TRUE(cluster->set_value("after", "fault").is_ok());
+}
+
+TEST_F(FiveMachines, AreNotFullyReplicatedUntilALostCoordinatorIsReplacedOrDrained) {
+  start_cluster({.machines = std::vector<MachineLayout>(5, {kAnyRole})});
+  const ProcessList nodes = cluster->get_nodes();
+  const auto is_fully_replicated = [&] { return fetch_status().is_fully_replicated; };
+  for (const bool should_drain : {false, true}) {
+    Process& node = *nodes[should_drain ? 0 : 1];
+    const NodeId id = get_node_id(node);
+    node.crash();
+    run_transactions(90s);
+    EXPECT_FALSE(is_fully_replicated());
+    EXPECT_TRUE(has_problem("Of 5 coordinators"));
+    if (should_drain) {
+      ASSERT_TRUE(configure({.nodes_to_drain = {id}}).is_ok());
+    } else {
+      cluster->add_machine({kAnyRole});
+    }
+    EXPECT_TRUE(run_transactions_until(is_fully_replicated, 60s));
+  }
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
