@@ -28,7 +28,10 @@ struct ReadVersionRequest {
   // The outcomes of the client's first reads since its previous request, for the metrics.
   uint32_t hit_count = 0;
   uint32_t miss_count = 0;
-  CIRRUS_FIELDS((1, transaction_count), (2, first_reads), (3, hit_count), (4, miss_count));
+  // Set by the distributor, which must confirm its generation while a salvage is pending.
+  bool ignores_salvage = false;
+  CIRRUS_FIELDS((1, transaction_count), (2, first_reads), (3, hit_count), (4, miss_count),
+                (9, ignores_salvage));
 };
 
 struct ShardLocation {

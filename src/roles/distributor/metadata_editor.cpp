@@ -58,7 +58,8 @@ Task<Result<Version>> MetadataEditor::try_to_synchronize() {
   // The read version proves that the generation, and so its sequencer, was still current.
   const RoleInstance& proxy =
       context_.runtime.get_random().draw_element(view->read_version_proxies);
-  auto read_version_call = context_.transport.call(proxy.get_endpoint(), ReadVersionRequest{});
+  auto read_version_call =
+      context_.transport.call(proxy.get_endpoint(), ReadVersionRequest{.ignores_salvage = true});
   auto sequencer_call = context_.transport.call(sequencer_, CommittedVersionRequest{});
   const auto read_version = co_await read_version_call.get_result(kRequestTimeout);
   CIRRUS_CO_RETURN_IF_ERROR(read_version);

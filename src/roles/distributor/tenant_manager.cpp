@@ -35,9 +35,12 @@ void TenantManager::add_handlers(rpc::Service& service) {
   service.add_handler(this, &TenantManager::handle_cancel);
 }
 
-// Also waits for the first teams, because the default tenant is created with them.
+// Also waits for the first teams, because the default tenant is created with them, and for a
+// salvage, which may change the tenants and their rows.
 Task<Version> TenantManager::synchronize() {
-  while (context_.metadata.get_metadata().get_teams().empty()) {
+  const Metadata& metadata = context_.metadata.get_metadata();
+  while (metadata.get_teams().empty() ||
+         metadata.is_salvage_pending(context_.views.get()->state.history)) {
     co_await context_.metadata.wait_for_change();
   }
   co_return co_await editor_.synchronize();

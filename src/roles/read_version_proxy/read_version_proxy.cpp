@@ -60,6 +60,14 @@ class ReadVersionProxy final : public Role {
  private:
   const Metadata& get_metadata() const { return context_.metadata.get_metadata(); }
 
+  // Until the salvage, the copies that serve reads may be older than those that it will choose.
+  Status check_salvage() const {
+    if (!get_metadata().is_salvage_pending(context_.views.get()->state.history)) return {};
+    return make_error(
+        ErrorCode::unavailable,
+        "the salvage after a forced recovery is pending; `cirruskv recover` shows what it needs");
+  }
+
   // Storage nodes enforce read quotas, so a tenant with one must not read from its cache. The
   // resolvers confirm nothing about an empty range.
   void exclude_unmetered_reads(FirstReadList& reads) const {
@@ -74,7 +82,8 @@ class ReadVersionProxy final : public Role {
   }
 
   void handle_read_version(ReadVersionRequest request, rpc::Responder<ReadVersionReply> responder) {
-    const Status status = check_first_reads(request.first_reads, responder.get_principal());
+    Status status = check_first_reads(request.first_reads, responder.get_principal());
+    if (status.is_ok() && !request.ignores_salvage) status = check_salvage();
     if (!status.is_ok()) return responder.fail(status.get_error());
     exclude_unmetered_reads(request.first_reads);
     transaction_count_ += request.transaction_count;
@@ -135,7 +144,9 @@ class ReadVersionProxy final : public Role {
     const Result<CommittedVersionReply>& reply = co_await batch;
     CIRRUS_CO_RETURN_IF_ERROR(reply);
     const Status status = co_await wait_for_metadata(reply->last_delta_version);
-    if (!status.is_ok() || !get_metadata().get_teams().empty()) co_return status;
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    CIRRUS_CO_RETURN_IF_ERROR(check_salvage());
+    if (!get_metadata().get_teams().empty()) co_return Status();
     // The default tenant is created with the first teams.
     co_return make_error(ErrorCode::unavailable, "the cluster has no storage team yet");
   }
