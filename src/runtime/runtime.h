@@ -33,6 +33,8 @@ class Runtime {
 
   Scheduler& get_scheduler() { return scheduler_; }
   Instant get_time() const { return scheduler_.get_time(); }
+  // Like get_time(), but it also advances while the event loop is not running.
+  virtual Instant get_current_time() const { return get_time(); }
   Random& get_random() { return random_; }
 
   virtual Network& get_network() = 0;

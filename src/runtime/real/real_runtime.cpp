@@ -92,6 +92,7 @@ void RealRuntime::run(Task<> task) {
   Scheduler& scheduler = get_scheduler();
   TaskGroup main_task(scheduler);
   main_task.spawn(std::move(task));
+  is_running_ = true;
   while (main_task.size() > 0) {
     const Instant deadline = scheduler.get_next_deadline().value_or(Instant::max());
     if (!poller_->has_backlog()) {
@@ -103,8 +104,13 @@ void RealRuntime::run(Task<> task) {
     if (may_have_mail) poller_->get_mailbox()->run_posted_functions();
     scheduler.run_turn(scheduler.get_time());
   }
+  is_running_ = false;
   // The process may exit next, and the exit handlers of libraries must not overlap a job.
   workers_->wait_until_idle();
+}
+
+Instant RealRuntime::get_current_time() const {
+  return is_running_ ? get_time() : std::chrono::steady_clock::now();
 }
 
 Task<> RealRuntime::run_in_worker(std::function<void()> job) {

@@ -42,6 +42,7 @@ class RealRuntime final : public Runtime {
   // Call before any thread starts, so that every thread inherits the signal mask.
   static void block_termination_signals();
 
+  Instant get_current_time() const override;
   Network& get_network() override { return *network_; }
   Disk& get_disk() override;
   Task<> run_in_worker(std::function<void()> job) override;
@@ -56,6 +57,7 @@ class RealRuntime final : public Runtime {
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<WorkerPool> workers_;
+  bool is_running_ = false;
 };
 
 }  // namespace cirrus
