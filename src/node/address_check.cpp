@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kAnswerTimeout = 2s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Duration kRecheckInterval = 2s;
 constexpr Duration kReportInterval = 10s;
 
 }  // namespace
@@ -41,11 +42,27 @@ Task<Status> AddressCheck::check_original_is_absent(Address previous_address) {
                        previous_address.to_string());
 }
 
+Task<Error> AddressCheck::wait_for_address_loss(std::function<bool()> is_registered) {
+  while (true) {
+    co_await sleep_for(kRecheckInterval);
+    if (is_registered()) continue;
+    const Result<IdentifyReply> owner = co_await ask_coordinators();
+    if (!owner.is_ok() || owner->boot_id == context_.boot_id) continue;
+    co_return make_error(ErrorCode::duplicate_node,
+                         "{} now leads to another process, which is node {:x}; to keep node {:x}, "
+                         "give it an address of this machine with `cirruskv move-node`",
+                         context_.node.address.to_string(), owner->node, context_.node.id);
+  }
+}
+
 Task<Status> AddressCheck::confirm_public_address() {
   while (!elector_.get_tally().get_membership().has_value()) co_await elector_.wait_for_change();
   Instant report_time = context_.runtime.get_time() + kReportInterval;
   for (uint32_t failure_count = 0;; ++failure_count) {
-    const Status status = co_await ask_coordinators();
+    const Result<IdentifyReply> owner = co_await ask_coordinators();
+    const Status status = owner.is_ok()
+                              ? check_address_owner(*owner, context_.node, context_.boot_id)
+                              : owner.to_status();
     if (status.is_ok() || status.has_error(ErrorCode::duplicate_node)) co_return status;
     if (context_.runtime.get_time() >= report_time) {
       report_time = context_.runtime.get_time() + kReportInterval;
@@ -57,8 +74,8 @@ Task<Status> AddressCheck::confirm_public_address() {
   }
 }
 
-// A sole coordinator has nobody to ask, and succeeds.
-Task<Status> AddressCheck::ask_coordinators() {
+// A sole coordinator has nobody to ask, and answers itself.
+Task<Result<IdentifyReply>> AddressCheck::ask_coordinators() {
   const Address& address = context_.node.address;
   CallSet<Address, IdentifyReply> calls(context_.runtime, kAnswerTimeout);
   for (const Address& contact : elector_.get_tally().get_contacts()) {
@@ -66,15 +83,15 @@ Task<Status> AddressCheck::ask_coordinators() {
     calls.add(contact,
               context_.transport.call({contact, kNodeService}, IdentifyPeerRequest{address}));
   }
-  Status status;
+  Result<IdentifyReply> result = handle_identify({});
   while (const auto completion = co_await calls.read_next()) {
     const auto& [contact, owner] = *completion;
-    if (owner.is_ok()) co_return check_address_owner(*owner, context_.node, context_.boot_id);
-    status = owner.to_status();
+    if (owner.is_ok()) co_return owner;
+    result = owner;
     // The coordinator's connection may have dated from before this node's restart.
     if (owner.has_error(ErrorCode::connection_failed)) break;
   }
-  co_return status;
+  co_return result;
 }
 
 }  // namespace cirrus::node

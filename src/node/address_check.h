@@ -22,10 +22,16 @@ class AddressCheck {
   // duplicate_node if that address leads to another process of this node.
   Task<Status> confirm_public_address();
 
+  // Returns duplicate_node once a coordinator reaches another process at this node's public
+  // address, as after its host name has passed to a replacement. The controller gives an address
+  // only one session, so this asks only while `is_registered` returns false.
+  Task<Error> wait_for_address_loss(std::function<bool()> is_registered);
+
  private:
   Result<IdentifyReply> handle_identify(const IdentifyRequest& request);
   Task<Result<IdentifyReply>> handle_identify_peer(IdentifyPeerRequest request);
-  Task<Status> ask_coordinators();
+  // Returns the process that a coordinator reaches at the public address.
+  Task<Result<IdentifyReply>> ask_coordinators();
 
   RoleContext context_;
   Elector& elector_;

@@ -128,8 +128,12 @@ class Node {
     controller_host_.emplace(context_, options_, elector_, links_);
     relay_.emplace(context_, options_.roles.session, links_, [this] { return make_report(); });
     session_.emplace(context_, options_.roles.session, elector_, [this] { return make_report(); });
-    const Future<Error> refusal = session_->wait_for_refusal();
-    co_return co_await refusal;
+    Task<Error> address_loss =
+        address_check_.wait_for_address_loss([this] { return session_->is_registered(); });
+    std::optional<Error> error;
+    co_await race(store_result(make_task<Error>(session_->wait_for_refusal()), error),
+                  store_result(std::move(address_loss), error));
+    co_return *error;
   }
 
   Result<rpc::Empty> handle_recruit_role(const RecruitRoleRequest& request) {

@@ -58,11 +58,21 @@ Status NodeRegistry::check_address(const NodeReport& report) const {
                     report.node.address.to_string());
 }
 
+bool NodeRegistry::is_address_shared(const NodeInfo& node) const {
+  return std::ranges::any_of(records_, [&](const auto& entry) {
+    return entry.first != node.id && entry.second.report.node.address == node.address;
+  });
+}
+
 SessionId NodeRegistry::open_session(NodeReport report) {
   CIRRUS_ASSERT(check_address(report).is_ok(), "node {:x} has left {}", report.node.id,
                 report.node.address.to_string());
   if (report.move_count > 0 && report.move_count > moves_[report.node.id].count) {
     moves_[report.node.id] = {report.node.id, report.node.address, report.move_count};
+  }
+  for (auto& [id, other] : records_) {
+    if (other.report.node.address != report.node.address) continue;
+    if (std::exchange(other.session, 0) != 0) session_replaced_.notify_all();
   }
   NodeRecord& record = records_[report.node.id];
   if (std::exchange(record.session, ++last_session_) != 0) session_replaced_.notify_all();

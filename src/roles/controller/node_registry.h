@@ -69,7 +69,11 @@ class NodeRegistry {
   // unavailable before the first learn_moves().
   Status check_address(const NodeReport& report) const;
 
-  // A node's new session replaces its previous one. Requires: check_address() succeeds.
+  // Whether another node has reported the address of `node`.
+  bool is_address_shared(const NodeInfo& node) const;
+
+  // A new session replaces every other one of its node and of its address.
+  // Requires: check_address() succeeds.
   SessionId open_session(NodeReport report);
   void close_session(NodeId node, SessionId session);
   Suspension wait_for_replaced_session() { return session_replaced_.wait(); }

@@ -33,10 +33,11 @@ Task<> NodeSessions::handle_register_node(RegisterNodeRequest request,
   context_.nodes_changed.notify_all();
 }
 
-// Of two processes with one id and one address, the node is the one that answers there.
+// Of two processes with one address, the node is the one that answers there.
 Task<Status> NodeSessions::check_new_process(const NodeReport& report) {
   const NodeRecord* record = context_.registry.find_node(report.node.id);
-  if (record == nullptr || record->report.boot_id == report.boot_id) co_return Status();
+  const bool has_other_boot_id = record != nullptr && record->report.boot_id != report.boot_id;
+  if (!has_other_boot_id && !context_.registry.is_address_shared(report.node)) co_return Status();
   const Result<IdentifyReply> owner =
       co_await context_.transport.call({report.node.address, kNodeService}, IdentifyRequest{});
   CIRRUS_CO_RETURN_IF_ERROR(owner);

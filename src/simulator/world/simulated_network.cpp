@@ -136,10 +136,16 @@ void SimulatedNetwork::delay_name_lookups(const Process& process, Duration delay
   lookup_delays_[process.get_index()] = delay;
 }
 
+void SimulatedNetwork::reassign_host_name(const Process& previous_owner, const Process& owner) {
+  reassigned_host_names_[previous_owner.get_name()] = owner.get_name();
+}
+
 Task<HostResolver::Resolution> SimulatedNetwork::look_up_name(const Process& client,
                                                               Address address) {
   const auto delay = lookup_delays_.find(client.get_index());
   if (delay != lookup_delays_.end()) co_await sleep_for(delay->second);
+  const auto owner = reassigned_host_names_.find(address.host);
+  if (owner != reassigned_host_names_.end()) address.host = owner->second;
   co_return std::vector{std::move(address)};
 }
 

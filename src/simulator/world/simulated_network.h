@@ -38,6 +38,9 @@ class SimulatedNetwork {
   // Limits each connection of `process` in both directions, until heal().
   void limit_bandwidth(const Process& process, int64_t bytes_per_second);
 
+  // Makes the host name of `previous_owner` resolve to `owner`, for good.
+  void reassign_host_name(const Process& previous_owner, const Process& owner);
+
   // Makes each name lookup of `process` take `delay`, until heal().
   void delay_name_lookups(const Process& process, Duration delay);
 
@@ -84,6 +87,7 @@ class SimulatedNetwork {
   std::list<Link> closed_links_;  // Connections refer to them until their processes stop.
   size_t link_count_after_sweep_ = 0;
   std::map<Address, SimulatedListener*> listeners_;
+  HashMap<std::string, std::string> reassigned_host_names_;
   HashSet<uint64_t> blocked_routes_;
   HashMap<uint64_t, Duration> route_delays_;
   HashMap<size_t, Duration> lookup_delays_;    // By process index.

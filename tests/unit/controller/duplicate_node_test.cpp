@@ -61,5 +61,25 @@ TEST_F(DuplicateNode, ProcessThatHasLostItsAddressGetsNoSession) {
   EXPECT_EQ(recovery_count, 0);
 }
 
+TEST_F(DuplicateNode, ProcessWhoseHostNameHasPassedToANewNodeExits) {
+  start_cluster();
+  Process& original = find_worker(RoleKind::storage);
+  const NodeId original_id = get_node_id(original);
+  original.pause();
+  Process& replacement = cluster->copy_node(original, CopyKind::original_address);
+  replacement.wipe_disk();
+  get_world().get_network().reassign_host_name(original, replacement);
+  get_world().get_network().reset_connections(original);
+  replacement.restart();
+  run_transactions(10s);
+  original.resume();
+  run_transactions(500ms);
+  const ClusterStatus status = fetch_status();
+  const auto* record = status.find_node(original_id);
+  EXPECT_TRUE(record == nullptr || !record->is_alive);
+  EXPECT_TRUE(wait_for_refusal(original));
+  EXPECT_TRUE(replacement.is_running());
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
