@@ -238,6 +238,13 @@ class HealthAssessment {
       add_problem("A log is low on space, so growth is refused; add log nodes or free space");
     }
     for (const ObservedNode& node : status_.nodes) {
+      if (node.is_alive && std::ranges::any_of(node.report.roles, &RoleHealth::is_awaiting_space)) {
+        status_.is_available = false;
+        add_problem(
+            "Commits wait because the log disk of node {} is full; start the storage nodes that "
+            "are down, add log nodes or free space",
+            node.report.node.address.to_string());
+      }
       if (node.is_suspect)
         add_problem("Node {} has a slow disk or cannot follow the logs",
                     node.report.node.address.to_string());

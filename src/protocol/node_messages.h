@@ -36,9 +36,11 @@ struct RoleHealth {
   // enough.
   uint64_t reclaimable_bytes = 0;
   bool is_space_low = false;
-  uint64_t packet_count = 0;  // From clients, since the role started.
+  uint64_t packet_count = 0;       // From clients, since the role started.
+  bool is_awaiting_space = false;  // An open log cannot write until its disk has free space.
   CIRRUS_FIELDS((1, kind), (2, service), (3, failure), (4, suspected_nodes), (5, has_restarted),
-                (6, reclaimable_bytes), (7, is_space_low), (12, packet_count));
+                (6, reclaimable_bytes), (7, is_space_low), (12, packet_count),
+                (13, is_awaiting_space));
 };
 
 struct StorageProgress {

@@ -64,7 +64,9 @@ using SessionEvent = std::variant<CommitNotice, BatchGrant, EmptyGrant, DeltaGra
 struct SessionUpdate {
   Version committed_version = 0;
   SessionEvent event;
-  CIRRUS_FIELDS((1, committed_version), (5, event));
+  // Sent periodically while a log awaits disk space and no version can be granted.
+  bool is_granting_suspended = false;
+  CIRRUS_FIELDS((1, committed_version), (5, event), (6, is_granting_suspended));
 };
 
 // The session delivers the grants in version order. The sequencer grants no version before every

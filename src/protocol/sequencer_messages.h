@@ -14,7 +14,9 @@ struct DurableVersionMessage {
   Version durable_version = 0;
   bool is_writing = false;  // Whether later versions wait for the disk.
   bool has_space_shortage = false;
-  CIRRUS_FIELDS((1, log), (2, durable_version), (3, is_writing), (4, has_space_shortage));
+  bool is_awaiting_space = false;  // The log cannot write until its disk has free space.
+  CIRRUS_FIELDS((1, log), (2, durable_version), (3, is_writing), (4, has_space_shortage),
+                (5, is_awaiting_space));
 };
 
 struct ProposeDeltaReply {

@@ -9,6 +9,7 @@
 
 #include "runtime/runtime.h"
 #include "runtime/task.h"
+#include "runtime/wait.h"
 
 namespace cirrus {
 
@@ -23,28 +24,47 @@ inline constexpr const char* kBallastFileName = "ballast";
 // Blocking. Extends the ballast file to its full size, unless that would use the reserve.
 Status restore_ballast(FileSystem& file_system, const DiskSpace& space);
 
-// Blocking. Shrinks the ballast file until a small write fits. Returns the freed byte count.
-Result<uint64_t> release_ballast(FileSystem& file_system);
+// Commits leave the last quarter of the ballast to the writes of recoveries. Only a running
+// generation trims the logs, so a recovery that waits for space could wait without end.
+enum class BallastShare : uint8_t { whole, for_commits };
+
+// Blocking. Shrinks the ballast file by one step, within `share`. Returns the freed byte count.
+Result<uint64_t> release_ballast(FileSystem& file_system, BallastShare share);
 
 // Separates the attempts of one write that fails with disk_full.
 class SpaceWaiter {
  public:
-  explicit SpaceWaiter(Runtime& runtime) : runtime_(runtime) {}
+  explicit SpaceWaiter(Runtime& runtime, BallastShare share = BallastShare::whole)
+      : runtime_(runtime), share_(share) {}
 
   // Returns at once if the ballast file has freed space, and otherwise after a growing delay.
   Task<> wait_for_space(Error error);
 
+  // Whether the ballast has failed to make room for the write.
+  bool is_blocked() const { return wait_count_ > 0; }
+
+  // Makes the write fail with disk_full if it is blocked, now or later.
+  void cancel_waiting();
+  bool should_retry() const { return !is_cancelled_ || !is_blocked(); }
+
  private:
   Runtime& runtime_;
+  BallastShare share_;
   uint32_t wait_count_ = 0;
+  bool is_cancelled_ = false;
+  Condition cancelled_;
 };
 
 // Disk::run(), repeated while `function` fails with disk_full. So the function must write all of
-// its data again in each call. A failed sync is never disk_full.
+// its data again in each call. A failed sync is never disk_full. A caller passes `waiter`, which
+// must outlive the task, to observe or cancel the wait.
 template <typename Function, typename Value = std::invoke_result_t<Function&>>
-Task<Value> run_when_space_permits(Runtime& runtime, DiskLane lane, Function function) {
+Task<Value> run_when_space_permits(Runtime& runtime, DiskLane lane, Function function,
+                                   SpaceWaiter* waiter = nullptr) {
+  SpaceWaiter default_waiter(runtime);
+  if (waiter == nullptr) waiter = &default_waiter;
   const auto work = std::make_shared<std::optional<Function>>(std::move(function));
-  for (SpaceWaiter waiter(runtime);;) {
+  while (true) {
     const Future<Value> attempt = runtime.get_disk().run(lane, [work] {
       Value value = (**work)();
       if (!value.has_error(ErrorCode::disk_full)) work->reset();
@@ -52,7 +72,8 @@ Task<Value> run_when_space_permits(Runtime& runtime, DiskLane lane, Function fun
     });
     Value& value = co_await attempt;
     if (!value.has_error(ErrorCode::disk_full)) co_return std::move(value);
-    co_await waiter.wait_for_space(value.get_error());
+    co_await waiter->wait_for_space(value.get_error());
+    if (!waiter->should_retry()) co_return std::move(value);
   }
 }
 

@@ -110,6 +110,7 @@ class CommitProxy final : public Role {
     while (true) {
       const Result<SessionUpdate> update = co_await session.read_next();
       if (!update.is_ok()) co_return report_sequencer_failure(update.get_error());
+      if (update->is_granting_suspended) last_suspension_time_ = get_time();
       state_.apply_update(*update, *context_.views.get(), get_time());
       send_output();
       changed_.notify_all();
@@ -118,8 +119,11 @@ class CommitProxy final : public Role {
 
   // A one-way partition loses a submission while the session still delivers empty batches.
   Task<> monitor_grants() {
-    while (state_.get_grant_wait(get_time()) < options_.grant_timeout) {
-      co_await sleep_for(options_.grant_timeout - state_.get_grant_wait(get_time()));
+    const auto get_wait = [this] {
+      return std::min(state_.get_grant_wait(get_time()), get_time() - last_suspension_time_);
+    };
+    while (get_wait() < options_.grant_timeout) {
+      co_await sleep_for(options_.grant_timeout - get_wait());
     }
     report_sequencer_failure({ErrorCode::timed_out, "no grant has arrived"});
   }
@@ -211,6 +215,7 @@ class CommitProxy final : public Role {
   GenerationLayout layout_;
   uint32_t proxy_index_;
   HealthReporter health_;
+  Instant last_suspension_time_;  // See SessionUpdate::is_granting_suspended.
   Condition changed_;
   CommitQueue queue_;
   RequestReducer reducer_;

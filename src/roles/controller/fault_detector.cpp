@@ -28,8 +28,16 @@ void FaultDetector::discount_disk_wait() {
   const auto is_hung = [&](const RoleInstance& log) {
     return registry_.has_hung_disk(log.node.id);
   };
+  const auto is_awaiting_space = [&](const RoleInstance& log) {
+    const NodeRecord* record = registry_.find_node(log.node.id);
+    const RoleHealth* health = record == nullptr ? nullptr : record->find_role(log.service);
+    return health != nullptr && health->is_awaiting_space;
+  };
   for (const LogGroup& group : log_groups_) {
-    if (std::ranges::all_of(group.replicas, is_hung)) last_progress_time_ = registry_.get_clock();
+    if (std::ranges::all_of(group.replicas, is_hung) ||
+        std::ranges::any_of(group.replicas, is_awaiting_space)) {
+      last_progress_time_ = registry_.get_clock();
+    }
   }
 }
 

@@ -35,7 +35,9 @@ class FaultDetector {
   Duration get_stall_timeout() const { return commit_stall_timeout_; }
 
   // Restarts the commit stall timeout if the disks of all replicas of a log group hang. A recovery
-  // would have to wait for the same writes.
+  // would have to wait for the same writes. It also does so while a log awaits disk space, which
+  // only this generation's trims free; the placement review moves that log if another node has
+  // room.
   void discount_disk_wait();
 
   std::optional<Fault> find_fault() const;

@@ -89,7 +89,7 @@ Result<ConfirmOpenReply> LogServer::handle_confirm_open(const ConfirmOpenRequest
 
 Task<Result<FenceReply>> LogServer::handle_fence(FenceRequest request) {
   fence();
-  co_await store_->wait_until_durable(store_->get_last_version());
+  co_await store_->wait_for_last_write();
   const bool is_damaged = store_->get_damage().has_value();
   if (is_damaged && !request.accepts_damaged_log) co_return *store_->get_damage();
   co_return FenceReply{.durable_version = store_->get_durable_version(),
@@ -122,8 +122,9 @@ Error LogServer::make_fenced_error() const {
 void LogServer::send_durable_version(const rpc::Endpoint& sequencer) {
   const Version version = store_->get_durable_version();
   context_.transport.send(
-      sequencer, DurableVersionMessage{id_.service, version, store_->get_last_version() > version,
-                                       store_->get_space_gauge().has_shortage()});
+      sequencer,
+      DurableVersionMessage{id_.service, version, store_->get_last_version() > version,
+                            store_->get_space_gauge().has_shortage(), store_->is_awaiting_space()});
 }
 
 // Under contention, retries wait until the sequencer announces the commits of other proxies.
@@ -210,7 +211,9 @@ RoleHealth LogServer::get_health() const {
   RoleHealth health{.kind = RoleKind::log, .service = id_.service, .has_restarted = has_restarted_};
   if (!store_->is_closed()) {
     health.reclaimable_bytes = store_->get_disk_byte_count() + store_->get_spare_byte_count();
+    health.is_awaiting_space = store_->is_awaiting_space();
     health.is_space_low =
+        health.is_awaiting_space ||
         store_->get_space_gauge().has_persistent_shortage(context_.runtime.get_time());
   }
   if (store_->get_damage().has_value()) {

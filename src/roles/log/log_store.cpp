@@ -73,6 +73,11 @@ void LogStore::close() {
   is_closed_ = true;
   appended_.notify_all();
   cache_.wake_waiters();
+  if (space_waiter_.has_value()) space_waiter_->cancel_waiting();
+}
+
+Task<> LogStore::wait_for_last_write() {
+  if (durable_version_.get() < last_version_) co_await writes_ended_.wait();
 }
 
 void LogStore::trim(Version version) {
@@ -92,10 +97,18 @@ Task<> LogStore::write_groups() {
     select_segment();
     const Instant start_time = runtime_.get_time();
     const Result<WrittenFrame> frame = co_await write_next_group();
+    space_waiter_.reset();
+    if (frame.has_error(ErrorCode::disk_full)) {
+      CIRRUS_PROBE("a closed log drops the records that await disk space");
+      last_version_ = durable_version_.get();
+      unwritten_groups_.clear();
+      break;
+    }
     if (!frame.is_ok()) co_await runtime_.terminate_process(frame.get_error());
     sync_durations_.record_duration(runtime_.get_time() - start_time);
     record_frame(*frame);
   }
+  writes_ended_.notify_all();
   active_segment_ = {};
   segments_.close();
   co_await sleep_for(options_.fenced_cache_lifetime);
@@ -144,7 +157,12 @@ Task<Result<LogStore::WrittenFrame>> LogStore::write_next_group() {
     return written;
   };
   unwritten_groups_.pop_front();
-  return run_when_space_permits(runtime_, DiskLane::log_write, std::move(write_frame));
+  // Only the start record is known to be committed before it is durable.
+  const bool is_recruitment = durable_version_.get() < known_committed_version_;
+  space_waiter_.emplace(runtime_, is_recruitment ? BallastShare::whole : BallastShare::for_commits);
+  if (is_closed_) space_waiter_->cancel_waiting();
+  return run_when_space_permits(runtime_, DiskLane::log_write, std::move(write_frame),
+                                &*space_waiter_);
 }
 
 // The read and any later disposal of its segments share a lane, so the read comes first.

@@ -9,6 +9,7 @@
 #include "roles/log/segment_pool.h"
 #include "roles/log/space_gauge.h"
 #include "roles/log/stream_cache.h"
+#include "runtime/disk_space.h"
 #include "runtime/monotonic_value.h"
 
 namespace cirrus::log_role {
@@ -29,9 +30,15 @@ class LogStore {
   // Requires: !is_closed(), and the record follows get_last_version().
   void append(LogRecord record);
 
-  // Ends appends. The accepted records still become durable.
+  // Ends appends. The accepted records still become durable, except those that would have to wait
+  // for disk space. Nobody has acknowledged these, and the store drops them.
   void close();
   bool is_closed() const { return is_closed_; }
+
+  // Returns once the durable version is final. Requires: is_closed().
+  Task<> wait_for_last_write();
+
+  bool is_awaiting_space() const { return space_waiter_ && space_waiter_->is_blocked(); }
 
   void trim(Version version);
 
@@ -94,6 +101,8 @@ class LogStore {
   StreamCache cache_;
   std::deque<FrameBuilder> unwritten_groups_;
   Condition appended_;
+  Condition writes_ended_;
+  std::optional<SpaceWaiter> space_waiter_;  // Of the write in flight.
 
   Segment active_segment_;
   uint64_t write_offset_ = 0;

@@ -196,6 +196,8 @@ void SequencerState::send_event(std::optional<uint32_t> proxy_index, SessionEven
 void SequencerState::record_durable_version(const DurableVersionMessage& message, Instant now) {
   std::erase(logs_short_of_space_, message.log);
   if (message.has_space_shortage) logs_short_of_space_.push_back(message.log);
+  std::erase(logs_awaiting_space_, message.log);
+  if (message.is_awaiting_space) logs_awaiting_space_.push_back(message.log);
   const std::vector<OpenBatch> batches =
       chain_.record_durable_version(message.log, message.durable_version, message.is_writing);
   if (batches.empty()) return;
@@ -230,11 +232,16 @@ void SequencerState::run_timers(Instant now) {
     return;
   }
   // A recovery would have to wait for the same writes.
-  if (chain_.is_waiting_for_disks()) progress_time_ = now;
+  if (chain_.is_waiting_for_disks() || !logs_awaiting_space_.empty()) progress_time_ = now;
   if (get_batch_wait(now) >= options_.stall_timeout) return report_stall();
   if (now < timer_deadline_) return;
   timer_deadline_ = now + options_.idle_batch_interval;
-  if (chain_.can_grant()) start_batch(BatchKind::empty, {choose_proxy()}, {}, now);
+  if (chain_.can_grant()) {
+    start_batch(BatchKind::empty, {choose_proxy()}, {}, now);
+  } else if (!logs_awaiting_space_.empty()) {
+    output_.updates.push_back(
+        {std::nullopt, {chain_.get_committed_version(), CommitNotice{}, true}});
+  }
 }
 
 void SequencerState::report_missing_sessions() {

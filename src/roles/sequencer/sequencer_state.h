@@ -121,6 +121,7 @@ class SequencerState {
   std::deque<SubmitBatchMessage> submissions_;  // Those that wait for a version.
   std::deque<UnresolvedBatch> unresolved_batches_;
   std::vector<rpc::ServiceId> logs_short_of_space_;
+  std::vector<rpc::ServiceId> logs_awaiting_space_;
   std::deque<Proposal> proposals_;
   // Of the empty batch in which the resolvers are checking the reads of the first proposal.
   std::optional<Version> read_check_version_;
