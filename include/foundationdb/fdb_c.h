@@ -71,8 +71,9 @@ fdb_error_t fdb_run_network(void);
 fdb_error_t fdb_stop_network(void);
 fdb_error_t fdb_add_network_thread_completion_hook(void (*hook)(void*), void* parameter);
 
-/* Futures. Destroy each exactly once; that cancels an unfinished operation. Returned pointers are
- * valid until the future is destroyed or its memory is released. */
+/* Futures. Destroy each exactly once; that cancels an unfinished operation, but a
+ * transaction's read continues and adds its conflict range. Returned pointers are valid until the
+ * future is destroyed or its memory is released. */
 
 typedef void (*FDBCallback)(FDBFuture* future, void* parameter);
 

@@ -33,6 +33,7 @@ void Attempt::record_read_failure(const Error& error) {
 }
 
 Task<Status> Attempt::prepare_reads() {
+  require_read_version();
   Status tenant_status;
   if (tenant_ == nullptr && !requested_version_.has_value()) tenant_ = tenant_entry_->current;
   if (tenant_ == nullptr) tenant_status = co_await bind_tenant();
@@ -42,7 +43,11 @@ Task<Status> Attempt::prepare_reads() {
     CIRRUS_CO_RETURN_IF_ERROR(version);
     read_version_ = *version;
   }
-  co_return tenant_status;
+  if (!tenant_status.is_ok() || is_prepared()) co_return tenant_status;
+  co_return make_error(
+      ErrorCode::transaction_too_old,
+      "read version {} is below {}, before which the name {} may have belonged to another tenant",
+      *read_version_, tenant_->min_read_version, escape_bytes(tenant_entry_->name));
 }
 
 void Attempt::request_read_version() {
@@ -97,6 +102,11 @@ Task<Status> Attempt::bind_tenant() {
 }
 
 Task<Result<Version>> Attempt::obtain_read_version() {
+  if (is_commit_started_ && !is_version_required_ && !read_version_.has_value()) {
+    // The commit may be in flight without a read version, and a new one could include it.
+    static_cast<void>(co_await wait_for_commit());
+    if (commit_reply_.has_value()) co_return commit_reply_->version - 1;
+  }
   if (!read_version_.has_value()) {
     // A read version exists without the tenant, so only later reads report a missing one.
     const Status status = co_await prepare_reads();
@@ -106,7 +116,7 @@ Task<Result<Version>> Attempt::obtain_read_version() {
 }
 
 void Attempt::set_read_version(Version version) {
-  if (read_version_.has_value() || requested_version_.has_value()) {
+  if (read_version_.has_value() || is_version_required_) {
     return record_write_failure(Error{ErrorCode::read_version_already_set, {}});
   }
   if (version <= 0) {
@@ -176,7 +186,8 @@ Task<Status> Attempt::send_commit(size_t size_limit_bytes) {
   CIRRUS_CO_RETURN_IF_ERROR(writes_.fit_size_limit(size_limit_bytes));
   CommitRequest& request = writes_.get_request();
   if (!is_prepared()) {
-    const Status status = co_await (request.read_ranges.empty() ? bind_tenant() : prepare_reads());
+    const bool needs_version = is_version_required_ || !request.read_ranges.empty();
+    const Status status = co_await (needs_version ? prepare_reads() : bind_tenant());
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   // Without its read version, the resolver could not check a read.

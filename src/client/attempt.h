@@ -7,6 +7,7 @@
 
 #include "client/database.h"
 #include "client/database_context.h"
+#include "client/read_options.h"
 #include "client/write_buffer.h"
 #include "runtime/block_cache.h"
 
@@ -91,12 +92,26 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   void record_read_failure(const Error& error);
 
   // Binds the tenant, and then the read version. In that order, the version is never older than
-  // the tenant, so it cannot show the name's earlier incarnation as empty.
+  // the tenant, so it cannot show the name's earlier incarnation as empty. A version that the
+  // application has set fails with transaction_too_old if it could.
   Task<Status> prepare_reads();
-  bool is_prepared() const { return tenant_ != nullptr && read_version_.has_value(); }
+  bool is_prepared() const {
+    return tenant_ != nullptr && read_version_.has_value() &&
+           (!is_version_set_ || *read_version_ >= tenant_->min_read_version);
+  }
   Task<Status> bind_tenant();
   Task<Result<Version>> obtain_read_version();
   void set_read_version(Version version);
+
+  // An operation that needs the read version calls this before it first suspends. Afterwards
+  // set_read_version() fails, and the commit waits for the version.
+  void require_read_version() { is_version_required_ = true; }
+
+  // The exclusive end of the keys that range reads and selectors see.
+  BytesView get_readable_end() const {
+    return can_read_system_keys_ ? kRelativeKeyEnd : kUserKeyEnd;
+  }
+  void enable_system_key_reads() { can_read_system_keys_ = true; }
 
   // Whether a read that starts now should run without waiting for the read version.
   bool should_speculate();
@@ -159,6 +174,8 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   std::optional<Version> read_version_;
   bool follows_conflict_;
   bool is_version_set_ = false;
+  bool is_version_required_ = false;
+  bool can_read_system_keys_ = false;
   bool is_commit_started_ = false;
   uint32_t running_read_count_ = 0;
   uint32_t pending_request_count_ = 0;

@@ -88,6 +88,7 @@ Task<std::optional<GetValueReply>> speculate(Attempt& attempt, ShardTarget targe
 template <typename Request>
 Task<Result<typename Request::Reply>> read_before_version(Attempt& attempt, ShardTarget target,
                                                           Request& request) {
+  attempt.require_read_version();
   // prepare_reads() reports a missing tenant.
   if (attempt.get_tenant() == nullptr) static_cast<void>(co_await attempt.bind_tenant());
   if (attempt.should_speculate()) {

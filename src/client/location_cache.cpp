@@ -51,6 +51,7 @@ Task<> LocationCache::look_up_tenant(boost::local_shared_ptr<TenantEntry> entry)
   const Future<TenantLookupResult> lookup = *std::exchange(entry->running_lookup, std::nullopt);
   if (!reply.is_ok()) co_return lookup.set_value(reply.get_error());
   entry->current = boost::make_local_shared<TenantShards>(reply->tenant);
+  entry->current->min_read_version = reply->min_read_version;
   store_shards(*entry->current, reply->shards);
   lookup.set_value(entry->current);
 }

@@ -16,6 +16,8 @@ struct TenantShards {
   explicit TenantShards(TenantId tenant) : id(tenant) {}
 
   TenantId id;
+  // Below it, the name may have belonged to another tenant.
+  Version min_read_version = 0;
   // By tenant-relative key. Null where the location is unknown.
   RangeMap<ReplicaSet*> shards{kRelativeKeyEnd};
   // The version of the write behind the latest early conflict. The future yields a committed

@@ -15,8 +15,8 @@ struct KeyCount {
 };
 
 // Returns the bound at which first_greater_or_equal has the selector's offset 1.
-Bytes get_base_key(KeySelector selector) {
-  if (selector.or_equal && selector.key != kUserKeyEnd) selector.key.push_back('\0');
+Bytes get_base_key(KeySelector selector, BytesView readable_end) {
+  if (selector.or_equal && selector.key != readable_end) selector.key.push_back('\0');
   selector.key.resize(truncate_bound(selector.key).size());
   return std::move(selector.key);
 }
@@ -53,12 +53,11 @@ struct ResolvedBound {
   KeyRange covered;
 };
 
-Task<Result<ResolvedBound>> resolve_bound(Attempt& attempt, const KeySelector& selector,
+Task<Result<ResolvedBound>> resolve_bound(Attempt& attempt, BytesView base_key, int64_t offset,
                                           KeyRangeView limits, const WriteSnapshot& writes) {
-  const int64_t count = int64_t{selector.offset} - 1;
-  if (count == 0) co_return ResolvedBound{get_base_key(selector), {}};
-  const Result<KeyCount> counted =
-      co_await count_keys(attempt, get_base_key(selector), count, limits, writes);
+  const int64_t count = offset - 1;
+  if (count == 0) co_return ResolvedBound{Bytes(base_key), {}};
+  const Result<KeyCount> counted = co_await count_keys(attempt, base_key, count, limits, writes);
   CIRRUS_CO_RETURN_IF_ERROR(counted);
   co_return ResolvedBound{count < 0 ? counted->covered.begin : counted->covered.end,
                           counted->covered};
@@ -67,15 +66,17 @@ Task<Result<ResolvedBound>> resolve_bound(Attempt& attempt, const KeySelector& s
 Task<Result<RangeResult>> resolve_and_read_range(Attempt& attempt, KeySelector begin,
                                                  KeySelector end, RangeOptions options,
                                                  WriteSnapshot writes) {
-  if (begin.offset >= end.offset && get_base_key(begin) >= get_base_key(end)) {
-    co_return RangeResult{};
-  }
+  const BytesView readable_end = attempt.get_readable_end();
+  const Bytes begin_key = get_base_key(begin, readable_end);
+  const Bytes end_key = get_base_key(end, readable_end);
+  if (begin.offset >= end.offset && begin_key >= end_key) co_return RangeResult{};
   // Once the bounds have crossed the result is empty, so neither count goes past the other bound.
-  const Bytes highest_end = end.offset <= 1 ? get_base_key(end) : Bytes(kUserKeyEnd);
-  Result<ResolvedBound> lower = co_await resolve_bound(attempt, begin, {{}, highest_end}, writes);
+  const BytesView highest_end = end.offset <= 1 ? BytesView(end_key) : readable_end;
+  Result<ResolvedBound> lower =
+      co_await resolve_bound(attempt, begin_key, begin.offset, {{}, highest_end}, writes);
   CIRRUS_CO_RETURN_IF_ERROR(lower);
   Result<ResolvedBound> upper =
-      co_await resolve_bound(attempt, end, {lower->key, kUserKeyEnd}, writes);
+      co_await resolve_bound(attempt, end_key, end.offset, {lower->key, readable_end}, writes);
   CIRRUS_CO_RETURN_IF_ERROR(upper);
   Result<RangeResult> result =
       co_await read_range(attempt, {lower->key, upper->key}, options, writes);
@@ -143,8 +144,11 @@ Task<Result<RangeResult>> read_range(Attempt& attempt, KeyRange range, RangeOpti
 Task<Result<RangeResult>> read_selected_range(Attempt& attempt, KeySelector begin, KeySelector end,
                                               RangeOptions options, WriteSnapshot writes) {
   if (begin.offset == 1 && end.offset == 1) {
-    return read_range(attempt, {get_base_key(std::move(begin)), get_base_key(std::move(end))},
-                      options, std::move(writes));
+    const BytesView readable_end = attempt.get_readable_end();
+    return read_range(
+        attempt,
+        {get_base_key(std::move(begin), readable_end), get_base_key(std::move(end), readable_end)},
+        options, std::move(writes));
   }
   return resolve_and_read_range(attempt, std::move(begin), std::move(end), options,
                                 std::move(writes));
@@ -152,16 +156,17 @@ Task<Result<RangeResult>> read_selected_range(Attempt& attempt, KeySelector begi
 
 Task<Result<Bytes>> read_selected_key(Attempt& attempt, KeySelector selector, Isolation isolation,
                                       WriteSnapshot writes) {
+  const BytesView readable_end = attempt.get_readable_end();
   const bool is_forward = selector.offset > 0;
   const int64_t count = is_forward ? selector.offset : int64_t{selector.offset} - 1;
-  const Result<KeyCount> counted =
-      co_await count_keys(attempt, get_base_key(selector), count, {{}, kUserKeyEnd}, writes);
+  const Result<KeyCount> counted = co_await count_keys(
+      attempt, get_base_key(selector, readable_end), count, {{}, readable_end}, writes);
   CIRRUS_CO_RETURN_IF_ERROR(counted);
   if (isolation == Isolation::serializable) {
     attempt.get_writes().add_read_conflict(counted->covered.begin, counted->covered.end,
                                            writes.get());
   }
-  co_return counted->last_key.value_or(is_forward ? Bytes(kUserKeyEnd) : Bytes());
+  co_return counted->last_key.value_or(is_forward ? Bytes(readable_end) : Bytes());
 }
 
 Task<Result<EstimateSizeReply>> estimate_size(Attempt& attempt, KeyRange range,
@@ -188,9 +193,29 @@ Task<Result<EstimateSizeReply>> estimate_size(Attempt& attempt, KeyRange range,
   co_return total;
 }
 
+Task<Result<std::vector<Bytes>>> find_shard_boundaries(Attempt& attempt) {
+  const Status status = co_await attempt.bind_tenant();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  LocateRequest request{.tenant = attempt.get_tenant()->id,
+                        .range = {{}, Bytes(kUserKeyEnd)},
+                        .includes_all_boundaries = true};
+  std::vector<Bytes> boundaries;
+  while (!request.range.is_empty()) {
+    const Result<LocateReply> reply =
+        co_await attempt.get_context().read_version_proxies.call_until_answered(request);
+    if (!reply.is_ok()) co_return co_await attempt.translate_error(reply.get_error());
+    for (const ShardLocation& shard : reply->shards) {
+      boundaries.push_back(std::exchange(request.range.begin, shard.range.end));
+    }
+  }
+  co_return boundaries;
+}
+
 Task<Result<std::vector<Address>>> find_addresses(Attempt& attempt, Bytes key) {
   const Status status = co_await attempt.bind_tenant();
   CIRRUS_CO_RETURN_IF_ERROR(status);
+  // No storage node takes part, so nothing else would reveal a stale location or tenant id.
+  StorageReader::forget_shard(*attempt.get_tenant(), {key});
   const Result<ReplicaSet*> replicas =
       co_await attempt.get_context().storage.locate_shard(*attempt.get_tenant(), {key});
   if (!replicas.is_ok()) co_return co_await attempt.translate_error(replicas.get_error());

@@ -24,6 +24,7 @@ Task<Result<Bytes>> read_selected_key(Attempt& attempt, KeySelector selector, Is
 // Sums the estimates of the shards. With `chunk_bytes`, shard boundaries are split keys too.
 Task<Result<EstimateSizeReply>> estimate_size(Attempt& attempt, KeyRange range,
                                               uint64_t chunk_bytes);
+Task<Result<std::vector<Bytes>>> find_shard_boundaries(Attempt& attempt);
 Task<Result<std::vector<Address>>> find_addresses(Attempt& attempt, Bytes key);
 
 }  // namespace cirrus::client

@@ -9,8 +9,8 @@ namespace {
 
 using client::Attempt;
 
-Status check_range_bounds(BytesView begin, BytesView end) {
-  return client::check_user_bound(std::max(begin, end));
+Status check_range_bounds(BytesView begin, BytesView end, BytesView legal_end) {
+  return client::check_user_bound(std::max(begin, end), legal_end);
 }
 
 Status check_ordered_range(BytesView begin, BytesView end) {
@@ -19,7 +19,7 @@ Status check_ordered_range(BytesView begin, BytesView end) {
                       escape_bytes(begin), escape_bytes(end));
   }
   if (begin == kMetadataVersionKey && KeyRangeView{begin, end}.is_single_key()) return {};
-  return check_range_bounds(begin, end);
+  return check_range_bounds(begin, end, kUserKeyEnd);
 }
 
 KeyRange truncate_range(KeyRange range) {
@@ -64,7 +64,7 @@ Transaction::Transaction(Database& database, Tenant tenant)
       context_(*database.context_),
       tenant_(std::move(tenant)),
       options_(context_.options.transaction),
-      start_time_(context_.runtime.get_time()),
+      start_time_(context_.runtime.get_current_time()),
       identity_(context_.retry_identities.take_identity()),
       attempt_(make_attempt()) {}
 
@@ -94,7 +94,7 @@ Status Transaction::check_committable() {
 
 Duration Transaction::get_remaining_time() const {
   if (options_.timeout == kNoTimeout) return kNoTimeout;
-  return options_.timeout - (context_.runtime.get_time() - start_time_);
+  return options_.timeout - (context_.runtime.get_current_time() - start_time_);
 }
 
 std::shared_ptr<const client::WriteIndex> Transaction::get_visible_writes(Isolation isolation) {
@@ -131,11 +131,15 @@ Task<Status> Transaction::run_interruptibly(Task<> task) {
 Task<Result<Version>> Transaction::get_read_version() {
   const boost::intrusive_ptr<Attempt> attempt = attempt_;
   CIRRUS_CO_RETURN_IF_ERROR(attempt->check_no_write_failed());
+  std::optional<Attempt::ReadGuard> guard;
+  if (!attempt->is_commit_started()) guard.emplace(attempt);
   co_return co_await attempt->run_interruptibly(attempt->obtain_read_version(),
                                                 get_remaining_time());
 }
 
 void Transaction::set_read_version(Version version) { attempt_->set_read_version(version); }
+
+void Transaction::enable_system_key_reads() { attempt_->enable_system_key_reads(); }
 
 Task<Result<std::optional<Bytes>>> Transaction::get(Bytes key, Isolation isolation) {
   Status key_status = client::check_readable_key(key);
@@ -157,7 +161,7 @@ Result<client::KeyWrite> Transaction::find_visible_write(BytesView key, Isolatio
 }
 
 Task<Result<Bytes>> Transaction::get_key(KeySelector selector, Isolation isolation) {
-  Status key_status = client::check_user_bound(selector.key);
+  Status key_status = client::check_user_bound(selector.key, attempt_->get_readable_end());
   return run_read<Bytes>(std::move(key_status), [this, selector = std::move(selector),
                                                  isolation](Attempt& attempt) mutable {
     return client::read_selected_key(attempt, std::move(selector), isolation,
@@ -166,7 +170,7 @@ Task<Result<Bytes>> Transaction::get_key(KeySelector selector, Isolation isolati
 }
 
 Task<Result<RangeResult>> Transaction::get_range(KeyRange range, RangeOptions options) {
-  Status range_status = check_range_bounds(range.begin, range.end);
+  Status range_status = check_range_bounds(range.begin, range.end, attempt_->get_readable_end());
   return run_read<RangeResult>(
       std::move(range_status), [this, range = std::move(range), options](Attempt& attempt) mutable {
         return client::read_range(attempt, truncate_range(std::move(range)), options,
@@ -176,7 +180,7 @@ Task<Result<RangeResult>> Transaction::get_range(KeyRange range, RangeOptions op
 
 Task<Result<RangeResult>> Transaction::get_range(KeySelector begin, KeySelector end,
                                                  RangeOptions options) {
-  Status range_status = check_range_bounds(begin.key, end.key);
+  Status range_status = check_range_bounds(begin.key, end.key, attempt_->get_readable_end());
   return run_read<RangeResult>(
       std::move(range_status),
       [this, begin = std::move(begin), end = std::move(end), options](Attempt& attempt) mutable {
@@ -210,6 +214,13 @@ Task<Result<std::vector<Bytes>>> Transaction::get_range_split_points(KeyRange ra
   keys.insert(keys.begin(), std::move(range.begin));
   keys.push_back(std::move(range.end));
   co_return keys;
+}
+
+Task<Result<std::vector<Bytes>>> Transaction::get_shard_boundaries() {
+  const boost::intrusive_ptr<Attempt> attempt = attempt_;
+  CIRRUS_CO_RETURN_IF_ERROR(check_usable());
+  co_return co_await attempt->run_interruptibly(client::find_shard_boundaries(*attempt),
+                                                get_remaining_time());
 }
 
 Task<Result<std::vector<Address>>> Transaction::get_addresses(Bytes key) {
@@ -280,6 +291,9 @@ Watch Transaction::watch(Bytes key) {
   Result<client::KeyWrite> write = prepare_watch(key);
   if (!write.is_ok())
     return Watch(std::make_shared<client::WatchState>(context_, write.get_error()));
+  // The watch reads its key in a task, which starts after the calls that follow this one.
+  attempt_->require_read_version();
+  if (!write->is_independent) attempt_->get_writes().add_read_conflict(key);
   return Watch(std::make_shared<client::WatchState>(attempt_, std::move(key), *std::move(write),
                                                     get_remaining_time()));
 }
@@ -402,7 +416,7 @@ void Transaction::cancel() { attempt_->interrupt({ErrorCode::transaction_cancell
 void Transaction::reset() {
   discard_attempt();
   options_ = context_.options.transaction;
-  start_time_ = context_.runtime.get_time();
+  start_time_ = context_.runtime.get_current_time();
   identity_ = context_.retry_identities.take_identity();
   retry_count_ = 0;
   attempt_ = make_attempt();

@@ -57,8 +57,14 @@ class Transaction {
   // Runs other work under this transaction's timeout and cancellation.
   Task<Status> run_interruptibly(Task<> task);
 
+  // The read version is below the commit version, whenever it is requested.
   Task<Result<Version>> get_read_version();
+  // Fails the attempt if an earlier operation needs a read version.
   void set_read_version(Version version);
+
+  // This attempt's later range reads and selectors extend to \xff\xff, so they see the metadata
+  // version key.
+  void enable_system_key_reads();
 
   Task<Result<std::optional<Bytes>>> get(Bytes key, Isolation isolation = Isolation::serializable);
   Task<Result<Bytes>> get_key(KeySelector selector, Isolation isolation = Isolation::serializable);
@@ -72,6 +78,9 @@ class Transaction {
   Task<Result<uint64_t>> estimate_range_size(KeyRange range);
   // Returns range.begin, the keys that divide the range into chunks, and range.end.
   Task<Result<std::vector<Bytes>>> get_range_split_points(KeyRange range, uint64_t chunk_bytes);
+
+  // Returns the first key of each of the tenant's shards.
+  Task<Result<std::vector<Bytes>>> get_shard_boundaries();
 
   // Returns the addresses of the storage nodes that hold `key`.
   Task<Result<std::vector<Address>>> get_addresses(Bytes key);
@@ -103,7 +112,7 @@ class Transaction {
   // Makes every later read and the commit fail with `error`, as an invalid write does.
   void fail_attempt(Error error);
 
-  // The watch becomes active when the transaction commits.
+  // Adds a read conflict as get() does. The watch becomes active when the transaction commits.
   Watch watch(Bytes key);
 
   // The bytes of the mutations and conflict ranges so far.

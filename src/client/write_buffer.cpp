@@ -55,8 +55,8 @@ MutationList remove_overwritten_mutations(const MutationList& list) {
 
 }  // namespace
 
-Status check_user_bound(BytesView bound) {
-  if (bound > kUserKeyEnd) return make_reserved_key_error(bound);
+Status check_user_bound(BytesView bound, BytesView legal_end) {
+  if (bound > legal_end) return make_reserved_key_error(bound);
   return {};
 }
 
@@ -77,7 +77,7 @@ Status WriteBuffer::add_mutation(MutationView mutation, Version read_version) {
   const bool is_conflict_skipped = std::exchange(is_next_conflict_skipped_, false) &&
                                    mutation.type != MutationType::set_versionstamped_key;
   if (mutation.type == MutationType::clear_range) {
-    CIRRUS_RETURN_IF_ERROR(check_user_bound(mutation.value));
+    CIRRUS_RETURN_IF_ERROR(check_user_bound(mutation.value, kUserKeyEnd));
     mutation = {mutation.type, truncate_bound(mutation.key), truncate_bound(mutation.value)};
     if (mutation.key == mutation.value) return {};
   } else if (mutation.key == kMetadataVersionKey && mutation.type != MutationType::clear) {

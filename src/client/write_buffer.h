@@ -10,8 +10,8 @@ namespace cirrus::client {
 // Shortens a range bound to an equivalent one that the servers accept.
 inline BytesView truncate_bound(BytesView bound) { return bound.substr(0, kMaxKeyBytes + 1); }
 
-// Fails with key_outside_legal_range if `bound` is above the application's keys.
-Status check_user_bound(BytesView bound);
+// Fails with key_outside_legal_range if `bound` is above `legal_end`.
+Status check_user_bound(BytesView bound, BytesView legal_end);
 
 // Accepts the application's keys and the metadata version key.
 Status check_readable_key(BytesView key);

@@ -55,13 +55,15 @@ struct LocateRequest {
   TenantId tenant = 0;
   KeyRange range;
   bool is_reverse = false;
-  CIRRUS_FIELDS((1, tenant), (2, range), (3, is_reverse));
+  bool includes_all_boundaries = false;  // Otherwise adjacent shards of one team are joined.
+  CIRRUS_FIELDS((1, tenant), (2, range), (3, is_reverse), (4, includes_all_boundaries));
 };
 
 struct FindTenantReply {
   TenantId tenant = 0;
   std::vector<ShardLocation> shards;  // The tenant's first shards.
-  CIRRUS_FIELDS((1, tenant), (2, shards));
+  Version min_read_version = 0;       // Below it, the name may have belonged to another tenant.
+  CIRRUS_FIELDS((1, tenant), (2, shards), (3, min_read_version));
 };
 
 // Reflects every tenant change acknowledged before the request. Fails with tenant_not_found.

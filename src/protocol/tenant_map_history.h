@@ -24,12 +24,24 @@ class TenantMapHistory {
     return version < (changes_->empty() ? oldest_version_ : changes_->back().version);
   }
 
+  // Returns a version after which no tenant with `name` has been deleted.
+  Version get_last_deletion_bound(const Bytes& name) const {
+    const auto deletion = deletion_versions_->find(name);
+    return deletion == deletion_versions_->end() ? oldest_version_ : deletion->second;
+  }
+
   // Requires: `version` is not below that of an earlier call.
   void record_change(Version version, Bytes name, std::optional<TenantId> previous_id) {
     std::deque<Change>& changes = changes_.get_mutable();
+    if (previous_id.has_value()) deletion_versions_.get_mutable()[name] = version;
     changes.push_back({version, std::move(name), previous_id});
     for (; changes.front().version < version - kRetention; changes.pop_front()) {
-      oldest_version_ = changes.front().version;
+      const Change& expired = changes.front();
+      oldest_version_ = expired.version;
+      if (expired.previous_id.has_value() &&
+          get_last_deletion_bound(expired.name) == expired.version) {
+        deletion_versions_.get_mutable().erase(expired.name);
+      }
     }
   }
 
@@ -54,6 +66,8 @@ class TenantMapHistory {
   };
 
   CopyOnWrite<std::deque<Change>> changes_;
+  // The last deletion of each name in `changes_`.
+  CopyOnWrite<std::map<Bytes, Version>> deletion_versions_;
   Version oldest_version_;
 };
 

@@ -111,7 +111,11 @@ void FDB_future::cancel() {
 
 void FDB_future::cancel_operation() {
   if (is_ready()) return;
-  operation_.destroy();
+  if (detachable_reference_ != nullptr) {
+    *detachable_reference_ = nullptr;
+  } else {
+    operation_.destroy();
+  }
   store(Error{ErrorCode::operation_cancelled, {}});
   publish();
 }

@@ -69,6 +69,8 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
 
   // The coroutine that a cancellation destroys.
   void set_operation(std::coroutine_handle<> operation) { operation_ = operation; }
+  // A cancellation then sets the operation's `reference` to null, and lets the operation continue.
+  void set_detachable_reference(FDBFuture*& reference) { detachable_reference_ = &reference; }
 
   // Cancels the operation if it is running, and recycles this object.
   void destroy();
@@ -130,6 +132,7 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   // Further ones are allocated. Python sets one for each on_ready() and each waiting thread.
   Callback first_callback_;
   std::coroutine_handle<> operation_;
+  FDBFuture** detachable_reference_ = nullptr;
   cirrus::c_api::NetworkThread* thread_ = nullptr;  // Null after make_ready().
   std::variant<std::monostate, int64_t, cirrus::Bytes, std::optional<cirrus::Bytes>,
                cirrus::c_api::RowArray, cirrus::c_api::KeyArray, cirrus::c_api::StringArray>

@@ -9,6 +9,8 @@ namespace cirrus::c_api {
 
 enum class OperationKind : uint8_t {
   request,  // It ends after a few round trips.
+  // A request that continues if its future is cancelled, because the commit depends on it.
+  read,
   watch,
 };
 
@@ -84,7 +86,7 @@ class Handle {
 
   struct OperationScope {
     OperationScope(Handle& owner, OperationKind kind)
-        : handle(&owner), request_count(kind == OperationKind::request ? 1 : 0) {
+        : handle(&owner), request_count(kind == OperationKind::watch ? 0 : 1) {
       handle->thread_->add_request_count(request_count);
     }
     OperationScope(const OperationScope&) = delete;
@@ -102,12 +104,16 @@ class Handle {
   template <typename Outcome>
   static Operation run_operation(FDBFuture& future, Handle& handle, OperationKind kind,
                                  Task<Outcome> task) {
+    FDBFuture* receiver = &future;
+    if (kind == OperationKind::read) future.set_detachable_reference(receiver);
     {
       const OperationScope scope(handle, kind);
       Task<Outcome> scoped_task = std::move(task);
-      future.store(co_await scoped_task);
+      Outcome outcome = co_await scoped_task;
+      if (receiver == nullptr) co_return;
+      receiver->store(std::move(outcome));
     }
-    future.publish();
+    receiver->publish();
   }
 
   // Starts with the application's reference.

@@ -1,7 +1,6 @@
 #include "client/c_api/special_keys.h"
 
 #include <boost/beast/core/detail/base64.hpp>
-#include <limits>
 #include <nlohmann/json.hpp>
 
 namespace cirrus::c_api {
@@ -265,11 +264,8 @@ bool is_shard_boundary_range(const SelectedRange& range) {
 }
 
 Task<Result<RangeResult>> read_shard_boundaries(Transaction& transaction, SelectedRange range) {
-  // With chunks larger than any shard, the split points are the shard boundaries.
-  Result<std::vector<Bytes>> boundaries = co_await transaction.get_range_split_points(
-      {{}, Bytes(kUserKeyEnd)}, std::numeric_limits<int64_t>::max());
+  const Result<std::vector<Bytes>> boundaries = co_await transaction.get_shard_boundaries();
   CIRRUS_CO_RETURN_IF_ERROR(boundaries);
-  boundaries->pop_back();
   Rows rows;
   for (const Bytes& key : *boundaries) rows[concatenate(kShardBoundaryPrefix, key)];
   co_return select_rows(rows, range);

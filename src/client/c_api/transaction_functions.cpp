@@ -122,20 +122,20 @@ void fdb_transaction_set_read_version(FDBTransaction* transaction, int64_t versi
 }
 
 FDBFuture* fdb_transaction_get_read_version(FDBTransaction* transaction) {
-  return transaction->start_operation(
+  return transaction->start_operation<OperationKind::read>(
       [=](BytesView, BytesView) { return transaction->get_transaction().get_read_version(); });
 }
 
 FDBFuture* fdb_transaction_get(FDBTransaction* transaction, const uint8_t* key, int key_length,
                                fdb_bool_t is_snapshot) {
-  return transaction->start_operation(
+  return transaction->start_operation<OperationKind::read>(
       [=](BytesView copy, BytesView) { return transaction->get(copy, to_isolation(is_snapshot)); },
       to_view(key, key_length));
 }
 
 FDBFuture* fdb_transaction_get_key(FDBTransaction* transaction, const uint8_t* key, int key_length,
                                    fdb_bool_t or_equal, int offset, fdb_bool_t is_snapshot) {
-  return transaction->start_operation(
+  return transaction->start_operation<OperationKind::read>(
       [=](BytesView copy, BytesView) {
         return transaction->get_key({Bytes(copy), or_equal != 0, offset},
                                     to_isolation(is_snapshot));
@@ -153,7 +153,7 @@ FDBFuture* fdb_transaction_get_range(FDBTransaction* transaction, const uint8_t*
   if (!limits.is_ok()) return FDBFuture::make_ready(limits.get_error());
   const RangeOptions options{limits->row_limit, limits->byte_limit, is_reverse != 0,
                              to_isolation(is_snapshot)};
-  return transaction->start_operation(
+  return transaction->start_operation<OperationKind::read>(
       [=](BytesView begin, BytesView end) {
         return transaction->get_range({{Bytes(begin), begin_or_equal != 0, begin_offset},
                                        {Bytes(end), end_or_equal != 0, end_offset},

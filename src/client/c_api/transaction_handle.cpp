@@ -29,7 +29,7 @@ void FDB_transaction::record_reset() {
 }
 
 bool FDB_transaction::claim_local_commit() {
-  if (is_modified_.exchange(true) || has_operations()) return false;
+  if (is_modified_.exchange(true) || has_operations() || pending_option_count_ > 0) return false;
   const Instant deadline = local_commit_deadline_;
   return deadline == Instant::max() || std::chrono::steady_clock::now() < deadline;
 }
@@ -72,6 +72,12 @@ void FDB_transaction::add_snapshot_disable_count(int increment) {
 }
 
 void FDB_transaction::set_option(FDBTransactionOption option, BytesView value) {
+  apply_option(option, value);
+  finish_operation();
+  --pending_option_count_;
+}
+
+void FDB_transaction::apply_option(FDBTransactionOption option, BytesView value) {
   switch (option) {
     case FDB_TR_OPTION_NEXT_WRITE_NO_WRITE_CONFLICT_RANGE:
       return transaction_->skip_next_write_conflict();
@@ -84,7 +90,7 @@ void FDB_transaction::set_option(FDBTransactionOption option, BytesView value) {
     case FDB_TR_OPTION_ACCESS_SYSTEM_KEYS:
     case FDB_TR_OPTION_READ_SYSTEM_KEYS:
       attempt_.can_read_system_keys = true;
-      return;
+      return transaction_->enable_system_key_reads();
     case FDB_TR_OPTION_READ_YOUR_WRITES_DISABLE:
       if (!attempt_.has_reads && !attempt_.has_writes) break;
       return transaction_->fail_attempt({ErrorCode::client_invalid_operation, {}});
@@ -145,7 +151,6 @@ Task<Result<std::optional<Bytes>>> FDB_transaction::get(BytesView key, Isolation
 
 Task<Result<Bytes>> FDB_transaction::get_key(KeySelector selector, Isolation isolation) {
   attempt_.has_reads = true;
-  limit_to_user_keys(selector);
   return transaction_->get_key(std::move(selector), isolation);
 }
 
@@ -159,16 +164,7 @@ Task<Result<RangeResult>> FDB_transaction::get_range(SelectedRange range) {
   if (attempt_.can_read_system_keys && is_shard_boundary_range(range)) {
     return read_shard_boundaries(*transaction_, std::move(range));
   }
-  limit_to_user_keys(range.begin);
-  limit_to_user_keys(range.end);
   return transaction_->get_range(std::move(range.begin), std::move(range.end), range.options);
-}
-
-void FDB_transaction::limit_to_user_keys(KeySelector& selector) const {
-  if (attempt_.can_read_system_keys && selector.key > kUserKeyEnd &&
-      selector.key <= kSpecialKeyPrefix) {
-    selector.key = kUserKeyEnd;
-  }
 }
 
 Task<Status> FDB_transaction::commit() {

@@ -13,8 +13,8 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
   // Records a call that can change the outcome of the commit, before its command is posted.
   void record_modification() { is_modified_.store(true, std::memory_order_relaxed); }
 
-  // An option takes effect before the next read, which makes the commit local again.
-  void record_option() { local_commit_deadline_ = cirrus::Instant::min(); }
+  // An option can fail the commit, which is therefore not local until set_option() has run.
+  void record_option() { ++pending_option_count_; }
 
   // A write must fail a pending commit, so it cannot wait for another call to wake the thread.
   void record_commit() { is_commit_requested_.store(true, std::memory_order_relaxed); }
@@ -63,15 +63,14 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
 
   void finish_operation() override;
   void free_memory() override { get_thread().recycle_object(this); }
+  void apply_option(FDBTransactionOption option, cirrus::BytesView value);
   void begin_attempt();
   void add_snapshot_disable_count(int increment);
-
-  // The system keys hold no data, so a permitted selector among them stops at their begin.
-  void limit_to_user_keys(cirrus::KeySelector& selector) const;
 
   std::atomic<int64_t> committed_version_ = kNoVersion;
   std::atomic<bool> is_modified_ = false;
   std::atomic<bool> is_commit_requested_ = false;
+  std::atomic<uint32_t> pending_option_count_ = 0;
   std::atomic<cirrus::Instant> local_commit_deadline_{cirrus::Instant::min()};
 
   alignas(

@@ -135,7 +135,9 @@ class ReadVersionProxy final : public Role {
     auto shards = locate_shards(get_metadata(), {tenant->id, {{}, Bytes(kRelativeKeyEnd)}},
                                 options_.max_located_shards);
     CIRRUS_CO_RETURN_IF_ERROR(shards);
-    co_return FindTenantReply{tenant->id, *std::move(shards)};
+    co_return FindTenantReply{
+        tenant->id, *std::move(shards),
+        get_metadata().get_tenant_map_history().get_last_deletion_bound(name)};
   }
 
   // Returns once the follower has every delta that was acknowledged before the call.

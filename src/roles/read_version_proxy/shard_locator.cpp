@@ -49,6 +49,7 @@ Result<std::vector<ShardLocation>> locate_shards(const Metadata& metadata,
     request.is_reverse ? remaining.end = range.begin : remaining.begin = range.end;
   }
   if (request.is_reverse) std::ranges::reverse(locations);
+  if (request.includes_all_boundaries) return locations;
   return join_adjacent(std::move(locations));
 }
 
