@@ -64,7 +64,7 @@ TEST_F(DuplicateNode, ProcessThatHasLostItsAddressGetsNoSession) {
 TEST_F(DuplicateNode, ProcessWhoseHostNameHasPassedToANewNodeExits) {
   start_cluster();
   Process& original = find_worker(RoleKind::storage);
-  const NodeId original_id = get_node_id(original);
+  const NodeReport report = fetch_status().find_node(get_node_id(original))->report;
   original.pause();
   Process& replacement = cluster->copy_node(original, CopyKind::original_address);
   replacement.wipe_disk();
@@ -72,11 +72,10 @@ TEST_F(DuplicateNode, ProcessWhoseHostNameHasPassedToANewNodeExits) {
   get_world().get_network().reset_connections(original);
   replacement.restart();
   run_transactions(10s);
+  const Address controller = fetch_status().controller->address;
+  EXPECT_TRUE(cluster->run(register_node(cluster->get_transport(), controller, report))
+                  .has_error(ErrorCode::unavailable));
   original.resume();
-  run_transactions(500ms);
-  const ClusterStatus status = fetch_status();
-  const auto* record = status.find_node(original_id);
-  EXPECT_TRUE(record == nullptr || !record->is_alive);
   EXPECT_TRUE(wait_for_refusal(original));
   EXPECT_TRUE(replacement.is_running());
 }
