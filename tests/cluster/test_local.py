@@ -98,5 +98,11 @@ def test_restart_of_all_coordinators_without_a_spare_peer_waits_for_the_operator
 
     addresses = get_coordinator_addresses(small_cluster.cluster_file)
     small_cluster.run("force-coordinators", *addresses, "--accept-data-loss")
+    # The two remaining logs have restarted too.
+    wait_until(
+        lambda: "cirruskv recover" in " ".join(small_cluster.get_status()["problems"]),
+        "a recovery that waits for the lost log",
+    )
+    small_cluster.run("recover", "--accept-data-loss")
     small_cluster.wait_until_healthy(timeout_seconds=120)
     assert "kept" in list_tenants(small_cluster)
