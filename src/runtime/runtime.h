@@ -46,6 +46,9 @@ class Runtime {
   // continues if its caller is cancelled, so it must own all that it uses.
   virtual Task<> run_in_worker(std::function<void()> job) = 0;
 
+  // How long the machine has been suspended since its boot. get_time() omits that time.
+  virtual Duration get_suspended_time() const = 0;
+
   virtual ProcessUsage get_usage() const = 0;
 
   // Runs a short, fixed computation, and returns how long it took.

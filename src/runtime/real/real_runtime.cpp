@@ -70,6 +70,12 @@ class SignalWatcher final : EventPoller::Watcher {
   Condition has_signal_;
 };
 
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace
 
 RealRuntime::RealRuntime()
@@ -143,12 +149,13 @@ Disk& RealRuntime::get_disk() {
   return *disk_;
 }
 
+Duration RealRuntime::get_suspended_time() const {
+  // In this order, a pause between the readings cannot hide a later suspension.
+  const Duration boot_time = read_clock(CLOCK_BOOTTIME);
+  return boot_time - read_clock(CLOCK_MONOTONIC);
+}
+
 ProcessUsage RealRuntime::get_usage() const {
-  const auto read_clock = [](clockid_t clock) {
-    timespec time{};
-    clock_gettime(clock, &time);
-    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-  };
   const Duration event_loop_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
   const Duration cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
   return {.process_id = static_cast<uint32_t>(getpid()),

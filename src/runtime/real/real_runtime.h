@@ -46,6 +46,7 @@ class RealRuntime final : public Runtime {
   Network& get_network() override { return *network_; }
   Disk& get_disk() override;
   Task<> run_in_worker(std::function<void()> job) override;
+  Duration get_suspended_time() const override;
   ProcessUsage get_usage() const override;
   Duration time_reference_work() override;
 

@@ -42,6 +42,8 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
     job();
   }
 
+  Duration get_suspended_time() const override { return process_.suspended_time_; }
+
   ProcessUsage get_usage() const override {
     return {static_cast<uint32_t>(process_.index_ + 1), process_.cpu_time_,
             process_.resident_bytes_};
@@ -164,6 +166,16 @@ void Process::resume() {
   if (!std::exchange(is_paused_, false)) return;
   log(Severity::info, "process_resumed");
   wake();
+}
+
+void Process::suspend_machine(Duration duration) {
+  pause();
+  const Instant time = read_clock();
+  world_.run_for(duration);
+  clock_origin_ = time;
+  clock_origin_time_ = world_.get_time();
+  suspended_time_ += duration;
+  resume();
 }
 
 Instant Process::read_clock() const {

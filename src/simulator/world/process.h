@@ -72,6 +72,9 @@ class Process {
   void pause();
   void resume();
 
+  // Pauses the process and its clock, and runs the world for `duration`. A task must not call it.
+  void suspend_machine(Duration duration);
+
   bool is_running() const { return is_running_; }  // True while paused too.
   bool is_paused() const { return is_paused_; }
   bool has_power() const { return has_power_; }
@@ -155,6 +158,7 @@ class Process {
   Instant clock_origin_;
   Duration clock_origin_time_{};
   int64_t clock_drift_parts_per_million_ = 0;
+  Duration suspended_time_{};
 
   uint64_t resident_bytes_ = 0;
   int64_t cpu_slowdown_ = 1;
