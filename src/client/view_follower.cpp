@@ -40,8 +40,10 @@ Task<Status> ViewFollower::wait_for_view(Duration timeout) {
 }
 
 Status ViewFollower::check_cluster() const {
-  const bool is_replaced = connection_error_.code == ErrorCode::wrong_cluster && !is_confirmed_;
-  return is_replaced ? connection_error_ : Status();
+  // A node that sends the view proves that the cluster exists, but not that the credential is
+  // valid.
+  if (connection_error_.code == ErrorCode::wrong_cluster && is_confirmed_) return {};
+  return rpc::is_refusal(connection_error_) ? connection_error_ : Status();
 }
 
 void ViewFollower::suspect_view() {
@@ -68,6 +70,15 @@ Task<> ViewFollower::run_checks() {
       if (!is_confirmed_) continue;
     }
     failure_count = 0;
+    // The source of the view may be the only node that accepts the credential.
+    if (transport_.get_refusal_count() != queried_refusal_count_ ||
+        rpc::is_refusal(connection_error_)) {
+      static_cast<void>(co_await query_coordinators());
+      if (!check_cluster().is_ok()) {
+        co_await sleep_for(random.draw_duration(max_delay / 2, max_delay));
+        continue;
+      }
+    }
     // Such a check prefers a source other than a proxy, so slow proxies are no reason to repeat it.
     if (is_checking_suspicion_) {
       co_await sleep_for(random.draw_duration(options_.stall_timeout / 2, options_.stall_timeout));
@@ -107,12 +118,17 @@ Task<bool> ViewFollower::check_view(bool is_suspected) {
   }
   if (co_await wait_for_confirmation(kConnectDelay)) co_return true;
 
-  // This follows coordinators that have moved, and finds the cause of an outage.
-  const Result<Address> controller = co_await discovery_.find_controller();
-  connection_error_ = controller.is_ok() ? make_no_view_error() : controller.get_error();
+  const Result<Address> controller = co_await query_coordinators();
   if (!view_.has_value()) view_changed_.notify_all();
   if (controller.is_ok() && !is_confirmed_) open_stream(*controller);
   co_return co_await wait_for_confirmation(kConnectDelay);
+}
+
+Task<Result<Address>> ViewFollower::query_coordinators() {
+  const Result<Address> controller = co_await discovery_.find_controller();
+  connection_error_ = controller.is_ok() ? make_no_view_error() : controller.get_error();
+  queried_refusal_count_ = transport_.get_refusal_count();
+  co_return controller;
 }
 
 // An idle check moves the stream to a read version proxy, whose connection is needed anyway. After
@@ -168,7 +184,6 @@ Task<> ViewFollower::read_views(Address node) {
     if (is_confirmed_) continue;
     is_confirmed_ = true;
     source_ = node;
-    connection_error_ = make_no_view_error();
     stream_changed_.notify_all();
   }
   if (node == source_) {
@@ -190,6 +205,7 @@ void ViewFollower::adopt_view(ClientView view) {
   runtime_.log(Severity::debug, "client_view_changed", "generation {}, view {}.{}", view.generation,
                view.id.ballot, view.id.sequence);
   transport_.bind_to_instance(view.instance_id);
+  transport_.mask_refusals();
   discovery_.update_coordinators(view.coordinators);
   view_ = std::move(view);
   view_changed_.notify_all();

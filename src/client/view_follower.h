@@ -24,8 +24,9 @@ class ViewFollower {
   // Fails with a permanent connection error, or after `timeout` with the last cause.
   Task<Status> wait_for_view(Duration timeout = kNoTimeout);
 
-  // Fails with wrong_cluster while the coordinators belong to another cluster or instance than the
-  // view. The follower never changes its instance, because the client's ids and versions cannot.
+  // Fails while a majority of the coordinators refuses this client, or belongs to another instance
+  // than the view. Once there is a view, no other refusal of a connection reaches the application.
+  // The follower never changes its instance, because the client's ids and versions cannot.
   Status check_cluster() const;
 
   Suspension wait_for_change(Duration timeout) { return view_changed_.wait(timeout); }
@@ -40,6 +41,8 @@ class ViewFollower {
   Task<> run_checks();
   // Returns whether a node has confirmed the view.
   Task<bool> check_view(bool is_suspected);
+  // Follows coordinators that have moved, and finds the cause of an outage.
+  Task<Result<Address>> query_coordinators();
   std::vector<Address> choose_connected_nodes(bool is_suspected) const;
   // Also returns, with false, once no stream that this check has opened remains.
   Task<bool> wait_for_confirmation(Duration timeout);
@@ -54,7 +57,9 @@ class ViewFollower {
   const DatabaseOptions& options_;
   ControllerDiscovery discovery_;
   std::optional<ClientView> view_;
+  // The result of the latest query of the coordinators, and the transport's refusal count after it.
   Error connection_error_;
+  uint64_t queried_refusal_count_ = 0;
   bool is_view_suspected_ = false;
   // Whether the latest check began because of a failure or a stall.
   bool is_checking_suspicion_ = false;

@@ -49,6 +49,10 @@ Task<Result<Address>> ControllerDiscovery::find_controller() {
   if (const std::optional<Membership>& membership = tally.get_confirmed_membership()) {
     update_coordinators(get_addresses(membership->coordinators));
   }
+  if (const std::optional<Error> refusal = tally.find_refusal_of_majority();
+      refusal.has_value() && !tally.has_answers_of_majority()) {
+    co_return *refusal;
+  }
   if (!nominee.has_value()) nominee = tally.find_likely_controller();
   if (!nominee.has_value()) co_return tally.describe_missing_controller();
   co_return nominee->address;

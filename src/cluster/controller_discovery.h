@@ -17,8 +17,8 @@ class ControllerDiscovery {
                       ChangeCallback on_change = {});
 
   // Asks the coordinators once, and returns as soon as a majority agrees, or else the best answer
-  // after a short timeout. The result is a hint. Fails with wrong_cluster or incompatible_protocol
-  // if every coordinator that answered refused the connection, with wrong_cluster if a majority
+  // after a short timeout. The result is a hint. Fails with their refusal if a majority
+  // refuses the connection, with wrong_cluster if a majority
   // runs another instance than that of the transport, and otherwise with unavailable and a message
   // that names the cause.
   Task<Result<Address>> find_controller();

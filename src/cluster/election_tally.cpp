@@ -140,9 +140,6 @@ std::optional<Error> ElectionTally::find_refusal_of_majority() const {
 }
 
 Error ElectionTally::describe_missing_controller() const {
-  if (const std::vector<Error> refusals = get_refusals(); states_.empty() && !refusals.empty()) {
-    return refusals.front();
-  }
   if (has_answers_of_majority()) {
     return make_error(ErrorCode::unavailable,
                       "the coordinators have elected no controller; it needs a running node with "

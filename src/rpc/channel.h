@@ -140,6 +140,9 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   // Frees the buffers of a closed channel, which its ReplyHandles may keep alive.
   void discard_buffers();
 
+  // Requires: no frame is being dispatched.
+  BytesView get_incomplete_frame() const { return {input_.data(), input_size_}; }
+
   size_t get_buffer_bytes() const { return input_.size() + output_.capacity(); }
 
   Runtime& runtime_;

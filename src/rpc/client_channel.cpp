@@ -9,13 +9,12 @@ namespace {
 
 constexpr int kChecksPerSilenceTimeout = 5;
 
-// Whether the peer refused the connection for a reason that a retry does not remove.
+}  // namespace
+
 bool is_refusal(const Error& error) {
   return error.code == ErrorCode::wrong_cluster || error.code == ErrorCode::incompatible_protocol ||
          error.code == ErrorCode::permission_denied;
 }
-
-}  // namespace
 
 PendingCall::~PendingCall() {
   if (channel_ != nullptr) channel_->unregister_call(*this);
@@ -25,14 +24,20 @@ void PendingCall::send_control_frame(FrameKind kind, uint32_t value) {
   if (channel_ != nullptr) channel_->send_frame(kind, call_id_, value);
 }
 
-uint32_t ClientChannel::register_call(PendingCall& call, bool is_monitored) {
+uint32_t ClientChannel::register_call(PendingCall& call, bool is_monitored,
+                                      bool is_refusal_masked) {
   do {
     ++last_call_id_;
   } while (last_call_id_ == 0 || !calls_.emplace(last_call_id_, &call).second);
   call.channel_ = this;
   call.call_id_ = last_call_id_;
   call.is_monitored_ = is_monitored;
+  call.is_refusal_masked_ = is_refusal_masked;
   if (is_monitored && ++monitored_call_count_ == 1) monitoring_needed_.notify_all();
+  if (!is_monitored && !is_node_) {
+    is_frame_due_ = true;
+    monitoring_needed_.notify_all();
+  }
   return last_call_id_;
 }
 
@@ -84,11 +89,14 @@ Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer
 // like the silence of every peer.
 Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
   const auto is_idle = [this] {
-    return state_ == ConnectionState::established && monitored_call_count_ == 0;
+    return state_ == ConnectionState::established && monitored_call_count_ == 0 && !is_frame_due_;
   };
   for (int silent_check_count = 0; silent_check_count < kChecksPerSilenceTimeout;) {
     if (is_idle()) co_await monitoring_needed_.wait();
     co_await sleep_for(options_.silence_timeout / kChecksPerSilenceTimeout);
+    if (const Status status = check_incomplete_frame(); !status.is_ok()) {
+      co_return close(status.get_error());
+    }
     const bool is_queued =
         peer.has_handshake_input && !peer.is_handshake_computing && peer.encrypted == nullptr;
     has_peer_progressed_ |=
@@ -104,7 +112,27 @@ Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
                    to_seconds(options_.silence_timeout)));
 }
 
+// The checksum of a frame cannot be tested before its end, so a corrupt payload_size absorbs all
+// later frames. The pong of a ping with a random id tells that from a slow transfer.
+Status ClientChannel::check_incomplete_frame() {
+  if (state_ != ConnectionState::established || get_incomplete_frame().empty()) return {};
+  if (!std::exchange(was_frame_incomplete_, true)) return {};
+  if (!probe_id_.has_value()) {
+    probe_id_ = static_cast<uint32_t>(runtime_.get_random().draw_bits());
+    send_frame(FrameKind::ping, *probe_id_);
+    return {};
+  }
+  Bytes pong;
+  end_frame(pong, begin_frame(pong), FrameKind::pong, *probe_id_);
+  if (get_incomplete_frame().find(pong) == BytesView::npos) return {};
+  return make_error(ErrorCode::malformed_message,
+                    "the payload_size of a frame is corrupt: it covers a later frame");
+}
+
 Status ClientChannel::handle_frame(const Frame& frame) {
+  is_frame_due_ = false;
+  was_frame_incomplete_ = false;
+  probe_id_.reset();
   if (frame.kind == FrameKind::pong) return {};
   if (frame.kind == FrameKind::refusal) {
     close(decode_error(frame.payload));
@@ -136,7 +164,9 @@ void ClientChannel::handle_close(const Error& error) {
   }
   for (const auto& [call_id, call] : std::exchange(calls_, {})) {
     call->channel_ = nullptr;
-    call->handle_failure(call_error);
+    const bool is_masked = call->is_refusal_masked_ && is_refusal(call_error);
+    call->handle_failure(is_masked ? Error{ErrorCode::request_not_sent, error.to_string()}
+                                   : call_error);
   }
 }
 

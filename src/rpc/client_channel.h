@@ -8,6 +8,9 @@ namespace cirrus::rpc {
 
 class ClientChannel;
 
+// Whether `error` is one with which a peer refuses a connection.
+bool is_refusal(const Error& error);
+
 // The caller's side of one request or stream.
 class PendingCall {
  public:
@@ -30,6 +33,7 @@ class PendingCall {
   ClientChannel* channel_ = nullptr;
   uint32_t call_id_ = 0;
   bool is_monitored_ = false;
+  bool is_refusal_masked_ = false;
 };
 
 enum class ConnectionState : uint8_t {
@@ -45,8 +49,9 @@ class ClientChannel final : public Channel {
   ClientChannel(Runtime& runtime, const TransportOptions& options, bool is_node)
       : Channel(runtime, options), is_node_(is_node) {}
 
-  // Returns the call id to put in the request frame.
-  uint32_t register_call(PendingCall& call, bool is_monitored);
+  // Returns the call id to put in the request frame. With `is_refusal_masked`, a refusal of the
+  // connection fails `call` with request_not_sent.
+  uint32_t register_call(PendingCall& call, bool is_monitored, bool is_refusal_masked);
   void unregister_call(PendingCall& call);
 
   ConnectionState get_state() const { return is_closed() ? ConnectionState::disconnected : state_; }
@@ -61,6 +66,7 @@ class ClientChannel final : public Channel {
  private:
   Task<> connect_and_transfer(Address address, PeerConnection& peer, Authenticator& authenticator);
   Task<> monitor_silence(Address address, PeerConnection& peer);
+  Status check_incomplete_frame();
   Task<> close_when_idle();
   bool has_open_calls() const override { return !calls_.empty(); }
   Status handle_frame(const Frame& frame) override;
@@ -70,6 +76,12 @@ class ClientChannel final : public Channel {
   HashMap<uint32_t, PendingCall*> calls_;
   uint32_t last_call_id_ = 0;
   size_t monitored_call_count_ = 0;
+  // Whether a client has received no frame since its latest unmonitored request.
+  bool is_frame_due_ = false;
+  // Both concern the incomplete frame of the input: whether a check has seen it, and the call id of
+  // the ping that tests its size.
+  bool was_frame_incomplete_ = false;
+  std::optional<uint32_t> probe_id_;
   ConnectionState state_ = ConnectionState::disconnected;  // close() does not change it.
   bool was_handshake_aborted_ = false;
   Condition monitoring_needed_;

@@ -140,7 +140,7 @@ Status ServerChannel::handle_frame(const Frame& frame) {
       }
       return {};
     case FrameKind::ping:
-      send_frame(FrameKind::pong, 0);
+      send_frame(FrameKind::pong, frame.call_id);
       return {};
     case FrameKind::credit:
     case FrameKind::cancel:

@@ -112,6 +112,7 @@ Task<> Transport::run_remote_channel(ClientChannel& channel, Address address) {
     if (runtime_.get_time() < backoff.end_time) co_return channel.close(backoff.cause);
   }
   co_await channel.run(address, authenticator_);
+  if (channel.is_closed() && is_refusal(*channel.get_close_error())) ++refusal_count_;
   if (local_address_.has_value() || !channel.was_shed()) {
     backoffs_.erase(address);
     co_return;

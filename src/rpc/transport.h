@@ -54,6 +54,14 @@ class Transport {
   void bind_to_instance(uint64_t instance_id);
   uint64_t get_instance_id() const { return services_.instance_id; }  // 0 until it is bound.
 
+  // A refused connection concerns one node: its clock may be wrong, or another cluster may have its
+  // address. From now on it fails calls with request_not_sent, except for those that ask which
+  // cluster runs at the address (`is_open_to_other_instances`).
+  void mask_refusals() { are_refusals_masked_ = true; }
+
+  // Returns how many outgoing connections have ended with a refusal.
+  uint64_t get_refusal_count() const { return refusal_count_; }
+
   // Refuses these credentials from now on, and closes their open connections.
   void set_revoked_credentials(const std::vector<CredentialId>& ids) {
     authenticator_.set_revoked_credentials(ids);
@@ -88,8 +96,9 @@ class Transport {
   template <typename Request>
   void send_request(const Endpoint& endpoint, const Request& request, PendingCall* call) {
     ClientChannel& channel = get_channel(endpoint.address);
+    const bool is_masked = are_refusals_masked_ && !Request::kSpec.is_open_to_other_instances;
     const uint32_t call_id =
-        call == nullptr ? 0 : channel.register_call(*call, Request::kSpec.is_monitored);
+        call == nullptr ? 0 : channel.register_call(*call, Request::kSpec.is_monitored, is_masked);
     channel.send_frame(FrameKind::request, call_id,
                        RequestHeader{endpoint.service, kMessageType<Request>}, request);
   }
@@ -108,6 +117,8 @@ class Transport {
   std::unique_ptr<ConnectionLimiter> limiter_;  // Null until listen().
   HashMap<Address, boost::intrusive_ptr<ClientChannel>> client_channels_;
   HashMap<Address, Backoff> backoffs_;
+  bool are_refusals_masked_ = false;
+  uint64_t refusal_count_ = 0;
   std::unique_ptr<ReservationService> reservations_;  // Null until listen().
   TaskGroup tasks_;
 };
