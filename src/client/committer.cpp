@@ -6,6 +6,9 @@
 namespace cirrus::client {
 namespace {
 
+// Those that are followed by a longer margin do not count.
+constexpr uint32_t kMaxExpiredTransmissions = 3;
+
 // Whether the error says nothing about the transaction itself, so that it can be sent again.
 bool should_resend(ErrorCode code) {
   return code == ErrorCode::commit_expired || code == ErrorCode::generation_ended ||
@@ -38,11 +41,13 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
   Duration margin = margin_.get_initial_margin();
   // A lost reply costs the margin in time, so only a commit that arrived too late gets more.
   bool has_arrived_late = false;
+  uint32_t expired_count = 0;
   std::optional<Version> expiry = estimate_expiry(margin);
   request.accepts_early_conflict = true;
   const size_t byte_count = get_byte_size(request);
   const bool is_large = byte_count >= options_.transport.min_reserved_request_bytes;
   for (uint32_t failure_count = 0;; ++failure_count) {
+    if (failure_count > 0) CIRRUS_CO_RETURN_IF_ERROR(follower_.check_cluster());
     std::optional<ProxyCaller::Reservation> reservation;
     if (is_large) {
       reservation = co_await proxies_.reserve_memory({request.tenant, byte_count});
@@ -94,6 +99,16 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
     if (reply.is_ok() || !should_resend(reply.get_error().code)) co_return reply;
     CIRRUS_CO_RETURN_IF_ERROR(check_read_version(request));
 
+    // A blind write has no read version that would end its transmissions.
+    const bool can_margin_grow =
+        is_expired && to_versions(margin) < follower_.get_view()->limits.max_commit_expiry;
+    if (reply.has_error(ErrorCode::commit_expired) && !can_margin_grow &&
+        ++expired_count == kMaxExpiredTransmissions) {
+      co_return make_error(ErrorCode::transaction_too_old,
+                           "the commit of {} bytes has repeatedly expired before it reached a "
+                           "batch; on a slow link, use smaller transactions",
+                           byte_count);
+    }
     if (is_expired) {
       CIRRUS_PROBE("client resends an expired commit");
       margin = margin_.record_expiry(margin);
@@ -132,6 +147,9 @@ Task<> Committer::await_commit(size_t proxy_index, Version version,
 
 std::optional<Version> Committer::estimate_expiry(Duration margin) const {
   if (!observation_.time.has_value()) return std::nullopt;
+  // The age omits a suspension, so the expiry could even be beyond the outcome retention.
+  constexpr Duration kMaxIgnoredSuspension = 100ms;
+  if (runtime_.get_suspended_time() - suspended_time_ > kMaxIgnoredSuspension) return std::nullopt;
   const Version max_span = follower_.get_view()->limits.max_commit_expiry;
   const Version span = to_versions(runtime_.get_time() - *observation_.time) +
                        std::min(to_versions(margin), max_span / 2);
@@ -140,9 +158,11 @@ std::optional<Version> Committer::estimate_expiry(Duration margin) const {
 }
 
 Task<Result<Version>> Committer::fetch_expiry(Duration margin, bool has_arrived_late) {
+  const Duration suspended_time = runtime_.get_suspended_time();
   const Future<Result<Version>> read_version = read_versions_.request_read_version();
   const Result<Version>& version = co_await read_version;
   CIRRUS_CO_RETURN_IF_ERROR(version);
+  suspended_time_ = suspended_time;
   const Version max_span = follower_.get_view()->limits.max_commit_expiry;
   co_return observation_.version +
       std::min(to_versions(margin), has_arrived_late ? max_span : max_span / 2);
@@ -153,6 +173,7 @@ Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcom
   TenantShards& bucket = outcome_buckets_.try_emplace(bucket_id, bucket_id).first->second;
   // Any key locates the bucket. One for each client spreads the lookups over its replicas.
   const Bytes replica_key = '\0' + encode_big_endian(request.id.client);
+  const Instant start_time = runtime_.get_time();
   for (uint32_t failure_count = 0;; ++failure_count) {
     const Future<Result<Version>> read_version = read_versions_.request_read_version();
     const Result<Version>& version = co_await read_version;
@@ -161,20 +182,21 @@ Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcom
       request.context = {bucket_id, *version};
       reply = co_await storage_.read_shard(bucket, {replica_key}, request);
     }
-    if (reply.has_error(ErrorCode::permission_denied)) {
+    // Another cluster at the coordinators' addresses does not prove that this one has stopped. The
+    // lookup thus continues for the commit's lifetime, and its error permits a later application.
+    const bool is_refused = !reply.is_ok() && rpc::is_refusal(reply.get_error());
+    const bool is_within_lifetime = to_versions(runtime_.get_time() - start_time) <
+                                    follower_.get_view()->limits.max_commit_expiry;
+    if (is_refused && !(reply.has_error(ErrorCode::wrong_cluster) && is_within_lifetime)) {
       co_return make_error(ErrorCode::commit_outcome_denied, "cannot look up the outcome: {}",
                            reply.get_error().to_string());
-    }
-    if (reply.has_error(ErrorCode::wrong_cluster) && !follower_.check_cluster().is_ok()) {
-      co_return make_error(ErrorCode::commit_unknown_result_fatal,
-                           "the commit may have applied, but {}", reply.get_error().message);
     }
     if (reply.is_ok() && reply->outcome == FindOutcomeReply::Outcome::committed) {
       CIRRUS_PROBE("client finds that a commit with a lost reply applied");
       co_return reply->commit;
     }
     // Below its expiry the commit may still be on its way into a later batch.
-    const bool is_final = request.context.version >= request.expiry_version;
+    const bool is_final = !is_refused && request.context.version >= request.expiry_version;
     if (is_final && reply.is_ok() && reply->outcome == FindOutcomeReply::Outcome::absent) {
       CIRRUS_PROBE("client finds that a commit with a lost reply did not apply");
       co_return Error{ErrorCode::commit_expired, {}};
@@ -183,8 +205,9 @@ Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcom
       CIRRUS_PROBE("client finds that an outcome is past its retention");
       co_return make_error(
           ErrorCode::commit_unknown_result_fatal,
-          "the commit after version {} may have applied, but its outcome is past the retention",
-          request.after_version);
+          "the commit after version {} may have applied, but {}", request.after_version,
+          reply.is_ok() ? "its outcome is past the retention"
+                        : "its lookup failed with " + reply.get_error().to_string());
     }
     co_await sleep_for(draw_backoff(runtime_.get_random(), failure_count, options_.min_backoff,
                                     options_.max_backoff));

@@ -45,6 +45,8 @@ class Committer {
   ProxyCaller proxies_;
   ExpiryMargin margin_;
   CommitId last_id_;
+  // The machine's suspended time before the latest fetch_expiry().
+  Duration suspended_time_ = runtime_.get_suspended_time();
   std::map<TenantId, TenantShards> outcome_buckets_;
   Version watched_version_ = 0;
   Future<Version> watched_commit_;

@@ -18,7 +18,7 @@ struct DatabaseContext {
         distributor(transport, follower, options, RoleKind::distributor),
         read_versions(runtime, read_version_proxies, options, observation),
         locations(runtime, read_version_proxies, options),
-        storage(transport, locations, options),
+        storage(transport, follower, locations, options),
         committer(transport, follower, read_versions, storage, options, observation),
         default_tenant(locations.get_entry(options.default_tenant_name)) {}
 

@@ -16,6 +16,8 @@ constexpr Duration kAvoidedCost = 1000h;
 // Added to the outstanding count, so that ordinary bursts do not move a key to another replica.
 constexpr uint32_t kBurstRequestCount = 32;
 constexpr int kAffinityCostRatio = 2;
+constexpr uint32_t kReadsPerHedge = 10;
+constexpr uint32_t kBurstHedgeCount = 32;
 
 }  // namespace
 
@@ -27,6 +29,7 @@ void Replica::record_reply(Instant send_time, Instant now) {
       reply_count_ == 0 ? sample : latency_ + (bounded_sample - latency_) / kLatencySmoothing;
   recent_latencies_[reply_count_++ % recent_latencies_.size()] = sample;
   reply_time_ = now;
+  answered_send_time_ = send_time;
   failures_ = {};
 }
 
@@ -62,6 +65,19 @@ std::vector<Replica*> ReplicaSet::rank_replicas(Instant now) const {
                     [now](const Replica* replica) { return replica->estimate_cost(now); });
   return ranking;
 }
+
+void ReplicaSet::count_read() {
+  ++read_count_;
+  if (hedge_debt_ > 0) --hedge_debt_;
+}
+
+bool ReplicaSet::try_charge_hedge() {
+  if (hedge_debt_ >= kBurstHedgeCount * kReadsPerHedge) return false;
+  hedge_debt_ += kReadsPerHedge;
+  return true;
+}
+
+void ReplicaSet::refund_hedge() { hedge_debt_ -= std::min(hedge_debt_, kReadsPerHedge); }
 
 bool ReplicaSet::has_replied_since(Instant time) const {
   return std::ranges::any_of(

@@ -19,6 +19,12 @@ class Replica {
   Duration get_latency() const { return latency_; }
   Instant get_reply_time() const { return reply_time_; }
 
+  // Whether the latest reply arrived after `time`, for a request that was sent by `send_time`. A
+  // request of `send_time` is then in a queue that advances.
+  bool is_serving_earlier_requests(Instant send_time, Instant time) const {
+    return reply_time_ > time && answered_send_time_ <= send_time;
+  }
+
   void begin_request() { ++outstanding_count_; }
   void end_request() { --outstanding_count_; }
   void record_reply(Instant send_time, Instant now);
@@ -44,6 +50,7 @@ class Replica {
   std::array<Duration, 4> recent_latencies_{};
   uint32_t reply_count_ = 0;
   Instant reply_time_;
+  Instant answered_send_time_;
   PeerFailures failures_;
 };
 
@@ -62,14 +69,19 @@ class ReplicaSet {
   // Whether any replica has served a read after `time`.
   bool has_replied_since(Instant time) const;
 
-  void count_read() { ++read_count_; }
+  void count_read();
   uint64_t get_read_count() const { return read_count_; }
+
+  // Beyond a burst, the hedges that overtake no request are limited to a share of the reads.
+  bool try_charge_hedge();
+  void refund_hedge();
 
   const std::vector<Replica*>& get_replicas() const { return replicas_; }
 
  private:
   std::vector<Replica*> replicas_;
   uint64_t read_count_ = 0;
+  uint32_t hedge_debt_ = 0;  // In reads.
 };
 
 // Shares one Replica per storage node and one ReplicaSet per team among all cached shards.

@@ -112,6 +112,16 @@ bool StorageReader::is_overdue(const Replica& replica, Instant send_time) const 
          get_connection_state(replica) != rpc::ConnectionState::handshaking;
 }
 
+// If the client's own link delays the replies, each hedge delays them further. A replica that has
+// failed or is silent is not subject to the budget.
+bool StorageReader::admit_hedge(ReplicaSet& replicas, const Replica& replica,
+                                Instant send_time) const {
+  const Instant now = runtime_.get_time();
+  const Duration silence = now - std::max(send_time, replica.get_reply_time());
+  return replica.is_avoided(now) || silence >= options_.max_hedge_delay ||
+         replicas.try_charge_hedge();
+}
+
 Suspension StorageReader::back_off(uint32_t failure_count) {
   return sleep_for(draw_backoff(runtime_.get_random(), failure_count, options_.min_backoff,
                                 options_.max_backoff));

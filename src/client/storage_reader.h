@@ -21,9 +21,11 @@ struct ShardTarget {
 // Sends reads to storage nodes, with hedging, failover and relocation.
 class StorageReader {
  public:
-  StorageReader(rpc::Transport& transport, LocationCache& locations, const DatabaseOptions& options)
+  StorageReader(rpc::Transport& transport, ViewFollower& follower, LocationCache& locations,
+                const DatabaseOptions& options)
       : transport_(transport),
         runtime_(transport.get_runtime()),
+        follower_(follower),
         locations_(locations),
         options_(options) {}
 
@@ -37,6 +39,11 @@ class StorageReader {
   // Returns the replicas of the first shard of `target`, which is then in the cache.
   Task<Result<ReplicaSet*>> locate_shard(TenantShards& tenant, ShardTarget target);
   static void forget_shard(TenantShards& tenant, const ShardTarget& target);
+
+  // Whether one replica's `error` is permanent, and every other replica would answer the same.
+  static bool is_permanent_for_shard(const Error& error) {
+    return error.get_class() == ErrorClass::permanent && classify_error(error) == Reaction::report;
+  }
 
  private:
   // A request in flight, counted against its replica.
@@ -79,6 +86,9 @@ class StorageReader {
   // Whether a read that was sent to `replica` at `send_time` is late enough for such a handshake.
   bool is_overdue(const Replica& replica, Instant send_time) const;
 
+  // Whether a read that is pending at `replica` since `send_time` may go to another replica too.
+  bool admit_hedge(ReplicaSet& replicas, const Replica& replica, Instant send_time) const;
+
   // How long to wait once every replica has been asked, given the `failure` of an earlier one.
   Duration get_silence_timeout(const Replica& replica, const std::optional<Error>& failure) const;
   Suspension back_off(uint32_t failure_count);
@@ -86,7 +96,7 @@ class StorageReader {
   // Continues after `first` has failed or is late: adds one replica at a time, and returns the
   // first conclusive answer. `answered` becomes the listener of `first`, which outlives the task.
   template <typename Request, typename Reply = typename Request::Reply>
-  Task<Result<Reply>> hedge_read(const ReplicaSet& replicas, ReplicaCall<Reply>& first,
+  Task<Result<Reply>> hedge_read(ReplicaSet& replicas, ReplicaCall<Reply>& first,
                                  const Request& request, Condition& answered);
 
   // Locates the shard once, after all of `replicas` have been silent for stall_timeout, and returns
@@ -96,6 +106,7 @@ class StorageReader {
 
   rpc::Transport& transport_;
   Runtime& runtime_;
+  ViewFollower& follower_;
   LocationCache& locations_;
   const DatabaseOptions& options_;
 };
@@ -150,6 +161,7 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
         CIRRUS_PROBE("client finds no replica for a read");
         // The first try alone may have taken this long, and would do so in every attempt.
         forget_shard(tenant, target);
+        CIRRUS_CO_RETURN_IF_ERROR(follower_.check_cluster());
         co_return make_error(ErrorCode::transaction_too_old, "no replica served the read: {}",
                              reply.get_error().to_string());
       }
@@ -160,7 +172,7 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
 }
 
 template <typename Request, typename Reply>
-Task<Result<Reply>> StorageReader::hedge_read(const ReplicaSet& replicas, ReplicaCall<Reply>& first,
+Task<Result<Reply>> StorageReader::hedge_read(ReplicaSet& replicas, ReplicaCall<Reply>& first,
                                               const Request& request, Condition& answered) {
   std::vector<Replica*> unused = replicas.rank_replicas(runtime_.get_time());
   std::erase(unused, &first.replica);
@@ -182,6 +194,7 @@ Task<Result<Reply>> StorageReader::hedge_read(const ReplicaSet& replicas, Replic
           reply.is_ok() ? Reaction::report : classify_error(reply.get_error());
       if (reaction == Reaction::report) {
         // The replicas that were asked earlier have been overtaken.
+        if (ready != pending.begin()) replicas.refund_hedge();
         std::for_each(pending.begin(), ready,
                       [now](auto* late) { late->replica.record_failure(now); });
         co_return reply;
@@ -195,6 +208,11 @@ Task<Result<Reply>> StorageReader::hedge_read(const ReplicaSet& replicas, Replic
     if (unused.empty()) {
       if (pending.empty()) co_return *failure;
       if (co_await answered.wait(get_silence_timeout(pending.back()->replica, failure))) continue;
+      // A repeated request would join the end of the same queue.
+      const auto is_queued = [now](auto* sent) {
+        return sent->replica.is_serving_earlier_requests(sent->send_time, now);
+      };
+      if (std::ranges::any_of(pending, is_queued)) continue;
       for (ReplicaCall<Reply>* late : pending) late->replica.record_failure(runtime_.get_time());
       co_return failure.value_or(Error{ErrorCode::timed_out, {}});
     }
@@ -203,6 +221,11 @@ Task<Result<Reply>> StorageReader::hedge_read(const ReplicaSet& replicas, Replic
     if (is_costly(*next) && !pending.empty() &&
         !is_overdue(pending.back()->replica, pending.back()->send_time)) {
       co_await answered.wait(options_.stall_timeout);
+      continue;
+    }
+    if (!pending.empty() &&
+        !admit_hedge(replicas, pending.back()->replica, pending.back()->send_time)) {
+      co_await answered.wait(get_hedge_delay(pending.back()->replica));
       continue;
     }
     CIRRUS_PROBE("client sends a read to another replica");

@@ -6,7 +6,7 @@ namespace cirrus::client {
 namespace {
 
 Error make_unknown_outcome_error(const Error& cause) {
-  const bool is_denied = cause.code == ErrorCode::permission_denied;
+  const bool is_denied = rpc::is_refusal(cause);
   return make_error(
       is_denied ? ErrorCode::commit_outcome_denied : ErrorCode::commit_unknown_result_fatal,
       "the change may have applied, but its outcome cannot be determined: {}", cause.to_string());

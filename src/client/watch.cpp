@@ -35,6 +35,13 @@ std::vector<Replica*> order_replicas(const ReplicaSet& replicas,
   return order;
 }
 
+// A new member of a team may not know the tenant yet. If the tenant has been deleted, the next
+// location request reports that.
+bool is_final(const Status& status) {
+  return status.is_ok() || (!status.has_error(ErrorCode::tenant_not_found) &&
+                            StorageReader::is_permanent_for_shard(status.get_error()));
+}
+
 // Holds one WatchRequest open at two replicas. The streams are not monitored, and a lagging
 // replica may not know that it lags, so the second stream replaces a failure detector.
 class WatchRound {
@@ -81,8 +88,8 @@ class WatchRound {
       const Result<WatchFired> fired = co_await stream.read_next();
       --stream_count_;
       status = fired.to_status();
-      if (status.is_ok() || status.has_error(ErrorCode::wrong_shard) ||
-          status.get_error().get_class() == ErrorClass::permanent) {
+      if (is_final(status) || status.has_error(ErrorCode::wrong_shard) ||
+          status.has_error(ErrorCode::tenant_not_found)) {
         co_return status;
       }
     }
@@ -171,7 +178,7 @@ Task<Status> WatchState::wait_for_change() {
                      draw_backoff(random, failure_count, interval / 16, interval));
     const Status fired =
         co_await round.wait_for_change(random.draw_duration(interval / 2, interval));
-    if (fired.is_ok() || fired.get_error().get_class() == ErrorClass::permanent) co_return fired;
+    if (is_final(fired)) co_return fired;
     // Even a timeout can mean that every cached replica is gone.
     StorageReader::forget_shard(*tenant_, target);
     if (fired.has_error(ErrorCode::timed_out)) {

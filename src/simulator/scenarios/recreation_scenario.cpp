@@ -178,8 +178,7 @@ class RecreationRun {
         return violations_.add("identity: a client of the first instance gets no error");
       }
       const ErrorCode code = error.get_value().code;
-      if (code == ErrorCode::wrong_cluster || code == ErrorCode::commit_unknown_result_fatal)
-        continue;
+      if (code == ErrorCode::wrong_cluster || code == ErrorCode::commit_outcome_denied) continue;
       violations_.add_if_error("a client of the first instance", error.get_value());
     }
   }

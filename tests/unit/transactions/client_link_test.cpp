@@ -1,0 +1,77 @@
+#include "unit/transactions/transaction_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class ClientLink : public TransactionFixture {
+ protected:
+  static constexpr size_t kValueBytes = 100'000;
+
+  Process& client_ = cluster_.get_client();
+};
+
+TEST_F(ClientLink, CommitFailsIfItsUploadOutlastsTheLongestExpiry) {
+  network_.limit_bandwidth(client_, 1'000'000);
+  for (int index = 0; index < 70; ++index) {
+    transaction_.set(std::to_string(index), Bytes(kValueBytes, 'x'));
+  }
+  EXPECT_EQ(wait_for_outcome(start_task(transaction_.commit())), "transaction_too_old");
+}
+
+TEST_F(ClientLink, QueuedReadsAreNotSentAgain) {
+  constexpr size_t kRowCount = 400;
+  std::vector<Bytes> keys;
+  for (size_t index = 0; index < kRowCount; ++index) {
+    keys.push_back(std::to_string(index));
+    ASSERT_TRUE(cluster_.set_value(keys.back(), Bytes(kValueBytes, 'x')).is_ok());
+  }
+  network_.limit_bandwidth(client_, 4'000'000);
+  const uint64_t& byte_count = client_.get_runtime().get_network().transferred_byte_count;
+  const uint64_t initial_byte_count = byte_count;
+  std::vector<Future<Result<std::optional<Bytes>>>> reads;
+  reads.reserve(kRowCount);
+  for (const Bytes& key : keys) reads.push_back(start_task(transaction_.get(key)));
+  world_.run_for(4500ms);
+  for (const auto& read : reads) ASSERT_EQ(wait_for_outcome(read, 1us), "ok");
+  world_.run_for(10s);
+  EXPECT_LT(byte_count - initial_byte_count, kRowCount * kValueBytes * 3 / 2);
+}
+
+TEST_F(ClientLink, WatchClosesSilentConnections) {
+  const ProcessList replicas = cluster_.find_roles(RoleKind::storage);
+  const Watch watch = transaction_.watch("key");
+  ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
+  const Future<Status> change = start_task(watch.wait_for_change());
+  world_.run_for(1s);
+  network_.partition({&client_}, replicas);
+  world_.run_for(25s);
+  for (const Process* replica : replicas) {
+    EXPECT_NE(database_.get_transport().get_connection_state(replica->get_address()),
+              rpc::ConnectionState::established);
+  }
+  network_.heal();
+  ASSERT_TRUE(cluster_.set_value("key", "new").is_ok());
+  EXPECT_EQ(wait_for_outcome(change, 10s), "ok");
+}
+
+class SuspendedClient : public TransactionFixture {
+ protected:
+  SuspendedClient()
+      : TransactionFixture({.limits = {.outcome_retention = 10 * kVersionsPerSecond}}) {}
+};
+
+TEST_F(SuspendedClient, BlindWriteOnAHalfOpenConnectionCommits) {
+  Process& client = cluster_.get_client();
+  network_.isolate({&client});
+  client.suspend_machine(120s);
+  transaction_.apply_atomic(MutationType::append_if_fits, "log", "x");
+  const Future<Status> commit = start_task(transaction_.commit());
+  world_.run_for(1ms);
+  network_.reset_connections(client);
+  network_.heal();
+  ASSERT_EQ(wait_for_outcome(commit), "ok");
+  EXPECT_EQ(*cluster_.get_value("log"), "x");
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
