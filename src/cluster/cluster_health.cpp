@@ -156,6 +156,14 @@ class HealthAssessment {
     }
     for (const TeamStatus& team : teams) {
       if (team.shard_count > 0) check_team(team);
+      const TeamSuspension* suspension = status_.view->state.find_team_suspension();
+      if (team.shard_count > 0 && suspension != nullptr &&
+          suspension->includes_team(team.team.id)) {
+        status_.is_available = false;
+        status_.is_fully_replicated = false;
+        add_problem("Team {} refuses commits until a member with a complete copy follows the logs",
+                    team.team.id);
+      }
       if (team.team.refuses_any_growth()) {
         add_problem("Team {} is low on space and refuses growth{}", team.team.id,
                     team.team.is_full ? "" : " of the tenants that have filled it");

@@ -11,9 +11,16 @@ namespace cirrus {
 
 inline constexpr std::string_view kQuarantinePrefix = "quarantine-";
 
-// Renames the directory `path` to `quarantine-<id>` in the data directory.
+// Renames the directory `path` to `quarantine-<id>` in the data directory. A repeated restore
+// repeats an id, which then gets a suffix.
 inline Status quarantine_directory(FileSystem& file_system, const std::string& path, uint64_t id) {
-  CIRRUS_RETURN_IF_ERROR(file_system.rename(path, fmt::format("{}{:x}", kQuarantinePrefix, id)));
+  const Result<std::vector<std::string>> names = file_system.list_directory("");
+  CIRRUS_RETURN_IF_ERROR(names);
+  std::string name = fmt::format("{}{:x}", kQuarantinePrefix, id);
+  for (size_t number = 2; std::ranges::count(*names, name) > 0; ++number) {
+    name = fmt::format("{}{:x}-{}", kQuarantinePrefix, id, number);
+  }
+  CIRRUS_RETURN_IF_ERROR(file_system.rename(path, name));
   return file_system.sync_directory("");
 }
 

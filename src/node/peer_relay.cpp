@@ -43,7 +43,9 @@ Task<> PeerRelay::send_heartbeat() {
   while (auto completion = co_await calls.read_next()) {
     if (!completion->result.is_ok()) continue;
     auto& [receipt, view] = *completion->result;
-    if (view.has_value() && !view->state.generations.empty()) {
+    // After a restart, a peer that was cut off may offer a view that is older than the disk.
+    if (view.has_value() && !view->state.generations.empty() &&
+        view->get_generation().id >= request.heartbeat.report.newest_generation) {
       CIRRUS_PROBE("a node receives a view from a peer");
       context_.views.update(*std::move(view));
     }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/history.h"
+#include "protocol/team_suspension.h"
 
 namespace cirrus {
 
@@ -183,9 +184,16 @@ struct ClusterState {
   std::vector<NodeMove> node_moves;
   // The nodes whose last report, to any controller, named quarantined or stranded data.
   std::vector<NodeInfo> unused_data_holders;
+  std::optional<TeamSuspension> team_suspension;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
-                       (13, unused_data_holders));
+                       (13, unused_data_holders), (17, team_suspension));
+
+  // Returns null if every team takes commits. Requires: a generation.
+  const TeamSuspension* find_team_suspension() const {
+    const bool is_current = team_suspension && team_suspension->generation == generations.back().id;
+    return is_current ? &*team_suspension : nullptr;
+  }
 
   std::vector<Address> get_coordinator_addresses() const {
     std::vector<Address> addresses(coordinators.size());

@@ -22,8 +22,10 @@ bool History::contains(const HistoryPoint& point, StreamId stream) const {
   const auto own = std::ranges::find(timelines, point.timeline, &Timeline::start_version);
   const bool is_listed = own != timelines.end();
   // An unlisted timeline counts as an ancestor of the oldest one, unless it may have been lost.
-  if (!is_listed && point.timeline != 0 && point.version < forced_timeline.start_version) {
-    return false;
+  if (!is_listed) {
+    const Version min_version = std::max(forced_timeline.start_version, unlisted_branch_version);
+    if (point.timeline != 0 && point.version < min_version) return false;
+    if (point.timeline <= point.version && is_lost(point.version, stream)) return false;
   }
   const auto next = is_listed ? std::next(own) : timelines.begin();
   return next == timelines.end() || point.version <= next->get_fork_version(stream);
@@ -31,9 +33,19 @@ bool History::contains(const HistoryPoint& point, StreamId stream) const {
 
 bool History::is_lost(Version version, std::optional<StreamId> stream) const {
   const auto skips_version = [&](const Timeline& timeline) {
-    return timeline.get_fork_version(stream) < version && version < timeline.start_version;
+    return timeline.skips_version(version, stream);
   };
-  return skips_version(forced_timeline) || std::ranges::any_of(timelines, skips_version);
+  return skips_version(forced_timeline) || std::ranges::any_of(timelines, skips_version) ||
+         std::ranges::any_of(retired_branches, skips_version);
+}
+
+bool History::has_unseen_records(rpc::ServiceId log, Version last_version) const {
+  const auto omits_records = [&](const Timeline& timeline) {
+    return last_version > timeline.fork_version &&
+           std::ranges::count(timeline.unproven_logs, log) > 0;
+  };
+  return std::ranges::any_of(timelines, omits_records) ||
+         std::ranges::any_of(retired_branches, omits_records);
 }
 
 }  // namespace cirrus

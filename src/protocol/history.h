@@ -17,10 +17,19 @@ struct Timeline {
   Version fork_version = 0;
   // Empty unless a log group ended below `fork_version`: the last version of each group.
   std::vector<Version> group_fork_versions;
-  CIRRUS_STORED_FIELDS((1, start_version), (2, fork_version), (3, group_fork_versions));
+  // Of the groups whose logs had all restarted, the logs that reported nothing above
+  // `fork_version`. If one of them has such a record, the recovery never saw it, and it may have
+  // been acknowledged.
+  std::vector<rpc::ServiceId> unproven_logs;
+  CIRRUS_STORED_FIELDS((1, start_version), (2, fork_version), (3, group_fork_versions),
+                       (4, unproven_logs));
 
   // The last version of the previous timeline that survives in `stream`, or in all streams.
   Version get_fork_version(std::optional<StreamId> stream) const;
+
+  bool skips_version(Version version, std::optional<StreamId> stream) const {
+    return get_fork_version(stream) < version && version < start_version;
+  }
 
   friend bool operator==(const Timeline&, const Timeline&) = default;
 };
@@ -39,7 +48,12 @@ struct History {
   Version branch_version = 0;
   // Of the last recovery for which an operator accepted the loss of data.
   Timeline forced_timeline;
-  CIRRUS_STORED_FIELDS((1, timelines), (2, branch_version), (3, forced_timeline));
+  // Oldest first: of the timelines before `timelines`, those that may have lost commits.
+  std::vector<Timeline> retired_branches;
+  // The start version of the last such timeline that is no longer listed.
+  Version unlisted_branch_version = 0;
+  CIRRUS_STORED_FIELDS((1, timelines), (2, branch_version), (3, forced_timeline),
+                       (4, retired_branches), (5, unlisted_branch_version));
 
   // Requires: the caller has read `stream` through `version` under this history.
   HistoryPoint locate_version(Version version, StreamId stream) const;
@@ -49,6 +63,9 @@ struct History {
 
   // Whether a recovery has skipped `version` in `stream`, or in any stream.
   bool is_lost(Version version, std::optional<StreamId> stream = std::nullopt) const;
+
+  // Whether a recovery may have lost a commit because it did not see `log` end at `last_version`.
+  bool has_unseen_records(rpc::ServiceId log, Version last_version) const;
 
   friend bool operator==(const History&, const History&) = default;
 };

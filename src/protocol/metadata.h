@@ -251,6 +251,11 @@ class Metadata {
   // Whether a salvage has removed the team, without moving its shards first.
   bool is_abandoned(TeamId id) const { return std::ranges::count(abandoned_teams_, id) > 0; }
 
+  // No salvage after this version has replaced the rows of a range by older ones, or by none.
+  Version get_last_replacement_version() const {
+    return abandoned_teams_.empty() ? 0 : salvage_version_;
+  }
+
  private:
   class Update;
   friend class SnapshotAssembler;

@@ -32,6 +32,7 @@ Status Admission::check_permission(const CommitRequest& request,
     return make_error(ErrorCode::not_committed, "the tenant map has changed after read version {}",
                       *request.tenant_map_read_version);
   }
+  CIRRUS_RETURN_IF_ERROR(check_suspension(request));
   return summary.can_grow ? check_growth(request, *tenant) : Status();
 }
 
@@ -64,6 +65,30 @@ Status Admission::reserve_logged_bytes(const CommitRequest& request) {
                       "the transaction's {} mutations take over {} bytes, with each range clear "
                       "repeated for each of its shards; split the transaction or its ranges",
                       request.mutations.size(), kMaxLoggedBytes);
+  }
+  return {};
+}
+
+Status Admission::check_suspension(const CommitRequest& request) const {
+  const TeamSuspension* suspension = view_.state.find_team_suspension();
+  if (suspension == nullptr) return {};
+  std::optional<TeamId> suspended_team;
+  const auto check_owner = [&](const Shard& shard, const MutationView& /*mutation*/) {
+    if (suspension->includes_team(shard.owner)) suspended_team = shard.owner;
+    return !suspended_team.has_value();
+  };
+  const RangeMap<Shard>& shards = metadata_.get_shards();
+  for (const MutationView& mutation : request.mutations) {
+    if (mutation.type == MutationType::clear_range) {
+      split_clear(shards, request.tenant, mutation, check_owner);
+    } else {
+      check_owner(shards.find(make_absolute_key(request.tenant, mutation.key)).value, mutation);
+    }
+    if (!suspended_team.has_value()) continue;
+    CIRRUS_PROBE("a commit meets a suspended team");
+    return make_error(ErrorCode::unavailable,
+                      "storage team {} takes no commits until one of its members follows the logs",
+                      *suspended_team);
   }
   return {};
 }

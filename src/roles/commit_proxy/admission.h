@@ -14,7 +14,7 @@ class Admission {
 
   const Metadata& get_metadata() const { return metadata_; }
 
-  // Checks the state of the tenant and of the disks.
+  // Checks the state of the tenant, the teams and the disks.
   Status check_permission(const CommitRequest& request, const RequestSummary& summary) const;
 
   // Also reserves the transaction's space in the batch's record.
@@ -22,6 +22,7 @@ class Admission {
 
  private:
   Status reserve_logged_bytes(const CommitRequest& request);
+  Status check_suspension(const CommitRequest& request) const;
   Status check_growth(const CommitRequest& request, const TenantInfo& tenant) const;
   Status check_teams(const CommitRequest& request, const TenantInfo& tenant) const;
 

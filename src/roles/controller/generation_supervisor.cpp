@@ -1,6 +1,8 @@
 #include "roles/controller/generation_supervisor.h"
 
 #include <algorithm>
+#include <limits>
+#include <utility>
 
 #include "base/probe.h"
 #include "protocol/sequencer_messages.h"
@@ -8,6 +10,7 @@
 #include "roles/controller/drain_review.h"
 #include "roles/controller/link_check.h"
 #include "roles/controller/state_changes.h"
+#include "roles/controller/suspension_review.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
 
@@ -239,6 +242,8 @@ Task<Status> GenerationSupervisor::update_register() {
   }
   make_trim_plan().retire_generations(state);
   update_addresses(state, context_.registry);
+  review_team_suspension(context_.metadata.get_metadata(), context_.metadata.get_position(),
+                         context_.registry, state);
   record_unused_data(context_.registry, state);
   if (has_unfinished_drain(state.configuration)) {
     const ClusterStatus cluster = store.assess_cluster();
@@ -282,15 +287,21 @@ TrimPlan GenerationSupervisor::make_trim_plan() const {
 
 void GenerationSupervisor::trim_logs() {
   const TrimPlan plan = make_trim_plan();
-  for (const Generation& generation : view_.state.generations) {
+  // An ended generation's later versions may be lost commits, which its logs must quarantine.
+  Version next_begin_version = std::numeric_limits<Version>::max();
+  const std::vector<Generation>& generations = view_.state.generations;
+  for (size_t count = generations.size(); count > 0; --count) {
+    const Generation& generation = generations[count - 1];
+    const Version end_version = std::exchange(next_begin_version, generation.begin_version);
     // A salvage may not have used these logs, so they retire whole, into quarantine.
     if (generation.start_version < view_.state.history.forced_timeline.start_version) continue;
     const std::vector<Version> versions = plan.get_trim_versions(generation);
     for (size_t index = 0; index < versions.size(); ++index) {
-      if (versions[index] <= generation.begin_version) continue;
+      const Version version = std::min(versions[index], end_version);
+      if (version <= generation.begin_version) continue;
       for (const RoleInstance& log : generation.log_groups[index].replicas) {
         if (!context_.registry.is_alive(log.node.id)) continue;
-        context_.transport.send(log.get_endpoint(), TrimMessage{versions[index]});
+        context_.transport.send(log.get_endpoint(), TrimMessage{version});
       }
     }
   }

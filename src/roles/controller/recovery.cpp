@@ -82,7 +82,8 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   status = co_await start_roles(layout, *point);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   record_lost_versions(*point, state);
-  status = co_await write_generation(std::move(state), layout.generation, kind);
+  status =
+      co_await write_generation(std::move(state), layout.generation, kind, point->unproven_logs);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return recovered;
 }
@@ -258,7 +259,8 @@ void Recovery::record_lost_versions(const RecoveryPoint& point, ClusterState& st
 }
 
 Task<Status> Recovery::write_generation(ClusterState state, Generation generation,
-                                        RecoveryKind kind) {
+                                        RecoveryKind kind,
+                                        std::vector<rpc::ServiceId> unproven_logs) {
   if (!state.generations.empty()) {
     const Generation& previous = state.generations.back();
     CIRRUS_ASSERT(previous.id < generation.id && previous.start_version <= generation.begin_version,
@@ -276,6 +278,7 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
   }
   report_progress(RecoveryPhase::publish, "a majority of the coordinators");
   append_generation(state, std::move(generation), kind);
+  state.history.timelines.back().unproven_logs = std::move(unproven_logs);
   update_addresses(state, context_.registry);
   co_return co_await context_.store.write(std::move(state));
 }

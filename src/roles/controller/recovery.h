@@ -40,7 +40,8 @@ class Recovery {
   void include_late_replies(const LogFence& fence, RecoveryPoint& point);
   Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
   void record_lost_versions(const RecoveryPoint& point, ClusterState& state);
-  Task<Status> write_generation(ClusterState state, Generation generation, RecoveryKind kind);
+  Task<Status> write_generation(ClusterState state, Generation generation, RecoveryKind kind,
+                                std::vector<rpc::ServiceId> unproven_logs);
 
   bool is_force_requested() const;
   // Both go by the register.

@@ -143,6 +143,25 @@ TailSource select_tail_source(const FencedGroup& group, Version recovery_version
   return source.replicas.empty() && may_use_hung_disk ? hung_source : source;
 }
 
+// One continuous replica of any group proves that no version after its own was acknowledged.
+std::vector<rpc::ServiceId> list_unproven_logs(const std::vector<FencedGroup>& groups,
+                                               Version recovery_version) {
+  std::vector<rpc::ServiceId> logs;
+  for (const FencedGroup& group : groups) {
+    if (std::ranges::any_of(group, is_continuous)) {
+      if (get_group_version(group) <= recovery_version) return {};
+      continue;
+    }
+    for (const FencedReplica& replica : group) {
+      const FenceReply reply = replica.reply.value_or(FenceReply());
+      if (std::max(reply.durable_version, reply.last_seen_version) <= recovery_version) {
+        logs.push_back(replica.instance.service);
+      }
+    }
+  }
+  return logs;
+}
+
 }  // namespace
 
 Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& groups,
@@ -166,6 +185,7 @@ Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& grou
     point.recovery_version = std::clamp(group_version, point.begin_version, point.recovery_version);
   }
   if (!point.last_surviving_versions.empty()) return point;
+  point.unproven_logs = list_unproven_logs(groups, point.recovery_version);
   if (!conditions.may_use_minority) {
     CIRRUS_RETURN_IF_ERROR(check_damaged_replicas(groups, point.recovery_version));
   }

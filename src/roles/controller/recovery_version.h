@@ -43,6 +43,7 @@ struct RecoveryPoint {
   std::vector<Version> group_versions;
   // Whether every group has a continuous replica, which rules out old disks.
   bool is_continuous = true;
+  std::vector<rpc::ServiceId> unproven_logs;  // See Timeline.
 };
 
 // A replica is continuous if it has run since the generation began. Only a restarted one can have

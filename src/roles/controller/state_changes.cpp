@@ -20,6 +20,7 @@ constexpr Version kUnprovenJump = Version{1} << 40;
 constexpr Version kForcedJump = Version{1} << 45;
 // Timelines of retired generations let a returning node tell an old copy from a diverged one.
 constexpr size_t kRetiredTimelineCount = 16;
+constexpr size_t kRetiredBranchCount = 32;
 
 struct CountSetting {
   std::string_view name;
@@ -107,9 +108,29 @@ Status resolve_request(const ClusterStatus& status, const ClusterConfiguration& 
                     maintenance.end_version, version);
 }
 
+// Keeps the timelines that may have lost commits, which only their large jumps distinguish.
+void remove_oldest_timelines(History& history, size_t max_count) {
+  std::vector<Timeline>& branches = history.retired_branches;
+  while (history.timelines.size() > max_count) {
+    const Timeline& oldest = history.timelines.front();
+    if (oldest.start_version - oldest.fork_version >= kUnprovenJump) branches.push_back(oldest);
+    history.timelines.erase(history.timelines.begin());
+  }
+  while (branches.size() > kRetiredBranchCount) {
+    history.unlisted_branch_version =
+        std::max(history.unlisted_branch_version, branches.front().start_version);
+    branches.erase(branches.begin());
+  }
+  // Release 0.2.0 has removed timelines without a record.
+  if (!history.is_lost(history.branch_version - 1)) {
+    history.unlisted_branch_version = history.branch_version;
+  }
+}
+
 void append_timeline(ClusterState& state, const Generation& generation, RecoveryKind kind) {
   History& history = state.history;
   Timeline timeline{generation.start_version, generation.recovery_version};
+  remove_oldest_timelines(history, state.generations.size() + kRetiredTimelineCount);
   if (kind != RecoveryKind::lossless) history.branch_version = generation.start_version;
   if (kind == RecoveryKind::forced) {
     for (const LogGroup& group : state.generations.back().log_groups) {
@@ -117,9 +138,6 @@ void append_timeline(ClusterState& state, const Generation& generation, Recovery
           group.last_surviving_version.value_or(timeline.fork_version));
     }
     history.forced_timeline = timeline;
-  }
-  while (history.timelines.size() > state.generations.size() + kRetiredTimelineCount) {
-    history.timelines.erase(history.timelines.begin());
   }
   history.timelines.push_back(std::move(timeline));
 }
@@ -137,6 +155,10 @@ Version draw_start_version(Version recovery_version, const VersionLimits& limits
 
 void append_generation(ClusterState& state, Generation generation, RecoveryKind kind) {
   append_timeline(state, generation, kind);
+  if (kind != RecoveryKind::lossless) {
+    state.team_suspension = {.version = generation.start_version, .includes_all_teams = true};
+  }
+  if (state.team_suspension.has_value()) state.team_suspension->generation = generation.id;
   // The skipped versions are no elapsed time.
   Version& maintenance_end = state.configuration.maintenance.end_version;
   if (maintenance_end > generation.recovery_version) {

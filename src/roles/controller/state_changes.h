@@ -21,7 +21,8 @@ enum class RecoveryKind : uint8_t {
 Version draw_start_version(Version recovery_version, const VersionLimits& limits, RecoveryKind kind,
                            Random& random);
 
-// Also records the generation's timeline and jump, and drops those that no reader needs.
+// Also records the generation's timeline and jump, and drops those that no reader needs. Suspends
+// all teams unless `kind` is lossless.
 void append_generation(ClusterState& state, Generation generation,
                        RecoveryKind kind = RecoveryKind::lossless);
 

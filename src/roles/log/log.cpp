@@ -111,11 +111,13 @@ class DiskLogHost final : public LogHost {
     if (scanned->damage.has_value()) {
       runtime_.log(Severity::error, "log_damaged", "{}", scanned->damage->message);
     }
+    const Version start_version = scanned->start_version;
     auto store = std::make_unique<LogStore>(runtime_, options_, directory, *std::move(scanned));
     runtime_.log(Severity::info, "log_reopened", "generation {}, log {:x}, versions ({}, {}]",
                  id.generation, id.service, store->get_trimmed_version(),
                  store->get_last_version());
-    logs_[id] = std::make_unique<LogServer>(context_, options_, id, std::move(store), std::nullopt);
+    logs_[id] = std::make_unique<LogServer>(context_, options_, id, start_version, std::move(store),
+                                            std::nullopt);
     co_return Status();
   }
 
@@ -159,9 +161,9 @@ class DiskLogHost final : public LogHost {
                  "generation {}, log {:x}, group {}, {} copied records, start version {}",
                  id.generation, id.service, request.group_index, records->size() - 1,
                  manifest.start_version);
-    logs_[id] =
-        std::make_unique<LogServer>(context_, options_, id, std::move(store), request.sequencer,
-                                    request.generation.log_groups.size());
+    logs_[id] = std::make_unique<LogServer>(context_, options_, id, manifest.start_version,
+                                            std::move(store), request.sequencer,
+                                            request.generation.log_groups.size());
     shrink_caches_before(id.generation);
     co_return Status();
   }
@@ -200,7 +202,8 @@ class DiskLogHost final : public LogHost {
 
   void remove_abandoned_logs(const std::vector<GenerationId>& generations) {
     for (auto position = logs_.begin(); position != logs_.end();) {
-      const bool is_abandoned = std::ranges::count(generations, position->first.generation) > 0;
+      const bool is_abandoned = std::ranges::count(generations, position->first.generation) > 0 &&
+                                !position->second->has_appended_records();
       position = is_abandoned ? remove_log(position) : std::next(position);
     }
   }

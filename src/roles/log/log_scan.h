@@ -20,6 +20,7 @@ struct ScannedLog {
   // sets last_seen_version to the maximum.
   Version last_seen_version = 0;
   Version seen_committed_version = 0;
+  Version start_version = 0;  // 0 without a valid manifest.
 };
 
 // Syncs and verifies the log's files. It blocks. A write starts only after the previous one is

@@ -14,11 +14,12 @@ bool is_network_error(ErrorCode code) {
 }  // namespace
 
 LogServer::LogServer(RoleContext context, const LogOptions& options, LogId id,
-                     std::unique_ptr<LogStore> store, std::optional<rpc::Endpoint> sequencer,
-                     size_t group_count)
+                     Version start_version, std::unique_ptr<LogStore> store,
+                     std::optional<rpc::Endpoint> sequencer, size_t group_count)
     : context_(context),
       options_(options),
       id_(id),
+      start_version_(start_version),
       has_restarted_(!sequencer.has_value()),
       group_count_(group_count),
       store_(std::move(store)),
@@ -47,6 +48,22 @@ void LogServer::fence() {
   context_.health_changed.notify_all();
   context_.runtime.log(Severity::info, "log_fenced", "generation {}, log {:x}, last version {}",
                        id_.generation, id_.service, store_->get_last_version());
+}
+
+bool LogServer::may_have_lost_commits(const History& history) const {
+  const Version last_version = store_->get_last_version();
+  // A salvage may lose any version before its recovery, by choosing an older storage copy.
+  if (last_version < history.forced_timeline.start_version) return true;
+  // Damage may hide any later version.
+  if (store_->get_damage().has_value() && last_version < history.branch_version) return true;
+  if (history.has_unseen_records(id_.service, last_version)) return true;
+  // The start record calls itself committed even if its generation is never published, so a later
+  // record must exist.
+  const Version version = store_->get_seen_committed_version();
+  if (version >= store_->get_last_seen_version()) return false;
+  return history.is_lost(version) ||
+         (start_version_ != 0 &&
+          !history.contains({start_version_, version}, kMetadataDeltaStream));
 }
 
 void LogServer::handle_append(AppendMessage message) {

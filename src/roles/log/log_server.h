@@ -13,8 +13,8 @@ namespace cirrus::log_role {
 // One log of one generation. It is fenced exactly when its store is closed.
 class LogServer final : public Role {
  public:
-  // `sequencer` is absent for a log found at a restart.
-  LogServer(RoleContext context, const LogOptions& options, LogId id,
+  // `sequencer` is absent for a log found at a restart. `start_version` is 0 if it is unknown.
+  LogServer(RoleContext context, const LogOptions& options, LogId id, Version start_version,
             std::unique_ptr<LogStore> store, std::optional<rpc::Endpoint> sequencer,
             size_t group_count = 1);
 
@@ -26,14 +26,11 @@ class LogServer final : public Role {
     return store_->get_cache().get_byte_count();
   }
 
-  // Whether the log holds committed versions that a recovery has lost. The start record calls
-  // itself committed even if its generation is never published, so a later one must exist.
-  // A salvage may also lose any version before its recovery, by choosing an older storage copy.
-  bool may_have_lost_commits(const History& history) const {
-    if (store_->get_last_version() < history.forced_timeline.start_version) return true;
-    const Version version = store_->get_seen_committed_version();
-    return version < store_->get_last_seen_version() && history.is_lost(version);
-  }
+  // Whether the log may hold committed versions that a recovery has lost.
+  bool may_have_lost_commits(const History& history) const;
+
+  // Only the log of a published generation receives appends.
+  bool has_appended_records() const { return store_->get_last_version() > start_version_; }
 
   RoleHealth get_health() const override;
   std::vector<Metric> get_metrics() const override;
@@ -58,6 +55,7 @@ class LogServer final : public Role {
   RoleContext context_;
   const LogOptions& options_;
   LogId id_;
+  Version start_version_;
   bool has_restarted_;
   size_t group_count_;
   std::unique_ptr<LogStore> store_;

@@ -28,8 +28,7 @@ CopyDescription Replica::describe_copy() const {
   const Version version = state_.versions.get_committed();
   const bool is_following =
       state_.versions.is_following_stream() && !state_.termination.is_stranded();
-  CopyDescription copy{is_following ? following : changing, state_.team,
-                       state_.versions.locate_version(version)};
+  CopyDescription copy{is_following ? following : changing, state_.team, get_committed_point()};
   for (const auto& [range, state] : state_.shards.get_at(version).list_records()) {
     if (state.copy != CopyState::absent) {
       copy.ranges.push_back({range, state.is_owned, state.copy == CopyState::complete});
@@ -68,7 +67,8 @@ StorageProgress Replica::get_progress() const {
           .stored_bytes = persister_.get_stored_bytes(),
           .queued_bytes = window_bytes - std::min(window_bytes, max_window_bytes),
           .unpersisted_bytes = state_.rows.get_unpersisted_bytes() + applier_.get_recent_bytes(),
-          .compaction_bytes = std::min(persister_.get_stored_bytes(), max_compaction_bytes)};
+          .compaction_bytes = std::min(persister_.get_stored_bytes(), max_compaction_bytes),
+          .timeline = get_committed_point().timeline};
 }
 
 std::vector<Metric> Replica::get_metrics() const {

@@ -27,6 +27,9 @@ class Replica {
     state_.termination.strand({ErrorCode::history_diverged, std::move(reason)});
   }
 
+  HistoryPoint get_committed_point() const {
+    return state_.versions.locate_version(state_.versions.get_committed());
+  }
   CopyDescription describe_copy() const;
   StorageProgress get_progress() const;
   std::vector<Metric> get_metrics() const;

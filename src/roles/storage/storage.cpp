@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/probe.h"
 #include "cluster/stream_cursor.h"
+#include "protocol/proxy_messages.h"
 #include "roles/storage/persistence/replica_store.h"
 #include "roles/storage/reads/refusing_service.h"
 #include "roles/storage/replica.h"
@@ -29,7 +30,8 @@ class StorageNode final : public StorageRole {
   StorageNode(const RoleContext& context, const StorageOptions& options, EngineOpener open_engine)
       : context_(context),
         options_(options),
-        store_(context, options_, std::move(open_engine)),
+        store_(context, options_, std::move(open_engine),
+               [this] { return must_quarantine_copy(); }),
         tasks_(context.runtime.get_scheduler()) {
     close_replica();
   }
@@ -92,6 +94,7 @@ class StorageNode final : public StorageRole {
         co_await leave_team();
       }
       co_await delete_unused_copy();
+      if (!store_.get_membership().has_value()) closed_point_.reset();
       co_await wait_for_membership_change();
       membership_ = find_membership();
       context_.runtime.log(Severity::info, "storage_joined_team", "team {} at version {}",
@@ -170,10 +173,33 @@ class StorageNode final : public StorageRole {
   bool must_quarantine_copy() const {
     const std::optional<Membership> membership = store_.get_membership();
     if (!membership.has_value()) return false;
-    const HistoryPoint point = replica_ ? replica_->describe_copy().point : closed_copy_.point;
-    return !get_history().contains(point, membership->team) ||
+    return may_hold_lost_commits(membership->team) ||
            get_history().is_lost(membership->joined_version, kMetadataDeltaStream) ||
            get_metadata().is_abandoned(membership->team) || is_seed();
+  }
+
+  bool may_hold_lost_commits(TeamId team) const {
+    const std::optional<HistoryPoint> point =
+        replica_ ? replica_->get_committed_point() : closed_point_;
+    if (!point.has_value()) return store_.get_branch_version() != get_history().branch_version;
+    return !get_history().contains(*point, team) ||
+           point->version < get_metadata().get_last_replacement_version();
+  }
+
+  // Without this record, damage at any time after a power loss would end in a quarantine.
+  Task<> record_followed_branches() {
+    co_await context_.views.wait_for_generation(0);
+    while (true) {
+      const Version branch_version = get_history().branch_version;
+      if (store_.get_branch_version() == branch_version) {
+        co_await context_.views.wait_for_change();
+      } else if (replica_->get_committed_point().version < branch_version ||
+                 get_metadata().is_salvage_pending(get_history()) || must_quarantine_copy()) {
+        co_await sleep_for(kConfirmationInterval);
+      } else {
+        co_await store_.record_branch_version(branch_version);
+      }
+    }
   }
 
   // Whether the stranded copy is the initial content of the node's team.
@@ -194,11 +220,13 @@ class StorageNode final : public StorageRole {
   Task<> wait_for_current_metadata() {
     co_await context_.views.wait_for_generation(0);
     while (true) {
-      Version version = membership_.joined_version;
-      if (is_stranded() && !get_history().contains(closed_copy_.point, closed_copy_.team)) {
-        version = context_.views.get()->get_generation().start_version;
-      }
-      if (context_.metadata.get_position() < version) {
+      const bool is_diverged =
+          is_stranded() && !get_history().contains(closed_copy_.point, closed_copy_.team);
+      const Version version = is_diverged ? context_.views.get()->get_generation().start_version
+                                          : membership_.joined_version;
+      if (is_diverged && !has_reached_read_version_) {
+        co_await try_to_reach_read_version();
+      } else if (context_.metadata.get_position() < version) {
         co_await context_.metadata.wait_for_position(version, kMaxRebuildDelay);
       } else if (get_metadata().is_salvage_pending(get_history())) {
         co_await context_.metadata.wait_for_change();
@@ -206,6 +234,22 @@ class StorageNode final : public StorageRole {
         co_return;
       }
     }
+  }
+
+  // A view that is older than the copy also lacks its timeline. Only a current view lets the
+  // metadata reach a new read version.
+  Task<> try_to_reach_read_version() {
+    const std::vector<RoleInstance> proxies = context_.views.get()->read_version_proxies;
+    if (!proxies.empty()) {
+      const RoleInstance& proxy = context_.runtime.get_random().draw_element(proxies);
+      auto call = context_.transport.call(proxy.get_endpoint(), ReadVersionRequest{});
+      const auto reply = co_await call.get_result(kMaxRebuildDelay);
+      if (reply.is_ok()) {
+        has_reached_read_version_ =
+            co_await context_.metadata.wait_for_position(reply->version, kMaxRebuildDelay);
+      }
+    }
+    if (!has_reached_read_version_) co_await sleep_for(kConfirmationInterval);
   }
 
   Task<> wait_for_membership_change() {
@@ -237,7 +281,9 @@ class StorageNode final : public StorageRole {
   }
 
   Task<Error> wait_for_replica_failure() {
-    const Error error = co_await replica_->wait_for_failure();
+    std::optional<Error> failure;
+    co_await race(store_result(replica_->wait_for_failure(), failure), record_followed_branches());
+    const Error& error = *failure;
     retained_version_ = replica_->get_progress().durable_version;
     if (error.code == ErrorCode::history_diverged) {
       retained_version_ =
@@ -353,7 +399,6 @@ class StorageNode final : public StorageRole {
 
   Task<> try_rebuild() {
     const Team team = *get_metadata().find_team(membership_.team);
-    store_.set_copy_preserved(must_quarantine_copy());
     if (is_seed()) {
       const Result<StoredReplica> stored =
           co_await store_.convert_copy(membership_, make_initial_marker(team));
@@ -364,10 +409,11 @@ class StorageNode final : public StorageRole {
     const bool is_team_new =
         context_.metadata.get_position() - team.created_version <= options_.max_replay_versions;
     const std::optional<Membership> stored = store_.get_membership();
-    // A copy of another team may hold this team's shards, unless this team is the later one.
+    // A copy from a lost history may hold this team's shards, unless this team is the later one.
     const bool has_copy =
         stored.has_value() &&
-        (stored->team == team.id || team.created_version < get_history().branch_version);
+        (stored->team == team.id ||
+         (team.created_version < get_history().branch_version && must_quarantine_copy()));
     const bool may_replay = !has_copy && !team.seed_version.has_value();
     if (!may_replay || !is_team_new) co_await copy_from_teammate(team.members);
     if (replica_ == nullptr && may_replay) {
@@ -441,6 +487,7 @@ class StorageNode final : public StorageRole {
   }
 
   void close_replica() {
+    if (replica_ != nullptr) closed_point_ = replica_->get_committed_point();
     replica_.reset();
     if (!refusing_service_) {
       refusing_service_.emplace(context_.transport, context_.node.id,
@@ -461,6 +508,9 @@ class StorageNode final : public StorageRole {
   Membership membership_;
   // Describes the stored copy while it is stranded.
   CopyDescription closed_copy_;
+  // Of the replica that was last open. Unset if the stored copy has been unreadable since the
+  // start.
+  std::optional<HistoryPoint> closed_point_;
   // What the logs must keep while no replica is open.
   Version retained_version_ = 0;
   // The logs may be trimmed to this version of a failed copy, which a checkpoint may precede.
@@ -474,6 +524,7 @@ class StorageNode final : public StorageRole {
   // A read error may have been transient, and a view outdated. If no teammate helps, the node
   // verifies its own copy once.
   bool should_recheck_copy_ = false;
+  bool has_reached_read_version_ = false;
 
   // Exactly one of the two serves the node's storage endpoint.
   std::optional<RefusingService> refusing_service_;

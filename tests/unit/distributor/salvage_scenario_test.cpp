@@ -1,18 +1,10 @@
 #include "protocol/controller_messages.h"
 #include "runtime/combinators.h"
 #include "unit/distributor/cluster_fixture.h"
+#include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
-
-bool has_quarantined_bytes(Process& node, BytesView bytes) {
-  SimulatedFileSystem file_system(node.get_device());
-  return std::ranges::any_of(node.get_device().image.list_files(), [&](const std::string& path) {
-    if (!path.starts_with("quarantine-")) return false;
-    const auto file = *file_system.open_file(path, OpenMode::existing);
-    return file->read(0, kMebibyte)->find(bytes) != Bytes::npos;
-  });
-}
 
 // The logs are trimmed past the only storage copy, so nothing can apply their later commits.
 TEST(SalvageScenario, QuarantinesTheLogsThatAnOldCopyCannotReach) {

@@ -29,9 +29,27 @@ namespace {
 constexpr std::array<std::string_view, 2> kManifestNames{"manifest", "manifest.copy"};
 
 constexpr std::string_view kEnginePrefix = "engine-";
+constexpr std::string_view kCheckpointPrefix = "checkpoint-";
+// With the name of an engine's directory, this is the name of an empty marker file.
+constexpr std::string_view kDisposablePrefix = "disposable-";
 
 std::string get_path(std::string_view name) {
   return fmt::format("{}/{}", kStorageDirectory, name);
+}
+
+std::string get_disposable_marker_path(uint64_t engine_id) {
+  return get_path(fmt::format("{}{}{:016x}", kDisposablePrefix, kEnginePrefix, engine_id));
+}
+
+// `names` are all entries of the storage directory.
+bool is_disposable(std::string_view name, const std::vector<std::string>& names) {
+  return name.starts_with(kCheckpointPrefix) || name.ends_with(".tmp") ||
+         std::ranges::count(names, concatenate(kDisposablePrefix, name)) > 0;
+}
+
+bool is_empty_directory(FileSystem& file_system, const std::string& path) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(path);
+  return names.is_ok() && names->empty();
 }
 
 Bytes get_marker_key() { return concatenate(kAbsoluteKeyEnd, "marker"); }
@@ -76,7 +94,7 @@ std::string get_engine_directory(uint64_t engine_id) {
 }
 
 std::string get_checkpoint_directory(uint64_t checkpoint_id) {
-  return get_path(fmt::format("checkpoint-{:016x}", checkpoint_id));
+  return get_path(fmt::format("{}{:016x}", kCheckpointPrefix, checkpoint_id));
 }
 
 Result<Manifest> read_manifest(FileSystem& file_system) {
@@ -117,7 +135,24 @@ Result<std::optional<Manifest>> find_intact_engine(FileSystem& file_system,
   return newest;
 }
 
-Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest>& manifest) {
+Status mark_engine_disposable(FileSystem& file_system, uint64_t engine_id) {
+  CIRRUS_RETURN_IF_ERROR(
+      file_system.open_file(get_disposable_marker_path(engine_id), OpenMode::truncate));
+  return file_system.sync_directory(kStorageDirectory);
+}
+
+Status mark_current_engine_disposable(FileSystem& file_system, uint64_t engine_id) {
+  const Status status =
+      file_system.rename(get_path(kManifestNames[1]), get_disposable_marker_path(engine_id));
+  if (status.has_error(ErrorCode::file_not_found)) {
+    return mark_engine_disposable(file_system, engine_id);
+  }
+  CIRRUS_RETURN_IF_ERROR(status);
+  return file_system.sync_directory(kStorageDirectory);
+}
+
+Result<std::vector<std::string>> remove_unused_files(FileSystem& file_system,
+                                                     const std::optional<Manifest>& manifest) {
   CIRRUS_RETURN_IF_ERROR(file_system.create_directory(kStorageDirectory));
   CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(""));
   for (const std::string_view name : kManifestNames) {
@@ -127,19 +162,39 @@ Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest
   CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
   const Result<std::vector<std::string>> names = file_system.list_directory(kStorageDirectory);
   CIRRUS_RETURN_IF_ERROR(names);
+  std::vector<std::string> unexplained_paths;
+  std::vector<std::string> marker_paths;
   for (const std::string& name : *names) {
     const std::string path = get_path(name);
-    if (path == kTransferDirectory) continue;
+    const bool is_used = manifest && (std::ranges::count(kManifestNames, name) > 0 ||
+                                      path == get_engine_directory(manifest->engine_id));
+    if (is_used || path == kTransferDirectory) continue;
     const auto preserved_id = manifest ? manifest->preserved_engine_id : std::nullopt;
     if (preserved_id.has_value() && path == get_engine_directory(*preserved_id)) {
       CIRRUS_RETURN_IF_ERROR(quarantine_directory(file_system, path, *preserved_id));
-      continue;
+    } else if (name.starts_with(kDisposablePrefix)) {
+      marker_paths.push_back(path);
+    } else if (is_disposable(name, *names) || is_empty_directory(file_system, path)) {
+      CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(path));
+    } else {
+      unexplained_paths.push_back(path);
     }
-    const bool is_used = manifest && (std::ranges::count(kManifestNames, name) > 0 ||
-                                      path == get_engine_directory(manifest->engine_id));
-    if (!is_used) CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(path));
   }
-  return {};
+  if (marker_paths.empty()) return unexplained_paths;
+  // A marker must outlast its engine, and must not return for the manifest's engine.
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
+  for (const std::string& path : marker_paths) {
+    CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(path));
+  }
+  CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(kStorageDirectory));
+  return unexplained_paths;
+}
+
+Status quarantine_checkpoint(FileSystem& file_system, Engine& engine, uint64_t id) {
+  const std::string directory = get_checkpoint_directory(id);
+  CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(directory));
+  CIRRUS_RETURN_IF_ERROR(engine.create_checkpoint(directory));
+  return quarantine_directory(file_system, directory, id);
 }
 
 void add_version_marker(EngineBatch& batch, const VersionMarker& marker) {

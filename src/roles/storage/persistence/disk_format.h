@@ -33,7 +33,10 @@ struct Manifest {
   uint64_t engine_id = 0;
   // The replaced engine, if it must be quarantined instead of removed.
   std::optional<uint64_t> preserved_engine_id;
-  CIRRUS_STORED_FIELDS((1, membership), (2, engine_id), (3, preserved_engine_id));
+  // Of a History that contains all versions of the engine. It stays readable if the engine is not.
+  Version branch_version = 0;
+  CIRRUS_STORED_FIELDS((1, membership), (2, engine_id), (3, preserved_engine_id),
+                       (4, branch_version));
 };
 
 // Written atomically with each batch: the engine holds the team's stream through `version`.
@@ -65,9 +68,20 @@ Result<std::optional<Manifest>> find_intact_engine(FileSystem& file_system,
                                                    const StorageOptions& options,
                                                    const EngineOpener& open_engine);
 
-// Quarantines the preserved engine, and removes all else that `manifest` does not name, except
-// kTransferDirectory. Without a manifest, removes the manifest file first.
-Status remove_unused_files(FileSystem& file_system, const std::optional<Manifest>& manifest);
+// Durably permits the next remove_unused_files() to delete the engine, unless the manifest names
+// it.
+Status mark_engine_disposable(FileSystem& file_system, uint64_t engine_id);
+// The same for the manifest's engine. It renames a manifest file, and so needs no free space.
+Status mark_current_engine_disposable(FileSystem& file_system, uint64_t engine_id);
+
+// Quarantines the preserved engine, and removes checkpoints, temporary files, and the disposable
+// engines that `manifest` does not name. Without a manifest, removes the manifest file first.
+// Returns the paths that no interrupted operation explains, and leaves them unchanged.
+Result<std::vector<std::string>> remove_unused_files(FileSystem& file_system,
+                                                     const std::optional<Manifest>& manifest);
+
+// Leaves a checkpoint of `engine` in the quarantine directory with `id`.
+Status quarantine_checkpoint(FileSystem& file_system, Engine& engine, uint64_t id);
 
 void add_version_marker(EngineBatch& batch, const VersionMarker& marker);
 void add_shard_map(EngineBatch& batch, const ShardMap& shards);

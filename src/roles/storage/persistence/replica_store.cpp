@@ -20,6 +20,16 @@ Status write_first_batch(Engine& engine, const EngineBatch& batch) {
 Task<Status> ReplicaStore::initialize() {
   const Result<Manifest> manifest = co_await run_job(read_manifest);
   if (manifest.is_ok()) {
+    auto listing =
+        run_job([path = get_engine_directory(manifest->engine_id)](FileSystem& file_system) {
+          return file_system.list_directory(path).to_status();
+        });
+    const Status listed = co_await std::move(listing);
+    // A manifest that names a missing engine may be older than the engine that replaced it.
+    if (listed.has_error(ErrorCode::file_not_found)) {
+      const Status status = co_await find_salvageable_copy();
+      if (!status.is_ok() || is_copy_salvaged_) co_return status;
+    }
     // Rewriting it repairs a damaged or outdated second file.
     co_await switch_to(*manifest);
     co_return Status();
@@ -34,9 +44,7 @@ Task<Status> ReplicaStore::initialize() {
   co_return co_await salvage_copy(false);
 }
 
-// The files may be the team's last copy, so even damaged ones are kept. Without a manifest,
-// those are what an interrupted transfer or deletion has left.
-Task<Status> ReplicaStore::salvage_copy(bool is_manifest_damaged) {
+Task<Status> ReplicaStore::find_salvageable_copy() {
   auto search = run_job([options = options_, open_engine = open_engine_](
                             FileSystem& file_system) -> Result<std::optional<Manifest>> {
     CIRRUS_RETURN_IF_ERROR(file_system.create_directory(kStorageDirectory));
@@ -46,7 +54,13 @@ Task<Status> ReplicaStore::salvage_copy(bool is_manifest_damaged) {
   CIRRUS_CO_RETURN_IF_ERROR(manifest);
   manifest_ = *manifest;
   is_copy_salvaged_ = manifest_.has_value();
-  if (is_copy_salvaged_) co_return Status();
+  co_return Status();
+}
+
+// The files may be the team's last copy, so even damaged ones are kept.
+Task<Status> ReplicaStore::salvage_copy(bool is_manifest_damaged) {
+  const Status status = co_await find_salvageable_copy();
+  if (!status.is_ok() || is_copy_salvaged_) co_return status;
 
   if (is_manifest_damaged) {
     co_await quarantine_copy("the manifests and the engine are damaged");
@@ -80,7 +94,7 @@ Task<Result<StoredReplica>> ReplicaStore::open_directory(uint64_t engine_id, Tea
 }
 
 Task<StoredReplica> ReplicaStore::create_empty_copy(Membership membership, VersionMarker marker) {
-  const Manifest manifest{membership, context_.runtime.get_random().draw_bits()};
+  const Manifest manifest = co_await prepare_engine(membership);
   EngineOptions options = make_engine_options(options_, manifest.engine_id);
   options.create_if_missing = true;
   auto job = run_job([open_engine = open_engine_, options,
@@ -105,7 +119,7 @@ Task<StoredReplica> ReplicaStore::create_empty_copy(Membership membership, Versi
 Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, NodeInfo source) {
   Runtime& runtime = context_.runtime;
   co_await clean_directory();
-  const Manifest manifest{membership, runtime.get_random().draw_bits()};
+  const Manifest manifest = co_await prepare_engine(membership);
   const Instant start_time = runtime.get_time();
   const Result<uint64_t> byte_count = co_await receive_checkpoint(
       context_, options_, source, membership.team, get_engine_directory(manifest.engine_id));
@@ -128,7 +142,7 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
 
 Task<Result<StoredReplica>> ReplicaStore::convert_copy(Membership membership,
                                                        VersionMarker marker) {
-  const Manifest manifest{membership, context_.runtime.get_random().draw_bits()};
+  const Manifest manifest = co_await prepare_engine(membership);
   auto job = run_job([open_engine = open_engine_,
                       old_options = make_engine_options(options_, manifest_->engine_id),
                       options = make_engine_options(options_, manifest.engine_id),
@@ -151,18 +165,46 @@ Task<Result<StoredReplica>> ReplicaStore::convert_copy(Membership membership,
   co_return stored;
 }
 
+// Returns the manifest for a new engine, which is disposable until switch_to().
+Task<Manifest> ReplicaStore::prepare_engine(Membership membership) {
+  const Manifest manifest{.membership = membership,
+                          .engine_id = context_.runtime.get_random().draw_bits(),
+                          .branch_version = context_.views.get()->state.history.branch_version};
+  co_await mark_disposable(manifest.engine_id);
+  co_return manifest;
+}
+
+Task<> ReplicaStore::mark_disposable(uint64_t engine_id) {
+  return require_success(run_job([engine_id](FileSystem& file_system) {
+    return mark_engine_disposable(file_system, engine_id);
+  }));
+}
+
 Task<> ReplicaStore::switch_to(Manifest manifest) {
-  if (std::exchange(is_copy_preserved_, false)) {
+  const bool is_replacement = manifest_.has_value() && manifest_->engine_id != manifest.engine_id;
+  if (is_replacement && must_preserve_copy_()) {
     manifest.preserved_engine_id = manifest_->engine_id;
     context_.runtime.log(Severity::error, "storage_quarantined",
                          "the copy of team {} may hold lost commits, and is now in {}{:x}",
                          manifest_->membership.team, kQuarantinePrefix, manifest_->engine_id);
+  } else if (is_replacement) {
+    co_await mark_disposable(manifest_->engine_id);
   }
-  manifest_ = manifest;
-  auto job = run_job(
-      [manifest](FileSystem& file_system) { return write_manifest(file_system, manifest); });
-  co_await require_success(std::move(job));
+  co_await store_manifest(manifest);
   co_await clean_directory();
+}
+
+Task<> ReplicaStore::store_manifest(Manifest manifest) {
+  manifest_ = manifest;
+  return require_success(run_job([manifest = std::move(manifest)](FileSystem& file_system) {
+    return write_manifest(file_system, manifest);
+  }));
+}
+
+Task<> ReplicaStore::record_branch_version(Version branch_version) {
+  Manifest manifest = *manifest_;
+  manifest.branch_version = branch_version;
+  return store_manifest(std::move(manifest));
 }
 
 // Disk jobs of a destroyed Replica may still hold the engine, and closing it blocks.
@@ -175,22 +217,28 @@ Task<> ReplicaStore::close_copy() {
 
 Task<> ReplicaStore::delete_copy() {
   co_await close_copy();
+  auto job = run_job([engine_id = manifest_->engine_id](FileSystem& file_system) {
+    return mark_current_engine_disposable(file_system, engine_id);
+  });
+  co_await require_success(std::move(job));
   manifest_.reset();
   co_await clean_directory();
 }
 
 Task<> ReplicaStore::quarantine_copy(std::string reason) {
   co_await close_copy();
+  co_await quarantine_path(kStorageDirectory, std::move(reason));
+  manifest_.reset();
+  co_await clean_directory();
+}
+
+Task<> ReplicaStore::quarantine_path(std::string path, std::string reason) {
   const uint64_t id = context_.runtime.get_random().draw_bits();
-  auto move = run_job([id](FileSystem& file_system) {
-    return quarantine_directory(file_system, kStorageDirectory, id);
-  });
+  auto move = run_job(
+      [path, id](FileSystem& file_system) { return quarantine_directory(file_system, path, id); });
   co_await require_success(std::move(move));
   context_.runtime.log(Severity::error, "storage_quarantined", "{}; the files are now in {}{:x}",
                        reason, kQuarantinePrefix, id);
-  manifest_.reset();
-  is_copy_preserved_ = false;
-  co_await clean_directory();
 }
 
 Task<> ReplicaStore::delete_partial_copy() {
@@ -199,9 +247,16 @@ Task<> ReplicaStore::delete_partial_copy() {
 }
 
 Task<> ReplicaStore::clean_directory() {
-  return require_success(run_job([manifest = manifest_](FileSystem& file_system) {
+  auto job = run_job([manifest = manifest_](FileSystem& file_system) {
     return remove_unused_files(file_system, manifest);
-  }));
+  });
+  const Result<std::vector<std::string>> unexplained_paths = co_await std::move(job);
+  if (!unexplained_paths.is_ok()) {
+    co_await context_.runtime.terminate_process(unexplained_paths.get_error());
+  }
+  for (const std::string& path : *unexplained_paths) {
+    co_await quarantine_path(path, fmt::format("no manifest names {}", escape_bytes(path)));
+  }
 }
 
 Task<> ReplicaStore::require_success(Task<Status> job) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "cluster/role.h"
 #include "roles/storage/persistence/disk_format.h"
 #include "runtime/disk_space.h"
@@ -11,10 +13,16 @@ namespace cirrus::storage {
 // time.
 class ReplicaStore {
  public:
-  ReplicaStore(const RoleContext& context, const StorageOptions& options, EngineOpener open_engine)
-      : context_(context), options_(options), open_engine_(std::move(open_engine)) {}
+  // `must_preserve_copy` tells a replacement whether to quarantine the copy instead of deleting it.
+  ReplicaStore(const RoleContext& context, const StorageOptions& options, EngineOpener open_engine,
+               std::function<bool()> must_preserve_copy)
+      : context_(context),
+        options_(options),
+        open_engine_(std::move(open_engine)),
+        must_preserve_copy_(std::move(must_preserve_copy)) {}
 
-  // Reads the manifest and removes the files that it does not name. Fails with unsupported_format.
+  // Reads the manifest, and removes or quarantines the files that it does not name. Fails with
+  // unsupported_format.
   Task<Status> initialize();
 
   // The membership to which the copy belongs, if there is a copy.
@@ -36,8 +44,9 @@ class ReplicaStore {
   Task<Result<StoredReplica>> fetch_copy(Membership membership, NodeInfo source);
   Task<Result<StoredReplica>> convert_copy(Membership membership, VersionMarker marker);
 
-  // Whether a replacement quarantines the copy instead of deleting it.
-  void set_copy_preserved(bool is_preserved) { is_copy_preserved_ = is_preserved; }
+  // See Manifest::branch_version. Both require a copy, which may be open.
+  Version get_branch_version() const { return manifest_->branch_version; }
+  Task<> record_branch_version(Version branch_version);
 
   // Returns once the engine that was last returned has no other user and is closed.
   Task<> close_copy();
@@ -60,17 +69,22 @@ class ReplicaStore {
   }
 
   Task<Result<StoredReplica>> open_directory(uint64_t engine_id, TeamId team, bool should_verify);
+  Task<Status> find_salvageable_copy();
   Task<Status> salvage_copy(bool is_manifest_damaged);
+  Task<Manifest> prepare_engine(Membership membership);
+  Task<> mark_disposable(uint64_t engine_id);
   Task<> switch_to(Manifest manifest);
+  Task<> store_manifest(Manifest manifest);
+  Task<> quarantine_path(std::string path, std::string reason);
   Task<> clean_directory();
   Task<> require_success(Task<Status> job);
 
   RoleContext context_;
   const StorageOptions& options_;
   EngineOpener open_engine_;
+  std::function<bool()> must_preserve_copy_;
   std::optional<Manifest> manifest_;
   bool is_copy_salvaged_ = false;
-  bool is_copy_preserved_ = false;
   std::shared_ptr<Engine> engine_;
 };
 

@@ -280,7 +280,20 @@ Task<> ReadService::handle_find_outcome(FindOutcomeRequest request,
   const Version max_span = view->state.limits.max_commit_expiry;
   request.after_version =
       std::max(request.after_version, std::max<Version>(request.expiry_version, 0) - max_span - 1);
-  responder.send_result(co_await find_outcome(reader_, turns_, tenant, request));
+  Result<FindOutcomeReply> reply = co_await find_outcome(reader_, turns_, tenant, request);
+  // A salvage may drop the outcome record of a commit whose mutations other teams have applied.
+  if (reply.is_ok() && reply->outcome == FindOutcomeReply::Outcome::absent) {
+    const Metadata& metadata = state_.context.metadata.get_metadata();
+    const History& history = state_.context.views.get()->state.history;
+    if (metadata.is_salvage_pending(history)) {
+      co_return responder.fail({ErrorCode::process_behind, "a salvage is pending"});
+    }
+    if (request.after_version < metadata.get_last_replacement_version() &&
+        request.expiry_version < history.forced_timeline.start_version) {
+      reply->outcome = FindOutcomeReply::Outcome::forgotten;
+    }
+  }
+  responder.send_result(std::move(reply));
 }
 
 Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,

@@ -1,7 +1,9 @@
 #include "roles/storage/versions/stream_applier.h"
 
 #include "base/probe.h"
+#include "cluster/quarantine.h"
 #include "roles/storage/transfer/copy_confirmation.h"
+#include "runtime/disk_space.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::storage {
@@ -19,6 +21,16 @@ void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
     prefetcher.add_key(position->key);
   }
   prefetcher.prefetch_rows().prefetch_revisions();
+}
+
+// A salvage omits the parts of outcome buckets on purpose.
+bool has_earlier_dropped_rows(const ShardMap& shards, const KeyRange& range, Version version) {
+  return std::ranges::any_of(shards.list_intersecting(range), [&](const ShardRecord& part) {
+    const TenantId tenant = get_tenant_of_key(part.range.begin);
+    const bool is_in_bucket =
+        is_outcome_bucket(tenant) && get_tenant_of_key(part.range.end) == tenant;
+    return part.state.dropped_version != 0 && part.state.dropped_version < version && !is_in_bucket;
+  });
 }
 
 }  // namespace
@@ -229,6 +241,11 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
       state_.termination.strand({ErrorCode::history_diverged, "a salvage has abandoned the team"});
       return true;
     case TeamControl::Kind::create_range:
+      if (has_earlier_dropped_rows(state_.shards.get_latest(), range, version)) {
+        state_.termination.strand({ErrorCode::history_diverged,
+                                   "a salvage has emptied a range of which the copy has rows"});
+        return true;
+      }
       // After a salvage, the engine may have dropped rows or those of an unfinished fetch.
       if (state_.versions.get_followed_history().forced_timeline.start_version != 0) {
         clear_range(range.begin, range.end, version);
@@ -292,12 +309,44 @@ Task<> StreamApplier::delete_dropped_rows() {
       const bool is_confirmed =
           co_await confirm_other_copies(state_.context, ranges, shard.dropped_version, purpose);
       if (!is_confirmed) continue;
+      if (may_hold_lost_rows(shard)) co_await quarantine_dropped_rows();
       FairSemaphore::Permit lock(writer_lock_, 0);
       co_await lock.wait_until_granted();
+      if (may_hold_lost_rows(shard)) continue;
       clear_dropped_rows(shard.range, state_.versions.get_applied() + 1, shard.dropped_version);
     }
     co_await sleep_for(kConfirmationInterval);
   }
+}
+
+// After a salvage, the owner may confirm a range that is empty, or older than the dropped rows.
+bool StreamApplier::may_hold_lost_rows(const HeldRange& dropped) const {
+  const Metadata& metadata = state_.context.metadata.get_metadata();
+  return metadata.is_salvage_pending(state_.context.views.get()->state.history) ||
+         (quarantined_version_ < dropped.dropped_version &&
+          dropped.dropped_version < metadata.get_last_replacement_version());
+}
+
+// Quarantines a checkpoint of the engine, once for each salvage.
+Task<> StreamApplier::quarantine_dropped_rows() {
+  const Metadata& metadata = state_.context.metadata.get_metadata();
+  if (metadata.is_salvage_pending(state_.context.views.get()->state.history)) co_return;
+  const Version version = metadata.get_last_replacement_version();
+  state_.versions.request_durability(version);
+  co_await state_.versions.wait_until_durable(version);
+  Runtime& runtime = state_.get_runtime();
+  const uint64_t id = runtime.get_random().draw_bits();
+  Task<Status> job = run_when_space_permits(
+      runtime, DiskLane::storage_background,
+      [&file_system = runtime.get_disk().get_file_system(), engine = state_.engine, id] {
+        return quarantine_checkpoint(file_system, *engine, id);
+      });
+  const Status status = co_await std::move(job);
+  if (!status.is_ok()) co_return state_.termination.fail(status.get_error());
+  quarantined_version_ = version;
+  runtime.log(Severity::error, "storage_quarantined",
+              "a salvage may have lost rows that had left team {}; a checkpoint is now in {}{:x}",
+              state_.team, kQuarantinePrefix, id);
 }
 
 std::vector<HeldRange> StreamApplier::list_dropped_shards() const {

@@ -78,6 +78,8 @@ class StreamApplier {
   void clear_complete_parts(BytesView begin, BytesView end, Version version);
   void clear_range(BytesView begin, BytesView end, Version version);
   void clear_dropped_rows(const KeyRange& range, Version version, Version max_dropped_version);
+  bool may_hold_lost_rows(const HeldRange& dropped) const;
+  Task<> quarantine_dropped_rows();
   std::vector<HeldRange> list_dropped_shards() const;
   void record_range_change(const KeyRange& range, Version version);
   void drop_range(const KeyRange& range, Version version);
@@ -103,6 +105,8 @@ class StreamApplier {
   std::vector<KeyRange> cancelled_ranges_;
   Condition fetch_ended_;
   Condition shards_changed_;
+  // A quarantined checkpoint has the rows that were dropped up to this version.
+  Version quarantined_version_ = 0;
 
   bool is_replaying_ = false;
   Version batch_end_version_ = 0;

@@ -1,0 +1,56 @@
+#include "roles/controller/suspension_review.h"
+
+#include <algorithm>
+
+namespace cirrus::controller {
+namespace {
+
+std::vector<StorageProgress> list_running_copies(const Team& team, const NodeRegistry& registry) {
+  std::vector<StorageProgress> copies;
+  for (const TeamMember& member : team.members) {
+    const NodeRecord* record = registry.find_node(member.node.id);
+    if (record == nullptr || !(registry.is_alive(*record) || registry.is_relayed(*record)))
+      continue;
+    const std::optional<StorageProgress>& progress = record->report.storage;
+    if (progress && progress->team == team.id) copies.push_back(*progress);
+  }
+  return copies;
+}
+
+bool has_followed_stream(const StorageProgress& copy, Version version, const History& history) {
+  return copy.has_complete_copy && copy.committed_version >= version &&
+         (copy.timeline == 0 ||
+          history.contains({copy.timeline, copy.committed_version}, copy.team));
+}
+
+bool needs_salvage(const std::vector<StorageProgress>& copies) {
+  return std::ranges::none_of(copies, &StorageProgress::has_complete_copy) &&
+         std::ranges::any_of(copies, [](const StorageProgress& copy) {
+           return copy.is_stranded || copy.is_damaged;
+         });
+}
+
+}  // namespace
+
+void review_team_suspension(const Metadata& metadata, Version position,
+                            const NodeRegistry& registry, ClusterState& state) {
+  const TeamSuspension previous = state.team_suspension.value_or(TeamSuspension());
+  if (position < previous.version) return;
+  TeamSuspension next{.generation = state.generations.back().id, .version = previous.version};
+  for (const auto& [id, team] : metadata.get_teams()) {
+    const std::vector<StorageProgress> copies = list_running_copies(team, registry);
+    const auto is_following = [&](const StorageProgress& copy) {
+      return has_followed_stream(copy, previous.version, state.history);
+    };
+    if (previous.includes_team(id)) {
+      if (std::ranges::none_of(copies, is_following)) next.teams.push_back(id);
+    } else if (needs_salvage(copies)) {
+      next.teams.push_back(id);
+      // After a restart, a stranded copy counts as complete until it has asked the logs.
+      next.version = position;
+    }
+  }
+  state.team_suspension = next.teams.empty() ? std::nullopt : std::optional(std::move(next));
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "protocol/metadata.h"
+#include "roles/controller/node_registry.h"
+
+namespace cirrus::controller {
+
+// Updates `state.team_suspension`: resumes each team that a member follows, and suspends each team
+// whose running members have only stranded or damaged copies. `position` is that of `metadata`.
+void review_team_suspension(const Metadata& metadata, Version position,
+                            const NodeRegistry& registry, ClusterState& state);
+
+}  // namespace cirrus::controller

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <algorithm>
+
+#include "cluster/quarantine.h"
+#include "simulator/world.h"
+
+namespace cirrus::simulator {
+
+// Whether a quarantined file of `node` has `bytes` in its first 4 MiB.
+inline bool has_quarantined_bytes(Process& node, BytesView bytes) {
+  SimulatedFileSystem file_system(node.get_device());
+  return std::ranges::any_of(node.get_device().image.list_files(), [&](const std::string& path) {
+    if (!path.starts_with(kQuarantinePrefix)) return false;
+    const auto file = *file_system.open_file(path, OpenMode::existing);
+    return file->read(0, 4 * kMebibyte)->find(bytes) != Bytes::npos;
+  });
+}
+
+inline bool has_quarantined_file(Process& node) {
+  return std::ranges::any_of(node.get_device().image.list_files(), [](const std::string& path) {
+    return path.starts_with(kQuarantinePrefix);
+  });
+}
+
+}  // namespace cirrus::simulator
