@@ -182,8 +182,12 @@ class StorageNode final : public StorageRole {
     const std::optional<HistoryPoint> point =
         replica_ ? replica_->get_committed_point() : closed_point_;
     if (!point.has_value()) return store_.get_branch_version() != get_history().branch_version;
-    return !get_history().contains(*point, team) ||
-           point->version < get_metadata().get_last_replacement_version();
+    const Version replacement_version = get_metadata().get_last_replacement_version();
+    if (!get_history().contains(*point, team) || point->version < replacement_version) return true;
+    const CopyDescription copy = replica_ ? replica_->describe_copy() : closed_copy_;
+    return std::ranges::any_of(copy.ranges, [&](const HeldRange& held) {
+      return held.dropped_version != 0 && held.dropped_version < replacement_version;
+    });
   }
 
   // Without this record, damage at any time after a power loss would end in a quarantine.

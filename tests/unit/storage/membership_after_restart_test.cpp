@@ -39,9 +39,16 @@ using NewTeam = StorageFixture;
 
 TEST_F(NewTeam, ReplacesTheCopiesOfAnEarlierTeamAfterAPowerLoss) {
   start_cluster();
-  for (const size_t index : {2, 3}) nodes_[index].process->lose_power();
-  log_.append_delta({RemoveTeam{kOtherTeam}});
-  assign_members(kOtherTeam + 1, {2, 3});
+  const KeyRange range = get_tenant_range(tenant_);
+  for (const Shard& shard :
+       {Shard{kTeam, kOtherTeam}, Shard{kOtherTeam}, Shard{kOtherTeam, kTeam}}) {
+    log_.append_delta({AssignShard{range, shard}});
+    world_.run_for(2 * kPersistenceDelay);
+  }
+  // Without the confirmation of node 1, the others delete their copies only to replace them.
+  for (const size_t index : {1, 2, 3}) nodes_[index].process->lose_power();
+  const Team team{.id = kOtherTeam + 1, .members = {{nodes_[2].info}, {nodes_[3].info}}};
+  log_.append_delta({AssignShard{range, {kTeam}}, RemoveTeam{kOtherTeam}, PutTeam{team}});
   ClusterView view = log_.get_view();
   ++view.id.sequence;
   view.state.history.branch_version = log_.get_version() + 1;
