@@ -106,6 +106,11 @@ class RandomRun {
         injector_(cluster_, workloads_.get_clients(), plan_.faults) {
     world_.log("run_planned", describe_plan(plan_));
     world_.get_trace().add_observer([this](const TraceEvent& event) { check_exit(event); });
+    // No fault removes a manifest or restores a single file, so a marker explains every engine.
+    world_.get_trace().add_observer([this](const TraceEvent& event) {
+      if (event.name != "storage_quarantined" || !event.message.starts_with("no manifest")) return;
+      violations_.add("storage: on {}, {}", event.process->get_name(), event.message);
+    });
   }
   ~RandomRun() { world_.shut_down(); }
 
