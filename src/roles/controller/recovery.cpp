@@ -81,6 +81,8 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   }
   status = co_await start_roles(layout, *point);
   CIRRUS_CO_RETURN_IF_ERROR(status);
+  if (kind == RecoveryKind::forced) status = co_await check_late_replies(*fence, *point);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
   record_lost_versions(*point, state);
   status =
       co_await write_generation(std::move(state), layout.generation, kind, point->unproven_logs);
@@ -247,6 +249,20 @@ Task<Status> Recovery::start_roles(const GenerationLayout& layout, const Recover
     recruiter_.abandon_generation(layout.generation.id);
   }
   co_return status;
+}
+
+// The return of a node with a newer log may be what has made the recruitment possible.
+Task<Status> Recovery::check_late_replies(const LogFence& fence, const RecoveryPoint& point) {
+  const ControllerOptions& options = context_.options;
+  co_await sleep_for(options.fence_retry_interval + options.live_log_wait);
+  const Result<RecoveryPoint> later_point = choose_point(fence, options.restarted_log_wait);
+  if (later_point.is_ok() &&
+      std::ranges::equal(later_point->group_versions, point.group_versions, std::less_equal())) {
+    co_return Status();
+  }
+  recruiter_.abandon_generation(context_.store.get_ballot());
+  co_return make_error(ErrorCode::unavailable, "a log has answered with versions after {}",
+                       std::ranges::min(point.group_versions));
 }
 
 void Recovery::record_lost_versions(const RecoveryPoint& point, ClusterState& state) {

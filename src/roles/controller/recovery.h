@@ -39,6 +39,7 @@ class Recovery {
   Task<Status> write_force_requests(const RecoveryPoint& point);
   void include_late_replies(const LogFence& fence, RecoveryPoint& point);
   Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
+  Task<Status> check_late_replies(const LogFence& fence, const RecoveryPoint& point);
   void record_lost_versions(const RecoveryPoint& point, ClusterState& state);
   Task<Status> write_generation(ClusterState state, Generation generation, RecoveryKind kind,
                                 std::vector<rpc::ServiceId> unproven_logs);

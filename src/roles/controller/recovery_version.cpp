@@ -98,6 +98,16 @@ Version get_known_committed_version(const std::vector<FencedGroup>& groups,
   return version;
 }
 
+// A log that lacks a committed version is old, even if its machine has resumed with its memory.
+void mark_resumed_replicas(std::vector<FencedGroup>& groups, Version committed_version) {
+  for (FencedGroup& group : groups) {
+    for (FencedReplica& replica : group) {
+      if (!replica.reply) continue;
+      replica.reply->has_restarted |= replica.reply->durable_version < committed_version;
+    }
+  }
+}
+
 Status check_replies(const FencedGroup& group, size_t index, const RecoveryConditions& conditions) {
   if (!has_enough_replies(group, conditions)) {
     return make_wait_error(
@@ -164,10 +174,11 @@ std::vector<rpc::ServiceId> list_unproven_logs(const std::vector<FencedGroup>& g
 
 }  // namespace
 
-Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& groups,
+Result<RecoveryPoint> choose_recovery_point(std::vector<FencedGroup> groups,
                                             const RecoveryConditions& conditions) {
   RecoveryPoint point{.begin_version = get_known_committed_version(groups, conditions),
                       .recovery_version = kMaxVersion};
+  mark_resumed_replicas(groups, point.begin_version);
   for (size_t index = 0; index < groups.size(); ++index) {
     const FencedGroup& group = groups[index];
     CIRRUS_RETURN_IF_ERROR(check_replies(group, index, conditions));

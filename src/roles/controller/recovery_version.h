@@ -59,7 +59,7 @@ struct RecoveryPoint {
 // The recovery version is the minimum over the groups, and never below a known committed version.
 // If an operator allows a group to end below one, the recovery version is that committed version.
 // Fails with unavailable and a message that names what is missing.
-Result<RecoveryPoint> choose_recovery_point(const std::vector<FencedGroup>& groups,
+Result<RecoveryPoint> choose_recovery_point(std::vector<FencedGroup> groups,
                                             const RecoveryConditions& conditions);
 
 }  // namespace cirrus::controller

@@ -1,3 +1,4 @@
+#include "roles/controller/recovery_version.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -198,6 +199,17 @@ TEST_F(RestartedLogs, ForcedRecoveryLosesNoMoreThanTheOperatorAccepted) {
   check_acknowledged_commits();
 }
 
+// Its node provides the third zone, and so ends the wait for recruits.
+TEST_F(RestartedLogs, ForcedRecoveryUsesANewerLogThatReturnsDuringTheRecruitment) {
+  cut_cluster_power();
+  restore_old_disks({logs[0]});
+  restart_nodes(get_other_nodes({logs[1], logs[2], spare_logs[0], spare_logs[1]}));
+  get_world().run_for(3s);
+  ASSERT_TRUE(force_recovery().is_ok());
+  logs[1]->restart();
+  check_acknowledged_commits();
+}
+
 TEST_F(RestartedLogs, SecondCommandAcceptsAFurtherLoss) {
   cut_cluster_power();
   restore_old_disks({logs[0]});
@@ -221,6 +233,16 @@ TEST_F(RestartedLogs, FailedCommandForcesNothingLater) {
   expect_blocked_recovery(kRecoverCommand);
   restart_nodes(logs);
   check_acknowledged_commits();
+}
+
+TEST(ResumedLog, IsNotContinuousIfItLacksACommittedVersion) {
+  for (const bool has_restarted : {false, true}) {
+    const controller::FencedReplica current{.reply = FenceReply{50, 40, has_restarted}};
+    const controller::FencedReplica resumed{.reply = FenceReply{20, 10, false}};
+    const auto point = controller::choose_recovery_point({{resumed, current, current}}, {});
+    ASSERT_TRUE(point.is_ok()) << point.get_error().to_string();
+    EXPECT_EQ(point->recovery_version, 50);
+  }
 }
 
 }  // namespace
