@@ -29,6 +29,15 @@ class RecreatedTenant : public TransactionFixture {
   Version old_version_ = 0;
 };
 
+TEST_F(RecreatedTenant, SizeEstimateFollowsTheName) {
+  recreate_from_another_client("shop");
+  const auto estimate_size = [](Transaction& current) {
+    return current.estimate_range_size({"", "\xff"});
+  };
+  ASSERT_EQ(run_to_outcome(run_transaction(shop_, estimate_size)), "ok");
+  EXPECT_EQ(shop_.find_tenant_id(), *cluster_.run(database_.find_tenant_id("shop")));
+}
+
 TEST_F(RecreatedTenant, AddressLookupFollowsTheName) {
   recreate_from_another_client("shop");
   const auto get_addresses = [](Transaction& current) { return current.get_addresses("order"); };

@@ -308,6 +308,13 @@ Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,
       state_.check_readable(range.begin, range.end, state_.versions.get_applied());
   if (!accept(status, responder)) co_return;
   if (is_outcome_bucket(request.tenant)) co_return responder.fail({ErrorCode::tenant_not_found});
+  if (!state_.tenants.contains(request.tenant, state_.versions.get_applied())) {
+    // The node may lag behind the creation. The client locates the shard again, and so learns from
+    // a proxy whether the tenant exists.
+    co_return responder.fail(make_error(ErrorCode::unavailable,
+                                        "tenant {:016x} does not exist at applied version {}",
+                                        request.tenant, state_.versions.get_applied()));
+  }
   if (!accept(meter_.admit_operation(request.tenant), responder)) co_return;
   const std::optional<Slot> slot =
       acquire_read_slot(request.tenant, get_key_bytes(range), responder);
@@ -360,7 +367,8 @@ Task<> ReadService::run_watch(WatchRequest request, rpc::StreamWriter<WatchFired
   subscribe();
   while (true) {
     while (!watch.has_version()) co_await watch.wait_for_version();
-    Version version = watch.take_version();
+    // After a rollback, the stream applies versions again that precede the watch.
+    Version version = std::max(watch.take_version(), request.context.version);
     co_await state_.versions.wait_until_committed(version);
     if (!turns_.can_run(tenant)) co_await turns_.wait_for_turn(tenant);
     turns_.charge_read(tenant, range.begin.size());
