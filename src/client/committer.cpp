@@ -177,6 +177,10 @@ Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcom
   for (uint32_t failure_count = 0;; ++failure_count) {
     const Future<Result<Version>> read_version = read_versions_.request_read_version();
     const Result<Version>& version = co_await read_version;
+    if (version.has_error(ErrorCode::history_diverged)) {
+      co_return make_error(ErrorCode::commit_unknown_result_fatal,
+                           "the commit may have applied, but {}", version.get_error().message);
+    }
     Result<FindOutcomeReply> reply = version.is_ok() ? Error{} : version.get_error();
     if (version.is_ok()) {
       request.context = {bucket_id, *version};

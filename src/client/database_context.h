@@ -16,7 +16,7 @@ struct DatabaseContext {
         follower(transport, std::move(cluster_file), options),
         read_version_proxies(transport, follower, options, RoleKind::read_version_proxy),
         distributor(transport, follower, options, RoleKind::distributor),
-        read_versions(runtime, read_version_proxies, options, observation),
+        read_versions(runtime, follower, read_version_proxies, options, observation),
         locations(runtime, read_version_proxies, options),
         storage(transport, follower, locations, options),
         committer(transport, follower, read_versions, storage, options, observation),

@@ -2,10 +2,11 @@
 
 namespace cirrus::client {
 
-ReadVersionBatcher::ReadVersionBatcher(Runtime& runtime, ProxyCaller& proxies,
-                                       const DatabaseOptions& options,
+ReadVersionBatcher::ReadVersionBatcher(Runtime& runtime, const ViewFollower& follower,
+                                       ProxyCaller& proxies, const DatabaseOptions& options,
                                        VersionObservation& observation)
     : runtime_(runtime),
+      follower_(follower),
       proxies_(proxies),
       options_(options),
       observation_(observation),
@@ -78,13 +79,30 @@ Task<> ReadVersionBatcher::send_batch() {
   --sent_batch_count_;
   can_send_.notify_all();
 
+  if (reply.is_ok()) {
+    const Status status = check_history(known_version, reply->version);
+    if (!status.is_ok()) reply = status.get_error();
+  }
   batch.last_writes.set_value(reply.is_ok() ? std::move(reply->last_writes) : LastWrites{});
   if (!reply.is_ok()) co_return batch.version.set_value(reply.get_error());
   if (reply->should_redraw_proxy) tasks_.spawn(proxies_.move_to_another_instance());
-  // The cluster was restored from snapshots, and would refuse every expiry of the lost history.
-  if (reply->version < known_version) observation_ = {};
   observation_.record(reply->version, runtime_.get_time());
   batch.version.set_value(reply->version);
+}
+
+// Requires: the client had observed `known_version` before it requested `read_version`.
+Status ReadVersionBatcher::check_history(Version known_version, Version read_version) {
+  if (read_version < known_version) lost_version_ = known_version;
+  for (const VersionJump& jump : follower_.get_view()->skipped_versions) {
+    if (jump.from_version < observation_.version && observation_.version < jump.to_version) {
+      lost_version_ = observation_.version;
+    }
+  }
+  if (!lost_version_.has_value()) return {};
+  return make_error(ErrorCode::history_diverged,
+                    "this client has seen version {}, which the cluster has lost in a restore or a "
+                    "forced recovery; open the database again",
+                    *lost_version_);
 }
 
 }  // namespace cirrus::client

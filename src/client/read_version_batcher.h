@@ -31,8 +31,8 @@ struct Validation {
 // Serves many transactions with one request.
 class ReadVersionBatcher {
  public:
-  ReadVersionBatcher(Runtime& runtime, ProxyCaller& proxies, const DatabaseOptions& options,
-                     VersionObservation& observation);
+  ReadVersionBatcher(Runtime& runtime, const ViewFollower& follower, ProxyCaller& proxies,
+                     const DatabaseOptions& options, VersionObservation& observation);
 
   // Joins the batch that has not been sent yet, so the version reflects every commit that was
   // acknowledged before this call. Fails with permanent errors only.
@@ -59,11 +59,14 @@ class ReadVersionBatcher {
                        Future<Result<Version>> result);
   bool can_send_batch() const;
   Task<> send_batch();
+  Status check_history(Version known_version, Version read_version);
 
   Runtime& runtime_;
+  const ViewFollower& follower_;
   ProxyCaller& proxies_;
   const DatabaseOptions& options_;
   VersionObservation& observation_;
+  std::optional<Version> lost_version_;  // Once it is set, every request fails.
   std::optional<Batch> unsent_batch_;
   ReadVersionRequest request_{.transaction_count = 0};  // Of the next batch.
   Duration latency_{};

@@ -206,7 +206,7 @@ void ViewFollower::adopt_view(ClientView view) {
                view.id.ballot, view.id.sequence);
   transport_.bind_to_instance(view.instance_id);
   transport_.mask_refusals();
-  discovery_.update_coordinators(view.coordinators);
+  if (!view_.has_value() || view.id > view_->id) discovery_.update_coordinators(view.coordinators);
   view_ = std::move(view);
   view_changed_.notify_all();
 }

@@ -12,8 +12,12 @@ namespace cirrus {
 // has its own deadline.
 class RegisterClient {
  public:
-  RegisterClient(rpc::Transport& transport, std::vector<Address> coordinators)
-      : transport_(transport), contacts_(std::move(coordinators)) {}
+  // Claims exceed the promise of `known_state`, and yield its value unless a voter has a newer one.
+  RegisterClient(rpc::Transport& transport, std::vector<Address> coordinators,
+                 RegisterState known_state = {})
+      : transport_(transport),
+        contacts_(std::move(coordinators)),
+        known_state_(std::move(known_state)) {}
 
   // Claims the register with a ballot above all earlier ones, so that no earlier claimant can
   // write again, and returns its value. The value may come from a write that reached no quorum:
@@ -56,10 +60,9 @@ class RegisterClient {
 Task<Status> create_cluster(rpc::Transport& transport, std::vector<Address> coordinators,
                             ClusterConfiguration configuration, VersionLimits limits);
 
-// Makes the running nodes at `new_coordinators` the coordinators, without a majority of the
-// current ones, and copies to them the newest value that any of them, of `old_coordinators` or of
-// the logs has accepted or seen in a view. That value may be stale, and the missing coordinators
-// must never return.
+// Makes the running nodes at `new_coordinators` the coordinators, with the newest state that any
+// reachable node has accepted or seen in a view. If a majority of the current coordinators can
+// vote, this is an ordinary change. Otherwise it begins an epoch, and the state may be stale.
 Task<Status> force_coordinators(rpc::Transport& transport, std::vector<Address> old_coordinators,
                                 std::vector<Address> new_coordinators);
 

@@ -152,7 +152,6 @@ Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Addr
                                          address.to_string(), reply.get_error().message));
       continue;
     }
-    survey.newest_state.merge(reply->state);
     const bool has_value = reply->state.value.has_value();
     survey.replies.push_back(*std::move(reply));
     if (has_value && extent == SurveyExtent::majority) {
@@ -160,7 +159,41 @@ Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Addr
       calls.shorten_timeout(kStragglerTimeout);
     }
   }
+  survey.newest_state = merge_replies(survey.replies);
   co_return survey;
+}
+
+RegisterState merge_replies(const std::vector<ReadRegisterReply>& replies) {
+  RegisterState current_state;
+  for (const ReadRegisterReply& reply : replies) {
+    if (reply.is_caught_up) current_state.merge(reply.state);
+  }
+  RegisterState state = current_state;
+  for (const ReadRegisterReply& reply : replies) {
+    if (!reply.state.is_abandoned_by(current_state)) state.merge(reply.state);
+  }
+  return state;
+}
+
+Result<VoterSet> identify_nodes(const RegisterSurvey& survey) {
+  if (!survey.errors.empty()) return survey.errors.front();
+  if (survey.replies.empty()) {
+    return make_error(ErrorCode::invalid_argument, "the list of coordinators is empty");
+  }
+  VoterSet nodes;
+  for (const ReadRegisterReply& reply : survey.replies) {
+    if (contains_node(nodes, reply.node.id)) {
+      return make_error(ErrorCode::invalid_argument, "node {} is listed under two addresses",
+                        reply.node.address.to_string());
+    }
+    nodes.push_back(reply.node);
+  }
+  std::ranges::sort(nodes, {}, &NodeInfo::address);
+  return nodes;
+}
+
+Ballot choose_ballot(rpc::Transport& transport, uint64_t number) {
+  return {number, draw_identifier(transport.get_runtime().get_random())};
 }
 
 }  // namespace cirrus

@@ -57,4 +57,13 @@ enum class SurveyExtent : uint8_t {
 Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Address> addresses,
                                      SurveyExtent extent);
 
+// Merges the states. A node that has not caught up may hold the value of an abandoned history, with
+// any stamp, so its value does not count against that of a node that has.
+RegisterState merge_replies(const std::vector<ReadRegisterReply>& replies);
+
+// Requires every surveyed node to have answered.
+Result<VoterSet> identify_nodes(const RegisterSurvey& survey);
+
+Ballot choose_ballot(rpc::Transport& transport, uint64_t number);
+
 }  // namespace cirrus

@@ -46,7 +46,7 @@ Task<Error> AddressCheck::wait_for_address_loss(std::function<bool()> is_registe
   while (true) {
     co_await sleep_for(kRecheckInterval);
     if (is_registered()) continue;
-    const Result<IdentifyReply> owner = co_await ask_coordinators();
+    const Result<IdentifyReply> owner = co_await ask_nodes(elector_.get_tally().get_contacts());
     if (!owner.is_ok() || owner->boot_id == context_.boot_id) continue;
     co_return make_error(ErrorCode::duplicate_node,
                          "{} now leads to another process, which is node {:x}; to keep node {:x}, "
@@ -55,15 +55,19 @@ Task<Error> AddressCheck::wait_for_address_loss(std::function<bool()> is_registe
   }
 }
 
-Task<Status> AddressCheck::confirm_public_address() {
+Task<Status> AddressCheck::confirm_public_address(std::vector<Address> known_nodes) {
   while (!elector_.get_tally().get_membership().has_value()) co_await elector_.wait_for_change();
   Instant report_time = context_.runtime.get_time() + kReportInterval;
   for (uint32_t failure_count = 0;; ++failure_count) {
-    const Result<IdentifyReply> owner = co_await ask_coordinators();
+    std::set<Address> nodes = elector_.get_tally().get_contacts();
+    const bool is_sole_coordinator = nodes == std::set{context_.node.address};
+    if (is_sole_coordinator) nodes.insert(known_nodes.begin(), known_nodes.end());
+    const Result<IdentifyReply> owner = co_await ask_nodes(std::move(nodes));
     const Status status = owner.is_ok()
                               ? check_address_owner(*owner, context_.node, context_.boot_id)
                               : owner.to_status();
     if (status.is_ok() || status.has_error(ErrorCode::duplicate_node)) co_return status;
+    if (is_sole_coordinator) co_return Status();
     if (context_.runtime.get_time() >= report_time) {
       report_time = context_.runtime.get_time() + kReportInterval;
       context_.runtime.log(Severity::warning, "address_unconfirmed",
@@ -74,11 +78,11 @@ Task<Status> AddressCheck::confirm_public_address() {
   }
 }
 
-// A sole coordinator has nobody to ask, and answers itself.
-Task<Result<IdentifyReply>> AddressCheck::ask_coordinators() {
+// Answers itself if `nodes` has no other node.
+Task<Result<IdentifyReply>> AddressCheck::ask_nodes(std::set<Address> nodes) {
   const Address& address = context_.node.address;
   CallSet<Address, IdentifyReply> calls(context_.runtime, kAnswerTimeout);
-  for (const Address& contact : elector_.get_tally().get_contacts()) {
+  for (const Address& contact : nodes) {
     if (contact == address) continue;
     calls.add(contact,
               context_.transport.call({contact, kNodeService}, IdentifyPeerRequest{address}));

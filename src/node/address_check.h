@@ -20,7 +20,8 @@ class AddressCheck {
 
   // Returns once another coordinator has reached this process at its public address. Fails with
   // duplicate_node if that address leads to another process of this node.
-  Task<Status> confirm_public_address();
+  // A sole coordinator asks `known_nodes` instead, and succeeds if none answers.
+  Task<Status> confirm_public_address(std::vector<Address> known_nodes);
 
   // Returns duplicate_node once a coordinator reaches another process at this node's public
   // address, as after its host name has passed to a replacement. The controller gives an address
@@ -31,7 +32,7 @@ class AddressCheck {
   Result<IdentifyReply> handle_identify(const IdentifyRequest& request);
   Task<Result<IdentifyReply>> handle_identify_peer(IdentifyPeerRequest request);
   // Returns the process that a coordinator reaches at the public address.
-  Task<Result<IdentifyReply>> ask_coordinators();
+  Task<Result<IdentifyReply>> ask_nodes(std::set<Address> nodes);
 
   RoleContext context_;
   Elector& elector_;

@@ -24,6 +24,16 @@ ClientView make_client_view(const ClusterView& view) {
                          .commit_proxies = get_endpoints(view.transaction_roles.commit_proxies),
                          .instance_id = view.state.instance_id};
   if (view.distributor) client_view.distributor = view.distributor->get_endpoint();
+  const History& history = view.state.history;
+  const auto add_jump = [&](const Timeline& timeline) {
+    // Later recoveries were lossless.
+    if (timeline.start_version == 0 || timeline.start_version > history.branch_version) return;
+    client_view.skipped_versions.push_back(
+        {timeline.get_fork_version(std::nullopt), timeline.start_version});
+  };
+  add_jump(history.forced_timeline);
+  std::ranges::for_each(history.retired_branches, add_jump);
+  std::ranges::for_each(history.timelines, add_jump);
   return client_view;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/call_set.h"
+#include "protocol/history_fork.h"
 #include "runtime/disk_space.h"
 #include "runtime/ticks.h"
 
@@ -9,6 +11,7 @@ namespace cirrus::node {
 namespace {
 
 constexpr Duration kReportInterval = 5s;
+constexpr Duration kEpochSearchInterval = 2s;
 constexpr Duration kSearchInterval = 1s;
 
 }  // namespace
@@ -26,6 +29,7 @@ ClusterMembership::ClusterMembership(RoleContext context, const NodeOptions& opt
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(enforce_revocations());
   tasks_.spawn(record_views());
+  tasks_.spawn(search_later_epochs());
   tasks_.spawn(search_for_coordinators());
 }
 
@@ -38,7 +42,13 @@ Task<Error> ClusterMembership::follow_coordinators() {
   while (true) {
     CIRRUS_CO_RETURN_IF_ERROR(check_cluster());
     // After a forced change, no previous coordinator may be left to name the new ones.
-    if (own_membership_number != coordinator_.get_membership_number()) {
+    // Superseded ones that return would confirm their membership, which drops this contact again.
+    const std::optional<Membership>& followed = elector_.get_tally().get_membership();
+    const bool is_superseded =
+        followed.has_value() &&
+        coordinator_.get_membership_number() / kMembershipsPerEpoch > followed->get_epoch();
+    if (own_membership_number != coordinator_.get_membership_number() ||
+        (is_superseded && !elector_.get_tally().get_contacts().contains(context_.node.address))) {
       own_membership_number = coordinator_.get_membership_number();
       elector_.add_contact(context_.node.address);
     }
@@ -120,6 +130,31 @@ Task<> ClusterMembership::search_for_coordinators() {
   }
 }
 
+// After a forced change, none of this node's contacts may be left to name the new coordinators.
+Task<> ClusterMembership::search_later_epochs() {
+  while (true) {
+    co_await sleep_for(kEpochSearchInterval);
+    // Superseded coordinators may elect a controller, but it publishes no view.
+    const std::optional<Candidacy> nominee = elector_.get_tally().find_majority_nominee();
+    const ClusterView* view = context_.views.get().get();
+    const bool has_current_view =
+        nominee && view != nullptr && view->controller == nominee->address;
+    if (has_current_view || !identity_.published_value.has_value()) continue;
+    const Membership membership = identity_.published_value->membership;
+    const std::vector<Address> nodes = list_coordinators_and_logs(identity_.published_value->state);
+    CallSet<Address, ElectionState> calls(context_.runtime, kEpochSearchInterval);
+    for (const Address& node : std::set<Address>(nodes.begin(), nodes.end())) {
+      calls.add(node, context_.transport.call({node, kCoordinatorService}, GetElectionRequest{}));
+    }
+    while (const auto completion = co_await calls.read_next()) {
+      const auto& [node, state] = *completion;
+      if (state.is_ok() && state->membership && state->membership->has_later_epoch(membership)) {
+        elector_.add_contact(node);
+      }
+    }
+  }
+}
+
 // Separate from record_views(), so that a slow disk does not delay a revocation.
 Task<> ClusterMembership::enforce_revocations() {
   while (true) {
@@ -155,7 +190,8 @@ void ClusterMembership::apply_view(const ClusterView& view) {
                 "a node of instance {:x} has a view of instance {:x}", identity_.instance_id,
                 view.state.instance_id);
   identity_.newest_generation = std::max(identity_.newest_generation, view.get_generation().id);
-  if (!identity_.published_value || identity_.published_value->stamp < view.register_stamp) {
+  if (!identity_.published_value || identity_.published_value->stamp < view.register_stamp ||
+      have_histories_forked(identity_.published_value->state.history, view.state.history)) {
     identity_.published_value = get_published_value(view);
   }
   const auto move = std::ranges::find(view.state.node_moves, identity_.node_id, &NodeMove::node);

@@ -27,6 +27,7 @@ class ClusterMembership {
   void update_cluster_file(const Membership& membership);
   void report_missing_controller();
   Task<> search_for_coordinators();
+  Task<> search_later_epochs();
   Task<> enforce_revocations();
   Task<> record_views();
   void apply_view(const ClusterView& view);

@@ -9,6 +9,7 @@ namespace cirrus::node {
 namespace {
 
 constexpr Duration kFitnessCheckInterval = 100ms;
+constexpr Duration kViewTimeout = 1s;  // After a change of the coordinators.
 constexpr uint32_t kDrainedPenalty = 1'000'000;
 constexpr uint32_t kSlowLinkPenalty = 2'000'000;
 
@@ -76,10 +77,21 @@ Task<> ControllerHost::serve_terms() {
   }
 }
 
+// A controller that has nothing to write would not notice an operator's change of the coordinators.
 Task<> ControllerHost::wait_until_term_ends(uint64_t term_id) {
   const Campaign& campaign = elector_.get_campaign();
+  const auto get_confirmed_number = [this] {
+    const std::optional<Membership>& membership = elector_.get_tally().get_confirmed_membership();
+    return membership.has_value() ? membership->number : 0;
+  };
+  const uint64_t first_number = get_confirmed_number();
   while (campaign.is_elected() && campaign.get_controller()->id == term_id) {
-    co_await elector_.wait_for_change();
+    if (co_await elector_.wait_for_change(kViewTimeout)) continue;
+    const ClusterView* view = context_.views.get().get();
+    if (view != nullptr &&
+        get_confirmed_number() > std::max(first_number, view->membership_number)) {
+      elector_.resign();
+    }
   }
 }
 

@@ -61,7 +61,7 @@ Task<> ControllerSession::receive_views(Address controller, uint32_t& failure_co
       context_.transport.open_stream({controller, kControllerService}, request);
   while (true) {
     Result<ClusterView> view = co_await views.read_next();
-    if (view.has_error(ErrorCode::duplicate_node)) {
+    if (view.has_error(ErrorCode::duplicate_node) || view.has_error(ErrorCode::history_diverged)) {
       refusal_.set_value(view.get_error());
       co_await sleep_forever();
     }

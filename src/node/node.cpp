@@ -13,6 +13,7 @@
 #include "node/resource_monitor.h"
 #include "node/role_host.h"
 #include "node/speed_monitor.h"
+#include "protocol/history_fork.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
 #include "runtime/disk_space.h"
@@ -120,7 +121,9 @@ class Node {
       storage_ = *std::move(storage);
     }
     co_await membership_->wait_until_joined();
-    const Status confirmed = co_await address_check_.confirm_public_address();
+    const std::vector<Address> known_nodes = list_coordinators_and_logs(
+        membership_->get_identity().published_value.value_or(RegisterValue{}).state);
+    const Status confirmed = co_await address_check_.confirm_public_address(known_nodes);
     CIRRUS_CO_RETURN_IF_ERROR(confirmed);
     service_.add_handler(this, &Node::handle_recruit_role);
     service_.add_handler(this, &Node::handle_recruit_log);
@@ -158,7 +161,11 @@ class Node {
 
   Result<ReadPublishedValueReply> handle_read_published_value(
       const ReadPublishedValueRequest& /*request*/) {
-    return ReadPublishedValueReply{membership_->get_identity().published_value};
+    ReadPublishedValueReply reply{membership_->get_identity().published_value,
+                                  log_host_ != nullptr};
+    if (!reply.has_opened_logs) return reply;
+    for (const Role* log : log_host_->get_roles()) reply.logs.push_back(log->get_health().service);
+    return reply;
   }
 
   DescribeNodeReply describe() {

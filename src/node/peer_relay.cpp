@@ -78,7 +78,10 @@ Task<Result<RelayReply>> PeerRelay::handle_relay(RelayRequest request) {
     if (receipt.is_ok()) reply.receipt = *receipt;
   }
   const std::shared_ptr<const ClusterView>& view = context_.views.get();
-  if (view != nullptr && view->id > request.heartbeat.report.view_id) reply.view = *view;
+  if (view != nullptr && view->id > request.heartbeat.report.view_id &&
+      view->get_generation().id >= request.heartbeat.report.newest_generation) {
+    reply.view = *view;
+  }
   co_return reply;
 }
 

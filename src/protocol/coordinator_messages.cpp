@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/history_fork.h"
+
 namespace cirrus {
 
 std::vector<Address> get_addresses(const VoterSet& voters) {
@@ -20,6 +22,11 @@ std::vector<VoterSet> RegisterValue::get_voter_sets() const {
   return {membership.coordinators};
 }
 
+bool RegisterValue::is_abandoned_by(const RegisterValue& current) const {
+  return !membership.has_later_epoch(current.membership) &&
+         have_histories_forked(state.history, current.state.history);
+}
+
 RegisterValue get_published_value(const ClusterView& view) {
   return {view.register_stamp,
           {view.state.instance_id, view.membership_number, view.state.coordinators},
@@ -34,9 +41,15 @@ bool RegisterState::merge(const RegisterState& other) {
     // Either claimant may have won this number, so neither may get another vote for it.
     promise.claimant = 0;
   }
-  const bool is_value_newer =
-      other.value.has_value() && (!value.has_value() || other.value->stamp > value->stamp);
-  if (is_value_newer) value = other.value;
+  const bool is_value_newer = other.value.has_value() &&
+                              (!value.has_value() || other.value->get_order() > value->get_order());
+  if (is_value_newer) {
+    value = other.value;
+  } else if (other.value.has_value() && other.value->get_order() == value->get_order() &&
+             value->superseded_coordinators.empty()) {
+    // `value` may come from a view.
+    value->superseded_coordinators = other.value->superseded_coordinators;
+  }
   return is_value_newer || promise != old_promise;
 }
 

@@ -18,12 +18,20 @@ constexpr size_t get_majority_size(size_t voter_count) { return voter_count / 2 
 std::vector<Address> get_addresses(const VoterSet& voters);
 bool contains_node(const VoterSet& voters, NodeId node);
 
+// A forced change of the coordinators begins an epoch, which supersedes all earlier memberships.
+inline constexpr uint64_t kMembershipsPerEpoch = 1'000'000;
+
 // A committed set of coordinators. Within one instance, a higher number is a later set.
 struct Membership {
   uint64_t instance_id = 0;
   uint64_t number = 0;
   VoterSet coordinators;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, number), (3, coordinators));
+
+  uint64_t get_epoch() const { return number / kMembershipsPerEpoch; }
+  bool has_later_epoch(const Membership& other) const {
+    return instance_id == other.instance_id && get_epoch() > other.get_epoch();
+  }
 
   friend bool operator==(const Membership&, const Membership&) = default;
 };
@@ -42,7 +50,19 @@ struct RegisterValue {
   WriteStamp stamp;
   Membership membership;
   ClusterState state;
-  CIRRUS_STORED_FIELDS((1, stamp), (2, membership), (3, state));
+  // The coordinators that forced changes have removed, oldest first. Views omit them.
+  VoterSet superseded_coordinators;
+  // The start versions of the later generations that the last forced change found without logs.
+  std::vector<Version> rejected_timelines;
+  CIRRUS_STORED_FIELDS((1, stamp), (2, membership), (3, state), (4, superseded_coordinators),
+                       (5, rejected_timelines));
+
+  // Superseded coordinators may go on to any stamp, so the epoch takes precedence.
+  std::pair<uint64_t, WriteStamp> get_order() const { return {membership.get_epoch(), stamp}; }
+
+  // Whether the history has forked from that of `current`, and no later forced change has chosen
+  // it.
+  bool is_abandoned_by(const RegisterValue& current) const;
 
   // A joint value is the first step of a change from `membership` to `state.coordinators`.
   bool is_joint() const { return state.coordinators != membership.coordinators; }
@@ -64,6 +84,10 @@ struct RegisterState {
 
   // Raises the promise and the value to those of `other`. Returns whether either changed.
   bool merge(const RegisterState& other);
+
+  bool is_abandoned_by(const RegisterState& current) const {
+    return value && current.value && value->is_abandoned_by(*current.value);
+  }
 };
 
 struct ReadRegisterReply {
@@ -73,7 +97,8 @@ struct ReadRegisterReply {
   RegisterState state;
   // Whether `state` covers every vote that the node has ever cast, which rules out an old disk.
   bool is_caught_up = false;
-  CIRRUS_FIELDS((1, node), (2, is_damaged), (3, state), (4, is_caught_up));
+  uint64_t instance_id = 0;  // The instance that the node has joined, or 0.
+  CIRRUS_FIELDS((1, node), (2, is_damaged), (3, state), (4, is_caught_up), (8, instance_id));
 };
 
 // Reads one node's state. The reply is not a vote: it may come from an old disk.
@@ -99,7 +124,8 @@ struct VoteRequest {
   std::vector<VoterSet> voter_sets;
   Ballot ballot;
   std::optional<RegisterValue> value;
-  CIRRUS_FIELDS((1, voter), (2, voter_sets), (3, ballot), (4, value));
+  bool is_forced = false;  // An operator's write, which also replaces a damaged state.
+  CIRRUS_FIELDS((1, voter), (2, voter_sets), (3, ballot), (4, value), (5, is_forced));
 };
 
 // Succeeds only if the process still runs under `boot_id`.

@@ -43,7 +43,9 @@ inline Status check_address_owner(const IdentifyReply& owner, const NodeInfo& no
 
 struct ReadPublishedValueReply {
   std::optional<RegisterValue> value;
-  CIRRUS_FIELDS((1, value));
+  bool has_opened_logs = false;  // If set, `logs` lists every log on the disk.
+  std::vector<rpc::ServiceId> logs;
+  CIRRUS_FIELDS((1, value), (2, has_opened_logs), (3, logs));
 };
 
 // Returns the register value of the newest view that the node has received, also before a restart.

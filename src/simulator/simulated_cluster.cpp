@@ -57,6 +57,20 @@ Task<Status> write_key(Transaction& transaction, Bytes key, Bytes value) {
   co_return Status();
 }
 
+// Opens the database again if its client has seen a lost version, as an application must.
+auto run_in_default_tenant(SimulatedCluster& cluster, const auto& body, Duration timeout) {
+  for (bool has_reopened = false;; has_reopened = true) {
+    Database& database = cluster.get_database();
+    auto result =
+        cluster.get_world()
+            .try_run(cluster.get_client(),
+                     run_transaction(database, database.get_default_tenant(), body), timeout)
+            .value_or(Error{ErrorCode::timed_out, {}});
+    if (has_reopened || !result.has_error(ErrorCode::history_diverged)) return result;
+    cluster.reopen_database();
+  }
+}
+
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterOptions options)
@@ -66,7 +80,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterOptions options)
       client_(world_.add_process("operator")),
       transport_(client_.emplace<rpc::Transport>(client_.get_runtime(),
                                                  add_cluster_id(options_.transport))),
-      database_(open_database(client_)) {
+      database_(&open_database(client_)) {
   world_.get_trace().add_observer([this](const TraceEvent& event) {
     if (event.name == Process::kExitEvent && nodes_.contains(event.process->get_name())) {
       restart_after_exit(*event.process);
@@ -167,16 +181,12 @@ Database& SimulatedCluster::open_database(Process& process) {
 
 Status SimulatedCluster::set_value(Bytes key, Bytes value, Duration timeout) {
   const auto body = [&](Transaction& transaction) { return write_key(transaction, key, value); };
-  return world_
-      .try_run(client_, run_transaction(database_, database_.get_default_tenant(), body), timeout)
-      .value_or(Error{ErrorCode::timed_out, {}});
+  return run_in_default_tenant(*this, body, timeout);
 }
 
 Result<std::optional<Bytes>> SimulatedCluster::get_value(Bytes key, Duration timeout) {
   const auto body = [&](Transaction& transaction) { return transaction.get(key); };
-  return world_
-      .try_run(client_, run_transaction(database_, database_.get_default_tenant(), body), timeout)
-      .value_or(Error{ErrorCode::timed_out, {}});
+  return run_in_default_tenant(*this, body, timeout);
 }
 
 ClusterSnapshot SimulatedCluster::inspect() { return collect_snapshot(false); }

@@ -72,7 +72,9 @@ class SimulatedCluster {
 
   // A client process, with a Database and a Transport for requests to any role.
   Process& get_client() { return client_; }
-  Database& get_database() { return database_; }
+  Database& get_database() { return *database_; }
+  // Replaces the Database, as an application must after history_diverged.
+  void reopen_database() { database_ = &open_database(client_); }
   rpc::Transport& get_transport() { return transport_; }
 
   // Runs a task on get_client(), which must complete it within `timeout`.
@@ -123,7 +125,7 @@ class SimulatedCluster {
   World world_;
   Process& client_;
   rpc::Transport& transport_;
-  Database& database_;
+  Database* database_;
 };
 
 }  // namespace cirrus::simulator

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/history_fork.h"
+
 namespace cirrus::controller {
 namespace {
 
@@ -20,8 +22,8 @@ bool is_zone_taken(const NodeInfo& node, const std::vector<NodeInfo>& members,
 }
 
 const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
-                                       const ClusterConfiguration& configuration,
-                                       const NodeRegistry& registry) {
+                                       const ClusterState& state, const NodeRegistry& registry) {
+  const ClusterConfiguration& configuration = state.configuration;
   // Recovery syncs the coordinators' disks, so it prefers disks that are otherwise idle.
   const auto get_rank = [&](const NodeRecord& record) {
     const NodeCapabilities& capabilities = record.report.capabilities;
@@ -36,6 +38,8 @@ const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
     if (is_excluded || is_zone_taken(node, members, registry)) continue;
     if (!registry.is_alive(record) || registry.is_suspect(record)) continue;
     if (configuration.is_drained(id) || record.report.is_stopping) continue;
+    // Its register may belong to an abandoned history.
+    if (record.report.newest_generation > get_last_generation(state)) continue;
     if (best == nullptr || get_rank(record) < get_rank(*best)) best = &record;
   }
   return best;
@@ -115,7 +119,7 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
 
   const size_t current_count = state.coordinators.size();
   while (members.size() < std::max<size_t>(2 * configuration.replica_count - 1, current_count)) {
-    const NodeRecord* record = find_new_coordinator(members, configuration, registry);
+    const NodeRecord* record = find_new_coordinator(members, state, registry);
     if (record == nullptr) break;
     members.push_back(record->report.node);
   }

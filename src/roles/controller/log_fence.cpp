@@ -11,7 +11,9 @@ LogFence::LogFence(const ControllerContext& context, const Generation& generatio
     for (const RoleInstance& log : group.replicas) groups_.back().push_back({.instance = log});
   }
   for (FencedGroup& group : groups_) {
-    for (FencedReplica& replica : group) requests_.spawn(fence_replica(replica));
+    for (FencedReplica& replica : group) {
+      requests_.spawn(fence_replica(replica, context.store.get_value().membership));
+    }
   }
 }
 
@@ -64,11 +66,25 @@ bool LogFence::is_live_log_pending() const {
   });
 }
 
-Task<> LogFence::fence_replica(FencedReplica& replica) {
+// A log whose node knows a later epoch counts as absent, so that superseded coordinators that
+// return cannot recover a second cluster from it.
+Task<> LogFence::fence_replica(FencedReplica& replica, Membership membership) {
   for (;;) {
     replica.instance.node.address = context_.registry.resolve_address(replica.instance.node);
-    const Result<FenceReply> reply = co_await context_.transport.call(
+    auto register_call = context_.transport.call(
+        {replica.instance.node.address, kCoordinatorService}, ReadRegisterRequest{});
+    Result<FenceReply> reply = co_await context_.transport.call(
         replica.instance.get_endpoint(), FenceRequest{.accepts_damaged_log = true});
+    if (reply.is_ok()) {
+      const Result<ReadRegisterReply> stored = co_await register_call;
+      if (!stored.is_ok()) {
+        reply = stored.get_error();
+      } else if (stored->state.value &&
+                 stored->state.value->membership.has_later_epoch(membership)) {
+        reply = make_error(ErrorCode::ballot_superseded,
+                           "a forced change has superseded membership {}", membership.number);
+      }
+    }
     context_.nodes_changed.notify_all();
     if (reply.is_ok()) {
       replica.reply = *reply;

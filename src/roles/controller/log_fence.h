@@ -18,7 +18,7 @@ class LogFence {
 
  private:
   bool may_have_resumed_from_snapshot(const FencedReplica& replica, const FencedGroup& group) const;
-  Task<> fence_replica(FencedReplica& replica);
+  Task<> fence_replica(FencedReplica& replica, Membership membership);
 
   ControllerContext context_;
   std::vector<FencedGroup> groups_;

@@ -116,6 +116,11 @@ class NodeRegistry {
 
   void record_commit_progress() { last_commit_time_ = clock_; }
 
+  // Forgets `node`, and ends its session.
+  void remove_node(NodeId node) {
+    if (records_.erase(node) > 0) session_replaced_.notify_all();
+  }
+
   // Forgets the nodes that have long been disconnected, or whose address has a new node.
   void remove_expired_nodes();
 

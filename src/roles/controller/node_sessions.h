@@ -2,6 +2,7 @@
 
 #include "protocol/view_messages.h"
 #include "roles/controller/controller_context.h"
+#include "roles/controller/history_guard.h"
 #include "roles/controller/view_publisher.h"
 #include "rpc/service.h"
 
@@ -22,10 +23,12 @@ class NodeSessions {
   Result<RelayReceipt> handle_relayed_heartbeat(RelayedHeartbeatRequest request);
 
   Task<Status> check_new_process(const NodeReport& report);
+  Task<> send_views(rpc::StreamWriter<ClusterView>& writer, GenerationId newest_generation);
   Task<> wait_until_replaced(NodeId node, SessionId session);
 
   ControllerContext context_;
   ViewPublisher& publisher_;
+  HistoryGuard history_guard_{context_, publisher_};
 };
 
 }  // namespace cirrus::controller

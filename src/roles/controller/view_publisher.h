@@ -14,6 +14,10 @@ class ViewPublisher {
   // Null until the first publication.
   const std::shared_ptr<const ClusterView>& get_view() const { return views_.get(); }
 
+  Task<> wait_for_generation(GenerationId generation) {
+    return views_.wait_for_generation(generation);
+  }
+
   // Returns when the stream closes.
   Task<> serve_node(rpc::StreamWriter<ClusterView>& writer);
 

@@ -130,10 +130,18 @@ class CoordinatorRole final : public Coordinator {
     while (!register_.get_replica().is_caught_up()) co_await register_.wait_for_change();
     while (true) {
       const ClusterView* view = context_.views.get().get();
-      if (view != nullptr && contains_node(view->state.coordinators, context_.node.id)) {
-        register_.learn_value(get_published_value(*view));
-      }
+      if (view != nullptr) learn_published_value(get_published_value(*view));
       co_await context_.views.wait_for_change();
+    }
+  }
+
+  // Other nodes store only a new epoch, and the replacement of an abandoned value.
+  void learn_published_value(const RegisterValue& published) {
+    const std::optional<RegisterValue>& own = register_.get_replica().get_state().value;
+    if (contains_node(published.state.coordinators, context_.node.id) ||
+        published.membership.get_epoch() > (own ? own->membership.get_epoch() : 0) ||
+        (own && own->is_abandoned_by(published))) {
+      register_.learn_value(published);
     }
   }
 

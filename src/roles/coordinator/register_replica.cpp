@@ -55,6 +55,12 @@ void RegisterReplica::merge_state(const RegisterState& state) {
       can_vote_on_value() && std::ranges::all_of(state_.value->get_voter_sets(), has_peers);
 }
 
+void RegisterReplica::discard_abandoned_value(const RegisterState& current) {
+  if (!state_.is_abandoned_by(current)) return;
+  state_.value.reset();
+  merge_state(current);
+}
+
 bool RegisterReplica::claim(const Ballot& ballot) {
   if (ballot == state_.promise) return true;
   if (is_damaged_ || ballot.number <= state_.promise.number) return false;
@@ -64,7 +70,12 @@ bool RegisterReplica::claim(const Ballot& ballot) {
 }
 
 bool RegisterReplica::write(const Ballot& ballot, const RegisterValue& value) {
-  if (is_damaged_ || ballot.number < state_.promise.number) return false;
+  const uint64_t epoch = state_.value.has_value() ? state_.value->membership.get_epoch() : 0;
+  if (is_damaged_ || value.membership.get_epoch() < epoch) return false;
+  if (ballot.number < state_.promise.number) {
+    if (value.membership.get_epoch() > epoch) merge_state({ballot, value});
+    return false;
+  }
   merge_state({ballot, value});
   CIRRUS_ASSERT(get_stamp() >= value.stamp);
   return true;
@@ -72,7 +83,8 @@ bool RegisterReplica::write(const Ballot& ballot, const RegisterValue& value) {
 
 bool RegisterReplica::learn(const RegisterValue& value) {
   CIRRUS_ASSERT(is_caught_up_);
-  if (value.stamp <= get_stamp()) return false;
+  if (state_.value.has_value() && state_.value->is_abandoned_by(value)) state_.value.reset();
+  if (state_.value.has_value() && value.get_order() <= state_.value->get_order()) return false;
   const bool is_promised = value.stamp.ballot <= state_.promise.number;
   merge_state({is_promised ? state_.promise : Ballot{value.stamp.ballot}, value});
   return true;

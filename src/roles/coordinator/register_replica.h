@@ -50,7 +50,14 @@ class RegisterReplica {
   // have caught up, or else every peer has answered.
   void adopt(const VoterSet& voters, const RegisterState& peer_state);
 
-  // Both return whether the vote is granted.
+  // Accepts that the votes of a damaged file are lost. Only an operator may decide that.
+  void discard_damaged_state() { is_damaged_ = was_damaged_ = false; }
+
+  // Replaces a value that `current` has abandoned. Requires: `current` covers every chosen value.
+  void discard_abandoned_value(const RegisterState& current);
+
+  // Both return whether the vote is granted. A value of an earlier epoch is always refused, and one
+  // of a later epoch is kept even if its ballot is too low for a vote.
   bool claim(const Ballot& ballot);
   bool write(const Ballot& ballot, const RegisterValue& value);
 

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/call_set.h"
+#include "cluster/register_quorum.h"
 #include "protocol/disk_format_1.h"
 #include "runtime/disk_space.h"
 #include "runtime/record_file.h"
@@ -45,7 +46,7 @@ void RegisterServer::add_handlers(rpc::Service& service) {
 
 Result<ReadRegisterReply> RegisterServer::handle_read(const ReadRegisterRequest& /*request*/) {
   return ReadRegisterReply{context_.node, replica_.is_damaged(), replica_.get_state(),
-                           replica_.is_caught_up()};
+                           replica_.is_caught_up(), context_.transport.get_instance_id()};
 }
 
 Task<Result<VoteReply>> RegisterServer::handle_vote(VoteRequest request) {
@@ -58,6 +59,15 @@ Task<Result<VoteReply>> RegisterServer::handle_vote(VoteRequest request) {
     co_return make_error(ErrorCode::invalid_argument,
                          "a value of ballot {} cannot be written under ballot {}",
                          request.value->stamp.ballot, request.ballot.number);
+  }
+  if (request.is_forced) {
+    replica_.discard_damaged_state();
+  } else if (const auto& view = context_.views.get();
+             view != nullptr && request.value.has_value() &&
+             request.value->is_abandoned_by(get_published_value(*view))) {
+    co_return make_error(ErrorCode::history_diverged,
+                         "the history of the value has forked from that of generation {}",
+                         view->get_generation().id);
   }
   for (const VoterSet& voters : request.voter_sets) {
     if (!contains_node(voters, context_.node.id) || replica_.can_vote_in(voters)) continue;
@@ -116,17 +126,21 @@ Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& vot
   const size_t required_count = replica_.get_required_peer_count(voters);
   size_t intact_count = 0;
   size_t caught_up_count = 0;
-  RegisterState peer_state;
+  std::vector<ReadRegisterReply> intact_replies;
   while (const auto completion = co_await calls.read_next()) {
     const auto& [peer, reply] = *completion;
     if (!reply.is_ok() || reply->node.id != peer.id) continue;
     std::erase(absent_peers, peer);
     if (reply->is_damaged) continue;
-    peer_state.merge(reply->state);
+    intact_replies.push_back(*reply);
     ++intact_count;
     if (reply->is_caught_up && ++caught_up_count == required_count) {
       calls.shorten_timeout(options_.adoption_straggler_timeout);
     }
+  }
+  const RegisterState peer_state = merge_replies(intact_replies);
+  if (caught_up_count > 0 && caught_up_count >= required_count) {
+    replica_.discard_abandoned_value(peer_state);
   }
   const size_t answer_count = absent_peers.empty() ? intact_count : caught_up_count;
   if (answer_count >= required_count) co_return peer_state;
@@ -148,8 +162,6 @@ Task<> RegisterServer::persist_changes() {
     }
     const int64_t change_count = replica_.get_change_count();
     const WriteStamp stamp = replica_.get_stamp();
-    CIRRUS_ASSERT(stamp >= durable_stamp_, "the value of ballot {} would replace that of ballot {}",
-                  stamp.ballot, durable_stamp_.ballot);
     Task<Status> write = run_when_space_permits(
         context_.runtime, DiskLane::control,
         [&file_system = disk.get_file_system(), state = replica_.get_state()] {

@@ -24,6 +24,14 @@ Status ReplicaState::check_readable(BytesView begin, BytesView end, Version vers
                       "read version",
                       version, get_oldest_readable_version());
   }
+  // A recovery's jump does not age a read version, but the rows of a skipped one are gone.
+  if (const ClusterView* view = context.views.get().get();
+      view != nullptr && version < view->state.history.branch_version &&
+      view->state.history.is_lost(version)) {
+    return make_error(ErrorCode::transaction_too_old,
+                      "a recovery has lost read version {}; retry with a new read version",
+                      version);
+  }
   if (shards.get_at(version).has_copy_state(begin, end, CopyState::complete)) return {};
   if (shards.get_latest().has_copy_state(begin, end, CopyState::complete)) {
     CIRRUS_PROBE("storage refuses a version before the completion of a fetched range");

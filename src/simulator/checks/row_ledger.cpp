@@ -13,21 +13,32 @@ Bytes make_value(BytesView tenant_name) { return fmt::format("{:<300}", tenant_n
 }  // namespace
 
 RowLedger::RowLedger(SimulatedCluster& cluster, Violations& violations)
-    : world_(cluster.get_world()),
+    : cluster_(cluster),
+      world_(cluster.get_world()),
       violations_(violations),
       process_(world_.add_process("ledger")),
-      database_(cluster.open_database(process_)),
+      database_(&cluster.open_database(process_)),
       writer_(world_.start(process_, write_rows())) {}
+
+Task<> RowLedger::reopen_diverged_database() {
+  Transaction transaction(*database_, database_->get_default_tenant());
+  const Result<Version> version = co_await transaction.get_read_version();
+  if (version.has_error(ErrorCode::history_diverged)) database_ = &cluster_.open_database(process_);
+}
 
 Task<Status> RowLedger::write_rows() {
   Random& random = world_.get_random();
   std::vector<Bytes> names;
   for (uint64_t index = 0; !should_stop_; ++index) {
+    co_await reopen_diverged_database();
     const bool is_tenant_new = index % kRowsPerNewTenant == 0;
     if (is_tenant_new) {
       names.push_back(fmt::format("tenant{}", index));
-      const Status status = co_await database_.create_tenant(names.back());
-      violations_.add_if_error("the creation of a tenant", status);
+      const Status status = co_await database_->create_tenant(names.back());
+      const Database* const previous_database = database_;
+      if (!status.is_ok()) co_await reopen_diverged_database();
+      if (database_ == previous_database)
+        violations_.add_if_error("the creation of a tenant", status);
     }
     co_await add_row(is_tenant_new ? names.back() : random.draw_element(names),
                      fmt::format("row{}", index));
@@ -38,7 +49,7 @@ Task<Status> RowLedger::write_rows() {
 
 // The tenant may have been lost, and the cluster may be down, so any error is allowed.
 Task<> RowLedger::add_row(Bytes tenant_name, Bytes key) {
-  Transaction transaction(database_, database_.open_tenant(tenant_name));
+  Transaction transaction(*database_, database_->open_tenant(tenant_name));
   transaction.get_options().timeout = kTransactionTimeout;
   const Result<std::optional<Bytes>> previous_value = co_await transaction.get(key);
   if (!previous_value.is_ok()) co_return;
@@ -59,13 +70,14 @@ Task<> RowLedger::add_row(Bytes tenant_name, Bytes key) {
 
 Task<Result<RowLedger::RowSet>> RowLedger::read_rows() {
   static_cast<void>(co_await writer_);
-  const Result<std::vector<TenantInfo>> tenants = co_await database_.list_tenants();
+  co_await reopen_diverged_database();
+  const Result<std::vector<TenantInfo>> tenants = co_await database_->list_tenants();
   CIRRUS_CO_RETURN_IF_ERROR(tenants);
   const auto read_all = [](Transaction& current) { return current.get_range({"", "\xff"}); };
   RowSet found_rows;
   for (const TenantInfo& tenant : *tenants) {
     const Result<RangeResult> range =
-        co_await run_transaction(database_, database_.open_tenant(tenant.name), read_all);
+        co_await run_transaction(*database_, database_->open_tenant(tenant.name), read_all);
     CIRRUS_CO_RETURN_IF_ERROR(range);
     // A salvage renames a tenant, which may have only rows whose commits were not acknowledged.
     if (tenant.name.starts_with("recovered-") && !tenant_names_.contains(tenant.id)) continue;

@@ -29,14 +29,16 @@ class RowLedger {
 
   using RowSet = std::set<std::pair<TenantId, Bytes>>;
 
+  Task<> reopen_diverged_database();
   Task<Status> write_rows();
   Task<> add_row(Bytes tenant_name, Bytes key);
   Task<Result<RowSet>> read_rows();
 
+  SimulatedCluster& cluster_;
   World& world_;
   Violations& violations_;
   Process& process_;
-  Database& database_;
+  Database* database_;
   std::map<TenantId, Bytes> tenant_names_;  // No name is created twice.
   std::vector<Row> rows_;
   bool should_stop_ = false;

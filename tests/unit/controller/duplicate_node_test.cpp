@@ -33,6 +33,17 @@ TEST_F(DuplicateNode, CopiesOfARunningClusterExitWithoutDisturbingIt) {
   EXPECT_TRUE(fetch_status().is_fully_replicated);
 }
 
+TEST_F(DuplicateNode, CopyOfASoleCoordinatorExits) {
+  start_cluster({.machines = {{kStatelessOnly, kLogOnly, kStorageOnly}},
+                 .coordinator_count = 1,
+                 .configuration = {.replica_count = 1}});
+  Process& copy =
+      cluster->copy_node(cluster->find_role(RoleKind::coordinator), CopyKind::original_address);
+  copy.restart();
+  EXPECT_TRUE(wait_for_refusal(copy));
+  EXPECT_EQ(recovery_count, 0);
+}
+
 TEST_F(DuplicateNode, CopyThatClaimsTheAddressOfAStoppedNodeDoesNotRegister) {
   start_cluster();
   Process& original = find_worker(RoleKind::storage);

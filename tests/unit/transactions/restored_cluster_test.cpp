@@ -3,31 +3,74 @@
 namespace cirrus::simulator {
 namespace {
 
-using RestoredCluster = TransactionFixture;
-
-// Each restoration repeats the view ids, and draws a start version that may be below the last one.
-TEST_F(RestoredCluster, ServesARunningClient) {
-  const ProcessList nodes = cluster_.get_nodes();
-  std::vector<DiskImage> snapshots;
-  for (Process* node : nodes) {
-    node->lose_power();
-    snapshots.push_back(node->snapshot_disk());
+class RestoredCluster : public TransactionFixture {
+ protected:
+  // Two restarts skip more versions than the restore does.
+  void write_after_snapshots(int restart_count) {
+    for (Process* node : cluster_.get_nodes()) snapshots_.push_back(node->snapshot_disk());
+    for (int index = 0; index <= restart_count; ++index) {
+      for (Process* node : index == 0 ? ProcessList() : cluster_.get_nodes()) node->restart();
+      ASSERT_EQ(get_outcome_name(cluster_.set_value("key", "new")), "ok");
+    }
   }
-  std::vector<Version> versions;
-  while (std::ranges::is_sorted(versions)) {
+
+  void restore_snapshots() {
+    const ProcessList nodes = cluster_.get_nodes();
+    for (Process* node : nodes) node->lose_power();
     for (size_t index = 0; index < nodes.size(); ++index) {
-      nodes[index]->restore_disk(snapshots[index]);
+      nodes[index]->restore_disk(snapshots_[index]);
       nodes[index]->restart();
     }
-    const Result<std::optional<Bytes>> value = cluster_.get_value("key", 15s);
+  }
+
+  void expect_error_until_reopened() {
+    transaction_.reset();
+    EXPECT_EQ(get_outcome_name(cluster_.run(transaction_.get("key"))), "history_diverged");
+    transaction_.reset();
+    transaction_.set("key", "stale");
+    EXPECT_EQ(get_outcome_name(cluster_.run(transaction_.commit())), "history_diverged");
+    cluster_.reopen_database();
+    const Result<std::optional<Bytes>> value = cluster_.get_value("key");
     ASSERT_EQ(get_outcome_name(value), "ok");
     EXPECT_EQ(*value, "old");
-    cluster_.find_role(RoleKind::sequencer).restart();
-    ASSERT_EQ(get_outcome_name(cluster_.set_value("key", "new", 15s)), "ok");
-    transaction_.reset();
-    versions.push_back(*cluster_.run(transaction_.get_read_version()));
-    for (Process* node : nodes) node->lose_power();
+    EXPECT_EQ(get_outcome_name(cluster_.set_value("key", "new")), "ok");
   }
+
+  std::vector<DiskImage> snapshots_;
+};
+
+TEST_F(RestoredCluster, FailsAClientThatHasSeenASkippedVersion) {
+  write_after_snapshots(0);
+  restore_snapshots();
+  expect_error_until_reopened();
+}
+
+TEST_F(RestoredCluster, FailsAClientThatHasSeenAHigherVersion) {
+  write_after_snapshots(2);
+  restore_snapshots();
+  expect_error_until_reopened();
+}
+
+TEST_F(RestoredCluster, RefusesALostReadVersion) {
+  write_after_snapshots(0);
+  transaction_.reset();
+  ASSERT_TRUE(cluster_.run(transaction_.get_read_version()).is_ok());
+  restore_snapshots();
+  ASSERT_TRUE(cluster_.wait_until_fully_replicated().is_ok());
+  EXPECT_EQ(get_outcome_name(cluster_.run(transaction_.get("key"))), "transaction_too_old");
+}
+
+TEST_F(RestoredCluster, EndsACommitInFlight) {
+  write_after_snapshots(2);
+  for (Process* node : cluster_.get_nodes()) node->lose_power();
+  transaction_.reset();
+  transaction_.set("key", "in_flight");
+  World& world = cluster_.get_world();
+  const Future<Status> commit = world.start(cluster_.get_client(), transaction_.commit());
+  world.run_for(10ms);
+  restore_snapshots();
+  ASSERT_TRUE(world.run_until([&] { return commit.is_ready(); }, 60s));
+  EXPECT_EQ(get_outcome_name(commit.get_value()), "commit_unknown_result_fatal");
 }
 
 }  // namespace
