@@ -293,7 +293,7 @@ Task<> ReadService::handle_find_outcome(FindOutcomeRequest request,
       reply->outcome = FindOutcomeReply::Outcome::forgotten;
     }
   }
-  responder.send_result(std::move(reply));
+  responder.send_result(reply);
 }
 
 Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,
