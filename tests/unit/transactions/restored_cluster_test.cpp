@@ -56,7 +56,7 @@ TEST_F(RestoredCluster, RefusesALostReadVersion) {
   transaction_.reset();
   ASSERT_TRUE(cluster_.run(transaction_.get_read_version()).is_ok());
   restore_snapshots();
-  ASSERT_TRUE(cluster_.wait_until_fully_replicated().is_ok());
+  ASSERT_EQ(*cluster_.get_value("key"), "old");
   EXPECT_EQ(get_outcome_name(cluster_.run(transaction_.get("key"))), "transaction_too_old");
 }
 
