@@ -72,17 +72,17 @@ Result<RegisterValue> choose_forced_value(const std::vector<NodeKnowledge>& node
     return candidate.is_published && is_usable(candidate);
   });
   if (newest_published != candidates.end()) {
-    const Candidate current = *newest_published;
+    const RegisterValue& current = *newest_published->value;
     const auto is_abandoned = [&](const Candidate& candidate) {
-      return candidate.value->is_abandoned_by(*current.value);
+      return candidate.value->is_abandoned_by(current);
     };
     for (const Candidate& other : candidates) {
       if (!other.is_published || !is_abandoned(other) || !is_usable(other)) continue;
-      if (current.value->membership.has_later_epoch(other.value->membership)) continue;
+      if (current.membership.has_later_epoch(other.value->membership)) continue;
       return make_error(ErrorCode::history_diverged,
                         "the histories of the nodes {} and {} have forked; stop the nodes of the "
                         "history to abandon",
-                        current.holder.to_string(), other.holder.to_string());
+                        newest_published->holder.to_string(), other.holder.to_string());
     }
     std::erase_if(candidates, is_abandoned);
   }
