@@ -1,5 +1,6 @@
 // The cluster must serve again, without an operator, once a fault has ended.
 
+#include "runtime/disk_space.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -98,6 +99,86 @@ TEST_F(MissedCoordinatorChange, NodeWithoutPeersRegistersThroughItsClusterFile) 
   spare_log.resume();
   run_transactions(5s);
   new_log->crash();
+  check_service();
+}
+
+Task<> clear_keys(Database& database, const bool& should_stop) {
+  while (!should_stop) {
+    Transaction transaction(database);
+    for (int index = 0; index < 200; ++index) transaction.clear(fmt::format("{:0100}", index));
+    static_cast<void>(co_await transaction.commit());
+    co_await sleep_for(10ms);
+  }
+}
+
+// Two members of the only team are down, so clears fill the disks of the logs.
+class FullLogs : public EndedFault {
+ protected:
+  void fill_logs(size_t log_count) {
+    const ProcessList logs = list_nodes(kLogIndex);
+    for (size_t index = 0; index < log_count; ++index) {
+      logs[index]->crash();
+      logs[index]->get_device().image.remove(kBallastFileName);
+      logs[index]->get_device().capacity_bytes = 64 * kMebibyte;
+      logs[index]->restart();
+      run_transactions(15s);
+    }
+    get_world().get_trace().add_observer([this](const TraceEvent& event) {
+      if (event.name == "write_awaits_space") is_write_blocked_ = true;
+    });
+    for (const size_t index : {1, 2}) list_nodes(kStorageIndex)[index]->crash();
+    cluster->get_client().spawn(clear_keys(cluster->get_database(), should_stop_clears_));
+    ASSERT_TRUE(get_world().run_until([this] { return is_write_blocked_; }, 10min));
+    get_world().run_for(2min);
+  }
+
+  void check_service_after_members_return() {
+    should_stop_clears_ = true;
+    for (const size_t index : {1, 2}) list_nodes(kStorageIndex)[index]->restart();
+    get_world().run_for(60s);
+    check_service();
+  }
+
+ private:
+  bool is_write_blocked_ = false;
+  bool should_stop_clears_ = false;
+};
+
+TEST_F(FullLogs, AreTrimmedWhenTheMembersReturn) {
+  fill_logs(3);
+  check_service_after_members_return();
+}
+
+TEST_F(FullLogs, OneFullLogWithoutASpareCausesNoRecoveryAndReadsContinue) {
+  fill_logs(1);
+  recovery_count = 0;
+  get_world().run_for(10min);
+  EXPECT_EQ(recovery_count, 0);
+  EXPECT_TRUE(has_problem("Commits wait because the log disk"));
+  check_acknowledged_commits();
+  check_service_after_members_return();
+}
+
+TEST_F(FullLogs, AreTrimmedAfterTheSequencerHasFailed) {
+  fill_logs(3);
+  for (Process* node : list_nodes(kStatelessIndex)) {
+    node->restart();
+    get_world().run_for(10s);
+  }
+  check_service_after_members_return();
+}
+
+TEST_F(FullLogs, AreTrimmedAfterAPowerLossOfAllNodes) {
+  fill_logs(3);
+  for (Process* node : cluster->get_nodes()) node->lose_power();
+  for (Process* node : cluster->get_nodes()) node->restart();
+  check_service_after_members_return();
+}
+
+TEST_F(FullLogs, MoveToAddedLogNodes) {
+  fill_logs(3);
+  for (size_t index = 0; index < 3; ++index) cluster->add_machine({kLogOnly});
+  get_world().run_for(10s);
   check_service();
 }
 

@@ -39,7 +39,10 @@ Task<> Persister::persist_batches() {
     } else if (!can_expire) {
       // The removal of deleted rows also frees memory, and a paused stream would never wake this.
       state_.memory.notify_memory_freed();
-      co_await state_.versions.wait_for_persistence_work();
+      // Expiry and batches become due with time, and full logs send nothing until they are trimmed.
+      const bool has_backlog = state_.versions.get_window_start() > state_.versions.get_durable();
+      co_await state_.versions.wait_for_persistence_work(has_backlog ? kExpiryInterval
+                                                                     : kNoTimeout);
       continue;
     }
     state_.memory.notify_memory_freed();

@@ -80,7 +80,9 @@ class VersionTracker {
     return !requested_versions_.empty() && *requested_versions_.begin() <= version;
   }
   void mark_durable(Version version);
-  Suspension wait_for_persistence_work() { return has_persistence_work_.wait(); }
+  Suspension wait_for_persistence_work(Duration timeout) {
+    return has_persistence_work_.wait(timeout);
+  }
   void wake_persistence() { has_persistence_work_.notify_all(); }
 
  private:
