@@ -172,17 +172,22 @@ Status ClusterSnapshot::check_full_replication() const {
                     view->state.generations.size() - 1);
 }
 
-void ClusterSnapshot::remove_irreplaceable_coordinator() {
-  if (!view.has_value()) return;
+std::optional<NodeId> ClusterSnapshot::remove_irreplaceable_coordinator() {
+  if (!view.has_value()) return std::nullopt;
   std::vector<NodeInfo>& coordinators = view->state.coordinators;
   const auto is_absent = [&](const NodeInfo& node) { return !reports.contains(node.id); };
-  if (coordinators.size() % 2 == 0 || std::ranges::count_if(coordinators, is_absent) != 1) return;
+  if (coordinators.size() % 2 == 0 || std::ranges::count_if(coordinators, is_absent) != 1) {
+    return std::nullopt;
+  }
   std::set<std::string> free_zones;
   for (const auto& [id, report] : reports) free_zones.insert(report.node.zone);
   for (const NodeInfo& node : coordinators) {
     if (!is_absent(node)) free_zones.erase(node.zone);
   }
-  if (free_zones.empty()) std::erase_if(coordinators, is_absent);
+  if (!free_zones.empty()) return std::nullopt;
+  const NodeId id = std::ranges::find_if(coordinators, is_absent)->id;
+  std::erase_if(coordinators, is_absent);
+  return id;
 }
 
 Status ClusterSnapshot::check_coordinator_count(size_t expected_count) const {
