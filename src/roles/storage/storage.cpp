@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "cluster/stream_cursor.h"
 #include "protocol/proxy_messages.h"
+#include "roles/storage/persistence/readable_rows.h"
 #include "roles/storage/persistence/replica_store.h"
 #include "roles/storage/reads/refusing_service.h"
 #include "roles/storage/replica.h"
@@ -17,12 +18,21 @@ namespace {
 
 constexpr Duration kMinRebuildDelay = 200ms;
 constexpr Duration kMaxRebuildDelay = 2s;
+// Between verifications of a damaged copy, unless they take longer.
+constexpr Duration kMaxRecheckDelay = 30s;
 // How long an interrupted copy waits to resume: for its source, or for its node's membership.
 constexpr Duration kResumeTimeout = 30s;
 // How long a trimmed copy waits for any log to answer. A salvage waits longer for the result.
 constexpr Duration kLogRetryTimeout = 5s;
 // A new checkpoint is at most this old, unless its source lags.
 constexpr Version kMaxCheckpointAge = 60 * kVersionsPerSecond;
+
+// What the verifications of a copy have found since its last failure.
+struct RecheckState {
+  uint32_t failure_count = 0;
+  Instant due_time;
+  std::vector<KeyRange> readable_ranges;
+};
 
 // Follows the node's team membership, and keeps a Replica open while it lasts.
 class StorageNode final : public StorageRole {
@@ -324,6 +334,7 @@ class StorageNode final : public StorageRole {
     is_copy_damaged_ = is_damaged;
     is_copy_trimmed_ = is_trimmed;
     should_recheck_copy_ = !is_trimmed;
+    recheck_ = {};
     const char* stranded_event = is_trimmed ? "storage_trimmed" : "storage_diverged";
     context_.runtime.log(Severity::warning, is_damaged ? "storage_damaged" : stranded_event, "{}",
                          error.to_string());
@@ -396,9 +407,62 @@ class StorageNode final : public StorageRole {
     }
     if (store_.get_membership() == membership_ &&
         get_history().contains(closed_copy_.point, membership_.team) &&
-        std::exchange(should_recheck_copy_, false)) {
-      static_cast<void>(co_await open_stored_copy(true));
+        context_.runtime.get_time() >= recheck_.due_time &&
+        std::exchange(should_recheck_copy_, is_copy_damaged_)) {
+      co_await verify_stored_copy();
     }
+  }
+
+  Task<> verify_stored_copy() {
+    Runtime& runtime = context_.runtime;
+    const Instant start_time = runtime.get_time();
+    const Status status = co_await open_stored_copy(true);
+    if (status.is_ok()) co_return;
+    runtime.log(Severity::warning, "storage_recheck_failed", "{}", status.get_error().to_string());
+    if (is_copy_damaged_) {
+      const Status repair = co_await rebuild_from_readable_rows();
+      if (repair.is_ok()) co_return;
+      runtime.log(Severity::warning, "storage_repair_failed", "{}", repair.get_error().to_string());
+    }
+    const Instant now = runtime.get_time();
+    const Duration delay =
+        apply_backoff(kMaxRebuildDelay, recheck_.failure_count++, kMaxRecheckDelay);
+    recheck_.due_time = now + std::max<Duration>(delay, now - start_time);
+  }
+
+  // Members that are damaged in different rows cannot deliver checkpoints. Each keeps the rows that
+  // it can read, and its replica fetches the others.
+  Task<Status> rebuild_from_readable_rows() {
+    if (find_membership() != membership_ || must_quarantine_copy()) {
+      recheck_.readable_ranges.clear();
+      co_return make_error(ErrorCode::unavailable, "the copy may not belong to its team's history");
+    }
+    const std::optional<ShardMap> fetchable_shards =
+        co_await query_readable_ranges(context_, *get_metadata().find_team(membership_.team));
+    if (!fetchable_shards.has_value()) {
+      co_return make_error(ErrorCode::unavailable, "no teammate reports a partly readable copy");
+    }
+    const Result<std::vector<ShardRecord>> shards = co_await store_.find_readable_shards();
+    recheck_.readable_ranges.clear();
+    CIRRUS_CO_RETURN_IF_ERROR(shards);
+    recheck_.readable_ranges = ShardMap(*shards).list_complete_ranges();
+    if (!can_complete_shards(*shards, *fetchable_shards)) {
+      co_return make_error(ErrorCode::unavailable,
+                           "no teammate has reported the unreadable rows yet");
+    }
+    const Result<StoredReplica> stored = co_await store_.copy_readable_rows(*fetchable_shards);
+    CIRRUS_CO_RETURN_IF_ERROR(stored);
+    ++rebuild_count_;
+    open_replica(*stored);
+    co_return Status();
+  }
+
+  Result<ReadableRangesReply> list_readable_ranges(const ReadableRangesRequest& request) const {
+    if (is_copy_damaged_ && request.team == membership_.team) {
+      return ReadableRangesReply{recheck_.readable_ranges};
+    }
+    return make_error(ErrorCode::unavailable, "the node has no damaged copy of team {}",
+                      request.team);
   }
 
   Task<> try_rebuild() {
@@ -495,7 +559,8 @@ class StorageNode final : public StorageRole {
     replica_.reset();
     if (!refusing_service_) {
       refusing_service_.emplace(context_.transport, context_.node.id,
-                                std::bind_front(&StorageNode::describe_closed_copy, this));
+                                std::bind_front(&StorageNode::describe_closed_copy, this),
+                                std::bind_front(&StorageNode::list_readable_ranges, this));
     }
     context_.health_changed.notify_all();
   }
@@ -526,8 +591,9 @@ class StorageNode final : public StorageRole {
   // The start version of the last forced recovery after which the node has retried the logs.
   Version retried_forced_version_ = 0;
   // A read error may have been transient, and a view outdated. If no teammate helps, the node
-  // verifies its own copy once.
+  // verifies its own copy: repeatedly if it is damaged, and otherwise once.
   bool should_recheck_copy_ = false;
+  RecheckState recheck_;
   bool has_reached_read_version_ = false;
 
   // Exactly one of the two serves the node's storage endpoint.

@@ -2,6 +2,8 @@
 
 #include "base/probe.h"
 #include "cluster/quarantine.h"
+#include "roles/storage/memory_budget.h"
+#include "roles/storage/persistence/readable_rows.h"
 #include "roles/storage/transfer/checkpoint_receiver.h"
 #include "roles/storage/transfer/transfer_messages.h"
 
@@ -121,8 +123,12 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
   co_await clean_directory();
   const Manifest manifest = co_await prepare_engine(membership);
   const Instant start_time = runtime.get_time();
+  const bool deletes_copy = manifest_.has_value() &&
+                            manifest_->membership.team == membership.team && !must_preserve_copy_();
+  const CopyCheckpointRequest request{.team = membership.team,
+                                      .requires_complete_copy = deletes_copy};
   const Result<uint64_t> byte_count = co_await receive_checkpoint(
-      context_, options_, source, membership.team, get_engine_directory(manifest.engine_id));
+      context_, options_, source, request, get_engine_directory(manifest.engine_id));
   if (!byte_count.is_ok()) {
     if (byte_count.has_error(ErrorCode::disk_full)) co_await delete_partial_copy();
     co_return byte_count.get_error();
@@ -165,6 +171,67 @@ Task<Result<StoredReplica>> ReplicaStore::convert_copy(Membership membership,
   co_return stored;
 }
 
+Task<Result<std::vector<ShardRecord>>> ReplicaStore::find_readable_shards() {
+  Result<StoredReplica> scanned = co_await scan_damaged_copy(std::nullopt);
+  CIRRUS_CO_RETURN_IF_ERROR(scanned);
+  co_return std::move(scanned->shards);
+}
+
+Task<Result<StoredReplica>> ReplicaStore::copy_readable_rows(ShardMap fetchable_shards) {
+  const Manifest manifest = co_await prepare_engine(manifest_->membership);
+  Result<StoredReplica> stored = co_await scan_damaged_copy(manifest.engine_id);
+  if (stored.is_ok()) {
+    engine_ = stored->engine;
+    if (can_complete_shards(stored->shards, fetchable_shards)) {
+      co_await switch_to(manifest, true);
+      co_return stored;
+    }
+    stored = make_error(ErrorCode::data_corrupt, "further rows have become unreadable");
+    co_await close_copy();
+  }
+  co_await clean_directory();
+  co_return stored;
+}
+
+// Without `destination_id`, the result has only its shards. No step waits for disk space, so that
+// the node keeps asking its teammates for a checkpoint.
+Task<Result<StoredReplica>> ReplicaStore::scan_damaged_copy(
+    std::optional<uint64_t> destination_id) {
+  Disk& disk = context_.runtime.get_disk();
+  const auto scan = std::make_shared<std::optional<ReadableRowScan>>();
+  auto open_engines = [scan, &file_system = disk.get_file_system(), open_engine = open_engine_,
+                       options = options_, manifest = *manifest_, destination_id]() -> Status {
+    const auto engine = open_engine(file_system, make_engine_options(options, manifest.engine_id));
+    CIRRUS_RETURN_IF_ERROR(engine);
+    Result<StoredReplica> source = load_replica(*engine, manifest.membership.team);
+    CIRRUS_RETURN_IF_ERROR(source);
+    Result<std::shared_ptr<Engine>> destination = std::shared_ptr<Engine>();
+    if (destination_id.has_value()) {
+      EngineOptions engine_options = make_engine_options(options, *destination_id);
+      engine_options.create_if_missing = true;
+      destination = open_engine(file_system, engine_options);
+      CIRRUS_RETURN_IF_ERROR(destination);
+    }
+    scan->emplace(*std::move(source), *destination);
+    return {};
+  };
+  Status status = co_await disk.run(DiskLane::storage_background, std::move(open_engines));
+  const size_t step_bytes = MemoryBudget(options_.memory_bytes).get_batch_bytes() / 4;
+  while (status.is_ok() && !(*scan)->is_finished()) {
+    status = co_await disk.run(DiskLane::storage_background,
+                               [scan, step_bytes] { return (*scan)->run_step(step_bytes); });
+  }
+  auto close_engines = [scan, status]() -> Result<StoredReplica> {
+    const std::optional<ReadableRowScan> ended = std::exchange(*scan, std::nullopt);
+    CIRRUS_RETURN_IF_ERROR(status);
+    if (!ended->get_destination())
+      return StoredReplica{.shards = ended->get_shards().list_records()};
+    return load_replica(ended->get_destination(), ended->get_marker().team);
+  };
+  const auto job = disk.run(DiskLane::storage_background, std::move(close_engines));
+  co_return std::move(co_await job);
+}
+
 // Returns the manifest for a new engine, which is disposable until switch_to().
 Task<Manifest> ReplicaStore::prepare_engine(Membership membership) {
   const Manifest manifest{.membership = membership,
@@ -180,13 +247,14 @@ Task<> ReplicaStore::mark_disposable(uint64_t engine_id) {
   }));
 }
 
-Task<> ReplicaStore::switch_to(Manifest manifest) {
+Task<> ReplicaStore::switch_to(Manifest manifest, bool lacks_rows) {
   const bool is_replacement = manifest_.has_value() && manifest_->engine_id != manifest.engine_id;
-  if (is_replacement && must_preserve_copy_()) {
+  if (is_replacement && (lacks_rows || must_preserve_copy_())) {
     manifest.preserved_engine_id = manifest_->engine_id;
     context_.runtime.log(Severity::error, "storage_quarantined",
-                         "the copy of team {} may hold lost commits, and is now in {}{:x}",
-                         manifest_->membership.team, kQuarantinePrefix, manifest_->engine_id);
+                         "the copy of team {} {}, and is now in {}{:x}", manifest_->membership.team,
+                         lacks_rows ? "has unreadable rows" : "may hold lost commits",
+                         kQuarantinePrefix, manifest_->engine_id);
   } else if (is_replacement) {
     co_await mark_disposable(manifest_->engine_id);
   }

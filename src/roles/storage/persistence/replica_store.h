@@ -44,6 +44,12 @@ class ReplicaStore {
   Task<Result<StoredReplica>> fetch_copy(Membership membership, NodeInfo source);
   Task<Result<StoredReplica>> convert_copy(Membership membership, VersionMarker marker);
 
+  // Both require a closed, damaged copy. The first returns its shards, with the unreadable ranges
+  // as incomplete. The second replaces it by a copy of its readable rows and quarantines it, but
+  // only if the other owned rows are complete in `fetchable_shards`.
+  Task<Result<std::vector<ShardRecord>>> find_readable_shards();
+  Task<Result<StoredReplica>> copy_readable_rows(ShardMap fetchable_shards);
+
   // See Manifest::branch_version. Both require a copy, which may be open.
   Version get_branch_version() const { return manifest_->branch_version; }
   Task<> record_branch_version(Version branch_version);
@@ -73,7 +79,8 @@ class ReplicaStore {
   Task<Status> salvage_copy(bool is_manifest_damaged);
   Task<Manifest> prepare_engine(Membership membership);
   Task<> mark_disposable(uint64_t engine_id);
-  Task<> switch_to(Manifest manifest);
+  Task<Result<StoredReplica>> scan_damaged_copy(std::optional<uint64_t> destination_id);
+  Task<> switch_to(Manifest manifest, bool lacks_rows = false);
   Task<> store_manifest(Manifest manifest);
   Task<> quarantine_path(std::string path, std::string reason);
   Task<> clean_directory();

@@ -5,6 +5,7 @@
 #include "protocol/salvage_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
+#include "roles/storage/transfer/transfer_messages.h"
 #include "rpc/service.h"
 
 namespace cirrus::storage {
@@ -13,10 +14,15 @@ namespace cirrus::storage {
 class RefusingService {
  public:
   using DescribeFunction = std::function<CopyDescription(const DescribeCopyRequest&)>;
+  using RangesFunction = std::function<Result<ReadableRangesReply>(const ReadableRangesRequest&)>;
 
-  RefusingService(rpc::Transport& transport, NodeId node, DescribeFunction describe_copy)
-      : describe_copy_(std::move(describe_copy)), service_(transport, node) {
+  RefusingService(rpc::Transport& transport, NodeId node, DescribeFunction describe_copy,
+                  RangesFunction list_readable_ranges)
+      : describe_copy_(std::move(describe_copy)),
+        list_readable_ranges_(std::move(list_readable_ranges)),
+        service_(transport, node) {
     service_.add_handler(this, &RefusingService::handle_describe_copy);
+    service_.add_handler(this, &RefusingService::handle_readable_ranges);
     refuse_requests<GetValueRequest, GetRangeRequest, FindOutcomeRequest, EstimateSizeRequest,
                     WatchRequest, RangeDigestRequest>();
   }
@@ -36,7 +42,12 @@ class RefusingService {
     return describe_copy_(request);
   }
 
+  Result<ReadableRangesReply> handle_readable_ranges(const ReadableRangesRequest& request) {
+    return list_readable_ranges_(request);
+  }
+
   DescribeFunction describe_copy_;
+  RangesFunction list_readable_ranges_;
   rpc::Service service_;
 };
 

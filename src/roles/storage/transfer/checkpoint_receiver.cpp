@@ -136,18 +136,18 @@ Task<Status> wait_for_writes(Runtime& runtime, std::deque<Future<Status>>& write
 }  // namespace
 
 Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOptions& options,
-                                          NodeInfo source, TeamId team, std::string directory) {
+                                          NodeInfo source, CopyCheckpointRequest request,
+                                          std::string directory) {
   Runtime& runtime = context.runtime;
   Disk& disk = runtime.get_disk();
   const auto writer = std::make_shared<CheckpointWriter>(disk.get_file_system());
   const auto listing =
       disk.run(DiskLane::storage_background,
                [&file_system = disk.get_file_system()] { return list_held_files(file_system); });
-  CopyCheckpointRequest request{team};
   request.held_files = co_await listing;
   auto stream = context.transport.open_stream(source.get_storage_endpoint(), request);
   std::deque<Future<Status>> writes;
-  TransferPacer pacer(context, options, team);
+  TransferPacer pacer(context, options, request.team);
   uint64_t byte_count = 0;
   while (true) {
     Result<CheckpointChunk> chunk = co_await stream.read_next(kChunkTimeout);

@@ -45,6 +45,7 @@ void CheckpointSender::add_handlers(rpc::Service& service) {
 Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, Writer writer) {
   // A node with an old disk learns that its position is trimmed before it follows the stream.
   if (request.team != state_.team || !state_.versions.is_following_stream() ||
+      (request.requires_complete_copy && !state_.shards.is_owned_data_recoverable()) ||
       transfer_count_ >= kMaxTransferCount) {
     co_return writer.fail(make_error(
         ErrorCode::unavailable, "the node cannot send a checkpoint of team {} now", request.team));

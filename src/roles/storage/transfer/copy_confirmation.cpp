@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "protocol/shard_messages.h"
+#include "roles/storage/transfer/transfer_messages.h"
 
 namespace cirrus::storage {
 namespace {
@@ -64,6 +65,23 @@ Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> rang
     co_return false;
   }
   co_return true;
+}
+
+Task<std::optional<ShardMap>> query_readable_ranges(RoleContext context, Team team) {
+  std::optional<ShardMap> readable;
+  for (const TeamMember& member : team.members) {
+    if (member.node.id == context.node.id) continue;
+    auto call =
+        context.transport.call(member.node.get_storage_endpoint(), ReadableRangesRequest{team.id});
+    const Result<ReadableRangesReply> reply = co_await call.get_result(kConfirmationTimeout);
+    if (!reply.is_ok()) continue;
+    if (!readable.has_value()) readable.emplace();
+    for (const KeyRange& range : reply->ranges) {
+      if (!range.is_empty() && range.end <= kAbsoluteKeyEnd)
+        readable->assign(range, {CopyState::complete});
+    }
+  }
+  co_return readable;
 }
 
 }  // namespace cirrus::storage

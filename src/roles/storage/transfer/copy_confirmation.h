@@ -5,6 +5,7 @@
 
 #include "cluster/role.h"
 #include "protocol/salvage_messages.h"
+#include "roles/storage/versions/shard_history.h"
 
 namespace cirrus::storage {
 
@@ -22,5 +23,9 @@ enum class DeletionPurpose : uint8_t {
 // that is at least as new as `version`.
 Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> ranges, Version version,
                                 DeletionPurpose purpose);
+
+// Returns a map whose complete ranges are those that the damaged or incomplete copies of the other
+// members of `team` can read. Returns nothing if no member reports such a copy.
+Task<std::optional<ShardMap>> query_readable_ranges(RoleContext context, Team team);
 
 }  // namespace cirrus::storage

@@ -41,6 +41,17 @@ void ShardService::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ShardService::handle_await_applied);
   service.add_handler(this, &ShardService::handle_range_digest);
   service.add_handler(this, &ShardService::handle_fetch_page);
+  service.add_handler(this, &ShardService::handle_readable_ranges);
+}
+
+Result<ReadableRangesReply> ShardService::handle_readable_ranges(
+    const ReadableRangesRequest& request) {
+  if (request.team != state_.team || state_.termination.is_stranded() ||
+      state_.shards.is_owned_data_recoverable()) {
+    return make_error(ErrorCode::unavailable, "the node has no incomplete copy of team {}",
+                      request.team);
+  }
+  return ReadableRangesReply{state_.shards.get_latest().list_complete_ranges()};
 }
 
 Task<Result<ShardLoadsReply>> ShardService::handle_shard_loads(ShardLoadsRequest request) {

@@ -28,6 +28,7 @@ class ShardService {
   Task<Result<rpc::Empty>> handle_await_applied(AwaitAppliedRequest request);
   Task<Result<RangeDigestReply>> handle_range_digest(RangeDigestRequest request);
   Task<Result<FetchPageReply>> handle_fetch_page(FetchPageRequest request);
+  Result<ReadableRangesReply> handle_readable_ranges(const ReadableRangesRequest& request);
 
   Task<> wait_for_arrival(Bytes key, Duration timeout);
   bool is_range_durable(const KeyRange& range, Version min_durable_version) const;

@@ -49,7 +49,24 @@ struct CopyCheckpointRequest {
 
   TeamId team = kNoTeam;
   std::vector<FileFingerprint> held_files;  // What earlier attempts have delivered.
-  CIRRUS_FIELDS((1, team), (2, held_files));
+  // The checkpoint replaces a copy, which may be the only one with the rows that this node lacks.
+  bool requires_complete_copy = false;
+  CIRRUS_FIELDS((1, team), (2, held_files), (3, requires_complete_copy));
+};
+
+struct ReadableRangesReply {
+  std::vector<KeyRange> ranges;  // Empty until a damaged copy has been scanned.
+  CIRRUS_FIELDS((1, ranges));
+};
+
+// Asks a member of `team` with a damaged or incomplete copy for the ranges that it can read. Any
+// other node fails with unavailable.
+struct ReadableRangesRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.list_readable_ranges"};
+  using Reply = ReadableRangesReply;
+
+  TeamId team = kNoTeam;
+  CIRRUS_FIELDS((1, team));
 };
 
 // One-way: a copy of the node's checkpoint was damaged, so the node verifies its own engine.

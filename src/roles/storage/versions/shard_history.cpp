@@ -67,6 +67,14 @@ std::vector<ShardRecord> ShardMap::list_records() const {
   return list_intersecting({{}, Bytes(kAbsoluteKeyEnd)});
 }
 
+std::vector<KeyRange> ShardMap::list_complete_ranges() const {
+  std::vector<KeyRange> ranges;
+  for (const auto entry : states_) {
+    if (entry.value.copy == CopyState::complete) ranges.push_back(entry.get_range());
+  }
+  return ranges;
+}
+
 std::vector<ShardRecord> ShardMap::list_intersecting(const KeyRange& range) const {
   std::vector<ShardRecord> records;
   for (const auto entry : states_.find_intersecting(range.begin, range.end)) {

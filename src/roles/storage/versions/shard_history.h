@@ -63,6 +63,7 @@ class ShardMap {
 
   // Like list_intersecting(), for all keys.
   std::vector<ShardRecord> list_records() const;
+  std::vector<KeyRange> list_complete_ranges() const;
 
  private:
   RangeMap<ShardState> states_{kAbsoluteKeyEnd};

@@ -1,0 +1,118 @@
+#include "roles/storage/persistence/readable_rows.h"
+
+#include <algorithm>
+
+namespace cirrus::storage {
+namespace {
+
+// Bounds the shard map, which is stored as one value.
+constexpr size_t kMaxUnreadableRangeCount = 1000;
+
+bool is_readable_from(Engine& engine, BytesView key) {
+  const auto stop_scan = [](BytesView /*key*/, BytesView /*value*/) { return false; };
+  return engine.scan(key, kAbsoluteKeyEnd, false, ReadMode::blocking, stop_scan).is_ok();
+}
+
+// Tries keys after `begin` at doubling distances.
+Bytes find_readable_key(Engine& engine, const Bytes& begin) {
+  for (Bytes prefix = get_key_after(begin); !prefix.empty(); prefix.pop_back()) {
+    const unsigned last_byte = static_cast<uint8_t>(prefix.back());
+    for (unsigned distance = 1; last_byte + distance <= UINT8_MAX; distance *= 2) {
+      prefix.back() = static_cast<char>(last_byte + distance);
+      if (prefix < kAbsoluteKeyEnd && is_readable_from(engine, prefix)) return prefix;
+    }
+  }
+  return Bytes(kAbsoluteKeyEnd);
+}
+
+// Tries keys before the end of `range` at doubling distances. Returns the key of a readable row.
+std::optional<Bytes> find_readable_row(Engine& engine, const KeyRange& range) {
+  std::optional<Bytes> found;
+  const auto record_key = [&](BytesView key, BytesView /*value*/) {
+    found = key;
+    return false;
+  };
+  for (Bytes prefix = range.end; !prefix.empty(); prefix.pop_back()) {
+    const unsigned last_byte = static_cast<uint8_t>(prefix.back());
+    for (unsigned distance = 1; distance <= last_byte; distance *= 2) {
+      prefix.back() = static_cast<char>(last_byte - distance);
+      if (prefix <= range.begin) return std::nullopt;
+      static_cast<void>(engine.scan(prefix, range.end, false, ReadMode::blocking, record_key));
+      if (found.has_value()) return found;
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns the end of the unreadable range that starts at `begin`. It is greater than `begin`. A
+// reverse scan stops at the last damage before its start, so the search repeats from earlier rows.
+Bytes find_unreadable_range_end(Engine& engine, const Bytes& begin) {
+  Bytes end;
+  const auto lower_end = [&](BytesView key, BytesView /*value*/) {
+    end = key;
+    return true;
+  };
+  for (std::optional<Bytes> start = find_readable_key(engine, begin); start.has_value();
+       start = find_readable_row(engine, {begin, end})) {
+    end = *start;
+    static_cast<void>(
+        engine.scan(get_key_after(begin), *start, true, ReadMode::blocking, lower_end));
+  }
+  return end;
+}
+
+}  // namespace
+
+ReadableRowScan::ReadableRowScan(StoredReplica source, std::shared_ptr<Engine> destination)
+    : source_(std::move(source)), destination_(std::move(destination)), shards_(source_.shards) {}
+
+Status ReadableRowScan::run_step(size_t max_bytes) {
+  EngineBatch batch;
+  size_t byte_count = 0;
+  const auto add_row = [&](BytesView key, BytesView value) {
+    if (destination_) batch.add_copied_row(MutationType::set, Bytes(key), Bytes(value));
+    position_ = get_key_after(key);
+    byte_count += sizeof(MutationView) + 2 * sizeof(Bytes) + key.size() + value.size();
+    return byte_count < max_bytes;
+  };
+  const Bytes begin = position_;
+  if (!source_.engine->scan(begin, kAbsoluteKeyEnd, false, ReadMode::blocking, add_row).is_ok()) {
+    CIRRUS_RETURN_IF_ERROR(skip_unreadable_range());
+  } else if (byte_count < max_bytes) {
+    position_ = kAbsoluteKeyEnd;
+  }
+  if (!batch.rows.empty()) CIRRUS_RETURN_IF_ERROR(write_batch(*destination_, batch));
+  return destination_ && is_finished() ? copy_private_keys() : Status();
+}
+
+Status ReadableRowScan::skip_unreadable_range() {
+  if (++unreadable_range_count_ > kMaxUnreadableRangeCount) {
+    return make_error(ErrorCode::data_corrupt, "the copy has over {} unreadable ranges",
+                      kMaxUnreadableRangeCount);
+  }
+  const KeyRange range{position_, find_unreadable_range_end(*source_.engine, position_)};
+  for (auto [part, state] : shards_.list_intersecting(range)) {
+    if (state.copy == CopyState::complete) state.copy = CopyState::incomplete;
+    state.dropped_version = 0;
+    shards_.assign(part, state);
+  }
+  position_ = range.end;
+  return {};
+}
+
+Status ReadableRowScan::copy_private_keys() {
+  EngineBatch batch;
+  add_shard_map(batch, shards_);
+  add_version_marker(batch, source_.marker);
+  for (const TenantId tenant : source_.tenants) add_tenant_change(batch, tenant, false);
+  return write_batch(*destination_, batch);
+}
+
+bool can_complete_shards(const std::vector<ShardRecord>& shards, const ShardMap& fetchable_shards) {
+  return std::ranges::all_of(shards, [&](const ShardRecord& shard) {
+    return !shard.state.is_owned || shard.state.copy != CopyState::incomplete ||
+           fetchable_shards.has_copy_state(shard.range.begin, shard.range.end, CopyState::complete);
+  });
+}
+
+}  // namespace cirrus::storage

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "roles/storage/persistence/disk_format.h"
+
+namespace cirrus::storage {
+
+// Reads a damaged copy in key order, and records the ranges in which reads fail. It changes nothing
+// in that copy. All members that use an engine block.
+class ReadableRowScan {
+ public:
+  // The rows are written to the empty engine `destination`, unless it is null.
+  ReadableRowScan(StoredReplica source, std::shared_ptr<Engine> destination);
+
+  bool is_finished() const { return position_ == kAbsoluteKeyEnd; }
+
+  // Reads about `max_bytes` of rows, or up to the end of the next unreadable range. The last step
+  // makes `destination` a valid copy, in which the unreadable ranges are incomplete.
+  Status run_step(size_t max_bytes);
+
+  const VersionMarker& get_marker() const { return source_.marker; }
+  const std::shared_ptr<Engine>& get_destination() const { return destination_; }
+
+  // The shards of the source, with each unreadable range that the scan has passed as incomplete.
+  const ShardMap& get_shards() const { return shards_; }
+
+ private:
+  Status skip_unreadable_range();
+  Status copy_private_keys();
+
+  StoredReplica source_;
+  std::shared_ptr<Engine> destination_;
+  ShardMap shards_;
+  Bytes position_;
+  size_t unreadable_range_count_ = 0;
+};
+
+// Whether each owned range that is incomplete in `shards` is complete in `fetchable_shards`.
+bool can_complete_shards(const std::vector<ShardRecord>& shards, const ShardMap& fetchable_shards);
+
+}  // namespace cirrus::storage
