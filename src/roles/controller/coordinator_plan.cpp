@@ -118,7 +118,12 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
   }
 
   const size_t current_count = state.coordinators.size();
-  while (members.size() < std::max<size_t>(2 * configuration.replica_count - 1, current_count)) {
+  // A new zone may be the only possible replacement of a member that has just failed.
+  const bool may_grow = std::ranges::all_of(
+      members, [&](const NodeInfo& member) { return registry.is_alive(member.id); });
+  const size_t target_count =
+      std::max<size_t>(may_grow ? 2 * configuration.replica_count - 1 : 0, current_count);
+  while (members.size() < target_count) {
     const NodeRecord* record = find_new_coordinator(members, state, registry);
     if (record == nullptr) break;
     members.push_back(record->report.node);

@@ -81,6 +81,15 @@ TEST_F(CoordinatorPlanTest, WithoutAReplacementRemovesOnlyAMemberThatStillFails)
   EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, 4, 5, 6}));
 }
 
+TEST_F(CoordinatorPlanTest, NewZoneReplacesAFailedMemberInsteadOfJoiningIt) {
+  add_coordinators(4);
+  disconnect_node(1);
+  add_node();
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3, 4}));
+  run_for(options.coordinator_replacement_timeout);
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{2, 3, 4, 5}));
+}
+
 TEST_F(CoordinatorPlanTest, OnlyADrainLeavesAnEvenNumber) {
   add_coordinators(5);
   disconnect_node(1);
