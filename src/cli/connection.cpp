@@ -41,6 +41,7 @@ Result<ConnectionSettings> load_connection_settings(const ConnectionOptions& opt
   auto tls = rpc::TlsContext::load({.certificate = {.path = options.credential_path}});
   CIRRUS_RETURN_IF_ERROR(tls);
   settings.transport.tls = *std::move(tls);
+  settings.transport.tls->get_revocation_file().load_ids(options.cluster_file_path);
   return settings;
 }
 

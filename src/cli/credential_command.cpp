@@ -1,5 +1,3 @@
-#include <charconv>
-
 #include "cli/command.h"
 #include "cli/controller_call.h"
 #include "cli/lifetime_option.h"
@@ -25,6 +23,7 @@ struct IssueOptions {
 struct RevokeOptions {
   ConnectionOptions connection;
   std::vector<std::string> targets;
+  bool should_ignore_silent_nodes = false;
 };
 
 Task<Status> find_tenant(ClusterSession& session, rpc::Credential& credential) {
@@ -65,24 +64,40 @@ Status show_credential(const std::string& path) {
   return {};
 }
 
-Result<rpc::CredentialId> resolve_id(const std::string& target) {
+struct RevocationTarget {
   rpc::CredentialId id = 0;
-  const char* end = target.data() + target.size();
-  if (target.size() == 2 * sizeof(id) && std::from_chars(target.data(), end, id, 16).ptr == end) {
-    return id;
-  }
-  const Result<rpc::Credential> credential = rpc::read_credential({.path = target});
+  rpc::CredentialId serial_id = 0;
+  bool is_node = false;  // Known only for a file.
+};
+
+Result<RevocationTarget> resolve_target(const std::string& argument) {
+  if (const auto id = rpc::parse_credential_id(argument)) return RevocationTarget{*id, *id};
+  const Result<rpc::Credential> credential = rpc::read_credential({.path = argument});
   CIRRUS_RETURN_IF_ERROR(credential);
-  return credential->id;
+  return RevocationTarget{credential->id, credential->serial_id,
+                          credential->principal.access == rpc::Access::node};
 }
 
-// A revocation is permanent, so it must not disconnect the cluster's own nodes.
-Status check_unused(rpc::CredentialId id, const std::vector<NodeStatus>& nodes) {
+// A revocation is permanent, so it must not disconnect the cluster's own nodes. A silent node may
+// only be paused or partitioned, and its credential_id is 0 if it has not reached this controller.
+Status check_unused(const RevocationTarget& target, const std::vector<NodeStatus>& nodes,
+                    bool should_ignore_silent_nodes) {
   for (const NodeStatus& node : nodes) {
-    if (!node.is_alive || node.report.credential_id != id) continue;
-    return make_error(ErrorCode::invalid_argument,
-                      "node {} uses credential {:016x}; replace its file or stop it first",
-                      node.report.node.address.to_string(), id);
+    const rpc::CredentialId node_id = node.report.credential_id;
+    const bool is_match = node_id == target.id || node_id == target.serial_id;
+    const std::string address = node.report.node.address.to_string();
+    if (node.is_alive && is_match) {
+      return make_error(ErrorCode::invalid_argument,
+                        "node {} uses credential {:016x}; replace its file or stop it first",
+                        address, target.id);
+    }
+    if (node.is_alive || should_ignore_silent_nodes) continue;
+    if (is_match || (node_id == 0 && target.is_node)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "node {} is silent, and may still use credential {:016x}; wait for it, or "
+                        "pass --ignore-silent-nodes if it will not return with that credential",
+                        address, target.id);
+    }
   }
   return {};
 }
@@ -92,16 +107,18 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
   CIRRUS_CO_RETURN_IF_ERROR(listing);
   const std::shared_ptr<rpc::TlsContext>& tls = session.settings.transport.tls;
   ConfigureRequest request;
-  for (const std::string& target : options.targets) {
-    const Result<rpc::CredentialId> id = resolve_id(target);
-    CIRRUS_CO_RETURN_IF_ERROR(id);
-    CIRRUS_CO_RETURN_IF_ERROR(check_unused(*id, listing->nodes));
-    if (tls != nullptr && tls->get_credential().id == *id) {
+  for (const std::string& argument : options.targets) {
+    const Result<RevocationTarget> target = resolve_target(argument);
+    CIRRUS_CO_RETURN_IF_ERROR(target);
+    CIRRUS_CO_RETURN_IF_ERROR(
+        check_unused(*target, listing->nodes, options.should_ignore_silent_nodes));
+    if (tls != nullptr &&
+        (tls->get_credential().id == target->id || tls->get_credential().serial_id == target->id)) {
       co_return make_error(ErrorCode::invalid_argument,
                            "this command uses credential {:016x}; issue another one and use that",
-                           *id);
+                           target->id);
     }
-    request.credentials_to_revoke.push_back(*id);
+    request.credentials_to_revoke.push_back(target->id);
   }
   const Result<ClusterConfiguration> configuration =
       co_await change_configuration(session, request);
@@ -109,6 +126,9 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
   for (const rpc::CredentialId id : request.credentials_to_revoke) {
     fmt::print("Revoked credential {:016x}.\n", id);
   }
+  if (tls == nullptr) co_return Status();
+  const Status recorded = tls->get_revocation_file().append_ids(request.credentials_to_revoke);
+  if (!recorded.is_ok()) fmt::print(stderr, "warning: {}\n", recorded.get_error().message);
   co_return Status();
 }
 
@@ -149,6 +169,8 @@ void add_credential_command(CommandSet& commands) {
     });
   });
   revoke.add_option("credentials", options->targets, "Each is an id or a file")->required();
+  revoke.add_flag("--ignore-silent-nodes", options->should_ignore_silent_nodes,
+                  "Also revoke a credential that a stopped or unreachable node may use");
   add_connection_options(revoke, options->connection);
 }
 

@@ -18,16 +18,18 @@ constexpr Duration kSearchInterval = 1s;
 
 ClusterMembership::ClusterMembership(RoleContext context, const NodeOptions& options,
                                      NodeIdentity identity, Elector& elector,
-                                     Coordinator& coordinator)
+                                     Coordinator& coordinator, RevocationList& revocations)
     : context_(context),
       options_(options),
       identity_(std::move(identity)),
       elector_(elector),
       coordinator_(coordinator),
+      revocations_(revocations),
       cluster_file_(options.cluster_file),
       last_report_time_(context.runtime.get_time()),
       tasks_(context.runtime.get_scheduler()) {
-  tasks_.spawn(enforce_revocations());
+  tasks_.spawn(watch_views());
+  tasks_.spawn(watch_revocations());
   tasks_.spawn(record_views());
   tasks_.spawn(search_later_epochs());
   tasks_.spawn(search_for_coordinators());
@@ -155,19 +157,17 @@ Task<> ClusterMembership::search_later_epochs() {
   }
 }
 
-// Separate from record_views(), so that a slow disk does not delay a revocation.
-Task<> ClusterMembership::enforce_revocations() {
+Task<> ClusterMembership::watch_views() {
   while (true) {
     co_await context_.views.wait_for_change();
-    // A view may come from a deposed controller, so a missing entry lifts no revocation.
-    std::vector<uint64_t>& revoked = identity_.revoked_credentials;
-    const std::vector<uint64_t>& listed =
-        context_.views.get()->state.configuration.revoked_credentials;
-    if (listed == revoked) continue;
-    const HashSet<uint64_t> known(revoked.begin(), revoked.end());
-    std::ranges::copy_if(listed, std::back_inserter(revoked),
-                         [&](uint64_t id) { return !known.contains(id); });
-    context_.transport.set_revoked_credentials(revoked);
+    records_outdated_.notify_all();
+  }
+}
+
+Task<> ClusterMembership::watch_revocations() {
+  while (true) {
+    co_await revocations_.wait_for_change();
+    records_outdated_.notify_all();
   }
 }
 
@@ -175,8 +175,9 @@ Task<> ClusterMembership::record_views() {
   co_await wait_until_joined();
   for (NodeIdentity stored = identity_;;) {
     if (context_.views.get() != nullptr) apply_view(*context_.views.get());
+    identity_.revoked_credentials = revocations_.get_ids();
     if (identity_ == stored) {
-      co_await context_.views.wait_for_change();
+      co_await records_outdated_.wait();
       co_await wait_for_phase(TurnPhase::end_of_turn);
     } else {
       stored = identity_;

@@ -3,6 +3,7 @@
 #include "node/elector.h"
 #include "node/node.h"
 #include "node/node_identity.h"
+#include "node/revocation_list.h"
 
 namespace cirrus::node {
 
@@ -11,7 +12,7 @@ namespace cirrus::node {
 class ClusterMembership {
  public:
   ClusterMembership(RoleContext context, const NodeOptions& options, NodeIdentity identity,
-                    Elector& elector, Coordinator& coordinator);
+                    Elector& elector, Coordinator& coordinator, RevocationList& revocations);
 
   const NodeIdentity& get_identity() const { return identity_; }
 
@@ -28,7 +29,8 @@ class ClusterMembership {
   void report_missing_controller();
   Task<> search_for_coordinators();
   Task<> search_later_epochs();
-  Task<> enforce_revocations();
+  Task<> watch_views();
+  Task<> watch_revocations();
   Task<> record_views();
   void apply_view(const ClusterView& view);
   Task<> store(NodeIdentity identity);
@@ -38,9 +40,11 @@ class ClusterMembership {
   NodeIdentity identity_;
   Elector& elector_;
   Coordinator& coordinator_;
+  RevocationList& revocations_;
   ClusterFile cluster_file_;
   Instant last_report_time_;
   Condition joined_;
+  Condition records_outdated_;
   TaskGroup tasks_;
 };
 

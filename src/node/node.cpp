@@ -47,6 +47,8 @@ class Node {
         resources_(context_, space),
         elector_(transport, info_.address, options.cluster_file.coordinators,
                  options.roles.coordinator.election_lease),
+        revocations_(context_, elector_, options.transport.tls != nullptr,
+                     identity.revoked_credentials),
         links_(context_, elector_, options.capabilities),
         address_check_(context_, elector_),
         role_host_(context_, options.roles, identity.newest_generation),
@@ -61,10 +63,13 @@ class Node {
           co_await address_check_.check_original_is_absent(*identity.previous_address);
       CIRRUS_CO_RETURN_IF_ERROR(status);
     }
+    // No service that executes commands opens before the node has asked for the revocations.
+    co_await revocations_.start_exchanges();
     auto coordinator = co_await open_coordinator(context_, options_.roles.coordinator, is_new_node);
     CIRRUS_CO_RETURN_IF_ERROR(coordinator);
     coordinator_ = *std::move(coordinator);
-    membership_.emplace(context_, options_, std::move(identity), elector_, *coordinator_);
+    membership_.emplace(context_, options_, std::move(identity), elector_, *coordinator_,
+                        revocations_);
     service_.add_handler(this, &Node::handle_describe);
     service_.add_handler(this, &Node::handle_read_published_value);
     CIRRUS_CO_RETURN_IF_ERROR(start_monitoring());
@@ -233,6 +238,7 @@ class Node {
   RoleContext context_;
   ResourceMonitor resources_;
   Elector elector_;
+  RevocationList revocations_;
   LinkMonitor links_;
   std::optional<SpeedMonitor> speed_;
   AddressCheck address_check_;
@@ -294,7 +300,6 @@ Task<Error> run_node(Runtime& runtime, NodeOptions options) {
   runtime.log(Severity::info, "node_started", "node {:x} at {} in zone {}", identity.node_id,
               options.public_address.to_string(), options.zone);
   transport.bind_to_instance(identity.instance_id);
-  transport.set_revoked_credentials(identity.revoked_credentials);
   node::Node node(transport, options, identity, disk->space);
   co_return co_await node.run(identity, is_new);
 }

@@ -72,7 +72,11 @@ Status Authenticator::check_validity(const Credential& credential) const {
   const auto make_refusal = [&](std::string_view cause) {
     return make_error(ErrorCode::permission_denied, "credential {:016x} {}", credential.id, cause);
   };
-  if (revoked_ids_.contains(credential.id)) return make_refusal("has been revoked");
+  for (const CredentialId id : {credential.id, credential.serial_id}) {
+    if (revoked_ids_.contains(id) || tls_->get_revocation_file().contains_id(id)) {
+      return make_refusal("has been revoked");
+    }
+  }
   if (credential.expiry_time <= get_wall_time()) return make_refusal("has expired");
   const std::vector<Fingerprint> trusted_authorities = tls_->get_authorities();
   for (const Fingerprint& authority : credential.authorities) {

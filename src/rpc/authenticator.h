@@ -23,14 +23,16 @@ class Authenticator {
 
   HandshakeQueue& get_handshake_queue() { return handshake_queue_; }
 
-  // Returns once the peer's credential has expired, has been revoked or has lost its authority.
+  // Fails if `credential` has expired, has been revoked or has lost its authority.
+  Status check_validity(const Credential& credential) const;
+
+  // Returns once check_validity() fails for the peer's credential.
   Task<Error> wait_until_invalid(const PeerConnection& peer);
 
   void set_revoked_credentials(const std::vector<CredentialId>& ids);
 
  private:
   void handle_trust_change();
-  Status check_validity(const Credential& credential) const;
   Task<> reload_credential();
 
   Runtime& runtime_;

@@ -38,6 +38,9 @@ void open_handle(DatabaseHandle* handle, ClusterFile cluster_file, std::string p
   // The application may change its working directory later.
   std::error_code error;
   const std::string absolute_path = std::filesystem::absolute(handle->cluster_file_path, error);
+  if (options.transport.tls != nullptr && !handle->cluster_file_path.empty()) {
+    options.transport.tls->get_revocation_file().load_ids(absolute_path);
+  }
   options.on_cluster_file_change = [handle, absolute_path](const ClusterFile& changed) {
     handle->cluster_file = changed;
     // Many databases may share the file, and each write blocks the network thread for two syncs.

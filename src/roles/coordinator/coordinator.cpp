@@ -1,9 +1,11 @@
 #include "roles/coordinator/coordinator.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "base/probe.h"
 #include "cluster/register_client.h"
+#include "protocol/revocation_messages.h"
 #include "roles/coordinator/election_server.h"
 #include "roles/coordinator/register_server.h"
 
@@ -74,13 +76,21 @@ class CoordinatorRole final : public Coordinator {
     co_return rpc::Empty{};
   }
 
-  Task<Result<rpc::Empty>> handle_force_coordinators(ForceCoordinatorsRequest request) {
+  Task<> handle_force_coordinators(ForceCoordinatorsRequest request,
+                                   rpc::Responder<rpc::Empty> responder) {
+    // The node acts with its own credential, so no peer that it changes may refuse the caller's.
+    // The exchange fails only without TLS, and closes the connection of a revoked caller.
+    ExchangeRevocationsRequest exchange{request.old_coordinators};
+    std::ranges::copy(request.new_coordinators, std::back_inserter(exchange.peers));
+    static_cast<void>(
+        co_await context_.transport.call({context_.node.address, kRevocationService}, exchange));
+    if (responder.is_disconnected()) co_return;
+
     context_.runtime.log(Severity::warning, "coordinators_forced", "an operator names {} nodes",
                          request.new_coordinators.size());
     const Status status = co_await force_coordinators(context_.transport, request.old_coordinators,
                                                       request.new_coordinators);
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-    co_return rpc::Empty{};
+    status.is_ok() ? responder.reply({}) : responder.fail(status.get_error());
   }
 
   void update_membership() {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 
+#include "base/checksum.h"
 #include "rpc/tls/openssl_objects.h"
 
 namespace cirrus::rpc {
@@ -15,6 +16,7 @@ namespace {
 // A new certificate is valid at once, even on a machine whose clock lags.
 constexpr auto kClockSkewAllowance = std::chrono::hours(24);
 constexpr size_t kMaxCommonNameBytes = 64;
+constexpr const char* kAuthorityNamePrefix = "CirrusKV ";
 
 // These calls fail only without memory or entropy.
 void check_call(bool is_success) { CIRRUS_ASSERT(is_success, "{}", take_openssl_error()); }
@@ -24,12 +26,15 @@ BytesView get_bytes(const ASN1_STRING* string) {
           static_cast<size_t>(ASN1_STRING_length(string))};
 }
 
-// Empty unless the subject has the attribute exactly once.
+// Empty unless `name` has the attribute exactly once.
+BytesView find_attribute(const X509_NAME* name, int attribute) {
+  const int index = X509_NAME_get_index_by_NID(name, attribute, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(name, attribute, index) >= 0) return {};
+  return get_bytes(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(name, index)));
+}
+
 BytesView find_attribute(const X509& certificate, int attribute) {
-  const X509_NAME* subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, attribute, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, attribute, index) >= 0) return {};
-  return get_bytes(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  return find_attribute(X509_get_subject_name(&certificate), attribute);
 }
 
 void add_attribute(X509& certificate, int attribute, const std::string& value) {
@@ -52,13 +57,29 @@ WallTime get_expiry_time(const X509& certificate) {
   return WallTime(std::chrono::seconds(timegm(&fields)));
 }
 
-// Other authorities use serial numbers of up to 20 bytes; the last 8 are the id.
-CredentialId get_id(const X509& certificate) {
+// Other authorities use serial numbers of up to 20 bytes; this returns the last 8.
+CredentialId get_serial_id(const X509& certificate) {
   CredentialId id = 0;
   for (const char byte : get_bytes(X509_get0_serialNumber(&certificate))) {
     id = id << 8 | static_cast<uint8_t>(byte);
   }
   return id;
+}
+
+// The serial numbers of create_authority()'s issuers are random. Those of other authorities may be
+// unique only for one issuer.
+CredentialId get_id(const X509& certificate) {
+  const X509_NAME* issuer = X509_get_issuer_name(&certificate);
+  if (find_attribute(issuer, NID_commonName).starts_with(kAuthorityNamePrefix) &&
+      get_serial_id(certificate) > UINT32_MAX) {
+    return get_serial_id(certificate);
+  }
+  const unsigned char* issuer_bytes = nullptr;
+  size_t issuer_size = 0;
+  check_call(X509_NAME_get0_der(issuer, &issuer_bytes, &issuer_size) == 1);
+  Bytes input(reinterpret_cast<const char*>(issuer_bytes), issuer_size);
+  input += get_bytes(X509_get0_serialNumber(&certificate));
+  return compute_checksum(input);
 }
 
 Owned<EVP_PKEY> generate_key() {
@@ -122,7 +143,8 @@ Result<Credential> read_credential(const X509& certificate) {
   }
   Credential credential{.id = get_id(certificate),
                         .principal = *principal,
-                        .expiry_time = get_expiry_time(certificate)};
+                        .expiry_time = get_expiry_time(certificate),
+                        .serial_id = get_serial_id(certificate)};
   if (principal->access != Access::tenant) return credential;
 
   const Bytes tenant_id = decode_hexadecimal(find_attribute(certificate, NID_userId));
@@ -162,7 +184,7 @@ std::string create_authority(const std::string& cluster_id, WallTime expiry_time
   const Owned<EVP_PKEY> key = generate_key();
   const Owned<X509> certificate = make_certificate(*key, expiry_time);
   add_attribute(*certificate, NID_commonName,
-                ("CirrusKV " + cluster_id).substr(0, kMaxCommonNameBytes));
+                (kAuthorityNamePrefix + cluster_id).substr(0, kMaxCommonNameBytes));
   sign_certificate(*certificate,
                    {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                     {NID_key_usage, "critical,keyCertSign"}},
@@ -188,6 +210,7 @@ Result<IssuedCredential> issue_credential(BytesView authority_pem, Credential cr
   credential.expiry_time = std::min(credential.expiry_time, get_expiry_time(authority));
   const Owned<X509> certificate = make_certificate(*key, credential.expiry_time);
   credential.id = get_id(*certificate);
+  credential.serial_id = get_serial_id(*certificate);
   set_subject(*certificate, credential);
   const bool is_node = credential.principal.access == Access::node;
   sign_certificate(*certificate,

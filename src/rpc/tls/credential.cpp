@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <array>
+#include <charconv>
 
 namespace cirrus::rpc {
 namespace {
@@ -24,6 +25,13 @@ std::string Credential::to_string() const {
       principal.access == Access::tenant ? ", tenant " + escape_bytes(tenant_name) : "";
   return fmt::format("id {:016x}, {}{}, expires {:%FT%TZ}", id, get_scope_name(principal), tenant,
                      fmt::gmtime(expiry_time.time_since_epoch().count()));
+}
+
+std::optional<CredentialId> parse_credential_id(std::string_view text) {
+  CredentialId id = 0;
+  const bool is_valid = text.size() == 2 * sizeof(id) &&
+                        std::from_chars(text.begin(), text.end(), id, 16).ptr == text.end();
+  return is_valid ? std::optional(id) : std::nullopt;
 }
 
 std::string_view get_scope_name(const Principal& principal) {

@@ -12,7 +12,8 @@
 
 namespace cirrus::rpc {
 
-// The serial number of a certificate.
+// The serial number of a certificate, or for another authority a digest of issuer and serial
+// number.
 using CredentialId = uint64_t;
 
 // The SHA-256 digest of a certificate.
@@ -32,10 +33,15 @@ struct Credential {
   WallTime expiry_time;
   // For a peer's credential: the trusted certificates on which its verification relied.
   std::vector<Fingerprint> authorities;
+  // The last 8 bytes of the serial number. Revoking this value refuses it for every issuer.
+  CredentialId serial_id = 0;
 
   // Such as "id 1f0c..., tenant-read-only, tenant shop, expires 2027-01-31T12:00:00Z".
   std::string to_string() const;
 };
+
+// Accepts exactly 16 hexadecimal digits.
+std::optional<CredentialId> parse_credential_id(std::string_view text);
 
 // One of node, administrator, tenant-read-write and tenant-read-only.
 std::string_view get_scope_name(const Principal& principal);

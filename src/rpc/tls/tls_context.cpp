@@ -3,6 +3,8 @@
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 
+#include <filesystem>
+
 #include "base/checksum.h"
 #include "rpc/tls/certificate.h"
 #include "rpc/tls/handshake_records.h"
@@ -89,6 +91,47 @@ Result<std::vector<Fingerprint>> trust_authorities(SSL_CTX& context, const Crede
   return fingerprints;
 }
 
+// parse_certificates() stops at the first block that it cannot decode.
+Status check_certificate_blocks(const PemSource& source, std::string_view text) {
+  constexpr std::string_view kMarker = " CERTIFICATE-----";  // Twice in each block.
+  size_t marker_count = 0;
+  for (size_t offset = text.find(kMarker); offset != std::string_view::npos;
+       offset = text.find(kMarker, offset + 1)) {
+    ++marker_count;
+  }
+  if (marker_count <= 2 * parse_certificates(text).size()) return {};
+  return make_credential_error(source, "has a certificate that cannot be decoded");
+}
+
+// Verifies the certificate of `context` as a peer with the same authorities would. Returns
+// X509_V_OK or an X509_V_ERR_ code.
+int verify_own_chain(SSL_CTX& context, Access access) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(&context, static_cast<void*>(&intermediates));
+  for (const int purpose : {X509_PURPOSE_SSL_CLIENT, X509_PURPOSE_SSL_SERVER}) {
+    if (purpose == X509_PURPOSE_SSL_SERVER && access != Access::node) continue;
+    const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verifier(
+        X509_STORE_CTX_new(), X509_STORE_CTX_free);
+    const bool is_initialized =
+        verifier != nullptr &&
+        X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(&context),
+                            SSL_CTX_get0_certificate(&context), intermediates) == 1 &&
+        X509_STORE_CTX_set_purpose(verifier.get(), purpose) == 1;
+    CIRRUS_ASSERT(is_initialized, "{}", take_openssl_error());
+    if (X509_verify_cert(verifier.get()) == 1) continue;
+    ERR_clear_error();
+    return X509_STORE_CTX_get_error(verifier.get());
+  }
+  return X509_V_OK;
+}
+
+// A tenant that was created again has its previous name and a new id.
+bool has_same_scope(const Credential& left, const Credential& right) {
+  return get_scope_name(left.principal) == get_scope_name(right.principal) &&
+         (left.principal.tenant == right.principal.tenant ||
+          (!left.tenant_name.empty() && left.tenant_name == right.tenant_name));
+}
+
 }  // namespace
 
 Result<std::string> read_pem(const PemSource& source) {
@@ -113,6 +156,13 @@ Result<Credential> read_credential(const PemSource& source) {
 }
 
 Result<std::shared_ptr<TlsContext>> TlsContext::load(CredentialSource source) {
+  // The process may change its working directory before a reload. Symbolic links stay unresolved,
+  // because a renewal may replace them.
+  for (PemSource* pem : {&source.certificate, &source.key, &source.authority}) {
+    std::error_code error;
+    const std::filesystem::path absolute_path = std::filesystem::absolute(pem->path, error);
+    if (!pem->path.empty() && !error) pem->path = absolute_path;
+  }
   std::shared_ptr<TlsContext> context(new TlsContext(std::move(source)));
   CIRRUS_RETURN_IF_ERROR(context->reload());
   return context;
@@ -139,14 +189,25 @@ Result<bool> TlsContext::reload() {
     return make_credential_error(source_.certificate,
                                  fmt::format("has expired ({})", credential->to_string()));
   }
+  const int verification = verify_own_chain(*context, credential->principal.access);
   // A mistaken replacement must not lock a running process out of its cluster.
-  const Principal& principal = credential->principal;
-  if (openssl_context_ != nullptr && principal.access != credential_.principal.access) {
-    return make_credential_error(
-        source_.certificate,
-        fmt::format("has changed its scope from {} to {}", get_scope_name(credential_.principal),
-                    get_scope_name(principal)));
+  if (openssl_context_ != nullptr) {
+    if (!has_same_scope(credential_, *credential)) {
+      return make_credential_error(source_.certificate,
+                                   fmt::format("has changed its scope from ({}) to ({})",
+                                               credential_.to_string(), credential->to_string()));
+    }
+    CIRRUS_RETURN_IF_ERROR(check_certificate_blocks(source_.certificate, texts->certificate));
+    CIRRUS_RETURN_IF_ERROR(check_certificate_blocks(source_.authority, texts->authority));
+    // A client may trust only the servers' authority, and then cannot verify its own certificate.
+    if (is_chain_verified_ && verification != X509_V_OK) {
+      if (verification == X509_V_ERR_CERT_NOT_YET_VALID) content_checksum_.reset();
+      return make_credential_error(
+          source_.certificate,
+          fmt::format("is invalid: {}", X509_verify_cert_error_string(verification)));
+    }
   }
+  is_chain_verified_ = verification == X509_V_OK;
   handshake_tag_ =
       compute_handshake_tag(encode_private_key(*SSL_CTX_get0_privatekey(context.get())));
   const Bytes protocols = encode_handshake_tag(handshake_tag_);

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "rpc/tls/credential.h"
 #include "rpc/tls/handshake_queue.h"
+#include "rpc/tls/revocation_file.h"
 
 struct ssl_ctx_st;
 
@@ -35,13 +36,15 @@ class TlsContext {
   static Result<std::shared_ptr<TlsContext>> load(CredentialSource source);
 
   // Reads the files again, and returns whether they have changed. New connections then use the new
-  // content. After an error the previous content stays in use; one content fails only once.
+  // content. After an error the previous content stays in use; one content fails only once,
+  // unless it is not valid yet.
   Result<bool> reload();
 
   Credential get_credential() const;
   std::vector<Fingerprint> get_authorities() const;
   HandshakeTag get_handshake_tag() const;
   std::shared_ptr<ssl_ctx_st> get_openssl_context() const;
+  RevocationFile& get_revocation_file() { return revocation_file_; }
 
  private:
   explicit TlsContext(CredentialSource source) : source_(std::move(source)) {}
@@ -53,6 +56,8 @@ class TlsContext {
   std::vector<Fingerprint> authorities_;
   HandshakeTag handshake_tag_;
   std::shared_ptr<ssl_ctx_st> openssl_context_;
+  bool is_chain_verified_ = false;
+  RevocationFile revocation_file_;
 };
 
 // Blocking. Fails with invalid_credential.

@@ -1,0 +1,52 @@
+#pragma once
+
+// Requests to kRevocationService, which every node with TLS runs.
+
+#include <optional>
+#include <vector>
+
+#include "base/checksum.h"
+#include "rpc/message.h"
+
+namespace cirrus {
+
+inline constexpr rpc::ServiceId kRevocationService = 24;
+
+// Requires: `ids` is in ascending order.
+inline uint64_t compute_revocation_checksum(const std::vector<uint64_t>& ids) {
+  return compute_checksum(
+      BytesView(reinterpret_cast<const char*>(ids.data()), ids.size() * sizeof(uint64_t)));
+}
+
+struct ListRevocationsReply {
+  // In ascending order; absent if the list has the request's checksum.
+  std::optional<std::vector<uint64_t>> ids;
+  CIRRUS_FIELDS((1, ids));
+};
+
+struct ListRevocationsRequest {
+  static constexpr rpc::MessageSpec kSpec{"revocation.list", rpc::Access::tenant};
+  using Reply = ListRevocationsReply;
+
+  uint64_t known_checksum = 0;
+  CIRRUS_FIELDS((1, known_checksum));
+};
+
+// One-way, to a node whose list lacks `ids`.
+struct AddRevocationsMessage {
+  static constexpr rpc::MessageSpec kSpec{"revocation.add"};
+
+  std::vector<uint64_t> ids;
+  CIRRUS_FIELDS((1, ids));
+};
+
+// Replies once the node enforces the lists of all `peers` that answer.
+struct ExchangeRevocationsRequest {
+  static constexpr rpc::MessageSpec kSpec{"revocation.exchange"};
+  using Reply = rpc::Empty;
+
+  std::vector<Address> peers;
+  CIRRUS_FIELDS((1, peers));
+};
+
+}  // namespace cirrus

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "rpc/tls/credential.h"
+
+namespace cirrus::rpc {
+
+// The revoked credentials that a process knows before its first connection: one hexadecimal id a
+// line, in a file beside the cluster file. Processes share it, and only append. Thread-safe.
+class RevocationFile {
+ public:
+  // Blocking. Reads `cluster_file_path` + ".revoked", if that exists.
+  void load_ids(const std::string& cluster_file_path);
+
+  // Blocking. Appends those of `ids` that the file lacks. Does nothing before load_ids().
+  Status append_ids(const std::vector<CredentialId>& ids);
+
+  bool contains_id(CredentialId id) const;
+
+ private:
+  void read_file();
+
+  mutable std::mutex mutex_;
+  std::string path_;
+  std::set<CredentialId> ids_;
+};
+
+}  // namespace cirrus::rpc
