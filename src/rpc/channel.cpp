@@ -137,8 +137,16 @@ Result<Hello> Channel::decode_hello(const Frame& frame, const Address& peer_addr
 }
 
 Task<> Channel::transfer(const PeerConnection& peer, Authenticator& authenticator) {
-  return race(read_frames(peer.get()), write_frames(peer.get()),
-              close_when_invalid(peer, authenticator));
+  // The peer may have delayed its hello frame beyond the validity of its credential.
+  if (peer.credential.has_value()) {
+    const Status validity = authenticator.check_validity(*peer.credential);
+    if (!validity.is_ok()) {
+      output_.clear();  // Queued requests must not leave with the refusal.
+      co_return refuse_input(peer.get(), validity.get_error());
+    }
+  }
+  co_await race(read_frames(peer.get()), write_frames(peer.get()),
+                close_when_invalid(peer, authenticator));
 }
 
 Task<> Channel::close_when_invalid(const PeerConnection& peer, Authenticator& authenticator) {
