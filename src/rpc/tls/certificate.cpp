@@ -209,8 +209,6 @@ Result<IssuedCredential> issue_credential(BytesView authority_pem, Credential cr
   const Owned<EVP_PKEY> key = generate_key();
   credential.expiry_time = std::min(credential.expiry_time, get_expiry_time(authority));
   const Owned<X509> certificate = make_certificate(*key, credential.expiry_time);
-  credential.id = get_id(*certificate);
-  credential.serial_id = get_serial_id(*certificate);
   set_subject(*certificate, credential);
   const bool is_node = credential.principal.access == Access::node;
   sign_certificate(*certificate,
@@ -218,6 +216,8 @@ Result<IssuedCredential> issue_credential(BytesView authority_pem, Credential cr
                     {NID_key_usage, "critical,digitalSignature"},
                     {NID_ext_key_usage, is_node ? "clientAuth,serverAuth" : "clientAuth"}},
                    authority, *authority_key);
+  credential.id = get_id(*certificate);
+  credential.serial_id = get_serial_id(*certificate);
 
   std::string pem = encode_certificate(*certificate) + encode_private_key(*key);
   for (const Owned<X509>& trusted : authorities) pem += encode_certificate(*trusted);
