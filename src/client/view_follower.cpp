@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "client/revocation_follower.h"
 
 namespace cirrus::client {
 namespace {
@@ -26,6 +27,9 @@ ViewFollower::ViewFollower(rpc::Transport& transport, ClusterFile cluster_file,
       connection_error_(make_no_view_error()),
       tasks_(runtime_.get_scheduler()) {
   tasks_.spawn(run_checks());
+  if (const auto& tls = options.transport.tls) {
+    tasks_.spawn(follow_revocations(transport, *this, *tls));
+  }
 }
 
 Task<Status> ViewFollower::wait_for_view(Duration timeout) {

@@ -4,12 +4,13 @@ from harness import wait_until
 
 
 def test_revocation_spares_the_credential_of_a_silent_node(make_cluster):
-    cluster = make_cluster("--combined-nodes", 3, "--tls")
+    cluster = make_cluster("--combined-nodes", 4, "--tls")
     cluster.wait_until_healthy()
     node_file = cluster.directory / "node.pem"
     old_file = cluster.directory / "old.pem"
     old_file.write_text(node_file.read_text())
-    cluster.kill_nodes(cluster.get_node_names()[0])
+    candidates = set(cluster.find_nodes("storage")) - set(cluster.find_nodes("controller"))
+    cluster.kill_nodes(min(candidates))
     cluster.issue_credential("new.pem", "--node").replace(node_file)
 
     def is_refused_for_silent_node():
