@@ -125,6 +125,7 @@ Task<bool> ViewFollower::check_view(bool is_suspected) {
   const Result<Address> controller = co_await query_coordinators();
   if (!view_.has_value()) view_changed_.notify_all();
   if (controller.is_ok() && !is_confirmed_) open_stream(*controller);
+  if (!controller.is_ok() && !is_confirmed_) open_stream_to_former_proxy();
   co_return co_await wait_for_confirmation(kConnectDelay);
 }
 
@@ -133,6 +134,16 @@ Task<Result<Address>> ViewFollower::query_coordinators() {
   connection_error_ = controller.is_ok() ? make_no_view_error() : controller.get_error();
   queried_refusal_count_ = transport_.get_refusal_count();
   co_return controller;
+}
+
+// All coordinators may have been replaced while the view's source was silent.
+void ViewFollower::open_stream_to_former_proxy() {
+  if (!view_.has_value()) return;
+  std::vector<rpc::Endpoint> proxies = view_->read_version_proxies;
+  proxies.insert(proxies.end(), view_->commit_proxies.begin(), view_->commit_proxies.end());
+  if (proxies.empty()) return;
+  const Address& node = proxies[runtime_.get_random().draw_below(proxies.size())].address;
+  if (!pending_nodes_.contains(node)) open_stream(node);
 }
 
 // An idle check moves the stream to a read version proxy, whose connection is needed anyway. After

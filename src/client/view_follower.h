@@ -48,6 +48,7 @@ class ViewFollower {
   Task<bool> wait_for_confirmation(Duration timeout);
   size_t count_connecting_streams() const;
   void open_stream(const Address& node);
+  void open_stream_to_former_proxy();
   Task<> read_views(Address node);
   bool should_adopt(const ClientView& view) const;
   void adopt_view(ClientView view);
