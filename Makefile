@@ -21,7 +21,7 @@ CIRRUSKV_TEST_PORTS ?= 20000-29999
 FUZZ_SECONDS ?= 30
 
 .PHONY: build run package fuzz test test-unit test-simulator test-sanitizers test-cluster test-histories lint format \
-        packages test-packages clean
+        test-known-issues packages test-packages clean
 .NOTPARALLEL:
 
 build: packages
@@ -34,7 +34,7 @@ run: build
 package: build
 	cpack --config build/CPackConfig.cmake -B build
 
-test: test-unit test-simulator test-cluster test-histories
+test: test-unit test-simulator test-cluster test-histories test-known-issues
 
 test-unit: build
 	cmake --build build --parallel $(JOBS) --target unit_tests
@@ -56,7 +56,10 @@ test-sanitizers: build $(VENV)
 	$(VENV)/bin/pytest tests/bindings -m sanitized_library
 
 test-cluster: build test-packages $(VENV) build/tools/promtool
-	$(VENV)/bin/pytest tests --numprocesses $(CLUSTER_JOBS) --dist loadfile
+	$(VENV)/bin/pytest tests/bindings tests/cluster --numprocesses $(CLUSTER_JOBS) --dist loadfile
+
+test-known-issues: build test-packages $(VENV)
+	$(VENV)/bin/pytest tests/known_issues --numprocesses $(shell echo $$(( ($(JOBS) + 3) / 4 ))) -rxXs
 
 test-histories: build
 	scripts/build-histories.sh

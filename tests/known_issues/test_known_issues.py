@@ -1,0 +1,50 @@
+"""Each script shows one of the README's known issues on real processes.
+
+A script exits 1 while its bug exists, 0 once it is fixed, and 2 if its scenario could not run.
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import BUILD_DIRECTORY, find_free_ports
+
+PORT_COUNT = 100
+TIMEOUT_SECONDS = 420
+SCRIPT_PATHS = [
+    path
+    for path in sorted(Path(__file__).parent.glob("scripts/*.py"))
+    if not path.name.startswith(("harness", "support_"))
+]
+
+
+# Not strict, because some of the bugs show only at certain speeds of the machine.
+@pytest.mark.xfail(reason="see the known issues in README.md", strict=False)
+@pytest.mark.parametrize("script_path", SCRIPT_PATHS, ids=lambda path: path.stem)
+def test_known_issue(script_path):
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        environment = os.environ | {
+            "BASE_PORT": str(find_free_ports(PORT_COUNT)),
+            "BUILD_DIRECTORY": str(BUILD_DIRECTORY),
+            "LD_LIBRARY_PATH": str(BUILD_DIRECTORY / "lib"),
+            "TMPDIR": temporary_directory,
+        }
+        command = [sys.executable, script_path]
+        script = subprocess.Popen(command, env=environment, start_new_session=True)
+        try:
+            exit_code = script.wait(TIMEOUT_SECONDS)
+        finally:
+            # On SIGTERM the script unmounts its file systems.
+            script.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                script.wait(20)
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(script.pid, signal.SIGKILL)
+    if exit_code == 2:
+        pytest.skip("the scenario could not run; those that mount a file system need root")
+    assert exit_code == 0
