@@ -10,6 +10,11 @@ namespace {
 // memory to small requests.
 size_t compute_node_budget(const ClientLimits& limits) { return limits.max_memory_bytes / 4; }
 
+size_t compute_tenant_budget(const ClientLimits& limits) {
+  return std::max<size_t>(
+      std::min(limits.max_tenant_reserved_bytes, compute_node_budget(limits) / 2), 1);
+}
+
 }  // namespace
 
 ReservationService::ReservationService(Transport& transport, const ClientLimits& limits)
@@ -26,8 +31,7 @@ Task<> ReservationService::handle_reservation(ReserveMemoryRequest request,
                                      "the credential may not write to tenant {:x}",
                                      request.tenant));
   }
-  request.byte_count =
-      std::clamp<uint64_t>(request.byte_count, 1, limits_.max_tenant_reserved_bytes);
+  request.byte_count = std::clamp<uint64_t>(request.byte_count, 1, compute_tenant_budget(limits_));
   const uint64_t connection_id = writer.get_connection_id();
   co_await race(wait_for_expiration(connection_id), hold_reservation(request, writer),
                 writer.wait_until_closed());
@@ -44,10 +48,8 @@ Task<> ReservationService::wait_for_expiration(uint64_t connection_id) {
 
 Task<> ReservationService::hold_reservation(ReserveMemoryRequest request,
                                             StreamWriter<Empty>& writer) {
-  const size_t tenant_bytes =
-      std::min(limits_.max_tenant_reserved_bytes, compute_node_budget(limits_) / 2);
   Semaphore& tenant_budget =
-      tenant_budgets_.try_emplace(request.tenant, tenant_bytes).first->second;
+      tenant_budgets_.try_emplace(request.tenant, compute_tenant_budget(limits_)).first->second;
   Semaphore::Permit tenant_permit(tenant_budget, request.byte_count);
   if (!tenant_permit.is_granted()) CIRRUS_PROBE("a large request waits for a memory reservation");
   co_await tenant_permit.wait_until_granted();

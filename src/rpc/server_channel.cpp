@@ -10,6 +10,10 @@
 namespace cirrus::rpc {
 namespace {
 
+// The coroutine frames of a stream's handler, in addition to kRequestOverheadBytes. They count
+// towards max_memory_bytes, but not towards the limits of one connection.
+constexpr size_t kStreamHandlerBytes = 3 * kKibibyte / 2;
+
 // Closing a socket with unread input resets it, and the peer might then miss a refusal.
 Task<> discard_input(Connection& socket) {
   constexpr size_t kMaxDiscardedBytes = 64 * kKibibyte;
@@ -22,6 +26,18 @@ Task<> discard_input(Connection& socket) {
   }
 }
 
+// Closes `channel` once it has had unsent output and has transferred no byte for `timeout`.
+Task<> close_when_output_stalls(Channel& channel, Duration timeout) {
+  for (bool is_stalled = false; !is_stalled;) {
+    const bool had_unsent_output = channel.get_unsent_byte_count() > 0;
+    const uint64_t initial_byte_count = channel.get_transferred_byte_count();
+    co_await sleep_for(timeout);
+    is_stalled = had_unsent_output && channel.get_transferred_byte_count() == initial_byte_count;
+  }
+  channel.close(make_error(ErrorCode::connection_failed, "the client has read no reply for {} s",
+                           to_seconds(timeout)));
+}
+
 }  // namespace
 
 void ServerChannel::register_stream(uint32_t call_id, StreamWindow& window) {
@@ -30,11 +46,14 @@ void ServerChannel::register_stream(uint32_t call_id, StreamWindow& window) {
   window.request_bytes = delivered_request_bytes_;
   stream_bytes_ += window.request_bytes;
   streams_[call_id] = &window;
+  pending_request_bytes_ += kStreamHandlerBytes;
+  if (is_client_) limiter_.record_allocation(kStreamHandlerBytes);
 }
 
 void ServerChannel::unregister_stream(uint32_t call_id, const StreamWindow& window) {
   stream_bytes_ -= window.request_bytes;
   streams_.erase(call_id);
+  pending_request_bytes_ -= kStreamHandlerBytes;
 }
 
 Task<> ServerChannel::run(std::unique_ptr<Connection> socket, Authenticator& authenticator) {
@@ -82,7 +101,8 @@ Task<> ServerChannel::wait_for_handshake_timeout(Connection& socket,
 Task<> ServerChannel::close_when_idle(Connection& connection) {
   if (!is_client_) co_await sleep_forever();
   const Duration timeout = 10 * options_.idle_timeout;
-  co_await wait_until_idle(timeout);
+  co_await race(wait_until_idle(timeout), close_when_output_stalls(*this, timeout));
+  if (is_closed()) co_return;
   CIRRUS_PROBE("a server closes an idle connection");
   refuse_input(connection, make_error(ErrorCode::request_not_sent,
                                       "the connection was idle for {} s", to_seconds(timeout)));
@@ -131,14 +151,16 @@ Task<> ServerChannel::run_locally(Channel& client) {
 
 Status ServerChannel::handle_frame(const Frame& frame) {
   switch (frame.kind) {
-    case FrameKind::request:
+    case FrameKind::request: {
       if (streams_.contains(frame.call_id)) {
         return make_error(ErrorCode::malformed_message, "call id {} is in use", frame.call_id);
       }
-      if (const Status status = deliver_request(frame); !status.is_ok() && frame.call_id != 0) {
-        send_frame(FrameKind::failure, frame.call_id, status.get_error());
-      }
-      return {};
+      const Status status = deliver_request(frame);
+      if (status.is_ok()) return {};
+      if (frame.call_id != 0) send_frame(FrameKind::failure, frame.call_id, status.get_error());
+      // A failed decode throws an exception, which costs far more CPU time than a valid request.
+      return is_client_ && status.has_error(ErrorCode::malformed_message) ? status : Status();
+    }
     case FrameKind::ping:
       send_frame(FrameKind::pong, frame.call_id);
       return {};
@@ -205,8 +227,9 @@ Status ServerChannel::admit_client_request(const Handler& handler, size_t payloa
                       "the open streams of this connection have reached the limit of {} bytes",
                       limits.max_stream_bytes);
   }
+  const size_t stream_memory_bytes = stream_bytes_ + streams_.size() * kStreamHandlerBytes;
   if (!handler.is_stream &&
-      pending_request_bytes_ >= stream_bytes_ + limits.max_pending_request_bytes) {
+      pending_request_bytes_ >= stream_memory_bytes + limits.max_pending_request_bytes) {
     return make_error(ErrorCode::server_overloaded,
                       "the pending requests of this connection have reached the limit of {} bytes; "
                       "send fewer at a time",

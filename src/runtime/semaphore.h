@@ -9,7 +9,7 @@
 namespace cirrus {
 
 // A weighted semaphore for coroutines on one thread. It grants permits in the order of their
-// creation while less than its capacity is in use, so the last one may exceed the capacity.
+// creation, each once it fits. A permit whose weight exceeds the capacity is granted alone.
 class Semaphore {
  public:
   // Queues on construction. Destruction releases it, or removes it from the queue.
@@ -26,8 +26,8 @@ class Semaphore {
         semaphore_.queue_.erase(semaphore_.queue_.iterator_to(*this));
       } else {
         semaphore_.granted_weight_ -= weight_;
-        semaphore_.grant_permits();
       }
+      semaphore_.grant_permits();
     }
 
     bool is_granted() const { return !is_linked(); }
@@ -51,8 +51,12 @@ class Semaphore {
   size_t get_granted_weight() const { return granted_weight_; }
 
  private:
+  bool can_grant(const Permit& permit) const {
+    return granted_weight_ + permit.weight_ <= capacity_ || !has_permits();
+  }
+
   void grant_permits() {
-    for (; !queue_.empty() && (granted_weight_ < capacity_ || !has_permits()); queue_.pop_front()) {
+    for (; !queue_.empty() && can_grant(queue_.front()); queue_.pop_front()) {
       granted_weight_ += queue_.front().weight_;
       queue_.front().granted_.notify_all();
     }

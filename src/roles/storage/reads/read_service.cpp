@@ -196,15 +196,18 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
   Status status = co_await wait_for_version(point);
   if (!accept(status, responder)) co_return;
   const Instant load_start_time = get_time();
-  co_await turns_.wait_for_turn(tenant, responder);
+  status = co_await turns_.wait_for_turn(tenant, responder);
+  if (!accept(status, responder)) co_return;
   while (!try_get_value(request, responder)) {
     if (reader_.has_version(point)) {
       status = co_await reader_.load_key(tenant, make_absolute_key(tenant, request.key));
     } else {
       status = co_await reader_.wait_for_version(point);
     }
+    if (status.is_ok() && !TurnScheduler::has_room(responder)) {
+      status = co_await turns_.wait_for_turn(tenant, responder);
+    }
     if (!accept(status, responder)) co_return;
-    if (!TurnScheduler::has_room(responder)) co_await turns_.wait_for_turn(tenant, responder);
   }
   loads_.record_duration(get_time() - load_start_time);
   state_.transfers.record_read_delay(get_time() - load_start_time);
@@ -250,7 +253,8 @@ Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRan
   Status status = co_await wait_for_version(scan.point);
   if (!accept(status, responder)) co_return;
   const Instant load_start_time = get_time();
-  co_await turns_.wait_for_turn(context.tenant, responder);
+  status = co_await turns_.wait_for_turn(context.tenant, responder);
+  if (!accept(status, responder)) co_return;
   status = co_await wait_until_readable(context, scan.range);
   if (!accept(status, responder)) co_return;
   const auto append_row = append_rows_to(reply);

@@ -25,9 +25,11 @@ Task<> TurnScheduler::wait_for_turn(TenantId tenant) {
 }
 
 // A slow connection has a queue of its own, so that it does not delay the tenant's other clients.
-Task<> TurnScheduler::wait_for_turn(TenantId tenant, const rpc::ReplyHandle& caller) {
+Task<Status> TurnScheduler::wait_for_turn(TenantId tenant, const rpc::ReplyHandle& caller) {
   if (!can_run(tenant)) co_await wait_for_turn(tenant);
-  if (has_room(caller)) co_return;
+  if (has_room(caller)) co_return Status();
+  constexpr Duration kOutputTimeout = 5s;
+  const Instant deadline = scheduler_.get_time() + kOutputTimeout;
   const uint64_t connection_id = caller.get_connection_id();
   const auto leave_queue = join_queue(connection_queues_, connection_id);
   FairSemaphore::Permit permit(connection_queues_[connection_id].head, tenant);
@@ -35,9 +37,15 @@ Task<> TurnScheduler::wait_for_turn(TenantId tenant, const rpc::ReplyHandle& cal
   constexpr Duration kMaxPollInterval = 20ms;
   for (Duration interval = 100us; !has_room(caller);
        interval = std::min(2 * interval, kMaxPollInterval)) {
+    if (scheduler_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::server_overloaded,
+                           "the read waited {} s for the client to receive earlier replies",
+                           to_seconds(kOutputTimeout));
+    }
     co_await sleep_for(interval);
   }
   while (!has_budget(tenant)) co_await wait_for_phase(TurnPhase::next_turn);
+  co_return Status();
 }
 
 Task<> TurnScheduler::reset_costs() {

@@ -14,7 +14,7 @@ namespace cirrus::storage {
 class TurnScheduler {
  public:
   TurnScheduler(Scheduler& scheduler, size_t turn_budget)
-      : turn_budget_(turn_budget), tasks_(scheduler) {
+      : scheduler_(scheduler), turn_budget_(turn_budget), tasks_(scheduler) {
     tasks_.spawn(reset_costs());
   }
 
@@ -36,11 +36,12 @@ class TurnScheduler {
     return caller.get_unsent_byte_count() < kMaxUnsentBytes || caller.is_disconnected();
   }
 
-  // These two also require has_room().
+  // These two also require has_room(). A waiting read holds a slot of its tenant, so the wait for
+  // room has a timeout, and then fails with server_overloaded.
   bool can_run(TenantId tenant, const rpc::ReplyHandle& caller) const {
     return can_run(tenant) && has_room(caller);
   }
-  Task<> wait_for_turn(TenantId tenant, const rpc::ReplyHandle& caller);
+  Task<Status> wait_for_turn(TenantId tenant, const rpc::ReplyHandle& caller);
 
   // A read costs 1, and 1 more for each KiB.
   void charge_read(TenantId tenant, size_t byte_count) {
@@ -74,6 +75,7 @@ class TurnScheduler {
   }
   Task<> reset_costs();
 
+  const Scheduler& scheduler_;
   size_t turn_budget_;
   HashMap<TenantId, size_t> costs_;  // In the current turn.
   std::map<TenantId, Queue> queues_;
