@@ -1,13 +1,40 @@
+#include <fmt/ranges.h>
+
+#include <charconv>
+
 #include "cli/command.h"
 #include "cli/controller_call.h"
+#include "protocol/salvage_messages.h"
 
 namespace cirrus::cli {
 namespace {
 
+constexpr Duration kSalvageTimeout = 120s;
+constexpr Duration kSalvageStatusTimeout = 5s;
+constexpr Duration kRecruitmentTimeout = 5s;
+constexpr size_t kLossIdDigitCount = 2 * sizeof(LossId);
+
 struct RecoverOptions {
   ConnectionOptions connection;
   bool is_data_loss_accepted = false;
+  bool may_omit_log_groups = false;
+  std::vector<std::string> accepted_losses;
 };
+
+Result<std::vector<LossId>> parse_loss_ids(const std::vector<std::string>& arguments) {
+  std::vector<LossId> ids;
+  for (const std::string& text : arguments) {
+    const char* const end = text.data() + text.size();
+    if (text.size() != kLossIdDigitCount ||
+        std::from_chars(text.data(), end, ids.emplace_back(), 16).ptr != end) {
+      return make_error(ErrorCode::invalid_argument,
+                        "--accept-loss needs an id of {} hexadecimal digits, as `cirruskv recover` "
+                        "prints it, not '{}'",
+                        kLossIdDigitCount, escape_bytes(text));
+    }
+  }
+  return ids;
+}
 
 bool has_team_without_replica(const ControllerStatus& status) {
   return std::ranges::any_of(status.teams, [&](const TeamStatus& team) {
@@ -17,7 +44,104 @@ bool has_team_without_replica(const ControllerStatus& status) {
   });
 }
 
+std::string describe_rows(const LostRows& rows) {
+  if (!rows.best_copy.has_value())
+    return "No running node holds these rows, so they would become empty";
+  if (!rows.missing_version_count.has_value()) {
+    return fmt::format(
+        "The only copy, on {}, is of unknown age or of a history that an earlier recovery has "
+        "abandoned",
+        rows.best_copy->to_string());
+  }
+  return fmt::format("The newest copy, on {}, lacks any commits of the last {:.3f} s",
+                     rows.best_copy->to_string(),
+                     static_cast<double>(*rows.missing_version_count) / kVersionsPerSecond);
+}
+
+void print_losses(const SalvageStatus& salvage) {
+  std::vector<std::string> ids;
+  for (const LossReport& loss : salvage.losses) {
+    ids.push_back(fmt::format("{:08x}", loss.id));
+    fmt::print("Loss {}{}:\n", ids.back(),
+               loss.team == kNoTeam ? "" : fmt::format(", of team {}", loss.team));
+    for (const LostRows& rows : loss.parts) {
+      fmt::print("  {}. Affected tenants: {}\n", describe_rows(rows), rows.tenants.size());
+      for (const Bytes& name : rows.tenants) fmt::print("    {}\n", escape_bytes(name));
+    }
+  }
+  if (ids.empty()) return;
+  fmt::print(
+      "{} unavailable until nodes with newer copies return. If those are lost for good, run\n"
+      "  cirruskv recover --accept-data-loss --accept-loss {}\n"
+      "The affected tenants may then have only a part of some transactions.\n",
+      salvage.is_pending ? "The cluster stays" : "These ranges stay", fmt::join(ids, " "));
+}
+
+// Returns nothing during a recovery, or if the distributor does not answer.
+Task<std::optional<SalvageStatus>> fetch_salvage_status(ClusterSession& session,
+                                                        const ControllerStatus& status) {
+  if (status.recovery.phase != RecoveryPhase::complete || !status.view ||
+      !status.view->distributor) {
+    co_return std::nullopt;
+  }
+  auto call =
+      session.transport.call(status.view->distributor->get_endpoint(), SalvageStatusRequest{});
+  const Result<SalvageStatus> reply = co_await call.get_result(kSalvageStatusTimeout);
+  co_return reply.is_ok() ? std::optional(*reply) : std::nullopt;
+}
+
+// A team whose members are all down is no failure, unless `accepted_losses` were meant to end that.
+Status report_salvage(const SalvageStatus& salvage, const std::vector<LossId>& accepted_losses) {
+  if (!salvage.is_pending) fmt::print("The salvage is committed.\n");
+  print_losses(salvage);
+  const bool needs_decision = salvage.is_pending || !accepted_losses.empty() ||
+                              !std::ranges::all_of(salvage.losses, &LossReport::is_team_down);
+  if (salvage.losses.empty() || !needs_decision) return {};
+  return make_error(ErrorCode::operation_failed,
+                    "ranges are missing or older than the others; start the nodes that hold them, "
+                    "or pass the listed ids to --accept-loss");
+}
+
+// Waits for a later generation than `forced_generation` to commit the salvage, or to need the
+// operator.
+Task<Status> wait_for_salvage(ClusterSession& session, GenerationId forced_generation,
+                              std::vector<LossId> accepted_losses) {
+  const Instant deadline = session.runtime.get_time() + kSalvageTimeout;
+  std::string waiting_for = "the distributor";
+  Instant recruitment_start_time = session.runtime.get_time();
+  while (session.runtime.get_time() < deadline) {
+    co_await sleep_for(kControllerRetryDelay);
+    const Result<ControllerStatus> status =
+        co_await call_controller(session, ControllerStatusRequest{});
+    if (!status.is_ok() || status->recovery.phase == RecoveryPhase::complete) {
+      recruitment_start_time = session.runtime.get_time();
+    } else if (status->recovery.phase == RecoveryPhase::recruit &&
+               session.runtime.get_time() - recruitment_start_time >= kRecruitmentTimeout) {
+      fmt::print("It is waiting for {}, and then continues by itself; see `cirruskv status`.\n",
+                 status->recovery.waiting_for);
+      co_return Status();
+    }
+    if (!status.is_ok() || status->recovery.phase != RecoveryPhase::complete) {
+      waiting_for = status.is_ok() ? status->recovery.waiting_for : "a controller";
+      continue;
+    }
+    const std::optional<SalvageStatus> salvage = co_await fetch_salvage_status(session, *status);
+    if (!salvage.has_value() || status->view->get_generation().id <= forced_generation) continue;
+    const bool has_ended = salvage->is_pending
+                               ? salvage->needs_operator
+                               : salvage->are_losses_known || !has_team_without_replica(*status);
+    if (has_ended) co_return report_salvage(*salvage, accepted_losses);
+    waiting_for = salvage->is_pending ? salvage->waiting_for : "a replica of each team";
+  }
+  co_return make_error(ErrorCode::timed_out,
+                       "the forced recovery is recorded and continues, but is still waiting for "
+                       "{}; run `cirruskv recover` to see its result",
+                       waiting_for);
+}
+
 Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptions& options) {
+  const Result<std::vector<LossId>> accepted_losses = parse_loss_ids(options.accepted_losses);
+  CIRRUS_CO_RETURN_IF_ERROR(accepted_losses);
   const Result<ControllerStatus> status =
       co_await call_controller(session, ControllerStatusRequest{});
   CIRRUS_CO_RETURN_IF_ERROR(status);
@@ -29,11 +153,18 @@ Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptio
                          "see `cirruskv status`",
                          recovery.waiting_for);
   }
+  const std::optional<SalvageStatus> salvage = co_await fetch_salvage_status(session, *status);
   if (is_recovering) {
     fmt::print("The recovery is waiting for {}.\n", recovery.waiting_for);
+  } else if (salvage.has_value() && salvage->is_pending) {
+    fmt::print("The salvage of a forced recovery is pending.\n");
+    if (accepted_losses->empty() && !options.may_omit_log_groups) {
+      co_return co_await wait_for_salvage(session, 0, {});
+    }
   } else if (has_team_without_replica(*status)) {
     fmt::print("A team has no replica.\n");
-  } else {
+  } else if (!options.may_omit_log_groups || !status->view ||
+             status->view->state.generations.size() == 1) {
     co_return make_error(ErrorCode::invalid_argument,
                          "the cluster is not recovering, and every team has a replica");
   }
@@ -45,11 +176,12 @@ Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptio
   const GenerationId generation = is_recovering || !status->view
                                       ? recovery.previous_generation
                                       : status->view->get_generation().id;
-  const Result<rpc::Empty> reply =
-      co_await call_controller(session, RecoverFromFewerLogsRequest{generation});
+  const RecoverFromFewerLogsRequest request{generation, *accepted_losses,
+                                            options.may_omit_log_groups};
+  const Result<rpc::Empty> reply = co_await call_controller(session, request);
   CIRRUS_CO_RETURN_IF_ERROR(reply);
-  fmt::print("Generation {} may now be recovered from one log of each group.\n", generation);
-  co_return Status();
+  fmt::print("The forced recovery of generation {} is recorded.\n", generation);
+  co_return co_await wait_for_salvage(session, generation, *accepted_losses);
 }
 
 }  // namespace
@@ -65,6 +197,13 @@ void add_recover_command(CommandSet& commands) {
   add_connection_options(command, options->connection);
   command.add_flag("--accept-data-loss", options->is_data_loss_accepted,
                    "Proceed although acknowledged commits may be lost");
+  command
+      .add_option(
+          "--accept-loss", options->accepted_losses,
+          "Serve the missing or older ranges that an earlier run has listed under these ids")
+      ->type_name("ID");
+  command.add_flag("--without-logs", options->may_omit_log_groups,
+                   "Continue from the storage copies although every log of a group is lost");
 }
 
 }  // namespace cirrus::cli

@@ -35,8 +35,29 @@ Task<> MetadataFollower::follow_streams() {
   }
 }
 
+void MetadataFollower::save_former_metadata() {
+  if (metadata_.get_teams().empty()) return;
+  former_metadata_ = {position_.get()};
+  for (const auto& [name, id] : metadata_.get_tenant_names()) {
+    former_metadata_.tenants.push_back(*metadata_.find_tenant(id));
+  }
+}
+
+// Returns the last generation up to `version` that replaces the current metadata, or null.
+const Generation* MetadataFollower::find_due_reset(const ClusterView& view, Version version) const {
+  const Generation* reset = nullptr;
+  for (const Generation& generation : view.state.generations) {
+    if (generation.resets_metadata && generation.recovery_version < version &&
+        metadata_.get_version() < generation.start_version) {
+      reset = &generation;
+    }
+  }
+  return reset;
+}
+
 void MetadataFollower::discard_metadata(const Error& reason) {
   transport_.get_runtime().log(Severity::warning, "metadata_discarded", "{}", reason.message);
+  save_former_metadata();
   metadata_ = {};
   snapshot_version_ = 0;
   position_.roll_back_to(0);
@@ -72,6 +93,9 @@ Task<Error> MetadataFollower::apply_deltas(StreamCursor& cursor) {
   while (true) {
     const Result<CursorBatch> next = co_await cursor.read_next();
     CIRRUS_CO_RETURN_IF_ERROR(next);
+    if (find_due_reset(*cursor.get_view(), next->batch.end_version) != nullptr) {
+      co_return make_error(ErrorCode::stream_trimmed, "a recovery has reset the metadata");
+    }
     for (const StreamEntry& entry : next->batch.entries) {
       const Status status = apply_entry(entry);
       if (status.is_ok()) continue;
@@ -141,6 +165,10 @@ Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::read_snapshot(
       }
       co_await wait_for_phase(TurnPhase::next_turn);
     }
+    const Generation* reset = find_due_reset(*cursor.get_view(), next->batch.end_version);
+    if (reset != nullptr && !newest.has_value()) {
+      newest = make_reset_snapshot(reset->recovery_version, reset->start_version);
+    }
   }
   const HistoryPoint point =
       cursor.get_view()->state.history.locate_version(newest->version, kMetadataDeltaStream);
@@ -150,6 +178,7 @@ Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::read_snapshot(
 void MetadataFollower::adopt_snapshot(FoundSnapshot found) {
   Snapshot& snapshot = found.snapshot;
   if (snapshot.metadata.get_version() != metadata_.get_version()) {
+    if (snapshot.metadata.is_reset()) save_former_metadata();
     metadata_ = std::move(snapshot.metadata);
     changed_.notify_all();
   }

@@ -10,6 +10,12 @@ namespace cirrus {
 
 class StreamCursor;
 
+// The tenants of metadata that a recovery has lost.
+struct FormerMetadata {
+  Version position = 0;
+  std::vector<TenantInfo> tenants;
+};
+
 // Keeps the committed metadata in memory, by following the metadata streams. Every node runs one,
 // so a new role has the shard map at once, whatever its size.
 class MetadataFollower {
@@ -35,6 +41,9 @@ class MetadataFollower {
   // metadata streams from this version on.
   Version get_snapshot_version() const { return snapshot_version_; }
 
+  // Of the last metadata with teams that the follower has discarded. A salvage restores the names.
+  const FormerMetadata& get_former_metadata() const { return former_metadata_; }
+
  private:
   struct FoundSnapshot;
 
@@ -45,6 +54,8 @@ class MetadataFollower {
   Task<Result<FoundSnapshot>> find_snapshot_after_gap(StreamCursor& cursor);
   Task<Result<FoundSnapshot>> read_snapshot(StreamCursor& cursor);
   void adopt_snapshot(FoundSnapshot found);
+  void save_former_metadata();
+  const Generation* find_due_reset(const ClusterView& view, Version version) const;
   void discard_metadata(const Error& reason);
   void log_undecodable_entry(Version version, const Error& error);
   Status apply_entry(const StreamEntry& entry);
@@ -52,6 +63,7 @@ class MetadataFollower {
   rpc::Transport& transport_;
   ViewHolder& views_;
   Metadata metadata_;
+  FormerMetadata former_metadata_;
   MonotonicValue position_;
   Version snapshot_version_ = 0;
   // Of a snapshot that has just been loaded. The view may have changed during its decoding.

@@ -141,8 +141,11 @@ class StreamCursor::Implementation {
   std::optional<CursorBatch> skip_lost_versions() {
     const auto next = find_next_generation();
     if (next == view_->state.generations.begin()) return std::nullopt;
+    const LogGroup& group = get_log_group(*std::prev(next));
     const std::optional<Version>& last_version =
-        get_log_group(*std::prev(next)).last_surviving_version;
+        options_.skips_trimmed_versions && group.last_readable_version.has_value()
+            ? group.last_readable_version
+            : group.last_surviving_version;
     if (!last_version.has_value() || position_ < *last_version) return std::nullopt;
     position_ = next->begin_version;
     return CursorBatch{std::nullopt, {{}, position_, known_committed_version_}};
@@ -154,7 +157,9 @@ class StreamCursor::Implementation {
       position_ = std::max(position_, generations.front().begin_version);
     }
     const auto next = find_next_generation();
-    if (next == generations.begin() || failover_.is_position_trimmed()) {
+    if (next == generations.begin() || failover_.is_position_trimmed() ||
+        position_ >=
+            get_log_group(*std::prev(next)).last_readable_version.value_or(position_ + 1)) {
       return make_error(ErrorCode::stream_trimmed,
                         "the logs no longer retain stream {} after version {}", stream_, position_);
     }
@@ -170,6 +175,7 @@ class StreamCursor::Implementation {
     if (next != generations.end()) {
       request.end_version = group.last_surviving_version.value_or(next->begin_version);
     }
+    if (group.last_readable_version.has_value()) request.end_version = group.last_readable_version;
     subscription_.emplace(Subscription{transport_.open_stream(replica.get_endpoint(), request),
                                        replica.node.id, request.end_version, runtime_.get_time()});
     return {};

@@ -121,7 +121,11 @@ struct LogGroup {
   // Set once an operator has forced the recovery of the generation: the version that the replicas
   // could supply at that time. Ending below it needs the operator's consent again.
   std::optional<Version> forced_version;
-  CIRRUS_STORED_FIELDS((1, replicas), (2, last_surviving_version), (3, forced_version));
+  // Set if an operator has given up the logs with the later versions. To readers, these are
+  // trimmed.
+  std::optional<Version> last_readable_version;
+  CIRRUS_STORED_FIELDS((1, replicas), (2, last_surviving_version), (3, forced_version),
+                       (4, last_readable_version));
 
   friend bool operator==(const LogGroup&, const LogGroup&) = default;
 };
@@ -138,8 +142,10 @@ struct Generation {
   std::vector<LogGroup> log_groups;
   // False in disk format 1, where each metadata stream has the group of its own id.
   bool is_metadata_in_one_group = false;
+  // Whether the metadata is empty at `start_version`, because its logs are lost.
+  bool resets_metadata = false;
   CIRRUS_STORED_FIELDS((1, id), (2, begin_version), (3, recovery_version), (4, start_version),
-                       (5, log_groups), (6, is_metadata_in_one_group));
+                       (5, log_groups), (6, is_metadata_in_one_group), (10, resets_metadata));
 
   size_t get_group_index(StreamId stream) const {
     return is_metadata_in_one_group ? get_log_group_index(stream, log_groups.size())
@@ -185,9 +191,11 @@ struct ClusterState {
   // The nodes whose last report, to any controller, named quarantined or stranded data.
   std::vector<NodeInfo> unused_data_holders;
   std::optional<TeamSuspension> team_suspension;
+  // For the salvage of the last forced recovery.
+  std::vector<LossId> accepted_losses;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
-                       (13, unused_data_holders), (17, team_suspension));
+                       (13, unused_data_holders), (17, team_suspension), (24, accepted_losses));
 
   // Returns null if every team takes commits. Requires: a generation.
   const TeamSuspension* find_team_suspension() const {

@@ -201,7 +201,11 @@ struct RecoverFromFewerLogsRequest {
   using Reply = rpc::Empty;
 
   GenerationId generation = 0;
-  CIRRUS_FIELDS((1, generation));
+  // The salvage may empty these ranges, or take them from an older copy; see LossReport.
+  std::vector<LossId> accepted_losses;
+  // Whether to give up the log groups, of any generation, that no running node can serve.
+  bool may_omit_log_groups = false;
+  CIRRUS_FIELDS((1, generation), (2, accepted_losses), (3, may_omit_log_groups));
 };
 
 }  // namespace cirrus

@@ -48,4 +48,13 @@ bool History::has_unseen_records(rpc::ServiceId log, Version last_version) const
          std::ranges::any_of(retired_branches, omits_records);
 }
 
+Version History::find_branch_before(Version start_version) const {
+  Version version = retired_branches.empty() ? 0 : retired_branches.back().start_version;
+  for (const Timeline& timeline : timelines) {
+    if (timeline.is_branch() && timeline.start_version < start_version)
+      version = timeline.start_version;
+  }
+  return std::max(version, unlisted_branch_version);
+}
+
 }  // namespace cirrus

@@ -10,6 +10,9 @@
 
 namespace cirrus {
 
+// Only a recovery that may have lost commits skips this many versions.
+inline constexpr Version kUnprovenJump = Version{1} << 40;
+
 // The versions of one generation. Its start version has a random part, and so identifies it.
 struct Timeline {
   Version start_version = 0;
@@ -31,8 +34,13 @@ struct Timeline {
     return get_fork_version(stream) < version && version < start_version;
   }
 
+  bool is_branch() const { return start_version - fork_version >= kUnprovenJump; }
+
   friend bool operator==(const Timeline&, const Timeline&) = default;
 };
+
+// Identifies ranges that a salvage can only empty or take from an older copy.
+using LossId = uint32_t;
 
 // A committed version of one stream.
 struct HistoryPoint {
@@ -66,6 +74,9 @@ struct History {
 
   // Whether a recovery may have lost a commit because it did not see `log` end at `last_version`.
   bool has_unseen_records(rpc::ServiceId log, Version last_version) const;
+
+  // Returns the `branch_version` that preceded the timeline with `start_version`.
+  Version find_branch_before(Version start_version) const;
 
   friend bool operator==(const History&, const History&) = default;
 };

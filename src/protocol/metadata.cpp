@@ -89,7 +89,10 @@ class Metadata::Update {
       metadata_.abandoned_teams_.push_back(team);
       add_control(team, {TeamControl::Kind::end_stream});
     }
-    for (const auto& [id, team] : metadata_.teams_) announce_all_tenants(id);
+    for (auto& [id, team] : metadata_.teams_) {
+      if (!change.has_tenant_controls) announce_all_tenants(id);
+      team.unannounced_name.reset();
+    }
     for (const AddressedControl& entry : change.controls) add_control(entry.team, entry.control);
   }
 

@@ -176,7 +176,10 @@ struct Salvage {
   std::vector<TeamId> abandoned_teams;
   std::vector<AssignShard> shards;
   std::vector<AddressedControl> controls;
-  CIRRUS_STORED_FIELDS((1, abandoned_teams), (2, shards), (3, controls));
+  // Whether `controls` add the tenants that teams lack. Otherwise every team is told of all
+  // tenants.
+  bool has_tenant_controls = false;
+  CIRRUS_STORED_FIELDS((1, abandoned_teams), (2, shards), (3, controls), (4, has_tenant_controls));
 };
 
 // Adds up to `max_count` tenants to the team's stream, and advances its `unannounced_name`.
@@ -247,6 +250,11 @@ class Metadata {
   bool is_salvage_pending(const History& history) const {
     return salvage_version_ < history.forced_timeline.start_version;
   }
+
+  Version get_salvage_version() const { return salvage_version_; }
+
+  // Whether a generation has begun with empty metadata, and no salvage has restored the teams yet.
+  bool is_reset() const { return teams_.empty() && version_ >= kUnprovenJump; }
 
   // Whether a salvage has removed the team, without moving its shards first.
   bool is_abandoned(TeamId id) const { return std::ranges::count(abandoned_teams_, id) > 0; }

@@ -73,4 +73,12 @@ Result<std::optional<Snapshot>> SnapshotAssembler::add_entry(Version version, By
   return std::exchange(snapshot_, {});
 }
 
+Snapshot make_reset_snapshot(Version recovery_version, Version start_version) {
+  const SnapshotPart part{.version = start_version,
+                          .next_tenant_number = kOutcomeBucketCount,
+                          .next_team_id = kFirstTeamId,
+                          .salvage_version = recovery_version};
+  return **SnapshotAssembler().add_entry(start_version, serialize(part));
+}
+
 }  // namespace cirrus

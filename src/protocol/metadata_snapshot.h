@@ -61,6 +61,10 @@ struct Snapshot {
   Version version = 0;
 };
 
+// Returns the metadata of a generation that has `resets_metadata`. Its metadata version is
+// `start_version`, and so above all earlier ones.
+Snapshot make_reset_snapshot(Version recovery_version, Version start_version);
+
 class SnapshotAssembler {
  public:
   // Returns the snapshot that the entry at `version` completes, if any. A snapshot that lacks

@@ -1,11 +1,14 @@
 #pragma once
 
-// What the distributor asks of storage nodes after a forced recovery.
+// What the distributor asks of storage nodes after a forced recovery, and reports to operators.
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/key_range.h"
 #include "protocol/history.h"
+#include "protocol/metadata.h"
 
 namespace cirrus {
 
@@ -32,7 +35,12 @@ struct CopyDescription {
   HistoryPoint point;
   std::vector<HeldRange> ranges;  // In key order.
   std::vector<TenantId> tenants;
-  CIRRUS_FIELDS((1, state), (2, team), (3, point), (4, ranges), (5, tenants));
+  // The following fields are set only by a node without an open copy.
+  Version branch_version = 0;            // Of a History that contains `point`.
+  Version former_metadata_position = 0;  // See MetadataFollower::get_former_metadata().
+  std::vector<TenantInfo> former_tenants;
+  CIRRUS_FIELDS((1, state), (2, team), (3, point), (4, ranges), (5, tenants), (6, branch_version),
+                (7, former_metadata_position), (8, former_tenants));
 };
 
 struct DescribeCopyRequest {
@@ -44,7 +52,45 @@ struct DescribeCopyRequest {
   // The start version of the forced recovery. A copy that a trim has stranded is `changing` until
   // the node has tried the logs again after that recovery.
   Version forced_version = 0;
-  CIRRUS_FIELDS((1, should_strand), (2, forced_version));
+  bool should_list_former_tenants = false;
+  CIRRUS_FIELDS((1, should_strand), (2, forced_version), (3, should_list_former_tenants));
+};
+
+// Ranges that have the same best copy.
+struct LostRows {
+  std::optional<Address> best_copy;  // Unset if no running node holds the ranges.
+  // How far that copy is behind the newest data. Unset if its rows are of unknown age, or of an
+  // abandoned history.
+  std::optional<Version> missing_version_count;
+  std::vector<Bytes> tenants;  // The sorted names of those that may have keys in the ranges.
+  CIRRUS_FIELDS((1, best_copy), (2, missing_version_count), (3, tenants));
+};
+
+// The ranges of one team that stay unavailable until a copy returns or an operator accepts `id`.
+struct LossReport {
+  LossId id = 0;
+  TeamId team = kNoTeam;      // kNoTeam if the shard map was lost with the logs.
+  bool is_team_down = false;  // No running node is a member or holds a copy of the team.
+  std::vector<LostRows> parts;
+  CIRRUS_FIELDS((1, id), (2, team), (3, is_team_down), (4, parts));
+};
+
+struct SalvageStatus {
+  bool is_pending = false;
+  // False if this distributor has yet to survey the copies, or if another one has committed the
+  // salvage.
+  bool are_losses_known = false;
+  std::string waiting_for;
+  bool needs_operator = false;  // Whether the salvage is pending because of `losses`.
+  std::vector<LossReport> losses;
+  CIRRUS_FIELDS((1, is_pending), (2, are_losses_known), (3, waiting_for), (4, needs_operator),
+                (5, losses));
+};
+
+struct SalvageStatusRequest {
+  static constexpr rpc::MessageSpec kSpec{"distributor.get_salvage_status",
+                                          rpc::Access::administrator};
+  using Reply = SalvageStatus;
 };
 
 }  // namespace cirrus

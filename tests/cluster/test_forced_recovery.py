@@ -1,5 +1,6 @@
-"""Forces a recovery from one old log disk, while the storage nodes have later commits."""
+"""Forces recoveries from old or lost disks."""
 
+import re
 import shutil
 
 from harness import wait_until
@@ -42,3 +43,40 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_
     cluster.run("tenant", "create", "new")
     assert "after-the-copy" not in run_shell(cluster, "new", "get key")
     assert "All replicas agree" in cluster.run("verify").stdout
+
+
+def test_lost_logs_and_lost_team_each_need_their_own_option(make_cluster):
+    cluster = make_cluster("--stateless-nodes", 5, "--log-nodes", 3, "--storage-nodes", 3)
+    cluster.wait_until_healthy()
+    cluster.run("tenant", "create", "shop")
+    run_shell(cluster, "shop", "set key stored; set next 1; set next 2; get next")
+
+    def replace_disks(role):
+        names = cluster.find_nodes(role)
+        cluster.kill_nodes(*names)
+        for name in names:
+            shutil.rmtree(cluster.directory / name)
+        wait_until(lambda: not cluster.get_status()["available"], "the outage")
+        restart = cluster.spawn("local", "start", "--directory", cluster.directory)
+        wait_until(
+            lambda: sum(node["alive"] for node in cluster.get_status()["nodes"]) == 11, "11 nodes"
+        )
+        return restart
+
+    restart = replace_disks("log")
+    wait_until(lambda: "--without-logs" in cluster.run("status").stdout, "the advice")
+    cluster.run("recover", "--accept-data-loss", "--without-logs")
+    restart.communicate(timeout=120)
+    cluster.wait_until_healthy()
+    assert "stored" in run_shell(cluster, "shop", "get key")
+
+    restart = replace_disks("storage")
+    refusal = cluster.run("recover", "--accept-data-loss", "--accept-loss", "shop", check=False)
+    assert "8 hexadecimal digits" in refusal.stderr
+    listing = cluster.run("recover", "--accept-data-loss", check=False)
+    assert listing.returncode == 1 and "    shop\n" in listing.stdout
+    (loss_id,) = re.findall(r"--accept-loss (\w+)", listing.stdout)
+    cluster.run("recover", "--accept-data-loss", "--accept-loss", loss_id)
+    restart.communicate(timeout=120)
+    cluster.wait_until_healthy()
+    assert "stored" not in run_shell(cluster, "shop", "set next 3; get key")

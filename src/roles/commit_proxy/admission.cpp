@@ -18,6 +18,11 @@ Status Admission::check_permission(const CommitRequest& request,
   if (metadata_.is_salvage_pending(view_.state.history)) {
     return make_error(ErrorCode::unavailable, "the salvage after a forced recovery is running");
   }
+  if (!request.read_ranges.empty() && request.read_version < metadata_.get_salvage_version()) {
+    return make_error(ErrorCode::transaction_too_old,
+                      "read_version {} precedes the salvage at version {}", request.read_version,
+                      metadata_.get_salvage_version());
+  }
   const TenantInfo* tenant = metadata_.find_tenant(request.tenant);
   if (tenant == nullptr) {
     return make_error(ErrorCode::tenant_not_found, "no tenant has id {:x}", request.tenant);

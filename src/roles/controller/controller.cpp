@@ -206,7 +206,7 @@ class Controller final : public Role {
     }
     if (request.generation == generations.back().id) {
       const uint64_t number = ++force_request_count_;
-      force_requests_[number] = request.generation;
+      force_requests_[number] = request;
       const absl::Cleanup withdraw_request = [&] { force_requests_.erase(number); };
       recovery_forced_.notify_all();
       // The running attempt may have passed its fence.

@@ -277,8 +277,10 @@ bool GenerationSupervisor::are_memberships_final() const {
 
 TrimPlan GenerationSupervisor::make_trim_plan() const {
   const MetadataFollower& follower = context_.metadata;
-  // The follower may still hold metadata that the recovery has lost.
-  if (follower.get_position() < view_.state.history.branch_version) {
+  // The follower may still hold metadata that the recovery has lost. Before a salvage, the metadata
+  // may lack teams whose copies are reading the logs.
+  if (follower.get_position() < view_.state.history.branch_version ||
+      follower.get_metadata().is_salvage_pending(view_.state.history)) {
     return {{Metadata()}, context_.registry};
   }
   return {{follower.get_metadata(), follower.get_position(), follower.get_snapshot_version()},

@@ -1,6 +1,7 @@
 #include "roles/controller/recovery.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/backoff.h"
 #include "base/probe.h"
@@ -130,9 +131,10 @@ Status Recovery::check_node_knowledge() const {
   return {};
 }
 
-bool Recovery::is_force_requested() const {
-  return std::ranges::count(force_requests_, status_.previous_generation,
-                            &ForceRequests::value_type::second) > 0;
+const ForceRequests::value_type* Recovery::find_force_request() const {
+  const auto request = std::ranges::find(force_requests_, status_.previous_generation,
+                                         [](const auto& entry) { return entry.second.generation; });
+  return request == force_requests_.end() ? nullptr : &*request;
 }
 
 std::map<size_t, Version> Recovery::get_forced_versions() const {
@@ -150,7 +152,16 @@ bool Recovery::is_forced() const { return !get_forced_versions().empty(); }
 
 // The recovery may outlast this controller, for example while it lacks nodes to recruit.
 Task<Status> Recovery::write_force_requests(const RecoveryPoint& point) {
+  const auto [number, request] = *find_force_request();
   ClusterState state = context_.store.get_state();
+  state.accepted_losses = request.accepted_losses;
+  if (request.may_omit_log_groups) {
+    const Status recorded = co_await record_lost_earlier_logs(state.generations);
+    CIRRUS_CO_RETURN_IF_ERROR(recorded);
+    if (!force_requests_.contains(number)) {
+      co_return make_error(ErrorCode::timed_out, "the request to force the recovery has expired");
+    }
+  }
   std::vector<LogGroup>& groups = state.generations.back().log_groups;
   for (size_t index = 0; index < groups.size(); ++index) {
     groups[index].forced_version = point.group_versions[index];
@@ -159,10 +170,31 @@ Task<Status> Recovery::write_force_requests(const RecoveryPoint& point) {
   CIRRUS_CO_RETURN_IF_ERROR(status);
   context_.runtime.log(Severity::warning, "recovery_forced", "generation {}",
                        status_.previous_generation);
-  std::erase_if(force_requests_, [this](const auto& request) {
-    return request.second == status_.previous_generation;
+  std::erase_if(force_requests_, [this](const auto& entry) {
+    return entry.second.generation == status_.previous_generation;
   });
   context_.nodes_changed.notify_all();
+  co_return Status();
+}
+
+// A reader would wait for them without limit.
+Task<Status> Recovery::record_lost_earlier_logs(std::vector<Generation>& generations) {
+  std::deque<LogFence> fences;
+  while (fences.size() + 1 < generations.size())
+    fences.emplace_back(context_, generations[fences.size()]);
+  if (!fences.empty()) co_await sleep_for(context_.options.restarted_log_wait);
+  for (size_t index = 0; index < fences.size(); ++index) {
+    const Result<RecoveryPoint> point = fences[index].choose_point(
+        {.has_restart_wait_ended = true, .may_use_minority = true, .may_omit_groups = true});
+    CIRRUS_CO_RETURN_IF_ERROR(point);
+    auto group_version = point->group_versions.begin();
+    for (LogGroup& group : generations[index].log_groups) {
+      const Version version = std::max(*group_version++, generations[index].begin_version);
+      if (version < group.last_surviving_version.value_or(generations[index + 1].begin_version)) {
+        group.last_readable_version = version;
+      }
+    }
+  }
   co_return Status();
 }
 
@@ -193,7 +225,11 @@ Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration ela
       .known_committed_version = get_known_committed_version(is_loss_accepted),
       .has_restart_wait_ended = elapsed >= context_.options.restarted_log_wait,
       .may_use_minority = is_loss_accepted};
-  if (!is_force_requested()) conditions.forced_versions = get_forced_versions();
+  if (is_force_requested()) {
+    conditions.may_omit_groups = find_force_request()->second.may_omit_log_groups;
+  } else {
+    conditions.forced_versions = get_forced_versions();
+  }
   Result<RecoveryPoint> point = fence.choose_point(conditions);
   if (!point.is_ok() || point->is_continuous || conditions.may_use_minority) return point;
 
@@ -266,6 +302,11 @@ Task<Status> Recovery::check_late_replies(const LogFence& fence, const RecoveryP
 }
 
 void Recovery::record_lost_versions(const RecoveryPoint& point, ClusterState& state) {
+  for (const size_t index : point.omitted_groups) {
+    Generation& generation = state.generations.back();
+    generation.log_groups[index].last_readable_version = generation.begin_version;
+    context_.runtime.log(Severity::error, "log_versions_lost", "group {} has no log", index);
+  }
   for (const auto& [index, version] : point.last_surviving_versions) {
     state.generations.back().log_groups[index].last_surviving_version = version;
     context_.runtime.log(Severity::error, "log_versions_lost",

@@ -16,8 +16,8 @@ struct RecoveredGeneration {
   std::map<NodeId, BootId> boot_ids;
 };
 
-// By request number, the generation whose loss of data an operator accepts.
-using ForceRequests = std::map<uint64_t, GenerationId>;
+// By request number.
+using ForceRequests = std::map<uint64_t, RecoverFromFewerLogsRequest>;
 
 // One recovery: attempts that each claim, fence, choose, recruit and write, until one succeeds.
 class Recovery {
@@ -37,6 +37,7 @@ class Recovery {
   Task<Status> write_waiting_requests();
   Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
   Task<Status> write_force_requests(const RecoveryPoint& point);
+  Task<Status> record_lost_earlier_logs(std::vector<Generation>& generations);
   void include_late_replies(const LogFence& fence, RecoveryPoint& point);
   Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
   Task<Status> check_late_replies(const LogFence& fence, const RecoveryPoint& point);
@@ -44,7 +45,9 @@ class Recovery {
   Task<Status> write_generation(ClusterState state, Generation generation, RecoveryKind kind,
                                 std::vector<rpc::ServiceId> unproven_logs);
 
-  bool is_force_requested() const;
+  // Returns the oldest one for the generation that is being replaced, or null.
+  const ForceRequests::value_type* find_force_request() const;
+  bool is_force_requested() const { return find_force_request() != nullptr; }
   // Both go by the register.
   std::map<size_t, Version> get_forced_versions() const;
   bool is_forced() const;

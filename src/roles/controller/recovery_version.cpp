@@ -8,10 +8,6 @@ namespace {
 
 constexpr Version kMaxVersion = std::numeric_limits<Version>::max();
 
-constexpr std::string_view kRemedy =
-    "start the nodes with their current disks, or if those are lost for good, run "
-    "`cirruskv recover --accept-data-loss`";
-
 bool has_answered(const FencedReplica& replica) { return replica.reply.has_value(); }
 
 bool is_intact(const FencedReplica& replica) { return replica.reply && !replica.reply->is_damaged; }
@@ -78,10 +74,11 @@ Error make_wait_error(std::string_view missing_logs, const FencedGroup& group) {
     text += fmt::format("{}{} {}", text.empty() ? "" : ", ",
                         replica.instance.node.address.to_string(), describe_replica(replica));
   }
-  if (std::ranges::none_of(group, is_intact)) {
-    return make_error(ErrorCode::unavailable, "{} ({})", missing_logs, text);
-  }
-  return make_error(ErrorCode::unavailable, "{} ({}); {}", missing_logs, text, kRemedy);
+  return make_error(ErrorCode::unavailable,
+                    "{} ({}); start the nodes with their current disks, or if those are lost for "
+                    "good, run `cirruskv recover --accept-data-loss{}`",
+                    missing_logs, text,
+                    std::ranges::any_of(group, is_intact) ? "" : " --without-logs");
 }
 
 // A forced recovery ends where the intact frames end.
@@ -106,6 +103,13 @@ void mark_resumed_replicas(std::vector<FencedGroup>& groups, Version committed_v
       replica.reply->has_restarted |= replica.reply->durable_version < committed_version;
     }
   }
+}
+
+bool is_omitted(const FencedGroup& group, size_t index, const RecoveryConditions& conditions) {
+  const auto forced = conditions.forced_versions.find(index);
+  const bool is_allowed = conditions.may_omit_groups ||
+                          (forced != conditions.forced_versions.end() && forced->second == 0);
+  return is_allowed && conditions.has_restart_wait_ended && std::ranges::none_of(group, is_intact);
 }
 
 Status check_replies(const FencedGroup& group, size_t index, const RecoveryConditions& conditions) {
@@ -181,6 +185,13 @@ Result<RecoveryPoint> choose_recovery_point(std::vector<FencedGroup> groups,
   mark_resumed_replicas(groups, point.begin_version);
   for (size_t index = 0; index < groups.size(); ++index) {
     const FencedGroup& group = groups[index];
+    if (is_omitted(group, index, conditions)) {
+      point.omitted_groups.push_back(index);
+      point.group_versions.push_back(0);
+      point.recovery_version = point.begin_version;
+      point.is_continuous = false;
+      continue;
+    }
     CIRRUS_RETURN_IF_ERROR(check_replies(group, index, conditions));
     point.is_continuous &= std::ranges::any_of(group, is_continuous);
     const Version group_version = get_group_version(group);
@@ -195,7 +206,7 @@ Result<RecoveryPoint> choose_recovery_point(std::vector<FencedGroup> groups,
     }
     point.recovery_version = std::clamp(group_version, point.begin_version, point.recovery_version);
   }
-  if (!point.last_surviving_versions.empty()) return point;
+  if (!point.last_surviving_versions.empty() || !point.omitted_groups.empty()) return point;
   point.unproven_logs = list_unproven_logs(groups, point.recovery_version);
   if (!conditions.may_use_minority) {
     CIRRUS_RETURN_IF_ERROR(check_damaged_replicas(groups, point.recovery_version));

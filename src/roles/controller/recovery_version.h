@@ -31,6 +31,8 @@ struct RecoveryConditions {
   bool may_use_minority = false;
   // By group index, the version that the restarted replicas must reach nevertheless.
   std::map<size_t, Version> forced_versions;
+  // Set by an operator: a group needs no undamaged replica. Nor does one whose forced version is 0.
+  bool may_omit_groups = false;
 };
 
 struct RecoveryPoint {
@@ -39,6 +41,8 @@ struct RecoveryPoint {
   std::vector<TailSource> tail_sources;
   // By group index, the last version of each group that ends below begin_version.
   std::map<size_t, Version> last_surviving_versions;
+  // The indexes of the groups without an undamaged replica. The recovery then copies no tail.
+  std::vector<size_t> omitted_groups;
   // The last version that each group can supply.
   std::vector<Version> group_versions;
   // Whether every group has a continuous replica, which rules out old disks.
@@ -54,7 +58,7 @@ struct RecoveryPoint {
 //   restarted: all, and a majority is undamaged     use the group's maximum
 //   the same, but a damaged one has seen more       wait, unless an operator allows it
 //   restarted: fewer, or a majority is damaged      wait, unless an operator allows it
-//   none that is undamaged                          wait
+//   none that is undamaged                          wait, unless an operator omits the group
 //
 // The recovery version is the minimum over the groups, and never below a known committed version.
 // If an operator allows a group to end below one, the recovery version is that committed version.

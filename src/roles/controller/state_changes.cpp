@@ -16,7 +16,6 @@ constexpr size_t kRecordedChangeCount = 64;
 // The random part of a start version, which makes it identify its timeline: about a second.
 constexpr Version kMaxStartJitter = Version{1} << 20;
 // The least count of skipped versions: about 13 days, and about 13 months.
-constexpr Version kUnprovenJump = Version{1} << 40;
 constexpr Version kForcedJump = Version{1} << 45;
 // Timelines of retired generations let a returning node tell an old copy from a diverged one.
 constexpr size_t kRetiredTimelineCount = 16;
@@ -113,7 +112,7 @@ void remove_oldest_timelines(History& history, size_t max_count) {
   std::vector<Timeline>& branches = history.retired_branches;
   while (history.timelines.size() > max_count) {
     const Timeline& oldest = history.timelines.front();
-    if (oldest.start_version - oldest.fork_version >= kUnprovenJump) branches.push_back(oldest);
+    if (oldest.is_branch()) branches.push_back(oldest);
     history.timelines.erase(history.timelines.begin());
   }
   while (branches.size() > kRetiredBranchCount) {
@@ -125,6 +124,16 @@ void remove_oldest_timelines(History& history, size_t max_count) {
   if (!history.is_lost(history.branch_version - 1)) {
     history.unlisted_branch_version = history.branch_version;
   }
+}
+
+// Whether metadata entries after the last reset are unreadable.
+bool has_metadata_gap(const std::vector<Generation>& generations) {
+  bool has_gap = false;
+  for (const Generation& generation : generations) {
+    const LogGroup& group = generation.log_groups[generation.get_group_index(kMetadataDeltaStream)];
+    has_gap = group.last_readable_version.has_value() || (has_gap && !generation.resets_metadata);
+  }
+  return has_gap;
 }
 
 void append_timeline(ClusterState& state, const Generation& generation, RecoveryKind kind) {
@@ -155,6 +164,7 @@ Version draw_start_version(Version recovery_version, const VersionLimits& limits
 
 void append_generation(ClusterState& state, Generation generation, RecoveryKind kind) {
   append_timeline(state, generation, kind);
+  generation.resets_metadata = kind == RecoveryKind::forced && has_metadata_gap(state.generations);
   if (kind != RecoveryKind::lossless) {
     state.team_suspension = {.version = generation.start_version, .includes_all_teams = true};
   }

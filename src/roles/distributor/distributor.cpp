@@ -35,6 +35,7 @@ class Distributor final : public Role {
         size_monitor_(context, editor_, census_, options.measurement_interval),
         service_(context.transport, service),
         tasks_(context.runtime.get_scheduler()) {
+    salvager_.add_handlers(service_);
     tenant_manager_.add_handlers(service_);
     size_monitor_.add_handlers(service_);
     tasks_.spawn(plan_periodically());

@@ -19,16 +19,19 @@ inline uint64_t choose_next_tenant_number(const Metadata& metadata, const Cluste
 
 // Team ids have 32 bits and operators read them, so they skip only where commits may have been
 // lost: by more than the teams that a lost history can have formed, and by a random count.
-inline TeamId choose_next_team_id(const Metadata& metadata, const History& history,
-                                  Random& random) {
+inline TeamId skip_team_ids(TeamId id, Random& random) {
   constexpr int64_t kMinSkippedIdCount = 10'000;
   constexpr int64_t kMaxSkippedIdCount = 1'000'000;
+  return id + static_cast<TeamId>(random.draw_between(kMinSkippedIdCount, kMaxSkippedIdCount));
+}
+
+inline TeamId choose_next_team_id(const Metadata& metadata, const History& history,
+                                  Random& random) {
   const std::map<TeamId, Team>& teams = metadata.get_teams();
   const bool is_counter_current =
       teams.empty() || teams.rbegin()->second.created_version >= history.branch_version;
   if (is_counter_current) return metadata.get_next_team_id();
-  return metadata.get_next_team_id() +
-         static_cast<TeamId>(random.draw_between(kMinSkippedIdCount, kMaxSkippedIdCount));
+  return skip_team_ids(metadata.get_next_team_id(), random);
 }
 
 }  // namespace cirrus::distributor

@@ -2,49 +2,12 @@
 
 #include <algorithm>
 
+#include "roles/distributor/salvage_tenants.h"
+
 namespace cirrus::distributor {
 namespace {
 
 using enum CopyDescription::State;
-
-// The newest stranded copy of a range; `node` is 0 if there is none.
-struct Source {
-  NodeId node = 0;
-  Version version = 0;
-};
-
-// No transaction commits between a forced recovery and its salvage.
-Version get_data_version(const CopyDescription& copy, const History& history) {
-  if (!history.contains(copy.point, copy.team)) return copy.point.version;
-  return std::min(copy.point.version, history.forced_timeline.get_fork_version(copy.team));
-}
-
-// An interrupted fetch may end inside an outcome bucket, where no shard may end.
-KeyRange round_to_shard(KeyRange range) {
-  if (is_outcome_bucket(get_tenant_of_key(range.end))) {
-    range.end = std::max(range.begin, range.end.substr(0, kTenantPrefixBytes));
-  }
-  return range;
-}
-
-// Dropped rows are the last resort, because a seed also drops rows that are outdated.
-RangeMap<Source> find_sources(const History& history, const CopySurvey& survey) {
-  std::set<std::tuple<Version, Version, NodeId, KeyRange>> candidates;
-  for (const auto& [node, copy] : survey) {
-    if (copy.description.state != stranded) continue;
-    const Version version = get_data_version(copy.description, history);
-    for (const HeldRange& held : copy.description.ranges) {
-      if (!held.is_complete) continue;
-      candidates.emplace(held.dropped_version == 0 ? version : 0, held.dropped_version, node,
-                         round_to_shard(held.range));
-    }
-  }
-  RangeMap<Source> sources(kAbsoluteKeyEnd);
-  for (const auto& [version, dropped_version, node, range] : candidates) {
-    sources.assign(range, {node, version});
-  }
-  return sources;
-}
 
 // Whether the copy owns and fetches exactly what the metadata assigns to its team.
 bool has_assigned_ranges(const Metadata& metadata, const CopyDescription& copy) {
@@ -73,57 +36,72 @@ bool has_value_in_range(const RangeMap<Value>& map, const KeyRange& range, auto 
 
 class SalvagePlanner {
  public:
-  SalvagePlanner(const Metadata& metadata, const CopySurvey& survey, TeamId next_team_id)
-      : metadata_(metadata),
-        survey_(survey),
+  SalvagePlanner(const SalvageSources& sources, const std::set<TeamId>& deferred_teams,
+                 TeamId next_team_id)
+      : sources_(sources),
+        metadata_(sources.get_metadata()),
+        survey_(sources.get_survey()),
         next_team_id_(next_team_id),
-        abandoned_teams_(find_teams_to_abandon(metadata, survey)) {}
+        deferred_nodes_(sources.find_nodes_of_teams(deferred_teams)),
+        abandoned_teams_(find_teams_to_abandon(sources, deferred_teams)) {}
 
-  SalvagePlan plan(const History& history) {
-    restore_tenants();
-    const RangeMap<Source> sources = find_sources(history, survey_);
+  std::optional<Changes> plan() {
+    const RangeMap<RangeSource> sources = sources_.find_sources(false);
     for (const auto shard : metadata_.get_shards()) {
-      if (abandoned_teams_.contains(shard.value.owner)) {
+      const bool is_owner_lost = shard.value.owner == kNoTeam && !sources_.are_logs_current();
+      if (is_owner_lost || abandoned_teams_.contains(shard.value.owner)) {
         reassign_shard(shard.get_range(), shard.value, sources);
       } else if (abandoned_teams_.contains(shard.value.destination)) {
         salvage_.shards.push_back({shard.get_range(), {shard.value.owner}});
       }
     }
-    const TeamId lost_range_owner =
-        plan_.lost_ranges.empty() ? kNoTeam : choose_team_for_lost_ranges();
+    const TeamId lost_range_owner = lost_ranges_.empty() ? kNoTeam : choose_team_for_lost_ranges();
+    if (lost_range_owner == kNoTeam && !lost_ranges_.empty()) return std::nullopt;
     remove_seeds_from_teams();
     for (const auto& [node, team] : seeded_teams_) add_seed_controls(node, team);
-    salvage_.abandoned_teams.assign(abandoned_teams_.begin(), abandoned_teams_.end());
+    correct_tenants();
+    list_abandoned_teams();
     create_lost_ranges(lost_range_owner);
-    plan_.changes.emplace_back(std::move(salvage_));
-    return std::move(plan_);
+    changes_.emplace_back(std::move(salvage_));
+    return std::move(changes_);
   }
 
  private:
   using enum TeamControl::Kind;
 
-  void restore_tenants() {
-    std::set<TenantId> tenants;
+  // If the logs are current, the streams of the remaining teams have every tenant change.
+  void correct_tenants() {
+    std::map<TeamId, NodeId> holders;
+    for (const auto& [node, team] : seeded_teams_) holders[team] = node;
     for (const auto& [node, copy] : survey_) {
-      for (const TenantId id : copy.description.tenants) {
-        if (metadata_.find_tenant(id) == nullptr) tenants.insert(id);
-      }
+      if (copy.description.state == following && !sources_.are_logs_current())
+        holders[copy.description.team] = node;
     }
-    for (const TenantId id : tenants) {
-      Bytes name = fmt::format("recovered-{:016x}", id);
-      while (metadata_.find_tenant_by_name(name) != nullptr) name += '_';
-      plan_.changes.emplace_back(PutTenant{{.id = id, .name = std::move(name)}});
+    for (const auto& [team, node] : holders) {
+      add_tenant_corrections(metadata_, team, survey_.at(node).description.tenants,
+                             salvage_.controls);
     }
   }
 
-  void reassign_shard(const KeyRange& range, const Shard& shard, const RangeMap<Source>& sources) {
+  // The copies of an abandoned team are quarantined, so those of a lost shard map count too.
+  void list_abandoned_teams() {
+    for (const auto& [node, copy] : survey_) {
+      if (copy.description.state == stranded && metadata_.get_teams().empty()) {
+        abandoned_teams_.insert(copy.description.team);
+      }
+    }
+    salvage_.abandoned_teams.assign(abandoned_teams_.begin(), abandoned_teams_.end());
+  }
+
+  void reassign_shard(const KeyRange& range, const Shard& shard,
+                      const RangeMap<RangeSource>& sources) {
     if (shard.destination != kNoTeam && !abandoned_teams_.contains(shard.destination)) {
       salvage_.controls.push_back({shard.destination, {drop_range, range}});
     }
     for (const auto source : sources.find_intersecting(range.begin, range.end)) {
       const KeyRange part = source.get_range().intersect(range);
       if (source.value.node == 0) {
-        plan_.lost_ranges.push_back(part);
+        lost_ranges_.push_back(part);
       } else {
         salvage_.shards.push_back({part, {seed_team(source.value.node)}});
         used_sources_.assign(part, source.value);
@@ -131,13 +109,18 @@ class SalvagePlanner {
     }
   }
 
+  // A node without a copy starts an empty team.
   TeamId seed_team(NodeId node) {
     const auto [entry, is_new] = seeded_teams_.emplace(node, next_team_id_);
     if (is_new) {
       const SurveyedCopy& copy = survey_.at(node);
-      plan_.changes.emplace_back(PutTeam{{.id = next_team_id_++,
-                                          .members = {copy.holder},
-                                          .seed_version = copy.description.point.version}});
+      changes_.emplace_back(
+          PutTeam{{.id = next_team_id_++,
+                   .members = {copy.holder},
+                   .seed_version = copy.description.state == stranded
+                                       ? std::optional(copy.description.point.version)
+                                       : std::nullopt,
+                   .unannounced_name = Bytes()}});
     }
     return entry->second;
   }
@@ -146,7 +129,7 @@ class SalvagePlanner {
     const auto is_seed = [&](const TeamMember& m) { return seeded_teams_.contains(m.node.id); };
     for (auto [id, team] : metadata_.get_teams()) {
       if (!abandoned_teams_.contains(id) && std::erase_if(team.members, is_seed) > 0) {
-        plan_.changes.emplace_back(PutTeam{std::move(team)});
+        changes_.emplace_back(PutTeam{std::move(team)});
       }
     }
   }
@@ -162,44 +145,44 @@ class SalvagePlanner {
 
   TeamId choose_team_for_lost_ranges() {
     if (!seeded_teams_.empty()) return seeded_teams_.begin()->second;
-    for (const auto& [node, copy] : survey_) {
-      if (copy.description.state == following) return copy.description.team;
-    }
-    for (const auto& [node, copy] : survey_) {
-      if (copy.description.state == stranded) return seed_team(node);
+    for (const CopyDescription::State state : {following, absent, stranded}) {
+      for (const auto& [node, copy] : survey_) {
+        if (copy.description.state != state || deferred_nodes_.contains(node)) continue;
+        if (state == following) return copy.description.team;
+        if (state == stranded || !copy.is_drained) return seed_team(node);
+      }
     }
     return kNoTeam;
   }
 
   void create_lost_ranges(TeamId team) {
-    if (team == kNoTeam && !plan_.lost_ranges.empty()) {
-      // No node has a copy that could own them, so the teams stay as they are.
-      salvage_ = {};
-      plan_.lost_ranges.clear();
-    }
-    for (const KeyRange& range : plan_.lost_ranges) {
+    for (const KeyRange& range : lost_ranges_) {
       salvage_.shards.push_back({range, {team}});
       salvage_.controls.push_back({team, {create_range, range}});
     }
   }
 
+  const SalvageSources& sources_;
   const Metadata& metadata_;
   const CopySurvey& survey_;
   TeamId next_team_id_;
+  std::set<NodeId> deferred_nodes_;
   std::set<TeamId> abandoned_teams_;
   std::map<NodeId, TeamId> seeded_teams_;
-  RangeMap<Source> used_sources_{kAbsoluteKeyEnd};
-  Salvage salvage_;
-  SalvagePlan plan_;
+  RangeMap<RangeSource> used_sources_{kAbsoluteKeyEnd};
+  std::vector<KeyRange> lost_ranges_;
+  Salvage salvage_{.has_tenant_controls = true};
+  Changes changes_;
 };
 
 }  // namespace
 
-std::set<TeamId> find_teams_to_abandon(const Metadata& metadata, const CopySurvey& survey) {
+std::set<TeamId> find_teams_to_abandon(const SalvageSources& sources,
+                                       const std::set<TeamId>& deferred_teams) {
+  const CopySurvey& survey = sources.get_survey();
   std::set<TeamId> teams;
-  for (const auto& [node, copy] : survey) {
-    if (const Team* team = metadata.find_team_of_node(node)) teams.insert(team->id);
-    if (const Team* team = metadata.find_team(copy.description.team)) teams.insert(team->id);
+  for (const auto& [id, team] : sources.get_metadata().get_teams()) {
+    if (!deferred_teams.contains(id)) teams.insert(id);
   }
   for (const auto& [node, copy] : survey) {
     const CopyDescription& description = copy.description;
@@ -210,21 +193,20 @@ std::set<TeamId> find_teams_to_abandon(const Metadata& metadata, const CopySurve
   return teams;
 }
 
-std::set<NodeId> find_copies_to_strand(const Metadata& metadata, const History& history,
-                                       const CopySurvey& survey) {
-  const RangeMap<Source> sources = find_sources(history, survey);
-  const std::set<TeamId> abandoned_teams = find_teams_to_abandon(metadata, survey);
+std::set<NodeId> find_copies_to_strand(const SalvageSources& sources,
+                                       const std::set<TeamId>& deferred_teams) {
+  const Metadata& metadata = sources.get_metadata();
+  const std::set<TeamId> abandoned_teams = find_teams_to_abandon(sources, deferred_teams);
   const auto is_abandoned = [&](const Shard& s) { return abandoned_teams.contains(s.owner); };
   std::set<NodeId> nodes;
-  for (const auto& [node, surveyed] : survey) {
+  for (const auto& [node, surveyed] : sources.get_survey()) {
     const CopyDescription& copy = surveyed.description;
-    if (copy.state != following) continue;
-    const Version version = get_data_version(copy, history);
-    const auto is_newer = [&](const Source& source) { return source.version > version; };
+    if (copy.state != following || deferred_teams.contains(copy.team)) continue;
+    const bool is_newest = sources.is_newest(sources.get_row_version(copy));
     const auto needs_salvage = [&](const HeldRange& held) {
-      if (!held.is_complete) return held.is_owned;
-      return held.is_owned ? has_value_in_range(sources, held.range, is_newer)
-                           : has_value_in_range(metadata.get_shards(), held.range, is_abandoned);
+      if (held.is_owned) return !held.is_complete || !is_newest;
+      return held.is_complete &&
+             has_value_in_range(metadata.get_shards(), held.range, is_abandoned);
     };
     const Team* team = metadata.find_team_of_node(node);
     if (team == nullptr || team->id != copy.team || !has_assigned_ranges(metadata, copy) ||
@@ -235,9 +217,9 @@ std::set<NodeId> find_copies_to_strand(const Metadata& metadata, const History& 
   return nodes;
 }
 
-SalvagePlan plan_salvage(const Metadata& metadata, const History& history, const CopySurvey& survey,
-                         TeamId next_team_id) {
-  return SalvagePlanner(metadata, survey, next_team_id).plan(history);
+std::optional<Changes> plan_salvage(const SalvageSources& sources,
+                                    const std::set<TeamId>& deferred_teams, TeamId next_team_id) {
+  return SalvagePlanner(sources, deferred_teams, next_team_id).plan();
 }
 
 }  // namespace cirrus::distributor

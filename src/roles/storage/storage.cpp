@@ -568,6 +568,10 @@ class StorageNode final : public StorageRole {
   CopyDescription describe_closed_copy(const DescribeCopyRequest& request) const {
     CopyDescription copy = closed_copy_;
     if (is_log_retry_due(request.forced_version)) copy.state = CopyDescription::State::changing;
+    if (is_stranded()) copy.branch_version = store_.get_branch_version();
+    const FormerMetadata& former = context_.metadata.get_former_metadata();
+    copy.former_metadata_position = former.position;
+    if (request.should_list_former_tenants) copy.former_tenants = former.tenants;
     return copy;
   }
 

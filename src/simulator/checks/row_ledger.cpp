@@ -90,11 +90,30 @@ Task<Result<RowLedger::RowSet>> RowLedger::read_rows() {
   co_return found_rows;
 }
 
+// A recovery that loses commits skips kUnprovenJump versions, after which a new prefix begins.
+void RowLedger::check_surviving_prefix(const RowSet& found_rows) {
+  const Row* lost_row = nullptr;
+  for (const Row& row : rows_) {
+    if (accepted_names_.contains(tenant_names_.at(row.tenant)) ||
+        accepted_names_.contains(fmt::format("recovered-{:016x}", row.tenant))) {
+      continue;
+    }
+    if (!found_rows.contains({row.tenant, row.key})) {
+      lost_row = &row;
+    } else if (lost_row != nullptr && row.version - lost_row->version < kUnprovenJump) {
+      return violations_.add(
+          "ledger: {} survives, but the earlier {} of {} is lost without a report", row.key,
+          lost_row->key, tenant_names_.at(lost_row->tenant));
+    }
+  }
+}
+
 void RowLedger::check_rows(Version last_kept_version, Version first_new_version) {
   should_stop_ = true;
   const Result<RowSet> found_rows = world_.try_run(process_, read_rows(), kCheckTimeout)
                                         .value_or(Error{ErrorCode::timed_out, {}});
   if (!found_rows.is_ok()) return violations_.add_if_error("the last read", found_rows.to_status());
+  check_surviving_prefix(*found_rows);
   for (const Row& row : rows_) {
     const bool may_be_lost = last_kept_version < row.version && row.version < first_new_version;
     if (may_be_lost || found_rows->contains({row.tenant, row.key})) continue;

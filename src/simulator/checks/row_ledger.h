@@ -16,8 +16,12 @@ class RowLedger {
   uint64_t get_commit_count() const { return rows_.size(); }
   Version get_last_version() const { return rows_.empty() ? 0 : rows_.back().version; }
 
+  // Records that an operator has accepted a loss that lists `tenant_name`.
+  void accept_loss(const Bytes& tenant_name) { accepted_names_.insert(tenant_name); }
+
   // Stops writing, and reads every tenant. Each must hold only its own rows, and all that were
-  // committed at versions outside (last_kept_version, first_new_version). It runs the world.
+  // committed at versions outside (last_kept_version, first_new_version). Apart from accepted
+  // losses, no row may outlast an earlier one. It runs the world.
   void check_rows(Version last_kept_version, Version first_new_version);
 
  private:
@@ -33,6 +37,7 @@ class RowLedger {
   Task<Status> write_rows();
   Task<> add_row(Bytes tenant_name, Bytes key);
   Task<Result<RowSet>> read_rows();
+  void check_surviving_prefix(const RowSet& found_rows);
 
   SimulatedCluster& cluster_;
   World& world_;
@@ -41,6 +46,7 @@ class RowLedger {
   Database* database_;
   std::map<TenantId, Bytes> tenant_names_;  // No name is created twice.
   std::vector<Row> rows_;
+  std::set<Bytes> accepted_names_;
   bool should_stop_ = false;
   Future<Status> writer_;
 };

@@ -10,6 +10,15 @@
 namespace cirrus::simulator {
 namespace {
 
+constexpr Duration kRequestTimeout = 10s;
+
+template <typename Request>
+Task<Result<typename Request::Reply>> send_request(SimulatedCluster& cluster,
+                                                   rpc::Endpoint endpoint, Request request) {
+  auto call = cluster.get_transport().call(endpoint, request);
+  co_return co_await call.get_result(kRequestTimeout);
+}
+
 Status force_running_coordinators(SimulatedCluster& cluster) {
   std::vector<Address> running_nodes;
   for (const Process* node : cluster.get_nodes()) {
@@ -24,7 +33,8 @@ Status force_running_coordinators(SimulatedCluster& cluster) {
 
 }  // namespace
 
-Task<Status> force_recovery(SimulatedCluster& cluster, bool has_unavailable_team) {
+Task<Status> force_recovery(SimulatedCluster& cluster, bool has_unavailable_team,
+                            bool may_omit_log_groups) {
   rpc::Transport& transport = cluster.get_transport();
   ControllerDiscovery discovery(transport, cluster.get_cluster_file());
   const Result<Address> address = co_await discovery.find_controller();
@@ -33,7 +43,8 @@ Task<Status> force_recovery(SimulatedCluster& cluster, bool has_unavailable_team
   const Result<ControllerStatus> status =
       co_await transport.call(controller, ControllerStatusRequest{});
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  RecoverFromFewerLogsRequest request{status->recovery.previous_generation};
+  RecoverFromFewerLogsRequest request{
+      status->recovery.previous_generation, {}, may_omit_log_groups};
   if (status->recovery.phase == RecoveryPhase::complete && has_unavailable_team) {
     request.generation = status->view->get_generation().id;
   } else if (status->recovery.phase != RecoveryPhase::fence || status->recovery.duration < 2s) {
@@ -41,6 +52,29 @@ Task<Status> force_recovery(SimulatedCluster& cluster, bool has_unavailable_team
   }
   const Result<rpc::Empty> reply = co_await transport.call(controller, request);
   co_return reply.to_status();
+}
+
+std::vector<LossReport> fetch_reported_losses(SimulatedCluster& cluster) {
+  const std::optional<ClusterView> view = cluster.inspect().view;
+  if (!view.has_value() || !view->distributor.has_value()) return {};
+  const Result<SalvageStatus> status =
+      cluster.run(send_request(cluster, view->distributor->get_endpoint(), SalvageStatusRequest{}));
+  if (!status.is_ok() || (status->is_pending && !status->needs_operator)) return {};
+  return status->losses;
+}
+
+std::vector<LossReport> accept_reported_losses(SimulatedCluster& cluster) {
+  std::vector<LossReport> losses = fetch_reported_losses(cluster);
+  const std::optional<ClusterView> view = cluster.inspect().view;
+  if (losses.empty() || !view.has_value()) return {};
+  RecoverFromFewerLogsRequest request{view->get_generation().id};
+  for (const LossReport& loss : losses) request.accepted_losses.push_back(loss.id);
+  const Result<rpc::Empty> reply =
+      cluster.run(send_request(cluster, {view->controller, kControllerService}, request));
+  cluster.get_world().log("operator_command",
+                          fmt::format("recover with {} accepted losses: {}", losses.size(),
+                                      reply.is_ok() ? "ok" : reply.get_error().to_string()));
+  return losses;
 }
 
 void run_advised_command(SimulatedCluster& cluster) {

@@ -145,6 +145,20 @@ class DisasterRun {
     last_kept_version_ = find_durable_version((is_storage_old ? old_ : last_).snapshot, survivor);
     if (are_logs_old) last_kept_version_ = std::max(last_kept_version_, old_.acknowledged_version);
     if (!are_logs_old && !is_storage_old) last_kept_version_ = std::numeric_limits<Version>::max();
+    if (has_separate_logs && !are_logs_old && !is_storage_old && random_.draw_boolean())
+      wipe_logs(survivor);
+  }
+
+  void wipe_logs(const Machine& survivor) {
+    world_.log("all_logs_lost", {});
+    are_all_logs_lost_ = true;
+    last_kept_version_ = find_durable_version(last_.snapshot, survivor);
+    for (size_t index = 0; index < survivor.nodes.size(); ++index) {
+      if (!survivor.layout[index].log) continue;
+      survivor.nodes[index]->crash();
+      survivor.nodes[index]->wipe_disk();
+      survivor.nodes[index]->restart();
+    }
   }
 
   static Version find_durable_version(const ClusterSnapshot& snapshot, const Machine& machine) {
@@ -179,12 +193,22 @@ class DisasterRun {
       if (snapshot.check_full_replication().is_ok()) break;
       unavailable_poll_count = has_unavailable_team(snapshot) ? unavailable_poll_count + 1 : 0;
       world_.try_run(cluster_.get_client(),
-                     force_recovery(cluster_, unavailable_poll_count == kMinUnavailablePollCount),
+                     force_recovery(cluster_, unavailable_poll_count == kMinUnavailablePollCount,
+                                    are_all_logs_lost_),
                      kCommandTimeout);
+      accept_losses();
       world_.run_for(random_.draw_duration(200ms, 1500ms));
       if (snapshot.metadata.has_value() && restart_count-- > 0) restart_node_without_log();
     }
     wait_for_repair();
+  }
+
+  void accept_losses() {
+    for (const LossReport& loss : accept_reported_losses(cluster_)) {
+      for (const LostRows& rows : loss.parts) {
+        for (const Bytes& name : rows.tenants) ledger_.accept_loss(name);
+      }
+    }
   }
 
   void restart_node_without_log() {
@@ -284,6 +308,7 @@ class DisasterRun {
   Observation old_;         // When the disks were copied.
   Observation last_;        // Just before the disaster.
   ProcessList late_nodes_;  // They return with current disks after the cluster has continued.
+  bool are_all_logs_lost_ = false;
   Version last_kept_version_ = 0;  // The surviving disks hold every commit through it.
 };
 

@@ -1,4 +1,5 @@
 #include "node/node_identity.h"
+#include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -314,7 +315,10 @@ TEST_F(RecoveryScenario, OperatorProceedsWithALogThatIsOlderThanStorage) {
       get_world().run_for(10s);
       ASSERT_FALSE(fetch_status().is_available);
       ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{generation}).is_ok());
-      EXPECT_LT(run_transactions(1s), 5s);
+      get_world().run_for(2s);
+      // After a restart, each team is at the version of its own last flush.
+      EXPECT_EQ(accept_reported_losses(*cluster).empty(), !should_restart_all);
+      EXPECT_LT(run_transactions(1s), 3s);
       EXPECT_TRUE(cluster->wait_until_fully_replicated().is_ok());
       check_acknowledged_commits();
     }

@@ -6,6 +6,7 @@
 #include "protocol/sequencer_messages.h"
 #include "protocol/storage_messages.h"
 #include "runtime/combinators.h"
+#include "simulator/faults/recovery_commands.h"
 #include "unit/distributor/cluster_fixture.h"
 #include "unit/quarantined_files.h"
 
@@ -92,6 +93,9 @@ class LastCopy : public testing::Test {
     const ClusterView view = *cluster->inspect().view;
     send_request({view.controller, kControllerService},
                  RecoverFromFewerLogsRequest{view.get_generation().id});
+    run_for(20s);
+    accept_reported_losses(*cluster);
+    run_for(40s);
   }
 
   void cause_recoveries(int count) {

@@ -1,6 +1,7 @@
 #include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "runtime/combinators.h"
+#include "simulator/faults/recovery_commands.h"
 #include "unit/distributor/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -74,6 +75,7 @@ class ReplayedDeletion : public testing::Test {
     }
     send_request(get_controller(),
                  RecoverFromFewerLogsRequest{cluster.inspect().view->get_generation().id});
+    accept_reported_losses(cluster);
     const Result<std::optional<Bytes>> value = cluster.get_value("key");
     ASSERT_EQ(describe(value.to_status()), "ok");
     EXPECT_EQ(*value, "value");

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "roles/distributor/id_allocation.h"
+#include "roles/distributor/salvage_losses.h"
 
 namespace cirrus::distributor {
 namespace {
@@ -25,11 +26,40 @@ class SalvageTest : public testing::Test {
     survey[node] = {{.node = {node}}, {state, team, point, {{range, true, true}}}};
   }
 
-  std::vector<KeyRange> apply_salvage() {
-    const SalvagePlan plan = plan_salvage(metadata, history, survey, kNextTeam);
-    metadata.apply({metadata.get_version(), plan.changes}, 2000);
+  SalvageSources get_sources() const { return {metadata, history, survey}; }
+
+  std::vector<KeyRange> list_lost_ranges() const {
+    std::vector<KeyRange> ranges;
+    for (const auto& [team, loss] : find_losses(get_sources())) {
+      for (const auto& [range, source] : loss.ranges) ranges.push_back(range);
+    }
+    return ranges;
+  }
+
+  LossId get_loss_id(TeamId team) const { return find_losses(get_sources()).at(team).id; }
+
+  void apply_changes(const Changes& changes, Version version) {
+    std::vector<AddressedControl> controls;
+    metadata.apply({metadata.get_version(), changes}, version, &controls);
+    size_t id_count = 0;
+    for (const AddressedControl& entry : controls) id_count += entry.control.tenants.size();
+    max_streamed_id_count = std::max(max_streamed_id_count, id_count);
+  }
+
+  // Returns the ranges that no copy held at the newest version.
+  std::vector<KeyRange> apply_salvage(const std::vector<LossId>& accepted_losses = {}) {
+    max_streamed_id_count = 0;
+    std::vector<KeyRange> lost_ranges = list_lost_ranges();
+    const SalvageSources sources = get_sources();
+    const std::set<TeamId> deferred =
+        find_deferred_teams(sources, find_losses(sources), accepted_losses);
+    const TenantsById tenants = select_tenants(sources, deferred, {});
+    for (Changes changes; !(changes = plan_tenant_step(metadata, tenants)).empty();) {
+      apply_changes(changes, history.branch_version + 1);
+    }
+    apply_changes(plan_salvage(sources, deferred, kNextTeam).value(), history.branch_version + 2);
     EXPECT_FALSE(metadata.is_salvage_pending(history));
-    return plan.lost_ranges;
+    return lost_ranges;
   }
 
   NodeId get_first_holder(BytesView key) const {
@@ -37,34 +67,35 @@ class SalvageTest : public testing::Test {
   }
 
   const KeyRange all_keys{"", Bytes(kAbsoluteKeyEnd)};
-  const History history{{{10, 0}, {1000, 100}}, 1000, {1000, 100}};
+  History history{{{10, 0}, {1000, 100}}, 1000, {1000, 100}};
   Metadata metadata;
   CopySurvey survey;
+  size_t max_streamed_id_count = 0;  // In one version.
 };
 
 TEST_F(SalvageTest, KeepsATeamThatFollowsItsStream) {
   add_copy(1, following, 3, 1500, all_keys);
   add_copy(2, stranded, 3, 50, all_keys);
   EXPECT_TRUE(metadata.is_salvage_pending(history));
-  EXPECT_TRUE(find_copies_to_strand(metadata, history, survey).empty());
+  EXPECT_TRUE(find_copies_to_strand(get_sources(), {}).empty());
   EXPECT_TRUE(apply_salvage().empty());
   EXPECT_FALSE(metadata.is_abandoned(3));
 }
 
 TEST_F(SalvageTest, StrandsAnOlderOrContradictingCopy) {
   add_copy(1, following, 3, 1500, {"", "m1"});
-  EXPECT_EQ(find_copies_to_strand(metadata, history, survey), std::set<NodeId>{1});
+  EXPECT_EQ(find_copies_to_strand(get_sources(), {}), std::set<NodeId>{1});
   add_copy(1, following, 3, 1500, all_keys);
   add_copy(2, stranded, 3, 150, all_keys);
-  EXPECT_EQ(find_copies_to_strand(metadata, history, survey), std::set<NodeId>{1});
+  EXPECT_EQ(find_copies_to_strand(get_sources(), {}), std::set<NodeId>{1});
 }
 
 TEST_F(SalvageTest, GivesEachRangeToItsNewestCopyAndRestoresTenants) {
   add_copy(1, stranded, 3, 120, all_keys);
   add_copy(2, stranded, 3, 180, {"", "m1"});
   add_copy(7, stranded, 4, 170, {"m1", all_keys.end});
-  survey[7].description.tenants = {make_tenant_id(64)};
-  EXPECT_TRUE(apply_salvage().empty());
+  survey[2].description.tenants = {make_tenant_id(64)};
+  EXPECT_EQ(apply_salvage({get_loss_id(3)}), (std::vector<KeyRange>{{"m1", all_keys.end}}));
   EXPECT_EQ(get_first_holder("a"), 2);
   EXPECT_EQ(get_first_holder("z"), 7);
   EXPECT_TRUE(metadata.is_abandoned(3));
@@ -77,9 +108,69 @@ TEST_F(SalvageTest, ReportsARangeWithoutACopy) {
 }
 
 TEST_F(SalvageTest, LeavesATeamWhoseMembersAreAllDown) {
-  add_copy(7, stranded, 4, 170, {"m1", all_keys.end});
-  EXPECT_TRUE(apply_salvage().empty());
+  add_copy(7, stranded, 3, 70, all_keys);
+  EXPECT_EQ(apply_salvage(), std::vector<KeyRange>{all_keys});
   EXPECT_EQ(get_first_holder("z"), 1);
+}
+
+TEST_F(SalvageTest, LossIdChangesOnlyWithTheLoss) {
+  add_copy(1, stranded, 3, 50, all_keys);
+  const LossId id = get_loss_id(3);
+  add_copy(2, stranded, 3, 50, all_keys);
+  apply_changes({AssignShard{{"", "m1"}, {3}}}, 30);
+  EXPECT_EQ(get_loss_id(3), id);
+  survey.clear();
+  EXPECT_NE(get_loss_id(3), id);
+}
+
+TEST_F(SalvageTest, TakesNoCopyFromADeferredTeam) {
+  const KeyRange upper_keys{"m1", all_keys.end};
+  apply_changes({PutTeam{{.id = 4, .members = {{.node = {7}}}}}, AssignShard{upper_keys, {3, 4}},
+                 AssignShard{upper_keys, {4}}},
+                60);
+  add_copy(1, stranded, 3, 50, all_keys);
+  apply_salvage({get_loss_id(4)});
+  EXPECT_EQ(metadata.find_team_of_node(1)->id, 3);
+  EXPECT_EQ(get_first_holder("z"), 7);
+}
+
+TEST_F(SalvageTest, UnlistedTimelineIsNewerOnlyIfItSharesTheLastBranch) {
+  const Timeline restore{2 * kUnprovenJump, 100};
+  const Timeline forced{64 * kUnprovenJump, restore.start_version + 100};
+  history = {{{10, 0}, restore, forced}, forced.start_version, forced};
+  add_copy(1, following, 3, forced.start_version, all_keys);
+  survey[1].description.point.timeline = forced.start_version;
+  add_copy(7, stranded, 3, 4 * kUnprovenJump, all_keys);
+  survey[7].description.point.timeline = 4 * kUnprovenJump;
+  EXPECT_TRUE(find_copies_to_strand(get_sources(), {}).empty());
+  survey[7].description.branch_version = restore.start_version;
+  EXPECT_EQ(find_copies_to_strand(get_sources(), {}), std::set<NodeId>{1});
+}
+
+TEST_F(SalvageTest, OldCopyRestoresNoDeletedTenant) {
+  add_copy(1, following, 3, 1500, all_keys);
+  add_copy(7, stranded, 3, 50, all_keys);
+  survey[7].description.tenants = {make_tenant_id(64)};
+  apply_salvage();
+  EXPECT_EQ(metadata.get_tenant_names().size(), 0);
+}
+
+TEST_F(SalvageTest, NoVersionAnnouncesAllTenantsToAllTeams) {
+  constexpr TeamId kTeamCount = 40;
+  constexpr uint64_t kTenantCount = 10'000;
+  for (TeamId id = 4; id < 3 + kTeamCount; ++id) {
+    apply_changes({PutTeam{{.id = id, .members = {{.node = {id}}}}}}, 30);
+    add_copy(id, following, id, 1500, all_keys);
+    survey[id].description.ranges.clear();
+  }
+  add_copy(1, stranded, 3, 150, all_keys);
+  std::set<TenantId> tenants;
+  for (uint64_t index = 0; index < kTenantCount; ++index)
+    tenants.insert(make_tenant_id(64 + index));
+  for (auto& [node, copy] : survey) copy.description.tenants.assign(tenants.begin(), tenants.end());
+  apply_salvage();
+  EXPECT_EQ(metadata.get_tenant_names().size(), kTenantCount);
+  EXPECT_LE(max_streamed_id_count, 100'000);
 }
 
 TEST_F(SalvageTest, TeamIdsSkipOnlyAfterAPossibleLoss) {

@@ -1,5 +1,6 @@
 #include "protocol/controller_messages.h"
 #include "runtime/combinators.h"
+#include "simulator/faults/recovery_commands.h"
 #include "unit/distributor/cluster_fixture.h"
 #include "unit/quarantined_files.h"
 
@@ -38,6 +39,8 @@ TEST(SalvageScenario, QuarantinesTheLogsThatAnOldCopyCannotReach) {
   auto call = cluster.get_transport().call({view.controller, kControllerService},
                                            RecoverFromFewerLogsRequest{view.get_generation().id});
   ASSERT_TRUE(cluster.run(make_task<Result<rpc::Empty>>(std::move(call))).is_ok());
+  cluster.get_world().run_for(10s);
+  ASSERT_EQ(accept_reported_losses(cluster).size(), 1);
   ASSERT_EQ(describe(cluster.wait_until_fully_replicated(180s)), "ok");
   cluster.get_world().run_for(5s);
 

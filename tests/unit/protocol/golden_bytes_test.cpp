@@ -143,7 +143,7 @@ Samples make_samples() {
       RangeSizesRequest, log_role::ReadTailRequest, storage::FetchPageRequest,
       storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
       RelayRequest, RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest,
-      CancelTenantChangeRequest>(samples);
+      CancelTenantChangeRequest, SalvageStatusRequest>(samples);
   return samples;
 }
 

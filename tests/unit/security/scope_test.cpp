@@ -6,6 +6,7 @@
 #include "protocol/coordinator_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/rate_limiter_messages.h"
+#include "protocol/salvage_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
@@ -139,7 +140,8 @@ class Scope : public testing::Test {
     expect_denied<CreateClusterRequest, ForceCoordinatorsRequest>({node, kCoordinatorService});
     expect_denied<DescribeNodeRequest>({node, kNodeService});
     expect_denied<ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest,
-                  CancelTenantChangeRequest>(view_.distributor->get_endpoint());
+                  CancelTenantChangeRequest, SalvageStatusRequest>(
+        view_.distributor->get_endpoint());
     expect_denied<DescribeLoadRequest>(view_.rate_limiter->get_endpoint());
     expect_denied<RangeDigestRequest>(storage_);
   }

@@ -1,0 +1,124 @@
+#include "roles/distributor/salvage_sources.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+namespace cirrus::distributor {
+namespace {
+
+using enum CopyDescription::State;
+
+const Timeline& find_first_unsalvaged_timeline(const Metadata& metadata, const History& history) {
+  const auto timeline = std::ranges::find_if(history.timelines, [&](const Timeline& candidate) {
+    const bool is_forced = !candidate.group_fork_versions.empty();
+    return is_forced && candidate.start_version > metadata.get_salvage_version();
+  });
+  return timeline == history.timelines.end() ? history.forced_timeline : *timeline;
+}
+
+// An interrupted fetch may end inside an outcome bucket, where no shard may end.
+KeyRange round_to_shard(KeyRange range) {
+  if (is_outcome_bucket(get_tenant_of_key(range.end))) {
+    range.end = std::max(range.begin, range.end.substr(0, kTenantPrefixBytes));
+  }
+  return range;
+}
+
+}  // namespace
+
+SalvageSources::SalvageSources(const Metadata& metadata, const History& history,
+                               const CopySurvey& survey)
+    : metadata_(metadata),
+      history_(history),
+      survey_(survey),
+      forced_timeline_(find_first_unsalvaged_timeline(metadata, history)),
+      newest_version_(forced_timeline_.fork_version) {
+  for (const auto& [node, copy] : survey) {
+    if (copy.description.state != stranded) continue;
+    newest_version_ = std::max(newest_version_, get_row_version(copy.description).shared_version);
+  }
+}
+
+RowVersion SalvageSources::get_row_version(const CopyDescription& copy) const {
+  const HistoryPoint& point = copy.point;
+  if (history_.contains(point, copy.team)) {
+    return {std::min(point.version, forced_timeline_.get_fork_version(copy.team)), true};
+  }
+  const std::vector<Timeline>& timelines = history_.timelines;
+  const auto own = std::ranges::find(timelines, point.timeline, &Timeline::start_version);
+  if (own == timelines.end()) {
+    return extends_logs(copy) ? RowVersion{point.version, true}
+                              : RowVersion{0, false, point.version};
+  }
+  const Timeline& next = *std::next(own);
+  if (next.start_version < forced_timeline_.start_version) {
+    return {next.get_fork_version(copy.team), false, point.version};
+  }
+  const bool is_after_forced_recovery = own->start_version >= forced_timeline_.start_version;
+  return {is_after_forced_recovery ? forced_timeline_.get_fork_version(copy.team) : point.version,
+          true};
+}
+
+// Whether the copy's timeline, which an old register does not list, continues the history of the
+// logs. The versions of two histories are not comparable after a recovery that may have lost
+// commits.
+bool SalvageSources::extends_logs(const CopyDescription& copy) const {
+  const Version branch_version = history_.find_branch_before(forced_timeline_.start_version);
+  return copy.point.version > forced_timeline_.fork_version &&
+         (branch_version == 0 || branch_version == copy.branch_version);
+}
+
+bool SalvageSources::are_logs_current() const {
+  return !metadata_.is_reset() &&
+         forced_timeline_.get_fork_version(std::nullopt) == newest_version_;
+}
+
+bool SalvageSources::is_ahead_of_metadata(const RowVersion& version) const {
+  return version.is_exact &&
+         (metadata_.is_reset() ||
+          version.shared_version > forced_timeline_.get_fork_version(kMetadataDeltaStream));
+}
+
+Version SalvageSources::count_missing_versions(Version version) const {
+  Version count = newest_version_ - version;
+  for (const Timeline& timeline : history_.timelines) {
+    count -= std::clamp(timeline.start_version, version, newest_version_) -
+             std::clamp(timeline.fork_version, version, newest_version_);
+  }
+  return count;
+}
+
+// Dropped rows are the last resort, because a seed also drops rows that are outdated.
+RangeMap<RangeSource> SalvageSources::find_sources(bool includes_following) const {
+  std::set<std::tuple<RowVersion, bool, NodeId, KeyRange>> candidates;
+  for (const auto& [node, surveyed] : survey_) {
+    const CopyDescription& copy = surveyed.description;
+    if (copy.state != stranded && (copy.state != following || !includes_following)) continue;
+    const RowVersion version = get_row_version(copy);
+    for (const HeldRange& held : copy.ranges) {
+      if (!held.is_complete) continue;
+      candidates.emplace(
+          held.dropped_version == 0 ? version : RowVersion{0, false, held.dropped_version},
+          held.is_owned, node, round_to_shard(held.range));
+    }
+  }
+  RangeMap<RangeSource> sources(kAbsoluteKeyEnd);
+  for (const auto& [version, is_owned, node, range] : candidates) {
+    sources.assign(range, {version, node});
+  }
+  return sources;
+}
+
+std::set<NodeId> SalvageSources::find_nodes_of_teams(const std::set<TeamId>& teams) const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, copy] : survey_) {
+    const Team* team = metadata_.find_team_of_node(node);
+    if ((team != nullptr && teams.contains(team->id)) || teams.contains(copy.description.team)) {
+      nodes.insert(node);
+    }
+  }
+  return nodes;
+}
+
+}  // namespace cirrus::distributor

@@ -1,0 +1,83 @@
+#pragma once
+
+// Compares the storage nodes' copies with each other and with the logs, after a forced recovery.
+
+#include <map>
+#include <set>
+
+#include "protocol/metadata.h"
+#include "protocol/salvage_messages.h"
+
+namespace cirrus::distributor {
+
+struct SurveyedCopy {
+  TeamMember holder;
+  CopyDescription description;
+  bool is_drained = false;
+};
+
+// The running storage nodes.
+using CopySurvey = std::map<NodeId, SurveyedCopy>;
+
+// Which commits some rows reflect. The greater value is the better source.
+struct RowVersion {
+  // The rows reflect every commit of the current history through this version.
+  Version shared_version = 0;
+  // Whether they reflect no other commit. Otherwise they are dropped rows of unknown age, or belong
+  // to a history that an earlier recovery has abandoned.
+  bool is_exact = false;
+  Version own_version = 0;  // 0 if `is_exact`.
+
+  friend auto operator<=>(const RowVersion&, const RowVersion&) = default;
+};
+
+// The best copy of a range; `node` is 0 if there is none.
+struct RangeSource {
+  RowVersion version;
+  NodeId node = 0;
+
+  friend auto operator<=>(const RangeSource&, const RangeSource&) = default;
+};
+
+// Refers to its arguments. Requires: metadata.is_salvage_pending(history).
+class SalvageSources {
+ public:
+  SalvageSources(const Metadata& metadata, const History& history, const CopySurvey& survey);
+
+  const Metadata& get_metadata() const { return metadata_; }
+  const CopySurvey& get_survey() const { return survey_; }
+
+  RowVersion get_row_version(const CopyDescription& copy) const;
+
+  // Whether no log and no copy has a later commit.
+  bool is_newest(const RowVersion& version) const {
+    return version.is_exact && version.shared_version == newest_version_;
+  }
+
+  // Whether every log group has the newest version, and so has each copy that follows its stream.
+  bool are_logs_current() const;
+
+  // Whether the metadata may lack deltas that rows of `version` reflect.
+  bool is_ahead_of_metadata(const RowVersion& version) const;
+
+  // The distance from `version` to the newest one, without recovery jumps.
+  Version count_missing_versions(Version version) const;
+
+  // Chooses among the stranded copies, and also among the following ones if `includes_following`.
+  RangeMap<RangeSource> find_sources(bool includes_following) const;
+
+  // The surveyed nodes that are members of `teams`, or hold a copy of one.
+  std::set<NodeId> find_nodes_of_teams(const std::set<TeamId>& teams) const;
+
+ private:
+  bool extends_logs(const CopyDescription& copy) const;
+
+  const Metadata& metadata_;
+  const History& history_;
+  const CopySurvey& survey_;
+  // Of the first forced recovery that awaits the salvage. No transaction has committed since.
+  Timeline forced_timeline_;
+  Version newest_version_;
+};
+
+}  // namespace cirrus::distributor
