@@ -9,7 +9,9 @@ namespace cirrus::controller {
 namespace {
 
 constexpr size_t kMaxDrainedNodeCount = 10'000;
-constexpr size_t kMaxRevokedCredentialCount = 10'000;
+constexpr size_t kMaxRevokedCredentialCount = 10'000;  // In one request.
+// Nodes store every revocation and exchange their lists, so the register keeps only the newest.
+constexpr size_t kPublishedRevocationCount = 2 * kMaxRevokedCredentialCount;
 constexpr size_t kMaxDrainTargetCount = 10'000;
 constexpr size_t kRecordedChangeCount = 64;
 
@@ -63,7 +65,11 @@ void set_requested_fields(const ConfigureRequest& request, ClusterConfiguration&
     std::erase(configuration.drain_targets, target);
   }
   append_missing(request.targets_to_drain, configuration.drain_targets);
-  append_missing(request.credentials_to_revoke, configuration.revoked_credentials);
+  std::vector<uint64_t>& revoked_ids = configuration.revoked_credentials;
+  append_missing(request.credentials_to_revoke, revoked_ids);
+  if (revoked_ids.size() > kPublishedRevocationCount) {
+    revoked_ids.erase(revoked_ids.begin(), revoked_ids.end() - kPublishedRevocationCount);
+  }
 }
 
 // Adds the nodes of the request's targets. An undrained node ends each drain that covers it, which
@@ -222,11 +228,10 @@ Status check_configure_request(const ConfigureRequest& request,
     return make_error(ErrorCode::invalid_argument, "maintenance_span {} is not from 0 to {} s",
                       request.maintenance_span, kMaxMaintenanceSeconds);
   }
-  const size_t revoked_count =
-      configuration.revoked_credentials.size() + request.credentials_to_revoke.size();
-  if (!request.credentials_to_revoke.empty() && revoked_count > kMaxRevokedCredentialCount) {
+  const size_t revoked_count = request.credentials_to_revoke.size();
+  if (revoked_count > kMaxRevokedCredentialCount) {
     return make_error(ErrorCode::invalid_argument,
-                      "{} credentials would be revoked; the maximum is {}", revoked_count,
+                      "the request names {} credentials; the maximum is {}", revoked_count,
                       kMaxRevokedCredentialCount);
   }
   return {};

@@ -22,6 +22,7 @@
 #include "protocol/proxy_session_messages.h"
 #include "protocol/rate_limiter_messages.h"
 #include "protocol/resolver_messages.h"
+#include "protocol/revocation_messages.h"
 #include "protocol/salvage_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "protocol/shard_messages.h"
@@ -142,8 +143,9 @@ Samples make_samples() {
       SetTenantQuotaRequest, MeasureTenantsRequest, FindLargestTenantsRequest, TenantWritesMessage,
       RangeSizesRequest, log_role::ReadTailRequest, storage::FetchPageRequest,
       storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
-      RelayRequest, RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest,
-      CancelTenantChangeRequest, SalvageStatusRequest>(samples);
+      RelayRequest, ListRevocationsRequest, AddRevocationsMessage, ExchangeRevocationsRequest,
+      RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest,
+      SalvageStatusRequest>(samples);
   return samples;
 }
 

@@ -110,6 +110,19 @@ TEST_F(RevocationExchange, CoordinatorsOnOldDisksLearnOfARevocationFromOtherNode
   EXPECT_TRUE(is_refused_by(*coordinators_[0]));
 }
 
+TEST_F(RevocationExchange, NewNodeEnforcesARevocationThatHasLeftTheRegister) {
+  revoke_ids({id_});
+  std::vector<uint64_t> ids(10'000);
+  for (uint64_t batch_index = 0; batch_index < 3; ++batch_index) {
+    std::iota(ids.begin(), ids.end(), 1 + batch_index * ids.size());
+    revoke_ids(ids);
+  }
+  EXPECT_EQ(cluster_.inspect().view->state.configuration.revoked_credentials.size(), 20'000U);
+  const Process& node = add_storage_node();
+  world_.run_for(3s);
+  EXPECT_TRUE(is_refused_by(node));
+}
+
 TEST_F(RevocationExchange, RunningClientRecordsARevocation) {
   DatabaseOptions options = cluster_.get_options().database;
   options.transport.tls = authority_.issue({rpc::Access::administrator});
