@@ -172,22 +172,17 @@ Status ClusterSnapshot::check_full_replication() const {
                     view->state.generations.size() - 1);
 }
 
-std::optional<NodeId> ClusterSnapshot::remove_irreplaceable_coordinator() {
-  if (!view.has_value()) return std::nullopt;
+void ClusterSnapshot::remove_irreplaceable_coordinator() {
+  if (!view.has_value()) return;
   std::vector<NodeInfo>& coordinators = view->state.coordinators;
   const auto is_absent = [&](const NodeInfo& node) { return !reports.contains(node.id); };
-  if (coordinators.size() % 2 == 0 || std::ranges::count_if(coordinators, is_absent) != 1) {
-    return std::nullopt;
-  }
+  if (coordinators.size() % 2 == 0 || std::ranges::count_if(coordinators, is_absent) != 1) return;
   std::set<std::string> free_zones;
   for (const auto& [id, report] : reports) free_zones.insert(report.node.zone);
   for (const NodeInfo& node : coordinators) {
     if (!is_absent(node)) free_zones.erase(node.zone);
   }
-  if (!free_zones.empty()) return std::nullopt;
-  const NodeId id = std::ranges::find_if(coordinators, is_absent)->id;
-  std::erase_if(coordinators, is_absent);
-  return id;
+  if (free_zones.empty()) std::erase_if(coordinators, is_absent);
 }
 
 Status ClusterSnapshot::check_coordinator_count(size_t expected_count) const {

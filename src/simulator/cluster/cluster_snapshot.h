@@ -25,8 +25,8 @@ struct ClusterSnapshot {
   Status check_full_replication() const;
 
   // Removes from `view` the one absent coordinator that keeps their number odd, if no running node
-  // is in a zone from which it could be replaced. Returns its id.
-  std::optional<NodeId> remove_irreplaceable_coordinator();
+  // is in a zone from which it could be replaced.
+  void remove_irreplaceable_coordinator();
 
   // Succeeds if there are `expected_count` coordinators, or if the reporting nodes span fewer
   // zones than that. Requires: a view.

@@ -13,7 +13,6 @@
 #include "simulator/scenarios/random_options.h"
 #include "simulator/scenarios/scenario.h"
 #include "simulator/scenarios/workload_driver.h"
-#include "simulator/scripts/fault_script.h"
 #include "simulator/scripts/partial_fault.h"
 
 namespace cirrus::simulator {
@@ -215,21 +214,8 @@ class RandomRun {
       return status.is_ok();
     });
     if (is_repaired) return world_.log("fully_replicated", {});
-    if (!has_lost_machines && drain_lost_coordinator()) return wait_for_repair(occasion);
     violations_.add("liveness: not fully replicated after {}: {}", occasion,
                     status.get_error().message);
-  }
-
-  // The successor of one of four machines may become a fifth coordinator before the controller
-  // notices the loss. The operator must then drain the lost one.
-  bool drain_lost_coordinator() {
-    ClusterSnapshot snapshot = cluster_.inspect_with_metadata();
-    const std::optional<NodeId> node = snapshot.remove_irreplaceable_coordinator();
-    if (!node.has_value() || !snapshot.check_full_replication().is_ok() ||
-        snapshot.view->state.configuration.is_drained(*node)) {
-      return false;
-    }
-    return cluster_.run(send_configuration(cluster_, {.nodes_to_drain = {*node}})).is_ok();
   }
 
   std::string describe_shortfall() {
