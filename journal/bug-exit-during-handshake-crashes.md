@@ -9,4 +9,4 @@
   workers. `OPENSSL_atexit` is too late, because OpenSSL marks itself as stopped first. Not covered: `exit()` within a callback
   while a worker is in a handshake.
 - **Test:** `test_process_that_used_openssl_first_exits_during_handshakes` fails on 0.2.0. The script has 500 clean exits of 500.
-- **Cost:** in such a process, exit handlers that were registered before the library was loaded cannot run transactions.
+- **Cost:** in such a process with TLS, exit handlers that were registered before the library was loaded cannot run transactions.

@@ -85,14 +85,26 @@ def test_process_exits_during_handshakes_without_stopping_the_network(secure_clu
         assert output == ["exiting"]
 
 
+def build_plugin_host(source_name, cluster, tmp_path):
+    """Returns a function that runs a C program which uses OpenSSL and then loads the library."""
+    flags = [f"-I{REPOSITORY / 'include'}", "-lssl", "-lcrypto", "-o", tmp_path / "program"]
+    subprocess.run(["clang-19", Path(__file__).parent / "c" / source_name, *flags], check=True)
+    environment = cluster.get_environment() | {"LD_LIBRARY_PATH": BUILD_DIRECTORY / "lib"}
+    return lambda *arguments: subprocess.check_output(
+        [tmp_path / "program", *arguments], env=environment, text=True, timeout=60
+    )
+
+
 def test_process_that_used_openssl_first_exits_during_handshakes(secure_cluster, tmp_path):
-    source = Path(__file__).parent / "c" / "exit_during_handshake.c"
-    flags = [f"-I{REPOSITORY / 'include'}", "-lssl", "-pthread", "-o", tmp_path / "program"]
-    subprocess.run(["clang-19", source, *flags], check=True)
-    environment = secure_cluster.get_environment() | {"LD_LIBRARY_PATH": BUILD_DIRECTORY / "lib"}
+    run_host = build_plugin_host("exit_during_handshake.c", secure_cluster, tmp_path)
     for delay_microseconds in range(0, 3000, 50):
-        command = [tmp_path / "program", str(delay_microseconds)]
-        subprocess.run(command, env=environment, check=True, timeout=120)
+        run_host(str(delay_microseconds))
+
+
+def test_commit_in_an_exit_handler_completes(secure_cluster, shared_cluster, tmp_path):
+    for cluster, expected_code in ((shared_cluster, 0), (secure_cluster, 10310)):
+        run_host = build_plugin_host("commit_in_exit_handler.c", cluster, tmp_path)
+        assert f"key exit: error {expected_code};" in run_host()
 
 
 def test_missing_credential_is_refused(secure_cluster):

@@ -25,6 +25,7 @@ struct Library {
   std::atomic<size_t> application_thread_count = 0;
   std::atomic<bool> has_network_run = false;
   std::atomic<bool> is_stop_requested = false;
+  std::atomic<bool> has_tls_database = false;
 
   std::mutex mutex;
   NetworkSettings settings;
@@ -97,7 +98,7 @@ Status run_network_threads_detached() {
   std::atexit([] {
     const Library& library = get_library();
     const bool may_be_blocked = library.is_stop_requested && can_callback_block_the_stop();
-    if (!library.is_network_set_up || may_be_blocked) return;
+    if (!library.has_tls_database || may_be_blocked) return;
     for (NetworkThread& thread : get_network_threads()) thread.stop_for_exit();
   });
 }
@@ -125,6 +126,7 @@ Result<DatabaseOptions> make_database_options() {
 
   const std::lock_guard lock(library.mutex);
   CIRRUS_RETURN_IF_ERROR(library.settings.apply_to(options));
+  if (options.transport.tls != nullptr) library.has_tls_database = true;
   return options;
 }
 

@@ -68,6 +68,7 @@ void NetworkThread::stop_for_exit() {
   lock.lock();
   loop_ended_.wait_for(lock, kExitTimeout,
                        [this] { return thread_id_.load() == std::thread::id(); });
+  if (thread_id_.load() == std::thread::id()) close_queue(ErrorCode::network_stopped);
 }
 
 // Returns the futures whose callbacks are due. Requires: the caller holds mutex_.

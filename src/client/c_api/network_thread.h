@@ -78,7 +78,7 @@ class NetworkThread {
   void run();
   void stop();
 
-  // Stops the loop and waits for its end, but fails no future, because the process is exiting.
+  // Stops the loop, waits for its end and fails the futures, but runs none of their callbacks.
   void stop_for_exit();
 
   // Fails with network_stopped or used_after_fork once the queue is closed.

@@ -1,0 +1,51 @@
+// Loads libfdb_c.so with dlopen(), and commits in an exit handler that was registered before that.
+
+#define FDB_API_VERSION 730
+#include <dlfcn.h>
+#include <foundationdb/fdb_c.h>
+#include <openssl/rand.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+#define LOAD_FUNCTION(name) ((__typeof__(name)*)dlsym(library, #name))
+
+static void* library;
+static FDBDatabase* database;
+static pthread_t network_thread;
+
+static void* run_network(void* unused) { return (void*)(long)LOAD_FUNCTION(fdb_run_network)(); }
+
+static void commit_key(const char key[4]) {
+  FDBTransaction* transaction;
+  if (LOAD_FUNCTION(fdb_database_create_transaction)(database, &transaction) != 0) abort();
+  LOAD_FUNCTION(fdb_transaction_set)(transaction, (const uint8_t*)key, 4, (const uint8_t*)"", 0);
+  FDBFuture* future = LOAD_FUNCTION(fdb_transaction_commit)(transaction);
+  if (LOAD_FUNCTION(fdb_future_block_until_ready)(future) != 0) abort();
+  printf("commit of key %s: error %d;\n", key, LOAD_FUNCTION(fdb_future_get_error)(future));
+  fflush(stdout);
+}
+
+static void close_database(void) {
+  commit_key("exit");
+  if (LOAD_FUNCTION(fdb_stop_network)() != 0) abort();
+  pthread_join(network_thread, NULL);
+}
+
+int main(void) {
+  unsigned char random_bytes[16];
+  RAND_bytes(random_bytes, sizeof random_bytes);
+  atexit(close_database);
+  library = dlopen("libfdb_c.so", RTLD_NOW);
+  const int64_t timeout_ms = 30000;
+  if (library == NULL || LOAD_FUNCTION(fdb_select_api_version_impl)(730, 730) != 0 ||
+      LOAD_FUNCTION(fdb_setup_network)() != 0 ||
+      pthread_create(&network_thread, NULL, run_network, NULL) != 0 ||
+      LOAD_FUNCTION(fdb_create_database)(NULL, &database) != 0 ||
+      LOAD_FUNCTION(fdb_database_set_option)(database, FDB_DB_OPTION_TRANSACTION_TIMEOUT,
+                                             (const uint8_t*)&timeout_ms, sizeof timeout_ms) != 0) {
+    abort();
+  }
+  commit_key("main");
+  return 0;
+}
