@@ -56,6 +56,11 @@ def test_terminal_keeps_bytes_above_ascii(small_cluster, type_line):
     assert read_rows(small_cluster) == ["Jos 1", r"city Z\xc3\xbcrich", r"latin Z\xfcrich"]
 
 
+def test_terminal_keeps_a_tab_within_quotes(small_cluster, type_line):
+    type_line(b'set key "a\tb"')
+    assert read_rows(small_cluster) == [r"key a\x09b"]
+
+
 def test_skipped_begin_fails_its_transaction(small_cluster, type_line):
     type_line(b"set source 1")
     for line in (b"begin; set a 'b c'", b'begin; set a "b', b"use absent; begin", b"begin now"):

@@ -114,7 +114,9 @@ unsigned char LineEditor::complete_word() {
   const LineInfo* line = el_line(editor_);
   // The empty quotes extend the word at the cursor, or begin an empty one.
   auto statements = parse_statements(std::string(line->buffer, line->cursor) + "\"\"");
-  if (!statements.is_ok() || statements->empty()) return CC_ERROR;
+  // Within quotes, a tab is part of the word.
+  if (!statements.is_ok()) return el_insertstr(editor_, "\\x09") == 0 ? CC_REFRESH : CC_ERROR;
+  if (statements->empty()) return CC_ERROR;
   Statement& words = statements->back();
   const Bytes prefix = words.back();
   words.pop_back();
