@@ -15,3 +15,8 @@ returns, is replaced or is drained.
 
 **Cost.** With exactly five zones, a machine that is gone for good must be replaced or drained. Until then, a power loss of the other four
 needs `force-coordinators`, because restarted coordinators wait for an absent peer.
+
+**A regression of the fix.** Three of 600 seeds never became fully replicated again: the successor of one of four machines joined as a fifth
+coordinator before the controller had noticed the loss, so the lost one stayed. For a short time the simulated operator drained it, which
+weakened the check, and was undone. The set now grows only while no member is down and each has reported since the last registration
+(`CoordinatorPlanTest.GrowthAwaitsAReportOfEachMember`).

@@ -14,4 +14,9 @@ namespace cirrus::controller {
 std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeRegistry& registry,
                                         const ControllerOptions& options);
 
+// Whether each coordinator has reported since the last registration of a node. The set must not
+// grow before that, because a new zone may be the only replacement of a member whose failure is
+// unnoticed.
+bool have_coordinators_reported(const ClusterState& state, const NodeRegistry& registry);
+
 }  // namespace cirrus::controller

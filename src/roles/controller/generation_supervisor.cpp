@@ -250,7 +250,12 @@ Task<Status> GenerationSupervisor::update_register() {
     extend_drains(cluster, state.configuration);
     if (are_memberships_final()) finish_drains(cluster, state.configuration);
   }
-  state.coordinators = plan_coordinators(state, context_.registry, context_.options);
+  std::vector<NodeInfo> coordinators =
+      plan_coordinators(state, context_.registry, context_.options);
+  if (coordinators.size() <= state.coordinators.size() ||
+      have_coordinators_reported(state, context_.registry)) {
+    state.coordinators = std::move(coordinators);
+  }
   if (!store.is_write_needed(state)) co_return Status();
 
   const Status status = co_await store.write(state);

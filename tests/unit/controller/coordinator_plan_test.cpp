@@ -31,6 +31,15 @@ TEST_F(CoordinatorPlanTest, GrowsIntoFurtherZonesOnly) {
   EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3, 5, 6}));
 }
 
+TEST_F(CoordinatorPlanTest, GrowthAwaitsAReportOfEachMember) {
+  add_coordinators(4);
+  run_for(options.tick_interval);
+  add_node();
+  EXPECT_FALSE(have_coordinators_reported(state, registry));
+  run_for(options.tick_interval);
+  EXPECT_TRUE(have_coordinators_reported(state, registry));
+}
+
 TEST_F(CoordinatorPlanTest, SpreadsMembersThatShareAZone) {
   for (int count = 0; count < 3; ++count)
     state.coordinators.push_back(reports[add_node({}, "shared")].node);
