@@ -82,6 +82,14 @@ std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId
     if (team.team.find_member(node) == nullptr) continue;
     blockers.insert(fmt::format("member of team {} ({} shards)", team.team.id, team.shard_count));
   }
+  // As the controller, a node of 0.2.0 would give logs to retired nodes.
+  for (const ObservedNode& other : status.nodes) {
+    const NodeInfo& info = other.report.node;
+    const bool has_left = !other.is_alive && status.view->state.configuration.is_drained(info.id);
+    if (has_left || other.report.software_version != "0.2.0") continue;
+    blockers.insert(fmt::format("{} runs version 0.2.0; upgrade it", info.address.to_string()));
+    break;
+  }
   if (!blockers.empty()) return {blockers.begin(), blockers.end()};
   std::string remaining_data = describe_remaining_data(status, node);
   if (remaining_data.empty()) return {};

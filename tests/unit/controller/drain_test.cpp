@@ -76,6 +76,16 @@ TEST_F(Drain, RetiredNodesGetNoLogAfterAPauseOfTheOthers) {
   check_acknowledged_commits();
 }
 
+TEST_F(Drain, WaitsWhileANodeOfAnEarlierVersionCanBecomeTheController) {
+  replace_log_machines();
+  ClusterStatus status = fetch_status();
+  ASSERT_TRUE(find_drain_blockers(status, old_log_ids.front()).empty());
+  status.nodes.front().report.software_version = "0.2.0";
+  const std::vector<std::string> blockers = find_drain_blockers(status, old_log_ids.front());
+  ASSERT_EQ(blockers.size(), 1U);
+  EXPECT_NE(blockers.front().find("upgrade"), std::string::npos);
+}
+
 TEST_F(Drain, UndoCompletesARecoveryThatLacksLogNodes) {
   replace_log_machines();
   new_logs.front()->crash();
