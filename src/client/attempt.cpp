@@ -179,7 +179,12 @@ Task<Status> Attempt::run_tenant_commit(const TenantCommit& tenant_commit) {
     CIRRUS_CO_RETURN_IF_ERROR(status);
     key_reads = {tenant_->id, *read_version_, ranges};
   }
-  co_return co_await tenant_commit(std::move(key_reads));
+  const Status status = co_await tenant_commit(std::move(key_reads));
+  // The conflict may be the deletion of `tenant_`, which a retry without reads would not detect.
+  if (status.has_error(ErrorCode::not_committed) && tenant_ != nullptr) {
+    context_.locations.forget_tenant(tenant_entry_->name);
+  }
+  co_return status;
 }
 
 Task<Status> Attempt::send_commit(size_t size_limit_bytes) {

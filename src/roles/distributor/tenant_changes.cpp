@@ -58,6 +58,12 @@ Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenant
   for (const TenantRead& read : request.tenant_reads) {
     CIRRUS_RETURN_IF_ERROR(check_tenant_read(metadata, read));
   }
+  // The resolvers check the ranges under this id, so they miss the writes to a recreated tenant.
+  if (request.key_reads.has_value() && metadata.find_tenant(request.key_reads->tenant) == nullptr) {
+    return make_error(ErrorCode::not_committed,
+                      "tenant {:016x} was deleted after a read of its keys",
+                      request.key_reads->tenant);
+  }
 
   Changes changes;
   const std::set<TenantId> deleted(request.deleted_tenants.begin(), request.deleted_tenants.end());

@@ -114,7 +114,11 @@ Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest reque
                          pending_change_count_);
   }
   ++pending_change_count_;
-  const absl::Cleanup release_slot = [this] { --pending_change_count_; };
+  set_unlock_deadline(request.deleted_tenants, Instant::max());
+  const absl::Cleanup finish_request = [this, &request] {
+    --pending_change_count_;
+    set_unlock_deadline(request.deleted_tenants, context_.runtime.get_time() + kResendTimeout);
+  };
   co_await synchronize();
 
   Mutex::Guard guard;
@@ -154,7 +158,6 @@ Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
     CIRRUS_CO_RETURN_IF_ERROR(locked);
     const Status emptiness = co_await check_tenants_are_empty(request.deleted_tenants);
     CIRRUS_CO_RETURN_IF_ERROR(emptiness);
-    resend_deadline_ = context_.runtime.get_time() + kResendTimeout;
   }
   co_return co_await commit_once(request, change_tenants, request.key_reads);
 }
@@ -180,7 +183,7 @@ Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>&
       co_await sleep_for(kEmptinessCheckRetryDelay);
       version = co_await editor_.synchronize();
     } else if (*is_empty) {
-      empty_tenants_.insert(tenants[index++]);
+      empty_tenants_.emplace(tenants[index++], Instant::max());
       failure_count = 0;
     } else {
       co_return make_error(ErrorCode::tenant_not_empty,
@@ -191,10 +194,18 @@ Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>&
   co_return Status();
 }
 
-Task<> TenantManager::unlock_tenants(std::vector<TenantId> tenants) {
-  if (context_.runtime.get_time() < resend_deadline_) {
-    std::erase_if(tenants, [this](TenantId id) { return empty_tenants_.contains(id); });
+void TenantManager::set_unlock_deadline(const std::vector<TenantId>& tenants, Instant deadline) {
+  for (const TenantId id : tenants) {
+    const auto entry = empty_tenants_.find(id);
+    if (entry != empty_tenants_.end()) entry->second = deadline;
   }
+}
+
+Task<> TenantManager::unlock_tenants(std::vector<TenantId> tenants) {
+  std::erase_if(tenants, [this](TenantId id) {
+    const auto entry = empty_tenants_.find(id);
+    return entry != empty_tenants_.end() && context_.runtime.get_time() < entry->second;
+  });
   if (tenants.empty()) co_return;
   for (const TenantId id : tenants) empty_tenants_.erase(id);
   static_cast<void>(co_await editor_.commit(

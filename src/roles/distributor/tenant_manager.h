@@ -31,6 +31,8 @@ class TenantManager {
   Result<Changes> plan_quota_change(const Metadata& metadata, const SetTenantQuotaRequest& request);
   Task<Status> apply_request(const ChangeTenantsRequest& request);
   Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants);
+  // Ignores the tenants that are not in `empty_tenants_`.
+  void set_unlock_deadline(const std::vector<TenantId>& tenants, Instant deadline);
   // Leaves out the tenants that stay locked for the next transmission of an expired deletion.
   Task<> unlock_tenants(std::vector<TenantId> tenants);
   Task<> remove_stale_locks(Duration interval);
@@ -40,11 +42,11 @@ class TenantManager {
   MetadataEditor& editor_;
   Mutex deletion_mutex_;  // Held while this manager locks, checks, removes or unlocks tenants.
   // Tenants that were found empty and have been locked since, unless the count of foreign deltas
-  // has changed. The check of many tenants can outlast every expiry, so they stay locked until
-  // `resend_deadline_`, and the next transmission does not check them again.
-  HashSet<TenantId> empty_tenants_;
+  // has changed. The check of many tenants can outlast every expiry, so each stays locked until its
+  // deadline here, and the next transmission does not check it again. The deadline is
+  // Instant::max() while a request to delete the tenant is queued or running.
+  HashMap<TenantId, Instant> empty_tenants_;
   int64_t lock_foreign_delta_count_ = 0;
-  Instant resend_deadline_ = Instant::min();
   size_t pending_change_count_ = 0;
   // No quota has changed after this version, unless the count of foreign deltas has.
   MetadataVersion last_quota_version_ = 0;

@@ -117,6 +117,45 @@ TEST_F(TenantChangeOnce, AbandonedDeletionDoesNotApplyAfterItsExpiry) {
   EXPECT_EQ(run_to_outcome(write_key(database_, "shop", "key", "value")), "ok");
 }
 
+TEST_F(TenantChangeOnce, ExpiredDeletionUnlocksItsTenantDuringOtherDeletions) {
+  network_.partition({&distributor_}, cluster_.find_roles(RoleKind::storage));
+  ASSERT_FALSE(world_.try_run(client_, administrator_.delete_tenant("shop"), 1s).has_value());
+  world_.run_for(4500ms);
+  ASSERT_TRUE(list_tenant("shop").at(0).is_locked);
+  network_.heal();
+  for (int deletion_count = 0; deletion_count < 10; ++deletion_count) {
+    ASSERT_EQ(run_to_outcome(database_.create_tenant("other")), "ok");
+    ASSERT_EQ(run_to_outcome(database_.delete_tenant("other")), "ok");
+    world_.run_for(500ms);
+  }
+  EXPECT_FALSE(list_tenant("shop").at(0).is_locked);
+}
+
+TEST_F(TenantChangeOnce, QueuedRetransmissionKeepsItsTenantsLocked) {
+  for (const Process* node : cluster_.find_roles(RoleKind::storage)) {
+    network_.delay_traffic(distributor_, *node, 40ms);
+  }
+  const auto start_slow_deletion = [this](BytesView prefix) {
+    std::vector<Bytes> names(200);
+    for (int index = 0; Bytes & name : names) name = fmt::format("{}{}", prefix, index++);
+    EXPECT_EQ(run_to_outcome(database_.change_tenants({.created_names = names})), "ok");
+    return start_task(database_.change_tenants({.deleted_names = names}));
+  };
+  // Each check takes 8 s. That of `second` runs between two transmissions of `first`.
+  const Future<Status> first = start_slow_deletion("a");
+  world_.run_for(6s);
+  const Future<Status> second = start_slow_deletion("b");
+  ASSERT_FALSE(first.is_ready());
+  for (Duration elapsed = 0s; elapsed < 30s; elapsed += 20ms) {
+    const std::vector<TenantInfo> tenants = list_tenant("a0");
+    if (tenants.empty()) break;
+    ASSERT_TRUE(tenants.front().is_locked);
+    world_.run_for(20ms);
+  }
+  EXPECT_EQ(wait_for_outcome(first), "ok");
+  EXPECT_EQ(wait_for_outcome(second), "ok");
+}
+
 TEST_F(TenantChangeOnce, DeletionFinishesAlthoughItsCheckOutlastsTheExpiry) {
   std::vector<Bytes> names(200);
   for (int index = 0; Bytes & name : names) name = std::to_string(index++);

@@ -1,3 +1,4 @@
+#include "unit/distributor/cluster_fixture.h"
 #include "unit/transactions/transaction_fixture.h"
 
 namespace cirrus::simulator {
@@ -12,6 +13,13 @@ class TenantMap : public TransactionFixture {
     return transaction.commit([this, name](std::optional<KeyReads> key_reads) {
       return database_.change_tenants({.created_names = {name}, .key_reads = std::move(key_reads)});
     });
+  }
+
+  // Deletes by id, so `database_` keeps its cached id of `name`, as any other client would.
+  void recreate_tenant(const Bytes& name) {
+    TenantChanges changes{.created_names = {name}};
+    changes.deleted_ids = {*cluster_.run(database_.find_tenant_id(name))};
+    ASSERT_EQ(run_to_outcome(database_.change_tenants(changes)), "ok");
   }
 
   std::vector<Bytes> read_names(Transaction& transaction) {
@@ -63,6 +71,28 @@ TEST_F(TenantMap, HasNoWriteSkewWithOrdinaryKeys) {
     creation_outcomes.insert(wait_for_outcome(creation));
   }
   EXPECT_EQ(creation_outcomes.size(), 2);
+}
+
+TEST_F(TenantMap, KeyReadConflictsWithTheRecreationOfItsTenant) {
+  ASSERT_EQ(run_to_outcome(database_.create_tenant("registry")), "ok");
+  Transaction creator(database_, database_.open_tenant("registry"));
+  ASSERT_EQ(run_to_outcome(creator.get("key")), "ok");
+  recreate_tenant("registry");
+  ASSERT_EQ(run_to_outcome(write_key(database_, "registry", "key", "value")), "ok");
+  EXPECT_EQ(run_to_outcome(commit_creation(creator, "a")), "not_committed");
+  EXPECT_EQ(run_to_outcome(database_.find_tenant_id("a")), "tenant_not_found");
+}
+
+TEST_F(TenantMap, RetryWithOnlyAConflictRangeUsesTheRecreatedTenant) {
+  ASSERT_EQ(run_to_outcome(database_.create_tenant("registry")), "ok");
+  Transaction creator(database_, database_.open_tenant("registry"));
+  ASSERT_EQ(run_to_outcome(creator.get("key")), "ok");
+  recreate_tenant("registry");
+  for (const char* expected_outcome : {"not_committed", "ok"}) {
+    creator.reset();
+    ASSERT_TRUE(creator.add_read_conflict_range("a", "b").is_ok());
+    EXPECT_EQ(run_to_outcome(commit_creation(creator, "a")), expected_outcome);
+  }
 }
 
 TEST_F(TenantMap, FailedCommitChangesNoTenant) {
