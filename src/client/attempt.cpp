@@ -173,11 +173,12 @@ Task<Status> Attempt::run_tenant_commit(const TenantCommit& tenant_commit) {
                          "a transaction that changes tenants cannot also write keys or add write "
                          "conflict ranges");
   }
+  writes_.merge_read_ranges();
   std::optional<KeyReads> key_reads;
   if (const KeyRangeList& ranges = writes_.get_request().read_ranges; !ranges.empty()) {
     const Status status = co_await prepare_reads();
     CIRRUS_CO_RETURN_IF_ERROR(status);
-    key_reads = {tenant_->id, *read_version_, ranges};
+    key_reads = {tenant_->id, *read_version_, ranges, writes_.get_request().conflict_count};
   }
   const Status status = co_await tenant_commit(std::move(key_reads));
   // The conflict may be the deletion of `tenant_`, which a retry without reads would not detect.

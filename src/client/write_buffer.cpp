@@ -176,9 +176,11 @@ size_t WriteBuffer::get_byte_size() const {
          request_.write_ranges.get_byte_size();
 }
 
+void WriteBuffer::merge_read_ranges() { request_.read_ranges = merge_ranges(request_.read_ranges); }
+
 Status WriteBuffer::fit_size_limit(size_t limit_bytes) {
   if (get_byte_size() <= limit_bytes && request_.mutations.size() <= kMaxMutationCount) return {};
-  request_.read_ranges = merge_ranges(request_.read_ranges);
+  merge_read_ranges();
   request_.write_ranges = merge_ranges(request_.write_ranges);
   request_.mutations = remove_overwritten_mutations(request_.mutations);
   index_ = nullptr;

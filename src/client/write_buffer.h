@@ -50,6 +50,7 @@ class WriteBuffer {
   // Removes duplicate conflict ranges and overwritten mutations if that is needed to fit. Fails
   // with transaction_too_large.
   Status fit_size_limit(size_t limit_bytes);
+  void merge_read_ranges();
 
   CommitRequest& get_request() { return request_; }
 

@@ -51,7 +51,8 @@ struct KeyReads {
   TenantId tenant = 0;
   Version read_version = 0;
   KeyRangeList ranges;
-  CIRRUS_FIELDS((1, tenant), (2, read_version), (3, ranges));
+  uint32_t conflict_count = 0;  // Of earlier attempts. It only guides the scheduling of retries.
+  CIRRUS_FIELDS((1, tenant), (2, read_version), (3, ranges), (4, conflict_count));
 };
 
 // Deletes and creates tenants atomically.

@@ -14,6 +14,7 @@ constexpr size_t kMaxLockCount = 8;
 constexpr size_t kMaxComparedRangePairs = 1024;
 constexpr size_t kMaxExaminedWaiters = 128;
 constexpr size_t kMaxSpanKeyBytes = 128;
+constexpr size_t kMaxSharedSpanCount = 32;
 
 // Below the count at which a client begins to back off, which would outlast the reservation.
 constexpr uint32_t kMinSpanConflictCount = 4;
@@ -44,6 +45,7 @@ LockHashes compute_lock_hashes(const ConflictRanges& transaction) {
 uint64_t compute_tenant_lock_hash(TenantId tenant) { return compute_checksum({}, ~tenant); }
 
 bool needs_read_span(const ConflictRanges& transaction, const LockHashes& hashes) {
+  if (transaction.conflict_count == kPriorityConflictCount) return true;
   return transaction.conflict_count >= kMinSpanConflictCount &&
          (std::ranges::distance(transaction.reads) > std::ssize(hashes) ||
           !std::ranges::all_of(transaction.reads, &KeyRangeView::is_single_key));
@@ -60,6 +62,14 @@ std::vector<KeyRange> compute_read_spans(const ConflictRanges& transaction) {
     spans.back() = {std::min(spans.back().begin, begin), std::max(spans.back().end, end)};
   }
   return spans;
+}
+
+// Drops the oldest spans beyond kMaxSharedSpanCount.
+void append_read_spans(std::vector<KeyRange>& spans, const ConflictRanges& transaction) {
+  for (KeyRange& span : compute_read_spans(transaction)) {
+    if (spans.size() == kMaxSharedSpanCount) spans.erase(spans.begin());
+    spans.push_back(std::move(span));
+  }
 }
 
 }  // namespace
@@ -97,6 +107,8 @@ bool RetryScheduler::is_blocked(const ConflictRanges& transaction) const {
 }
 
 void RetryScheduler::record_verdict(const ConflictRanges& transaction, bool is_accepted) {
+  // Another tenant change may depend on the shared reservation; add_waiter() extends it.
+  if (!is_accepted && transaction.conflict_count == kPriorityConflictCount) return;
   const auto reservation = reservations_.find(transaction.retry_id);
   if (reservation != reservations_.end()) remove_entry(*reservation->second);
   if (!is_accepted) return;
@@ -108,6 +120,15 @@ void RetryScheduler::record_verdict(const ConflictRanges& transaction, bool is_a
 
 std::optional<RetryScheduler::WaiterId> RetryScheduler::add_waiter(
     const ConflictRanges& transaction, Duration attempt_duration, Instant now) {
+  const Duration reservation_duration =
+      std::min(options_.min_reservation + 2 * attempt_duration, options_.max_reservation);
+  if (transaction.conflict_count == kPriorityConflictCount &&
+      reservations_.contains(transaction.retry_id)) {
+    Entry& shared = *reservations_.at(transaction.retry_id);
+    append_read_spans(shared.read_spans, transaction);
+    set_deadline(shared, std::max(shared.deadline, now + reservation_duration));
+    return {};
+  }
   LockHashes hashes = compute_lock_hashes(transaction);
   const bool has_read_span = needs_read_span(transaction, hashes);
   if (has_read_span) hashes.push_back(compute_tenant_lock_hash(transaction.tenant));
@@ -122,8 +143,7 @@ std::optional<RetryScheduler::WaiterId> RetryScheduler::add_waiter(
   entry.tenant = transaction.tenant;
   entry.retry_id = transaction.retry_id;
   if (has_read_span) entry.read_spans = compute_read_spans(transaction);
-  entry.reservation_duration =
-      std::min(options_.min_reservation + 2 * attempt_duration, options_.max_reservation);
+  entry.reservation_duration = reservation_duration;
   for (const uint64_t hash : hashes) {
     std::unique_ptr<Lock>& lock = locks_[hash];
     if (lock == nullptr) lock = std::make_unique<Lock>(hash);

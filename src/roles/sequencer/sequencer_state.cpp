@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxQueuedProposals = 64;
 constexpr Duration kContentionDuration = 100ms;
+constexpr uint32_t kMinReservationConflictCount = 2;
 
 bool can_change_rows(const MetadataChange& change) {
   return std::holds_alternative<RemoveTenant>(change) || std::holds_alternative<Salvage>(change);
@@ -19,6 +20,15 @@ ErrorCode get_rejection_code(Verdict verdict) {
   if (verdict == Verdict::conflict) return ErrorCode::not_committed;
   if (verdict == Verdict::expired) return ErrorCode::commit_expired;
   return verdict == Verdict::too_new ? ErrorCode::version_invalid : ErrorCode::transaction_too_old;
+}
+
+Error make_read_check_error(Verdict verdict) {
+  return make_error(get_rejection_code(verdict),
+                    "the key reads of the tenant change failed the conflict check");
+}
+
+bool needs_reservation(const KeyReads& reads) {
+  return reads.conflict_count >= kMinReservationConflictCount;
 }
 
 }  // namespace
@@ -102,21 +112,28 @@ void SequencerState::issue_grants(Instant now) {
 // transaction gets a version in between.
 void SequencerState::start_read_check(const Proposal& proposal, Instant now) {
   const KeyReads& reads = *proposal.unchecked_reads;
+  ConflictRanges ranges{reads.tenant, reads.read_version, {reads.ranges.get_encoded()}};
+  if (needs_reservation(reads)) {
+    ranges.retry_id = reads.tenant;
+    ranges.conflict_count = kPriorityConflictCount;
+  }
   SubmitBatchMessage submission{choose_proxy()};
-  submission.transactions.push_back(
-      {{reads.tenant, reads.read_version, {reads.ranges.get_encoded()}}, proposal.expiry_version});
+  submission.transactions.push_back({ranges, proposal.expiry_version});
   start_batch(BatchKind::empty, std::move(submission), {}, now);
   read_check_version_ = chain_.get_granted_version();
 }
 
-void SequencerState::finish_read_check(const std::vector<Rejection>& rejections) {
+void SequencerState::finish_read_check(BatchVerdicts verdicts) {
   read_check_version_.reset();
   Proposal& proposal = proposals_.front();
-  if (rejections.empty()) return proposal.unchecked_reads.reset();
-  output_.proposal_results.push_back(
-      {proposal.id, make_error(get_rejection_code(rejections.front().verdict),
-                               "the reads at read_version {} failed the conflict check",
-                               proposal.unchecked_reads->read_version)});
+  if (verdicts.rejections.empty()) return proposal.unchecked_reads.reset();
+  if (verdicts.retries.empty() || !needs_reservation(*proposal.unchecked_reads)) {
+    output_.proposal_results.push_back(
+        {proposal.id, make_read_check_error(verdicts.rejections.front().verdict)});
+  } else {
+    output_.retries.push_back(
+        {.retry = std::move(verdicts.retries.front()), .proposal = proposal.id});
+  }
   proposals_.pop_front();
 }
 
@@ -140,7 +157,8 @@ void SequencerState::bind_delta(Proposal proposal, Instant now) {
   }
   ++*metadata_version_;
   start_batch(BatchKind::delta, {choose_proxy()}, std::move(proposal.delta), now);
-  uncommitted_deltas_.push_back({proposal.id, chain_.get_granted_version()});
+  const Version commit_version = chain_.get_granted_version();
+  held_results_.push_back({{proposal.id, ProposeDeltaReply{commit_version}}, commit_version});
 }
 
 void SequencerState::start_batch(BatchKind kind, SubmitBatchMessage submission, MetadataDelta delta,
@@ -176,13 +194,18 @@ void SequencerState::apply_verdicts(const std::vector<ResolveReply>& replies, In
     }
   }
   if (batch.version == read_check_version_) {
-    finish_read_check(resolution.merge_replies(replies).rejections);
+    finish_read_check(resolution.merge_replies(replies));
     issue_grants(now);
   }
   unresolved_batches_.pop_front();
 }
 
 void SequencerState::release_retry(const PendingRetry& pending, Version min_read_version) {
+  if (pending.proposal.has_value()) {
+    held_results_.push_back(
+        {{*pending.proposal, make_read_check_error(Verdict::conflict)}, min_read_version});
+    return release_held_results();
+  }
   Version& watched_version = proxies_[pending.proxy_index].watched_version;
   watched_version = std::max(watched_version, min_read_version);
   send_event(pending.proxy_index,
@@ -218,11 +241,14 @@ void SequencerState::announce_commits(const std::vector<OpenBatch>& batches, Ins
     if (batch.kind == BatchKind::empty) continue;
     timer_deadline_ = std::min(timer_deadline_, now + options_.follow_up_delay);
   }
-  while (!uncommitted_deltas_.empty() &&
-         uncommitted_deltas_.front().commit_version <= chain_.get_committed_version()) {
-    const auto [id, commit_version] = uncommitted_deltas_.front();
-    output_.proposal_results.push_back({id, ProposeDeltaReply{commit_version}});
-    uncommitted_deltas_.pop_front();
+  release_held_results();
+}
+
+void SequencerState::release_held_results() {
+  while (!held_results_.empty() &&
+         held_results_.front().awaited_version <= chain_.get_committed_version()) {
+    output_.proposal_results.push_back(std::move(held_results_.front().result));
+    held_results_.pop_front();
   }
 }
 

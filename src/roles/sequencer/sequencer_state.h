@@ -27,6 +27,7 @@ struct PendingRetry {
   uint32_t proxy_index = 0;
   Version batch_version = 0;
   Retry retry;
+  std::optional<ProposalId> proposal;  // Set if the conflict is that of a delta's key reads.
 };
 
 struct SequencerFailure {
@@ -90,9 +91,9 @@ class SequencerState {
     std::optional<KeyReads> unchecked_reads;
   };
 
-  struct UncommittedDelta {
-    ProposalId id = 0;
-    Version commit_version = 0;
+  struct HeldResult {
+    ProposalResult result;
+    Version awaited_version = 0;  // The result is sent once this version is committed.
   };
 
   struct UnresolvedBatch {
@@ -105,12 +106,13 @@ class SequencerState {
   void start_if_ready(Instant now);
   void issue_grants(Instant now);
   void start_read_check(const Proposal& proposal, Instant now);
-  void finish_read_check(const std::vector<Rejection>& rejections);
+  void finish_read_check(BatchVerdicts verdicts);
   void bind_delta(Proposal proposal, Instant now);
   uint32_t choose_proxy() const { return batch_count_ % proxies_.size(); }
   void start_batch(BatchKind kind, SubmitBatchMessage submission, MetadataDelta delta, Instant now);
   void send_event(std::optional<uint32_t> proxy_index, SessionEvent event);
   void announce_commits(const std::vector<OpenBatch>& batches, Instant now);
+  void release_held_results();
   void report_missing_sessions();
   void report_stall();
 
@@ -125,7 +127,7 @@ class SequencerState {
   std::deque<Proposal> proposals_;
   // Of the empty batch in which the resolvers are checking the reads of the first proposal.
   std::optional<Version> read_check_version_;
-  std::deque<UncommittedDelta> uncommitted_deltas_;
+  std::deque<HeldResult> held_results_;
   std::optional<MetadataVersion> metadata_version_;
   Version max_commit_expiry_;
   bool is_published_ = false;

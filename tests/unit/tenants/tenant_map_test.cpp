@@ -22,6 +22,36 @@ class TenantMap : public TransactionFixture {
     ASSERT_EQ(run_to_outcome(database_.change_tenants(changes)), "ok");
   }
 
+  Task<Status> rewrite_hot_key(const bool& is_stopped) {
+    const auto rewrite_key = [](Transaction& transaction) -> Task<Status> {
+      const auto value = co_await transaction.get("hot");
+      CIRRUS_CO_RETURN_IF_ERROR(value);
+      transaction.set("hot", "value");
+      co_return Status();
+    };
+    Status status;
+    while (status.is_ok() && !is_stopped) {
+      status = co_await run_transaction(database_, database_.open_tenant("default"), rewrite_key);
+    }
+    co_return status;
+  }
+
+  // Fails with not_committed after the attempts that have no backoff.
+  Task<Status> read_hot_key_and_delete(Bytes name) {
+    const TenantCommit delete_tenant = [this, name](std::optional<KeyReads> key_reads) {
+      return database_.change_tenants({.deleted_names = {name}, .key_reads = std::move(key_reads)});
+    };
+    Transaction transaction(database_);
+    for (int conflict_count = 0;; ++conflict_count) {
+      const auto value = co_await transaction.get("hot");
+      CIRRUS_CO_RETURN_IF_ERROR(value);
+      const Status status = co_await transaction.commit(delete_tenant);
+      if (status.is_ok() || conflict_count == 8) co_return status;
+      const Status retry_status = co_await transaction.on_error(status.get_error());
+      CIRRUS_CO_RETURN_IF_ERROR(retry_status);
+    }
+  }
+
   std::vector<Bytes> read_names(Transaction& transaction) {
     std::vector<Bytes> names;
     const auto tenants = cluster_.run(transaction.list_tenants({"a", "d"}));
@@ -93,6 +123,29 @@ TEST_F(TenantMap, RetryWithOnlyAConflictRangeUsesTheRecreatedTenant) {
     ASSERT_TRUE(creator.add_read_conflict_range("a", "b").is_ok());
     EXPECT_EQ(run_to_outcome(commit_creation(creator, "a")), expected_outcome);
   }
+}
+
+TEST_F(TenantMap, EqualReadConflictRangesCountOnce) {
+  for (int range_count = 0; range_count < 30'000; ++range_count) {
+    ASSERT_TRUE(transaction_.add_read_conflict_range("a", "b").is_ok());
+  }
+  EXPECT_EQ(run_to_outcome(commit_creation(transaction_, "a")), "ok");
+}
+
+TEST_F(TenantMap, HotKeyDoesNotStarveDeletionsThatReadIt) {
+  const std::vector<Bytes> names{"a", "b", "c"};
+  ASSERT_EQ(run_to_outcome(database_.change_tenants({.created_names = names})), "ok");
+  bool is_stopped = false;
+  std::array<Future<Status>, 8> writers;
+  for (auto& writer : writers) writer = start_task(rewrite_hot_key(is_stopped));
+  world_.run_for(100ms);
+  std::vector<Future<Status>> deletions;
+  deletions.reserve(names.size());
+  for (const Bytes& name : names) deletions.push_back(start_task(read_hot_key_and_delete(name)));
+  for (const auto& deletion : deletions) EXPECT_EQ(wait_for_outcome(deletion), "ok");
+  is_stopped = true;
+  for (const auto& writer : writers) EXPECT_EQ(wait_for_outcome(writer), "ok");
+  EXPECT_TRUE(read_names(transaction_).empty());
 }
 
 TEST_F(TenantMap, FailedCommitChangesNoTenant) {
