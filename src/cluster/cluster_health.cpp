@@ -36,6 +36,7 @@ class HealthAssessment {
     if (status_.controller) check_coordinator_count(status_.controller->planned_coordinator_count);
     for (const Generation& generation : status_.view->state.generations) check_logs(generation);
     if (status_.controller) check_teams(status_.controller->teams);
+    if (status_.controller) check_repair_wait(status_.controller->teams);
     if (status_.controller) check_metadata_position(status_.controller->metadata_position);
     check_disks();
     check_maintenance();
@@ -169,6 +170,33 @@ class HealthAssessment {
                     team.team.is_full ? "" : " of the tenants that have filled it");
       }
     }
+  }
+
+  // Reports that no team has enough live members to receive an evacuation, although the teams'
+  // survivors are in different zones and could repair each other.
+  void check_repair_wait(const std::vector<TeamStatus>& teams) {
+    const ClusterConfiguration& configuration = status_.view->state.configuration;
+    const size_t required_count = (configuration.replica_count + 1) / 2;
+    std::set<std::set<std::string>> live_zone_sets;
+    bool has_awaited_member = false;
+    for (const TeamStatus& team : teams) {
+      std::set<std::string> live_zones;
+      for (const TeamMember& member : team.team.members) {
+        if (find_live_report(member.node.id) != nullptr) {
+          live_zones.insert(member.node.zone);
+        } else if (!member.is_released() && !configuration.is_drained(member.node.id)) {
+          has_awaited_member = true;
+        }
+      }
+      if (live_zones.size() >= required_count) return;
+      if (!live_zones.empty()) live_zone_sets.insert(std::move(live_zones));
+    }
+    if (!has_awaited_member || live_zone_sets.size() < 2) return;
+    add_problem(
+        "The repair waits up to an hour for the storage nodes that are down, because no team has "
+        "{} live members; start them, add storage nodes, or if their disks are lost for good, run "
+        "`cirruskv drain` for them",
+        required_count);
   }
 
   void check_metadata_position(Version position) {

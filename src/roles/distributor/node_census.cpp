@@ -108,21 +108,26 @@ size_t NodeCensus::count_surviving_members(const Team& team) const {
 
 CopyCounts NodeCensus::count_copies(const Team& team) const {
   const size_t replica_count = configuration_.replica_count;
-  const auto count_zones = [&](Duration max_absence) {
+  const auto count_zones = [&](const auto& is_counted_while_absent) {
     std::set<std::string_view> zones;
     for (const TeamMember& member : team.members) {
       const bool may_return_with_copy = member.is_ready && !member.is_released() &&
                                         !is_superseded(member.node) &&
-                                        get_unhealthy_duration(member.node.id) < max_absence;
+                                        is_counted_while_absent(member.node.id);
       if (is_surviving(member) || may_return_with_copy) zones.insert(member.node.zone);
     }
     return std::min(zones.size(), replica_count);
   };
-  const size_t surviving_count = count_zones(Duration::zero());
-  const size_t min_count =
-      std::min(count_zones(options_.reboot_trim_hold_timeout), (replica_count + 1) / 2);
+  // A team without a majority releases no member, so a drain must end the wait for one that has
+  // timed out.
+  const auto delays_repair = [&](NodeId id) {
+    return !configuration_.is_drained(id) &&
+           get_unhealthy_duration(id) < options_.reboot_trim_hold_timeout;
+  };
+  const size_t surviving_count = count_zones([](NodeId) { return false; });
+  const size_t min_count = std::min(count_zones(delays_repair), (replica_count + 1) / 2);
   return {.surviving_count = surviving_count,
-          .recoverable_count = count_zones(Duration::max()),
+          .recoverable_count = count_zones([](NodeId) { return true; }),
           .min_repair_count = std::max(surviving_count, min_count)};
 }
 

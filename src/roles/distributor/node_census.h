@@ -25,7 +25,8 @@ struct CopyCounts {
   size_t surviving_count = 0;
   // Adds the absent members that are not released.
   size_t recoverable_count = 0;
-  // Adds those absent for less than `reboot_trim_hold_timeout`, up to half of `replica_count`.
+  // Adds only those that are not drained and have been absent for less than
+  // `reboot_trim_hold_timeout`, up to half of `replica_count`.
   size_t min_repair_count = 0;
 
   // Whether a shard may move from this team to `destination`. If every team lacks a member, only

@@ -10,6 +10,7 @@ CopyInvariants::CopyInvariants(MessageTap& tap, const ClusterOptions& options,
                                Violations& violations)
     : options_(options), violations_(violations), disks_(options) {
   tap.subscribe(TapPoint::reply_received, this, &CopyInvariants::record_node_list);
+  tap.subscribe(TapPoint::reply_sent, this, &CopyInvariants::record_drained_nodes);
   tap.subscribe(TapPoint::request_sent, this, &CopyInvariants::record_proposal);
   tap.subscribe(TapPoint::reply_sent, this, &CopyInvariants::check_committed_proposal);
   tap.subscribe(TapPoint::request_sent, this, &CopyInvariants::check_report);
@@ -32,6 +33,15 @@ void CopyInvariants::record_node_list(const TappedCall<ListNodesRequest>& call) 
                                options_.roles.distributor.failure_timeout / 2;
     if (is_recent || (node.is_alive && node.report.storage)) lists.present_nodes.insert(id);
   }
+}
+
+void CopyInvariants::record_drained_nodes(const TappedCall<RegisterNodeRequest>& call) {
+  if (call.reply.kind != rpc::FrameKind::reply || call.reply.payload == last_view_payload_) return;
+  last_view_payload_ = call.reply.payload;
+  const Result<ClusterView> view = call.decode_item();
+  if (!view.is_ok()) return;
+  const std::vector<NodeId>& nodes = view->state.configuration.drained_nodes;
+  drained_nodes_.insert(nodes.begin(), nodes.end());
 }
 
 void CopyInvariants::record_proposal(const TappedCall<ProposeDeltaRequest>& call) {
@@ -88,7 +98,8 @@ size_t CopyInvariants::count_destination_copies(const KeyRange& range, const Mov
   return zones.size();
 }
 
-// A repair may give up members that have timed out, as long as half of the replicas remain.
+// A repair may give up members that have timed out, if they are drained or half of the replicas
+// remain.
 size_t CopyInvariants::count_required_copies(const KeyRange& range, TeamId source,
                                              const Process& distributor) {
   const NodeLists& lists = node_lists_.get_state(distributor);
@@ -100,10 +111,10 @@ size_t CopyInvariants::count_required_copies(const KeyRange& range, TeamId sourc
         disks_.find_copy(*nodes_.at(id).process, {range, source}) != CopyPresence::present) {
       continue;
     }
-    zones.insert(member.node.zone);
-    if (lists.present_nodes.contains(id) && lists.previous_present_nodes.contains(id)) {
-      present_zones.insert(member.node.zone);
-    }
+    const bool is_present =
+        lists.present_nodes.contains(id) && lists.previous_present_nodes.contains(id);
+    if (is_present) present_zones.insert(member.node.zone);
+    if (is_present || !drained_nodes_.contains(id)) zones.insert(member.node.zone);
   }
   const size_t replica_count = options_.configuration.replica_count;
   const bool may_have_expired =

@@ -46,6 +46,7 @@ class CopyInvariants {
   };
 
   void record_node_list(const TappedCall<ListNodesRequest>& call);
+  void record_drained_nodes(const TappedCall<RegisterNodeRequest>& call);
   void record_proposal(const TappedCall<ProposeDeltaRequest>& call);
   void record_assignment(const AssignShard& change, const Process& distributor);
   void check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call);
@@ -66,6 +67,9 @@ class CopyInvariants {
   std::vector<CompletedMove> completed_moves_;  // Those whose range has not moved again.
   ProcessStates<Version> checked_switch_versions_;
   ProcessStates<NodeLists> node_lists_;
+  // Those of all published views, because a distributor may not have learned of an undo.
+  std::set<NodeId> drained_nodes_;
+  Bytes last_view_payload_;
   // The last proposal, and the violation that it is if it commits.
   Bytes proposal_;
   std::string proposal_violation_;

@@ -1,3 +1,4 @@
+#include "cluster/cluster_status.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "simulator/checks/copy_invariants.h"
 #include "simulator/scripts/fault_script.h"
@@ -6,7 +7,7 @@
 namespace cirrus::simulator {
 namespace {
 
-// Two teams with rows and no spare. CopyInvariants compares every count with the disks.
+// Teams with rows and no spare. CopyInvariants compares every count with the disks.
 class CopyCount : public testing::Test {
  protected:
   static constexpr uint64_t kRowCount = 200;
@@ -15,7 +16,7 @@ class CopyCount : public testing::Test {
   static constexpr Duration kLongOutage = 60s;
 
   // Zone `index` has `node_counts[index]` storage nodes.
-  void start_cluster(const std::vector<size_t>& node_counts) {
+  void start_cluster(const std::vector<size_t>& node_counts, size_t team_count = 2) {
     for (const size_t count : node_counts) options.machines.emplace_back(count, kStorageOnly);
     options.roles.distributor.failure_timeout = DistributorOptions().failure_timeout;
     options.tap = &tap;
@@ -25,7 +26,7 @@ class CopyCount : public testing::Test {
     }
     run_for(90s);
     ASSERT_EQ(describe(cluster->wait_until_fully_replicated()), "ok");
-    ASSERT_EQ(count_teams(), 2);
+    ASSERT_EQ(count_teams(), team_count);
   }
 
   void TearDown() override { EXPECT_EQ(violations.get_messages(), std::vector<std::string>()); }
@@ -80,6 +81,12 @@ class CopyCount : public testing::Test {
     ASSERT_EQ(describe(cluster->run(send_configuration(*cluster, request))), "ok");
   }
 
+  void drain_zone(size_t zone_index) {
+    const std::string zone = cluster->get_machines()[kFirstStorageMachine + zone_index].zone;
+    const ConfigureRequest request{.targets_to_drain = {{.zone = zone}}};
+    ASSERT_EQ(describe(cluster->run(send_configuration(*cluster, request))), "ok");
+  }
+
   // Drains the first team. On return, all destinations but the last have confirmed their copies,
   // and the last is paused.
   ProcessList start_move_with_paused_destination() {
@@ -104,6 +111,15 @@ class CopyCount : public testing::Test {
     EXPECT_EQ(describe(cluster->wait_until_fully_replicated(120s)), "ok");
     EXPECT_EQ(count_teams(), 1);
     expect_all_rows();
+  }
+
+  bool is_repair_wait_reported() {
+    const ClusterStatus status =
+        cluster->run(fetch_cluster_status(cluster->get_transport(), cluster->get_cluster_file()));
+    return std::ranges::any_of(status.problems, [](const std::string& problem) {
+      return problem.starts_with("The repair waits") &&
+             problem.find("cirruskv drain") != std::string::npos;
+    });
   }
 
   // The node still follows its stream, but can fetch nothing.
@@ -164,6 +180,48 @@ TEST_F(CopyCount, SingleSurvivorsFormATeamAfterTheHoldTimeout) {
   for (Process* node : list_zone_nodes({0, 1})) node->crash();
   run_for(3 * kLongOutage);
   list_zone_nodes({2}).front()->crash();
+  expect_all_rows();
+}
+
+TEST_F(CopyCount, SingleSurvivorsFormATeamOnceTheLostZonesAreDrained) {
+  start_cluster({3, 3, 1, 1, 1}, 3);
+  for (Process* node : list_zone_nodes({0})) node->crash();
+  run_for(5s);
+  EXPECT_FALSE(is_repair_wait_reported());
+  for (Process* node : list_zone_nodes({1})) node->crash();
+  run_for(kLongOutage);
+  EXPECT_TRUE(is_repair_wait_reported());
+
+  drain_zone(0);
+  run_for(kLongOutage);
+  EXPECT_EQ(count_teams(), 3);
+  EXPECT_TRUE(is_repair_wait_reported());
+
+  drain_zone(1);
+  run_for(1s);
+  EXPECT_FALSE(is_repair_wait_reported());
+  expect_repair_with_one_team();
+}
+
+TEST_F(CopyCount, DrainEndsTheWaitForNodesThatTheControllerHasNeverSeen) {
+  start_cluster({3, 3, 1, 1, 1}, 3);
+  for (Process* node : list_zone_nodes({0, 1})) node->crash();
+  cluster->find_role(RoleKind::controller).restart();
+  run_for(kLongOutage);
+  EXPECT_TRUE(is_repair_wait_reported());
+  drain_zone(0);
+  drain_zone(1);
+  expect_repair_with_one_team();
+}
+
+TEST_F(CopyCount, TwoDrainedZonesThatRestartHoldAllRows) {
+  start_cluster({3, 3, 1, 1, 1}, 3);
+  for (Process* node : list_zone_nodes({0, 1})) node->crash();
+  drain_zone(0);
+  drain_zone(1);
+  run_for(20s);
+  for (Process* node : list_zone_nodes({2, 3, 4})) node->crash();
+  for (Process* node : list_zone_nodes({0, 1})) node->restart();
   expect_all_rows();
 }
 
