@@ -26,5 +26,6 @@ the shards that have not moved.
 and `DurableCopy.*UntilAllOwnersConfirm` fail without the fix. `CopyWithoutAManifestIsDeletedIfTheNodeHasLeftItsTeam` expected a deletion before
 the replacement's copy counted; it now expects the copy to stay until then.
 
-**Cost.** Teams that all have one survivor wait an hour for a member or a spare before they merge. Moved rows keep their disk space while a
+**Cost.** Teams that all have one survivor wait an hour for a member or a spare before they merge, unless the absent members are
+[drained](bug-single-copies-not-repaired.md). Moved rows keep their disk space while a
 member of their owner is absent, which can delay a repair on nearly full disks. `ConfirmCopyRequest` has one more field.
