@@ -215,7 +215,10 @@ class Node {
                       .register_stamp = coordinator_->get_durable_stamp(),
                       .move_count = membership_->get_identity().move_count};
     if (const std::shared_ptr<const ClusterView>& view = views_.get()) {
-      report.view_id = view->id;
+      // A recovery takes a reported view as proof that this process has outlasted the failure, and
+      // a peer's view is none.
+      has_followed_controller_ = has_followed_controller_ || is_view_current();
+      if (has_followed_controller_) report.view_id = view->id;
       report.newest_generation = std::max(report.newest_generation, view->get_generation().id);
     }
     for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
@@ -251,6 +254,7 @@ class Node {
   std::optional<ControllerSession> session_;
   std::optional<PeerRelay> relay_;
   bool is_stopping_ = false;
+  mutable bool has_followed_controller_ = false;
   std::optional<Monitoring> monitoring_;
   ClientViewService client_views_;
   LinkService link_service_;

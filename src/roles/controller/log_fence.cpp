@@ -42,7 +42,7 @@ bool LogFence::may_have_resumed_from_snapshot(const FencedReplica& replica,
   for (const auto& [id, record] : context_.registry.get_records()) {
     const NodeReport& report = record.report;
     const bool is_own_zone = report.node.zone == replica.instance.node.zone;
-    // A process has no view until a controller publishes one.
+    // A process reports no view until a controller publishes one.
     if (report.view_id != ViewId{}) {
       if (!is_own_zone) return false;
     } else if (report.newest_generation != 0) {

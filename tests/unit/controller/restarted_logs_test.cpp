@@ -77,6 +77,22 @@ TEST_F(RestartedLogs, OnlyProcessThatHasNotRestartedDecidesNothing) {
   check_acknowledged_commits();
 }
 
+TEST_F(RestartedLogs, ViewFromAPeerDoesNotHideARestart) {
+  const ProcessList resumed_nodes = cluster->get_machine(*logs[0]).nodes;
+  for (Process* node : get_other_nodes(resumed_nodes)) node->lose_power();
+  get_world().run_for(3s);
+  for (Process* node : storage_nodes) {
+    if (!node->is_running()) node->restart();
+  }
+  get_world().run_for(8s);
+  for (Process* node : get_other_nodes(logs)) {
+    if (!node->is_running()) node->restart();
+  }
+  expect_blocked_recovery(kRecoverCommand);
+  restart_nodes({logs[1], logs[2]});
+  check_acknowledged_commits();
+}
+
 TEST_F(RestartedLogs, OneRunningLogSufficesWhileOtherZonesRun) {
   for (Process* node : {logs[1], logs[2]}) node->lose_power();
   restart_nodes(stateless_nodes);
