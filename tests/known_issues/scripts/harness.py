@@ -162,6 +162,18 @@ class Cluster:
         for process in processes:
             process.send_signal(signal.SIGCONT)
 
+    def take_snapshots(self, indexes: Iterable[int]) -> dict[int, Path]:
+        """Copies the data directories while all of these nodes are paused."""
+        snapshots = {index: self.directory / f"snapshot-{index}" for index in indexes}
+        with self.pause_nodes(snapshots):
+            for index, snapshot in snapshots.items():
+                shutil.copytree(self.get_data_directory(index), snapshot)
+        return snapshots
+
+    def restore_snapshots(self, snapshots: Mapping[int, Path], index_offset: int = 0) -> None:
+        for index, snapshot in snapshots.items():
+            snapshot.rename(self.get_data_directory(index + index_offset))
+
     def list_tables(self, index: int) -> list[Path]:
         """Returns the node's RocksDB table files, including quarantined ones."""
         return list(self.get_data_directory(index).rglob("*.sst"))

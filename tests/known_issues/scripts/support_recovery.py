@@ -3,9 +3,18 @@
 import os
 import time
 
-from harness import Cluster
+from harness import BASE_PORT, Cluster
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def find_nodes_with_role(cluster: Cluster, role: str) -> list[int]:
+    """Returns the sorted indexes of the nodes for which `status` lists `role`."""
+    return sorted(
+        int(node["address"].rpartition(":")[2]) - BASE_PORT
+        for node in cluster.get_status().get("nodes", [])
+        if role in node["roles"]
+    )
 
 
 def read_value(cluster: Cluster, key: str, timeout_seconds: float) -> str | None:
