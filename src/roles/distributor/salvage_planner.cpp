@@ -59,23 +59,39 @@ class SalvagePlanner {
     if (lost_range_owner == kNoTeam && !lost_ranges_.empty()) return std::nullopt;
     remove_seeds_from_teams();
     for (const auto& [node, team] : seeded_teams_) add_seed_controls(node, team);
-    correct_tenants();
+    correct_tenants(lost_range_owner);
     list_abandoned_teams();
     create_lost_ranges(lost_range_owner);
     changes_.emplace_back(std::move(salvage_));
+    restart_announcements(lost_range_owner);
     return std::move(changes_);
   }
 
  private:
   using enum TeamControl::Kind;
 
-  // If the logs are current, the streams of the remaining teams have every tenant change.
-  void correct_tenants() {
+  // Whether the team lacks tenants, and receives no range that would need them.
+  bool stays_unannounced(TeamId id, TeamId lost_range_owner) const {
+    return id != lost_range_owner && metadata_.find_team(id)->unannounced_name.has_value();
+  }
+
+  // A Salvage marks every team as announced.
+  void restart_announcements(TeamId lost_range_owner) {
+    for (auto [id, team] : metadata_.get_teams()) {
+      if (abandoned_teams_.contains(id) || !stays_unannounced(id, lost_range_owner)) continue;
+      remove_seeds(team);
+      team.unannounced_name = Bytes();
+      changes_.emplace_back(PutTeam{std::move(team)});
+    }
+  }
+
+  void correct_tenants(TeamId lost_range_owner) {
     std::map<TeamId, NodeId> holders;
     for (const auto& [node, team] : seeded_teams_) holders[team] = node;
     for (const auto& [node, copy] : survey_) {
-      if (copy.description.state == following && !sources_.are_logs_current())
-        holders[copy.description.team] = node;
+      const TeamId team = copy.description.team;
+      if (copy.description.state == following && !stays_unannounced(team, lost_range_owner))
+        holders[team] = node;
     }
     for (const auto& [team, node] : holders) {
       add_tenant_corrections(metadata_, team, survey_.at(node).description.tenants,
@@ -125,10 +141,15 @@ class SalvagePlanner {
     return entry->second;
   }
 
-  void remove_seeds_from_teams() {
+  // Returns whether `team` has changed.
+  bool remove_seeds(Team& team) const {
     const auto is_seed = [&](const TeamMember& m) { return seeded_teams_.contains(m.node.id); };
+    return std::erase_if(team.members, is_seed) > 0;
+  }
+
+  void remove_seeds_from_teams() {
     for (auto [id, team] : metadata_.get_teams()) {
-      if (!abandoned_teams_.contains(id) && std::erase_if(team.members, is_seed) > 0) {
+      if (!abandoned_teams_.contains(id) && remove_seeds(team)) {
         changes_.emplace_back(PutTeam{std::move(team)});
       }
     }

@@ -82,9 +82,6 @@ TenantsById select_tenants(const SalvageSources& sources, const std::set<TeamId>
 }
 
 Changes plan_tenant_step(const Metadata& metadata, const TenantsById& tenants) {
-  for (const auto& [id, team] : metadata.get_teams()) {
-    if (team.unannounced_name.has_value()) return {AnnounceTenants{id, kMaxStreamedIdCount}};
-  }
   const size_t max_count = std::clamp<size_t>(
       kMaxStreamedIdCount / (metadata.get_teams().size() + 1), 1, kMaxTenantChangeCount);
   Changes changes;

@@ -18,8 +18,8 @@ using TenantsById = std::map<TenantId, TenantInfo>;
 TenantsById select_tenants(const SalvageSources& sources, const std::set<TeamId>& deferred_teams,
                            const TenantsById& former_tenants);
 
-// Returns the next changes that lead from the tenants of `metadata` to `tenants`, and that complete
-// the announcements to new teams. They add a bounded count of ids to the teams' streams.
+// Returns the next changes that lead from the tenants of `metadata` to `tenants`. They add a
+// bounded count of ids to the teams' streams.
 Changes plan_tenant_step(const Metadata& metadata, const TenantsById& tenants);
 
 // Appends the controls that replace the sorted `known_tenants` of `team` by those of `metadata`.

@@ -32,6 +32,7 @@ void Salvager::add_handlers(rpc::Service& service) {
 Task<Result<SalvageStatus>> Salvager::handle_get_status(SalvageStatusRequest /*request*/) {
   co_await editor_.synchronize();
   SalvageStatus status = status_;
+  if (status.waiting_for.empty()) status.waiting_for = "the distributor";
   status.is_pending = context_.metadata.get_metadata().is_salvage_pending(get_state().history);
   co_return status;
 }
@@ -182,12 +183,18 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
 
   Changes tenant_changes =
       plan_tenant_step(metadata, select_tenants(sources, deferred_teams, former_tenants_));
-  if (!tenant_changes.empty()) return tenant_changes;
+  if (!tenant_changes.empty()) {
+    status_.waiting_for = "the restoration of tenants";
+    return tenant_changes;
+  }
   std::optional<Changes> changes = plan_salvage(
       sources, deferred_teams, choose_first_seed_id(metadata, survey_, runtime.get_random()));
   if (!changes.has_value()) return report_wait("a storage node that can own the emptied ranges");
   log_accepted_losses(losses, deferred_teams);
-  const auto& salvage = std::get<Salvage>(changes->back());
+  const auto& salvage =
+      std::get<Salvage>(*std::ranges::find_if(*changes, [](const MetadataChange& change) {
+        return std::holds_alternative<Salvage>(change);
+      }));
   runtime.log(Severity::warning, "salvage_planned",
               "{} teams are replaced, {} shards reassigned, {} teams deferred",
               salvage.abandoned_teams.size(), salvage.shards.size(), deferred_teams.size());

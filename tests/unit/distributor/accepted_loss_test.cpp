@@ -204,6 +204,9 @@ TEST_F(ForcedRecovery, NothingReadsAnOldCopyBeforeTheSalvage) {
             "ok");
   ProcessList old_nodes = list_members();
   old_nodes.pop_back();
+  // It knows the locations, and sees no version that the old logs lack.
+  Database& idle_database = cluster->open_database(cluster->get_client());
+  ASSERT_EQ(*cluster->run(read_key(idle_database, "default", "key")), "old");
   for (Process* log : cluster->find_roles(RoleKind::log)) old_nodes.push_back(log);
   take_snapshots(old_nodes);
   write_values("new");
@@ -214,7 +217,7 @@ TEST_F(ForcedRecovery, NothingReadsAnOldCopyBeforeTheSalvage) {
   cluster->reopen_database();
   Database& database = get_database();
   cluster->get_world().start(cluster->get_client(), database.delete_tenant("filled"));
-  EXPECT_EQ(*cluster->run(read_key(database, "default", "key")), "new");
+  EXPECT_EQ(*cluster->run(read_key(idle_database, "default", "key")), "new");
   EXPECT_EQ(*cluster->run(run_transaction(database, database.get_default_tenant(), append_suffix)),
             "new");
   run_for(10s);

@@ -173,6 +173,18 @@ TEST_F(SalvageTest, NoVersionAnnouncesAllTenantsToAllTeams) {
   EXPECT_LE(max_streamed_id_count, 100'000);
 }
 
+TEST_F(SalvageTest, TeamWithoutShardsStaysUnannounced) {
+  apply_changes({PutTenant{{.id = make_tenant_id(64), .name = "shop"}}}, 30);
+  apply_changes({PutTeam{{.id = 4, .members = {{.node = {7}}}, .unannounced_name = Bytes()}}}, 40);
+  add_copy(1, following, 3, 1500, all_keys);
+  survey[1].description.tenants = {make_tenant_id(64)};
+  add_copy(7, following, 4, 1500, all_keys);
+  survey[7].description.ranges.clear();
+  apply_salvage();
+  EXPECT_EQ(max_streamed_id_count, 0);
+  EXPECT_EQ(metadata.find_team(4)->unannounced_name, Bytes());
+}
+
 TEST_F(SalvageTest, TeamIdsSkipOnlyAfterAPossibleLoss) {
   Random random(1);
   EXPECT_EQ(choose_next_team_id(metadata, {}, random), 4);
