@@ -163,11 +163,21 @@ Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Addr
   co_return survey;
 }
 
-RegisterState merge_replies(const std::vector<ReadRegisterReply>& replies) {
-  RegisterState current_state;
+RegisterState find_current_state(const std::vector<ReadRegisterReply>& replies) {
+  RegisterState state;
   for (const ReadRegisterReply& reply : replies) {
-    if (reply.is_caught_up) current_state.merge(reply.state);
+    if (reply.is_caught_up) state.merge(reply.state);
   }
+  if (!state.value.has_value()) return {};
+  QuorumCounter quorum(state.value->get_voter_sets());
+  for (const ReadRegisterReply& reply : replies) {
+    if (reply.is_caught_up) quorum.record_success(reply.node);
+  }
+  return quorum.is_reached() ? state : RegisterState();
+}
+
+RegisterState merge_replies(const std::vector<ReadRegisterReply>& replies) {
+  const RegisterState current_state = find_current_state(replies);
   RegisterState state = current_state;
   for (const ReadRegisterReply& reply : replies) {
     if (!reply.state.is_abandoned_by(current_state)) state.merge(reply.state);

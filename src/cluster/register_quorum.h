@@ -57,8 +57,12 @@ enum class SurveyExtent : uint8_t {
 Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Address> addresses,
                                      SurveyExtent extent);
 
-// Merges the states. A node that has not caught up may hold the value of an abandoned history, with
-// any stamp, so its value does not count against that of a node that has.
+// Merges the states of the nodes that have caught up. Returns an empty state unless they include a
+// majority of each voter set of the result, because a minority's value may never have been chosen.
+RegisterState find_current_state(const std::vector<ReadRegisterReply>& replies);
+
+// Merges the states, except those that find_current_state(replies) has abandoned, which may have
+// any stamp.
 RegisterState merge_replies(const std::vector<ReadRegisterReply>& replies);
 
 // Requires every surveyed node to have answered.

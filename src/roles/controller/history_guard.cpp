@@ -1,5 +1,6 @@
 #include "roles/controller/history_guard.h"
 
+#include <algorithm>
 #include <set>
 
 #include "cluster/call_set.h"
@@ -10,6 +11,22 @@ namespace cirrus::controller {
 namespace {
 
 constexpr Duration kInformInterval = 1s;
+
+// Nodes learn `newest_generation` from views only.
+bool is_generation_published(const NodeRegistry& registry, GenerationId generation) {
+  return std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
+    return entry.second.report.newest_generation == generation;
+  });
+}
+
+// The last generation of `register_state` may have reached only a minority of the coordinators.
+// The generations published instead of it then fork from it, but are not abandoned.
+bool has_forked_from_published_history(const History& history, const ClusterState& register_state,
+                                       const NodeRegistry& registry, const ClusterView* view) {
+  return have_histories_forked(history, register_state.history) &&
+         (is_generation_published(registry, get_last_generation(register_state)) ||
+          (view != nullptr && have_histories_forked(history, view->state.history)));
+}
 
 }  // namespace
 
@@ -37,13 +54,14 @@ Task<Status> HistoryGuard::check_node(NodeReport report) {
                                ? std::ranges::count(store.get_value().rejected_timelines,
                                                     state.generations.back().start_version) > 0
                                : is_refused(report);
-  if (!is_rejected && !have_histories_forked(state.history, store.get_state().history)) {
+  const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
+  if (!is_rejected && !has_forked_from_published_history(state.history, store.get_state(),
+                                                         context_.registry, view.get())) {
     refused_processes_.erase(report.node.id);
     co_return Status();
   }
 
   // The node may also be the current one, and this controller deposed or superseded.
-  const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
   const bool is_final =
       view != nullptr && reply->value->is_abandoned_by(get_published_value(*view));
   refused_processes_[report.node.id] = report.boot_id;

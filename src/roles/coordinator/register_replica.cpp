@@ -56,7 +56,8 @@ void RegisterReplica::merge_state(const RegisterState& state) {
 }
 
 void RegisterReplica::discard_abandoned_value(const RegisterState& current) {
-  if (!state_.is_abandoned_by(current)) return;
+  // After an adoption, this process may have voted for a value that is newer than `current`.
+  if (!adopted_sets_.empty() || !state_.is_abandoned_by(current)) return;
   state_.value.reset();
   merge_state(current);
 }

@@ -139,9 +139,7 @@ Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& vot
     }
   }
   const RegisterState peer_state = merge_replies(intact_replies);
-  if (caught_up_count > 0 && caught_up_count >= required_count) {
-    replica_.discard_abandoned_value(peer_state);
-  }
+  replica_.discard_abandoned_value(find_current_state(intact_replies));
   const size_t answer_count = absent_peers.empty() ? intact_count : caught_up_count;
   if (answer_count >= required_count) co_return peer_state;
   if (absent_peers.empty()) {

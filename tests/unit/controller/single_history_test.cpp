@@ -1,4 +1,5 @@
 #include "cluster/register_client.h"
+#include "cluster/register_quorum.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -122,6 +123,36 @@ TEST_F(SingleHistory, NodeOfAnAbandonedHistoryIsRefused) {
   cause_recoveries(1);
   EXPECT_TRUE(fetch_status().is_available);
   EXPECT_NE(exit_message.find("has abandoned"), std::string::npos);
+}
+
+TEST_F(SingleHistory, ForkFromAnUnpublishedGenerationStopsTheRecovery) {
+  rpc::Transport& transport = cluster->get_transport();
+  const RegisterSurvey survey =
+      cluster->run(survey_register(transport, list_addresses(coordinators), SurveyExtent::all));
+  RegisterValue unpublished = survey.newest_state.value.value();
+  unpublished.stamp = {1000, 1};
+  ++unpublished.state.generations.back().id;
+  History& history = unpublished.state.history;
+  history.branch_version = ++history.timelines.back().start_version;
+  cause_recoveries(3);
+
+  for (Process* node : cluster->get_nodes()) node->crash();
+  for (Process* node : coordinators) {
+    const auto voter =
+        std::ranges::find(unpublished.state.coordinators, node->get_address(), &NodeInfo::address);
+    node->restart();
+    get_world().run_for(2s);
+    auto call =
+        transport.call({voter->address, kCoordinatorService},
+                       VoteRequest{.voter = voter->id, .ballot = {1000}, .value = unpublished});
+    ASSERT_TRUE(cluster->run(make_task<Result<VoteReply>>(std::move(call))).is_ok());
+    node->crash();
+  }
+  for (Process* node : cluster->get_nodes()) node->restart();
+  get_world().run_for(60s);
+  EXPECT_TRUE(has_problem("knows generation"));
+  EXPECT_EQ(fetch_status().nodes.size(), cluster->get_nodes().size());
+  EXPECT_EQ(exit_message, "");
 }
 
 TEST_F(SingleHistory, ForcedChangeSkipsAStateThatAllItsLogsDeny) {
