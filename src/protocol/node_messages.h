@@ -87,8 +87,10 @@ struct NodeReport {
   NodeCapabilities capabilities;
   uint32_t process_id = 0;
   std::string data_directory;
-  // The credential that the node presents on new connections; 0 without TLS.
+  // Credential::serial_id of what the node presents on new connections; 0 without TLS.
   uint64_t credential_id = 0;
+  // Its Credential::id; also 0 if the node, or the controller that lists it, is older than 0.3.0.
+  uint64_t unique_credential_id = 0;
   // The node exits within seconds, or as soon as the view gives it no role.
   bool is_stopping = false;
   // The node's network link has recently been much slower than those of other zones.
@@ -130,8 +132,8 @@ struct NodeReport {
                 (14, disk_stall), (15, cpu_time), (16, resident_bytes),
                 (20, quarantined_directory_count), (17, register_stamp), (18, move_count),
                 (21, engine_call_stall), (22, software_version), (23, lacks_metadata),
-                (30, probe_times), (35, is_polling), (31, background_cpu_time),
-                (41, may_hold_data));
+                (30, probe_times), (35, is_polling), (31, background_cpu_time), (41, may_hold_data),
+                (42, unique_credential_id));
 };
 
 struct RoleMetrics {
