@@ -66,15 +66,16 @@ Status show_credential(const std::string& path) {
 
 struct RevocationTarget {
   rpc::CredentialId id = 0;
-  rpc::CredentialId serial_id = 0;
-  bool is_node = false;  // Known only for a file.
+  // Both are known only for a file; the defaults are the safe assumptions for an id.
+  bool is_serial_id = false;
+  bool may_be_node = true;
 };
 
 Result<RevocationTarget> resolve_target(const std::string& argument) {
-  if (const auto id = rpc::parse_credential_id(argument)) return RevocationTarget{*id, *id};
+  if (const auto id = rpc::parse_credential_id(argument)) return RevocationTarget{*id};
   const Result<rpc::Credential> credential = rpc::read_credential({.path = argument});
   CIRRUS_RETURN_IF_ERROR(credential);
-  return RevocationTarget{credential->id, credential->serial_id,
+  return RevocationTarget{credential->id, credential->id == credential->serial_id,
                           credential->principal.access == rpc::Access::node};
 }
 
@@ -84,7 +85,8 @@ Status check_unused(const RevocationTarget& target, const std::vector<NodeStatus
                     bool should_ignore_silent_nodes) {
   for (const NodeStatus& node : nodes) {
     const rpc::CredentialId node_id = node.report.credential_id;
-    const bool is_match = node_id == target.id || node_id == target.serial_id;
+    const rpc::CredentialId unique_id = node.report.unique_credential_id;
+    const bool is_match = node_id == target.id || unique_id == target.id;
     const std::string address = node.report.node.address.to_string();
     if (node.is_alive && is_match) {
       return make_error(ErrorCode::invalid_argument,
@@ -92,12 +94,32 @@ Status check_unused(const RevocationTarget& target, const std::vector<NodeStatus
                         address, target.id);
     }
     if (node.is_alive || should_ignore_silent_nodes) continue;
-    if (is_match || (node_id == 0 && target.is_node)) {
+    if (is_match || (node_id == 0 && target.may_be_node)) {
       return make_error(ErrorCode::invalid_argument,
                         "node {} is silent, and may still use credential {:016x}; wait for it, or "
                         "pass --ignore-silent-nodes if it will not return with that credential",
                         address, target.id);
     }
+  }
+  return {};
+}
+
+// A node older than 0.3.0 compares and reports only serial ids. It would keep accepting a
+// credential that is revoked by another id, and check_unused() cannot tell whether it uses that
+// credential.
+Status check_enforceable(const RevocationTarget& target, const std::vector<NodeStatus>& nodes,
+                         bool should_ignore_silent_nodes) {
+  if (target.is_serial_id) return {};
+  for (const NodeStatus& node : nodes) {
+    const NodeReport& report = node.report;
+    const bool is_older = report.credential_id != 0 && report.unique_credential_id == 0;
+    if (!is_older || (!node.is_alive && should_ignore_silent_nodes)) continue;
+    return make_error(
+        ErrorCode::invalid_argument,
+        "node {} or the controller is older than 0.3.0, and may not recognize id {:016x}; upgrade "
+        "every node first, or revoke the file or serial number with `cirruskv` 0.2.0{}",
+        report.node.address.to_string(), target.id,
+        node.is_alive ? "" : "; pass --ignore-silent-nodes if the node will not return");
   }
   return {};
 }
@@ -118,6 +140,8 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
                            "this command uses credential {:016x}; issue another one and use that",
                            target->id);
     }
+    CIRRUS_CO_RETURN_IF_ERROR(
+        check_enforceable(*target, listing->nodes, options.should_ignore_silent_nodes));
     request.credentials_to_revoke.push_back(target->id);
   }
   const Result<ClusterConfiguration> configuration =

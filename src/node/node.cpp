@@ -224,7 +224,11 @@ class Node {
     for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
     for (RoleHealth& role : report.roles)
       role.packet_count = context_.transport.count_packets(role.service);
-    if (const auto& tls = options_.transport.tls) report.credential_id = tls->get_credential().id;
+    if (const auto& tls = options_.transport.tls) {
+      const rpc::Credential credential = tls->get_credential();
+      report.credential_id = credential.serial_id;
+      report.unique_credential_id = credential.id;
+    }
     if (storage_ != nullptr) report.storage = storage_->get_progress();
     report.software_version = get_software_version();
     report.lacks_metadata = metadata_.get_position() == 0;

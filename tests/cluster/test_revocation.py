@@ -1,6 +1,47 @@
 """The checks of `credential revoke` on real processes."""
 
+import subprocess
+
 from harness import wait_until
+
+
+def create_certificate(directory, name, subject, *options):
+    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]
+    command += ["-nodes", "-subj", subject, "-keyout", f"{name}.key", "-out", f"{name}.crt"]
+    subprocess.run([*command, *options], cwd=directory, check=True)
+
+
+def issue_external_credential(directory, name, scope, serial_id):
+    """Writes `<name>.pem`, signed by the `ca.key` in `directory`."""
+    options = ["-CA", "ca.crt", "-CAkey", "ca.key", "-set_serial", f"0x{serial_id}"]
+    options += ["-addext", "basicConstraints=critical,CA:FALSE"]
+    create_certificate(directory, name, f"/OU={scope}/CN={name}", *options)
+    parts = (f"{name}.crt", f"{name}.key", "ca.crt")
+    path = directory / f"{name}.pem"
+    path.write_text("".join((directory / part).read_text() for part in parts))
+    path.chmod(0o600)
+    return path
+
+
+def test_revocation_spares_both_ids_of_an_external_node_credential(make_cluster):
+    cluster = make_cluster("--combined-nodes", 3, "--tls")
+    cluster.stop()
+    directory = cluster.directory
+    serial_id = "3c4fcf098815f7ab"
+    create_certificate(directory, "ca", "/CN=Example CA")
+    node_file = issue_external_credential(directory, "node", "node", serial_id)
+    issue_external_credential(directory, "administrator", "administrator", "2b7e151628aed2a6")
+    unused_file = issue_external_credential(directory, "unused", "administrator", "6bc1bee22e40")
+    cluster.start()
+    cluster.wait_until_healthy()
+
+    unique_id = cluster.run("credential", "show", node_file).stdout.split()[1].rstrip(",")
+    assert unique_id != serial_id
+    for target in (node_file, unique_id, serial_id):
+        result = cluster.run("credential", "revoke", target, check=False)
+        assert result.returncode == 1, result.stdout
+        assert "node 127.0.0.1:" in result.stderr and "older" not in result.stderr
+    cluster.run("credential", "revoke", unused_file)
 
 
 def test_revocation_spares_the_credential_of_a_silent_node(make_cluster):
