@@ -49,7 +49,7 @@ std::string describe_rows(const LostRows& rows) {
     return "No running node holds these rows, so they would become empty";
   if (!rows.missing_version_count.has_value()) {
     return fmt::format(
-        "The only copy, on {}, is of unknown age or of a history that an earlier recovery has "
+        "The best copy, on {}, is of unknown age or of a history that an earlier recovery has "
         "abandoned",
         rows.best_copy->to_string());
   }
@@ -67,6 +67,11 @@ void print_losses(const SalvageStatus& salvage) {
     for (const LostRows& rows : loss.parts) {
       fmt::print("  {}. Affected tenants: {}\n", describe_rows(rows), rows.tenants.size());
       for (const Bytes& name : rows.tenants) fmt::print("    {}\n", escape_bytes(name));
+    }
+    if (loss.team == kNoTeam) {
+      fmt::print(
+          "  The tenant map was lost with the logs, so this list may be incomplete. Accepting the "
+          "loss removes each tenant that no running storage copy knows.\n");
     }
   }
   if (ids.empty()) return;

@@ -48,12 +48,13 @@ bool is_team_down(const SalvageSources& sources, TeamId id) {
 
 LossesByTeam find_losses(const SalvageSources& sources) {
   const RangeMap<RangeSource> best_sources = sources.find_sources(true);
+  const bool is_unproven = sources.is_newest_version_unproven();
   LossesByTeam losses;
   for (const auto shard : sources.get_metadata().get_shards()) {
     // A new cluster has no rows before its first team.
     if (shard.value.owner == kNoTeam && sources.are_logs_current()) continue;
     for (const auto source : best_sources.find_intersecting(shard.begin, shard.end)) {
-      if (sources.is_newest(source.value.version)) continue;
+      if (sources.is_newest(source.value.version) && !is_unproven) continue;
       losses[shard.value.owner].ranges.emplace_back(source.get_range().intersect(shard.get_range()),
                                                     source.value);
     }
@@ -99,7 +100,7 @@ LossReport describe_loss(const SalvageSources& sources, TeamId team, const TeamL
     LostRows& rows = report.parts.emplace_back(LostRows{.tenants = {names.begin(), names.end()}});
     if (source.node == 0) continue;
     rows.best_copy = sources.get_survey().at(source.node).holder.node.address;
-    if (source.version.is_exact) {
+    if (source.version.is_exact && !sources.is_newest(source.version)) {
       rows.missing_version_count = sources.count_missing_versions(source.version.shared_version);
     }
   }

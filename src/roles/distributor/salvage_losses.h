@@ -9,7 +9,7 @@
 
 namespace cirrus::distributor {
 
-// The ranges of one team that no copy holds at the newest version.
+// The ranges of one team that no copy provably holds at the newest version.
 struct TeamLoss {
   // Changes with the ranges and with the versions of their best copies.
   LossId id = 0;

@@ -106,6 +106,9 @@ class SalvagePlanner {
         abandoned_teams_.insert(copy.description.team);
       }
     }
+    // The metadata has a replacement version only if it lists an abandoned team. Without that
+    // version, nodes that are absent now would delete their copies.
+    if (sources_.is_shard_map_lost()) abandoned_teams_.insert(kFirstTeamId);
     salvage_.abandoned_teams.assign(abandoned_teams_.begin(), abandoned_teams_.end());
   }
 

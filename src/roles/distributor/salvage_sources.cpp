@@ -28,10 +28,11 @@ KeyRange round_to_shard(KeyRange range) {
 }  // namespace
 
 SalvageSources::SalvageSources(const Metadata& metadata, const History& history,
-                               const CopySurvey& survey)
+                               const CopySurvey& survey, size_t replica_count)
     : metadata_(metadata),
       history_(history),
       survey_(survey),
+      replica_count_(replica_count),
       forced_timeline_(find_first_unsalvaged_timeline(metadata, history)),
       newest_version_(forced_timeline_.fork_version) {
   for (const auto& [node, copy] : survey) {
@@ -74,6 +75,20 @@ bool SalvageSources::are_logs_current() const {
          forced_timeline_.get_fork_version(std::nullopt) == newest_version_;
 }
 
+bool SalvageSources::is_newest_version_unproven() const {
+  if (!metadata_.is_reset()) return false;
+  std::map<TeamId, size_t> copy_counts;
+  std::set<TeamId> newest_teams;
+  for (const auto& [node, surveyed] : survey_) {
+    const CopyDescription& copy = surveyed.description;
+    if (copy.state != stranded && copy.state != following) continue;
+    ++copy_counts[copy.team];
+    if (is_newest(get_row_version(copy))) newest_teams.insert(copy.team);
+  }
+  return std::ranges::all_of(newest_teams,
+                             [&](TeamId team) { return copy_counts.at(team) < replica_count_; });
+}
+
 bool SalvageSources::is_ahead_of_metadata(const RowVersion& version) const {
   return version.is_exact &&
          (metadata_.is_reset() ||
@@ -83,6 +98,8 @@ bool SalvageSources::is_ahead_of_metadata(const RowVersion& version) const {
 Version SalvageSources::count_missing_versions(Version version) const {
   Version count = newest_version_ - version;
   for (const Timeline& timeline : history_.timelines) {
+    // The jump of the forced recovery covers the commits that only storage copies hold.
+    if (timeline.start_version >= forced_timeline_.start_version) break;
     count -= std::clamp(timeline.start_version, version, newest_version_) -
              std::clamp(timeline.fork_version, version, newest_version_);
   }

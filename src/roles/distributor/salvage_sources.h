@@ -42,7 +42,8 @@ struct RangeSource {
 // Refers to its arguments. Requires: metadata.is_salvage_pending(history).
 class SalvageSources {
  public:
-  SalvageSources(const Metadata& metadata, const History& history, const CopySurvey& survey);
+  SalvageSources(const Metadata& metadata, const History& history, const CopySurvey& survey,
+                 size_t replica_count);
 
   const Metadata& get_metadata() const { return metadata_; }
   const CopySurvey& get_survey() const { return survey_; }
@@ -54,8 +55,15 @@ class SalvageSources {
     return version.is_exact && version.shared_version == newest_version_;
   }
 
+  // Whether the metadata is reset, and each team with a copy of the newest version lacks a replica,
+  // which may be newer.
+  bool is_newest_version_unproven() const;
+
   // Whether every log group has the newest version, and so has each copy that follows its stream.
   bool are_logs_current() const;
+
+  // Whether teams may have existed although the metadata has none. Their members are then unknown.
+  bool is_shard_map_lost() const { return metadata_.get_teams().empty() && !are_logs_current(); }
 
   // Whether the metadata may lack deltas that rows of `version` reflect.
   bool is_ahead_of_metadata(const RowVersion& version) const;
@@ -75,6 +83,7 @@ class SalvageSources {
   const Metadata& metadata_;
   const History& history_;
   const CopySurvey& survey_;
+  size_t replica_count_;
   // Of the first forced recovery that awaits the salvage. No transaction has committed since.
   Timeline forced_timeline_;
   Version newest_version_;

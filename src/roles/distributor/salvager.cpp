@@ -120,7 +120,9 @@ void Salvager::report_losses(const SalvageSources& sources, const LossesByTeam& 
                              const std::set<TeamId>& deferred_teams) {
   status_ = {.are_losses_known = true};
   if (deferred_teams.empty()) return;
-  const TenantsById tenants = select_tenants(sources, {}, former_tenants_);
+  TenantsById tenants = select_tenants(sources, {}, former_tenants_);
+  // The salvage removes the former tenants that no copy knows, so the loss affects them too.
+  tenants.insert(former_tenants_.begin(), former_tenants_.end());
   for (const auto& [team, loss] : losses) {
     if (!deferred_teams.contains(team) && sources.are_logs_current()) continue;
     status_.losses.push_back(describe_loss(sources, team, loss, tenants));
@@ -152,7 +154,7 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   const ClusterState& state = get_state();
   if (!metadata.is_salvage_pending(state.history)) return {};
   Runtime& runtime = context_.runtime;
-  const SalvageSources sources(metadata, state.history, survey_);
+  const SalvageSources sources(metadata, state.history, survey_, state.configuration.replica_count);
   const LossesByTeam losses = find_losses(sources);
   const std::set<TeamId> deferred_teams =
       find_deferred_teams(sources, losses, state.accepted_losses);
@@ -170,7 +172,10 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   std::set<NodeId> nodes = find_copies_to_strand(sources, deferred_teams);
   const bool is_intact =
       nodes.empty() && losses.empty() && find_teams_to_abandon(sources, deferred_teams).empty();
-  if (may_wait && !is_intact && is_member_awaited(metadata)) {
+  // The `recover` command that listed the accepted losses has already waited.
+  const bool are_losses_accepted = !losses.empty() && deferred_teams.empty();
+  const bool is_unknown_member_awaited = sources.is_shard_map_lost() && !are_losses_accepted;
+  if (may_wait && (is_unknown_member_awaited || (!is_intact && is_member_awaited(metadata)))) {
     return report_wait("storage nodes that may be restarting");
   }
   status_.needs_operator = !deferred_teams.empty() && !sources.are_logs_current();

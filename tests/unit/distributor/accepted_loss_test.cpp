@@ -108,6 +108,18 @@ class ForcedRecovery : public testing::Test {
     }
   }
 
+  // Only a member with the old values keeps running. Returns the other members.
+  ProcessList lose_logs_and_stop_current_members() {
+    const ProcessList members = list_members();
+    members[0]->lose_power();
+    write_values("new");
+    run_for(kPersistenceDelay);
+    for (Process* node : {members[1], members[2]}) node->lose_power();
+    replace_disks(cluster->find_roles(RoleKind::log));
+    members[0]->restart();
+    return {members[1], members[2]};
+  }
+
   Status run_recover(bool may_omit_log_groups = false) {
     run_for(10s);
     Status status = cluster->run(force_recovery(*cluster, true, may_omit_log_groups));
@@ -270,6 +282,41 @@ TEST_F(ForcedRecovery, StorageOutlastsAllLogsAndAPowerLoss) {
   ASSERT_EQ(describe(run_recover(true)), "ok");
   EXPECT_EQ(read_values(), make_values("old"));
   expect_full_service();
+}
+
+TEST_F(ForcedRecovery, ResetMetadataWaitsForRestartingMembers) {
+  start_cluster(3);
+  const ProcessList current_members = lose_logs_and_stop_current_members();
+  run_for(10s);
+  ASSERT_EQ(describe(cluster->run(force_recovery(*cluster, true, true))), "ok");
+  run_for(10s);
+  for (Process* node : current_members) node->restart();
+  run_for(90s);
+  cluster->reopen_database();
+  EXPECT_EQ(read_values(), make_values("new"));
+  expect_full_service();
+}
+
+TEST_F(ForcedRecovery, IncompleteTeamWithoutLogsIsAListedLoss) {
+  start_cluster(3);
+  const ProcessList current_members = lose_logs_and_stop_current_members();
+  ASSERT_EQ(describe(run_recover(true)), "ok");
+  EXPECT_EQ(read_values(), make_values("unavailable"));
+  EXPECT_EQ(fetch_reported_losses(*cluster).size(), 1);
+  for (Process* node : current_members) node->restart();
+  run_for(30s);
+  EXPECT_EQ(read_values(), make_values("new"));
+  expect_full_service();
+}
+
+TEST_F(ForcedRecovery, LossListsTheTenantsThatItRemoves) {
+  start_cluster(3);
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  replace_disks(list_members());
+  replace_disks(logs);
+  ASSERT_EQ(describe(run_recover(true)), "ok");
+  EXPECT_EQ(make_values("omitted", fetch_reported_losses(*cluster), "listed"),
+            make_values("listed"));
 }
 
 TEST_F(ForcedRecovery, StorageOutlastsEitherLogGroup) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/metadata_snapshot.h"
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/salvage_losses.h"
 
@@ -26,7 +27,7 @@ class SalvageTest : public testing::Test {
     survey[node] = {{.node = {node}}, {state, team, point, {{range, true, true}}}};
   }
 
-  SalvageSources get_sources() const { return {metadata, history, survey}; }
+  SalvageSources get_sources() const { return {metadata, history, survey, 2}; }
 
   std::vector<KeyRange> list_lost_ranges() const {
     std::vector<KeyRange> ranges;
@@ -121,6 +122,22 @@ TEST_F(SalvageTest, LossIdChangesOnlyWithTheLoss) {
   EXPECT_EQ(get_loss_id(3), id);
   survey.clear();
   EXPECT_NE(get_loss_id(3), id);
+}
+
+// A returning storage node quarantines its copy only if that is below the replacement version.
+TEST_F(SalvageTest, RecordsTheReplacementVersionAfterAMetadataReset) {
+  const Timeline forced{64 * kUnprovenJump, 100};
+  history = {{{10, 0}, forced}, forced.start_version, forced};
+  metadata = make_reset_snapshot(forced.fork_version, forced.start_version).metadata;
+  survey[7] = {{.node = {7}}, {absent}};
+  EXPECT_EQ(apply_salvage({get_loss_id(kNoTeam)}), std::vector<KeyRange>{all_keys});
+  EXPECT_GT(metadata.get_last_replacement_version(), forced.start_version);
+}
+
+TEST_F(SalvageTest, CountsMissingVersionsBeyondTheLogs) {
+  add_copy(1, stranded, 3, 180, all_keys);
+  EXPECT_EQ(get_sources().count_missing_versions(120), 60);
+  EXPECT_EQ(get_sources().count_missing_versions(0), 170);  // Without the jump to version 10.
 }
 
 TEST_F(SalvageTest, TakesNoCopyFromADeferredTeam) {
