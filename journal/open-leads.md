@@ -12,6 +12,7 @@ unless a line says otherwise. Paths are below `src/`.
 | A former member's damaged copy is deleted without a confirmation. | Not attempted; `delete_unused_copy`. |
 | An old majority that is cut off with its logs serves on after `force-coordinators`, until the partition ends. | It cannot be informed. |
 | A lost last log segment counts as an old disk. A second restart forgets a torn frame that is alone in its segment. Logs of 0.2.0 have no trim marker until their next trim. | Not attempted. |
+| `recover` timed out with 220,000 tenants on 80 teams. | Seen twice on a loaded machine; the planning may block the event loop. |
 | Copies of a disk format 1 directory are not detected. | Not attempted. |
 | An isolated node misses revocations, and a client without a `.revoked` file trusts its first server. | Not attempted. |
 | Connections, and the requests of closed ones, are outside the memory limits. Peers without a credential delay handshakes. Two tenants can fill a node's reservations for 5 s. | Not attempted. |
@@ -44,6 +45,7 @@ and unlock deadlines of tenant changes, the growth of the coordinators, and the 
 | | Accepting a copy of an abandoned history may restore a deleted tenant (`roles/distributor/salvage_tenants.cpp`). |
 | | After an accepted loss of a team, running clients read lower counts without 10230 (seen twice). `recover` once timed out without listing the loss. |
 | | `check_suspension` ignores the destinations of moves. Resuming a team shares its register write with changes of the coordinators. |
+| | After a power loss, a damaged log with one unacknowledged frame more than two intact logs makes the recovery wait for `recover` (seen). |
 | | A forked storage node with a lower generation is admitted, and its committed version may block a recovery. |
 | | With unpaced large commits, a full log hung once without a restart; the trim may need advancing versions. |
 | Coordinators | `ElectionTally` never lowers a membership number. An old sole coordinator still votes in its own set. |
