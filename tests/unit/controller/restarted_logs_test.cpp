@@ -39,6 +39,14 @@ class RestartedLogs : public ClusterFixture {
     for (Process* node : nodes) node->restart();
   }
 
+  static void damage_manifests(Process& log) {
+    DiskImage& image = log.get_device().image;
+    for (const std::string& path : image.list_files()) {
+      if (!path.starts_with("logs/") || !path.ends_with("/manifest")) continue;
+      image.find(path)->content.flip_bit(0, 0);
+    }
+  }
+
   void expect_blocked_recovery(std::string_view problem, Duration duration = kOutageDuration) {
     get_world().run_for(duration);
     EXPECT_EQ(recovery_count, 0);
@@ -127,16 +135,21 @@ TEST_F(RestartedLogs, TwoOldDisksDoNotOutvoteADamagedLog) {
   cut_cluster_power();
   const DiskImage current_disk = logs[0]->snapshot_disk();
   restore_old_disks({logs[0], logs[1]});
-  DiskImage& image = logs[2]->get_device().image;
-  for (const std::string& path : image.list_files()) {
-    if (!path.starts_with("logs/") || !path.ends_with("/manifest")) continue;
-    image.find(path)->content.flip_bit(0, 0);
-  }
+  damage_manifests(*logs[2]);
   restart_nodes(cluster->get_nodes());
   expect_blocked_recovery("is damaged and has seen version");
   logs[0]->crash();
   logs[0]->restore_disk(current_disk);
   logs[0]->restart();
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, OneUndamagedLogNeedsTheOperator) {
+  cut_cluster_power();
+  for (Process* log : {logs[0], logs[1]}) damage_manifests(*log);
+  restart_nodes(cluster->get_nodes());
+  expect_blocked_recovery("undamaged majority");
+  ASSERT_TRUE(force_recovery().is_ok());
   check_acknowledged_commits();
 }
 

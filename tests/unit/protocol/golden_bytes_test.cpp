@@ -182,9 +182,9 @@ bool is_subset(BytesView pinned, BytesView current) {
   return true;
 }
 
-Samples read_golden_file() {
+Samples read_golden_file(const char* path = kGoldenPath) {
   Samples samples;
-  std::ifstream file(kGoldenPath);
+  std::ifstream file(path);
   for (std::string name, hex; std::getline(file, name, '=') && std::getline(file, hex);) {
     samples[name] = boost::algorithm::unhex(hex);
   }
@@ -198,11 +198,21 @@ void write_golden_file(const Samples& samples) {
   }
 }
 
-TEST(GoldenBytes, EveryPinnedFieldKeepsItsEncoding) {
-  const Samples samples = make_samples();
-  for (const auto& [name, pinned] : read_golden_file()) {
+void expect_subsets(const Samples& pinned_samples, const Samples& samples) {
+  for (const auto& [name, pinned] : pinned_samples) {
     EXPECT_TRUE(samples.contains(name) && is_subset(pinned, samples.at(name))) << name;
   }
+}
+
+TEST(GoldenBytes, EveryReleasedFieldKeepsItsEncoding) {
+  const Samples released = read_golden_file(CIRRUS_FIXTURE_DIRECTORY "/golden-bytes-0.2.0.txt");
+  ASSERT_FALSE(released.empty());
+  expect_subsets(released, make_samples());
+}
+
+TEST(GoldenBytes, EveryPinnedFieldKeepsItsEncoding) {
+  const Samples samples = make_samples();
+  expect_subsets(read_golden_file(), samples);
   if (std::getenv("CIRRUSKV_UPDATE_GOLDEN_BYTES") != nullptr && !HasFailure()) {
     write_golden_file(samples);
   }

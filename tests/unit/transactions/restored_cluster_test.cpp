@@ -51,6 +51,30 @@ TEST_F(RestoredCluster, FailsAClientThatHasSeenAHigherVersion) {
   expect_error_until_reopened();
 }
 
+// Each restore repeats the view ids, and draws a start version that may be below the last one.
+TEST_F(RestoredCluster, ServesAfterRepeatedRestores) {
+  for (Process* node : cluster_.get_nodes()) {
+    node->lose_power();
+    snapshots_.push_back(node->snapshot_disk());
+  }
+  std::vector<Version> versions;
+  while (std::ranges::is_sorted(versions)) {
+    restore_snapshots();
+    if (!versions.empty()) {
+      Transaction stale_transaction(cluster_.get_database());
+      ASSERT_EQ(run_to_outcome(stale_transaction.get("key"), 15s), "history_diverged");
+      cluster_.reopen_database();
+    }
+    const Result<std::optional<Bytes>> value = cluster_.get_value("key", 15s);
+    ASSERT_EQ(get_outcome_name(value), "ok");
+    EXPECT_EQ(*value, "old");
+    cluster_.find_role(RoleKind::sequencer).restart();
+    ASSERT_EQ(get_outcome_name(cluster_.set_value("key", "new", 15s)), "ok");
+    Transaction transaction(cluster_.get_database());
+    versions.push_back(*cluster_.run(transaction.get_read_version()));
+  }
+}
+
 TEST_F(RestoredCluster, FailsTheDatabaseOfEveryNetworkThread) {
   const DatabaseOptions options{.seen_versions = std::make_shared<client::SeenVersions>()};
   Process& client = cluster_.get_client();
