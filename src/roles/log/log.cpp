@@ -161,7 +161,8 @@ class DiskLogHost final : public LogHost {
     const LogManifest manifest{.id = id,
                                .begin_version = request.generation.begin_version,
                                .start_version = request.generation.start_version,
-                               .has_trim_marker = true};
+                               .has_trim_marker = true,
+                               .has_end_marker = true};
     const Result<std::shared_ptr<File>> first_segment = co_await run_when_space_permits(
         runtime_, DiskLane::log_write, [directory, manifest]() -> Result<std::shared_ptr<File>> {
           CIRRUS_RETURN_IF_ERROR(directory.create(manifest.begin_version));

@@ -15,6 +15,7 @@ namespace {
 constexpr const char* kLogsPath = "logs";
 constexpr std::string_view kSegmentPrefix = "segment-";
 constexpr std::string_view kTrimMarkerPrefix = "trimmed-";
+constexpr std::string_view kEndMarkerPrefix = "reached-";
 constexpr std::string_view kRemovedSuffix = ".removed";
 constexpr size_t kNumberWidth = 16;
 
@@ -90,7 +91,8 @@ bool LogDirectory::has_free_space(uint64_t byte_count) const {
 Status LogDirectory::create(Version trim_point) const {
   CIRRUS_RETURN_IF_ERROR(file_system_->create_directory(path_));
   for (const std::string& path :
-       {get_temporary_manifest_path(), get_trim_marker_path(trim_point)}) {
+       {get_temporary_manifest_path(), get_marker_path(kTrimMarkerPrefix, trim_point),
+        get_marker_path(kEndMarkerPrefix, trim_point)}) {
     CIRRUS_RETURN_IF_ERROR(file_system_->open_file(path, OpenMode::truncate));
   }
   return file_system_->sync_directory(kLogsPath);
@@ -107,19 +109,35 @@ Status LogDirectory::remove() const {
 }
 
 Status LogDirectory::write_trim_point(Version version) const {
-  const Result<std::optional<Version>> old_version = read_trim_point();
+  return advance_marker(kTrimMarkerPrefix, version);
+}
+
+Status LogDirectory::write_reached_version(Version version) const {
+  return advance_marker(kEndMarkerPrefix, version);
+}
+
+Status LogDirectory::advance_marker(std::string_view prefix, Version version) const {
+  const Result<std::optional<Version>> old_version = read_marker(prefix);
   CIRRUS_RETURN_IF_ERROR(old_version);
-  const std::string path = get_trim_marker_path(version);
+  const std::string path = get_marker_path(prefix, version);
   if (!old_version->has_value()) {
     CIRRUS_RETURN_IF_ERROR(file_system_->open_file(path, OpenMode::truncate));
   } else if (**old_version < version) {
-    CIRRUS_RETURN_IF_ERROR(file_system_->rename(get_trim_marker_path(**old_version), path));
+    CIRRUS_RETURN_IF_ERROR(file_system_->rename(get_marker_path(prefix, **old_version), path));
   }
   return file_system_->sync_directory(path_);
 }
 
 Result<std::optional<Version>> LogDirectory::read_trim_point() const {
-  const Result<std::vector<uint64_t>> versions = list_numbers(kTrimMarkerPrefix);
+  return read_marker(kTrimMarkerPrefix);
+}
+
+Result<std::optional<Version>> LogDirectory::read_reached_version() const {
+  return read_marker(kEndMarkerPrefix);
+}
+
+Result<std::optional<Version>> LogDirectory::read_marker(std::string_view prefix) const {
+  const Result<std::vector<uint64_t>> versions = list_numbers(prefix);
   CIRRUS_RETURN_IF_ERROR(versions);
   if (versions->empty()) return std::nullopt;
   return static_cast<Version>(versions->back());
@@ -159,8 +177,8 @@ std::string LogDirectory::get_segment_path(uint64_t number) const {
   return fmt::format("{}/{}{:016x}", path_, kSegmentPrefix, number);
 }
 
-std::string LogDirectory::get_trim_marker_path(Version version) const {
-  return fmt::format("{}/{}{:016x}", path_, kTrimMarkerPrefix, version);
+std::string LogDirectory::get_marker_path(std::string_view prefix, Version version) const {
+  return fmt::format("{}/{}{:016x}", path_, prefix, version);
 }
 
 Result<std::shared_ptr<File>> LogDirectory::create_segment(uint64_t number) const {

@@ -24,7 +24,9 @@ struct LogManifest {
   Version start_version = 0;
   // False if the log's creator freed segments without a trim marker, as releases up to 0.2.0 do.
   bool has_trim_marker = false;
-  CIRRUS_FIELDS((1, id), (2, begin_version), (3, start_version), (4, has_trim_marker));
+  bool has_end_marker = false;  // Releases up to 0.2.0 write none.
+  CIRRUS_FIELDS((1, id), (2, begin_version), (3, start_version), (4, has_trim_marker),
+                (5, has_end_marker));
 };
 
 // The files of one log. Every operation blocks; Disk jobs hold copies of this handle.
@@ -41,8 +43,8 @@ class LogDirectory {
   uint64_t get_segment_key(uint64_t number) const { return make_segment_key(id_.service, number); }
   bool has_free_space(uint64_t byte_count) const;
 
-  // Marks the new directory as unfinished until write_manifest(). That and the initial trim point
-  // are durable once the first segment is.
+  // Marks the new directory as unfinished until write_manifest(). That and both markers, which
+  // start at `trim_point`, are durable once the first segment is.
   Status create(Version trim_point = 0) const;
 
   // The following changes are durable on return.
@@ -50,6 +52,9 @@ class LogDirectory {
   // Permits the removal of versions up to `version`. It is the name of an empty file, the trim
   // marker, so that a full disk does not prevent the trim that frees space.
   Status write_trim_point(Version version) const;
+  // Records in the name of another empty file, the end marker, that the frames through `version`
+  // are durable. No other file would show the loss of the last segment.
+  Status write_reached_version(Version version) const;
   Status write_manifest(const LogManifest& manifest) const;
   Result<std::shared_ptr<File>> create_segment(uint64_t number) const;
   Status remove_segment(uint64_t number) const;
@@ -58,8 +63,9 @@ class LogDirectory {
   Result<LogManifest> read_manifest() const;
   // Requires: the manifest is absent. Returns false if it has been lost.
   Result<bool> is_recruitment_unfinished() const;
-  // Returns nothing if the log has no trim marker.
+  // Both return nothing if the log lacks the marker.
   Result<std::optional<Version>> read_trim_point() const;
+  Result<std::optional<Version>> read_reached_version() const;
   Result<std::vector<uint64_t>> list_segments() const;
   Result<std::unique_ptr<File>> open_segment(uint64_t number) const;
 
@@ -71,7 +77,9 @@ class LogDirectory {
   // Returns the numbers that follow `prefix` in file names, in ascending order.
   Result<std::vector<uint64_t>> list_numbers(std::string_view prefix) const;
   std::string get_segment_path(uint64_t number) const;
-  std::string get_trim_marker_path(Version version) const;
+  std::string get_marker_path(std::string_view prefix, Version version) const;
+  Status advance_marker(std::string_view prefix, Version version) const;
+  Result<std::optional<Version>> read_marker(std::string_view prefix) const;
   // write_manifest() renames this file, which ends the recruitment atomically.
   std::string get_temporary_manifest_path() const { return get_manifest_path() + ".tmp"; }
   std::string get_manifest_path() const { return path_ + "/manifest"; }

@@ -36,8 +36,26 @@ class LogScanner {
     if (!has_empty_first_segment_) log_.trim_point = log_.index.get_trimmed_version();
   }
 
+  // Frames that were durable and have left no header may have had any successor.
+  void check_end(const LogManifest& manifest, std::optional<Version> reached_version) {
+    // A trim keeps the last segment.
+    const Version required_version =
+        std::max({manifest.start_version, log_.trim_point + 1, reached_version.value_or(0)});
+    const bool is_marker_lost = manifest.has_end_marker && !reached_version.has_value();
+    if (is_marker_lost)
+      record_damage(make_error(ErrorCode::data_corrupt, "the end marker is missing"));
+    if (log_.index.get_last_version() < required_version) {
+      record_damage(make_error(ErrorCode::data_corrupt,
+                               "the log ends at version {}, but had reached version {}",
+                               log_.index.get_last_version(), required_version));
+    }
+    if (is_marker_lost || log_.last_seen_version < required_version) {
+      log_.last_seen_version = std::numeric_limits<Version>::max();
+    }
+  }
+
   ScannedLog finish_scan(const Result<LogManifest>& manifest) && {
-    record_damage(manifest.is_ok() ? check_coverage(*manifest) : manifest.to_status());
+    record_damage(manifest.is_ok() ? check_coverage() : manifest.to_status());
     if (manifest.is_ok()) log_.start_version = manifest->start_version;
     if (log_.damage.has_value()) log_.unused_segments.clear();
     // A crash may have come between the record of a trim and the removal of its segments.
@@ -46,12 +64,14 @@ class LogScanner {
   }
 
  private:
-  // Returns whether it has added frames to the index.
+  // Returns whether the segment has a frame header. Even that of a torn frame is evidence, which a
+  // later restart must find again.
   Result<bool> scan_frames(uint64_t number, File& file) {
     const Result<uint64_t> file_size = file.get_size();
     CIRRUS_RETURN_IF_ERROR(file_size);
     FrameReader reader(file, directory_.get_segment_key(number), kScanReadaheadBytes);
     uint64_t valid_bytes = 0;
+    bool has_frame_header = false;
     for (uint64_t offset = 0; offset < *file_size;) {
       const Result<std::optional<FrameInfo>> found = reader.read_frame_info(offset);
       CIRRUS_RETURN_IF_ERROR(found);
@@ -59,6 +79,7 @@ class LogScanner {
         offset += kFrameAlignment;
         continue;
       }
+      has_frame_header = true;
       const FrameInfo& frame = **found;
       offset = frame.end_offset;
       log_.last_seen_version = std::max(log_.last_seen_version, frame.directory.last_version);
@@ -75,7 +96,7 @@ class LogScanner {
       log_.index.add_frame(number, frame);
       valid_bytes = offset;
     }
-    return valid_bytes > 0;
+    return has_frame_header;
   }
 
   Status check_chain(uint64_t number, const FrameInfo& frame, uint64_t expected_offset) const {
@@ -91,14 +112,8 @@ class LogScanner {
                       index.get_last_version());
   }
 
-  Status check_coverage(const LogManifest& manifest) const {
+  Status check_coverage() const {
     const SegmentIndex& index = log_.index;
-    // A trim keeps the last segment.
-    if (index.get_last_version() < std::max(manifest.start_version, log_.trim_point + 1)) {
-      return make_error(ErrorCode::data_corrupt,
-                        "the log ends at version {}, but has start_version {} and trim point {}",
-                        index.get_last_version(), manifest.start_version, log_.trim_point);
-    }
     if (index.get_trimmed_version() > log_.trim_point) {
       CIRRUS_PROBE("log lacks versions that it has not trimmed");
       return make_error(ErrorCode::data_corrupt, "the log lacks the untrimmed versions ({}, {}]",
@@ -137,6 +152,8 @@ Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes) 
   }
   const Result<std::optional<Version>> trim_point = directory.read_trim_point();
   CIRRUS_RETURN_IF_ERROR(trim_point);
+  const Result<std::optional<Version>> reached_version = directory.read_reached_version();
+  CIRRUS_RETURN_IF_ERROR(reached_version);
   const Result<std::vector<uint64_t>> numbers = directory.list_segments();
   CIRRUS_RETURN_IF_ERROR(numbers);
 
@@ -146,6 +163,7 @@ Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes) 
   if (!trim_point->has_value() && manifest.is_ok() && !manifest->has_trim_marker) {
     scanner.infer_trim_point();
   }
+  scanner.check_end(manifest.is_ok() ? *manifest : LogManifest(), *reached_version);
   return std::move(scanner).finish_scan(manifest);
 }
 

@@ -153,13 +153,19 @@ void LogStore::select_segment() {
 Task<Result<LogStore::WrittenFrame>> LogStore::write_next_group() {
   const uint64_t byte_count = unwritten_groups_.front().get_byte_count();
   const bool should_measure_space = space_gauge_.count_frame(byte_count, runtime_.get_time());
+  // The manifest's start_version already shows the loss of segment 0.
+  const bool should_mark_end = write_offset_ == 0 && active_segment_.number > 0;
   auto write_frame =
       [group = std::move(unwritten_groups_.front()), file = active_segment_.file,
        segment_key = directory_.get_segment_key(active_segment_.number), offset = write_offset_,
        block_bytes = options_.block_bytes, should_measure_space,
+       directory = should_mark_end ? std::optional(directory_) : std::nullopt,
        &file_system = runtime_.get_disk().get_file_system()]() -> Result<WrittenFrame> {
     EncodedFrame frame = group.encode(segment_key, offset, block_bytes);
     CIRRUS_RETURN_IF_ERROR(file->write_durably(offset, frame.bytes));
+    if (directory.has_value()) {
+      CIRRUS_RETURN_IF_ERROR(directory->write_reached_version(frame.info.directory.last_version));
+    }
     WrittenFrame written{std::move(frame.info)};
     if (!should_measure_space) return written;
     if (const Result<DiskSpace> space = file_system.get_space(); space.is_ok())

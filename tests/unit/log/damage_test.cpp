@@ -31,6 +31,27 @@ class LogDamage : public LogFixture {
     return fence_log(get_replica(0)).has_error(ErrorCode::data_corrupt);
   }
 
+  FenceReply restart_and_fence() {
+    nodes_[0].restart();
+    return *call_log(get_replica(0), FenceRequest{.accepts_damaged_log = true});
+  }
+
+  // Commits until the last frame is the only one in its segment, and returns that segment's path.
+  std::string commit_into_new_segment() {
+    commit_records(50);
+    while (true) {
+      const Bytes payload = fmt::format("after version {}.", last_version_);
+      commit_record({{kStream, payload}});
+      for (const std::string& path : nodes_[0].list_files("segment")) {
+        if (read_first_block(path).find(payload) != Bytes::npos) return path;
+      }
+    }
+  }
+
+  Bytes read_first_block(const std::string& path) {
+    return get_image().find(path)->content.get_bytes().read(0, options_.block_bytes);
+  }
+
   // Returns the trim point, after which several segments remain.
   Version start_trimmed_log() {
     start_first_generation();
@@ -144,6 +165,54 @@ TEST_F(LogDamage, LogFromBeforeTrimMarkersIsDamagedOnlyByAnEmptyFirstSegment) {
   EXPECT_TRUE(read_stream(trim_point - 1).has_error(ErrorCode::stream_trimmed));
   get_segment(0).resize(0);
   EXPECT_TRUE(is_damaged_after_restart());
+}
+
+TEST_F(LogDamage, LostLastSegmentIsDamageThatMayHideAnyVersion) {
+  start_first_generation();
+  const std::string path = commit_into_new_segment();
+  nodes_[0].process.lose_power(PowerLossModel{});
+  EXPECT_FALSE(is_damaged_after_restart());
+  get_image().find(path)->content.resize(0);
+  EXPECT_TRUE(is_damaged_after_restart());
+  get_image().remove(path);
+  const FenceReply reply = restart_and_fence();
+  EXPECT_TRUE(reply.is_damaged);
+  EXPECT_GE(reply.last_seen_version, last_version_);
+}
+
+TEST_F(LogDamage, LossOfAllSegmentsMayHideAnyVersion) {
+  start_first_generation();
+  commit_records(100);
+  for (const std::string& path : nodes_[0].list_files("segment")) get_image().remove(path);
+  EXPECT_GE(restart_and_fence().last_seen_version, last_version_);
+}
+
+TEST_F(LogDamage, LostEndMarkerIsDamage) {
+  start_first_generation();
+  commit_records(100);
+  for (const std::string& path : nodes_[0].list_files("reached-")) get_image().remove(path);
+  EXPECT_TRUE(is_damaged_after_restart());
+}
+
+TEST_F(LogDamage, EveryRestartSeesATornFrameThatIsAloneInItsSegment) {
+  start_first_generation();
+  const std::string path = commit_into_new_segment();
+  nodes_[0].process.crash();
+  get_image().find(path)->content.flip_bit(read_first_block(path).find("after version"), 0);
+  // A torn write precedes the rename of the end marker.
+  for (const std::string& marker_path : nodes_[0].list_files("reached-")) {
+    const std::string prefix = marker_path.substr(0, marker_path.rfind('-'));
+    const Version version = get_generation().start_version;
+    ASSERT_TRUE(
+        get_image().rename(marker_path, fmt::format("{}-{:016x}", prefix, version)).is_ok());
+  }
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    const FenceReply reply = restart_and_fence();
+    EXPECT_FALSE(reply.is_damaged);
+    EXPECT_LT(reply.durable_version, last_version_);
+    EXPECT_EQ(reply.last_seen_version, last_version_);
+    world_.run_for(1s);
+  }
 }
 
 TEST_F(LogDamage, TrimNeedsNoFreeSpace) {
