@@ -1,11 +1,21 @@
 #include "roles/controller/progress_monitor.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "base/backoff.h"
 
 namespace cirrus::controller {
 namespace {
 
 constexpr uint32_t kRestartLoopCount = 3;
+
+Duration convert_to_duration(Version version_count) {
+  // The versions that a forced recovery skips could overflow a Duration.
+  constexpr Version kMaxVersionCount = 24h / 1s * kVersionsPerSecond;
+  return Duration(1s) / kVersionsPerSecond *
+         std::clamp<Version>(version_count, 0, kMaxVersionCount);
+}
 
 }  // namespace
 
@@ -15,6 +25,7 @@ void ProgressMonitor::record_report(const NodeReport& report, Duration now, Dura
   MemberProgress& member =
       members_.try_emplace(report.node.id, MemberProgress{.boot_id = report.boot_id}).first->second;
   if (storage.team != kNoTeam) member.team = storage.team;
+  update_team_version(teams_[member.team], storage, now);
   count_restarts(member, report, now, interval);
   update_flush_stall(member, storage, now, interval);
   update_fetch_stall(member, storage, now, interval);
@@ -23,18 +34,42 @@ void ProgressMonitor::record_report(const NodeReport& report, Duration now, Dura
   member.report_time = now;
 }
 
+// The maximum expires, because a copy of a lost history may report any version.
+void ProgressMonitor::update_team_version(TeamProgress& team, const StorageProgress& storage,
+                                          Duration now) const {
+  const bool is_expired = now - team.version_time > options_.storage_stall_timeout;
+  if (storage.applied_version > (is_expired ? 0 : team.applied_version)) {
+    team.applied_version = storage.applied_version;
+    team.version_time = now;
+  }
+}
+
 void ProgressMonitor::count_restarts(MemberProgress& member, const NodeReport& report, Duration now,
                                      Duration interval) const {
+  const StorageProgress& storage = *report.storage;
+  const Version team_version = teams_.at(member.team).applied_version;
   if (std::exchange(member.boot_id, report.boot_id) != report.boot_id) {
     if (member.restart_count++ == 0) member.first_restart_time = now;
+    member.restart_version = team_version;
     member.uptime = {};
     member.closed_duration = {};
   }
   member.uptime += interval;
-  // A spare never flushes, and a rebuild does so only at its end.
-  const Duration stable_uptime = report.storage->team == kNoTeam ? options_.storage_stall_timeout
-                                                                 : options_.storage_flush_timeout;
-  if (member.uptime >= stable_uptime && member.closed_duration > 0s) member.restart_count = 0;
+  // A spare never flushes.
+  const bool has_caught_up = storage.team == kNoTeam
+                                 ? member.uptime >= options_.storage_stall_timeout
+                                 : storage.durable_version > member.restart_version;
+  if (has_caught_up) member.restart_count = member.stable_process_count = 0;
+
+  // A rebuild or a long replay may take any time. The required uptime doubles, so that restarts
+  // cannot repeat the same work without limit.
+  const bool is_working =
+      member.closed_duration > 0s || storage.durable_version > member.durable_version;
+  if (member.restart_count > 0 && is_working &&
+      member.uptime >= apply_backoff(options_.storage_flush_timeout, member.stable_process_count)) {
+    member.restart_count = 0;
+    ++member.stable_process_count;
+  }
 }
 
 void ProgressMonitor::update_flush_stall(MemberProgress& member, const StorageProgress& storage,
@@ -50,17 +85,19 @@ void ProgressMonitor::update_flush_stall(MemberProgress& member, const StoragePr
   }
   member.closed_duration = {};
   const Version previous_version = std::exchange(member.durable_version, storage.durable_version);
-  if (previous_version != storage.durable_version) {
-    if (previous_version != 0 && storage.has_complete_copy) team.flush_time = now;
-    member.restart_count = 0;
-    member.flush_stall = member.unconfirmed_flush_stall = {};
-    return;
-  }
+  const bool has_flushed = previous_version != storage.durable_version;
   member.unconfirmed_flush_stall += interval;
-  if (team.flush_time < member.report_time) return;
+  if (!has_flushed && team.flush_time < member.report_time) return;
   const Duration stall = std::exchange(member.unconfirmed_flush_stall, {});
   const bool was_team_stalled = stall >= options_.storage_flush_timeout;
   if (!was_team_stalled) member.flush_stall += stall;
+  if (!has_flushed) return;
+
+  if (previous_version != 0 && storage.has_complete_copy) team.flush_time = now;
+  // For a member that lags behind its team, a flush covers only the duration of its versions.
+  const Duration flushed_duration = convert_to_duration(storage.durable_version - previous_version);
+  const Duration lag = convert_to_duration(team.applied_version - storage.applied_version);
+  member.flush_stall = std::clamp(member.flush_stall - flushed_duration, Duration(), lag);
 }
 
 void ProgressMonitor::update_fetch_stall(MemberProgress& member, const StorageProgress& storage,

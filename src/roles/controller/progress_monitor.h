@@ -23,8 +23,11 @@ class ProgressMonitor {
   Duration get_stall_duration(NodeId node, Duration now) const;
 
  private:
-  // The latest reports of members with complete copies.
   struct TeamProgress {
+    // The highest recent version of any member, and the time of its report.
+    Version applied_version = 0;
+    Duration version_time{};
+    // The latest reports of members with complete copies.
     Duration flush_time{};
     Duration unblocked_fetch_time{};
   };
@@ -38,10 +41,14 @@ class ProgressMonitor {
     Duration uptime{};
     Duration closed_duration{};
 
-    // The restarts since `durable_version` last changed.
+    // The team's version at the last restart. The member has caught up once that is durable.
+    Version restart_version = 0;
+    // The processes since it last caught up whose uptime alone has reset `restart_count`.
+    uint32_t stable_process_count = 0;
     uint32_t restart_count = 0;
     Duration first_restart_time{};
-    // The time with an open replica since then: until the team's last flush, and after it.
+    // The time with an open replica that its flushes have not covered: until the team's last flush,
+    // and after it.
     Duration flush_stall{};
     Duration unconfirmed_flush_stall{};
     // For how long the node's fetches have been stalled while those of a teammate have not.
@@ -51,6 +58,7 @@ class ProgressMonitor {
     Duration stall_start_time{};
   };
 
+  void update_team_version(TeamProgress& team, const StorageProgress& storage, Duration now) const;
   void count_restarts(MemberProgress& member, const NodeReport& report, Duration now,
                       Duration interval) const;
   void update_flush_stall(MemberProgress& member, const StorageProgress& storage, Duration now,

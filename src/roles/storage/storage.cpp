@@ -544,7 +544,7 @@ class StorageNode final : public StorageRole {
       runtime.log(Severity::info, "storage_copy_failed", "from {}: {}", source.address.to_string(),
                   stored.get_error().to_string());
       const Instant now = runtime.get_time();
-      rebuild_->record_failure(stored.get_error(), now);
+      rebuild_->record_failure(now);
       if (stored.has_error(ErrorCode::disk_full)) {
         const bool has_freed_space = co_await try_to_delete_trimmed_copy();
         if (has_freed_space) continue;

@@ -1,10 +1,20 @@
 #include "cluster/cluster_status.h"
+#include "runtime/disk_space.h"
 #include "simulator/checks/copy_invariants.h"
 #include "simulator/engines/forwarding_engine.h"
 #include "unit/distributor/cluster_fixture.h"
 
 namespace cirrus::simulator {
 namespace {
+
+// Writes about 100 kB/s.
+Task<> overwrite_row(Database& database) {
+  while (true) {
+    static_cast<void>(
+        co_await write_key(database, Bytes(kDefaultTenantName), "load", Bytes(10'000, 'v')));
+    co_await sleep_for(100ms);
+  }
+}
 
 // Storage members that run without durable progress, under the default timeouts.
 class StalledMember : public testing::Test {
@@ -103,6 +113,31 @@ class StalledMember : public testing::Test {
     return joiner;
   }
 
+  // Replaces a member. Each spare needs about `copy_duration` for its copy.
+  Process& start_slow_joiner(Duration copy_duration) {
+    value_bytes = 5000;
+    StorageOptions& storage = options.roles.storage;
+    storage.checkpoint_chunk_bytes = 2000;
+    storage.min_transfer_bytes_per_second = kRowCount * value_bytes / (copy_duration / 1s);
+    storage.max_transfer_bytes_per_second = storage.min_transfer_bytes_per_second;
+    start_cluster({1, 1, 1});
+    list_members().front()->lose_power();
+    run_for(35s);
+    Process& joiner = add_spare();
+    run_for(2s);
+    EXPECT_TRUE(is_holding_logs(joiner));
+    return joiner;
+  }
+
+  void restart_repeatedly(Process& node, int restart_count, Duration uptime) {
+    for (int index = 0; index < restart_count; ++index) {
+      node.restart();
+      run_for(uptime);
+    }
+  }
+
+  bool is_member(const Process& node) { return std::ranges::count(list_members(), &node) > 0; }
+
   size_t value_bytes = 500;
   ClusterOptions options = make_cluster_options(0);
   MessageTap tap;
@@ -120,6 +155,87 @@ TEST_F(StalledMember, RestartLoopEndsInAReplacement) {
   run_for(60s);
   EXPECT_EQ(std::ranges::count(list_members(), &node), 0);
   expect_full_replication();
+}
+
+TEST_F(StalledMember, RestartLoopWithFlushesEndsInAReplacement) {
+  start_cluster({1, 1, 1, 1});
+  Process& node = *list_members().front();
+  restart_repeatedly(node, 30, 3s);
+  EXPECT_FALSE(is_member(node));
+  expect_full_replication();
+}
+
+TEST_F(StalledMember, MemberThatCatchesUpAfterEachRestartStays) {
+  start_cluster({1, 1, 1, 1});
+  forbid_membership_changes();
+  Process& node = *list_members().front();
+  restart_repeatedly(node, 10, 10s);
+  restart_repeatedly(node, 5, 2s);
+  run_for(90s);
+  expect_full_replication();
+}
+
+TEST_F(StalledMember, MemberWithAGrowingLagIsReplaced) {
+  options.roles.log.max_batch_bytes = 1000;
+  start_cluster({1, 1, 1, 1});
+  Process& node = *list_members().front();
+  cluster->get_client().spawn(overwrite_row(cluster->get_database()));
+  get_network().limit_bandwidth(node, 60'000);
+  run_for(300s);
+  EXPECT_FALSE(is_member(node));
+}
+
+TEST_F(StalledMember, JoinerThatRestartsBeforeEachCompletionIsReplaced) {
+  Process& joiner = start_slow_joiner(80s);
+  add_spare();
+  restart_repeatedly(joiner, 6, 65s);
+  EXPECT_FALSE(is_member(joiner));
+  expect_full_replication();
+}
+
+TEST_F(StalledMember, JoinerThatRepeatsTheSameChunksIsReplaced) {
+  Process& joiner = start_slow_joiner(20s);
+  const ProcessList members = list_members();
+  add_spare();
+  for (int reset_count = 0; reset_count < 60; ++reset_count) {
+    for (const Process* member : members) get_network().reset_connections(joiner, member);
+    run_for(3s);
+  }
+  EXPECT_FALSE(is_member(joiner));
+  expect_full_replication();
+}
+
+TEST_F(StalledMember, JoinerThatFailsEachVerificationIsReplaced) {
+  Process& joiner = start_slow_joiner(10s);
+  joiner.get_device().choose_read_fault = [](const std::string& path) {
+    return path.starts_with("storage/engine-") ? ReadFault::flipped_bit : ReadFault::none;
+  };
+  add_spare();
+  expect_full_replication();
+  EXPECT_FALSE(is_member(joiner));
+}
+
+TEST_F(StalledMember, JoinerWithABrieflyFullDiskStays) {
+  Process& joiner = start_slow_joiner(70s);
+  forbid_membership_changes();
+  add_spare();
+  run_for(50s);
+  fill_disk(joiner);
+  run_for(8s);
+  free_disk(joiner);
+  expect_full_replication();
+  EXPECT_TRUE(is_member(joiner));
+}
+
+TEST_F(StalledMember, JoinerWithoutSpaceForItsCopyIsReplaced) {
+  Process& joiner = start_slow_joiner(10s);
+  DiskDevice& device = joiner.get_device();
+  device.is_capacity_hidden = true;
+  device.image.remove(kBallastFileName);
+  device.capacity_bytes = device.image.get_used_bytes() + kRowCount * value_bytes / 4;
+  add_spare();
+  expect_full_replication();
+  EXPECT_FALSE(is_member(joiner));
 }
 
 TEST_F(StalledMember, FullDiskIsReleasedAndReturnsWithFreeSpace) {

@@ -122,13 +122,20 @@ bool is_plain_file_name(const std::string& name) {
   return !name.empty() && name != "." && name != ".." && name.find('/') == std::string::npos;
 }
 
+struct PendingWrite {
+  Future<Status> status;
+  size_t byte_count = 0;
+};
+
 // Returns once at most `write_count` writes are pending. Fails with disk_full.
-Task<Status> wait_for_writes(Runtime& runtime, std::deque<Future<Status>>& writes,
-                             size_t write_count) {
-  for (; writes.size() > write_count; writes.pop_front()) {
-    const Status& status = co_await writes.front();
+Task<Status> wait_for_writes(Runtime& runtime, std::deque<PendingWrite>& writes, size_t write_count,
+                             RebuildProgress& progress) {
+  while (writes.size() > write_count || (!writes.empty() && writes.front().status.is_ready())) {
+    const Status& status = co_await writes.front().status;
     if (status.has_error(ErrorCode::disk_full)) co_return status;
     if (!status.is_ok()) co_await runtime.terminate_process(status.get_error());
+    progress.record_written_bytes(writes.front().byte_count, runtime.get_time());
+    writes.pop_front();
   }
   co_return Status();
 }
@@ -147,7 +154,7 @@ Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOpti
   request.held_files = co_await listing;
   progress.record_held_files(request.held_files.size());
   auto stream = context.transport.open_stream(source.get_storage_endpoint(), request);
-  std::deque<Future<Status>> writes;
+  std::deque<PendingWrite> writes;
   TransferPacer pacer(context, options, request.team);
   uint64_t byte_count = 0;
   while (true) {
@@ -163,18 +170,23 @@ Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOpti
       co_return make_error(ErrorCode::malformed_message, "invalid checkpoint file name {}",
                            escape_bytes(chunk->file_name));
     }
-    progress.record_chunk(runtime.get_time());
-    byte_count += chunk->data.size();
-    co_await pacer.wait_for_bytes(chunk->data.size());
-    writes.push_back(disk.run(DiskLane::storage_background, [writer, chunk = *std::move(chunk)] {
-      return writer->write_chunk(chunk);
-    }));
-    const Status status = co_await wait_for_writes(runtime, writes, kMaxPendingWriteCount);
+    if (chunk->is_held) {
+      const auto file =
+          std::ranges::find(request.held_files, chunk->file_name, &FileFingerprint::name);
+      if (file != request.held_files.end()) progress.record_reused_bytes(file->byte_count);
+    }
+    const size_t chunk_bytes = chunk->data.size();
+    byte_count += chunk_bytes;
+    co_await pacer.wait_for_bytes(chunk_bytes);
+    auto write_chunk = [writer, chunk = *std::move(chunk)] { return writer->write_chunk(chunk); };
+    writes.push_back({disk.run(DiskLane::storage_background, std::move(write_chunk)), chunk_bytes});
+    const Status status =
+        co_await wait_for_writes(runtime, writes, kMaxPendingWriteCount, progress);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
-  writes.push_back(disk.run(DiskLane::storage_background,
-                            [writer, directory] { return writer->finish(directory); }));
-  const Status status = co_await wait_for_writes(runtime, writes, 0);
+  writes.push_back({disk.run(DiskLane::storage_background,
+                             [writer, directory] { return writer->finish(directory); })});
+  const Status status = co_await wait_for_writes(runtime, writes, 0, progress);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return byte_count;
 }

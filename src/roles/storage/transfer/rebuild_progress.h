@@ -1,30 +1,50 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <utility>
+#include <vector>
 
-#include "base/error.h"
 #include "base/time.h"
 
 namespace cirrus::storage {
 
-// Measures StorageProgress::rebuild_stall for one rebuild, over all of its attempts.
+// Measures StorageProgress::rebuild_stall for one rebuild, over all of its attempts. A transient
+// fault can discard a partial copy, so repeated work counts as progress, but only until
+// kMaxPassCount attempts have passed the same offset.
 class RebuildProgress {
  public:
   explicit RebuildProgress(Instant now) : progress_time_(now) {}
 
   void record_held_files(size_t file_count) { is_resuming_ = file_count > 0 && !has_failed_; }
 
-  // After disk_full, an attempt receives the same chunks again, so only a complete one counts.
-  void record_chunk(Instant now) {
-    if (!has_lacked_space_) progress_time_ = now;
+  // Requires: the attempt has written no bytes yet.
+  void record_reused_bytes(uint64_t byte_count) {
+    attempt_.begin_offset += byte_count;
+    attempt_.end_offset += byte_count;
   }
 
-  // A verification is one disk job, whose duration grows with the data.
-  void begin_verification() { progress_time_.reset(); }
+  void record_written_bytes(uint64_t byte_count, Instant now) {
+    attempt_.end_offset += byte_count;
+    if (byte_count > 0 && try_to_count_progress()) progress_time_ = now;
+  }
 
-  void record_failure(const Error& error, Instant now) {
+  // A verification is one disk job, whose duration grows with the data. Its failure discards a copy
+  // of any size.
+  void begin_verification() {
+    attempt_.begin_offset = 0;
+    attempt_.end_offset = UINT64_MAX;
+    if (try_to_count_progress()) progress_time_.reset();
+  }
+
+  void record_failure(Instant now) {
     has_failed_ = true;
-    has_lacked_space_ |= error.code == ErrorCode::disk_full;
+    Attempt attempt = std::exchange(attempt_, {});
+    // Otherwise, attempts that each fail slightly later would all count as progress.
+    if (attempt.has_stalled && attempt.end_offset != UINT64_MAX) {
+      attempt.end_offset += attempt.end_offset - attempt.begin_offset;
+    }
+    if (attempt.has_progressed) failed_attempts_.push_back(attempt);
     if (!progress_time_.has_value()) progress_time_ = now;
   }
 
@@ -34,9 +54,31 @@ class RebuildProgress {
   bool is_resuming() const { return is_resuming_; }
 
  private:
+  static constexpr ptrdiff_t kMaxPassCount = 3;
+
+  // The offsets count the bytes of a checkpoint, its reused files first.
+  struct Attempt {
+    uint64_t begin_offset = 0;
+    uint64_t end_offset = 0;
+    bool has_progressed = false;
+    bool has_stalled = false;
+  };
+
+  bool try_to_count_progress() {
+    const uint64_t offset = attempt_.end_offset;
+    const auto pass_count = std::ranges::count_if(failed_attempts_, [&](const Attempt& attempt) {
+      return attempt.begin_offset < offset && offset <= attempt.end_offset;
+    });
+    const bool is_progress = pass_count < kMaxPassCount;
+    attempt_.has_progressed |= is_progress;
+    attempt_.has_stalled |= !is_progress;
+    return is_progress;
+  }
+
+  Attempt attempt_;
+  std::vector<Attempt> failed_attempts_;  // Only those that have progressed.
   std::optional<Instant> progress_time_;
   bool has_failed_ = false;
-  bool has_lacked_space_ = false;
   bool is_resuming_ = false;
 };
 
