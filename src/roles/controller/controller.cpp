@@ -88,8 +88,10 @@ class Controller final : public Role {
     if (!recovery_) return std::nullopt;
     Duration timeout =
         recovery_count_ > 0 ? options_.resignation_timeout : options_.successor_resignation_timeout;
-    // A relayed node proves that another candidate may reach what this controller cannot.
-    if (registry_.has_relayed_node()) timeout /= kPartitionSpeedup;
+    // Either proves that another candidate may have a link that this controller lacks.
+    if (registry_.has_relayed_node() || registry_.is_controller_cut_off()) {
+      timeout /= kPartitionSpeedup;
+    }
     if (recovery_->get_blocked_duration() < timeout) return std::nullopt;
     return make_error(ErrorCode::unavailable, "the recovery is waiting for {}",
                       recovery_status_.waiting_for);

@@ -161,7 +161,11 @@ std::optional<Fault> GenerationSupervisor::record_broken_links(const LinkCheck& 
   // Without a spare log node, a recovery would have to wait for the silent nodes too.
   const size_t zone_count =
       count_log_zones(registry, view_.state.configuration, check.silent_nodes);
-  if (zone_count < view_.state.configuration.replica_count) return std::nullopt;
+  if (zone_count < view_.state.configuration.replica_count) {
+    if (!check.is_caller_cut_off) return std::nullopt;
+    return Fault{.reason = "a needed node answers its peers but not the controller",
+                 .is_controller_suspect = true};
+  }
   for (const NodeId node : check.blamed_nodes) registry.record_link_fault(node);
   for (const NodeId node : check.silent_nodes) registry.record_silence(node);
   context_.nodes_changed.notify_all();

@@ -67,8 +67,11 @@ Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Durati
     }
     check.may_be_overloaded |= reply->is_link_busy;
     for (const NodeInfo& peer : links.at(node)) {
-      if (std::ranges::count(reply->unreachable_peers, peer.id) == 0) continue;
-      check.broken_links.emplace(node, peer);
+      if (std::ranges::count(reply->unreachable_peers, peer.id) > 0) {
+        check.broken_links.emplace(node, peer);
+      } else {
+        check.is_caller_cut_off |= std::ranges::count(own_pings.unreachable_peers, peer.id) > 0;
+      }
     }
   }
   std::set<std::string_view> silent_zones;

@@ -28,6 +28,8 @@ struct LinkCheck {
   std::set<NodeId> silent_nodes;  // They have not answered the caller.
   // Nodes of several zones are silent, so the fault is probably in the caller's own link.
   bool is_caller_suspect = false;
+  // Another node has reached a silent one, so the caller is one end of a broken link.
+  bool is_caller_cut_off = false;
   std::set<NodeId> blamed_nodes;  // Empty if every link works.
   // An unanswered ping shared its connection with much data, which may have delayed it.
   bool may_be_overloaded = false;

@@ -134,6 +134,9 @@ class NodeRegistry {
   // it gets no role, but list_nodes() shows it as alive, so its storage replica stays in use.
   bool is_relayed(const NodeRecord& record) const;
   bool has_relayed_node() const;
+  // Whether, in the last link check of recruits, a node answered a peer but not the controller.
+  bool is_controller_cut_off() const { return is_controller_cut_off_; }
+  void set_is_controller_cut_off(bool is_cut_off) { is_controller_cut_off_ = is_cut_off; }
   // Whether the node has a slower disk than its log peers or its teammates, or a storage replica
   // that does not follow the logs.
   bool is_suspect(const NodeRecord& record) const;
@@ -180,6 +183,7 @@ class NodeRegistry {
   uint32_t commit_proxy_count_ = 0;
   SpeedComparison speeds_{options_};
   ProgressMonitor progress_{options_};
+  bool is_controller_cut_off_ = false;
   Duration clock_{};
   Duration last_registration_time_{};
   Duration last_commit_time_{};

@@ -49,6 +49,7 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
       store_result(wait_for_lost_nodes(*roles), lost_nodes),
       wait_for_fitter_nodes(*roles, configuration));
   if (!check.has_value() && !lost_nodes.has_value()) co_return co_await select_roles(configuration);
+  context_.registry.set_is_controller_cut_off(check && check->is_caller_cut_off);
   const std::set<NodeId>& blamed_nodes = check ? check->blamed_nodes : *lost_nodes;
   if (blamed_nodes.empty()) co_return roles;
 

@@ -101,6 +101,10 @@ void Pipe::deliver_segments() {
   World& world = sender_.process.get_world();
   if (in_flight_.empty()) return;
   if (!world.get_network().can_reach(sender_.process, receiver_.process)) return;
+  if (sender_.is_client &&
+      world.get_network().are_connections_blocked(sender_.process, receiver_.process)) {
+    return;
+  }
   if (receiver_.state != Socket::State::open) {
     if (!world.get_network().can_reach(receiver_.process, sender_.process)) return;
     in_flight_.clear();

@@ -19,6 +19,7 @@ struct Socket {
   };
 
   Process& process;
+  bool is_client = false;  // It has opened the connection.
   State state = State::open;
   Connection* connection = nullptr;  // Null while no process holds the socket.
 

@@ -71,7 +71,7 @@ class SimulatedNetwork::SimulatedListener final : public Listener {
 };
 
 SimulatedNetwork::Link::Link(Process& client_process, Process& server_process)
-    : client{client_process}, server{server_process} {}
+    : client{.process = client_process, .is_client = true}, server{server_process} {}
 
 bool SimulatedNetwork::Link::is_unused() const {
   return client.connection == nullptr && server.connection == nullptr;
@@ -94,6 +94,13 @@ void SimulatedNetwork::partition(const ProcessList& first_side, const ProcessLis
   partition_one_way(second_side, first_side);
 }
 
+void SimulatedNetwork::block_connections(const ProcessList& clients, const ProcessList& servers) {
+  for (const Process* client : clients) {
+    for (const Process* server : servers)
+      blocked_connections_.insert(get_route_key(*client, *server));
+  }
+}
+
 void SimulatedNetwork::isolate(const ProcessList& processes) {
   ProcessList others = world_.get_processes();
   std::erase_if(others, [&](Process* other) { return std::ranges::count(processes, other) > 0; });
@@ -102,6 +109,7 @@ void SimulatedNetwork::isolate(const ProcessList& processes) {
 
 void SimulatedNetwork::heal() {
   blocked_routes_.clear();
+  blocked_connections_.clear();
   route_delays_.clear();
   lookup_delays_.clear();
   bandwidth_limits_.clear();
@@ -166,6 +174,10 @@ bool SimulatedNetwork::can_reach(const Process& sender, const Process& receiver)
   return receiver.has_power() && !blocked_routes_.contains(get_route_key(sender, receiver));
 }
 
+bool SimulatedNetwork::are_connections_blocked(const Process& client, const Process& server) const {
+  return blocked_connections_.contains(get_route_key(client, server));
+}
+
 Duration SimulatedNetwork::draw_latency(const Process& sender, const Process& receiver) {
   const NetworkModel& model = world_.get_options().network;
   Random& random = world_.get_random();
@@ -185,7 +197,8 @@ Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::connect(Process& cli
     const auto listener = listeners_.find(address);
     Process* server = listener == listeners_.end() ? world_.find_process(address.host)
                                                    : &listener->second->get_process();
-    if (server != nullptr && !(can_reach(client, *server) && can_reach(*server, client))) {
+    if (server != nullptr && (!can_reach(client, *server) || !can_reach(*server, client) ||
+                              are_connections_blocked(client, *server))) {
       co_await sleep_for(kSynRetransmissionInterval);
       continue;
     }

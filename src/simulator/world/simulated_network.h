@@ -26,6 +26,10 @@ class SimulatedNetwork {
   void partition_one_way(const ProcessList& senders, const ProcessList& receivers);
   void partition(const ProcessList& first_side, const ProcessList& second_side);
 
+  // Like a firewall, holds back what `clients` send to `servers` on the connections that they open,
+  // until heal(). The connections that `servers` open to `clients` work in both directions.
+  void block_connections(const ProcessList& clients, const ProcessList& servers);
+
   // Partitions `processes` from all other current processes.
   void isolate(const ProcessList& processes);
 
@@ -48,6 +52,7 @@ class SimulatedNetwork {
   void reset_connections(const Process& process, const Process* peer = nullptr);
 
   bool can_reach(const Process& sender, const Process& receiver) const;
+  bool are_connections_blocked(const Process& client, const Process& server) const;
   Duration draw_latency(const Process& sender, const Process& receiver);
   int64_t get_bytes_per_second(const Process& process) const;
 
@@ -89,6 +94,7 @@ class SimulatedNetwork {
   std::map<Address, SimulatedListener*> listeners_;
   HashMap<std::string, std::string> reassigned_host_names_;
   HashSet<uint64_t> blocked_routes_;
+  HashSet<uint64_t> blocked_connections_;
   HashMap<uint64_t, Duration> route_delays_;
   HashMap<size_t, Duration> lookup_delays_;    // By process index.
   HashMap<size_t, int64_t> bandwidth_limits_;  // By process index.

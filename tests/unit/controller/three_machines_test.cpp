@@ -1,0 +1,28 @@
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// The parameter is the seed. Even seeds run three nodes on each machine.
+class ThreeMachines : public ClusterFixture, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(ThreeMachines, CommitWithinFiveSecondsIfOneCannotConnectToAnother) {
+  const MachineLayout layout = GetParam() % 2 == 0
+                                   ? MachineLayout{kStatelessOnly, kLogOnly, kStorageOnly}
+                                   : MachineLayout{kAnyRole};
+  for (size_t client_index = 0; client_index < 3; ++client_index) {
+    for (const size_t server_index : {(client_index + 1) % 3, (client_index + 2) % 3}) {
+      SCOPED_TRACE(fmt::format("client_index {}, server_index {}", client_index, server_index));
+      start_cluster({.machines = std::vector(3, layout), .coordinator_count = 3}, GetParam());
+      get_network().block_connections(cluster->get_machines()[client_index].nodes,
+                                      cluster->get_machines()[server_index].nodes);
+      EXPECT_LT(run_transactions(15s), 5s);
+      check_acknowledged_commits();
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ThreeMachines, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace cirrus::simulator
