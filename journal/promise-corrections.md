@@ -47,5 +47,4 @@ A model that listed the promises of 0.2.0 found 36 such cases. A correction chan
 | The peak size is only simulated | It needs a fleet. |
 | The C API, the real runtime and threads do not replay | They are what the simulator replaces. The sanitizers and the process tests cover them. |
 | No backup, and no import of quarantined data | Both are features. |
-| A lagging team slows its heavy tenants' writes to other teams | One credit for each team would let a tenant on many teams fill the shared logs. A second level of credits would avoid that, and was not built. Other tenants are not slowed. |
 | A 10 MB commit delays later ones, by over 1 s on a saturated machine | It is atomic, and versions become durable in order. In single runs on real processes, a neighbor's slowest transaction took 0.36 s beside 24 such writers, 0.06 s after 99,000 clears, and 0.01 s after two wide clears. |

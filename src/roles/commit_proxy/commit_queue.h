@@ -15,10 +15,14 @@ struct BatchCharges {
   Instant start_time;
   size_t byte_count = 0;
   std::map<TeamId, std::vector<Charge>> charges_by_team;
+  std::map<TeamId, std::vector<Charge>> charges_by_lagging_team;
 };
 
 // The valid commits that wait for a batch. Checks their quotas, and does the I/O of a QueuePolicy:
 // it sends the refusals, and asks storage when a charge can be refunded.
+//
+// The commits that write to a lagging team have a second QueuePolicy. A tenant's other commits thus
+// neither wait behind them nor share their credit, and it has two credits for any number of teams.
 class CommitQueue {
  public:
   // Notifies `is_filled` when has_ready_transactions() has become true.
@@ -36,23 +40,36 @@ class CommitQueue {
   void close(const Error& error);
 
   bool is_dominant(TenantId tenant) const {
-    return policy_.get_credits().is_dominant(tenant, get_time());
+    return policy_.get_credits().is_dominant(tenant, get_time()) ||
+           lagging_policy_.get_credits().is_dominant(tenant, get_time());
   }
   TenantMeter& get_meter() { return meter_; }
-  bool has_ready_transactions() const { return policy_.has_ready_commits(); }
-  size_t get_queued_bytes() const { return policy_.get_queued_bytes(); }
+  bool has_ready_transactions() const {
+    return policy_.has_ready_commits() || lagging_policy_.has_ready_commits();
+  }
+  size_t get_queued_bytes() const {
+    return policy_.get_queued_bytes() + lagging_policy_.get_queued_bytes();
+  }
 
  private:
+  using Policy = QueuePolicy<TransactionPointer>;
+
   Instant get_time() const { return context_.runtime.get_time(); }
   void shed_transaction(Transaction& transaction);
   TeamId find_team(const CommitRequest& request) const;
-  Task<> refund_when_applied(TeamId team, std::vector<Charge> charges, Version version);
+  TeamId find_owner(TenantId tenant, BytesView relative_key) const;
+  TeamId find_lagging_team(const CommitRequest& request);
+  Task<> refund_when_applied(Policy& policy, TeamId team, std::vector<Charge> charges,
+                             Version version);
 
   RoleContext context_;
   CommitProxyOptions options_;
   Condition& is_filled_;
   TenantMeter meter_;
-  QueuePolicy<TransactionPointer> policy_;
+  Policy policy_;
+  Policy lagging_policy_;
+  bool is_lagging_policy_first_ = false;
+  std::map<TeamId, Instant> lag_expiry_times_;
   std::optional<Error> close_error_;
   TaskGroup tasks_;
 };

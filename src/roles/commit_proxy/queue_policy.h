@@ -35,10 +35,12 @@ class QueuePolicy {
             {options.max_batch_bytes / options.max_batch_transactions, options.max_batch_bytes}) {}
 
   // A tenant may queue as much as remains free, and `min_bulk_bytes` however full the queue is.
-  bool has_capacity(TenantId tenant) const {
+  // Another queue takes `other_queued_bytes` of the same capacity.
+  bool has_capacity(TenantId tenant, size_t other_queued_bytes = 0) const {
     const size_t backlog_bytes = queue_.get_queued_bytes(tenant);
     return backlog_bytes < options_.min_bulk_bytes ||
-           backlog_bytes + queue_.get_queued_bytes() < options_.max_queued_bytes;
+           backlog_bytes + queue_.get_queued_bytes() + other_queued_bytes <
+               options_.max_queued_bytes;
   }
 
   // Requires: has_capacity().
@@ -62,9 +64,8 @@ class QueuePolicy {
 
   bool has_ready_commits() const { return queue_.has_turns(); }
 
-  // The batch will have at least `min_version`.
-  Selection select_batch(Version min_version, Instant now) {
-    Selection selection;
+  // The batch will have at least `min_version`. It extends the `selection` of another queue.
+  Selection select_batch(Version min_version, Instant now, Selection selection = {}) {
     while (queue_.has_turns() && selection.work_bytes < options_.max_batch_bytes &&
            selection.admitted.size() < options_.max_batch_transactions) {
       const TenantId tenant = queue_.take_turn();

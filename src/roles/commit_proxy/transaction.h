@@ -33,6 +33,7 @@ struct Transaction {
   rpc::Responder<CommitReply> responder;
   size_t work_bytes = 0;  // The result of compute_commit_work().
   Instant queue_time;
+  TeamId lagging_team = kNoTeam;  // One that it writes to, and that lagged at `queue_time`.
 };
 
 using TransactionPointer = std::unique_ptr<Transaction>;

@@ -39,13 +39,18 @@ class RateLimits : public testing::Test, public Pipeline {
   Task<> commit_repeatedly(TenantId id, size_t value_size, size_t proxy_index, Duration pause) {
     CommitRequest request{id};
     request.mutations.push_back({MutationType::set, "key", Bytes(value_size, 'v')});
+    return repeat_request(std::move(request), proxy_index, pause, commit_counts_[id]);
+  }
+
+  Task<> repeat_request(CommitRequest request, size_t proxy_index, Duration pause,
+                        int& commit_count) {
     while (true) {
       request.expiry_version = latest_version_ + view.state.limits.max_commit_expiry;
       const Result<CommitReply> reply =
           co_await client->transport.call(commit_proxies[proxy_index]->get_endpoint(), request);
       if (reply.is_ok()) {
         latest_version_ = reply->version;
-        ++commit_counts_[id];
+        ++commit_count;
       }
       co_await sleep_for(pause);
     }
@@ -57,16 +62,28 @@ class RateLimits : public testing::Test, public Pipeline {
     client->process.spawn(commit_repeatedly(other_tenant.id, 10, 0, 18ms));
   }
 
+  // The tenant's keys from "second" on move to kSecondTeam, and get one writer.
+  void start_second_team_writer() {
+    const KeyRange range = make_absolute_range(tenant.id, "second", kRelativeKeyEnd);
+    apply_delta({AssignShard{range, {kFirstTeam, kSecondTeam}}});
+    apply_delta({AssignShard{range, {kSecondTeam}}});
+    CommitRequest request{tenant.id};
+    request.mutations.push_back({MutationType::set, "second", Bytes(10'000, 'v')});
+    client->process.spawn(repeat_request(request, 0, 0ms, second_team_commit_count_));
+  }
+
   // Counts the commits of one second, after the limits have settled.
   void measure_commits() {
     world.run_for(8s);
-    commit_counts_.clear();
+    for (auto& [id, commit_count] : commit_counts_) commit_count = 0;
+    second_team_commit_count_ = 0;
     world.run_for(1s);
   }
 
   Version latest_version_ = kStartVersion;
   Version lag_versions_ = 0;
   std::map<TenantId, int> commit_counts_;
+  int second_team_commit_count_ = 0;
 };
 
 TEST_F(RateLimits, CommitQuotaHoldsAcrossProxies) {
@@ -105,6 +122,33 @@ TEST_F(RateLimits, LaggingTeamDoesNotSlowWritesToAnotherTeam) {
   lag_versions_ = 2 * kVersionsPerSecond;
   measure_commits();
   EXPECT_GT(commit_counts_[tenant.id], 500);
+}
+
+TEST_F(RateLimits, LaggingTeamDoesNotSlowItsHeavyTenantOnAnotherTeam) {
+  start_second_team_writer();
+  for (int count = 0; count < 10; ++count) {
+    client->process.spawn(commit_repeatedly(tenant.id, 10'000, 0, 0ms));
+  }
+  lag_versions_ = 2 * kVersionsPerSecond;
+  measure_commits();
+  EXPECT_LT(commit_counts_[tenant.id], 20);
+  EXPECT_GT(second_team_commit_count_, 300);
+
+  lag_versions_ = 0;
+  measure_commits();
+  EXPECT_GT(commit_counts_[tenant.id], 500);
+}
+
+TEST_F(RateLimits, LaggingTeamSlowsACommitWhoseFirstKeyIsOnAnotherTeam) {
+  start_second_team_writer();
+  client->process.spawn(commit_repeatedly(tenant.id, 10'000, 0, 0ms));
+  CommitRequest request{tenant.id};
+  request.mutations.push_back({MutationType::set, "second", "value"});
+  request.mutations.push_back({MutationType::set, "key", Bytes(10'000, 'v')});
+  client->process.spawn(repeat_request(request, 0, 0ms, commit_counts_[tenant.id]));
+  lag_versions_ = 2 * kVersionsPerSecond;
+  measure_commits();
+  EXPECT_LT(commit_counts_[tenant.id], 20);
 }
 
 TEST_F(RateLimits, BulkWriterAdvancesAtTheSpeedOfItsStorageTeam) {
