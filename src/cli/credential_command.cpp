@@ -124,6 +124,48 @@ Status check_enforceable(const RevocationTarget& target, const std::vector<NodeS
   return {};
 }
 
+// Returns a node of the sequencer or a commit proxy that has not reported `view_id` or a later one.
+std::optional<NodeInfo> find_node_without_view(const ControllerStatus& status, ViewId view_id) {
+  std::vector<RoleInstance> roles = status.view->transaction_roles.commit_proxies;
+  roles.push_back(status.view->transaction_roles.sequencer);
+  for (const RoleInstance& role : roles) {
+    const auto has_view = [&](const NodeStatus& node) {
+      return node.report.node.id == role.node.id && node.report.view_id >= view_id;
+    };
+    if (std::ranges::none_of(status.nodes, has_view)) return role.node;
+  }
+  return std::nullopt;
+}
+
+// A generation runs on without its controller, so the register alone does not enforce a revocation.
+// Nodes that reach the sequencer receive its view and its list.
+Task<Status> wait_until_enforced(ClusterSession& session, uint64_t configuration_version) {
+  const Instant deadline = session.runtime.get_time() + kControllerCallTimeout;
+  std::optional<ViewId> view_id;
+  std::string cause = "no controller has published it";
+  while (session.runtime.get_time() < deadline) {
+    const Result<ControllerStatus> status =
+        co_await call_controller(session, ControllerStatusRequest{});
+    if (!status.is_ok()) {
+      cause = status.get_error().message;
+      break;
+    }
+    if (status->view.has_value() &&
+        status->view->state.configuration.version >= configuration_version) {
+      view_id = view_id.value_or(status->view->id);
+      const std::optional<NodeInfo> node = find_node_without_view(*status, *view_id);
+      if (!node.has_value()) co_return Status();
+      cause = fmt::format("node {} has not confirmed it", node->address.to_string());
+    }
+    co_await sleep_for(kControllerRetryDelay);
+  }
+  co_return make_error(ErrorCode::timed_out,
+                       "the revocation is recorded, but a generation that is cut off from the "
+                       "controller may still accept the credentials: {}; reconnect or stop its "
+                       "nodes, and repeat the command",
+                       cause);
+}
+
 Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& options) {
   const Result<ListNodesReply> listing = co_await call_controller(session, ListNodesRequest{});
   CIRRUS_CO_RETURN_IF_ERROR(listing);
@@ -147,12 +189,15 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
   const Result<ClusterConfiguration> configuration =
       co_await change_configuration(session, request);
   CIRRUS_CO_RETURN_IF_ERROR(configuration);
+  if (tls != nullptr) {
+    const Status recorded = tls->get_revocation_file().append_ids(request.credentials_to_revoke);
+    if (!recorded.is_ok()) fmt::print(stderr, "warning: {}\n", recorded.get_error().message);
+  }
+  const Status enforced = co_await wait_until_enforced(session, configuration->version);
+  CIRRUS_CO_RETURN_IF_ERROR(enforced);
   for (const rpc::CredentialId id : request.credentials_to_revoke) {
     fmt::print("Revoked credential {:016x}.\n", id);
   }
-  if (tls == nullptr) co_return Status();
-  const Status recorded = tls->get_revocation_file().append_ids(request.credentials_to_revoke);
-  if (!recorded.is_ok()) fmt::print(stderr, "warning: {}\n", recorded.get_error().message);
   co_return Status();
 }
 

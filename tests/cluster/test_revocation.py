@@ -1,5 +1,6 @@
 """The checks of `credential revoke` on real processes."""
 
+import signal
 import subprocess
 
 from harness import wait_until
@@ -65,3 +66,22 @@ def test_revocation_spares_the_credential_of_a_silent_node(make_cluster):
 
     wait_until(is_refused_for_silent_node, "a refusal that names the silent node")
     wait_until(try_forced_revocation, "a revocation with --ignore-silent-nodes")
+
+
+def test_revocation_fails_until_the_generation_has_it(make_cluster):
+    cluster = make_cluster("--stateless-nodes", 8, "--log-nodes", 3, "--storage-nodes", 3, "--tls")
+    cluster.wait_until_healthy()
+    credential = cluster.issue_credential("revoked.pem", "--administrator")
+    # Without the logs, the controller cannot replace the generation.
+    paused_nodes = {*cluster.find_nodes("sequencer"), *cluster.find_nodes("log")}
+    for name in paused_nodes:
+        cluster.signal_node(name, signal.SIGSTOP)
+    try:
+        result = cluster.run("credential", "revoke", credential, check=False)
+    finally:
+        for name in paused_nodes:
+            cluster.signal_node(name, signal.SIGCONT)
+    assert result.returncode == 1 and "Revoked" not in result.stdout
+
+    cluster.wait_until_healthy()
+    assert "Revoked" in cluster.run("credential", "revoke", credential).stdout
