@@ -218,7 +218,7 @@ Status ServerChannel::deliver_request(const Frame& frame) {
                       message_type);
   }
   if (!handler->second.is_open_to_other_instances) CIRRUS_RETURN_IF_ERROR(check_peer_instance());
-  if (principal_.access != Access::node) {
+  if (is_client_) {
     const auto refusal = services_.client_refusals.find(service_id);
     if (refusal != services_.client_refusals.end()) return refusal->second;
   }
