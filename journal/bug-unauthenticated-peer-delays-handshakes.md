@@ -9,4 +9,4 @@
 - **Tests:** `UnknownTagStorm.*`, `HandshakeStorm.HandshakesWithManyStepsDoNotStarveANewOne` and
   `ClientLimitsTest.SilentConnectionsOfOneHostDoNotEndTheHandshakeOfAnother` fail without the fix. Not reproduced on real processes.
 - **Cost:** a node remembers the tags of up to 32,768 credentials.
-- **Remaining:** a peer on a client's own address, or with many addresses, still competes with a credential's first handshake.
+- **Sequel:** `bug-many-hosts-delay-first-handshake.md`.

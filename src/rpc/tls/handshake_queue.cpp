@@ -19,10 +19,13 @@ Task<Status> HandshakeQueue::Ticket::begin_step() {
     std::map<HandshakeTag, size_t>& host_counts = queue_.queued_counts_by_host_[host_];
     ++host_counts[tag_];
     size_t round_count = ++queue_.queued_counts_[tag_];
-    if (!queue_.client_tags_.contains(tag_)) round_count += host_counts.size() - 1;
+    const bool is_tag_known = queue_.client_tags_.contains(tag_);
+    if (!is_tag_known) round_count += host_counts.size() - 1;
     const bool has_priority = step_count_ > 0 && step_count_ <= kMaxPriorityStepCount;
-    position_ =
-        queue_.tickets_.emplace(has_priority ? 0 : queue_.current_round_ + round_count, this);
+    step_queue_ =
+        is_tag_known || has_authority_proof_ ? &queue_.identified_steps_ : &queue_.anonymous_steps_;
+    position_ = step_queue_->tickets.emplace(
+        has_priority ? 0 : step_queue_->current_round + round_count, this);
     state_ = State::queued;
     queue_.start_steps();
   }
@@ -40,7 +43,7 @@ void HandshakeQueue::Ticket::end_step() {
 }
 
 void HandshakeQueue::Ticket::leave_queue(State next_state) {
-  queue_.tickets_.erase(position_);
+  step_queue_->tickets.erase(position_);
   if (--queue_.queued_counts_[tag_] == 0) queue_.queued_counts_.erase(tag_);
   std::map<HandshakeTag, size_t>& host_counts = queue_.queued_counts_by_host_[host_];
   if (--host_counts[tag_] == 0) host_counts.erase(tag_);
@@ -64,10 +67,20 @@ void HandshakeQueue::set_client_tag(uint64_t credential_id, const HandshakeTag& 
   client_tags_.insert(tag);
 }
 
+void HandshakeQueue::reject_last() {
+  const StepQueue& longer_queue = identified_steps_.tickets.size() > anonymous_steps_.tickets.size()
+                                      ? identified_steps_
+                                      : anonymous_steps_;
+  longer_queue.tickets.rbegin()->second->leave_queue(Ticket::State::idle);
+}
+
 void HandshakeQueue::start_steps() {
-  for (; running_count_ < kMaxRunningStepCount && !tickets_.empty(); ++running_count_) {
-    const auto [round, ticket] = *tickets_.begin();
-    current_round_ = std::max(current_round_, round);
+  for (; running_count_ < kMaxRunningStepCount && get_queued_count() > 0; ++running_count_) {
+    was_last_step_anonymous_ = identified_steps_.tickets.empty() ||
+                               (!was_last_step_anonymous_ && !anonymous_steps_.tickets.empty());
+    StepQueue& steps = was_last_step_anonymous_ ? anonymous_steps_ : identified_steps_;
+    const auto [round, ticket] = *steps.tickets.begin();
+    steps.current_round = std::max(steps.current_round, round);
     ticket->leave_queue(Ticket::State::running);
   }
 }

@@ -21,7 +21,13 @@ using HandshakeTag = Bytes;
 //   2. The next few steps of a handshake precede first steps, so that no started work is wasted.
 //   3. Other steps run in rounds, with one for each tag in a round. Tags under which no client has
 //      authenticated may be invented, so a round has only one of them for each host.
+//
+// Anonymous peers, which have neither a known tag nor an authority proof, may have many hosts.
+// Rules 2 and 3 order their steps in a separate queue, which alternates with that of the other
+// peers.
 class HandshakeQueue {
+  struct StepQueue;
+
  public:
   // The position of one handshake. Destruction releases it.
   class Ticket {
@@ -32,9 +38,10 @@ class HandshakeQueue {
     ~Ticket() { end_step(); }
 
     // Requires: no step has begun.
-    void set_origin(HandshakeTag tag, std::string host) {
+    void set_origin(HandshakeTag tag, std::string host, bool has_authority_proof) {
       tag_ = std::move(tag);
       host_ = std::move(host);
+      has_authority_proof_ = has_authority_proof;
     }
     const HandshakeTag& get_tag() const { return tag_; }
 
@@ -54,8 +61,10 @@ class HandshakeQueue {
     HandshakeQueue& queue_;
     HandshakeTag tag_;
     std::string host_;
+    bool has_authority_proof_ = false;
     State state_ = State::idle;
     size_t step_count_ = 0;
+    StepQueue* step_queue_ = nullptr;
     std::multimap<uint64_t, Ticket*>::iterator position_;
     Condition left_queue_;
   };
@@ -70,21 +79,29 @@ class HandshakeQueue {
   // Records that a client has authenticated under `tag`, which replaces the credential's last tag.
   void set_client_tag(uint64_t credential_id, const HandshakeTag& tag);
 
-  size_t get_queued_count() const { return tickets_.size(); }
+  size_t get_queued_count() const {
+    return identified_steps_.tickets.size() + anonymous_steps_.tickets.size();
+  }
 
   // Fails the step that would run last. Requires: get_queued_count() > 0.
-  void reject_last() { tickets_.rbegin()->second->leave_queue(Ticket::State::idle); }
+  void reject_last();
 
  private:
+  struct StepQueue {
+    std::multimap<uint64_t, Ticket*> tickets;  // By round; later steps have round 0.
+    uint64_t current_round = 0;
+  };
+
   void start_steps();
 
   HashSet<HandshakeTag> node_tags_;
   HashSet<HandshakeTag> client_tags_;
   HashMap<uint64_t, HandshakeTag> tags_by_credential_;
-  std::multimap<uint64_t, Ticket*> tickets_;  // By round; later steps have round 0.
+  StepQueue identified_steps_;
+  StepQueue anonymous_steps_;
   HashMap<HandshakeTag, size_t> queued_counts_;
   HashMap<std::string, std::map<HandshakeTag, size_t>> queued_counts_by_host_;
-  uint64_t current_round_ = 0;
+  bool was_last_step_anonymous_ = false;
   size_t running_count_ = 0;
 };
 

@@ -2,13 +2,36 @@
 
 #include <openssl/hmac.h>
 
+#include <algorithm>
+
 #include "rpc/tls/openssl_objects.h"
 
 namespace cirrus::rpc {
 namespace {
 
 constexpr BytesView kTagPrefix = "cirruskv-tag:";
-constexpr size_t kTagBytes = SHA256_DIGEST_LENGTH;
+constexpr BytesView kProofPrefix = "cirruskv-proof:";
+constexpr size_t kHmacBytes = SHA256_DIGEST_LENGTH;
+
+Bytes compute_hmac(BytesView key, BytesView text) {
+  Bytes hmac(kHmacBytes, '\0');
+  const unsigned char* result =
+      HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+           reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+           reinterpret_cast<unsigned char*>(hmac.data()), nullptr);
+  CIRRUS_ASSERT(result != nullptr, "{}", take_openssl_error());
+  return hmac;
+}
+
+Bytes encode_protocol(BytesView prefix, const Bytes& hmac) {
+  return static_cast<char>(prefix.size() + hmac.size()) + Bytes(prefix) + hmac;
+}
+
+BytesView find_hmac(BytesView client_hello, BytesView prefix) {
+  const size_t offset = client_hello.find(prefix);
+  if (offset == BytesView::npos) return {};
+  return client_hello.substr(offset + prefix.size(), kHmacBytes);
+}
 
 }  // namespace
 
@@ -25,24 +48,27 @@ bool has_complete_record(BytesView input) {
          input.size() >= SSL3_RT_HEADER_LENGTH + body_size;
 }
 
-Bytes encode_handshake_tag(const HandshakeTag& tag) {
-  return static_cast<char>(kTagPrefix.size() + tag.size()) + Bytes(kTagPrefix) + tag;
+Bytes encode_handshake_tag(const HandshakeTag& tag, const Fingerprint& authority) {
+  return encode_protocol(kTagPrefix, tag) +
+         encode_protocol(kProofPrefix, compute_hmac(authority, tag));
+}
+
+bool has_authority_proof(BytesView client_hello, const std::vector<Fingerprint>& authorities) {
+  const BytesView proof = find_hmac(client_hello, kProofPrefix);
+  const HandshakeTag tag = find_handshake_tag(client_hello);
+  return proof.size() == kHmacBytes &&
+         std::ranges::any_of(authorities, [&](const Fingerprint& authority) {
+           return CRYPTO_memcmp(compute_hmac(authority, tag).data(), proof.data(), proof.size()) ==
+                  0;
+         });
 }
 
 HandshakeTag find_handshake_tag(BytesView client_hello) {
-  const size_t offset = client_hello.find(kTagPrefix);
-  if (offset == BytesView::npos) return {};
-  return HandshakeTag(client_hello.substr(offset + kTagPrefix.size(), kTagBytes));
+  return HandshakeTag(find_hmac(client_hello, kTagPrefix));
 }
 
 HandshakeTag compute_handshake_tag(BytesView private_key) {
-  HandshakeTag tag(kTagBytes, '\0');
-  const unsigned char* result =
-      HMAC(EVP_sha256(), private_key.data(), static_cast<int>(private_key.size()),
-           reinterpret_cast<const unsigned char*>(kTagPrefix.data()), kTagPrefix.size(),
-           reinterpret_cast<unsigned char*>(tag.data()), nullptr);
-  CIRRUS_ASSERT(result != nullptr, "{}", take_openssl_error());
-  return tag;
+  return compute_hmac(private_key, kTagPrefix);
 }
 
 }  // namespace cirrus::rpc

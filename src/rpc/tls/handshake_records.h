@@ -2,6 +2,7 @@
 
 // What the event loop needs to know of a handshake's TLS records, without any cryptography.
 
+#include "rpc/tls/credential.h"
 #include "rpc/tls/handshake_queue.h"
 
 namespace cirrus::rpc {
@@ -20,8 +21,13 @@ bool is_plaintext(BytesView input);
 // Whether `input` begins with a complete record, or with the header of an oversized one.
 bool has_complete_record(BytesView input);
 
-// Returns an ALPN protocol list that carries `tag`. Servers select no protocol.
-Bytes encode_handshake_tag(const HandshakeTag& tag);
+// Returns an ALPN protocol list that carries `tag` and its authority proof: an HMAC of `tag` under
+// the fingerprint `authority`. No handshake reveals a root certificate, so only the holder of a
+// credential file can compute the proof. Servers select no protocol.
+Bytes encode_handshake_tag(const HandshakeTag& tag, const Fingerprint& authority);
+
+// Whether `client_hello` has the proof of its tag under one of `authorities`.
+bool has_authority_proof(BytesView client_hello, const std::vector<Fingerprint>& authorities);
 
 // Empty if `client_hello` has no tag.
 HandshakeTag find_handshake_tag(BytesView client_hello);

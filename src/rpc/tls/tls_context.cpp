@@ -224,7 +224,7 @@ Result<bool> TlsContext::reload(const HashSet<CredentialId>& revoked_ids) {
   is_chain_verified_ = verification == X509_V_OK;
   handshake_tag_ =
       compute_handshake_tag(encode_private_key(*SSL_CTX_get0_privatekey(context.get())));
-  const Bytes protocols = encode_handshake_tag(handshake_tag_);
+  const Bytes protocols = encode_handshake_tag(handshake_tag_, authorities->back());
   SSL_CTX_set_alpn_protos(context.get(), reinterpret_cast<const unsigned char*>(protocols.data()),
                           protocols.size());
   credential_ = *std::move(credential);

@@ -123,8 +123,10 @@ Task<Status> run_tls_handshake(Runtime& runtime, const TlsContext& context, Peer
   Status status;
   if (!state->is_server) status = co_await answer_input(runtime, peer, state, ticket);
   if (status.is_ok()) status = co_await receive_first_record(peer, *state);
-  if (state->is_server)
-    ticket->set_origin(find_handshake_tag(state->input), state->peer_address.host);
+  if (state->is_server) {
+    ticket->set_origin(find_handshake_tag(state->input), state->peer_address.host,
+                       has_authority_proof(state->input, context.get_authorities()));
+  }
   while (status.is_ok()) {
     status = co_await answer_input(runtime, peer, state, ticket);
     if (!status.is_ok() || state->outcome.has_value()) break;

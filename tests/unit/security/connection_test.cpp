@@ -74,6 +74,19 @@ TEST_F(HandshakeStorm, KnownTenantGainsNoPriorityOverAnother) {
             kClientCount / 4);
 }
 
+TEST_F(HandshakeStorm, ManyHostsWithoutACredentialDoNotDelayAFirstHandshake) {
+  start_server({}, Principal{Access::node});
+  const TestAuthority foreign_authority;
+  server_process_.pause();
+  while (calls_.size() < kClientCount)
+    calls_.push_back(start_client(foreign_authority.issue(kFirstTenant)));
+  world_.run_for(100ms);
+  server_process_.resume();
+  world_.run_for(5ms);
+  EXPECT_LT(count_completions_before(start_client(authority_.issue(kSecondTenant))),
+            kClientCount / 4);
+}
+
 TEST_F(HandshakeStorm, FullQueueShedsTheMostFrequentTag) {
   start_server({.max_handshake_count = 200}, Principal{Access::node});
   start_storm(authority_.issue(kFirstTenant));
@@ -121,7 +134,7 @@ TEST_F(UnknownTagStorm, DoesNotDelayAKnownCredentialOnTheSameHost) {
 
 Task<> run_steps(HandshakeQueue& queue, HandshakeTag tag, size_t step_count) {
   HandshakeQueue::Ticket ticket(queue);
-  ticket.set_origin(tag, "host");
+  ticket.set_origin(tag, "host", false);
   for (size_t index = 0; index < step_count; ++index) {
     const Status status = co_await ticket.begin_step();
     EXPECT_TRUE(status.is_ok());
