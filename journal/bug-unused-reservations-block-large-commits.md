@@ -6,4 +6,6 @@
 - **Fix:** each second, a reservation whose connection is too slow to finish in 5 s returns the node's budget. It keeps its tenant's.
 - **Test:** `MemoryReservation.UnusedReservationsReleaseTheBudgetOfTheNodeButNotOfTheirTenant` fails without the fix. Not reproduced on real processes.
 - **Cost:** many stalled uploads that resume together can reach the memory limit, which closes connections.
-- **Remaining:** each two such tenants ahead in the queue still cost 1 s, and up to 5 s if they do upload slowly.
+- **Remaining:** each two such tenants ahead in the queue still cost 1 s, and up to 5 s if they do upload slowly. On real processes, a commit of 1 MB took 4.0 s
+  instead of 0.02 s (`slow_uploads_delay_large_commit`). It takes two tenants at the minimum `--memory`, and six at the default. Their uploads really occupy the memory, so
+  an earlier grant must exceed the budget or close the connection of a client that is within its limits. A smaller share for each tenant only raises the count.
