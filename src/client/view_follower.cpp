@@ -60,9 +60,10 @@ Suspension ViewFollower::back_off(uint32_t failure_count) {
 
 Task<> ViewFollower::run_checks() {
   if (const auto& tls = options_.transport.tls) {
-    std::vector<uint64_t> revoked_ids =
+    RevocationTally revocations =
         co_await fetch_initial_revocations(transport_, discovery_.get_cluster_file().coordinators);
-    tasks_.spawn(follow_revocations(transport_, *this, *tls, std::move(revoked_ids)));
+    tasks_.spawn(follow_revocations(transport_, *this, *tls, discovery_.get_cluster_file(),
+                                    std::move(revocations)));
   }
   // Checks slow down while they fail, to spare the coordinators in a long outage.
   constexpr uint32_t kFailuresPerDoubling = 16;

@@ -46,7 +46,9 @@ class Node {
                  metadata_,
                  health_changed_},
         resources_(context_, space),
-        elector_(transport, info_.address, options.cluster_file.coordinators,
+        elector_(transport, info_.address,
+                 options.transport.tls == nullptr ? options.cluster_file.coordinators
+                                                  : std::vector<Address>(),
                  options.roles.coordinator.election_lease),
         revocations_(context_, elector_, options.transport.tls != nullptr,
                      identity.revoked_credentials),
@@ -66,7 +68,12 @@ class Node {
       CIRRUS_CO_RETURN_IF_ERROR(status);
     }
     // No service that executes commands opens before the node has asked for the revocations.
-    co_await revocations_.start_exchanges();
+    // The elector waits too, because a revoked server could name itself as the only coordinator.
+    if (options_.transport.tls != nullptr) {
+      const std::vector<Address>& coordinators = options_.cluster_file.coordinators;
+      co_await revocations_.start_exchanges(coordinators);
+      for (const Address& address : coordinators) elector_.add_contact(address);
+    }
     auto coordinator = co_await open_coordinator(context_, options_.roles.coordinator, is_new_node);
     CIRRUS_CO_RETURN_IF_ERROR(coordinator);
     coordinator_ = *std::move(coordinator);

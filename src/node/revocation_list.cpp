@@ -1,7 +1,6 @@
 #include "node/revocation_list.h"
 
 #include <algorithm>
-#include <iterator>
 
 #include "cluster/call_set.h"
 
@@ -19,82 +18,131 @@ RevocationList::RevocationList(RoleContext context, const Elector& elector, bool
                                const std::vector<uint64_t>& stored_ids)
     : context_(context),
       elector_(elector),
-      has_tls_(has_tls),
       service_(context.transport, kRevocationService),
       tasks_(context.runtime.get_scheduler()) {
-  add_ids(stored_ids);
-  if (has_tls_) service_.add_handler(this, &RevocationList::handle_list);
+  tally_.confirm_ids(stored_ids);
+  apply_tally();
+  if (has_tls) service_.add_handler(this, &RevocationList::handle_list);
   tasks_.spawn(follow_views());
 }
 
-Task<> RevocationList::start_exchanges() {
-  if (!has_tls_) co_return;
-  co_await exchange_lists(elector_.get_tally().get_contacts(), kExchangeTimeout);
-  service_.add_handler(this, &RevocationList::handle_add);
+Task<> RevocationList::start_exchanges(std::vector<Address> coordinators) {
+  std::set<Address> contacts(coordinators.begin(), coordinators.end());
+  co_await fetch_lists(std::move(contacts), {}, kExchangeTimeout);
   service_.add_handler(this, &RevocationList::handle_exchange);
   tasks_.spawn(run_exchanges());
 }
 
-void RevocationList::add_ids(const std::vector<uint64_t>& ids) {
-  const auto is_known = [this](uint64_t id) { return std::ranges::binary_search(ids_, id); };
-  if (std::ranges::all_of(ids, is_known)) return;
-  ids_.insert(ids_.end(), ids.begin(), ids.end());
-  std::ranges::sort(ids_);
-  ids_.erase(std::ranges::unique(ids_).begin(), ids_.end());
-  checksum_ = compute_revocation_checksum(ids_);
-  context_.transport.set_revoked_credentials(ids_);
-  changed_.notify_all();
+void RevocationList::apply_tally() {
+  context_.transport.set_revoked_credentials(tally_.list_refused_ids());
+  if (verification_transport_.has_value())
+    verification_transport_->set_revoked_credentials(get_ids());
+  const uint64_t checksum = compute_revocation_checksum(get_ids());
+  if (std::exchange(checksum_, checksum) != checksum) changed_.notify_all();
+}
+
+void RevocationList::report_dispute() {
+  std::string sources;
+  for (const Address& source : tally_.list_disputed_sources()) sources += " " + source.to_string();
+  if (std::exchange(has_reported_dispute_, !sources.empty()) || sources.empty()) return;
+  context_.runtime.log(Severity::warning, "revocations_disputed",
+                       "unconfirmed lists revoke the servers at{}; start a majority of the "
+                       "coordinators, or stop the revoked server and restart this node",
+                       sources);
+}
+
+rpc::Transport& RevocationList::select_transport() {
+  if (!tally_.has_pending_lists()) return context_.transport;
+  if (!verification_transport_.has_value()) {
+    verification_transport_.emplace(context_.runtime, context_.transport.get_options());
+    verification_transport_->set_revoked_credentials(get_ids());
+  }
+  verification_transport_->bind_to_instance(context_.transport.get_instance_id());
+  return *verification_transport_;
 }
 
 Task<> RevocationList::follow_views() {
   while (true) {
     co_await context_.views.wait_for_change();
-    add_ids(context_.views.get()->state.configuration.revoked_credentials);
+    const std::vector<uint64_t>& ids =
+        context_.views.get()->state.configuration.revoked_credentials;
+    if (tally_.are_ids_confirmed(ids)) continue;
+    tally_.confirm_ids(ids);
+    apply_tally();
   }
 }
 
 Task<> RevocationList::run_exchanges() {
   while (true) {
     co_await sleep_for(kExchangeInterval);
-    std::set<Address> peers = elector_.get_tally().get_contacts();
     // One further peer serves a node that reaches no coordinator.
+    std::set<Address> peers;
     std::vector<Address> connected_peers = context_.transport.list_connected_peers();
     std::erase(connected_peers, context_.node.address);
     context_.runtime.get_random().shuffle(connected_peers);
     if (!connected_peers.empty()) peers.insert(connected_peers.front());
-    co_await exchange_lists(std::move(peers), kExchangeTimeout);
+    const std::vector<Address> outdated_peers = co_await fetch_lists(
+        elector_.get_tally().get_contacts(), std::move(peers), kExchangeTimeout);
+    const ExchangeRevocationsRequest request{{context_.node.address}};
+    for (const Address& peer : outdated_peers) {
+      context_.transport.send({peer, kRevocationService}, request);
+    }
+    report_dispute();
   }
 }
 
-Task<> RevocationList::exchange_lists(std::set<Address> peers, Duration timeout) {
+Task<std::vector<Address>> RevocationList::fetch_lists(std::set<Address> coordinators,
+                                                       std::set<Address> peers, Duration timeout) {
+  peers.insert(coordinators.begin(), coordinators.end());
   peers.erase(context_.node.address);
+  rpc::Transport& transport = select_transport();
   const ListRevocationsRequest request{checksum_};
   CallSet<Address, ListRevocationsReply> calls(context_.runtime, timeout);
   for (const Address& peer : peers) {
-    calls.add(peer, context_.transport.call({peer, kRevocationService}, request));
+    calls.add(peer, transport.call({peer, kRevocationService}, request));
   }
+  // The empty list of a node that has not joined the cluster refutes nothing.
+  size_t coordinator_count =
+      context_.transport.get_instance_id() == 0 ? 0 : coordinators.count(context_.node.address);
+  std::vector<Address> outdated_peers;
   while (const auto completion = co_await calls.read_next()) {
-    if (!completion->result.is_ok()) continue;
-    const std::optional<std::vector<uint64_t>>& peer_ids = completion->result->ids;
-    if (!peer_ids.has_value()) continue;
-    add_ids(*peer_ids);
-    AddRevocationsMessage message;
-    std::ranges::set_difference(ids_, *peer_ids, std::back_inserter(message.ids));
-    if (message.ids.empty()) continue;
-    context_.transport.send({completion->key, kRevocationService}, message);
+    const auto& [peer, reply] = *completion;
+    const std::optional<rpc::Credential> credential = transport.find_server_credential(peer);
+    if (!reply.is_ok() || !credential.has_value()) continue;
+    coordinator_count += coordinators.count(peer);
+    if (!reply->ids.has_value()) continue;
+    record_list(peer, *credential, *reply->ids);
+    if (!std::ranges::includes(*reply->ids, get_ids())) outdated_peers.push_back(peer);
+  }
+  // Applied any earlier, a forged list could close the connection that delivers the true one.
+  if (tally_.has_pending_lists()) {
+    if (2 * coordinator_count > coordinators.size()) tally_.resolve_lists(coordinators);
+    apply_tally();
+  }
+  co_return outdated_peers;
+}
+
+void RevocationList::record_list(const Address& peer, const rpc::Credential& credential,
+                                 const std::vector<uint64_t>& ids) {
+  if (tally_.are_ids_confirmed(ids)) return;
+  // A peer with this node's credential is revoked only if this node is.
+  if (credential.id == context_.transport.get_options().tls->get_credential().id) {
+    tally_.confirm_ids(ids);
+    apply_tally();
+  } else {
+    tally_.record_list(peer, credential, ids);
   }
 }
 
 Result<ListRevocationsReply> RevocationList::handle_list(const ListRevocationsRequest& request) {
-  return request.known_checksum == checksum_ ? ListRevocationsReply{} : ListRevocationsReply{ids_};
+  return request.known_checksum == checksum_ ? ListRevocationsReply{}
+                                             : ListRevocationsReply{get_ids()};
 }
 
-void RevocationList::handle_add(const AddRevocationsMessage& message) { add_ids(message.ids); }
-
 Task<Result<rpc::Empty>> RevocationList::handle_exchange(ExchangeRevocationsRequest request) {
-  std::set<Address> peers = elector_.get_tally().get_contacts();
-  peers.insert(request.peers.begin(), request.peers.end());
-  co_await exchange_lists(std::move(peers), kRequestedExchangeTimeout);
+  std::set<Address> peers(request.peers.begin(), request.peers.end());
+  co_await fetch_lists(elector_.get_tally().get_contacts(), std::move(peers),
+                       kRequestedExchangeTimeout);
   co_return rpc::Empty{};
 }
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/revocation_tally.h"
 #include "cluster/role.h"
 #include "node/elector.h"
 #include "protocol/revocation_messages.h"
@@ -11,32 +12,41 @@ namespace cirrus::node {
 
 // The credentials that the node refuses: the union of its stored list, every view's list and its
 // peers' lists. Nodes exchange their lists directly, so a revocation spreads without a controller,
-// and survives a register that has lost it.
+// and survives a register that has lost it. The list of a peer with another credential is stored
+// and passed on only after a comparison with those of a majority of the coordinators.
 class RevocationList {
  public:
   RevocationList(RoleContext context, const Elector& elector, bool has_tls,
                  const std::vector<uint64_t>& stored_ids);
 
-  // In ascending order.
-  const std::vector<uint64_t>& get_ids() const { return ids_; }
+  // The confirmed ids, in ascending order.
+  const std::vector<uint64_t>& get_ids() const { return tally_.get_confirmed_ids(); }
   Suspension wait_for_change() { return changed_.wait(); }
 
-  // Returns once the list includes those of the coordinators that answer. Call it once.
-  Task<> start_exchanges();
+  // Returns once the node enforces the lists of those `coordinators` that answer. Call it once.
+  // Requires: the node has TLS.
+  Task<> start_exchanges(std::vector<Address> coordinators);
 
  private:
-  void add_ids(const std::vector<uint64_t>& ids);
+  void apply_tally();
+  void report_dispute();
+  rpc::Transport& select_transport();
   Task<> follow_views();
   Task<> run_exchanges();
-  Task<> exchange_lists(std::set<Address> peers, Duration timeout);
+  // Asks `coordinators` and `peers`, and returns those whose lists lack a confirmed id.
+  Task<std::vector<Address>> fetch_lists(std::set<Address> coordinators, std::set<Address> peers,
+                                         Duration timeout);
+  void record_list(const Address& peer, const rpc::Credential& credential,
+                   const std::vector<uint64_t>& ids);
   Result<ListRevocationsReply> handle_list(const ListRevocationsRequest& request);
-  void handle_add(const AddRevocationsMessage& message);
   Task<Result<rpc::Empty>> handle_exchange(ExchangeRevocationsRequest request);
 
   RoleContext context_;
   const Elector& elector_;
-  bool has_tls_;
-  std::vector<uint64_t> ids_;
+  RevocationTally tally_;
+  bool has_reported_dispute_ = false;
+  // Refuses only the confirmed ids, so that a forged list cannot block the lists that refute it.
+  std::optional<rpc::Transport> verification_transport_;
   uint64_t checksum_ = compute_revocation_checksum({});
   Condition changed_;
   rpc::Service service_;

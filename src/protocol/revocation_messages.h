@@ -32,14 +32,6 @@ struct ListRevocationsRequest {
   CIRRUS_FIELDS((1, known_checksum));
 };
 
-// One-way, to a node whose list lacks `ids`.
-struct AddRevocationsMessage {
-  static constexpr rpc::MessageSpec kSpec{"revocation.add"};
-
-  std::vector<uint64_t> ids;
-  CIRRUS_FIELDS((1, ids));
-};
-
 // Replies once the node enforces the lists of all `peers` that answer.
 struct ExchangeRevocationsRequest {
   static constexpr rpc::MessageSpec kSpec{"revocation.exchange"};

@@ -79,6 +79,7 @@ Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer
   const Status authenticated = co_await authenticator.authenticate_server(peer);
   was_handshake_aborted_ = authenticated.has_error(ErrorCode::connection_failed);
   if (!authenticated.is_ok()) co_return close(authenticated.get_error());
+  server_credential_ = peer.credential;
   const Result<Hello> hello = co_await exchange_hellos(peer.get(), is_node_);
   if (!hello.is_ok()) co_return close(hello.get_error());
   state_ = ConnectionState::established;

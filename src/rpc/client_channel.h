@@ -56,6 +56,9 @@ class ClientChannel final : public Channel {
 
   ConnectionState get_state() const { return is_closed() ? ConnectionState::disconnected : state_; }
 
+  // Empty before the handshake, without TLS, and within one process.
+  const std::optional<Credential>& get_server_credential() const { return server_credential_; }
+
   // Whether the closed channel has reached a server that had no capacity for it.
   bool was_shed() const;
 
@@ -82,6 +85,7 @@ class ClientChannel final : public Channel {
   // Whether a client has received no frame since its latest unmonitored request.
   bool is_frame_due_ = false;
   ConnectionState state_ = ConnectionState::disconnected;  // close() does not change it.
+  std::optional<Credential> server_credential_;
   bool was_handshake_aborted_ = false;
   Condition monitoring_needed_;
 };

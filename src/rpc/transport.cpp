@@ -68,6 +68,11 @@ ConnectionState Transport::get_connection_state(const Address& address) const {
                                          : entry->second->get_state();
 }
 
+std::optional<Credential> Transport::find_server_credential(const Address& address) const {
+  const auto entry = client_channels_.find(address);
+  return entry == client_channels_.end() ? std::nullopt : entry->second->get_server_credential();
+}
+
 uint64_t Transport::count_transferred_bytes(const Address& address) const {
   const auto entry = client_channels_.find(address);
   return entry == client_channels_.end() ? 0 : entry->second->get_transferred_byte_count();

@@ -71,13 +71,16 @@ class Transport {
   // connections that have presented the previous credential then close.
   Suspension wait_for_tenant_change() { return authenticator_.wait_for_tenant_change(); }
 
-  // While `status` is an error, it fails each request to `service` from a peer without node access.
+  // While `status` is an error, it fails each request to `service` from a peer that is not a node.
   void set_client_admission(ServiceId service, const Status& status);
 
   // Returns the addresses to which a connection is established, in ascending order.
   std::vector<Address> list_connected_peers() const;
 
   ConnectionState get_connection_state(const Address& address) const;
+
+  // Returns the credential that the server has presented on the current connection to `address`.
+  std::optional<Credential> find_server_credential(const Address& address) const;
 
   // Returns the bytes of requests and replies on the current connection to `address`.
   uint64_t count_transferred_bytes(const Address& address) const;

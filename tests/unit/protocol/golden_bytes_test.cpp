@@ -144,9 +144,9 @@ Samples make_samples() {
       ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest, FindLargestTenantsRequest,
       TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest, storage::FetchPageRequest,
       storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
-      RelayRequest, ListRevocationsRequest, AddRevocationsMessage, ExchangeRevocationsRequest,
-      RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest,
-      SalvageStatusRequest, ForecastSalvageRequest>(samples);
+      RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest,
+      LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, SalvageStatusRequest,
+      ForecastSalvageRequest>(samples);
   return samples;
 }
 

@@ -161,6 +161,19 @@ TEST_F(OutdatedCredential, IsolatedNodeServesNoDataButDescribesItself) {
   EXPECT_TRUE(read_newest_value(*node).has_error(ErrorCode::process_behind));
 }
 
+TEST_F(OutdatedCredential, IsolatedNodeServesNoDataToAClientWithANodeCredential) {
+  Process* node = find_replica();
+  ASSERT_NE(node, nullptr);
+  const rpc::Endpoint storage = describe_node(*node)->report.node.get_storage_endpoint();
+  const std::shared_ptr<rpc::TlsContext> tls = authority_.issue({rpc::Access::node});
+  partition_from_nodes(*node);
+  revoke_credential(*tls);
+  world_.run_for(14s);
+  const ReadContext context{.tenant = tenant_, .max_version = std::numeric_limits<Version>::max()};
+  EXPECT_TRUE(call_service(add_transport(client_, tls), storage, GetValueRequest{context, "key"})
+                  .has_error(ErrorCode::process_behind));
+}
+
 TEST_F(OutdatedCredential, RestartDoesNotRenewTheLeaseButTheEndOfThePartitionDoes) {
   Process* node = find_replica();
   ASSERT_NE(node, nullptr);
@@ -203,6 +216,9 @@ TEST_F(OutdatedCredential, NewClientTakesNoViewFromARevokedServer) {
 TEST_F(OutdatedCredential, RevokedServerGainsNoTrustByListingTheOtherNodes) {
   const uint64_t node_id = cluster_.get_options().transport.tls->get_credential().id;
   EXPECT_EQ(start_revoked_server_and_clients({node_id}).view_request_count, 0U);
+  for (Database* database : databases_) {
+    ASSERT_TRUE(cluster_.run(database->wait_until_connected(1s)).is_ok());
+  }
 }
 
 TEST_F(OutdatedCredential, NewClientConnectsThroughTheOnlyReachableCoordinator) {
