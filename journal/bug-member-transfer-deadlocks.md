@@ -7,5 +7,5 @@
   node had its new copy.
 - **Fix:** For a replacement, the destination of a moving shard may confirm instead.
 - **Test:** `CopyCount.MemberTransferFinishesAfterTheLossOfASecondZone` fails without it. The script passes after 39 s.
-- **Cost:** None. Still open: those ranges are unavailable until the rebuild ends. An earlier switch would give up the source's
-  absent copies.
+- **Cost:** None. Those ranges stayed unavailable until the rebuild ended. [A swap](bug-single-survivor-gives-up-copies.md) now keeps
+  them readable without giving up the source's absent copies.

@@ -53,6 +53,7 @@ class HealthAssessment {
     for (const Generation& generation : status_.view->state.generations) check_logs(generation);
     if (status_.controller) check_teams(status_.controller->teams);
     if (status_.controller) check_repair_wait(status_.controller->teams);
+    if (status_.controller) check_held_moves(status_.controller->teams);
     if (status_.controller) check_metadata_position(status_.controller->metadata_position);
     if (probe_status.is_ok() && !status_.is_available) check_earlier_logs();
     check_disks();
@@ -221,6 +222,33 @@ class HealthAssessment {
     }
   }
 
+  bool is_awaited(const TeamMember& member) const {
+    return find_live_report(member.node.id) == nullptr && !member.is_released() &&
+           !status_.view->state.configuration.is_drained(member.node.id);
+  }
+
+  // Reports moves while every team lacks a live member and a joiner.
+  void check_held_moves(const std::vector<TeamStatus>& teams) {
+    bool has_degraded_destination = false;
+    bool has_awaited_member = false;
+    for (const TeamStatus& team : teams) {
+      const auto is_alive = [&](const TeamMember& member) {
+        return live_nodes_.contains(member.node.id);
+      };
+      if (std::ranges::count_if(team.team.members, is_alive) >=
+          status_.view->state.configuration.replica_count)
+        return;
+      has_degraded_destination |= team.incoming_shard_count > 0;
+      has_awaited_member |= std::ranges::any_of(
+          team.team.members, [&](const TeamMember& member) { return is_awaited(member); });
+    }
+    if (!has_degraded_destination || !has_awaited_member) return;
+    add_problem(
+        "Shard moves keep the copies of the storage nodes that are down for up to an hour, or "
+        "until a team is complete; start those nodes, add storage nodes, or if their disks are "
+        "lost for good, run `cirruskv drain` for them");
+  }
+
   // Reports that no team has enough live members to receive an evacuation, although the teams'
   // survivors are in different zones and could repair each other.
   void check_repair_wait(const std::vector<TeamStatus>& teams) {
@@ -233,9 +261,8 @@ class HealthAssessment {
       for (const TeamMember& member : team.team.members) {
         if (find_live_report(member.node.id) != nullptr) {
           live_zones.insert(member.node.zone);
-        } else if (!member.is_released() && !configuration.is_drained(member.node.id)) {
-          has_awaited_member = true;
         }
+        has_awaited_member |= is_awaited(member);
       }
       if (live_zones.size() >= required_count) return;
       if (!live_zones.empty()) live_zone_sets.insert(std::move(live_zones));
@@ -294,11 +321,20 @@ class HealthAssessment {
                 copy_count, replica_count, missing);
   }
 
+  // A node that joins a team keeps the copy of its former team until its rebuild ends.
+  bool is_replacing_copy(NodeId node) const {
+    return status_.is_available && status_.controller &&
+           std::ranges::any_of(status_.controller->teams, [&](const TeamStatus& team) {
+             const TeamMember* member = team.team.find_member(node);
+             return member != nullptr && !member->is_ready;
+           });
+  }
+
   void check_unused_data() {
     for (const ObservedNode& node : status_.nodes) {
       if (!node.is_alive) continue;
       const NodeReport& report = node.report;
-      if (report.storage && report.storage->is_stranded) {
+      if (report.storage && report.storage->is_stranded && !is_replacing_copy(report.node.id)) {
         add_problem(
             "Node {} holds a stranded copy, which the logs cannot continue; if a team stays "
             "without a replica, run `cirruskv recover --accept-data-loss`",

@@ -130,6 +130,7 @@ class Metadata::Update {
     } else if (new_shard.owner != old_shard.owner) {
       CIRRUS_ASSERT(new_shard.owner == old_destination);
       add_control(new_shard.owner, {own_range, range});
+      if (new_shard.is_swapped && new_shard.destination == old_shard.owner) return;
       add_control(old_shard.owner, {drop_range, range});
       old_destination = kNoTeam;
     }

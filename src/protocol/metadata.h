@@ -106,7 +106,12 @@ struct Team {
 struct Shard {
   TeamId owner = kNoTeam;
   TeamId destination = kNoTeam;
-  CIRRUS_STORED_FIELDS((1, owner), (2, destination));
+  // Whether the two teams have exchanged their roles. The destination is then the former owner,
+  // whose copies stay current until one team has enough of them.
+  bool is_swapped = false;
+  CIRRUS_STORED_FIELDS((1, owner), (2, destination), (3, is_swapped));
+
+  Shard swap_teams() const { return {destination, owner, true}; }
 
   friend bool operator==(const Shard&, const Shard&) = default;
 };

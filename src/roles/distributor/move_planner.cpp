@@ -20,6 +20,9 @@ constexpr double kTinyShardFraction = 1.0 / 64;
 // Bounds the imbalance that one move of adjacent shards causes among the destinations.
 constexpr size_t kMaxShardsPerMove = 32;
 
+// Bounds the size of a delta.
+constexpr size_t kMaxSwapsPerDelta = 64;
+
 struct TeamLoad {
   TeamId id = kNoTeam;
   Load load;  // As it will be after the running moves.
@@ -116,21 +119,38 @@ class MovePlanner {
     return result;
   }
 
+  // Returns kNoTeam unless exactly one other team shares shards with `team`.
+  TeamId find_only_partner(TeamId team) const {
+    std::set<TeamId> partners;
+    for (const PlacedShard& shard : layout_.shards) {
+      if (shard.placement.owner == team) partners.insert(shard.placement.destination);
+      if (shard.placement.destination == team) partners.insert(shard.placement.owner);
+    }
+    return partners.size() == 1 ? *partners.begin() : kNoTeam;
+  }
+
+  // The destination first takes over all reads, so that the source needs no live member.
   Changes plan_transfer_from(const TeamLoad& source) const {
-    const auto entry = transfer_destinations_.find(source.id);
-    if (entry == transfer_destinations_.end()) return {};
-    const TeamLoad& destination = teams_.at(entry->second);
-    const bool has_other_destination =
-        std::ranges::any_of(layout_.shards, [&](const PlacedShard& shard) {
-          return shard.placement.owner == source.id &&
-                 shard.placement.destination != destination.id;
-        });
-    if (has_other_destination || !destination.can_receive ||
-        !source.copies.needs_member_transfer_to(destination.copies)) {
+    const Team* destination = metadata_.find_team(find_only_partner(source.id));
+    if (destination == nullptr || !can_receive_shards(*destination, census_) ||
+        !census_.are_all_survivors_alive(*destination) ||
+        census_.count_sources(*destination) == 0 ||
+        teams_.at(destination->id).copies.surviving_count >=
+            census_.get_configuration().replica_count) {
       return {};
     }
-    return plan_member_transfer(*metadata_.find_team(source.id),
-                                *metadata_.find_team(destination.id), census_);
+    Changes transfer = plan_member_transfer(*metadata_.find_team(source.id), *destination, census_);
+    if (transfer.empty()) return {};
+    Changes swaps;
+    for (const PlacedShard& shard : layout_.shards) {
+      if (shard.placement.owner != source.id || swaps.size() == kMaxSwapsPerDelta) continue;
+      swaps.emplace_back(AssignShard{shard.range, shard.placement.swap_teams()});
+    }
+    if (swaps.empty()) return transfer;
+    renew_skipped_members(
+        *destination, [&](const TeamMember& member) { return !census_.is_surviving(member); },
+        swaps);
+    return swaps;
   }
 
   bool is_evacuation_running() const {
@@ -149,8 +169,10 @@ class MovePlanner {
 
   void count_move(const PlacedShard& shard, TeamLoad& destination, bool is_held = false) {
     TeamLoad& source = teams_.at(shard.placement.owner);
-    source.load -= shard.load;
-    destination.load += shard.load;
+    if (!shard.placement.is_swapped) {
+      source.load -= shard.load;
+      destination.load += shard.load;
+    }
     if (is_held) {
       ++source.held_move_count;
       ++destination.held_move_count;

@@ -135,13 +135,24 @@ CopyCounts NodeCensus::count_copies(const Team& team) const {
     return !configuration_.is_drained(id) &&
            get_unhealthy_duration(id) < options_.reboot_trim_hold_timeout;
   };
+  // Held moves must not fill the logs.
+  const auto delays_switch = [&](NodeId id) {
+    return delays_repair(id) && get_unhealthy_duration(id) < get_trim_hold_timeout(id, false);
+  };
   const size_t surviving_count = count_zones([](NodeId) { return false; });
-  const size_t awaited_count = count_zones(delays_repair);
-  const size_t min_count = std::min(awaited_count, (replica_count + 1) / 2);
+  const size_t awaited_count = count_zones(delays_switch);
+  const size_t min_count = std::min(count_zones(delays_repair), (replica_count + 1) / 2);
   return {.surviving_count = surviving_count,
           .recoverable_count = count_zones([](NodeId) { return true; }),
           .awaited_count = awaited_count,
           .min_repair_count = std::max(surviving_count, min_count)};
+}
+
+size_t NodeCensus::count_sources(const Team& team) const {
+  return std::ranges::count_if(team.members, [&](const TeamMember& member) {
+    const NodeReport* report = find_live_node(member.node.id);
+    return report != nullptr && has_complete_copy(team.id, *report);
+  });
 }
 
 const NodeReport* NodeCensus::find_live_node(NodeId id) const {

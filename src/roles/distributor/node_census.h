@@ -25,10 +25,10 @@ struct CopyCounts {
   size_t surviving_count = 0;
   // Adds the absent members that are not released.
   size_t recoverable_count = 0;
-  // Adds only those that are not drained and have been absent for less than
-  // `reboot_trim_hold_timeout`.
+  // Adds only those that are not drained and are within their hold timeout.
   size_t awaited_count = 0;
-  // The same, but the absent members raise it to at most half of `replica_count`.
+  // Adds those that are not drained and have been absent for less than `reboot_trim_hold_timeout`,
+  // but they raise it to at most half of `replica_count`.
   size_t min_repair_count = 0;
 
   // Whether a shard may move from this team to `destination`. If every team lacks a member, only
@@ -39,9 +39,9 @@ struct CopyCounts {
   }
 
   // Whether a move must keep both teams' copies until this team has transferred a member to
-  // `destination`. An owner needs a member for its reads, so it cannot transfer its only survivor.
+  // `destination`.
   bool needs_member_transfer_to(const CopyCounts& destination) const {
-    return surviving_count > 1 && destination.surviving_count < awaited_count;
+    return destination.surviving_count < awaited_count;
   }
 };
 
@@ -72,6 +72,8 @@ class NodeCensus {
   bool is_surviving(const TeamMember& member) const;
   bool are_all_survivors_alive(const Team& team) const;
   CopyCounts count_copies(const Team& team) const;
+  // Counts the members that a spare could copy now. Their copies need not be recoverable.
+  size_t count_sources(const Team& team) const;
 
   // Null unless the node is alive and runs the storage role.
   const NodeReport* find_live_node(NodeId id) const;

@@ -12,17 +12,32 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kHeldMoveDelay = 1s;
 constexpr uint32_t kMaxAnnouncedTenantCount = 4096;
 
-// A member that the move skips still reports a complete copy. With a new retention version, it
-// counts again only once it has applied the switch.
-Changes plan_owner_switch(const KeyRange& range, const Team& destination,
-                          const NodeCensus& census) {
-  Changes changes{AssignShard{range, {destination.id}}};
-  Team team = destination;
-  for (TeamMember& member : team.members) {
-    if (!census.is_surviving(member) && !member.is_released()) member.retention_version = 0;
-  }
-  if (team != destination) changes.emplace_back(PutTeam{std::move(team)});
-  return changes;
+// Whether `team` alone has enough copies of a shard that it has swapped with `other`. They must
+// replace the members that `other` has transferred, and those that it still could.
+bool can_replace_copies(Team team, const Team& other, const NodeCensus& census) {
+  std::erase_if(team.members, [&](const TeamMember& member) {
+    return !census.is_surviving(member) && !census.has_copy(team.id, member);
+  });
+  const CopyCounts copies = census.count_copies(team);
+  const size_t replica_count = census.get_configuration().replica_count;
+  const size_t ready_count = std::ranges::count_if(other.members, &TeamMember::is_ready);
+  const size_t transferred_count = replica_count - std::min(ready_count, replica_count);
+  const size_t required_count = census.count_copies(other).awaited_count + transferred_count;
+  team.members.insert(team.members.end(), other.members.begin(), other.members.end());
+  return copies.awaited_count >= std::min(required_count, replica_count) &&
+         copies.surviving_count == census.count_copies(team).surviving_count &&
+         copies.surviving_count > 0;
+}
+
+// Returns the team that should own `shard` next.
+TeamId choose_next_owner(const Shard& shard, const Metadata& metadata, const NodeCensus& census) {
+  if (!shard.is_swapped) return shard.destination;
+  const Team& owner = *metadata.find_team(shard.owner);
+  const Team& destination = *metadata.find_team(shard.destination);
+  const auto get_rank = [&](const Team& team, const Team& other) {
+    return std::pair(census.count_sources(team) > 0, can_replace_copies(team, other, census));
+  };
+  return get_rank(destination, owner) > get_rank(owner, destination) ? destination.id : owner.id;
 }
 
 }  // namespace
@@ -61,31 +76,31 @@ Task<> ShardMover::announce_tenants(TeamId team_id) {
 
 Task<> ShardMover::supervise_move(KeyRange range, Shard shard) {
   co_await announce_tenants(shard.destination);
-  Confirmation confirmation;
+  Confirmation confirmation{.team = shard.destination};
   const Edit end_move = [&](const Metadata& metadata) {
     return plan_move_end(metadata, range, shard, confirmation);
   };
   while (true) {
     const Status status = co_await editor_.commit(end_move);
     if (status.is_ok()) break;
-    co_await collect_confirmations(range, shard.destination, confirmation);
+    co_await collect_confirmations(range, confirmation);
   }
-  const bool has_moved =
-      context_.metadata.get_metadata().get_shards().find(range.begin).value.owner ==
-      shard.destination;
+  const Shard result = context_.metadata.get_metadata().get_shards().find(range.begin).value;
+  if (shard.is_swapped && result.owner == shard.owner) shard = shard.swap_teams();
+  const bool has_moved = result.owner == shard.destination && !result.is_swapped;
   completed_move_count_ += has_moved ? 1 : 0;
-  context_.runtime.log(Severity::info, has_moved ? "shard_move_completed" : "shard_move_cancelled",
+  const char* end_event = has_moved ? "shard_move_completed" : "shard_move_cancelled";
+  context_.runtime.log(Severity::info, result.is_swapped ? "shard_teams_swapped" : end_event,
                        "{} from team {} to team {}", range.to_string(), shard.owner,
                        shard.destination);
   supervised_ranges_.erase(range);
   evacuated_ranges_.erase(range);
 }
 
-Task<> ShardMover::collect_confirmations(const KeyRange& range, TeamId team_id,
-                                         Confirmation& confirmation) {
-  const AwaitRangeDurableRequest request{team_id, range, confirmation.move_version};
+Task<> ShardMover::collect_confirmations(const KeyRange& range, Confirmation& confirmation) {
+  const AwaitRangeDurableRequest request{confirmation.team, range, confirmation.move_version};
   std::vector<std::pair<TeamMember, rpc::Call<rpc::Empty>>> calls;
-  if (const Team* team = context_.metadata.get_metadata().find_team(team_id)) {
+  if (const Team* team = context_.metadata.get_metadata().find_team(confirmation.team)) {
     for (const TeamMember& member : team->members) {
       if (census_.find_live_node(member.node.id) == nullptr || !census_.is_surviving(member))
         continue;
@@ -121,13 +136,6 @@ bool ShardMover::must_cancel_move(const Metadata& metadata, const KeyRange& rang
   const Team& source = *metadata.find_team(shard.owner);
   const Team& destination = *metadata.find_team(shard.destination);
   if (!keeps_enough_copies(metadata, source, destination)) return true;
-  // A source that has transferred a member depends on the copies of the destination.
-  if (std::ranges::count_if(source.members, &TeamMember::is_ready) <
-      census_.get_configuration().replica_count) {
-    return std::ranges::any_of(destination.members, [&](const TeamMember& member) {
-      return member.is_ready && census_.get_stall(member.node.id) == StorageStall::fetch;
-    });
-  }
   // It would slow the team's rebuild down, and balancing would reverse it.
   const bool is_obsolete =
       evacuated_ranges_.contains(range) && !incomplete_teams_.contains(source.id);
@@ -152,8 +160,9 @@ bool ShardMover::is_move_durable(const Team& destination, const Confirmation& co
 std::set<KeyRange> ShardMover::list_held_ranges(const Metadata& metadata) const {
   std::set<KeyRange> ranges;
   for (const auto& [range, confirmation] : held_moves_) {
-    const Team* team =
-        metadata.find_team(metadata.get_shards().find(range.begin).value.destination);
+    const Shard shard = metadata.get_shards().find(range.begin).value;
+    if (confirmation.team != (shard.is_swapped ? shard.owner : shard.destination)) continue;
+    const Team* team = metadata.find_team(confirmation.team);
     if (team != nullptr && is_move_durable(*team, confirmation)) ranges.insert(range);
   }
   return ranges;
@@ -165,25 +174,44 @@ Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRan
   held_moves_.erase(range);
   const auto entry = metadata.get_shards().find(range.begin);
   if (entry.get_range() != range || entry.value != shard) return Changes{};
-  if (must_cancel_move(metadata, range, shard)) {
+  if (!shard.is_swapped && must_cancel_move(metadata, range, shard)) {
     CIRRUS_PROBE("a shard move is cancelled");
     return Changes{AssignShard{range, {shard.owner}}};
   }
 
   // Another distributor may have cancelled this move and begun an identical one.
-  if (confirmation.foreign_delta_count != editor_.get_foreign_delta_count()) {
+  const Team& next_owner = *metadata.find_team(choose_next_owner(shard, metadata, census_));
+  if (confirmation.foreign_delta_count != editor_.get_foreign_delta_count() ||
+      confirmation.team != next_owner.id) {
     confirmation = {.foreign_delta_count = editor_.get_foreign_delta_count(),
-                    .move_version = context_.metadata.get_position()};
+                    .move_version = context_.metadata.get_position(),
+                    .team = next_owner.id};
   }
-  const Team& destination = *metadata.find_team(shard.destination);
-  const bool is_durable = is_move_durable(destination, confirmation);
+  const bool is_owner = next_owner.id == shard.owner;
+  const Team& other = *metadata.find_team(is_owner ? shard.destination : shard.owner);
+  const bool is_held =
+      shard.is_swapped
+          ? !can_replace_copies(next_owner, other, census_)
+          : census_.count_copies(other).needs_member_transfer_to(census_.count_copies(next_owner));
+  const auto plan_assignment = [&](const Shard& assigned) {
+    const auto is_skipped = [&](const TeamMember& member) {
+      return !census_.is_surviving(member) ||
+             std::ranges::count(confirmation.last_round, member) == 0;
+    };
+    Changes changes{AssignShard{range, assigned}};
+    if (!is_owner) renew_skipped_members(next_owner, is_skipped, changes);
+    return changes;
+  };
+  // A swap deletes no copy, so one confirmation suffices to restore the reads.
+  if ((shard.is_swapped || is_held) && !is_owner && census_.count_sources(other) == 0 &&
+      !confirmation.last_round.empty()) {
+    return plan_assignment(shard.swap_teams());
+  }
+  const bool is_durable = is_move_durable(next_owner, confirmation);
   if (!is_durable) return Error{ErrorCode::unavailable, {}};
-  const CopyCounts source_copies = census_.count_copies(*metadata.find_team(shard.owner));
-  if (source_copies.needs_member_transfer_to(census_.count_copies(destination))) {
-    held_moves_[range] = confirmation;
-    return Error{ErrorCode::unavailable, {}};
-  }
-  return plan_owner_switch(range, destination, census_);
+  if (!is_held) return plan_assignment({next_owner.id});
+  held_moves_[range] = confirmation;
+  return Error{ErrorCode::unavailable, {}};
 }
 
 }  // namespace cirrus::distributor

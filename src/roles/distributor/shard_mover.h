@@ -10,7 +10,8 @@ namespace cirrus::distributor {
 
 // Ends the moves that the metadata shows as running: it switches a shard's owner once the
 // destination's copies are durable, or cancels the move if the destination cannot receive.
-// It also cancels an evacuation whose team has regained a member.
+// It also cancels an evacuation whose team has regained a member. A swapped shard is never
+// cancelled: it goes to the first of its teams that has enough copies.
 class ShardMover {
  public:
   ShardMover(RoleContext context, MetadataEditor& editor, const NodeCensus& census);
@@ -26,7 +27,7 @@ class ShardMover {
   uint64_t get_completed_move_count() const { return completed_move_count_; }
 
  private:
-  // The members of the destination whose copies are durable, for the move that runs at
+  // The members of `team` whose copies are durable, for the move that runs at
   // `move_version`. A restart or a rebuild may undo a copy, so every round asks all members. Those
   // that confirm in two consecutive rounds had their copies at the same time.
   struct Confirmation {
@@ -35,11 +36,12 @@ class ShardMover {
     std::vector<TeamMember> previous_round;
     int64_t foreign_delta_count = -1;
     Version move_version = 0;
+    TeamId team = kNoTeam;
   };
 
   Task<> announce_tenants(TeamId team_id);
   Task<> supervise_move(KeyRange range, Shard shard);
-  Task<> collect_confirmations(const KeyRange& range, TeamId team, Confirmation& confirmation);
+  Task<> collect_confirmations(const KeyRange& range, Confirmation& confirmation);
   bool keeps_enough_copies(const Metadata& metadata, const Team& source,
                            const Team& destination) const;
   bool must_cancel_move(const Metadata& metadata, const KeyRange& range, const Shard& shard) const;

@@ -29,14 +29,6 @@ std::set<std::string> get_staying_zones(const Team& team, const NodeCensus& cens
   return zones;
 }
 
-// Counts the members that a spare could copy now. Their copies need not be recoverable.
-size_t count_sources(const Team& team, const NodeCensus& census) {
-  return std::ranges::count_if(team.members, [&](const TeamMember& member) {
-    const NodeReport* report = census.find_live_node(member.node.id);
-    return report != nullptr && has_complete_copy(team.id, *report);
-  });
-}
-
 // The disk space that a new member needs for its copy.
 int64_t estimate_copy_bytes(const Team& team, const NodeCensus& census) {
   uint64_t byte_count = 0;
@@ -63,7 +55,7 @@ class TeamPlanner {
         spares_(census.get_spares(metadata)) {
     // A stranded copy on a spare may be what a team without a source needs for its salvage.
     const auto lacks_source = [&](const auto& entry) {
-      return count_sources(entry.second, census) == 0;
+      return census.count_sources(entry.second) == 0;
     };
     if (std::ranges::any_of(metadata.get_teams(), lacks_source)) {
       std::erase_if(spares_, [](const NodeReport* spare) { return spare->storage->is_stranded; });
@@ -145,7 +137,7 @@ class TeamPlanner {
   }
 
   void add_replacements(Team& team) {
-    if (count_sources(team, census_) == 0) return;
+    if (census_.count_sources(team) == 0) return;
     const auto is_stalled = [&](const auto& member) { return is_stalled_joiner(member, census_); };
     if (std::ranges::count_if(team.members, is_stalled) >= kMaxStalledJoinerCount) return;
     std::set<std::string> zones = get_staying_zones(team, census_);
@@ -300,8 +292,13 @@ std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCens
     if (get_staying_zones(team, census).size() >= census.get_configuration().replica_count)
       continue;
     teams.insert(id);
-    best_team =
-        std::max(best_team, {can_receive_shards(team, census), count_sources(team, census), id});
+    // A move makes the copy of a member that it skips incomplete, which must not reverse the
+    // choice.
+    Team survivors = team;
+    std::erase_if(survivors.members,
+                  [&](const auto& member) { return !census.is_surviving(member); });
+    best_team = std::max(best_team,
+                         {can_receive_shards(team, census), census.count_sources(survivors), id});
   }
   if (teams.empty() || teams.size() < metadata.get_teams().size()) return teams;
   // A team in the same zones could neither repair that one nor gain a copy from it.
@@ -316,14 +313,14 @@ std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCens
 std::map<TeamId, TeamId> find_transfer_destinations(const Metadata& metadata) {
   std::map<TeamId, TeamId> destinations;
   for (const auto shard : metadata.get_shards()) {
-    if (shard.value.destination == kNoTeam) continue;
+    if (shard.value.destination == kNoTeam || shard.value.is_swapped) continue;
     destinations.try_emplace(shard.value.owner, shard.value.destination);
   }
   return destinations;
 }
 
 Changes plan_member_transfer(Team source, Team destination, const NodeCensus& census) {
-  if (count_sources(source, census) < 2) return {};
+  if (source.members.size() < 2) return {};
   const std::set<std::string> zones = get_staying_zones(destination, census);
   const int64_t byte_count = estimate_copy_bytes(destination, census);
   const auto member = std::ranges::find_if(source.members, [&](const TeamMember& candidate) {
@@ -336,6 +333,16 @@ Changes plan_member_transfer(Team source, Team destination, const NodeCensus& ce
   destination.members.push_back({.node = member->node, .boot_id = member->boot_id});
   source.members.erase(member);
   return {PutTeam{std::move(source)}, PutTeam{std::move(destination)}};
+}
+
+void renew_skipped_members(const Team& destination,
+                           const std::function<bool(const TeamMember&)>& is_skipped,
+                           Changes& changes) {
+  Team team = destination;
+  for (TeamMember& member : team.members) {
+    if (is_skipped(member) && !member.is_released()) member.retention_version = 0;
+  }
+  if (team != destination) changes.emplace_back(PutTeam{std::move(team)});
 }
 
 bool can_receive_shards(const Team& team, const NodeCensus& census) {

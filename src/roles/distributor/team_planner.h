@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -30,6 +31,13 @@ std::map<TeamId, TeamId> find_transfer_destinations(const Metadata& metadata);
 // Returns the changes that make a member of `source` join `destination`, or none if no member fits.
 // Requires: the surviving members of `destination` have durable copies of all shards of `source`.
 Changes plan_member_transfer(Team source, Team destination, const NodeCensus& census);
+
+// Completes `changes`, which make `destination` an owner. A member that the move has skipped still
+// reports a complete copy. With a new retention version, it counts again only once it has applied
+// the changes.
+void renew_skipped_members(const Team& destination,
+                           const std::function<bool(const TeamMember&)>& is_skipped,
+                           Changes& changes);
 
 // Whether shards may move to `team`, or continue to.
 bool can_receive_shards(const Team& team, const NodeCensus& census);

@@ -5,6 +5,12 @@
 #include "simulator/world.h"
 
 namespace cirrus::simulator {
+namespace {
+
+// Bounds the time between the arrival of a node list and its use by the distributor.
+constexpr Duration kListDelay = 1s;
+
+}  // namespace
 
 bool is_member_transfer(const MetadataDelta& delta, const std::vector<TeamMember>& previous_members,
                         const Team& team) {
@@ -38,10 +44,22 @@ void CopyInvariants::record_node_list(const TappedCall<ListNodesRequest>& call) 
   lists.previous_healthy_nodes = std::exchange(lists.healthy_nodes, {});
   lists.previous_view_id = std::exchange(lists.view_id, lists.reported_view_id);
   const Instant now = call.process.get_runtime().get_time();
+  lists.list_time = now;
+  lists.first_list_time = lists.first_list_time.value_or(now);
+  std::map<std::string, uint64_t> log_bytes_by_host;
+  lists.may_logs_lack_space = false;
   for (const NodeStatus& node : reply->nodes) {
     const NodeId id = node.report.node.id;
+    uint64_t& log_bytes = log_bytes_by_host[node.report.node.address.host];
+    for (const RoleHealth& role : node.report.roles) log_bytes += role.reclaimable_bytes;
+    lists.may_logs_lack_space |=
+        node.is_alive && log_bytes > node.report.disk_space.available_bytes;
     if (node.is_alive && !node.is_suspect) lists.last_healthy_times[id] = now;
     if (node.is_alive && !node.is_suspect && node.report.storage) lists.healthy_nodes.insert(id);
+    Instant& hold_start_time = lists.hold_start_times.try_emplace(id, now).first->second;
+    hold_start_time = lists.healthy_nodes.contains(id)
+                          ? now
+                          : std::min(hold_start_time, now - node.unhealthy_duration);
     const auto healthy_time = lists.last_healthy_times.find(id);
     const bool is_recent = healthy_time != lists.last_healthy_times.end() &&
                            std::max(now - healthy_time->second, node.unhealthy_duration) <
@@ -61,11 +79,14 @@ void CopyInvariants::record_view(const TappedCall<RegisterNodeRequest>& call) {
   const History& history = view->state.history;
   if (std::exchange(branch_version_, history.branch_version) == history.branch_version) return;
   // The recovery may have lost the recorded deltas.
+  transferred_counts_.clear();
   idle_owners_.assign({"", Bytes(kAbsoluteKeyEnd)}, kNoTeam);
   const auto is_lost = [&](Version version) {
     return history.is_lost(version, kMetadataDeltaStream);
   };
-  std::erase_if(moves_, [&](const auto& entry) { return is_lost(entry.second.start_version); });
+  std::erase_if(moves_, [&](const auto& entry) {
+    return entry.second.shard.is_swapped || is_lost(entry.second.start_version);
+  });
   std::erase_if(completed_moves_,
                 [&](const CompletedMove& move) { return is_lost(move.switch_version); });
   for (auto& [team, members] : members_) {
@@ -78,6 +99,8 @@ void CopyInvariants::record_view(const TappedCall<RegisterNodeRequest>& call) {
 void CopyInvariants::record_proposal(const TappedCall<ProposeDeltaRequest>& call) {
   proposal_ = call.request;
   proposal_violation_.clear();
+  proposed_swaps_.clear();
+  proposed_transfer_source_ = kNoTeam;
   const ProposeDeltaRequest request = call.decode_request();
   for (const MetadataChange& change : request.delta.changes) {
     if (const auto* assignment = std::get_if<AssignShard>(&change)) {
@@ -85,6 +108,9 @@ void CopyInvariants::record_proposal(const TappedCall<ProposeDeltaRequest>& call
     } else if (const auto* update = std::get_if<PutTeam>(&change)) {
       if (is_member_transfer(request.delta, members_[update->team.id], update->team)) {
         record_member_transfer(update->team);
+      }
+      if (!std::ranges::all_of(update->team.members, &TeamMember::is_ready)) {
+        transferred_counts_.erase(update->team.id);
       }
       std::erase_if(members_[update->team.id], [&](const TeamMember& member) {
         return std::ranges::count(update->team.members, member) == 0;
@@ -106,17 +132,21 @@ void CopyInvariants::record_assignment(const AssignShard& change, const Process&
     return move.copy.team != change.shard.owner &&
            !move.copy.range.intersect(change.range).is_empty();
   });
+  if (change.shard.is_swapped) proposed_swaps_.insert(moves_.extract(change.range));
   // Any other change of its keys shows that a move has ended, even if that reply was lost.
   std::erase_if(moves_, [&](const auto& entry) {
     const bool is_move_end = entry.first == change.range && change.shard.destination == kNoTeam;
     return !is_move_end && !entry.first.intersect(change.range).is_empty();
   });
   const auto move = moves_.find(change.range);
-  if (move == moves_.end() || move->second.shard.destination != change.shard.owner) return;
-  const size_t copy_count = count_destination_copies(change.range, move->second);
+  if (move == moves_.end()) return;
+  const Shard& shard = move->second.shard;
+  if (!shard.is_swapped && shard.destination != change.shard.owner) return;
+  const size_t copy_count = count_confirmed_copies(change.range, move->second, change.shard.owner);
   if (copy_count >= options_.configuration.replica_count) return;
-  const TeamId source = move->second.shard.owner;
-  const size_t required_count = count_required_copies(change.range, source, distributor);
+  const TeamId source = move->second.get_other_team(change.shard.owner);
+  const size_t required_count =
+      count_required_copies(change.range, source, shard.is_swapped, distributor);
   if (copy_count >= required_count) return;
   proposal_violation_ =
       fmt::format("{} moves from team {} to team {} with {} of {} required copies",
@@ -124,6 +154,7 @@ void CopyInvariants::record_assignment(const AssignShard& change, const Process&
 }
 
 void CopyInvariants::record_member_transfer(const Team& source) {
+  proposed_transfer_source_ = source.id;
   const size_t member_count = std::ranges::count_if(source.members, [](const TeamMember& member) {
     return member.is_ready && !member.is_released();
   });
@@ -136,20 +167,33 @@ void CopyInvariants::record_member_transfer(const Team& source) {
     if (shard.value == source.id) check_count(shard.get_range(), member_count);
   }
   for (const auto& [range, move] : moves_) {
-    if (move.shard.owner != source.id) continue;
-    check_count(range, member_count + count_destination_copies(range, move));
+    if (move.shard.owner != source.id && move.shard.destination != source.id) continue;
+    check_count(range,
+                member_count + count_confirmed_copies(range, move, move.get_other_team(source.id)));
   }
 }
 
 // A copy that was lost after all members had theirs counts, like one lost just after the switch.
-size_t CopyInvariants::count_destination_copies(const KeyRange& range, const Move& move) {
+size_t CopyInvariants::count_confirmed_copies(const KeyRange& range, const Move& move,
+                                              TeamId team) {
+  const auto confirmations = move.confirmations.find(team);
+  if (confirmations == move.confirmations.end()) return 0;
   std::set<std::string> zones;
-  for (const auto& [id, time] : move.last_confirmation_times) {
+  for (const auto& [id, time] : confirmations->second.last_times) {
     const StorageNode& node = nodes_.at(id);
-    if (time >= move.last_new_confirmation_time ||
-        disks_.find_copy(*node.process, {range, move.shard.destination, move.start_version}) !=
+    if (time >= confirmations->second.last_new_time ||
+        disks_.find_copy(*node.process, {range, team, move.start_version}) !=
             CopyPresence::absent) {
       zones.insert(node.zone);
+    }
+  }
+  // The absent members of a former owner have confirmed nothing.
+  for (const TeamMember& member : members_[team]) {
+    const auto node = nodes_.find(member.node.id);
+    if (move.shard.is_swapped && !member.is_released() && node != nodes_.end() &&
+        member.retention_version < move.start_version &&
+        disks_.find_copy(*node->second.process, {range, team}) == CopyPresence::present) {
+      zones.insert(node->second.zone);
     }
   }
   return zones.size();
@@ -175,14 +219,26 @@ bool CopyInvariants::has_complete_team(const NodeLists& lists) const {
   });
 }
 
-// Only while every team lacks a member may a move give up members that have timed out: those that
-// are drained or have expired, and, down to half of the replicas, those of a single survivor.
-size_t CopyInvariants::count_required_copies(const KeyRange& range, TeamId source,
+bool CopyInvariants::may_have_expired(NodeId node, const NodeLists& lists) const {
+  const DistributorOptions& options = options_.roles.distributor;
+  Duration timeout = options.reboot_trim_hold_timeout;
+  if (lists.may_logs_lack_space) timeout = std::min(timeout, options.trim_hold_timeout);
+  const auto entry = lists.hold_start_times.find(node);
+  const Instant start_time = entry != lists.hold_start_times.end()
+                                 ? entry->second
+                                 : lists.first_list_time.value_or(lists.list_time);
+  const bool has_just_returned =
+      lists.healthy_nodes.contains(node) && !lists.previous_healthy_nodes.contains(node);
+  return has_just_returned || lists.list_time - start_time + kListDelay >= timeout;
+}
+
+// Only a repair that began while every team lacked a member may give up members that have timed
+// out, and only those that are drained or have exceeded their hold timeout.
+size_t CopyInvariants::count_required_copies(const KeyRange& range, TeamId source, bool is_swapped,
                                              const Process& distributor) {
   const NodeLists& lists = node_lists_.get_state(distributor);
   std::set<std::string> zones;
-  std::set<std::string> present_zones;
-  const bool is_repair = !has_complete_team(lists);
+  const bool is_repair = is_swapped || !has_complete_team(lists);
   for (const TeamMember& member : members_[source]) {
     const NodeId id = member.node.id;
     if (member.is_released() || !member.is_ready || !nodes_.contains(id) ||
@@ -191,23 +247,21 @@ size_t CopyInvariants::count_required_copies(const KeyRange& range, TeamId sourc
     }
     const bool is_present =
         lists.present_nodes.contains(id) && lists.previous_present_nodes.contains(id);
-    if (is_present) present_zones.insert(member.node.zone);
-    if (is_present || !is_repair || !may_be_drained(id, lists)) zones.insert(member.node.zone);
+    if (is_present || !is_repair || !(may_be_drained(id, lists) || may_have_expired(id, lists))) {
+      zones.insert(member.node.zone);
+    }
   }
-  const size_t replica_count = options_.configuration.replica_count;
-  const bool may_have_expired =
-      distributor.get_world().get_time() > options_.roles.distributor.reboot_trim_hold_timeout / 2;
-  if (!is_repair || (present_zones.size() > 1 && !may_have_expired)) {
-    return std::clamp<size_t>(zones.size(), 1, replica_count);
-  }
-  const size_t min_count = may_have_expired ? 0 : std::min(zones.size(), (replica_count + 1) / 2);
-  return std::clamp(present_zones.size(), std::max<size_t>(min_count, 1), replica_count);
+  const size_t transferred_count = is_swapped ? transferred_counts_[source] : 0;
+  return std::clamp<size_t>(zones.size() + transferred_count, 1,
+                            options_.configuration.replica_count);
 }
 
 void CopyInvariants::check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call) {
   const Result<ProposeDeltaReply> reply = call.decode_reply();
   if (!reply.is_ok() || call.request != proposal_) return;
   if (!proposal_violation_.empty()) violations_.add("copies: {}", proposal_violation_);
+  if (proposed_transfer_source_ != kNoTeam)
+    ++transferred_counts_[std::exchange(proposed_transfer_source_, kNoTeam)];
   const Version version = reply->commit_version;
   const ProposeDeltaRequest request = call.decode_request();
   for (const MetadataChange& change : request.delta.changes) {
@@ -222,11 +276,18 @@ void CopyInvariants::check_committed_proposal(const TappedCall<ProposeDeltaReque
     const KeyRange& range = assignment->range;
     const Shard& shard = assignment->shard;
     if (shard.destination == kNoTeam) idle_owners_.assign(range, shard.owner);
-    if (shard.destination != kNoTeam) {
+    if (shard.is_swapped) {
+      const auto move = moves_.insert(proposed_swaps_.extract(range));
+      if (move.inserted) move.position->second.shard = shard;
+    } else if (shard.destination != kNoTeam) {
       moves_[range] = {shard, version};
-    } else if (const auto move = moves_.extract(range);
-               !move.empty() && move.mapped().shard.destination == shard.owner) {
-      completed_moves_.push_back({{range, shard.owner, move.mapped().start_version}, version});
+    } else if (const auto move = moves_.extract(range); !move.empty()) {
+      // A former owner has had its copies since before the move.
+      const bool was_swapped = move.mapped().shard.is_swapped;
+      const Version min_version = was_swapped ? 0 : move.mapped().start_version;
+      if (was_swapped || move.mapped().shard.destination == shard.owner) {
+        completed_moves_.push_back({{range, shard.owner, min_version}, version});
+      }
     }
   }
 }
@@ -257,13 +318,13 @@ void CopyInvariants::check_move_confirmation(const TappedCall<AwaitRangeDurableR
   const AwaitRangeDurableRequest request = call.decode_request();
   check_disk(call.process, {request.range, request.team, request.move_version}, "confirms a move");
   const auto entry = moves_.find(request.range);
-  if (entry == moves_.end() || entry->second.shard.destination != request.team) return;
+  if (entry == moves_.end()) return;
   // The id of a storage service is that of its node.
   nodes_.try_emplace(call.service, StorageNode{&call.process, call.process.get_name()});
-  Move& move = entry->second;
+  Confirmations& confirmations = entry->second.confirmations[request.team];
   const Duration now = call.process.get_world().get_time();
-  if (move.last_confirmation_times.insert_or_assign(call.service, now).second) {
-    move.last_new_confirmation_time = now;
+  if (confirmations.last_times.insert_or_assign(call.service, now).second) {
+    confirmations.last_new_time = now;
   }
 }
 

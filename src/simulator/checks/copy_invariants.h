@@ -30,11 +30,19 @@ class CopyInvariants {
     std::string zone;
   };
 
+  struct Confirmations {
+    std::map<NodeId, Duration> last_times;
+    Duration last_new_time{};
+  };
+
   struct Move {
     Shard shard;
     Version start_version = 0;
-    std::map<NodeId, Duration> last_confirmation_times;
-    Duration last_new_confirmation_time{};
+    std::map<TeamId, Confirmations> confirmations;
+
+    TeamId get_other_team(TeamId team) const {
+      return team == shard.owner ? shard.destination : shard.owner;
+    }
   };
 
   struct CompletedMove {
@@ -46,6 +54,11 @@ class CopyInvariants {
   // or well within `failure_timeout`. The distributor may still act on the previous list.
   struct NodeLists {
     std::map<NodeId, Instant> last_healthy_times;
+    // No hold timeout has begun before these times.
+    std::optional<Instant> first_list_time;
+    std::map<NodeId, Instant> hold_start_times;
+    Instant list_time;
+    bool may_logs_lack_space = false;
     std::set<NodeId> present_nodes;
     std::set<NodeId> previous_present_nodes;
     std::set<NodeId> healthy_nodes;
@@ -66,10 +79,12 @@ class CopyInvariants {
   void check_move_confirmation(const TappedCall<AwaitRangeDurableRequest>& call);
   void check_copy_confirmation(const TappedCall<ConfirmCopyRequest>& call);
   void check_disk(Process& process, const RangeCopy& copy, std::string_view claim);
-  size_t count_destination_copies(const KeyRange& range, const Move& move);
+  size_t count_confirmed_copies(const KeyRange& range, const Move& move, TeamId team);
+  bool may_have_expired(NodeId node, const NodeLists& lists) const;
   bool may_be_drained(NodeId node, const NodeLists& lists) const;
   bool has_complete_team(const NodeLists& lists) const;
-  size_t count_required_copies(const KeyRange& range, TeamId source, const Process& distributor);
+  size_t count_required_copies(const KeyRange& range, TeamId source, bool is_swapped,
+                               const Process& distributor);
 
   const ClusterOptions& options_;
   Violations& violations_;
@@ -80,6 +95,9 @@ class CopyInvariants {
   std::map<KeyRange, Move> moves_;                 // Those whose start is known to have committed.
   std::vector<CompletedMove> completed_moves_;     // Those whose range has not moved again.
   RangeMap<TeamId> idle_owners_{kAbsoluteKeyEnd};  // kNoTeam if the range may be moving.
+  std::map<KeyRange, Move> proposed_swaps_;
+  // The members that each team has transferred since it last gained one.
+  std::map<TeamId, size_t> transferred_counts_;
   ProcessStates<Version> checked_switch_versions_;
   ProcessStates<NodeLists> node_lists_;
   std::map<NodeId, ViewId> last_drained_view_ids_;
@@ -88,6 +106,7 @@ class CopyInvariants {
   // The last proposal, and the violation that it is if it commits.
   Bytes proposal_;
   std::string proposal_violation_;
+  TeamId proposed_transfer_source_ = kNoTeam;
 };
 
 }  // namespace cirrus::simulator

@@ -115,26 +115,46 @@ class CopyCount : public testing::Test {
     expect_all_rows();
   }
 
-  // Crashes the first zone, which is in every team. Returns the first node that leaves its team.
-  Process& wait_for_member_transfer() {
+  // Crashes zones that cover every team. Returns the first node that leaves its team.
+  Process& wait_for_member_transfer(std::initializer_list<size_t> zone_indexes = {0}) {
     cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
       if (event.name == "storage_left_team" && transferred_node == nullptr) {
         transferred_node = event.process;
       }
     });
-    for (Process* node : list_zone_nodes({0})) node->crash();
+    for (Process* node : list_zone_nodes(zone_indexes)) node->crash();
     CIRRUS_ASSERT(
         cluster->get_world().run_until([&] { return transferred_node != nullptr; }, 300s));
     return *transferred_node;
   }
 
+  ClusterStatus fetch_status() {
+    return cluster->run(
+        fetch_cluster_status(cluster->get_transport(), cluster->get_cluster_file()));
+  }
+
+  bool has_problem(std::string_view text) {
+    return std::ranges::any_of(fetch_status().problems, [&](const std::string& problem) {
+      return problem.find(text) != std::string::npos;
+    });
+  }
+
   bool is_repair_wait_reported() {
-    const ClusterStatus status =
-        cluster->run(fetch_cluster_status(cluster->get_transport(), cluster->get_cluster_file()));
-    return std::ranges::any_of(status.problems, [](const std::string& problem) {
+    return std::ranges::any_of(fetch_status().problems, [](const std::string& problem) {
       return problem.starts_with("The repair waits") &&
              problem.find("cirruskv drain") != std::string::npos;
     });
+  }
+
+  // Writes a row, and expects that the absent `nodes` alone serve it and all earlier ones.
+  void expect_current_copies_on(const ProcessList& nodes) {
+    ASSERT_EQ(describe(cluster->set_value("late", "value")), "ok");
+    for (Process* node : cluster->find_roles(RoleKind::storage)) {
+      if (node->is_running()) node->crash();
+    }
+    for (Process* node : nodes) node->restart();
+    ASSERT_NO_FATAL_FAILURE(expect_all_rows());
+    EXPECT_EQ(*cluster->get_value("late"), "value");
   }
 
   // The node still follows its stream, but can fetch nothing.
@@ -214,6 +234,86 @@ TEST_F(CopyCount, MemberTransferFinishesAfterTheLossOfASecondZone) {
   run_for(60s);
   EXPECT_EQ(count_teams(), 1);
   expect_all_rows();
+}
+
+TEST_F(CopyCount, AbsentTeammatesOfASingleSurvivorHoldAllRowsDuringItsTransfer) {
+  start_cluster({2, 1, 1, 1, 1});
+  wait_for_member_transfer({0, 1}).pause();
+  run_for(10s);
+  expect_current_copies_on(list_zone_nodes({0, 1}));
+}
+
+TEST_F(CopyCount, AbsentZoneHoldsAllRowsDuringARepairWithTwoReplicas) {
+  options.configuration.replica_count = 2;
+  start_cluster({2, 1, 1});
+  wait_for_member_transfer();
+  expect_current_copies_on(list_zone_nodes({0}));
+}
+
+TEST_F(CopyCount, RepairFinishesWithTwoReplicas) {
+  options.configuration.replica_count = 2;
+  start_cluster({2, 1, 1});
+  wait_for_member_transfer();
+  expect_repair_with_one_team();
+}
+
+TEST_F(CopyCount, AbsentZoneHoldsAllRowsAfterADrainOfTheTransferredNode) {
+  start_cluster({2, 2, 1, 1});
+  drain_nodes({&wait_for_member_transfer()});
+  run_for(kLongOutage);
+  expect_current_copies_on(list_zone_nodes({0}));
+}
+
+TEST_F(CopyCount, RowsStayReadableIfTheSourceOfATransferLosesItsLastMember) {
+  start_cluster({2, 2, 1, 1});
+  wait_for_member_transfer().pause();
+  for (Process* node : list_zone_nodes({1})) node->crash();
+  run_for(5s);
+  EXPECT_TRUE(fetch_status().is_available);
+  expect_all_rows();
+}
+
+TEST_F(CopyCount, StatusAdvisesNoForcedRecoveryDuringATransfer) {
+  start_cluster({2, 2, 1, 1});
+  Process& node = wait_for_member_transfer();
+  ProcessList others = list_zone_nodes({1, 2, 3});
+  std::erase(others, &node);
+  cluster->get_world().get_network().partition({&node}, others);
+  run_for(8s);
+  ASSERT_TRUE(std::ranges::any_of(fetch_status().nodes, [](const ObservedNode& observed) {
+    return observed.report.storage && observed.report.storage->is_stranded;
+  }));
+  EXPECT_FALSE(has_problem("cirruskv recover"));
+}
+
+// The survivor shares its zone with a member of the other team, so it cannot be transferred.
+TEST_F(CopyCount, HeldMovesOfASingleSurvivorOutlastIt) {
+  start_cluster({2, 2, 1, 1});
+  const ProcessList members = list_members(0);
+  Process* survivor = *std::ranges::find_first_of(members, list_zone_nodes({1}));
+  for (Process* node : list_zone_nodes({0})) node->crash();
+  for (Process* node : members) {
+    if (node != survivor && node->is_running()) node->crash();
+  }
+  run_for(kLongOutage);
+  EXPECT_TRUE(has_problem("Shard moves keep"));
+  survivor->crash();
+  run_for(5s);
+  EXPECT_TRUE(fetch_status().is_available);
+  expect_current_copies_on(list_zone_nodes({0}));
+}
+
+TEST_F(CopyCount, TransferOfASingleSurvivorFinishesAfterAPowerLoss) {
+  start_cluster({2, 1, 1, 1, 1});
+  wait_for_member_transfer({0, 1});
+  for (const auto& machine : cluster->get_machines()) {
+    for (Process* node : machine.nodes) {
+      if (!node->is_running()) continue;
+      node->lose_power();
+      node->restart();
+    }
+  }
+  expect_repair_with_one_team();
 }
 
 TEST_F(CopyCount, HeldMovesDoNotCountTowardTheMoveLimit) {
