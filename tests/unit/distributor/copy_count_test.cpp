@@ -236,6 +236,17 @@ TEST_F(CopyCount, MemberTransferFinishesAfterTheLossOfASecondZone) {
   expect_all_rows();
 }
 
+TEST_F(CopyCount, MemberTransferOutlastsASecondZoneAndATimeoutOfTheTransferredNode) {
+  start_cluster({2, 2, 1, 1});
+  Process& node = wait_for_member_transfer();
+  node.crash();
+  for (Process* lost_node : list_zone_nodes({1})) lost_node->crash();
+  run_for(kLongOutage);
+  node.restart();
+  expect_all_rows();
+  EXPECT_TRUE(fetch_status().is_available);
+}
+
 TEST_F(CopyCount, AbsentTeammatesOfASingleSurvivorHoldAllRowsDuringItsTransfer) {
   start_cluster({2, 1, 1, 1, 1});
   wait_for_member_transfer({0, 1}).pause();
