@@ -8,6 +8,7 @@
 #include "protocol/revocation_messages.h"
 #include "roles/coordinator/election_server.h"
 #include "roles/coordinator/register_server.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus {
 namespace coordinator {
@@ -184,10 +185,11 @@ Task<Result<std::unique_ptr<Coordinator>>> open_coordinator(RoleContext context,
                                                             CoordinatorOptions options,
                                                             bool is_new_node) {
   Disk& disk = context.runtime.get_disk();
-  const auto read = disk.run(DiskLane::control, [&file_system = disk.get_file_system()] {
-    return coordinator::read_register_state(file_system);
-  });
-  Result<std::optional<RegisterState>> stored_state = co_await read;
+  auto read = run_when_space_permits(context.runtime, DiskLane::control,
+                                     [&file_system = disk.get_file_system()] {
+                                       return coordinator::read_register_state(file_system);
+                                     });
+  Result<std::optional<RegisterState>> stored_state = co_await std::move(read);
   CIRRUS_CO_RETURN_IF_ERROR(stored_state);
   if (!stored_state->has_value()) {
     CIRRUS_PROBE("a coordinator starts with a damaged state file");

@@ -150,8 +150,8 @@ Status sync_posix_directory(const std::string& path, const std::string& display_
       open_descriptor(path, display_path, O_RDONLY | O_DIRECTORY);
   CIRRUS_RETURN_IF_ERROR(descriptor);
   if (fsync(descriptor->get()) == 0) return {};
-  // Directory entries cannot be written again as data can, so no cause permits a retry.
-  return Error{ErrorCode::io_error, make_file_error("sync", display_path).message};
+  // A caller repeats its job after disk_full. A restart could only sync the same entries again.
+  return make_file_error("sync", display_path);
 }
 
 // Creates the missing directories of the absolute `path`, and makes each one durable.

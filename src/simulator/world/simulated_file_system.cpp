@@ -144,6 +144,9 @@ Status SimulatedFileSystem::sync_directory(const std::string& path) {
   const Result<std::shared_ptr<Inode>> directory = find_inode(path, true);
   CIRRUS_RETURN_IF_ERROR(directory);
   CIRRUS_RETURN_IF_ERROR(begin_sync(path));
+  if (device_.is_full_at_directory_sync && device_.is_full_at_directory_sync()) {
+    return make_error(ErrorCode::disk_full, "no space to sync /{}", path);
+  }
   device_.image.sync_directory(**directory);
   return {};
 }

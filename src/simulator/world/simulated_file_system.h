@@ -30,6 +30,8 @@ struct DiskDevice {
   bool is_capacity_hidden = false;
   // A write without space is lost silently, and only the file's next sync fails.
   bool reports_full_disk_at_sync = false;
+  // If it is set, it decides for each sync of a directory whether that fails with disk_full.
+  std::function<bool()> is_full_at_directory_sync;
 
   // Multiplies all latencies.
   int64_t slowdown = 1;

@@ -31,9 +31,11 @@ Task<> write_rows(Database& database, uint64_t seed, size_t& refusal_count) {
 class FullDisk : public ClusterFixture {
  protected:
   void SetUp() override {
-    start_cluster(
-        {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
-         .coordinator_count = 3});
+    ClusterOptions options{
+        .machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+        .coordinator_count = 3};
+    options.engine = engine;
+    start_cluster(options);
     get_world().get_trace().add_observer([this](const TraceEvent& event) {
       EXPECT_NE(event.name, Process::kExitEvent) << event.message;
       if (event.name == "write_awaits_space") ++blocked_write_count;
@@ -63,8 +65,14 @@ class FullDisk : public ClusterFixture {
     check_acknowledged_commits();
   }
 
+  EngineKind engine = EngineKind::model;
   size_t blocked_write_count = 0;
   size_t refusal_count = 0;
+};
+
+class FullRocksDbDisk : public FullDisk {
+ protected:
+  FullRocksDbDisk() { engine = EngineKind::rocksdb; }
 };
 
 TEST_F(FullDisk, ReadsClearsAndRecoveryWorkWithoutFreeBytes) {
@@ -101,6 +109,22 @@ TEST_F(FullDisk, NodesWithoutBallastWaitForSpace) {
   for (Process* node : cluster->get_nodes()) {
     EXPECT_NE(node->get_device().image.find(kBallastFileName), nullptr);
   }
+}
+
+// Each round lets the restart get further, so every directory sync of it fails at some point.
+TEST_F(FullRocksDbDisk, LackOfSpaceAtADirectorySyncEndsNoNode) {
+  for (int success_count = 0; success_count < 20; ++success_count) {
+    for (Process* node : cluster->get_nodes()) {
+      node->get_device().is_full_at_directory_sync = [remaining_count = success_count]() mutable {
+        return --remaining_count < 0;
+      };
+    }
+    restart_nodes();
+    get_world().run_for(5s);
+  }
+  EXPECT_GT(blocked_write_count, 0);
+  for (Process* node : cluster->get_nodes()) node->get_device().is_full_at_directory_sync = {};
+  check_growth_resumes();
 }
 
 // The load fills these disks faster than a heartbeat could report it.

@@ -8,6 +8,7 @@
 #include "roles/storage/persistence/missed_blocks.h"
 #include "roles/storage/rocksdb/compaction_policy.h"
 #include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/rocksdb/table_input.h"
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/real_runtime.h"
 #include "simulator/engines/rocksdb_environment.h"
@@ -188,6 +189,13 @@ TEST(RocksDbErrors, ExceededQuotaIsAFullDisk) {
   EXPECT_TRUE(convert_error("engine/batch.ingest", EDQUOT).has_error(ErrorCode::disk_full));
   EXPECT_TRUE(convert_error("engine/MANIFEST-000005", EDQUOT).has_error(kEngineStopped));
   EXPECT_TRUE(convert_error("engine/batch.ingest", EIO).has_error(ErrorCode::io_error));
+}
+
+TEST(RocksDbErrors, DirectorySyncWithoutSpaceStopsOnlyTheEngine) {
+  errno = ENOSPC;
+  const rocksdb::Status status = rocksdb_engine::make_io_error("engine");
+  EXPECT_TRUE(rocksdb_engine::to_status(status).has_error(kEngineStopped));
+  EXPECT_TRUE(rocksdb_engine::to_repeatable_status(status).has_error(ErrorCode::disk_full));
 }
 
 TEST_F(RocksDbCompaction, WritesAfterALargeClearCompactNothing) {

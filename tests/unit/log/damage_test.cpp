@@ -280,5 +280,21 @@ TEST_F(LogDamage, LostCommitsAfterTheDamageAreQuarantined) {
   EXPECT_FALSE(nodes_[0].list_files("quarantine-").empty());
 }
 
+TEST_F(LogDamage, QuarantineWaitsForSpaceToSyncItsDirectory) {
+  start_first_generation();
+  const Version fork_version = last_version_;
+  commit_records(5);
+  DiskDevice& device = nodes_[0].process.get_device();
+  device.is_full_at_directory_sync = [] { return true; };
+  view_.state.history.timelines = {{last_version_ + kRecoveryJump, fork_version}};
+  retire_generation();
+  world_.run_for(3s);
+  device.is_full_at_directory_sync = {};
+  world_.run_for(3s);
+  ASSERT_FALSE(nodes_[0].process.get_exit_error().has_value());
+  nodes_[0].process.lose_power(PowerLossModel{});
+  EXPECT_FALSE(nodes_[0].list_files("quarantine-").empty());
+}
+
 }  // namespace
 }  // namespace cirrus::simulator

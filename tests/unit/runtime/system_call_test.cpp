@@ -16,7 +16,7 @@ thread_local bool should_interrupt_allocation = false;
 
 }  // namespace
 
-// These two replace the C library's functions in this program.
+// These replace the C library's functions in this program.
 extern "C" int fdatasync(int descriptor) {
   ++data_sync_count;
   if (next_sync_error != 0) {
@@ -24,6 +24,11 @@ extern "C" int fdatasync(int descriptor) {
     return -1;
   }
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
+extern "C" int fsync(int descriptor) {
+  if (next_sync_error != 0) return fdatasync(descriptor);
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
 }
 
 extern "C" int posix_fallocate(int descriptor, off_t offset, off_t size) {
@@ -50,6 +55,17 @@ TEST(SystemCalls, SyncMayBeRepeatedOnlyAfterALackOfSpace) {
     const ErrorCode expected_code =
         error_number == EIO ? ErrorCode::io_error : ErrorCode::disk_full;
     EXPECT_TRUE(file->write_durably(0, "content").has_error(expected_code)) << error_number;
+  }
+}
+
+TEST(SystemCalls, DirectorySyncReportsALackOfSpace) {
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system(directory.get_path());
+  for (const int error_number : {ENOSPC, EDQUOT, EIO}) {
+    next_sync_error = error_number;
+    const ErrorCode expected_code =
+        error_number == EIO ? ErrorCode::io_error : ErrorCode::disk_full;
+    EXPECT_TRUE(file_system.sync_directory("").has_error(expected_code)) << error_number;
   }
 }
 

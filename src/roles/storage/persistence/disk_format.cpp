@@ -191,6 +191,10 @@ Result<std::vector<std::string>> remove_unused_files(FileSystem& file_system,
 }
 
 Status quarantine_checkpoint(FileSystem& file_system, Engine& engine, uint64_t id) {
+  // An earlier attempt may have lacked space only for its last sync.
+  if (file_system.list_directory(get_quarantine_name(id)).is_ok()) {
+    return file_system.sync_directory("");
+  }
   const std::string directory = get_checkpoint_directory(id);
   CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(directory));
   CIRRUS_RETURN_IF_ERROR(engine.create_checkpoint(directory));

@@ -157,6 +157,7 @@ class DirectInput final : public rocksdb::FSRandomAccessFile {
 }  // namespace
 
 rocksdb::IOStatus make_io_error(const std::string& path) {
+  if (errno == ENOSPC) return rocksdb::IOStatus::NoSpace(path);
   return errno == ENOENT ? rocksdb::IOStatus::PathNotFound(path)
                          : rocksdb::IOStatus::IOError(path, describe_errno(errno));
 }
