@@ -44,6 +44,11 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
   report.process_id = usage_.process_id;
   report.data_directory = disk.get_file_system().get_root_path();
   report.disk_space = space_;
+  // A user quota can refuse a batch and still have room for the ballast.
+  const bool is_batch_refused = std::ranges::any_of(report.roles, [](const RoleHealth& role) {
+    return role.kind == RoleKind::storage && role.is_space_low;
+  });
+  if (is_batch_refused && has_space_for_ballast(space_)) report.disk_space.available_bytes = 0;
   report.disk_stall = std::max(disk.get_stall_duration(DiskLane::control),
                                disk.get_stall_duration(DiskLane::log_write));
   report.engine_call_stall = disk.get_engine_call_stall();

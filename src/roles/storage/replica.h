@@ -33,6 +33,7 @@ class Replica {
   }
   CopyDescription describe_copy() const;
   StorageProgress get_progress() const;
+  bool is_awaiting_space() const { return persister_.is_awaiting_space(); }
   std::vector<Metric> get_metrics() const;
 
  private:

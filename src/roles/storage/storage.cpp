@@ -61,7 +61,11 @@ class StorageNode final : public StorageRole {
     co_return Status();
   }
 
-  RoleHealth get_health() const override { return {RoleKind::storage, context_.node.id}; }
+  RoleHealth get_health() const override {
+    RoleHealth health{RoleKind::storage, context_.node.id};
+    health.is_space_low = replica_ != nullptr && replica_->is_awaiting_space();
+    return health;
+  }
 
   std::vector<Metric> get_metrics() const override {
     std::vector<Metric> metrics = replica_ ? replica_->get_metrics() : std::vector<Metric>();

@@ -15,6 +15,14 @@ Task<Status> clear_key(Database& database, Bytes key) {
   }
 }
 
+Task<Status> commit_rows(Database& database, int row_count) {
+  Transaction transaction(database);
+  for (int index = 0; index < row_count; ++index) {
+    transaction.set(fmt::format("row/{}", index), Bytes(90'000, 'v'));
+  }
+  co_return co_await transaction.commit();
+}
+
 // Commits new rows without a pause, whatever the errors, and counts those of disk_full.
 Task<> write_rows(Database& database, uint64_t seed, size_t& refusal_count) {
   Random random(seed);
@@ -124,6 +132,21 @@ TEST_F(FullRocksDbDisk, LackOfSpaceAtADirectorySyncEndsNoNode) {
   }
   EXPECT_GT(blocked_write_count, 0);
   for (Process* node : cluster->get_nodes()) node->get_device().is_full_at_directory_sync = {};
+  check_growth_resumes();
+}
+
+// The quota has room for small writes, so the ballast stays complete.
+TEST_F(FullDisk, BatchBeyondAUserQuotaStopsGrowth) {
+  for (Process* node : cluster->find_roles(RoleKind::storage)) {
+    DiskDevice& device = node->get_device();
+    device.capacity_bytes = device.image.get_used_bytes() + 3 * kMebibyte;
+    device.is_capacity_hidden = true;
+  }
+  ASSERT_TRUE(cluster->run(commit_rows(cluster->get_database(), 50)).is_ok());
+  get_world().run_for(15s);
+  EXPECT_GT(blocked_write_count, 0);
+  EXPECT_TRUE(cluster->set_value("growth", "value").has_error(ErrorCode::disk_full));
+  EXPECT_TRUE(has_problem("low on space"));
   check_growth_resumes();
 }
 

@@ -252,6 +252,23 @@ TEST_P(StorageRepair, FullDiskDelaysPersistenceButNotReads) {
   EXPECT_TRUE(get(0, "b") == value);
 }
 
+TEST_P(StorageRepair, ClearOfItsRowsEndsTheWaitOfABatchForSpace) {
+  simulator::DiskDevice& device = nodes_[0].process->get_device();
+  device.capacity_bytes = device.image.get_used_bytes() + 40 * kKibibyte;
+  for (const MutationType type : {MutationType::clear_range, MutationType::clear}) {
+    set("b", Random(1).draw_bytes(90'000));
+    const Version blocked_version = write(MutationType::append_if_fits, "a", "1");
+    world_.run_for(2 * kPersistenceDelay);
+    ASSERT_LT(nodes_[0].role->get_progress().durable_version, blocked_version);
+    const Version version = write(type, "b", type == MutationType::clear ? "" : "c");
+    world_.run_for(2 * kPersistenceDelay);
+    ASSERT_GE(nodes_[0].role->get_progress().durable_version, version);
+  }
+  device.capacity_bytes = simulator::DiskDevice::kDefaultCapacityBytes;
+  empty_cache(0);
+  EXPECT_EQ(scan(0), "a=011");
+}
+
 // Each step lets the batch get a little further, so every file of the engine fails at some point.
 TEST_P(StorageRepair, NoFreeByteCountEndsTheProcess) {
   simulator::DiskDevice& device = nodes_[0].process->get_device();

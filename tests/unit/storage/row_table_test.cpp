@@ -52,8 +52,9 @@ void apply_batch(const EngineBatch& batch, RowMap& engine) {
 // copy of the data at that version.
 class RowTableModel {
  public:
-  explicit RowTableModel(uint64_t seed)
+  explicit RowTableModel(uint64_t seed, bool cancels_batches = false)
       : random_(seed),
+        cancels_batches_(cancels_batches),
         key_count_(uint64_t{4} << random_.draw_below(7)),
         key_prefix_(random_.draw_below(2) * 30, 'k'),
         version_step_(random_.draw_boolean() ? 1 : kVersionsPerSecond / 100) {
@@ -180,6 +181,9 @@ class RowTableModel {
       table_.finish_batch();
       batch_.reset();
     } else if (table_.collect_batch(*batch_, random_.draw_between(1, 40))) {
+      if (cancels_batches_ && random_.draw_boolean(0.4)) {
+        return table_.cancel_batch(*std::exchange(batch_, std::nullopt));
+      }
       apply_batch(*batch_, engine_);
       engine_version_ = table_.get_oldest_version();
       is_batch_written_ = true;
@@ -258,6 +262,7 @@ class RowTableModel {
   }
 
   Random random_;
+  bool cancels_batches_;
   uint64_t key_count_;
   Bytes key_prefix_;
   Version version_step_;
@@ -278,6 +283,14 @@ TEST(RowTable, MatchesModel) {
   for (uint64_t seed = 0; seed < 1500; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RowTableModel model(seed);
+    for (int step = 0; step < 2000; ++step) ASSERT_NO_FATAL_FAILURE(model.run_step());
+  }
+}
+
+TEST(RowTable, MatchesModelWithCancelledBatches) {
+  for (uint64_t seed = 0; seed < 1500; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RowTableModel model(seed, true);
     for (int step = 0; step < 2000; ++step) ASSERT_NO_FATAL_FAILURE(model.run_step());
   }
 }

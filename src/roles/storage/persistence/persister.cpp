@@ -13,6 +13,8 @@ constexpr Duration kExpiryInterval = 200ms;
 constexpr Duration kBudgetInterval = 100ms;
 constexpr Duration kShortBudgetInterval = 20ms;
 
+constexpr size_t kMaxSampledRowCount = 256;
+
 }  // namespace
 
 Persister::Persister(ReplicaState& state, const Scrubber& scrubber, uint64_t stored_bytes)
@@ -102,31 +104,65 @@ bool Persister::is_durability_awaited() const {
 }
 
 Task<Status> Persister::persist_batch() {
+  EngineBatch batch = co_await collect_batch(state_.rows.get_oldest_version());
+  const Result<WrittenBatch> written = co_await write_to_engine(std::move(batch));
+  CIRRUS_CO_RETURN_IF_ERROR(written);
   const Version version = state_.rows.get_oldest_version();
-  EngineBatch batch = co_await collect_batch(version);
-  const size_t row_count = batch.rows.size();
-  const Result<uint64_t> stored_bytes = co_await write_to_engine(std::move(batch));
-  CIRRUS_CO_RETURN_IF_ERROR(stored_bytes);
 
   state_.get_runtime().log(Severity::debug, "storage_persisted", "{} rows through version {}",
-                           row_count, version);
+                           written->row_count, version);
+  tenant_changes_.clear();
   state_.rows.finish_batch();
   state_.shards.discard_before(version);
-  stored_bytes_ = *stored_bytes;
-  persisted_row_count_ += row_count;
+  stored_bytes_ = written->stored_bytes;
+  persisted_row_count_ += written->row_count;
   state_.versions.mark_durable(version);
   schedule_batch();
   co_return Status();
 }
 
-// Returns the engine's new size. The node keeps serving reads while it waits for space.
-Task<Result<uint64_t>> Persister::write_to_engine(EngineBatch batch) {
-  return run_when_space_permits(
-      state_.get_runtime(), DiskLane::storage_write,
-      [engine = state_.engine, batch = std::move(batch)]() -> Result<uint64_t> {
-        CIRRUS_RETURN_IF_ERROR(write_batch(*engine, batch));
-        return estimate_stored_bytes(*engine);
-      });
+// The node keeps serving reads while it waits for space. The clear that would free that space
+// follows the batch, so a batch whose rows have been cleared is extended to include the clear.
+Task<Result<Persister::WrittenBatch>> Persister::write_to_engine(EngineBatch first_batch) {
+  Runtime& runtime = state_.get_runtime();
+  const auto batch = std::make_shared<EngineBatch>(std::move(first_batch));
+  for (SpaceWaiter waiter(runtime);;) {
+    const Future<Result<WrittenBatch>> attempt = runtime.get_disk().run(
+        DiskLane::storage_write, [engine = state_.engine, batch]() -> Result<WrittenBatch> {
+          CIRRUS_RETURN_IF_ERROR(write_batch(*engine, *batch));
+          // This frees the batch outside the event loop.
+          const size_t row_count = std::exchange(*batch, {}).rows.size();
+          return WrittenBatch{row_count, estimate_stored_bytes(*engine)};
+        });
+    const Result<WrittenBatch>& written = co_await attempt;
+    is_awaiting_space_ = written.has_error(ErrorCode::disk_full);
+    if (!is_awaiting_space_) co_return written;
+    co_await waiter.wait_for_space(written.get_error());
+
+    const Version version =
+        std::min(state_.versions.get_window_start(), state_.versions.get_oldest_held());
+    if (version <= state_.rows.get_oldest_version() || !is_mostly_cleared(*batch, version))
+      continue;
+    state_.rows.cancel_batch(std::exchange(*batch, {}));
+    co_await expire_through(version);
+    *batch = co_await collect_batch(version);
+  }
+}
+
+// Whether most bytes in a sample of `batch` belong to keys that are absent at `version`.
+bool Persister::is_mostly_cleared(const EngineBatch& batch, Version version) {
+  uint64_t sampled_bytes = 0;
+  uint64_t cleared_bytes = 0;
+  const size_t stride = batch.rows.size() / kMaxSampledRowCount + 1;
+  for (size_t index = 0; index < batch.rows.size(); index += stride) {
+    const MutationView& row = batch.rows[index];
+    if (row.type == MutationType::clear || row.key >= kAbsoluteKeyEnd) continue;
+    const size_t byte_count = row.key.size() + row.value.size();
+    sampled_bytes += byte_count;
+    const KnownValue value = state_.rows.find(row.key, version);
+    if (value.has_value() && !value->has_value()) cleared_bytes += byte_count;
+  }
+  return 2 * cleared_bytes > sampled_bytes;
 }
 
 Task<> Persister::remove_deleted_rows() {
@@ -144,7 +180,10 @@ Task<EngineBatch> Persister::collect_batch(Version version) {
     add_shard_map(batch, state_.shards.get_at(version));
   }
   for (const auto& [tenant, change] : state_.tenants.take_changes_through(version)) {
-    add_tenant_change(batch, tenant, change.is_removal);
+    tenant_changes_[tenant] = change.is_removal;
+  }
+  for (const auto& [tenant, is_removal] : tenant_changes_) {
+    add_tenant_change(batch, tenant, is_removal);
   }
 
   while (!state_.rows.collect_batch(batch, 4 * state_.options.slice_row_count)) {

@@ -15,18 +15,26 @@ class Persister {
   Task<> persist_batches();
   Task<> adapt_budget();
 
+  bool is_awaiting_space() const { return is_awaiting_space_; }
+
   // These describe the engine.
   uint64_t get_stored_bytes() const { return stored_bytes_; }
   uint64_t get_persisted_row_count() const { return persisted_row_count_; }
 
  private:
+  struct WrittenBatch {
+    size_t row_count = 0;
+    uint64_t stored_bytes = 0;  // Of the whole engine.
+  };
+
   Version choose_expiry_version();
   Task<> expire_through(Version version);
   bool is_batch_due(bool is_expiring) const;
   bool is_durability_awaited() const;
   Task<Status> persist_batch();
   Task<EngineBatch> collect_batch(Version version);
-  Task<Result<uint64_t>> write_to_engine(EngineBatch batch);
+  Task<Result<WrittenBatch>> write_to_engine(EngineBatch first_batch);
+  bool is_mostly_cleared(const EngineBatch& batch, Version version);
   Task<> remove_deleted_rows();
   void schedule_batch();
   uint64_t choose_write_rate() const;
@@ -35,6 +43,9 @@ class Persister {
   const Scrubber& scrubber_;
   uint64_t stored_bytes_;
   uint64_t persisted_row_count_ = 0;
+  bool is_awaiting_space_ = false;
+  // The tenants that the unwritten batch changes, and whether it removes them.
+  std::map<TenantId, bool> tenant_changes_;
   Instant next_expiry_time_;
   Instant next_batch_time_;
   // The next batch begins at this share of the batch size.

@@ -146,6 +146,9 @@ class RowTable {
 
   bool collect_batch(EngineBatch& batch, size_t max_row_count);
   void finish_batch();
+  // Replaces finish_batch() for a wholly collected batch that the engine has refused. The next
+  // batch includes its changes.
+  void cancel_batch(EngineBatch batch);
 
   // Removes deleted rows, so that scans need not step over them, and returns whether none is left
   // to examine. Requires: neither expiry nor a batch is in progress.
@@ -241,6 +244,10 @@ class RowTable {
   void expire_row(const Change& change);
   void mark_dirty(Row& row, const Revision& revision);
   size_t count_dirty_bytes(const Row& row, const Revision& newest) const;
+  // A cancelled batch leaves revisions that dirty_bytes_ has not counted, so this saturates.
+  void subtract_dirty_bytes(uint64_t byte_count) {
+    dirty_bytes_ -= std::min(dirty_bytes_, byte_count);
+  }
   void collect_row(Row& row, EngineBatch& batch);
   void add_deleted_key(const Row& row);
 

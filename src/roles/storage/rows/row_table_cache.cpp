@@ -109,7 +109,7 @@ RowTable::Iterator RowTable::remove_row(Iterator position) {
                    : kNever;
   if (row.dirty_index != Row::kClean) {
     dirty_rows_[row.dirty_index] = nullptr;
-    dirty_bytes_ -= RowIndex::get_memory_bytes(row, *row.newest) - sizeof(void*);
+    subtract_dirty_bytes(RowIndex::get_memory_bytes(row, *row.newest) - sizeof(void*));
   }
   return index_.erase(position);
 }

@@ -125,7 +125,7 @@ void RowTable::apply_wide_clear(Row& row, Version version) {
   Revision*& revision = row.find_link(oldest_version_);
   if (revision != nullptr && revision->version >= version) return;
   const bool is_dirty = row.dirty_index != Row::kClean;
-  if (is_dirty) dirty_bytes_ -= count_dirty_bytes(row, *revision);
+  if (is_dirty) subtract_dirty_bytes(count_dirty_bytes(row, *revision));
   index_.clear_revisions(revision);
   index_.push_revision(revision, version, std::nullopt);
   if (is_dirty) dirty_bytes_ += count_dirty_bytes(row, *revision);

@@ -70,8 +70,8 @@ void RowTable::mark_dirty(Row& row, const Revision& revision) {
   const Revision* previous = revision.older;
   dirty_bytes_ += RowIndex::get_memory_bytes(row, revision);
   if (row.dirty_index != Row::kClean) {
-    dirty_bytes_ -= revision.is_operand() ? RowIndex::get_row_memory_bytes(row.key_size)
-                                          : count_dirty_bytes(row, *previous);
+    subtract_dirty_bytes(revision.is_operand() ? RowIndex::get_row_memory_bytes(row.key_size)
+                                               : count_dirty_bytes(row, *previous));
     return;
   }
   while (previous != nullptr && previous->version > engine_version_) previous = previous->older;
@@ -135,6 +135,16 @@ void RowTable::collect_row(Row& row, EngineBatch& batch) {
 void RowTable::add_deleted_key(const Row& row) {
   deleted_keys_.emplace_back(row.get_key());
   deleted_key_bytes_ += sizeof(Bytes) + row.key_size;
+}
+
+void RowTable::cancel_batch(EngineBatch batch) {
+  CIRRUS_ASSERT(collected_row_count_ == dirty_rows_.size() && dirty_ranges_.empty());
+  dirty_ranges_ = std::move(batch.cleared_ranges);
+  for (uint32_t index = 0; index < dirty_rows_.size(); ++index) {
+    if (dirty_rows_[index] != nullptr) dirty_rows_[index]->dirty_index = index;
+  }
+  collected_row_count_ = 0;
+  wide_clear_cursor_.clear();
 }
 
 void RowTable::finish_batch() {

@@ -1,6 +1,7 @@
-"""After its own rows have exhausted a user quota, a cluster must accept a clear and grow again.
+"""After its own rows have exhausted a user quota, a clear of the older half must end that.
 
-With CONTROL=1, the disks are equally small, but have no quota.
+A batch of newer rows waits for space, and the clear reaches the disk only after it.
+With CONTROL=1, the clear covers the newer rows too.
 """
 
 import itertools
@@ -13,26 +14,25 @@ from support_stress import mount_small_disks
 
 LIMITED_NODES = range(3)
 DISK_MIB = 600
-RECLAIM_SECONDS = 90
+RECLAIM_SECONDS = 30
 
 
 def reproduce_defect(cluster: Cluster) -> Outcome:
-    environment = (
-        None if os.environ.get("CONTROL") else {"LD_PRELOAD": cluster.build_shim("user_quota_shim")}
-    )
+    environment = {"LD_PRELOAD": cluster.build_shim("user_quota_shim")}
     with mount_small_disks(cluster, LIMITED_NODES, DISK_MIB):
         cluster.start_nodes(LIMITED_NODES, environment=environment)
         cluster.create_database()
         database = cluster.open_database(10)
-        last_commit_time = time.monotonic()
+        last_commit_time, last_commit_index = time.monotonic(), 0
         for commit_index in itertools.count():
             keys = [b"%06d/%d" % (commit_index, row) for row in range(5)]
             if get_error_code(lambda keys=keys: write_random_rows(database, keys, 100_000)) == 0:
-                last_commit_time = time.monotonic()
+                last_commit_time, last_commit_index = time.monotonic(), commit_index
             elif time.monotonic() - last_commit_time > 15:
                 break
             time.sleep(0.05)
-        clear_code = get_error_code(lambda: database.clear_range(b"", b"\xff"))
+        end_key = b"\xff" if os.environ.get("CONTROL") else b"%06d" % (last_commit_index // 2)
+        clear_code = get_error_code(lambda: database.clear_range(b"", end_key))
         can_grow = poll_until(
             lambda: not get_error_code(lambda: database.set(b"key", b"")), RECLAIM_SECONDS
         )
