@@ -5,7 +5,9 @@
 - **Cause:** stranded data blocked a drain only once its node had reported it.
 - **Fix:** while a salvage is pending, the controller records the members of each team without a live member as holders of stranded data. The record ends when
   the node, or another at its address, runs.
-- **Not covered:** a dead node whose copy is newer than those of live teammates, as after a restore of all other disks. The cluster cannot tell it from an ordinary
-  failed machine, whose drain must finish. `drain` prints that the disk was not checked.
-- **Test:** `Drain.DeadMemberOfAnAbandonedTeamBlocksIt` fails without the fix.
-- **Cost:** the drain of such a machine does not finish if it is destroyed and no node takes its address.
+- **Second case:** all other disks were restored, so the dead node's copy was newer than those of its live teammates. `drain` approved it, also on real processes.
+  After each recovery that may have lost commits, the controller now records the absent members in the same way, unless it has a report that shows no lost version.
+- **Not covered:** a node that the restored metadata does not list as a member, or that runs too briefly to detect its lost versions.
+- **Tests:** `Drain.DeadMemberOfAnAbandonedTeamBlocksIt` and `Drain.DeadMemberThatIsNewerThanItsRestoredTeammatesBlocksIt` fail without their fixes.
+- **Cost:** the drain of such a machine does not finish if it is destroyed and no node takes its address. A power loss of the whole cluster looks like a restore,
+  so this includes a storage machine that never returns from one. Its data is repaired regardless.

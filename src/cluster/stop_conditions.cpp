@@ -29,8 +29,8 @@ std::string describe_remaining_data(const ClusterStatus& status, NodeId node) {
                        escape_bytes(report.data_directory));
   }
   if (std::ranges::count(status.view->state.unused_data_holders, node, &NodeInfo::id) > 0) {
-    return "down with quarantined or stranded data (start it, with an empty directory if its disk "
-           "is lost)";
+    return "down with quarantined or stranded data, or since a recovery that may have lost commits "
+           "(start it, with an empty directory if its disk is lost)";
   }
   const bool has_registered = observed != nullptr && observed->report.boot_id != 0;
   const Duration silence = has_registered

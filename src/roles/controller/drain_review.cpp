@@ -25,6 +25,19 @@ bool is_replaced(const NodeInfo& node, const NodeRegistry& registry) {
   });
 }
 
+void add_holder(const NodeInfo& node, ClusterState& state) {
+  std::vector<NodeInfo>& holders = state.unused_data_holders;
+  if (std::ranges::count(holders, node.id, &NodeInfo::id) == 0) holders.push_back(node);
+}
+
+// Whether the node's last report to this controller names only versions that `history` has kept.
+bool has_reported_kept_copy(NodeId node, const NodeRegistry& registry, const History& history) {
+  const NodeRecord* record = registry.find_node(node);
+  if (record == nullptr || !record->report.storage) return false;
+  const StorageProgress& copy = *record->report.storage;
+  return history.contains({copy.timeline, copy.committed_version}, copy.team);
+}
+
 std::vector<NodeId> list_unretired_nodes(const ClusterConfiguration& configuration) {
   std::vector<NodeId> nodes;
   for (const NodeId node : configuration.drained_nodes) {
@@ -39,9 +52,7 @@ void record_unused_data(const NodeRegistry& registry, ClusterState& state) {
   std::vector<NodeInfo>& holders = state.unused_data_holders;
   std::erase_if(holders, [&](const NodeInfo& node) { return registry.is_alive(node.id); });
   for (const auto& [id, record] : registry.get_records()) {
-    if (has_unused_data(record.report) && std::ranges::count(holders, id, &NodeInfo::id) == 0) {
-      holders.push_back(record.report.node);
-    }
+    if (has_unused_data(record.report)) add_holder(record.report.node, state);
   }
   std::erase_if(holders, [&](const NodeInfo& node) { return is_replaced(node, registry); });
   std::ranges::sort(holders, {}, &NodeInfo::id);
@@ -50,15 +61,27 @@ void record_unused_data(const NodeRegistry& registry, ClusterState& state) {
 void record_absent_teams(const Metadata& metadata, const NodeRegistry& registry,
                          ClusterState& state) {
   if (!metadata.is_salvage_pending(state.history)) return;
-  std::vector<NodeInfo>& holders = state.unused_data_holders;
   const auto has_live_copy = [&](const TeamMember& member) {
     return member.is_ready && registry.is_alive(member.node.id);
   };
   for (const auto& [id, team] : metadata.get_teams()) {
     if (std::ranges::any_of(team.members, has_live_copy)) continue;
     for (const TeamMember& member : team.members) {
-      if (member.is_ready && std::ranges::count(holders, member.node.id, &NodeInfo::id) == 0) {
-        holders.push_back(member.node);
+      if (member.is_ready) add_holder(member.node, state);
+    }
+  }
+}
+
+void record_unseen_members(const Metadata& metadata, Version position, const NodeRegistry& registry,
+                           ClusterState& state) {
+  // Such a recovery suspends all teams until the controller has read them.
+  const std::optional<TeamSuspension>& suspension = state.team_suspension;
+  if (!suspension || !suspension->includes_all_teams || position < suspension->version) return;
+  for (const auto& [id, team] : metadata.get_teams()) {
+    for (const TeamMember& member : team.members) {
+      const NodeId node = member.node.id;
+      if (!registry.is_alive(node) && !has_reported_kept_copy(node, registry, state.history)) {
+        add_holder(member.node, state);
       }
     }
   }

@@ -248,6 +248,8 @@ Task<Status> GenerationSupervisor::update_register() {
   }
   make_trim_plan().retire_generations(state);
   update_addresses(state, context_.registry);
+  record_unseen_members(context_.metadata.get_metadata(), context_.metadata.get_position(),
+                        context_.registry, state);
   review_team_suspension(context_.metadata.get_metadata(), context_.metadata.get_position(),
                          context_.registry, state);
   record_absent_teams(context_.metadata.get_metadata(), context_.registry, state);

@@ -161,6 +161,41 @@ TEST_F(Drain, DeadMemberOfAnAbandonedTeamBlocksIt) {
   EXPECT_TRUE(get_configuration().is_retired(node));
 }
 
+TEST_F(Drain, DeadMemberThatIsNewerThanItsRestoredTeammatesBlocksIt) {
+  ClusterOptions options{.machines = std::vector<MachineLayout>(5, {kStatelessOnly, kLogOnly})};
+  options.machines.insert(options.machines.end(), 3, MachineLayout{kStorageOnly});
+  start_cluster(options);
+  const ProcessList members = cluster->find_roles(RoleKind::storage);
+  const NodeId newer_node = get_node_id(*members.front());
+  const NodeId restored_node = get_node_id(*members.back());
+  std::vector<std::pair<Process*, DiskImage>> snapshots;
+  for (Process* node : get_other_nodes({members.front()})) {
+    snapshots.emplace_back(node, node->snapshot_disk());
+  }
+  ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
+  get_world().run_for(60s);
+  members.front()->crash();
+  for (const auto& [node, snapshot] : snapshots) {
+    node->crash();
+    node->restore_disk(snapshot);
+    node->restart();
+  }
+  add_node(kStorageOnly);
+  add_node(kStorageOnly);
+  get_world().run_for(20s);
+
+  members.back()->crash();
+  ASSERT_TRUE(configure({.nodes_to_drain = {newer_node, restored_node}}).is_ok());
+  get_world().run_for(60s);
+  EXPECT_TRUE(get_configuration().is_retired(restored_node));
+  ASSERT_FALSE(get_configuration().is_retired(newer_node));
+  EXPECT_TRUE(has_blocker(newer_node, "down with quarantined or stranded data"));
+
+  members.front()->restart();
+  get_world().run_for(20s);
+  EXPECT_TRUE(has_blocker(newer_node, "quarantined data, which may be a last copy"));
+}
+
 TEST_F(Drain, UndoCompletesARecoveryThatLacksLogNodes) {
   replace_log_machines();
   new_logs.front()->crash();
