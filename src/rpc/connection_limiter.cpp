@@ -1,11 +1,27 @@
 #include "rpc/connection_limiter.h"
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
 
 #include "rpc/server_channel.h"
 
 namespace cirrus::rpc {
+namespace {
+
+constexpr size_t kMaxReservedConnectionCount = 16;
+
+// Returns the max-min fair share of `capacity`: what the smaller users leave is divided equally
+// among the others.
+size_t compute_fair_share(std::vector<size_t> usages, size_t capacity) {
+  std::ranges::sort(usages, std::greater());
+  for (; usages.size() > 1 && usages.back() * usages.size() < capacity; usages.pop_back()) {
+    capacity -= usages.back();
+  }
+  return capacity / std::max<size_t>(usages.size(), 1);
+}
+
+}  // namespace
 
 ConnectionLimiter::ConnectionLimiter(Runtime& runtime, const ClientLimits& limits,
                                      HandshakeQueue& handshake_queue)
@@ -79,26 +95,54 @@ Status ConnectionLimiter::check_orphaned_bytes(const Principal& principal) const
                     group->second);
 }
 
-Status ConnectionLimiter::check_stream_capacity(const Principal& principal,
-                                                size_t connection_stream_bytes) const {
+Status ConnectionLimiter::check_stream_capacity(const ServerChannel& channel,
+                                                size_t connection_stream_bytes) {
   constexpr size_t kMinShareBytes = 4 * kRequestOverheadBytes;
-  // `connection_stream_bytes` omits the handlers, which stream_bytes_ includes.
-  constexpr size_t kMaxStreamCostRatio = 3;
   const size_t max_bytes = limits_.max_memory_bytes / 8 * 5;
   const size_t share_bytes = limits_.max_memory_bytes / 32 / std::max<size_t>(client_count_, 1);
   if (stream_bytes_ < max_bytes ||
       connection_stream_bytes < std::max(share_bytes, kMinShareBytes)) {
     return {};
   }
-  const auto group = groups_.find(get_group_id(principal));
-  if (group != groups_.end() && stream_bytes_ < max_bytes + limits_.max_memory_bytes / 32 * 3 &&
-      connection_stream_bytes <
-          max_bytes / kMaxStreamCostRatio / groups_.size() / group->second.size()) {
+  if (stream_bytes_ < max_bytes + limits_.max_memory_bytes / 32 * 3 &&
+      channel.get_stream_memory_bytes() < find_stream_share(channel.get_principal(), max_bytes)) {
     return {};
   }
   return make_error(ErrorCode::too_many_watches,
                     "the open streams of the node's clients have reached the limit of {} bytes",
                     max_bytes);
+}
+
+// Divides `max_bytes` among the groups, and each group's share among its connections. That visits
+// all connections, so it is repeated only after a proportional number of changes.
+size_t ConnectionLimiter::find_stream_share(const Principal& principal, size_t max_bytes) {
+  constexpr size_t kConnectionsPerChange = 16;
+  const GroupId group_id = get_group_id(principal);
+  if (stream_change_count_ > client_count_ / kConnectionsPerChange ||
+      !stream_shares_.contains(group_id)) {
+    std::vector<size_t> group_bytes;
+    group_bytes.reserve(groups_.size());
+    for (const auto& [id, connections] : groups_) {
+      const std::vector<size_t> byte_counts = list_stream_bytes(connections);
+      group_bytes.push_back(std::reduce(byte_counts.begin(), byte_counts.end()));
+    }
+    const size_t group_share = compute_fair_share(std::move(group_bytes), max_bytes);
+    stream_shares_.clear();
+    for (const auto& [id, connections] : groups_) {
+      stream_shares_[id] = compute_fair_share(list_stream_bytes(connections), group_share);
+    }
+    stream_change_count_ = 0;
+  }
+  return stream_shares_[group_id];
+}
+
+std::vector<size_t> ConnectionLimiter::list_stream_bytes(const Connections& connections) {
+  std::vector<size_t> byte_counts;
+  byte_counts.reserve(connections.size());
+  for (const auto& [id, channel] : connections) {
+    byte_counts.push_back(channel->get_stream_memory_bytes());
+  }
+  return byte_counts;
 }
 
 Status ConnectionLimiter::admit_client(uint64_t connection_id, ServerChannel& channel) {
@@ -107,13 +151,22 @@ Status ConnectionLimiter::admit_client(uint64_t connection_id, ServerChannel& ch
     const Error error = make_error(ErrorCode::server_overloaded,
                                    "the node has reached its limit of {} client connections",
                                    limits_.max_connection_count);
-    const auto get_size = [](const auto& group) { return group.second.size(); };
+    // An operator must get in beside administrative applications, even if every tenant has only
+    // one connection.
+    const auto get_reserved_count = [this](const GroupId& id) {
+      return id.first == Access::administrator
+                 ? std::clamp<size_t>(limits_.max_connection_count / 8, 1,
+                                      kMaxReservedConnectionCount)
+                 : 0;
+    };
+    const auto get_eviction_rank = [&](const auto& group) {
+      return group.second.size() > get_reserved_count(group.first) ? group.second.size() : 0;
+    };
     const auto own_group = groups_.find(group_id);
-    const size_t own_count = own_group == groups_.end() ? 0 : get_size(*own_group);
-    const auto largest_group = std::ranges::max_element(groups_, {}, get_size);
-    // An operator must get in even if every tenant has only one connection.
-    const bool is_first_administrator = group_id.first == Access::administrator && own_count == 0;
-    if (get_size(*largest_group) <= own_count + 1 && !is_first_administrator) return error;
+    const size_t own_count = own_group == groups_.end() ? 0 : own_group->second.size();
+    const size_t own_rank = own_count < get_reserved_count(group_id) ? 0 : own_count + 1;
+    const auto largest_group = std::ranges::max_element(groups_, {}, get_eviction_rank);
+    if (get_eviction_rank(*largest_group) <= own_rank) return error;
     evict_connection(*largest_group->second.rbegin(), error);
   }
   end_handshake(connection_id);

@@ -43,14 +43,20 @@ class ConnectionLimiter {
   // with server_overloaded for each group that has more than an equal share of that quarter.
   Status check_orphaned_bytes(const Principal& principal) const;
 
-  void add_stream(size_t byte_count) { stream_bytes_ += byte_count; }
-  void remove_stream(size_t byte_count) { stream_bytes_ -= byte_count; }
+  void add_stream(size_t byte_count) {
+    stream_bytes_ += byte_count;
+    ++stream_change_count_;
+  }
+  void remove_stream(size_t byte_count) {
+    stream_bytes_ -= byte_count;
+    ++stream_change_count_;
+  }
 
   // Keeps lasting streams below the level at which connections are closed. While all streams take
   // 5/8 of max_memory_bytes, this fails with too_many_watches unless `connection_stream_bytes` is
   // within the connection's share of a reserve. A further 3/32 admit connections below their fair
   // share, to which the others yield when they renew their streams.
-  Status check_stream_capacity(const Principal& principal, size_t connection_stream_bytes) const;
+  Status check_stream_capacity(const ServerChannel& channel, size_t connection_stream_bytes);
 
  private:
   using GroupId = std::pair<Access, uint64_t>;
@@ -59,6 +65,8 @@ class ConnectionLimiter {
   static GroupId get_group_id(const Principal& principal);
   static std::pair<size_t, int64_t> get_host_rank(const Connections& handshakes);
   static size_t measure_memory(const Connections& connections);
+  static std::vector<size_t> list_stream_bytes(const Connections& connections);
+  size_t find_stream_share(const Principal& principal, size_t max_bytes);
   void end_handshake(uint64_t connection_id);
   void evict_connection(Connections::value_type connection, const Error& error);
   Task<> enforce_memory_limit();
@@ -78,7 +86,9 @@ class ConnectionLimiter {
   std::map<GroupId, Connections> groups_;  // No group is empty.
   size_t client_count_ = 0;
   size_t stream_bytes_ = 0;
-  size_t estimated_bytes_ = 0;  // An upper bound of the clients' memory.
+  std::map<GroupId, size_t> stream_shares_;  // The bytes for each connection of a group.
+  size_t stream_change_count_ = 0;           // Since stream_shares_ was computed.
+  size_t estimated_bytes_ = 0;               // An upper bound of the clients' memory.
   Condition memory_exceeded_;
   TaskGroup tasks_;
 };

@@ -77,7 +77,11 @@ void ServerChannel::report_orphaned_requests() {
 }
 
 size_t ServerChannel::get_unary_request_bytes() const {
-  return pending_request_bytes_ - stream_bytes_ - streams_.size() * kStreamHandlerBytes;
+  return pending_request_bytes_ - get_stream_memory_bytes();
+}
+
+size_t ServerChannel::get_stream_memory_bytes() const {
+  return stream_bytes_ + streams_.size() * kStreamHandlerBytes;
 }
 
 Task<> ServerChannel::serve_peer(PeerConnection& peer, Authenticator& authenticator) {
@@ -254,7 +258,7 @@ Status ServerChannel::admit_client_stream(const Handler& handler) {
                       "the open streams of this connection have reached the limit of {} bytes",
                       limits.max_stream_bytes);
   }
-  return handler.is_long_poll ? limiter_.check_stream_capacity(principal_, open_bytes) : Status();
+  return handler.is_long_poll ? limiter_.check_stream_capacity(*this, open_bytes) : Status();
 }
 
 Status ServerChannel::admit_client_request(const Handler& handler, size_t payload_size) {

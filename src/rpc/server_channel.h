@@ -66,6 +66,8 @@ class ServerChannel final : public Channel {
   }
 
   size_t get_memory_bytes() const { return get_buffer_bytes() + pending_request_bytes_; }
+  // Includes the handlers of the streams.
+  size_t get_stream_memory_bytes() const;
 
   // Closes the connection later in this turn. Call it at most once.
   void evict(const Error& error) { eviction_.set_value(error); }

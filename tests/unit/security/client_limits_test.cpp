@@ -53,6 +53,24 @@ TEST_F(ClientLimitsTest, TenantsWithOneConnectionEachYieldToAnAdministrator) {
   EXPECT_TRUE(call_echo(add_client(Principal{Access::administrator})).is_ok());
 }
 
+TEST_F(ClientLimitsTest, AdministratorsGetAndKeepAnEighthOfTheConnections) {
+  constexpr size_t kConnectionCount = 24;
+  start_server({.max_connection_count = kConnectionCount}, Principal{Access::node});
+  for (uint64_t tenant = 1; tenant <= kConnectionCount; ++tenant) {
+    ASSERT_TRUE(call_echo(add_client(Principal{Access::tenant, tenant})).is_ok());
+  }
+  std::deque<Call<Empty>> calls;
+  for (size_t index = 0; index < kConnectionCount / 8; ++index) {
+    Transport& administrator = add_client(Principal{Access::administrator});
+    ASSERT_TRUE(call_echo(administrator).is_ok()) << index;
+    calls.push_back(send_held_request(administrator));
+  }
+  EXPECT_FALSE(call_echo(add_client(Principal{Access::administrator})).is_ok());
+  EXPECT_FALSE(call_echo(add_client(Principal{Access::tenant, kConnectionCount + 1})).is_ok());
+  run_for_a_second();
+  EXPECT_EQ(std::ranges::count_if(calls, &Call<Empty>::is_ready), 0);
+}
+
 TEST_F(ClientLimitsTest, SilentConnectionsYieldToNewOnes) {
   start_server({.max_handshake_count = 2}, Principal{Access::node});
   const std::unique_ptr<Connection> oldest_socket = connect_socket();

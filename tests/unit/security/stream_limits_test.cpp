@@ -61,5 +61,25 @@ TEST_F(StreamLimits, LongPollsOfOneTenantLeaveCapacityForAnother) {
   EXPECT_FALSE(streams.front().is_ready());
 }
 
+TEST_F(StreamLimits, IdleClientsDoNotReduceTheShareOfLongPolls) {
+  start_server({.max_memory_bytes = 4 * kMebibyte}, Principal{Access::node});
+  std::deque<Stream<Empty>> streams;
+  const auto open_streams = [&](Transport& client, int count) {
+    while (count-- > 0) streams.push_back(client.open_stream(endpoint_, OpenStreamRequest{}));
+  };
+  for (uint64_t tenant = 100; tenant < 130; ++tenant) {
+    open_streams(add_client(Principal{Access::tenant, tenant}), 1);
+    open_streams(add_client(kSecondTenant), 1);
+  }
+  run_for_a_second();
+  Transport& large_client = add_client(kFirstTenant);
+  open_streams(large_client, 3000);
+  ASSERT_TRUE(read_new_stream(large_client).has_error(ErrorCode::too_many_watches));
+  Transport& small_client = add_client(kSecondTenant);
+  open_streams(small_client, 120);
+  EXPECT_TRUE(read_new_stream(small_client).has_error(ErrorCode::timed_out));
+  EXPECT_TRUE(read_new_stream(large_client).has_error(ErrorCode::too_many_watches));
+}
+
 }  // namespace
 }  // namespace cirrus::rpc
