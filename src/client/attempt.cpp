@@ -77,11 +77,24 @@ void Attempt::request_read_version() {
                          : context_.read_versions.request_read_version(tenant_->conflicting_commit);
 }
 
-Duration Attempt::draw_quota_delay(uint32_t refusal_count) const {
+Task<> Attempt::wait_for_quota(uint32_t refusal_count,
+                               std::optional<QuotaQueue::QueuedRead>& queued_read) {
   constexpr Duration kMinDelay = 10ms;
   constexpr Duration kMaxDelay = 100ms;
   CIRRUS_PROBE("client waits for its read quota within an attempt");
-  return draw_backoff(context_.runtime.get_random(), refusal_count, kMinDelay, kMaxDelay);
+  const Instant now = context_.runtime.get_time();
+  if (!quota_ticket_.has_value()) quota_ticket_ = tenant_->quota_queue.issue_ticket(now);
+  // Attempts with a version of the application never wait for a backlog, so they must not cause
+  // one.
+  if (!queued_read.has_value() && !is_version_set_ && now >= quota_ticket_->queue_time) {
+    queued_read.emplace(tenant_->quota_queue, *quota_ticket_);
+  }
+  if (queued_read.has_value() && !queued_read->is_first() && now < quota_ticket_->expiry_time) {
+    co_await queued_read->wait_until_first(quota_ticket_->expiry_time - now);
+  } else {
+    co_await sleep_for(
+        draw_backoff(context_.runtime.get_random(), refusal_count, kMinDelay, kMaxDelay));
+  }
 }
 
 bool Attempt::should_speculate() {
@@ -129,6 +142,7 @@ Task<Result<Version>> Attempt::obtain_read_version() {
   if (!read_version_.has_value()) {
     require_read_version();
     if (tenant_ == nullptr && !requested_version_.has_value()) tenant_ = tenant_entry_->current;
+    if (must_wait_for_quota_backlog()) co_await tenant_->quota_queue.wait_for_backlog();
     // The keys that will be read are unknown, and most tenants have one shard.
     const AdmissionGuard admission(
         *this, tenant_ != nullptr ? StorageReader::find_replicas(*tenant_, {}) : nullptr);

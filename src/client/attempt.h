@@ -132,6 +132,12 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   }
   void enable_system_key_reads() { can_read_system_keys_ = true; }
 
+  // An attempt waits only while it has no read version that would age meanwhile.
+  bool must_wait_for_quota_backlog() const {
+    return tenant_ != nullptr && tenant_->quota_queue.has_backlog() &&
+           !requested_version_.has_value() && !is_version_set_;
+  }
+
   // Whether a read that starts now should run without waiting for the read version.
   bool should_speculate();
   // Requests the read version, and the last write of `range` unless that exceeds a limit.
@@ -181,7 +187,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
     return is_version_set_ ? 0 : read_version_.value_or(0);
   }
   void request_read_version();
-  Duration draw_quota_delay(uint32_t refusal_count) const;
+  Task<> wait_for_quota(uint32_t refusal_count, std::optional<QuotaQueue::QueuedRead>& queued_read);
   Task<Status> send_commit(size_t size_limit_bytes);
   Task<Status> run_tenant_commit(const TenantCommit& tenant_commit);
 
@@ -202,6 +208,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   uint32_t pending_request_count_ = 0;
   uint64_t request_window_ = UINT64_MAX;  // Bounds pending_request_count_.
   uint64_t served_request_count_ = 0;
+  std::optional<QuotaQueue::Ticket> quota_ticket_;
   WriteBuffer writes_;
   Status write_status_;
   Status read_status_;
@@ -224,6 +231,7 @@ Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Re
   constexpr uint64_t kMinRequestWindow = 8;
   const AdmissionGuard admission(
       *this, is_prepared() ? StorageReader::find_replicas(*tenant_, target) : nullptr);
+  std::optional<QuotaQueue::QueuedRead> queued_read;
   for (uint32_t refusal_count = 0;; ++refusal_count) {
     while (pending_request_count_ >= request_window_) co_await progressed_.wait();
     const uint64_t initial_served_count = served_request_count_;
@@ -241,7 +249,7 @@ Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Re
     const bool is_throttled = reply.has_error(ErrorCode::tenant_throttled);
     if ((is_refused || is_throttled) && pending_request_count_ > 0) co_await progressed_.wait();
     if (is_throttled && served_request_count_ > 0) {
-      co_await sleep_for(draw_quota_delay(refusal_count));
+      co_await wait_for_quota(refusal_count, queued_read);
       continue;
     }
     if (!is_refused || served_request_count_ == initial_served_count) {

@@ -4,6 +4,7 @@
 
 #include "base/range_map.h"
 #include "client/proxy_caller.h"
+#include "client/quota_queue.h"
 #include "client/replica_set.h"
 #include "client/speculation_throttle.h"
 #include "protocol/proxy_messages.h"
@@ -25,6 +26,7 @@ struct TenantShards {
   Version conflicting_version = 0;
   std::optional<Future<Version>> conflicting_commit;
   SpeculationThrottle speculation;
+  QuotaQueue quota_queue;
 
   bool is_conflicting_commit_pending() const {
     return conflicting_commit.has_value() && !conflicting_commit->is_ready();
