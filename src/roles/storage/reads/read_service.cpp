@@ -149,6 +149,14 @@ void ReadService::choose_version(ReadContext& context) const {
       std::min({committed_version, state_.versions.get_applied(), context.max_version});
 }
 
+// A client resends a throttled read, so an expired one must fail without using the quota.
+Status ReadService::admit_read(const ReadContext& context) {
+  if (context.version < state_.get_oldest_readable_version()) {
+    return state_.check_readable({}, {}, context.version);
+  }
+  return meter_.admit_operation(context.tenant);
+}
+
 Task<Status> ReadService::wait_for_version(ReadPoint point) {
   if (reader_.has_version(point)) co_return Status();
   const Instant start_time = get_time();
@@ -161,9 +169,9 @@ Task<Status> ReadService::wait_for_version(ReadPoint point) {
 
 void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& responder) {
   const TenantId tenant = request.context.tenant;
-  if (!accept(meter_.admit_operation(tenant), responder)) return;
-  record_tolerated_delay(request.context);
   choose_version(request.context);
+  if (!accept(admit_read(request.context), responder)) return;
+  record_tolerated_delay(request.context);
   if (turns_.can_run(tenant, responder) && try_get_value(request, responder)) return;
   if (std::optional<Slot> slot = acquire_read_slot(tenant, request.key.size(), responder)) {
     tasks_.spawn(finish_get_value(std::move(request), std::move(responder), *std::move(slot)));
@@ -217,7 +225,7 @@ void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& res
   record_tolerated_delay(request.context);
   choose_version(request.context);
   const ReadContext& context = request.context;
-  if (!accept(meter_.admit_operation(context.tenant), responder)) return;
+  if (!accept(admit_read(context), responder)) return;
   assign_absolute_key(scan_.range.begin, context.tenant, request.range.begin);
   assign_absolute_key(scan_.range.end, context.tenant, request.range.end);
   scan_.point = get_read_point(context);
