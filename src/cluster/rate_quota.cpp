@@ -61,6 +61,15 @@ std::string describe_rate_quota(const TenantAllowance& quota, OperationKind kind
 
 void RateQuotaShare::set_allowance(const TenantAllowance& quota, const TenantAllowance& share,
                                    Instant now) {
+  // Usage that an earlier quota has permitted could take minutes to repay under a lower one.
+  if (quota.operations_per_second != quota_.operations_per_second) {
+    operations_.reset();
+    unreported_operation_count_ = 0;
+  }
+  if (quota.bytes_per_second != quota_.bytes_per_second) {
+    bytes_.reset();
+    unreported_bytes_ = 0;
+  }
   // The rate limiter's metadata may have another quota, or none.
   const auto choose_rate = [](double quota_rate, double share_rate) {
     return share_rate == 0 ? quota_rate : std::min(quota_rate, share_rate);
