@@ -1,9 +1,12 @@
 #include "roles/storage/reads/size_estimator.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <numeric>
 #include <ranges>
+
+#include "protocol/key_space.h"
 
 namespace cirrus::storage {
 namespace {
@@ -26,6 +29,23 @@ struct Piece {
   KeyRange range;
   size_t part_count = 0;
 };
+
+// Returns the bytes by which `rows` exceed the stored rows that they replace. An unreadable row
+// counts as absent.
+uint64_t measure_growth(Engine& engine, const std::vector<SampledRow>& rows) {
+  double byte_count = 0;
+  for (const SampledRow& row : rows) {
+    const Result<std::optional<Bytes>> stored = engine.get(row.key, ReadMode::blocking);
+    const bool is_stored = stored.is_ok() && stored->has_value();
+    const size_t stored_size = is_stored ? (*stored)->size() : 0;
+    const size_t value_size =
+        std::min(row.value_size + (row.is_appended ? stored_size : 0), kMaxValueBytes);
+    const size_t added_bytes =
+        is_stored ? value_size - std::min(value_size, stored_size) : row.key.size() + value_size;
+    byte_count += row.represented_row_count * static_cast<double>(added_bytes);
+  }
+  return static_cast<uint64_t>(std::llround(byte_count));
+}
 
 }  // namespace
 
@@ -75,11 +95,19 @@ Task<std::vector<uint64_t>> SizeEstimator::estimate_live_sizes(std::span<const K
 
 Task<uint64_t> SizeEstimator::sample_size(TenantId tenant, KeyRange range, size_t block_count) {
   if (range.is_empty()) co_return 0;
-  auto job = [engine = state_.engine, range, block_count] {
-    return engine->estimate_live_bytes(range, block_count);
+  auto job = [engine = state_.engine, range, block_count,
+              rows = state_.rows.sample_new_rows(range, block_count)] {
+    if (rows.empty()) return engine->estimate_live_bytes(range, block_count);
+    const auto measure_size = [&] {
+      const uint64_t stored_bytes = engine->estimate_live_bytes(range, block_count);
+      return stored_bytes + measure_growth(*engine, rows);
+    };
+    // The rows of a batch that arrives between the two steps are counted by neither.
+    const uint64_t initial_bytes = engine->estimate_bytes(range);
+    const uint64_t byte_count = measure_size();
+    return engine->estimate_bytes(range) == initial_bytes ? byte_count : measure_size();
   };
-  const uint64_t stored_bytes = co_await run_job(tenant, std::move(job));
-  co_return stored_bytes + state_.rows.estimate_new_bytes(range);
+  co_return co_await run_job(tenant, std::move(job));
 }
 
 // Halves the pieces, largest first, until one job can divide each.

@@ -108,6 +108,8 @@ class RowTable {
 
   // Approximates the bytes of the keys and values in `range` that the engine does not have yet.
   uint64_t estimate_new_bytes(const KeyRange& range);
+  // Samples the rows behind that estimate, which may replace stored rows that memory does not know.
+  std::vector<SampledRow> sample_new_rows(const KeyRange& range, size_t max_row_count);
 
   // The next three take the result of an engine read, which a Pin must have covered.
 

@@ -24,7 +24,68 @@ size_t get_remaining_weight(const Revision* revision) {
                                 : get_value_weight(revision->value_size);
 }
 
+bool is_append(const Revision* revision) {
+  return revision != nullptr && revision->type == MutationType::append_if_fits;
+}
+
+// The value size by which a row is sampled. To bound the work of a write, a row with many appends
+// counts as large.
+size_t get_sampled_size(const Revision* revision) {
+  constexpr size_t kMaxAppendCount = 16;
+  size_t value_size = 0;
+  for (size_t count = 0; is_append(revision); revision = revision->older) {
+    if (++count > kMaxAppendCount) return kMaxValueBytes;
+    value_size += revision->value_size;
+  }
+  return value_size + (revision == nullptr ? 0 : revision->value_size);
+}
+
+SampledRow measure_row(BytesView key, const Revision* revision, Version engine_version) {
+  size_t appended_bytes = 0;
+  for (; is_append(revision) && revision->version > engine_version; revision = revision->older) {
+    appended_bytes += revision->value_size;
+  }
+  const bool is_appended = revision == nullptr || revision->version <= engine_version;
+  return {Bytes(key), appended_bytes + (is_appended ? 0 : revision->value_size), is_appended};
+}
+
 }  // namespace
+
+std::vector<SampledRow> RowTable::sample_new_rows(const KeyRange& range, size_t max_row_count) {
+  struct Candidate {
+    BytesView key;
+    const Revision* revision;
+    size_t row_bytes;
+  };
+  std::vector<Candidate> candidates;
+  size_t total_bytes = 0;
+  for (const auto& [key, entry] : new_rows_.find_entries(range)) {
+    const Row* row = index_.find(key);
+    const Revision* revision = row == nullptr ? nullptr : find_revision(*row, kNever);
+    if (revision == nullptr || !revision->is_present) continue;
+    const size_t row_bytes = std::min(entry.row_bytes, key.size() + get_sampled_size(revision));
+    if (!new_rows_.is_sampled(key, row_bytes)) continue;
+    candidates.push_back({key, revision, row_bytes});
+    total_bytes += std::max(row_bytes, ByteSample::kBytesPerEntry);
+  }
+
+  std::vector<SampledRow> rows;
+  const size_t row_count = std::min(max_row_count, candidates.size());
+  size_t chosen_bytes = 0;
+  for (size_t index = 0; index < row_count; ++index) {
+    const auto& [key, revision, row_bytes] = candidates[index * candidates.size() / row_count];
+    const size_t represented_bytes = std::max(row_bytes, ByteSample::kBytesPerEntry);
+    chosen_bytes += represented_bytes;
+    rows.push_back(measure_row(key, revision, engine_version_));
+    rows.back().represented_row_count =
+        static_cast<double>(represented_bytes) / static_cast<double>(row_bytes);
+  }
+  for (SampledRow& row : rows) {
+    row.represented_row_count *=
+        static_cast<double>(total_bytes) / static_cast<double>(chosen_bytes);
+  }
+  return rows;
+}
 
 bool RowTable::apply_atomic_operation(const MutationView& mutation, Version version) {
   Row& row = find_or_insert(mutation.key);
@@ -47,7 +108,12 @@ bool RowTable::apply_atomic_operation(const MutationView& mutation, Version vers
 
 void RowTable::add_operand(Row& row, const MutationView& mutation, Version version,
                            size_t remaining_weight) {
-  record_if_new(row, mutation.value.size(), version);
+  if (mutation.type == MutationType::append_if_fits && row.newest != nullptr) {
+    const size_t old_size = get_sampled_size(row.newest);
+    new_rows_.enlarge_row(mutation.key, old_size, old_size + mutation.value.size(), version);
+  } else {
+    record_if_new(row, mutation.value.size(), version);
+  }
   index_.push_revision(row.newest, version, mutation.value);
   row.newest->type = mutation.type;
   row.newest->remaining_weight = static_cast<uint16_t>(remaining_weight);
