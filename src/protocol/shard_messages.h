@@ -38,7 +38,10 @@ struct ShardLoadsRequest {
 
 struct RangeSizesReply {
   std::vector<uint64_t> byte_counts;
-  CIRRUS_FIELDS((1, byte_counts));
+  // With these defaults, a reply is neither outdated nor outdates another one.
+  Version applied_version = 0;
+  Version durable_version = std::numeric_limits<Version>::max();
+  CIRRUS_FIELDS((1, byte_counts), (2, applied_version), (3, durable_version));
 };
 
 // As ShardLoadsRequest, but for the sizes alone, which cost far less than split keys.

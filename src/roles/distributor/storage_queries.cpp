@@ -8,7 +8,7 @@
 namespace cirrus::distributor {
 namespace {
 
-constexpr Duration kReadTimeout = 1s;
+constexpr Duration kReadTimeout = 3s;
 constexpr Duration kMeasurementTimeout = 3s;
 constexpr Duration kSlowReplicaTimeout = 50ms;
 
@@ -16,17 +16,52 @@ std::vector<rpc::Endpoint> get_ready_replicas(const Metadata& metadata, BytesVie
   return metadata.get_ready_replicas(metadata.get_shards().find(key).value.owner);
 }
 
+// Sends one request to all replicas, so that a silent one delays no other's reply.
+template <typename Request>
+class ReplicaCalls {
+ public:
+  using Reply = typename Request::Reply;
+
+  ReplicaCalls(RoleContext context, const std::vector<rpc::Endpoint>& replicas,
+               const Request& request)
+      : runtime_(context.runtime) {
+    for (const rpc::Endpoint& replica : replicas) {
+      calls_.push_back(context.transport.call(replica, request));
+      calls_.back().set_listener(completed_);
+    }
+  }
+
+  // Skips failed calls. Returns nothing once no call remains, or at `deadline`.
+  Task<std::optional<Reply>> receive_reply(Instant deadline) {
+    while (!calls_.empty()) {
+      const auto call = std::ranges::find_if(calls_, &rpc::Call<Reply>::is_ready);
+      if (call == calls_.end()) {
+        if (runtime_.get_time() >= deadline) break;
+        co_await completed_.wait(deadline - runtime_.get_time());
+        continue;
+      }
+      Result<Reply> reply = call->take_result();
+      calls_.erase(call);
+      if (reply.is_ok()) co_return *std::move(reply);
+    }
+    co_return std::nullopt;
+  }
+
+ private:
+  Runtime& runtime_;
+  Condition completed_;
+  std::vector<rpc::Call<Reply>> calls_;
+};
+
 Task<Result<bool>> check_range_is_empty(RoleContext context, KeyRange range, Version version) {
   const GetRangeRequest request{
       .context = {get_tenant_of_key(range.begin), version},
       .range = {Bytes(get_relative_key(range.begin)), Bytes(get_relative_key(range.end))},
       .row_limit = 1};
-  std::vector<rpc::Endpoint> replicas =
-      get_ready_replicas(context.metadata.get_metadata(), range.begin);
-  context.runtime.get_random().shuffle(replicas);
-  for (const rpc::Endpoint& replica : replicas) {
-    const auto reply = co_await context.transport.call(replica, request).get_result(kReadTimeout);
-    if (!reply.is_ok()) continue;
+  ReplicaCalls calls(context, get_ready_replicas(context.metadata.get_metadata(), range.begin),
+                     request);
+  const auto reply = co_await calls.receive_reply(context.runtime.get_time() + kReadTimeout);
+  if (reply.has_value()) {
     const bool is_empty = reply->rows.empty();
     co_return is_empty;
   }
@@ -43,31 +78,34 @@ void add_replica_load(ShardLoad& total, const ShardLoad& replica) {
   total.reads_per_second += replica.reads_per_second;
 }
 
+// A clear lowers a size only once it is persisted, which a replica with a hung disk or without its
+// stream never does. `other` replaces its reply unless that lacks recent rows itself.
+bool is_outdated_by(const RangeSizesReply& reply, const RangeSizesReply& other) {
+  constexpr Version kMaxDurableLag = 5 * kVersionsPerSecond;
+  constexpr Version kMaxAppliedLag = kVersionsPerSecond / 4;
+  return other.durable_version - reply.durable_version > kMaxDurableLag &&
+         reply.applied_version - other.applied_version <= kMaxAppliedLag;
+}
+
 // Returns the largest estimate of each range, because a lagging replica lacks recent rows.
 Task<std::optional<std::vector<uint64_t>>> fetch_range_sizes(RoleContext context, TeamId team,
                                                              RangeSizesRequest request) {
-  Condition completed;
-  std::vector<rpc::Call<RangeSizesReply>> calls;
-  for (const rpc::Endpoint& replica : context.metadata.get_metadata().get_ready_replicas(team)) {
-    calls.push_back(context.transport.call(replica, request));
-    calls.back().set_listener(completed);
+  ReplicaCalls calls(context, context.metadata.get_metadata().get_ready_replicas(team), request);
+  std::vector<RangeSizesReply> replies;
+  Instant deadline = context.runtime.get_time() + kMeasurementTimeout;
+  while (true) {
+    std::optional<RangeSizesReply> reply = co_await calls.receive_reply(deadline);
+    if (!reply.has_value()) break;
+    if (reply->byte_counts.size() != request.ranges.size()) continue;
+    replies.push_back(*std::move(reply));
+    deadline = std::min(deadline, context.runtime.get_time() + kSlowReplicaTimeout);
   }
   std::optional<std::vector<uint64_t>> sizes;
-  Instant deadline = context.runtime.get_time() + kMeasurementTimeout;
-  while (!calls.empty()) {
-    const Instant now = context.runtime.get_time();
-    const auto call = std::ranges::find_if(calls, &rpc::Call<RangeSizesReply>::is_ready);
-    if (call == calls.end()) {
-      if (now >= deadline) break;
-      co_await completed.wait(deadline - now);
-      continue;
-    }
-    const Result<RangeSizesReply> reply = call->take_result();
-    calls.erase(call);
-    if (!reply.is_ok() || reply->byte_counts.size() != request.ranges.size()) continue;
-    if (!sizes.has_value()) sizes = reply->byte_counts;
-    std::ranges::transform(*sizes, reply->byte_counts, sizes->begin(), std::ranges::max);
-    deadline = std::min(deadline, now + kSlowReplicaTimeout);
+  for (const RangeSizesReply& reply : replies) {
+    const auto outdates_reply = [&](const auto& other) { return is_outdated_by(reply, other); };
+    if (std::ranges::any_of(replies, outdates_reply)) continue;
+    if (!sizes.has_value()) sizes = reply.byte_counts;
+    std::ranges::transform(*sizes, reply.byte_counts, sizes->begin(), std::ranges::max);
   }
   co_return sizes;
 }

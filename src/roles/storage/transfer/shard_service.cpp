@@ -67,6 +67,8 @@ Task<Result<RangeSizesReply>> ShardService::handle_range_sizes(RangeSizesRequest
   for (const KeyRange& range : request.ranges)
     CIRRUS_CO_RETURN_IF_ERROR(check_absolute_range(range));
   RangeSizesReply reply;
+  reply.applied_version = state_.versions.get_applied();
+  reply.durable_version = state_.versions.get_durable();
   reply.byte_counts = co_await sizes_.estimate_live_sizes(request.ranges);
   co_return reply;
 }
