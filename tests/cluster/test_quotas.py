@@ -1,6 +1,8 @@
 """Default quotas, storage quotas and tenant sizes, through the command line."""
 
+import contextlib
 import json
+import os
 
 from harness import wait_until
 
@@ -30,3 +32,29 @@ def test_default_storage_quota_refuses_growth_until_it_is_raised(small_cluster):
 
     small_cluster.run("tenant", "quota", "shop", "--storage", "1MB")
     assert insert_rows("shop", [2]).returncode == 0
+
+
+def test_tenant_that_is_emptied_over_its_storage_quota_can_grow_again(small_cluster):
+    def run_shell(script):
+        return small_cluster.run("shell", "--tenant", "shop", input=script, check=False)
+
+    def get_tenant():
+        return json.loads(small_cluster.run("tenant", "list", "--json", "--sizes").stdout)[1]
+
+    def count_persisted_replicas():
+        tables = small_cluster.directory.rglob("*.sst")
+        with contextlib.suppress(FileNotFoundError):
+            return len({table.parent for table in tables if table.stat().st_size > 200_000})
+        return 0
+
+    small_cluster.run("tenant", "create", "shop")
+    rows = "".join(f"set key{index} {os.urandom(25_000).hex()}\n" for index in range(20))
+    assert run_shell(f"begin\n{rows}commit\n").returncode == 0
+    wait_until(lambda: count_persisted_replicas() >= 3, "the rows are in table files")
+    small_cluster.run("tenant", "quota", "shop", "--storage", "500kB")
+    wait_until(lambda: "exceeds its quota" in run_shell("set probe 1\n").stderr, "a refusal")
+
+    assert run_shell("clearrange a z\n").returncode == 0
+    wait_until(lambda: run_shell("set probe 1\n").returncode == 0, "an accepted write")
+    assert not get_tenant()["over_storage_quota"]
+    assert get_tenant()["stored_bytes"] < 100_000

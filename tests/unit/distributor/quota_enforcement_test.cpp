@@ -1,5 +1,6 @@
 // Quotas must hold for uneven traffic, and while the roles that compute them do not answer.
 
+#include "cluster/rate_quota.h"
 #include "protocol/rate_limiter_messages.h"
 #include "unit/distributor/cluster_fixture.h"
 
@@ -154,6 +155,80 @@ TEST_F(QuotaEnforcement, StorageQuotaHoldsWithoutTheDistributor) {
   run_for(20s);
   EXPECT_EQ(describe(write_status), "storage_quota_exceeded");
   EXPECT_NEAR(written_bytes, kQuotaBytes, kBytesPerSecond);
+}
+
+TEST_F(QuotaEnforcement, RateQuotasHoldWhileTheRateLimiterMoves) {
+  for (const OperationKind kind : {OperationKind::read, OperationKind::commit}) {
+    start_cluster(
+        {.reads_per_second = kOperationsPerSecond, .commits_per_second = kOperationsPerSecond});
+    const Process& initial_process = cluster->find_role(RoleKind::rate_limiter);
+    served_count = 0;
+    for (int second = 1; second <= 15; ++second) {
+      if (second == 4) isolate_role(RoleKind::rate_limiter);
+      for (int step = 0; step < 500; ++step, run_for(2ms)) {
+        cluster->get_client().spawn(attempt_operation(get_database(), kind, served_count));
+      }
+      EXPECT_NEAR(served_count, second * kOperationsPerSecond, kOperationsPerSecond);
+    }
+    const auto view = cluster->inspect_with_metadata().view;
+    EXPECT_NE(&cluster->get_process(view->rate_limiter.value().node.address), &initial_process);
+  }
+}
+
+// The tenant writes 1 MB/s, so it reaches the quotas before, during and after the move.
+TEST_F(QuotaEnforcement, StorageQuotaHoldsWhileTheDistributorMoves) {
+  for (const uint64_t quota_bytes : {2'000'000, 2'500'000, 5'000'000}) {
+    start_cluster({.storage_bytes = quota_bytes});
+    written_bytes = 0;
+    write_status = {};
+    const Process& initial_process = cluster->find_role(RoleKind::distributor);
+    cluster->get_client().spawn(insert_rows(get_database(), written_bytes, write_status));
+    run_for(2s);
+    isolate_role(RoleKind::distributor);
+    run_for(20s);
+    EXPECT_EQ(describe(write_status), "storage_quota_exceeded");
+    EXPECT_GE(written_bytes, quota_bytes);
+    EXPECT_LE(written_bytes, quota_bytes + 1'000'000);
+    const auto view = cluster->inspect_with_metadata().view;
+    EXPECT_NE(&cluster->get_process(view->distributor.value().node.address), &initial_process);
+  }
+}
+
+TEST_F(QuotaEnforcement, ClearEndsARefusalAlthoughOneReplicaDoesNotPersistIt) {
+  maintenance_interval = 1h;
+  start_cluster({.storage_bytes = 1'000'000});
+  Database& database = get_database();
+  cluster->get_client().spawn(insert_rows(database, written_bytes, write_status));
+  run_for(40s);
+  ASSERT_EQ(describe(write_status), "storage_quota_exceeded");
+  const auto view = cluster->inspect_with_metadata().view;
+  ProcessList logs;
+  for (const LogGroup& group : view->get_generation().log_groups) {
+    for (const RoleInstance& log : group.replicas)
+      logs.push_back(&cluster->get_process(log.node.address));
+  }
+  cluster->get_world().get_network().partition({&cluster->find_role(RoleKind::storage)}, logs);
+  ASSERT_TRUE(
+      cluster->run(run_transaction(database, database.open_tenant("limited"), clear_keys)).is_ok());
+  run_for(20s);
+  EXPECT_EQ(describe(cluster->run(write_key(database, "limited", "key", "value"))), "ok");
+}
+
+TEST(RateQuotaShareTest, UsageUnderAnEarlierQuotaDoesNotCountAgainstALowerOne) {
+  Instant now;
+  RateQuotaShare share;
+  share.set_allowance({1, 10'000, 10'000'000}, {}, now);
+  for (int index = 0; index < 1000; ++index) ASSERT_TRUE(share.try_admit(now));
+  share.charge_bytes(3'000'000, now);
+
+  share.set_allowance({1, 10, 10'000}, {}, now);
+  now += 200ms;
+  EXPECT_TRUE(share.try_admit(now));
+  share.charge_bytes(1000, now);
+  TenantUsage usage;
+  share.take_granted_tokens(now, usage);
+  EXPECT_NEAR(usage.operation_quota_seconds, 0.1, 0.01);
+  EXPECT_NEAR(usage.byte_quota_seconds, 0.1, 0.01);
 }
 
 TEST_F(QuotaEnforcement, DistributorMovesIfCommitProxiesCannotReachIt) {

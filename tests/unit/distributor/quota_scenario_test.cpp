@@ -55,6 +55,14 @@ class QuotaScenario : public testing::Test {
     ASSERT_TRUE(cluster->run(get_database().set_tenant_quota("noisy", quota)).is_ok());
   }
 
+  void write_noisy_rows(uint64_t row_count) {
+    for (uint64_t index = 0; index < row_count; ++index) {
+      auto write =
+          write_key(get_database(), "noisy", encode_big_endian(index), Bytes(kValueBytes, 'v'));
+      ASSERT_TRUE(cluster->run(std::move(write)).is_ok());
+    }
+  }
+
   void start_noisy_writer(Duration interval, uint64_t key_count = UINT64_MAX) {
     cluster->get_client().spawn(write_rows(get_database(), "noisy", interval, key_count, noisy));
   }
@@ -93,6 +101,7 @@ class QuotaScenario : public testing::Test {
                                              {.include_largest_tenants = true}));
   }
 
+  int finished_count = 0;
   Progress noisy;
   Progress quiet;
   std::optional<SimulatedCluster> cluster;
@@ -137,6 +146,66 @@ TEST_F(QuotaScenario, EnlargedValuesCountBeforeTheyArePersisted) {
   start_noisy_writer(50ms);
   run_for(2s);
   EXPECT_EQ(describe(noisy.last_status), "storage_quota_exceeded");
+}
+
+TEST_F(QuotaScenario, OverwritesOfUncachedRowsDoNotUseUpAStorageQuota) {
+  constexpr uint64_t kRowCount = 40;
+  start();
+  set_quota({.storage_bytes = kRowCount * kValueBytes * 5 / 4});
+  write_noisy_rows(kRowCount);
+  run_for(40s);
+  cluster->find_role(RoleKind::storage).restart();
+  run_for(10s);
+  start_noisy_writer(50ms, kRowCount);
+  run_for(10s);
+  EXPECT_GT(noisy.byte_count, 5'000'000);
+  EXPECT_EQ(noisy.refusal_count, 0);
+}
+
+// Adds kValueBytes in all.
+Task<Status> append_to_rows(Transaction& transaction) {
+  constexpr uint64_t kRowCount = 50;
+  for (uint64_t index = 0; index < kRowCount; ++index) {
+    transaction.apply_atomic(MutationType::append_if_fits, encode_big_endian(index),
+                             Bytes(kValueBytes / kRowCount, 'v'));
+  }
+  co_return Status();
+}
+
+TEST_F(QuotaScenario, AppendsCountBeforeTheyArePersistedButOnlyIfTheyFit) {
+  for (const bool is_cached : {true, false}) {
+    start();
+    set_quota({.storage_bytes = 60 * kValueBytes});
+    write_noisy_rows(50);
+    run_for(40s);
+    if (!is_cached) {
+      for (Process* node : cluster->get_nodes()) node->restart();
+      run_for(20s);
+    }
+    const auto count_accepted_appends = [this](int max_count) {
+      Database& database = get_database();
+      int count = 0;
+      for (; count < max_count; ++count, run_for(50ms)) {
+        auto append = run_transaction(database, database.open_tenant("noisy"), append_to_rows);
+        if (!cluster->run(std::move(append)).is_ok()) break;
+      }
+      return count;
+    };
+    EXPECT_NEAR(count_accepted_appends(40), 18, 10) << is_cached;
+    set_quota({.storage_bytes = 55 * kMaxValueBytes});
+    run_for(3s);
+    EXPECT_EQ(count_accepted_appends(100), 100) << is_cached;
+  }
+}
+
+TEST_F(QuotaScenario, PausedReplicaDoesNotDelayTheDeletionOfTenants) {
+  start();
+  std::vector<Bytes> names(100);
+  for (size_t index = 0; index < names.size(); ++index)
+    names[index] = fmt::format("tenant{}", index);
+  ASSERT_TRUE(cluster->run(get_database().change_tenants({.created_names = names})).is_ok());
+  cluster->find_role(RoleKind::storage).pause();
+  EXPECT_TRUE(cluster->run(get_database().change_tenants({.deleted_names = names}), 5s).is_ok());
 }
 
 TEST_F(QuotaScenario, TenantThatFillsADiskIsRefusedAloneThroughARecovery) {
@@ -217,6 +286,53 @@ TEST_F(QuotaScenario, TransactionMayReadMoreThanTheBurstOfItsQuota) {
   run_for(1s);
   auto task = run_transaction(database, database.open_tenant("noisy"), read_row_twenty_times);
   EXPECT_EQ(describe(cluster->run(std::move(task), 5s)), "ok");
+}
+
+Task<> repeat_read_transactions(Database& database, int& finished_count) {
+  while (true) {
+    const Status status =
+        co_await run_transaction(database, database.open_tenant("noisy"), read_row_twenty_times);
+    finished_count += status.is_ok() ? 1 : 0;
+  }
+}
+
+TEST_F(QuotaScenario, ManyConcurrentTransactionsFinishAtTheReadQuota) {
+  for (uint64_t seed = 1; const int transaction_count : {10, 60, 200, 1000}) {
+    start(seed++);
+    set_quota({.reads_per_second = 100});
+    run_for(1s);
+    for (int index = 0; index < transaction_count; ++index) {
+      cluster->get_client().spawn(repeat_read_transactions(get_database(), finished_count));
+    }
+    run_for(10s);
+    finished_count = 0;
+    run_for(20s);
+    // The quota permits 100.
+    EXPECT_NEAR(finished_count, 90, 20) << transaction_count;
+  }
+}
+
+Task<> read_and_count(Transaction& transaction, Bytes key, int& finished_count) {
+  static_cast<void>(co_await transaction.get(key));
+  ++finished_count;
+}
+
+Task<> read_keys_concurrently(Database& database, uint64_t key_count, int& finished_count) {
+  Transaction transaction(database, database.open_tenant("noisy"));
+  TaskGroup reads(database.get_runtime().get_scheduler());
+  for (uint64_t index = 0; index < key_count; ++index) {
+    reads.spawn(read_and_count(transaction, encode_big_endian(index), finished_count));
+  }
+  co_await sleep_forever();
+}
+
+TEST_F(QuotaScenario, ExpiredReadsFailWithoutWaitingForTheQuota) {
+  start();
+  set_quota({.reads_per_second = 20});
+  run_for(1s);
+  cluster->get_client().spawn(read_keys_concurrently(get_database(), 500, finished_count));
+  run_for(7s);
+  EXPECT_EQ(finished_count, 500);
 }
 
 TEST_F(QuotaScenario, DefaultQuotaSurvivesARestartAndAppliesToNewTenantsOnly) {
