@@ -9,6 +9,7 @@
 #include "cli/shell/interpreter.h"
 #include "cli/shell/line_editor.h"
 #include "cli/standard_output.h"
+#include "client/tenant_variable.h"
 #include "runtime/real/real_runtime.h"
 
 namespace cirrus::cli {
@@ -127,12 +128,15 @@ class Shell {
 };
 
 Status run_shell(const ShellOptions& options) {
+  const Result<std::string> tenant_name =
+      options.tenant_name.empty() ? client::read_tenant_variable() : options.tenant_name;
+  CIRRUS_RETURN_IF_ERROR(tenant_name);
   const Result<ConnectionSettings> settings = load_connection_settings(options.connection);
   CIRRUS_RETURN_IF_ERROR(settings);
   RealRuntime runtime;
   runtime.set_minimum_severity(Severity::error);
   Database database(runtime, settings->cluster_file,
-                    {.transport = settings->transport, .default_tenant_name = options.tenant_name});
+                    {.transport = settings->transport, .default_tenant_name = *tenant_name});
   const Duration timeout = from_seconds(options.timeout_seconds);
   CIRRUS_RETURN_IF_ERROR(runtime.run(database.wait_until_connected(timeout)));
   Interpreter interpreter(database, timeout);
@@ -146,10 +150,9 @@ void add_shell_command(CommandSet& commands) {
   CLI::App& command =
       commands.add("shell", "Read and write keys", [options] { return run_shell(*options); });
   add_connection_options(command, options->connection);
-  command
-      .add_option("--tenant", options->tenant_name,
-                  "The tenant to start in; by default the credential's, or else `default`")
-      ->envname("CIRRUSKV_TENANT");
+  command.add_option(
+      "--tenant", options->tenant_name,
+      "The tenant to start in; by default $CIRRUSKV_TENANT, the credential's, or `default`");
   command.add_option("-e,--execute", options->script, "Run these statements and exit");
   command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for each statement")
       ->check(CLI::Range(0.001, 1e6).description(""))

@@ -36,6 +36,7 @@ print("exiting")
 """
 
 PERMISSION_DENIED = "6000"
+INVALID_OPTION_VALUE = "2006"
 INVALID_CREDENTIAL = "2107"
 
 
@@ -70,6 +71,11 @@ def test_credential_limits_the_tenant_and_the_access(secure_cluster):
     reader = f"tls_cert_path={secure_cluster.directory / 'reader.pem'}"
     assert run_program(secure_cluster, reader) == ["ok", PERMISSION_DENIED]
     assert run_program(secure_cluster, reader, CIRRUSKV_TENANT="default") == [PERMISSION_DENIED] * 2
+
+
+def test_empty_tenant_variable_fails_the_open(secure_cluster):
+    writer = f"tls_cert_path={secure_cluster.directory / 'writer.pem'}"
+    assert run_program(secure_cluster, writer, CIRRUSKV_TENANT="") == [INVALID_OPTION_VALUE] * 2
 
 
 def test_unusable_credential_fails_the_open(secure_cluster):

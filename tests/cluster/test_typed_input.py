@@ -112,6 +112,11 @@ def test_empty_value_is_refused(arguments):
     assert "the value is empty" in get_error_output(*arguments)
 
 
+def test_empty_tenant_variable_is_refused(monkeypatch):
+    monkeypatch.setenv("CIRRUSKV_TENANT", "")
+    assert "CIRRUSKV_TENANT is empty" in get_error_output("shell", "-e", "clearrange a z")
+
+
 @pytest.mark.parametrize(
     "command",
     [

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/serialization.h"
+#include "client/tenant_variable.h"
 
 namespace cirrus::c_api {
 namespace {
@@ -91,7 +92,9 @@ rpc::PemSource NetworkSettings::find_pem(FDBNetworkOption path_option,
 }
 
 Status NetworkSettings::apply_to(DatabaseOptions& options) const {
-  options.default_tenant_name = read_variable("CIRRUSKV_TENANT");
+  const Result<std::string> tenant_name = client::read_tenant_variable();
+  CIRRUS_RETURN_IF_ERROR(tenant_name);
+  options.default_tenant_name = *tenant_name;
   CIRRUS_RETURN_IF_ERROR(
       check_peer_criteria(find_value(FDB_NET_OPTION_TLS_VERIFY_PEERS, "TLS_VERIFY_PEERS")
                               .value_or(read_variable("FDB_TLS_VERIFY_PEERS"))));
