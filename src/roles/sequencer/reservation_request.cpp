@@ -10,10 +10,10 @@ namespace {
 constexpr size_t kMaxRangeCount = 8;
 constexpr size_t kMaxBoundBytes = 128;
 
-// The margin covers the time between two attempts, such as a client's backoff. It doubles with each
-// further conflict.
+// The margin covers the time between two attempts, such as a client's backoff and its work before
+// the first read. It doubles with each further conflict.
 constexpr Duration kMinMargin = 10ms;
-constexpr uint32_t kMaxMarginDoublingCount = 7;
+constexpr uint32_t kMaxMarginDoublingCount = 9;  // Reaches kMaxDuration.
 constexpr Duration kMaxDuration = 5s;
 
 }  // namespace

@@ -9,9 +9,11 @@ struct AttemptPlan {
   Duration duration{};
   std::vector<Bytes> written_keys;
   Bytes value = "value";
+  Duration delay_before_reads{};
 };
 
 Task<Status> run_attempt(Transaction& transaction, const AttemptPlan& plan) {
+  if (plan.delay_before_reads > 0s) co_await sleep_for(plan.delay_before_reads);
   for (const Bytes& key : plan.read_keys) {
     const Result<std::optional<Bytes>> value = co_await transaction.get(key);
     CIRRUS_CO_RETURN_IF_ERROR(value);
@@ -74,6 +76,13 @@ TEST_F(Starvation, SlowAttemptCommitsBesideReadModifyWrites) {
   EXPECT_EQ(wait_for_outcome(start_task(commit_with_on_error({{"hot"}, 400ms, {"copy"}})), 4s),
             "ok");
   EXPECT_EQ(wait_for_outcome(start_task(commit_with_on_error({{"hot"}, 4s, {"hot"}})), 26s), "ok");
+}
+
+TEST_F(Starvation, AttemptThatWorksBeforeItsFirstReadCommits) {
+  start_load(4, {{"hot"}, 5ms, {"hot"}});
+  const AttemptPlan plan{
+      .read_keys = {"hot"}, .duration = 50ms, .written_keys = {"copy"}, .delay_before_reads = 3s};
+  EXPECT_EQ(wait_for_outcome(start_task(commit_with_on_error(plan)), 60s), "ok");
 }
 
 TEST_F(Starvation, ReaderCommitsBesideBlindWritesThatNeverFail) {

@@ -1,0 +1,8 @@
+# A transaction that worked before its first read starved on a hot key
+
+- **Found by:** a model that tested the clients. 0.2.0 has it too.
+- **Symptom:** With 2 s of work before the read, 47 attempts in 120 s gave no commit.
+- **Cause:** A reservation measures an attempt from its read version. Its margin for the time before that stopped at 1.28 s, so it always expired.
+- **Fix:** The margin doubles up to the reservation's limit of 5 s.
+- **Test:** `Starvation.AttemptThatWorksBeforeItsFirstReadCommits` fails without it. On real processes it commits in 14 attempts.
+- **Cost:** A client that gives up after a dozen conflicts can delay writers of its keys for 5 s instead of 1.3 s. An attempt of over 5 s in all gets no protection.
