@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/clock_comparison.h"
+
 namespace cirrus {
 namespace {
 
@@ -57,6 +59,7 @@ class HealthAssessment {
     if (status_.controller) check_metadata_position(status_.controller->metadata_position);
     if (probe_status.is_ok() && !status_.is_available) check_earlier_logs();
     check_disks();
+    check_clocks();
     check_maintenance();
     check_unused_data();
   }
@@ -351,6 +354,21 @@ class HealthAssessment {
     if (const int64_t seconds = status_.get_maintenance_seconds()) {
       add_problem("Zone {} is in maintenance, so its storage nodes are not replaced for {} s",
                   escape_bytes(status_.view->state.configuration.maintenance.zone), seconds);
+    }
+  }
+
+  void check_clocks() {
+    std::vector<const NodeReport*> reports;
+    for (const ObservedNode& node : status_.nodes) {
+      if (node.is_alive) reports.push_back(&node.report);
+    }
+    const ClockComparison clocks(reports);
+    for (const NodeReport* report : reports) {
+      if (!clocks.has_wrong_clock(*report)) continue;
+      add_problem(
+          "The clock of node {} is {:+} s from the median, so it misjudges the validity of "
+          "credentials; correct it",
+          report->node.address.to_string(), clocks.get_offset_seconds(*report));
     }
   }
 

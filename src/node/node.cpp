@@ -253,6 +253,7 @@ class Node {
       const rpc::Credential credential = tls->get_credential();
       report.credential_id = credential.serial_id;
       report.unique_credential_id = credential.id;
+      report.wall_time_seconds = rpc::get_wall_time().time_since_epoch().count();
     }
     if (storage_ != nullptr) report.storage = storage_->get_progress();
     report.software_version = get_software_version();

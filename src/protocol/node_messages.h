@@ -132,6 +132,7 @@ struct NodeReport {
   std::optional<ProbeTimes> probe_times;
   HistoryPoint metadata_position;  // No recovery may choose a lower version of its timeline.
   uint64_t epoch = 0;              // Of the node's register value; see Membership.
+  std::optional<int64_t> wall_time_seconds;  // Set with TLS, which alone uses the wall clock.
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
                 (6, credential_id), (7, is_stopping), (25, is_link_slow), (8, instance_id),
                 (9, newest_generation), (10, view_id), (11, roles), (12, storage), (13, disk_space),
@@ -139,7 +140,8 @@ struct NodeReport {
                 (20, quarantined_directory_count), (17, register_stamp), (18, move_count),
                 (21, engine_call_stall), (22, software_version), (23, lacks_metadata),
                 (30, probe_times), (35, is_polling), (31, background_cpu_time), (41, may_hold_data),
-                (42, unique_credential_id), (50, metadata_position), (51, epoch));
+                (42, unique_credential_id), (50, metadata_position), (51, epoch),
+                (60, wall_time_seconds));
 };
 
 struct RoleMetrics {

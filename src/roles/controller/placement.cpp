@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "cluster/clock_comparison.h"
+
 namespace cirrus::controller {
 namespace {
 
@@ -31,6 +33,7 @@ constexpr uint32_t kDrainedUnfitness = 1;
 constexpr uint32_t kLowSpaceUnfitness = 2;
 constexpr uint32_t kSlowDiskUnfitness = 4;
 constexpr uint32_t kSlowLinkUnfitness = 64;
+constexpr uint32_t kWrongClockUnfitness = 64;
 constexpr uint32_t kStoppingUnfitness = 128;
 
 // Above that of any history of faults.
@@ -87,10 +90,16 @@ std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
 Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& configuration,
                      NodeId controller)
     : registry_(registry), configuration_(configuration) {
+  std::vector<const NodeReport*> live_reports;
+  for (const auto& [id, record] : registry.get_records()) {
+    if (registry.is_alive(record)) live_reports.push_back(&record.report);
+  }
+  const ClockComparison clocks(live_reports);
   for (const auto& [id, record] : registry.get_records()) {
     if (!registry.is_alive(record)) continue;
     candidates_[id] = {.record = &record,
                        .has_hung_disk = registry.has_hung_disk(id),
+                       .has_wrong_clock = clocks.has_wrong_clock(record.report),
                        .is_slow = registry.get_speeds().is_slow(id),
                        .is_avoided = registry.get_speeds().is_avoided(id),
                        .link_faults = registry.get_link_faults(record),
@@ -267,6 +276,7 @@ PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate)
     if (record.disk_speed.is_slower_than_peers()) cost.unfitness += kSlowDiskUnfitness;
     if (candidate.has_hung_disk) cost.penalty += kHungDiskPenalty;
   } else {
+    if (candidate.has_wrong_clock) cost.unfitness += kWrongClockUnfitness;
     if (record.disk_speed.is_slow()) ++cost.penalty;
     // A node that could hold a log is kept free for one.
     if (record.report.capabilities.log) cost.contention += kLightRoleLoad;

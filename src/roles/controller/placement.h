@@ -86,6 +86,7 @@ class Placement {
     bool is_drained = false;
     bool is_retired = false;
     bool has_hung_disk = false;
+    bool has_wrong_clock = false;
     bool is_slow = false;
     bool is_avoided = false;  // See SpeedComparison.
     LinkFaults link_faults;

@@ -206,7 +206,9 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   const Placement current = make_placement(view);
   if (proposed.get_cost().unfitness < current.get_cost().unfitness) {
     CIRRUS_PROBE("a recovery moves roles off unfit nodes");
-    Fault fault{"a role is on a node that is drained, stopping, slow or low on space"};
+    Fault fault{
+        "a role is on a node that is drained, stopping, slow or low on space, or has a wrong "
+        "clock"};
     // An idle disk shows no stall, so only a penalty keeps the next generations off it.
     for (const auto& [id, record] : registry_.get_records()) {
       if (record.disk_speed.is_slower_than_peers()) fault.blamed_nodes.insert(id);

@@ -98,6 +98,24 @@ TEST_F(PlacementTest, AvoidsUnfitNodesUnlessNoOtherExists) {
   EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{5, 6, 7}));
 }
 
+TEST_F(PlacementTest, RolesThatClientsCallLeaveANodeWithAWrongClock) {
+  add_nodes(3);
+  const auto list_hosts = [&] {
+    return std::vector{view.transaction_roles.commit_proxies.at(0).node.id,
+                       view.read_version_proxies.at(0).node.id, view.distributor->node.id};
+  };
+  for (size_t index = 0; index < 3; ++index) {
+    for (auto& [id, report] : reports) report.wall_time_seconds = 1'000'000 + 20 * id;
+    run_for(options.tick_interval);
+    start_generation();
+    ASSERT_FALSE(is_recovery_proposed_within(1s));
+    const NodeId node = list_hosts()[index];
+    *reports[node].wall_time_seconds += index == 1 ? -7200 : 7200;
+    if (is_recovery_proposed_within(5s)) start_generation();
+    EXPECT_EQ(std::ranges::count(list_hosts(), node), 0) << "index " << index;
+  }
+}
+
 TEST_F(PlacementTest, LogPrefersAnUnfitNodeToAHungDisk) {
   add_nodes(4);
   view.state.configuration.drained_nodes = {4};
