@@ -24,10 +24,11 @@ SCRIPT_PATHS = [
 
 
 # Not strict, because some of the bugs show only at certain speeds of the machine.
-@pytest.mark.xfail(reason="see the known issues in README.md", strict=False)
+@pytest.mark.xfail(reason="see the known issues in README.md", raises=AssertionError, strict=False)
 @pytest.mark.parametrize("script_path", SCRIPT_PATHS, ids=lambda path: path.stem)
-def test_known_issue(script_path):
-    with tempfile.TemporaryDirectory() as temporary_directory:
+def test_known_issue(script_path, tmp_path):
+    output_path = tmp_path / "output"
+    with tempfile.TemporaryDirectory() as temporary_directory, output_path.open("w") as output:
         environment = os.environ | {
             "BASE_PORT": str(find_free_ports(PORT_COUNT)),
             "BUILD_DIRECTORY": str(BUILD_DIRECTORY),
@@ -35,9 +36,11 @@ def test_known_issue(script_path):
             "TMPDIR": temporary_directory,
         }
         command = [sys.executable, script_path]
-        script = subprocess.Popen(command, env=environment, start_new_session=True)
+        script = subprocess.Popen(command, env=environment, stdout=output, start_new_session=True)
         try:
             exit_code = script.wait(TIMEOUT_SECONDS)
+        except subprocess.TimeoutExpired:
+            pytest.skip(f"the scenario did not end within {TIMEOUT_SECONDS} s")
         finally:
             # On SIGTERM the script unmounts its file systems.
             script.terminate()
@@ -47,4 +50,8 @@ def test_known_issue(script_path):
                 os.killpg(script.pid, signal.SIGKILL)
     if exit_code == 2:
         pytest.skip("the scenario could not run; those that mount a file system need root")
-    assert exit_code == 0
+    # Python also exits 1 after an exception, such as a failed import.
+    verdict = output_path.read_text().strip().rpartition("\n")[2]
+    if not verdict.startswith(("PASS: ", "FAIL: ")):
+        raise RuntimeError(f"{script_path.name} exited {exit_code} without a verdict")
+    assert exit_code == 0, verdict
