@@ -11,5 +11,5 @@
   half of each transaction that began after the failure.
 - **Tests:** `LastCommit.*` and `LastCommitOfTwoGroups.*`. `test_forced_recovery.py` no longer commits after its checked row.
 - **Cost:** A commit with an unknown outcome may now survive where it was discarded.
-- **Left open:** An old log that has every version known to be committed cannot be told from a current one, so one later batch is still dropped.
+- **Left open:** One batch after an old log that has every version known to be committed is [listed](bug-recover-omits-possible-loss.md), but not kept.
   Storage nodes of 0.2.0 discard as before.

@@ -10,4 +10,4 @@
 - **Tests:** `test_listing_a_loss_gives_up_no_log` and `LossForecast.*`.
 - **Cost:** A new request, and 1 to 2 s for the command. A team that is down and reads the lost group can no longer be deferred: it must return, or its
   loss be accepted.
-- **Left open:** If a storage node fails, or a newer one appears, between the forecast and the salvage, the loss is listed after the logs are given up.
+- **Later:** The recovery [repeats the forecast](bug-recover-check-is-not-atomic.md) itself.

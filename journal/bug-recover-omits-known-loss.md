@@ -11,4 +11,4 @@
   `test_listing_a_loss_beside_an_old_log_gives_up_no_log`.
 - **Cost:** A request field, and 1 to 2 s for the plain command. With old logs, the command must be repeated after absent storage nodes return.
 - **Left open:** Stateless nodes keep the committed version only in memory. If they have all restarted, and all running disks are equally old,
-  nothing shows the loss. A controller of 0.2.0 gives no forecast, so the plain command proceeds without one.
+  nothing proves the loss, so it is [listed as possible](bug-recover-omits-possible-loss.md). A controller of 0.2.0 gives no forecast, so the plain command proceeds without one.

@@ -66,9 +66,20 @@ void print_losses(const std::vector<LossReport>& losses, std::string_view altern
     ids.push_back(fmt::format("{:08x}", loss.id));
     fmt::print("Loss {}{}:\n", ids.back(),
                loss.team == kNoTeam ? "" : fmt::format(", of team {}", loss.team));
+    if (loss.last_kept_version.has_value()) {
+      fmt::print(
+          "  Any commits after version {}, of any tenant. The absent logs may have acknowledged "
+          "some.\n",
+          *loss.last_kept_version);
+      continue;
+    }
     for (const LostRows& rows : loss.parts) {
       fmt::print("  {}. Affected tenants: {}\n", describe_rows(rows), rows.tenants.size());
       for (const Bytes& name : rows.tenants) fmt::print("    {}\n", escape_bytes(name));
+    }
+    for (const Bytes& name : loss.added_tenants) {
+      fmt::print("  This adds the tenant {}, which only a copy knows. It may have been deleted.\n",
+                 escape_bytes(name));
     }
     for (const Address& address : loss.waiting_copies) {
       fmt::print(
@@ -107,23 +118,30 @@ std::vector<LossId> select_listed_ids(std::vector<LossId> ids,
 
 // Fails unless `request` accepts each loss that newer logs could still prevent. To accept those
 // losses is to give up these logs.
-Task<Status> confirm_loss_of_logs(ClusterSession& session, RecoverFromFewerLogsRequest& request) {
+Task<Result<SalvageForecast>> confirm_loss_of_logs(ClusterSession& session,
+                                                   RecoverFromFewerLogsRequest& request) {
   const bool may_omit_log_groups = request.may_omit_log_groups || !request.accepted_losses.empty();
   const Result<SalvageForecast> forecast = co_await call_controller(
       session, ForecastSalvageRequest{request.generation, may_omit_log_groups});
   CIRRUS_CO_RETURN_IF_ERROR(forecast);
-  const auto is_accepted = [&](const LossReport& loss) {
-    return std::ranges::count(request.accepted_losses, loss.id) > 0;
-  };
-  if (std::ranges::all_of(forecast->losses, is_accepted)) {
+  if (forecast->find_unaccepted_loss(request.accepted_losses) == nullptr) {
     request.may_omit_log_groups |= !forecast->losses.empty();
-    co_return Status();
+    request.must_check_forecast = true;
+    co_return forecast;
   }
   print_losses(forecast->losses,
                "Nothing has changed. Start the nodes with the current logs, or start those with "
                "newer copies and repeat this command",
                may_omit_log_groups ? "--accept-data-loss --without-logs" : "--accept-data-loss");
   co_return make_decision_error();
+}
+
+// Fails if a loss has appeared since confirm_loss_of_logs(). The recovery then waits for a
+// decision.
+Task<Status> report_new_losses(ClusterSession& session, RecoverFromFewerLogsRequest request) {
+  if (!request.must_check_forecast) co_return Status();
+  const Result<SalvageForecast> forecast = co_await confirm_loss_of_logs(session, request);
+  co_return forecast.has_error(ErrorCode::operation_failed) ? forecast.to_status() : Status();
 }
 
 // Returns nothing during a recovery, or if the distributor does not answer.
@@ -152,12 +170,12 @@ Status report_salvage(const SalvageStatus& salvage, const std::vector<LossId>& a
   return make_decision_error();
 }
 
-// Waits for a later generation than `forced_generation` to commit the salvage, or to need the
+// Waits for a later generation than that of `request` to commit the salvage, or to need the
 // operator.
-Task<Status> wait_for_salvage(ClusterSession& session, GenerationId forced_generation,
-                              std::vector<LossId> accepted_losses) {
+Task<Status> wait_for_salvage(ClusterSession& session, RecoverFromFewerLogsRequest request) {
   const Instant deadline = session.runtime.get_time() + kSalvageTimeout;
   std::string waiting_for = "the distributor";
+  std::vector<LossReport> losses;
   Instant recruitment_start_time = session.runtime.get_time();
   while (session.runtime.get_time() < deadline) {
     co_await sleep_for(kControllerRetryDelay);
@@ -170,19 +188,26 @@ Task<Status> wait_for_salvage(ClusterSession& session, GenerationId forced_gener
       fmt::print("It is waiting for {}, and then continues by itself; see `cirruskv status`.\n",
                  status->recovery.waiting_for);
       co_return Status();
+    } else if (status->recovery.phase == RecoveryPhase::fence &&
+               session.runtime.get_time() - recruitment_start_time >= kRecruitmentTimeout) {
+      const Status report = co_await report_new_losses(session, request);
+      CIRRUS_CO_RETURN_IF_ERROR(report);
     }
     if (!status.is_ok() || status->recovery.phase != RecoveryPhase::complete) {
       waiting_for = status.is_ok() ? status->recovery.waiting_for : "a controller";
       continue;
     }
     const std::optional<SalvageStatus> salvage = co_await fetch_salvage_status(session, *status);
-    if (!salvage.has_value() || status->view->get_generation().id <= forced_generation) continue;
+    if (!salvage.has_value() || status->view->get_generation().id <= request.generation) continue;
     const bool has_ended = salvage->is_pending
                                ? salvage->needs_operator
                                : salvage->are_losses_known || !has_team_without_replica(*status);
-    if (has_ended) co_return report_salvage(*salvage, accepted_losses);
+    if (has_ended) co_return report_salvage(*salvage, request.accepted_losses);
     waiting_for = salvage->is_pending ? salvage->waiting_for : "a replica of each team";
+    losses = salvage->losses;
   }
+  print_losses(losses, "These ranges stay unavailable until nodes with newer copies return",
+               "--accept-data-loss");
   co_return make_error(ErrorCode::timed_out,
                        "the forced recovery is recorded and continues, but is still waiting for "
                        "{}; run `cirruskv recover` to see its result",
@@ -209,7 +234,7 @@ Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptio
   } else if (salvage.has_value() && salvage->is_pending) {
     fmt::print("The salvage of a forced recovery is pending.\n");
     if (accepted_losses->empty() && !options.may_omit_log_groups) {
-      co_return co_await wait_for_salvage(session, 0, {});
+      co_return co_await wait_for_salvage(session, {});
     }
   } else if (has_team_without_replica(*status)) {
     fmt::print("A team has no replica.\n");
@@ -230,15 +255,22 @@ Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptio
   // A controller of release 0.2.0 reports no `time`, and does not answer ForecastSalvageRequest.
   const bool needs_forecast = status->time.has_value() || !accepted_losses->empty();
   if (options.may_omit_log_groups || (is_recovering && needs_forecast)) {
-    const Status confirmation = co_await confirm_loss_of_logs(session, request);
-    CIRRUS_CO_RETURN_IF_ERROR(confirmation);
+    const Result<SalvageForecast> forecast = co_await confirm_loss_of_logs(session, request);
+    CIRRUS_CO_RETURN_IF_ERROR(forecast);
+    if (forecast->unproven_version.has_value()) {
+      fmt::print("This gives up any commits after version {} that only absent disks hold.\n",
+                 *forecast->unproven_version);
+    }
   } else if (salvage.has_value() && salvage->are_losses_known && !salvage->is_pending) {
     request.accepted_losses = select_listed_ids(*accepted_losses, salvage->losses);
   }
   const Result<rpc::Empty> reply = co_await call_controller(session, request);
-  CIRRUS_CO_RETURN_IF_ERROR(reply);
+  if (!reply.is_ok()) {
+    const Status report = co_await report_new_losses(session, request);
+    co_return report.is_ok() ? reply.to_status() : report;
+  }
   fmt::print("The forced recovery of generation {} is recorded.\n", generation);
-  co_return co_await wait_for_salvage(session, generation, *accepted_losses);
+  co_return co_await wait_for_salvage(session, request);
 }
 
 }  // namespace

@@ -141,8 +141,10 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
   for (const auto& [name, id] : sources.get_metadata().get_tenant_names())
     add_tenant_name(spans, id, name);
   for (const auto& [id, tenant] : former_tenants) add_tenant_name(spans, id, tenant.name);
+  std::set<Bytes> added_names;
   for (const TenantId id : select_tenants(sources, {}).added_ids) {
-    if (!former_tenants.contains(id)) add_tenant_name(spans, id, make_recovered_name(id));
+    if (former_tenants.contains(id)) continue;
+    add_tenant_name(spans, id, *added_names.insert(make_recovered_name(id)).first);
   }
 
   std::vector<LossReport> reports;
@@ -154,11 +156,21 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
         reports.back().waiting_copies.push_back(copy.holder.node.address);
       }
     }
+    std::set<Bytes> added_tenants;
     for (auto& [source, names] : names_by_source[team]) {
+      for (const Bytes& name : names) {
+        if (added_names.contains(name)) added_tenants.insert(name);
+      }
       reports.back().parts.push_back(describe_rows(sources, source, std::move(names)));
     }
+    reports.back().added_tenants.assign(added_tenants.begin(), added_tenants.end());
   }
   return reports;
+}
+
+LossReport describe_loss_after(Version version) {
+  return {.id = static_cast<LossId>(compute_checksum(fmt::format("after {}", version))),
+          .last_kept_version = version};
 }
 
 }  // namespace cirrus

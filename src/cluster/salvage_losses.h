@@ -35,4 +35,7 @@ std::set<TeamId> find_deferred_teams(const SalvageSources& sources, const Losses
 std::vector<LossReport> describe_losses(const SalvageSources& sources, const LossesByTeam& losses,
                                         const TenantsById& former_tenants);
 
+// Returns the loss of any commits after `version`, in all ranges.
+LossReport describe_loss_after(Version version);
+
 }  // namespace cirrus

@@ -27,14 +27,13 @@ KeyRange round_to_shard(KeyRange range) {
 
 }  // namespace
 
-SalvageSources::SalvageSources(const Metadata& metadata, const History& history,
-                               const CopySurvey& survey, size_t replica_count,
-                               Version committed_version)
+SalvageSources::SalvageSources(const Metadata& metadata, const ClusterState& state,
+                               const CopySurvey& survey, Version committed_version)
     : metadata_(metadata),
-      history_(history),
+      state_(state),
+      history_(state.history),
       survey_(survey),
-      replica_count_(replica_count),
-      forced_timeline_(find_first_unsalvaged_timeline(metadata, history)),
+      forced_timeline_(find_first_unsalvaged_timeline(metadata, history_)),
       newest_version_(std::max(forced_timeline_.fork_version, committed_version)) {
   for (const auto& [node, copy] : survey) {
     if (copy.description.state != stranded) continue;
@@ -71,6 +70,21 @@ bool SalvageSources::extends_logs(const CopyDescription& copy) const {
          (branch_version == 0 || branch_version == copy.branch_version);
 }
 
+uint64_t SalvageSources::find_fork_tenant_number(const CopyDescription& copy) const {
+  const Version timeline = copy.point.timeline;
+  const bool is_listed =
+      std::ranges::count(history_.timelines, timeline, &Timeline::start_version) > 0;
+  if (!is_listed && copy.branch_version != history_.find_branch_before(timeline + 1)) return 0;
+  for (const auto* timelines : {&history_.retired_branches, &history_.timelines}) {
+    for (const Timeline& next : *timelines) {
+      if (next.is_branch() && next.start_version > timeline) {
+        return state_.get_min_tenant_number(next.start_version);
+      }
+    }
+  }
+  return 0;
+}
+
 bool SalvageSources::are_logs_current() const {
   return !metadata_.is_reset() &&
          forced_timeline_.get_fork_version(std::nullopt) == newest_version_;
@@ -86,8 +100,9 @@ bool SalvageSources::is_newest_version_unproven() const {
     ++copy_counts[copy.team];
     if (is_newest(get_row_version(copy))) newest_teams.insert(copy.team);
   }
-  return std::ranges::all_of(newest_teams,
-                             [&](TeamId team) { return copy_counts.at(team) < replica_count_; });
+  return std::ranges::all_of(newest_teams, [&](TeamId team) {
+    return copy_counts.at(team) < state_.configuration.replica_count;
+  });
 }
 
 bool SalvageSources::is_ahead_of_metadata(const RowVersion& version) const {

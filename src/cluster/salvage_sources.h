@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/cluster_state.h"
 #include "protocol/metadata.h"
 #include "protocol/salvage_messages.h"
 
@@ -43,8 +44,8 @@ struct RangeSource {
 class SalvageSources {
  public:
   // A copy that ends below `committed_version` is not the newest, even if no log or copy is newer.
-  SalvageSources(const Metadata& metadata, const History& history, const CopySurvey& survey,
-                 size_t replica_count, Version committed_version = 0);
+  SalvageSources(const Metadata& metadata, const ClusterState& state, const CopySurvey& survey,
+                 Version committed_version = 0);
 
   const Metadata& get_metadata() const { return metadata_; }
   const CopySurvey& get_survey() const { return survey_; }
@@ -79,13 +80,17 @@ class SalvageSources {
   // The surveyed nodes that are members of `teams`, or hold a copy of one.
   std::set<NodeId> find_nodes_of_teams(const std::set<TeamId>& teams) const;
 
+  // Returns a bound of the tenant numbers that the current history has in common with the abandoned
+  // `copy`: it has used lower ones only before their fork. Returns 0 if the fork is unknown.
+  uint64_t find_fork_tenant_number(const CopyDescription& copy) const;
+
  private:
   bool extends_logs(const CopyDescription& copy) const;
 
   const Metadata& metadata_;
+  const ClusterState& state_;
   const History& history_;
   const CopySurvey& survey_;
-  size_t replica_count_;
   // Of the first forced recovery that awaits the salvage. No transaction has committed since.
   Timeline forced_timeline_;
   Version newest_version_;

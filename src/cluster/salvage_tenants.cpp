@@ -36,11 +36,11 @@ std::vector<TenantId> subtract_ids(const std::vector<TenantId>& ids,
 
 // Tenant numbers increase, and two histories use different ones after their fork. So the tenants of
 // the abandoned `copy` up to the returned number also existed in the current history.
-uint64_t find_last_shared_number(const CopyDescription& copy,
+uint64_t find_last_shared_number(const CopyDescription& copy, uint64_t fork_number,
                                  const std::vector<TenantId>& current_history_ids) {
   uint64_t number = 0;
   for (const TenantId id : current_history_ids) {
-    if (std::ranges::binary_search(copy.tenants, id))
+    if (get_tenant_number(id) < fork_number || std::ranges::binary_search(copy.tenants, id))
       number = std::max(number, get_tenant_number(id));
   }
   return number;
@@ -74,7 +74,8 @@ std::vector<TenantId> find_further_tenants(const SalvageSources& sources,
       for (const TenantId id : subtract_ids(copy.tenants, ids)) further_ids.insert(id);
     }
     if (version.is_exact) continue;
-    const uint64_t last_shared_number = find_last_shared_number(copy, current_history_ids);
+    const uint64_t last_shared_number =
+        find_last_shared_number(copy, sources.find_fork_tenant_number(copy), current_history_ids);
     for (const TenantId id : subtract_ids(copy.tenants, ids)) {
       if (get_tenant_number(id) <= last_shared_number) continue;
       const KeyRange range = get_tenant_range(id);

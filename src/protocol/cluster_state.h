@@ -199,10 +199,12 @@ struct ClusterState {
   // The start version of the last forced recovery that had `accepted_losses`. Its salvage may have
   // lost any earlier commit.
   Version accepted_loss_version = 0;
+  bool must_check_forecast = false;  // Of the last RecoverFromFewerLogsRequest.
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
                        (13, unused_data_holders), (37, drained_node_locations),
-                       (17, team_suspension), (24, accepted_losses), (31, accepted_loss_version));
+                       (17, team_suspension), (24, accepted_losses), (31, accepted_loss_version),
+                       (47, must_check_forecast));
 
   // Returns null if every team takes commits. Requires: a generation.
   const TeamSuspension* find_team_suspension() const {
@@ -214,6 +216,13 @@ struct ClusterState {
     std::vector<Address> addresses(coordinators.size());
     std::ranges::transform(coordinators, addresses.begin(), &NodeInfo::address);
     return addresses;
+  }
+
+  // The least number of a tenant that is created in the timeline with `start_version`, or later. No
+  // start version is used twice, and a cluster has far more versions than tenants. The instance id
+  // separates the tenants of a recreated cluster.
+  uint64_t get_min_tenant_number(Version start_version) const {
+    return instance_id / 4 + static_cast<uint64_t>(start_version);
   }
 
   // Returns the version `span` before `version`, not counting recovery jumps; at least 0.

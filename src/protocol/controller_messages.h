@@ -210,7 +210,10 @@ struct RecoverFromFewerLogsRequest {
   std::vector<LossId> accepted_losses;
   // Whether to give up the log groups, of any generation, that no running node can serve.
   bool may_omit_log_groups = false;
-  CIRRUS_FIELDS((1, generation), (2, accepted_losses), (3, may_omit_log_groups));
+  // Whether the recovery must wait while its forecast has a loss outside `accepted_losses`.
+  bool must_check_forecast = false;
+  CIRRUS_FIELDS((1, generation), (2, accepted_losses), (3, may_omit_log_groups),
+                (4, must_check_forecast));
 };
 
 }  // namespace cirrus

@@ -2,6 +2,7 @@
 
 // What the distributor asks of storage nodes after a forced recovery, and reports to operators.
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -74,7 +75,12 @@ struct LossReport {
   std::vector<LostRows> parts;
   // The nodes whose copies of the team have yet to reach its stream. `parts` ignore them.
   std::vector<Address> waiting_copies;
-  CIRRUS_FIELDS((1, id), (2, team), (3, is_team_down), (4, parts), (5, waiting_copies));
+  // If set, the loss has no team and no parts: it is that of any commits after this version.
+  std::optional<Version> last_kept_version;
+  // The tenants of `parts` that only storage copies know, and that the salvage would add.
+  std::vector<Bytes> added_tenants;
+  CIRRUS_FIELDS((1, id), (2, team), (3, is_team_down), (4, parts), (5, waiting_copies),
+                (6, last_kept_version), (7, added_tenants));
 };
 
 struct SalvageStatus {
@@ -97,7 +103,17 @@ struct SalvageStatusRequest {
 
 struct SalvageForecast {
   std::vector<LossReport> losses;
-  CIRRUS_FIELDS((1, losses));
+  // The last kept version, if no log proves that it is the last commit.
+  std::optional<Version> unproven_version;
+  CIRRUS_FIELDS((1, losses), (2, unproven_version));
+
+  // Returns null if `accepted_losses` has the id of every loss.
+  const LossReport* find_unaccepted_loss(const std::vector<LossId>& accepted_losses) const {
+    const auto loss = std::ranges::find_if(losses, [&](const LossReport& report) {
+      return std::ranges::count(accepted_losses, report.id) == 0;
+    });
+    return loss == losses.end() ? nullptr : &*loss;
+  }
 };
 
 // Asks what would be lost if a forced recovery of `generation` continued from the running logs.

@@ -64,7 +64,10 @@ def test_lost_logs_and_lost_team_each_need_their_own_option(make_cluster):
 
     restart = replace_disks(logs)
     wait_until(lambda: "--without-logs" in cluster.run("status").stdout, "the advice")
-    cluster.run("recover", "--accept-data-loss", "--without-logs")
+    listing = cluster.run("recover", "--accept-data-loss", "--without-logs", check=False)
+    assert listing.returncode == 1 and "Any commits after version" in listing.stdout
+    (loss_id,) = re.findall(r"^Loss (\w+)", listing.stdout, re.MULTILINE)
+    cluster.run("recover", "--accept-data-loss", "--without-logs", "--accept-loss", loss_id)
     restart.communicate(timeout=120)
     cluster.wait_until_healthy()
     assert "stored" in run_shell(cluster, "shop", "get key")

@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/probe.h"
 #include "roles/controller/lost_logs.h"
+#include "roles/controller/salvage_forecast.h"
 
 namespace cirrus::controller {
 namespace {
@@ -57,7 +58,11 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
     point = co_await wait_for_fence(*fence);
   }
   CIRRUS_CO_RETURN_IF_ERROR(point);
-  if (is_force_requested()) status = co_await write_force_requests(*point);
+  if (fence.has_value() && is_force_requested()) {
+    status = co_await write_force_requests(*fence, *point);
+  } else if (fence.has_value() && is_forced()) {
+    status = co_await check_forecast(context_.store.get_state(), *fence, *point);
+  }
   CIRRUS_CO_RETURN_IF_ERROR(status);
 
   ClusterState state = context_.store.get_state();
@@ -153,13 +158,16 @@ std::map<size_t, Version> Recovery::get_forced_versions() const {
 bool Recovery::is_forced() const { return !get_forced_versions().empty(); }
 
 // The recovery may outlast this controller, for example while it lacks nodes to recruit.
-Task<Status> Recovery::write_force_requests(const RecoveryPoint& point) {
+Task<Status> Recovery::write_force_requests(const LogFence& fence, const RecoveryPoint& point) {
   const auto [number, request] = *find_force_request();
   ClusterState state = context_.store.get_state();
   state.accepted_losses = request.accepted_losses;
+  state.must_check_forecast = request.must_check_forecast;
   const Status recorded =
       co_await record_lost_earlier_logs(context_, state.generations, request.may_omit_log_groups);
   CIRRUS_CO_RETURN_IF_ERROR(recorded);
+  const Status accepted = co_await check_forecast(state, fence, point);
+  CIRRUS_CO_RETURN_IF_ERROR(accepted);
   if (!force_requests_.contains(number)) {
     co_return make_error(ErrorCode::timed_out, "the request to force the recovery has expired");
   }
@@ -176,6 +184,27 @@ Task<Status> Recovery::write_force_requests(const RecoveryPoint& point) {
   });
   context_.nodes_changed.notify_all();
   co_return Status();
+}
+
+// Precedes each write that gives up logs. Since the operator's listing, a storage node may have
+// failed, or a node that knows of later commits may have returned.
+Task<Status> Recovery::check_forecast(const ClusterState& state, const LogFence& fence,
+                                      const RecoveryPoint& point) {
+  if (!state.must_check_forecast) co_return Status();
+  const Result<SalvageForecast> forecast =
+      co_await forecast_salvage_at(context_, state, fence, point);
+  if (!forecast.is_ok()) {
+    report_progress(RecoveryPhase::fence,
+                    fmt::format("the list of losses: {}", forecast.get_error().message));
+  } else if (const LossReport* loss = forecast->find_unaccepted_loss(state.accepted_losses)) {
+    report_progress(RecoveryPhase::fence,
+                    fmt::format("a decision on loss {:08x}; start the nodes with current logs or "
+                                "copies, or list it with `cirruskv recover --accept-data-loss{}`",
+                                loss->id, point.omitted_groups.empty() ? "" : " --without-logs"));
+  } else {
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::unavailable, "waiting for {}", status_.waiting_for);
 }
 
 RecoveryKind Recovery::classify_recovery(const RecoveryPoint& point) const {
@@ -269,6 +298,12 @@ Task<Status> Recovery::start_roles(const GenerationLayout& layout, const Recover
 Task<Status> Recovery::check_late_replies(const LogFence& fence, const RecoveryPoint& point) {
   const ControllerOptions& options = context_.options;
   if (is_forced()) co_await sleep_for(options.fence_retry_interval + options.live_log_wait);
+  Status status;
+  if (is_forced()) status = co_await check_forecast(context_.store.get_state(), fence, point);
+  if (!status.is_ok()) {
+    recruiter_.abandon_generation(context_.store.get_ballot());
+    co_return status;
+  }
   const Result<RecoveryPoint> later_point = choose_point(fence, options.restarted_log_wait);
   if (later_point.is_ok() &&
       std::ranges::equal(later_point->group_versions, point.group_versions, std::less_equal())) {

@@ -36,7 +36,9 @@ class Recovery {
   Task<Status> claim_register();
   Task<Status> write_waiting_requests();
   Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
-  Task<Status> write_force_requests(const RecoveryPoint& point);
+  Task<Status> write_force_requests(const LogFence& fence, const RecoveryPoint& point);
+  Task<Status> check_forecast(const ClusterState& state, const LogFence& fence,
+                              const RecoveryPoint& point);
   Result<RecoveryPoint> include_late_replies(const LogFence& fence, const RecoveryPoint& point);
   Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
   Task<Status> check_late_replies(const LogFence& fence, const RecoveryPoint& point);

@@ -198,6 +198,13 @@ std::vector<rpc::ServiceId> list_unproven_logs(const std::vector<FencedGroup>& g
   return logs;
 }
 
+bool has_missing_replica_delivered_more(const FencedGroup& group, size_t index,
+                                        const RecoveryConditions& conditions) {
+  const auto applied = conditions.applied_versions.find(index);
+  return applied != conditions.applied_versions.end() &&
+         applied->second > get_group_version(group) && !std::ranges::all_of(group, is_intact);
+}
+
 // Returns the last version that may have been acknowledged although some groups are lost or old.
 // If all are, no log bounds that version, and the salvage takes it from the storage copies.
 Version find_last_common_version(const RecoveryPoint& point, const RecoveryConditions& conditions) {
@@ -228,6 +235,7 @@ Result<RecoveryPoint> choose_recovery_point(std::vector<FencedGroup> groups,
       point.group_versions.push_back(0);
       point.recovery_version = point.begin_version;
       point.is_continuous = false;
+      point.may_lack_commits = true;
       continue;
     }
     CIRRUS_RETURN_IF_ERROR(check_replies(group, index, conditions));
@@ -235,6 +243,12 @@ Result<RecoveryPoint> choose_recovery_point(std::vector<FencedGroup> groups,
     if (std::ranges::all_of(group, is_intact)) point.complete_groups.push_back(index);
     const Version group_version = get_group_version(group);
     point.group_versions.push_back(group_version);
+    if (std::ranges::any_of(group, is_continuous)) {
+      point.max_acknowledged_version = std::min(point.max_acknowledged_version, group_version);
+    } else if (group_version < point.begin_version ||
+               has_missing_replica_delivered_more(group, index, conditions)) {
+      point.may_lack_commits = true;
+    }
     if (group_version < point.begin_version) {
       if (!conditions.may_use_minority || !conditions.has_restart_wait_ended) {
         return make_wait_error(fmt::format("a log of group {} that has the committed version {}",

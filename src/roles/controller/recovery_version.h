@@ -2,6 +2,7 @@
 
 // Chooses the version at which a generation ends, from the replies of its fenced logs.
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -54,6 +55,11 @@ struct RecoveryPoint {
   // Whether every group has a continuous replica, which rules out old disks.
   bool is_continuous = true;
   std::vector<rpc::ServiceId> unproven_logs;  // See Timeline.
+  // A continuous replica proves that no later version was acknowledged.
+  Version max_acknowledged_version = std::numeric_limits<Version>::max();
+  // Whether a group is omitted, or ends below a version that is committed or that an absent or
+  // damaged replica may have acknowledged after delivering it to a storage node.
+  bool may_lack_commits = false;
 };
 
 // A replica is continuous if it has run since the generation began. Only a restarted one can have

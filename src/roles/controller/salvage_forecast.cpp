@@ -33,19 +33,44 @@ std::optional<Version> find_stream_gap(const std::vector<Generation>& generation
 // Applies a forced recovery to a copy of the register's value, and to the storage nodes' answers.
 class Forecaster {
  public:
-  Forecaster(const ControllerContext& context, bool may_omit_log_groups)
-      : context_(context),
-        may_omit_log_groups_(may_omit_log_groups),
-        state_(context.store.get_state()) {}
+  Forecaster(const ControllerContext& context, ClusterState state)
+      : context_(context), state_(std::move(state)) {}
 
-  Task<Result<SalvageForecast>> forecast_losses(bool has_generation_ended) {
-    const Result<RecoveryPoint> point = co_await record_lost_logs(has_generation_ended);
-    CIRRUS_CO_RETURN_IF_ERROR(point);
-    if (!gives_up_logs(std::nullopt) && !may_logs_be_old(*point)) co_return SalvageForecast{};
+  Task<Status> record_lost_logs(bool has_generation_ended, bool may_omit_log_groups) {
+    const Status status =
+        co_await record_lost_earlier_logs(context_, state_.generations, may_omit_log_groups);
+    if (!status.is_ok() || !has_generation_ended) co_return status;
+    const Generation& generation = state_.generations.back();
+    const LogFence fence(context_, generation);
+    co_await sleep_for(context_.options.restarted_log_wait);
+    const Result<RecoveryPoint> point =
+        fence.choose_point({.known_committed_version = generation.start_version,
+                            .has_restart_wait_ended = true,
+                            .may_use_minority = true,
+                            .may_omit_groups = may_omit_log_groups,
+                            .applied_versions = find_applied_versions(context_)});
+    if (point.is_ok()) end_generation(fence, *point);
+    co_return point.to_status();
+  }
+
+  void end_generation(const LogFence& fence, const RecoveryPoint& point) {
+    point_ = point;
+    Generation& generation = state_.generations.back();
+    record_lost_versions(point, generation);
+    committed_version_ = std::max(find_committed_version(context_.registry, generation),
+                                  fence.find_seen_committed_version());
+  }
+
+  Task<Result<SalvageForecast>> forecast_losses() {
+    const Version possible_version = find_last_possible_commit();
+    if (!gives_up_logs(std::nullopt) &&
+        (!point_.has_value() || std::ranges::min(point_->group_versions) >= possible_version)) {
+      co_return make_forecast({}, point_.has_value() ? point_->recovery_version : 0);
+    }
     Status status = co_await survey_copies();
     CIRRUS_CO_RETURN_IF_ERROR(status);
-    append_forced_generation(has_generation_ended ? point->recovery_version
-                                                  : find_surveyed_version());
+    append_forced_generation(point_.has_value() ? point_->recovery_version
+                                                : find_surveyed_version());
     status = co_await avoid_metadata_reset(context_, state_);
     CIRRUS_CO_RETURN_IF_ERROR(status);
     const Result<Metadata> metadata = co_await read_metadata();
@@ -53,17 +78,15 @@ class Forecaster {
     TenantsById former_tenants;
     if (metadata->is_reset()) former_tenants = co_await fetch_former_tenants();
     for (auto& [node, copy] : survey_) advance_copy(node, copy.description);
-    co_return SalvageForecast{list_losses(*metadata, former_tenants)};
+    co_return list_losses(*metadata, former_tenants, possible_version);
   }
 
  private:
   // The salvage does not know `committed_version_`, so the ids must not depend on it.
-  std::vector<LossReport> list_losses(const Metadata& metadata,
-                                      const TenantsById& former_tenants) const {
-    const size_t replica_count = state_.configuration.replica_count;
-    const SalvageSources sources(metadata, state_.history, survey_, replica_count);
-    const SalvageSources committed_sources(metadata, state_.history, survey_, replica_count,
-                                           committed_version_);
+  SalvageForecast list_losses(const Metadata& metadata, const TenantsById& former_tenants,
+                              Version possible_version) const {
+    const SalvageSources sources(metadata, state_, survey_);
+    const SalvageSources committed_sources(metadata, state_, survey_, committed_version_);
     LossesByTeam losses = find_losses(sources);
     // Such a team is only deferred, and its logs remain.
     std::erase_if(losses, [&](const auto& entry) {
@@ -74,38 +97,31 @@ class Forecaster {
       std::ranges::move(
           describe_losses(committed_sources, find_newest_ranges(sources), former_tenants),
           std::back_inserter(reports));
+    } else if (possible_version > sources.get_newest_version()) {
+      reports.push_back(describe_loss_after(sources.get_newest_version()));
     }
-    return reports;
+    return make_forecast(std::move(reports), sources.get_newest_version());
   }
 
-  // Whether any node has seen a version of the last generation that a log group lacks.
-  bool may_logs_be_old(const RecoveryPoint& point) const {
-    Version seen_version = committed_version_;
-    for (const auto& [index, version] : find_applied_versions(context_)) {
-      seen_version = std::max(seen_version, version);
-    }
-    return std::ranges::any_of(point.group_versions,
-                               [&](Version version) { return version < seen_version; });
+  SalvageForecast make_forecast(std::vector<LossReport> losses, Version newest_version) const {
+    const bool is_unproven =
+        point_.has_value() && point_->max_acknowledged_version > newest_version;
+    return {std::move(losses), is_unproven ? std::optional(newest_version) : std::nullopt};
   }
 
-  Task<Result<RecoveryPoint>> record_lost_logs(bool has_generation_ended) {
-    const Status status =
-        co_await record_lost_earlier_logs(context_, state_.generations, may_omit_log_groups_);
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-    if (!has_generation_ended) co_return RecoveryPoint{};
-    Generation& generation = state_.generations.back();
-    const LogFence fence(context_, generation);
-    co_await sleep_for(context_.options.restarted_log_wait);
-    Result<RecoveryPoint> point =
-        fence.choose_point({.known_committed_version = generation.start_version,
-                            .has_restart_wait_ended = true,
-                            .may_use_minority = true,
-                            .may_omit_groups = may_omit_log_groups_,
-                            .applied_versions = find_applied_versions(context_)});
-    if (point.is_ok()) record_lost_versions(*point, generation);
-    committed_version_ = std::max(find_committed_version(context_.registry, generation),
-                                  fence.find_seen_committed_version());
-    co_return point;
+  // Returns the last version that is committed, or that lost or old logs may have acknowledged.
+  // Storage nodes trail the logs, so what they have seen is no bound for an omitted group.
+  Version find_last_possible_commit() const {
+    if (!point_.has_value() || !point_->may_lack_commits) return committed_version_;
+    Version version = point_->max_acknowledged_version;
+    if (point_->omitted_groups.empty()) {
+      Version seen_version = std::ranges::max(point_->group_versions);
+      for (const auto& [index, applied_version] : find_applied_versions(context_)) {
+        seen_version = std::max(seen_version, applied_version);
+      }
+      version = std::min(version, seen_version);
+    }
+    return std::max(version, committed_version_);
   }
 
   // Whether the recovery would give up further logs of `stream`, or of any stream.
@@ -213,9 +229,9 @@ class Forecaster {
   }
 
   ControllerContext context_;
-  bool may_omit_log_groups_;
   ClusterState state_;
-  std::vector<Generation> stored_generations_ = state_.generations;
+  std::vector<Generation> stored_generations_ = context_.store.get_state().generations;
+  std::optional<RecoveryPoint> point_;  // Unset while the generation runs.
   CopySurvey survey_;
   Version committed_version_ =
       0;  // The highest that any node reports; 0 while the generation runs.
@@ -225,8 +241,18 @@ class Forecaster {
 
 Task<Result<SalvageForecast>> forecast_salvage(ControllerContext context, bool has_generation_ended,
                                                bool may_omit_log_groups) {
-  Forecaster forecaster(context, may_omit_log_groups);
-  co_return co_await forecaster.forecast_losses(has_generation_ended);
+  Forecaster forecaster(context, context.store.get_state());
+  const Status status =
+      co_await forecaster.record_lost_logs(has_generation_ended, may_omit_log_groups);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return co_await forecaster.forecast_losses();
+}
+
+Task<Result<SalvageForecast>> forecast_salvage_at(ControllerContext context, ClusterState state,
+                                                  const LogFence& fence, RecoveryPoint point) {
+  Forecaster forecaster(context, std::move(state));
+  forecaster.end_generation(fence, point);
+  co_return co_await forecaster.forecast_losses();
 }
 
 }  // namespace cirrus::controller

@@ -2,6 +2,7 @@
 
 #include "protocol/salvage_messages.h"
 #include "roles/controller/controller_context.h"
+#include "roles/controller/log_fence.h"
 
 namespace cirrus::controller {
 
@@ -11,5 +12,10 @@ namespace cirrus::controller {
 // Requires: the register has a generation.
 Task<Result<SalvageForecast>> forecast_salvage(ControllerContext context, bool has_generation_ended,
                                                bool may_omit_log_groups);
+
+// The same for a recovery that has chosen `point` from `fence`. `state` is the register's value,
+// with the logs of earlier generations that the recovery gives up.
+Task<Result<SalvageForecast>> forecast_salvage_at(ControllerContext context, ClusterState state,
+                                                  const LogFence& fence, RecoveryPoint point);
 
 }  // namespace cirrus::controller

@@ -10,11 +10,9 @@
 
 namespace cirrus::distributor {
 
-// No start version is used twice, and a cluster has far more versions than tenants. The instance
-// id separates the tenants of a recreated cluster.
 inline uint64_t choose_next_tenant_number(const Metadata& metadata, const ClusterState& state) {
-  const auto start_version = static_cast<uint64_t>(state.generations.back().start_version);
-  return std::max(metadata.get_next_tenant_number(), state.instance_id / 4 + start_version);
+  const Version start_version = state.generations.back().start_version;
+  return std::max(metadata.get_next_tenant_number(), state.get_min_tenant_number(start_version));
 }
 
 // Team ids have 32 bits and operators read them, so they skip only where commits may have been

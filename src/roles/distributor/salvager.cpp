@@ -151,7 +151,7 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   const ClusterState& state = get_state();
   if (!metadata.is_salvage_pending(state.history)) return {};
   Runtime& runtime = context_.runtime;
-  const SalvageSources sources(metadata, state.history, survey_, state.configuration.replica_count);
+  const SalvageSources sources(metadata, state, survey_);
   const LossesByTeam losses = find_losses(sources);
   const std::set<TeamId> deferred_teams =
       find_deferred_teams(sources, losses, state.accepted_losses);

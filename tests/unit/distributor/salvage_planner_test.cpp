@@ -29,7 +29,7 @@ class SalvageTest : public testing::Test {
     survey[node] = {{.node = {node}}, {state, team, point, {{range, true, true}}}};
   }
 
-  SalvageSources get_sources() const { return {metadata, history, survey, 2}; }
+  SalvageSources get_sources() const { return {metadata, cluster_state, survey}; }
 
   std::vector<KeyRange> list_lost_ranges() const {
     std::vector<KeyRange> ranges;
@@ -70,7 +70,9 @@ class SalvageTest : public testing::Test {
   }
 
   const KeyRange all_keys{"", Bytes(kAbsoluteKeyEnd)};
-  History history{{{10, 0}, {1000, 100}}, 1000, {1000, 100}};
+  ClusterState cluster_state{.configuration = {.replica_count = 2},
+                             .history = {{{10, 0}, {1000, 100}}, 1000, {1000, 100}}};
+  History& history = cluster_state.history;
   Metadata metadata;
   CopySurvey survey;
   size_t max_streamed_id_count = 0;  // In one version.
@@ -105,6 +107,30 @@ TEST_F(SalvageTest, GivesEachRangeToItsNewestCopyAndRestoresTenants) {
   EXPECT_NE(metadata.find_tenant_by_name("recovered-0200000000000000"), nullptr);
 }
 
+// Node 2 receives a move, and has not been told of the tenant yet.
+TEST_F(SalvageTest, RestoresATenantThatOnlyTheOlderOfTwoSourcesKnows) {
+  add_copy(1, stranded, 3, 120, all_keys);
+  add_copy(2, stranded, 3, 180, {"", "m1"});
+  add_copy(7, stranded, 4, 170, {"m1", all_keys.end});
+  survey[2].description.ranges[0].is_owned = false;
+  survey[7].description.tenants = {make_tenant_id(64)};
+  apply_salvage({get_loss_id(3)});
+  EXPECT_EQ(get_first_holder("a"), 2);
+  EXPECT_EQ(get_first_holder("z"), 7);
+  EXPECT_NE(metadata.find_tenant_by_name("recovered-0200000000000000"), nullptr);
+}
+
+// An owner is told of every tenant, so this one was deleted between versions 170 and 180.
+TEST_F(SalvageTest, RestoresNoTenantThatANewerOwnerLacks) {
+  add_copy(1, stranded, 3, 120, all_keys);
+  add_copy(2, stranded, 3, 180, {"", "m1"});
+  add_copy(7, stranded, 4, 170, {"m1", all_keys.end});
+  survey[7].description.tenants = {make_tenant_id(64)};
+  apply_salvage({get_loss_id(3)});
+  EXPECT_EQ(get_first_holder("z"), 7);
+  EXPECT_EQ(metadata.get_tenant_names().size(), 0);
+}
+
 TEST_F(SalvageTest, ReportsARangeWithoutACopy) {
   add_copy(2, stranded, 3, 180, {"", "m1"});
   EXPECT_EQ(apply_salvage(), (std::vector<KeyRange>{{"m1", all_keys.end}}));
@@ -114,6 +140,14 @@ TEST_F(SalvageTest, LeavesATeamWhoseMembersAreAllDown) {
   add_copy(7, stranded, 3, 70, all_keys);
   EXPECT_EQ(apply_salvage(), std::vector<KeyRange>{all_keys});
   EXPECT_EQ(get_first_holder("z"), 1);
+}
+
+TEST_F(SalvageTest, LeavesADownTeamBesideAPartialCopyOfAnotherTeam) {
+  add_copy(7, stranded, 4, 170, {"m1", all_keys.end});
+  EXPECT_EQ(apply_salvage(), (std::vector<KeyRange>{{"", "m1"}}));
+  EXPECT_EQ(get_first_holder("a"), 1);
+  EXPECT_EQ(get_first_holder("z"), 1);
+  EXPECT_FALSE(metadata.is_abandoned(3));
 }
 
 TEST_F(SalvageTest, LossIdChangesOnlyWithTheLoss) {
@@ -229,6 +263,36 @@ TEST_F(SalvageTest, NewestSharedTenantStaysDeletedAfterALaterCreation) {
       SnapshotAssembler().add_entry(snapshot_version, payload);
   ASSERT_TRUE(snapshot.is_ok() && snapshot->has_value());
   metadata = (*snapshot)->metadata;
+  apply_salvage({get_loss_id(3)});
+  EXPECT_EQ(metadata.find_tenant(deleted_id), nullptr);
+  EXPECT_NE(metadata.find_tenant(abandoned_id), nullptr);
+}
+
+// The current history has deleted the first shared tenant, and the abandoned history the last one.
+TEST_F(SalvageTest, AbandonedCopyWithoutTheLastSharedTenantRestoresNoDeletedTenant) {
+  const Timeline restore{2 * kUnprovenJump, 100};
+  const Timeline forced{64 * kUnprovenJump, restore.start_version + 100};
+  history = {{{10, 0}, restore, forced}, forced.start_version, forced};
+  cluster_state.instance_id = uint64_t{1} << 60;
+  const uint64_t first_number = cluster_state.get_min_tenant_number(10);
+  const TenantId deleted_id = make_tenant_id(first_number);
+  const TenantId abandoned_id = make_tenant_id(first_number + 2);
+  const TenantId later_id =
+      make_tenant_id(cluster_state.get_min_tenant_number(restore.start_version));
+  apply_changes({PutTenant{{.id = deleted_id, .name = "deleted"}},
+                 PutTenant{{.id = make_tenant_id(first_number + 1), .name = "last shared"}}},
+                30);
+  apply_changes({PutTenant{{.id = later_id, .name = "later"}}, RemoveTenant{deleted_id}},
+                restore.start_version + 1);
+  add_copy(1, stranded, 3, 150, all_keys);
+  survey[1].description.tenants = {deleted_id, abandoned_id};
+  std::ranges::sort(survey[1].description.tenants);
+  // Only the abandoned history has had a recovery at version 120.
+  for (const Version timeline : {10, 120}) {
+    survey[1].description.point.timeline = timeline;
+    EXPECT_EQ(describe_losses(get_sources(), find_losses(get_sources()), {}).at(0).added_tenants,
+              std::vector<Bytes>{make_recovered_name(abandoned_id)});
+  }
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(metadata.find_tenant(deleted_id), nullptr);
   EXPECT_NE(metadata.find_tenant(abandoned_id), nullptr);

@@ -1,0 +1,13 @@
+# `recover` gave up logs on an outdated list of losses
+
+- **Found by:** a model that read the salvage.
+- **Symptom:** Storage nodes failed after the listing, for example while the recorded recovery waited for log nodes. The recovery gave up the
+  logs, and listed the loss of those nodes only afterwards.
+- **Cause:** Only the command compared the forecast with the accepted ids, once, before its request.
+- **Fix:** The recovery repeats the forecast from its own recovery point before both writes that give up logs: the record of the request, and the new
+  generation. It waits while a loss is not accepted, and `status` and the command name it. The register carries that duty to the next controller.
+  A command that times out now prints the losses that the salvage has reported so far.
+- **Tests:** `LossForecast.RequestIsRefusedIfATeamFailsAfterTheListing` and `LossForecastOfOneGroup.RecordedRecoveryKeepsTheLogs*`.
+- **Cost:** One field in the request and one in the register, which a controller of 0.2.0 ignores. A recorded recovery may need a second decision.
+- **Left open:** A storage node can fail between the new generation and the commit of the salvage, about 30 s later (`storage_fails_during_salvage.py`).
+  Its ranges wait for it or for an acceptance, but returning logs are not read. The salvage commits through the new generation, so the two cannot be one write.
