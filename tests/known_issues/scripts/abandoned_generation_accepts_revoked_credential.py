@@ -7,11 +7,13 @@ import time
 
 from harness import Cluster, Outcome, run_scenario, wait_until
 from support_credentials import copy_cluster_file, enable_tls, issue_credential
+from support_lost_logs import list_loss_ids, run_recover
 from support_recovery import IS_CONTROL, find_nodes_with_role
 
 
 def try_recovery(cluster: Cluster) -> bool:
-    cluster.try_command("recover", "--accept-data-loss", "--without-logs")
+    if loss_ids := list_loss_ids(run_recover(cluster, "--without-logs")):
+        run_recover(cluster, "--without-logs", "--accept-loss", *loss_ids)
     return cluster.try_statements("set key recovered", timeout_seconds=5).returncode == 0
 
 
