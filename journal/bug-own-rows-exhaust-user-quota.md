@@ -23,9 +23,7 @@ Extending every blocked batch would be simpler, but the larger batch might not f
 
 **Still open.** A clear of older rows alone frees nothing while a batch of newer ones waits, and that batch holds the logs
 (`tests/known_issues/scripts/blocked_batch_delays_clear.py`). No clear helps once unpersisted rows have filled the node's memory, because it then stops reading
-its stream. With quotas on the storage nodes only, 512 MiB of memory and about 10 MB/s of writes, that happened to 4 of 12 nodes in four runs, and no script shows it yet.
-In one run all three stopped at the same version, and a read timed out. So the clear itself probably exceeded the limit on unpersisted bytes, before it could
-leave the read window. The next step is to read the stream until that version has committed, and to extend the batch to it.
+its stream. `bug-clear-stalls-behind-blocked-batch.md` covers a clear that itself reaches that limit.
 
 | Option | Verdict |
 |---|---|

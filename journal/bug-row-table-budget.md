@@ -21,3 +21,5 @@ Single runs on a storage-only node with a full cache, in MiB:
 | Commits of 400,000 small sets: peak | 512 | 487 | 493 |
 | Commits of 350,000 range clears: peak | 512 | 941 | 480 |
 | The same | 256 | 707 | 275 |
+
+A `SpanMap` without its copy of each end key did not lower the last peak: 262 MiB before, and 262 to 264 MiB in three runs after. That change was not kept.

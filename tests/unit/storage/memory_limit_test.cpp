@@ -219,5 +219,83 @@ TEST_F(StorageMemory, RowsThatClearsPinStartABatch) {
   EXPECT_LT(peak_bytes, options_.memory_bytes * 7 / 10);
 }
 
+// Operands of the weight of their value are replaced with a copy of it, here for all keys at once.
+TEST_F(StorageMemory, StreamYieldsToEvictionWhileSmallOperandsCopyCachedValues) {
+  constexpr size_t kKeyCount = 20;
+  options_.memory_bytes = 48 * kMebibyte;
+  options_.slice_row_count = StorageOptions().slice_row_count;
+  start_cluster();
+  const Bytes value(99'900, 'v');
+  for (size_t index = 0; index < kKeyCount; ++index) set(make_key(index), value);
+  world_.run_for(kPersistenceDelay);
+  constexpr size_t kBytesPerOperand = 128;
+  for (size_t count = 0; count < value.size() / kBytesPerOperand; ++count) {
+    mutate_keys(MutationType::byte_max, 0, kKeyCount, "a");
+    world_.run_for(50ms);
+  }
+  world_.run_for(kPersistenceDelay);
+  const double initial_count = get_metric(0, "mutations_total");
+  mutate_keys(MutationType::append_if_fits, 0, kKeyCount, "+");
+  ASSERT_TRUE(
+      world_.run_until([&] { return get_metric(0, "mutations_total") > initial_count; }, 1s));
+  EXPECT_LT(get_metric(0, "mutations_total") - initial_count, kKeyCount / 2);
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    ASSERT_EQ(get(0, make_key(index)), value + "+");
+  }
+}
+
+// Node 0 has cached, persisted rows, and a batch of later rows that waits for disk space.
+class BlockedBatchMemory : public StorageMemory {
+ protected:
+  static constexpr size_t kPersistedKeyCount = 100;
+  static constexpr size_t kKeyCount = 112;
+
+  void SetUp() override {
+    start_cluster();
+    const Bytes value = Random(1).draw_bytes(20'000);
+    for (size_t index = 0; index < kPersistedKeyCount; ++index) set(make_key(index), value);
+    world_.run_for(kPersistenceDelay);
+    simulator::DiskDevice& device = nodes_[0].process->get_device();
+    device.capacity_bytes = device.image.get_used_bytes() + 100 * kKibibyte;
+    const Version blocked_version =
+        mutate_keys(MutationType::set, kPersistedKeyCount, kKeyCount - kPersistedKeyCount, value);
+    world_.run_for(kPersistenceDelay);
+    ASSERT_LT(nodes_[0].role->get_progress().durable_version, blocked_version);
+  }
+};
+
+// The clear counts the cached values that it supersedes, although eviction can free them.
+TEST_F(BlockedBatchMemory, ClearOfCachedRowsDoesNotPauseTheStream) {
+  write(MutationType::clear_range, make_key(0), make_key(kPersistedKeyCount));
+  mutate_keys(MutationType::set, kKeyCount, 6, Bytes(20'000, 'v'));
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(get(0, make_key(0)), "absent");
+  const Version version = write(MutationType::clear_range, "key/", "key0");
+  world_.run_for(2 * kPersistenceDelay);
+  EXPECT_GE(nodes_[0].role->get_progress().durable_version, version);
+  EXPECT_EQ(scan(0), "");
+}
+
+// The read window does not advance while the stream is paused.
+TEST_F(BlockedBatchMemory, ClearInTheLastVersionBeforeAPauseExtendsTheBatch) {
+  const Version version = write(MutationType::clear_range, "key/", "key0");
+  world_.run_for(100ms);
+  mutate_keys(MutationType::set, kKeyCount, 150, Bytes(20'000, 'v'));
+  world_.run_for(2 * kPersistenceDelay);
+  EXPECT_GE(nodes_[0].role->get_progress().durable_version, version);
+}
+
+TEST_F(BlockedBatchMemory, UnpersistedRowsPauseTheStreamUntilSpaceReturns) {
+  const Bytes value(20'000, 'v');
+  for (size_t index = kKeyCount; index < 4 * kKeyCount; ++index) {
+    set(make_key(index), value);
+    world_.run_for(10ms);
+    ASSERT_LT(get_metric(0, "memory_bytes"), options_.memory_bytes * 7 / 10);
+  }
+  nodes_[0].process->get_device().capacity_bytes = simulator::DiskDevice::kDefaultCapacityBytes;
+  world_.run_for(2 * kPersistenceDelay);
+  EXPECT_EQ(get(0, make_key(4 * kKeyCount - 1)), value);
+}
+
 }  // namespace
 }  // namespace cirrus::storage

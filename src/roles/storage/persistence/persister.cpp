@@ -135,12 +135,15 @@ Task<Result<Persister::WrittenBatch>> Persister::write_to_engine(EngineBatch fir
           return WrittenBatch{row_count, estimate_stored_bytes(*engine)};
         });
     const Result<WrittenBatch>& written = co_await attempt;
-    is_awaiting_space_ = written.has_error(ErrorCode::disk_full);
-    if (!is_awaiting_space_) co_return written;
+    state_.memory.set_batch_awaiting_space(written.has_error(ErrorCode::disk_full));
+    if (!is_awaiting_space()) co_return written;
     co_await waiter.wait_for_space(written.get_error());
 
-    const Version version =
-        std::min(state_.versions.get_window_start(), state_.versions.get_oldest_held());
+    // A stream that has paused for lack of memory no longer advances the read window.
+    const Version max_version = state_.memory.needs_persistence()
+                                    ? state_.versions.get_committed()
+                                    : state_.versions.get_window_start();
+    const Version version = std::min(max_version, state_.versions.get_oldest_held());
     if (version <= state_.rows.get_oldest_version() || !is_mostly_cleared(*batch, version))
       continue;
     state_.rows.cancel_batch(std::exchange(*batch, {}));

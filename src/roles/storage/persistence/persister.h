@@ -15,7 +15,7 @@ class Persister {
   Task<> persist_batches();
   Task<> adapt_budget();
 
-  bool is_awaiting_space() const { return is_awaiting_space_; }
+  bool is_awaiting_space() const { return state_.memory.is_batch_awaiting_space(); }
 
   // These describe the engine.
   uint64_t get_stored_bytes() const { return stored_bytes_; }
@@ -43,7 +43,6 @@ class Persister {
   const Scrubber& scrubber_;
   uint64_t stored_bytes_;
   uint64_t persisted_row_count_ = 0;
-  bool is_awaiting_space_ = false;
   // The tenants that the unwritten batch changes, and whether it removes them.
   std::map<TenantId, bool> tenant_changes_;
   Instant next_expiry_time_;

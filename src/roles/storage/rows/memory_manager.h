@@ -21,6 +21,18 @@ class MemoryManager {
   }
   bool needs_persistence() const { return has_excess_changes() || has_excess_pinned_rows(); }
 
+  // Whether the stream must wait for a batch. The unpersisted bytes include superseded values that
+  // eviction can free. A batch that lacks disk space may need a later clear, so the stream then
+  // continues as long as eviction keeps the table within its limit.
+  bool is_persistence_behind() const {
+    return needs_persistence() && (!is_batch_awaiting_space_ || needs_eviction());
+  }
+  bool is_batch_awaiting_space() const { return is_batch_awaiting_space_; }
+  void set_batch_awaiting_space(bool is_awaiting) {
+    is_batch_awaiting_space_ = is_awaiting;
+    if (is_awaiting) notify_memory_freed();
+  }
+
   // Whether the stream must wait for eviction. That ends even if eviction can free nothing.
   bool is_eviction_behind() const { return is_table_overfull() && !is_eviction_exhausted(); }
 
@@ -35,10 +47,11 @@ class MemoryManager {
   // Never returns. Call request_eviction() after the table has grown, or has become evictable.
   Task<> evict_rows();
   void request_eviction() {
-    if (rows_.get_memory_bytes() > budget_.get_row_table_bytes()) eviction_needed_.notify_all();
+    if (needs_eviction()) eviction_needed_.notify_all();
   }
 
  private:
+  bool needs_eviction() const { return rows_.get_memory_bytes() > budget_.get_row_table_bytes(); }
   bool has_excess_changes() const {
     return rows_.get_unpersisted_bytes() > budget_.get_max_unpersisted_bytes();
   }
@@ -56,6 +69,7 @@ class MemoryManager {
   size_t slice_row_count_;
   // The evictable version at which the last eviction has left the table overfull, or kNever.
   Version exhausted_version_ = kNever;
+  bool is_batch_awaiting_space_ = false;
   Condition memory_freed_;
   Condition eviction_needed_;
 };

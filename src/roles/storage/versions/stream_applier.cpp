@@ -84,7 +84,7 @@ Task<> StreamApplier::decay_recent_bytes() {
 // commit path, and only the stream can tell that it has committed.
 bool StreamApplier::must_wait_for_memory() const {
   return state_.memory.is_eviction_behind() ||
-         (state_.memory.needs_persistence() &&
+         (state_.memory.is_persistence_behind() &&
           state_.versions.get_durable() < state_.versions.get_committed());
 }
 
@@ -215,7 +215,10 @@ bool StreamApplier::apply_mutation(const MutationView& mutation, Version version
     state_.rows.write(mutation.key, std::nullopt, version);
   } else {
     if (!is_atomic_operation(mutation.type)) return false;
+    const uint64_t window_bytes = state_.rows.get_window_bytes();
     if (!state_.rows.apply_atomic_operation(mutation, version)) keys_to_load_.emplace(mutation.key);
+    // A small operand can copy a large value, and eviction runs only between slices.
+    slice_row_count_ += (state_.rows.get_window_bytes() - window_bytes) / kKibibyte;
   }
   state_.watches.notify_key(mutation.key, version);
   return true;
