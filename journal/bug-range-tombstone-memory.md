@@ -14,3 +14,4 @@
   peaked at 304 to 356 MiB in their first 30 s after the upgrade, and below 220 MiB after their next restart.
   A fourth, killed at 514 MiB, peaked at 625 MiB after the upgrade and had 445 MiB after 48 s. Its table count fell from 59 to 27 within 8 s, and with 27 tables
   it had 218 MiB after a restart. So the excess is probably in RocksDB's table cache or the allocator, and not in the reader's tombstones.
+  A lower `--memory` has the same effect: `tests/known_issues/scripts/stored_tombstones_exceed_memory.py` goes from 16 GiB to 256 MiB, and peaked at 900 MiB.
