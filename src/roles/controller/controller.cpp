@@ -146,9 +146,20 @@ class Controller final : public Role {
     co_return recovered;
   }
 
+  std::vector<NodeStatus> list_nodes() const {
+    std::vector<NodeStatus> nodes = registry_.list_nodes();
+    const Metadata& metadata = context_.metadata.get_metadata();
+    const std::shared_ptr<const ClusterView>& view = context_.views.get();
+    // Storage nodes join no team before a salvage.
+    if (view != nullptr && !metadata.is_salvage_pending(view->state.history)) {
+      mark_stalled_joins(metadata, context_.metadata.get_position(), options_, nodes);
+    }
+    return nodes;
+  }
+
   // Without its absent members, each new distributor would start their failure timeout again.
   Result<ListNodesReply> handle_list_nodes(ListNodesRequest /*request*/) {
-    ListNodesReply reply{registry_.list_nodes()};
+    ListNodesReply reply{list_nodes()};
     for (const auto& [id, team] : context_.metadata.get_metadata().get_teams()) {
       for (const TeamMember& member : team.members) {
         if (registry_.find_node(member.node.id) != nullptr) continue;
@@ -180,7 +191,7 @@ class Controller final : public Role {
     const Metadata& metadata = context_.metadata.get_metadata();
     ControllerStatus status{.address = context_.node.address,
                             .recovery = recovery_status_,
-                            .nodes = registry_.list_nodes(),
+                            .nodes = list_nodes(),
                             .metadata_position = context_.metadata.get_position(),
                             .teams = summarize_teams(metadata),
                             .tenant_count = metadata.get_tenant_names().size(),

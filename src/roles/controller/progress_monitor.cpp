@@ -137,4 +137,19 @@ Duration ProgressMonitor::get_stall_duration(NodeId node, Duration now) const {
   return now - members_.at(node).stall_start_time;
 }
 
+void mark_stalled_joins(const Metadata& metadata, Version position,
+                        const ControllerOptions& options, std::vector<NodeStatus>& nodes) {
+  for (NodeStatus& node : nodes) {
+    const Team* team = metadata.find_team_of_node(node.report.node.id);
+    if (team == nullptr || !node.is_alive || !node.report.storage.has_value()) continue;
+    const Version joined_version = team->find_member(node.report.node.id)->joined_version;
+    if (node.report.storage->joined_version >= joined_version ||
+        convert_to_duration(position - joined_version) < options.storage_stall_timeout) {
+      continue;
+    }
+    node.is_suspect = true;
+    if (node.storage_stall == StorageStall::none) node.storage_stall = StorageStall::rebuild;
+  }
+}
+
 }  // namespace cirrus::controller

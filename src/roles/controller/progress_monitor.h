@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/controller_messages.h"
+#include "protocol/metadata.h"
 #include "roles/controller/controller.h"
 
 namespace cirrus::controller {
@@ -72,5 +73,10 @@ class ProgressMonitor {
   std::map<NodeId, MemberProgress> members_;
   std::map<TeamId, TeamProgress> teams_;
 };
+
+// Makes the live members suspect that have not begun their membership `storage_stall_timeout` after
+// its commit. They hold the logs, but measure no stall. `metadata` is current through `position`.
+void mark_stalled_joins(const Metadata& metadata, Version position,
+                        const ControllerOptions& options, std::vector<NodeStatus>& nodes);
 
 }  // namespace cirrus::controller

@@ -28,7 +28,7 @@ class ReachabilityReview {
           context_.runtime, kMaintenanceIntervalsPerCheck * context_.options.maintenance_interval);
       if (!instance_.has_value()) continue;
       const RoleInstance checked_instance = *instance_;
-      if (kind_ == RoleKind::rate_limiter) sample_storage_nodes();
+      sample_storage_nodes();
       const bool is_broken = co_await detect_broken_link(checked_instance.node);
       if (!is_broken) continue;
       const std::optional<NodeInfo> destination = co_await find_destination(checked_instance.node);
@@ -70,13 +70,20 @@ class ReachabilityReview {
     if (kind_ == RoleKind::distributor) {
       add_link(host, roles.sequencer.node);
       for (const RoleInstance& proxy : view_.read_version_proxies) add_link(host, proxy.node);
-      return links;
+      for (const LogGroup& group : view_.get_generation().log_groups) {
+        for (const RoleInstance& log : group.replicas) add_link(host, log.node);
+      }
     }
-    for (const std::set<NodeId>* nodes : {&sampled_nodes_, &failed_callers_}) {
+    for (const std::set<NodeId>* nodes : {&sampled_nodes_, &failed_peers_}) {
       for (const NodeId id : *nodes) {
         if (!context_.registry.is_alive(id)) continue;
         const NodeReport& report = context_.registry.find_node(id)->report;
-        if (!report.is_link_slow) add_link(report.node, host);
+        if (report.is_link_slow) continue;
+        if (kind_ == RoleKind::distributor) {
+          add_link(host, report.node);
+        } else {
+          add_link(report.node, host);
+        }
       }
     }
     return links;
@@ -92,7 +99,9 @@ class ReachabilityReview {
                     [&](const auto& link) { return check.silent_nodes.contains(link.second.id); });
       if (check.broken_links.empty() || check.may_be_overloaded) co_return false;
     }
-    for (const auto& [node, peer] : check.broken_links) failed_callers_.insert(node.id);
+    for (const auto& [node, peer] : check.broken_links) {
+      failed_peers_.insert(node == host ? peer.id : node.id);
+    }
     ++failure_counts_[host.address];
     co_return true;
   }
@@ -131,7 +140,7 @@ class ReachabilityReview {
   std::set<NodeId> sampled_nodes_;
   NodeId next_sampled_node_ = 0;
   // Part of every later check, so that the role does not return to a node that they cannot reach.
-  std::set<NodeId> failed_callers_;
+  std::set<NodeId> failed_peers_;
   std::map<Address, uint32_t> failure_counts_;  // By host. They affect no other role's placement.
 };
 

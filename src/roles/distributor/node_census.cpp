@@ -8,6 +8,7 @@ namespace cirrus::distributor {
 namespace {
 
 constexpr Duration kFullDiskHysteresisDuration = 5min;
+constexpr Duration kMaxTimeSinceStall = 1h;
 
 }  // namespace
 
@@ -29,6 +30,7 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
     Entry& entry = position->second;
     if (is_new) last_registration_time_ = now;
     entry.status = status;
+    if (status.storage_stall != StorageStall::none) entry.last_stall_time = now;
     if (!status.is_alive) continue;
     live_addresses_.insert(status.report.node.address);
     if (is_healthy(status.report.node.id)) entry.last_healthy_time = now;
@@ -61,6 +63,10 @@ Duration NodeCensus::get_unhealthy_duration(NodeId id) const {
 StorageStall NodeCensus::get_stall(NodeId id) const {
   const auto entry = nodes_.find(id);
   return entry == nodes_.end() ? StorageStall::none : entry->second.status.storage_stall;
+}
+
+Duration NodeCensus::get_time_since_stall(NodeId id) const {
+  return now_ - std::max(nodes_.at(id).last_stall_time, now_ - kMaxTimeSinceStall);
 }
 
 // A suspect may be unable to read the logs, and only a trim then makes it copy a teammate.

@@ -58,6 +58,12 @@ class NodeCensus {
   Duration get_unhealthy_duration(NodeId id) const;
   // The verdict outlasts a restart of the node.
   StorageStall get_stall(NodeId id) const;
+  // At most an hour. A spare appears healthy even if the cause of its last stall remains.
+  Duration get_time_since_stall(NodeId id) const;
+  // Whether the unhealthy node was due for its release long enough ago for a trim of the logs.
+  bool has_outlasted_trim_hold(NodeId id) const {
+    return get_unhealthy_duration(id) > options_.trim_hold_timeout + options_.failure_timeout;
+  }
 
   // For how long the logs retain the stream of the unhealthy node.
   Duration get_trim_hold_timeout(NodeId id, bool is_log_space_low) const;
@@ -113,6 +119,7 @@ class NodeCensus {
     NodeStatus status;
     Instant last_healthy_time;
     Instant hysteresis_end_time = Instant::min();
+    Instant last_stall_time = Instant::min();
   };
 
   // Nodes that share a disk persist their changes together, but take turns to compact.

@@ -136,10 +136,28 @@ class TeamPlanner {
     CIRRUS_ASSERT(!team.members.empty(), "team {} would lose its last member", team.id);
   }
 
+  // Otherwise, a stalled joiner may have the team's best copy.
+  bool has_ready_copy(const Team& team) const {
+    return std::ranges::any_of(team.members, [&](const TeamMember& member) {
+      return member.is_ready && census_.is_healthy(member.node.id) &&
+             census_.has_copy(team.id, member);
+    });
+  }
+
   void add_replacements(Team& team) {
     if (census_.count_sources(team) == 0) return;
     const auto is_stalled = [&](const auto& member) { return is_stalled_joiner(member, census_); };
-    if (std::ranges::count_if(team.members, is_stalled) >= kMaxStalledJoinerCount) return;
+    const auto is_at_joiner_limit = [&] {
+      return std::ranges::count_if(team.members, is_stalled) >= kMaxStalledJoinerCount;
+    };
+    // Each joiner holds the logs, so a series of them must leave time for trims.
+    const auto delays_next_joiner = [&](const TeamMember& member) {
+      return is_stalled(member) && !census_.has_outlasted_trim_hold(member.node.id);
+    };
+    if (is_at_joiner_limit() &&
+        (std::ranges::any_of(team.members, delays_next_joiner) || !has_ready_copy(team))) {
+      return;
+    }
     std::set<std::string> zones = get_staying_zones(team, census_);
     for (const TeamMember& member : team.members) {
       const auto is_successor = [&](const TeamMember& other) {
@@ -153,6 +171,7 @@ class TeamPlanner {
     while (zones.size() < replica_count_) {
       const NodeReport* spare = take_spare(zones, estimate_copy_bytes(team, census_));
       if (spare == nullptr) return;
+      if (is_at_joiner_limit()) team.members.erase(std::ranges::find_if(team.members, is_stalled));
       CIRRUS_PROBE("a spare joins a team");
       zones.insert(spare->node.zone);
       team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
@@ -207,8 +226,10 @@ class TeamPlanner {
 
   // Takes a spare outside `used_zones` with room for `byte_count`. It prefers one that other
   // incomplete teams cannot use. It also avoids a second team on the same two machines: after the
-  // loss of one, the survivor on the other could not repair that team.
-  const NodeReport* take_spare(const std::set<std::string>& used_zones, int64_t byte_count) {
+  // loss of one, the survivor on the other could not repair that team. A spare that has stalled
+  // comes last, unless a new team would then leave other nodes unused.
+  const NodeReport* take_spare(const std::set<std::string>& used_zones, int64_t byte_count,
+                               bool is_team_new = false) {
     std::map<std::string_view, size_t> zone_sizes;
     for (const NodeReport* spare : spares_) ++zone_sizes[spare->node.zone];
     // A zone this large must be in each further team, or nodes would be left over.
@@ -218,8 +239,11 @@ class TeamPlanner {
     const std::multiset<std::string> partner_zones = list_partner_zones(used_zones);
     const auto get_rank = [&](const NodeReport* spare) {
       const std::string& zone = spare->node.zone;
-      return std::tuple(incomplete_team_zones_.count(zone), has_large_zone ? zone_sizes[zone] : 0,
-                        -static_cast<int64_t>(partner_zones.count(zone)), zone_sizes[zone]);
+      const Duration time_since_stall = census_.get_time_since_stall(spare->node.id);
+      return std::tuple(is_team_new ? Duration() : time_since_stall,
+                        incomplete_team_zones_.count(zone), has_large_zone ? zone_sizes[zone] : 0,
+                        time_since_stall, -static_cast<int64_t>(partner_zones.count(zone)),
+                        zone_sizes[zone]);
     };
     const NodeReport* best = nullptr;
     for (const NodeReport* spare : spares_) {
@@ -241,7 +265,7 @@ class TeamPlanner {
       Team team{.id = static_cast<TeamId>(next_ids_.team_id + new_teams.size())};
       std::set<std::string> zones;
       while (zones.size() < replica_count_) {
-        const NodeReport* spare = take_spare(zones, 0);
+        const NodeReport* spare = take_spare(zones, 0, true);
         if (spare == nullptr) break;
         zones.insert(spare->node.zone);
         team.members.push_back({.node = spare->node, .is_ready = true, .boot_id = spare->boot_id});

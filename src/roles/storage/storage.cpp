@@ -132,10 +132,11 @@ class StorageNode final : public StorageRole {
     is_copy_trimmed_ = false;
     retained_version_ = 0;
     replaced_durable_version_ = 0;
-    rebuild_.reset();
     co_await store_.close_copy();
     // A cancelled rebuild may have left an engine. With a manifest, the copy's deletion removes it.
     if (!store_.get_membership().has_value()) co_await store_.clean_directory();
+    // Until its disk has answered, a stalled joiner must not appear as a healthy spare.
+    rebuild_.reset();
   }
 
   // It may wait for disk space without limit.

@@ -64,11 +64,16 @@ class PlannerTest : public testing::Test {
       for (NodeStatus& node : nodes) {
         if (!node.is_alive || stalled_disks.contains(node.report.node.id)) continue;
         const Team* team = metadata.find_team_of_node(node.report.node.id);
+        const bool is_isolated = isolated_nodes.contains(node.report.node.id);
+        if (is_isolated) {
+          node.is_suspect = team != nullptr;
+          node.storage_stall = node.is_suspect ? StorageStall::rebuild : StorageStall::none;
+        }
         node.report.storage = {
             .team = team == nullptr ? kNoTeam : team->id,
             .joined_version =
                 team == nullptr ? 0 : team->find_member(node.report.node.id)->joined_version,
-            .has_complete_copy = can_finish_copies || is_ready(node),
+            .has_complete_copy = (can_finish_copies && !is_isolated) || is_ready(node),
             .applied_version = version,
             .durable_version = version};
       }
@@ -140,6 +145,7 @@ class PlannerTest : public testing::Test {
   bool can_finish_copies = true;
   bool can_finish_moves = true;
   std::set<NodeId> stalled_disks;
+  std::set<NodeId> isolated_nodes;  // Stalled as members, and healthy as spares.
   Metadata metadata;
   NodeCensus census{options};
   ShardPlanner shard_planner{options};
@@ -279,6 +285,47 @@ TEST_F(PlannerTest, KeepsADrainedCopyUntilARestartedMemberHasPersisted) {
   stalled_disks.clear();
   run_rounds(1);
   EXPECT_EQ(get_first_team().members.size(), 3);
+}
+
+TEST_F(PlannerTest, TriesEverySpareButKeepsOnlyTwoStalledJoiners) {
+  add_nodes(3);
+  run_rounds(3);
+  configuration.spare_storage_count = 10;
+  for (int index = 0; index < 8; ++index) isolated_nodes.insert(add_node("isolated"));
+  get_member(0).is_alive = false;
+  std::set<NodeId> joiners;
+  for (int round = 0; round < 800; ++round) {
+    run_rounds(1);
+    ASSERT_LE(get_first_team().members.size(), 5);
+    for (const TeamMember& member : get_first_team().members) {
+      if (!member.is_ready) joiners.insert(member.node.id);
+    }
+  }
+  EXPECT_EQ(joiners, isolated_nodes);
+}
+
+TEST_F(PlannerTest, PrefersSparesThatHaveNotStalled) {
+  add_nodes(3);
+  run_rounds(3);
+  const NodeId isolated_node = add_node("isolated");
+  isolated_nodes = {isolated_node};
+  get_member(0).is_alive = false;
+  run_rounds(70);
+  add_nodes(1);
+  run_rounds(5);
+  for (int index = 0; index < 8; ++index) {
+    add_nodes(1);
+    configuration.drained_nodes = {get_member(0).report.node.id};
+    get_member(0).is_alive = false;
+    run_rounds(5);
+    ASSERT_EQ(metadata.find_team_of_node(isolated_node), nullptr) << "replacement " << index;
+  }
+  for (size_t team_count = 2; team_count < 6; ++team_count) {
+    add_nodes(3);
+    run_rounds(5);
+    ASSERT_EQ(metadata.get_teams().size(), team_count);
+    ASSERT_EQ(metadata.find_team_of_node(isolated_node), nullptr);
+  }
 }
 
 TEST_F(PlannerTest, RemovesADeadMemberOnlyAfterItsReplacementIsDurable) {

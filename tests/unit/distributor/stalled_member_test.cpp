@@ -238,6 +238,17 @@ TEST_F(StalledMember, JoinerWithoutSpaceForItsCopyIsReplaced) {
   EXPECT_FALSE(is_member(joiner));
 }
 
+TEST_F(StalledMember, ThirdSpareReplacesAStalledJoiner) {
+  start_cluster({1, 1, 1});
+  const ProcessList members = list_members();
+  const ProcessList joiners{&start_isolated_joiner(), &add_spare()};
+  get_network().partition(joiners, members);
+  run_for(100s);
+  ASSERT_TRUE(is_member(*joiners[0]) && is_member(*joiners[1]));
+  get_network().partition(joiners, {&add_spare()});
+  expect_full_replication();
+}
+
 TEST_F(StalledMember, FullDiskIsReleasedAndReturnsWithFreeSpace) {
   start_cluster({1, 1, 1});
   Process& node = *list_members().front();
@@ -359,6 +370,48 @@ TEST_F(StalledMember, DestinationThatReachesOnlyItsTeammatesCompletesAnEvacuatio
   get_network().partition({destinations[0], destinations[1]}, list_members(0));
   list_members(0).front()->lose_power();
   run_for(150s);
+  EXPECT_EQ(list_members(0), destinations);
+}
+
+// The new distributor does not know that the running moves are an evacuation.
+TEST_F(StalledMember, EvacuationEndsIfTheMemberReturnsUnderANewDistributor) {
+  start_cluster({2, 2, 2});
+  const ProcessList members = list_members();
+  bool has_move_started = false;
+  members.front()->lose_power();
+  run_for(32s);
+  const Metadata metadata = get_metadata();
+  for (const auto entry : metadata.get_shards())
+    has_move_started |= entry.value.destination != kNoTeam;
+  ASSERT_TRUE(has_move_started);
+  cluster->find_role(RoleKind::distributor).restart();
+  members.front()->restart();
+  run_for(60s);
+  EXPECT_EQ(list_members(), members);
+  expect_full_replication();
+}
+
+TEST_F(StalledMember, JoinerThatReachesNoLogIsReplaced) {
+  start_cluster({1, 1, 1});
+  Process& joiner = add_spare();
+  run_for(5s);
+  for (const auto& [id, report] : cluster->inspect().reports) {
+    if (!report.capabilities.log) continue;
+    get_network().partition({&joiner}, {&cluster->get_process(report.node.address)});
+  }
+  list_members().front()->lose_power();
+  run_for(45s);
+  expect_problem(joiner, "fails to copy");
+  add_spare();
+  expect_full_replication();
+}
+
+TEST_F(StalledMember, EvacuationEndsIfTheDistributorCannotReachADestination) {
+  start_cluster({2, 2, 2});
+  const ProcessList destinations = list_members(1);
+  get_network().partition({&cluster->find_role(RoleKind::distributor)}, {destinations.front()});
+  list_members(0).front()->lose_power();
+  run_for(60s);
   EXPECT_EQ(list_members(0), destinations);
 }
 
