@@ -114,6 +114,10 @@ class HealthAssessment {
     if (missing.empty()) return;
     status_.is_fully_replicated = false;
     add_problem("Of {} coordinators, {}", status_.view->state.coordinators.size(), missing);
+    // A claim proves that a majority votes, and the view may predate a forced change.
+    const RecoveryPhase phase =
+        status_.controller ? status_.controller->recovery.phase : RecoveryPhase::claim;
+    if (phase != RecoveryPhase::claim && phase != RecoveryPhase::complete) return;
     check_coordinator_majority(status_.view->state.coordinators);
   }
 
