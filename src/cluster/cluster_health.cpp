@@ -19,9 +19,9 @@ void append_address(std::string& list, const NodeInfo& node, std::string_view st
 std::string_view describe_suspicion(StorageStall stall) {
   switch (stall) {
     case StorageStall::restart_loop:
-      return "restarts repeatedly without a flush; its log output has the cause";
+      return "restarts repeatedly without catching up; its log output has the cause";
     case StorageStall::flush:
-      return "flushes nothing although a teammate does; check its disk and its free space";
+      return "flushes nothing or falls behind its team; check its disk and its free space";
     case StorageStall::rebuild:
       return "fails to copy a teammate; check its free space and its connections to its team";
     case StorageStall::fetch:
