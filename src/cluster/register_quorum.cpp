@@ -28,9 +28,15 @@ uint64_t get_epoch(const RegisterState& state) {
   return state.value.has_value() ? state.value->membership.get_epoch() : 0;
 }
 
-bool has_abandoned_epoch(const ReadRegisterReply& reply,
+bool has_abandoned_value(const ReadRegisterReply& reply,
                          const std::vector<ReadRegisterReply>& replies) {
-  return get_epoch(reply.state) > 0 && is_epoch_abandoned(*reply.state.value, replies);
+  return reply.state.value.has_value() && is_value_abandoned(*reply.state.value, replies);
+}
+
+bool has_contradiction(const std::vector<ReadRegisterReply>& replies) {
+  return std::ranges::any_of(replies, [&](const ReadRegisterReply& reply) {
+    return reply.state.value.has_value() && is_value_contradicted(*reply.state.value, replies);
+  });
 }
 
 Error make_no_quorum_error(const QuorumCounter& quorum) {
@@ -67,7 +73,8 @@ Task<Result<std::vector<Vote>>> collect_votes(rpc::Transport& transport, VoteReq
       CIRRUS_PROBE("a claim reads another membership");
       co_return make_error(ErrorCode::ballot_superseded, "the coordinators have changed");
     }
-    if (is_claim && known_state.value && contradicts_epoch(reply->state, *known_state.value)) {
+    if (is_claim && known_state.value &&
+        contradicts_value(reply->state, reply->published_history, *known_state.value)) {
       quorum.record_failure(voter, "holds another history");
       continue;
     }
@@ -171,7 +178,11 @@ Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Addr
     const bool has_value = reply->state.value.has_value();
     survey.replies.push_back(*std::move(reply));
     if (has_value && extent == SurveyExtent::majority) {
-      if (++value_count >= get_majority_size(addresses.size())) break;
+      // The remaining replies may show that a contradicted value is abandoned.
+      if (++value_count >= get_majority_size(addresses.size()) &&
+          !has_contradiction(survey.replies)) {
+        break;
+      }
       calls.shorten_timeout(kStragglerTimeout);
     }
   }
@@ -184,10 +195,25 @@ bool contradicts_epoch(const RegisterState& state, const RegisterValue& value) {
          have_histories_forked(state.value->state.history, value.state.history);
 }
 
-bool is_epoch_abandoned(const RegisterValue& value, const std::vector<ReadRegisterReply>& replies) {
+bool contradicts_value(const RegisterState& state, const History& published_history,
+                       const RegisterValue& value) {
+  if (contradicts_epoch(state, value)) return true;
+  return state.value.has_value() && state.value->get_order() <= value.get_order() &&
+         have_histories_forked(state.value->state.history, value.state.history) &&
+         have_histories_forked(published_history, value.state.history);
+}
+
+bool is_value_contradicted(const RegisterValue& value,
+                           const std::vector<ReadRegisterReply>& replies) {
+  return std::ranges::any_of(replies, [&](const ReadRegisterReply& reply) {
+    return contradicts_value(reply.state, reply.published_history, value);
+  });
+}
+
+bool is_value_abandoned(const RegisterValue& value, const std::vector<ReadRegisterReply>& replies) {
   QuorumCounter quorum(value.get_voter_sets());
   for (const ReadRegisterReply& reply : replies) {
-    if (reply.is_caught_up && contradicts_epoch(reply.state, value)) {
+    if (reply.is_caught_up && contradicts_value(reply.state, reply.published_history, value)) {
       quorum.record_failure(reply.node, {});
     }
   }
@@ -197,7 +223,7 @@ bool is_epoch_abandoned(const RegisterValue& value, const std::vector<ReadRegist
 RegisterState find_current_state(const std::vector<ReadRegisterReply>& replies) {
   RegisterState state;
   for (const ReadRegisterReply& reply : replies) {
-    if (reply.is_caught_up && !has_abandoned_epoch(reply, replies)) state.merge(reply.state);
+    if (reply.is_caught_up && !has_abandoned_value(reply, replies)) state.merge(reply.state);
   }
   if (!state.value.has_value()) return {};
   QuorumCounter quorum(state.value->get_voter_sets());
@@ -211,7 +237,7 @@ RegisterState merge_replies(const std::vector<ReadRegisterReply>& replies) {
   const RegisterState current_state = find_current_state(replies);
   RegisterState state = current_state;
   for (const ReadRegisterReply& reply : replies) {
-    if (has_abandoned_epoch(reply, replies)) continue;
+    if (has_abandoned_value(reply, replies)) continue;
     if (!reply.state.is_abandoned_by(current_state)) state.merge(reply.state);
   }
   return state;

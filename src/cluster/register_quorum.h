@@ -49,7 +49,7 @@ struct RegisterSurvey {
 };
 
 enum class SurveyExtent : uint8_t {
-  majority,  // Ends once a majority of the addresses has returned a value.
+  majority,  // Ends once a majority of the addresses has returned values without a contradiction.
   all,
 };
 
@@ -61,9 +61,18 @@ Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Addr
 // repeat after a restore, so such a node may be current, and supports `value` in no quorum.
 bool contradicts_epoch(const RegisterState& state, const RegisterValue& value);
 
-// Whether so many of the coordinators of `value` have caught up and contradict its epoch that the
-// others are no majority. A forced change writes to all of them, so they have been restored since.
-bool is_epoch_abandoned(const RegisterValue& value, const std::vector<ReadRegisterReply>& replies);
+// Whether a node with `state` contradicts the epoch of `value`, or `value` would replace a
+// published history of the same epoch from which it has forked. Within one history, each higher
+// stamp extends every published value, so only a restore from snapshots causes the latter.
+bool contradicts_value(const RegisterState& state, const History& published_history,
+                       const RegisterValue& value);
+
+bool is_value_contradicted(const RegisterValue& value,
+                           const std::vector<ReadRegisterReply>& replies);
+
+// Whether so many of the coordinators of `value` have caught up and contradict it that the others
+// are no majority.
+bool is_value_abandoned(const RegisterValue& value, const std::vector<ReadRegisterReply>& replies);
 
 // Merges the states of the nodes that have caught up. Returns an empty state unless they include a
 // majority of each voter set of the result, because a minority's value may never have been chosen.

@@ -74,7 +74,10 @@ class Node {
       co_await revocations_.start_exchanges(coordinators);
       for (const Address& address : coordinators) elector_.add_contact(address);
     }
-    auto coordinator = co_await open_coordinator(context_, options_.roles.coordinator, is_new_node);
+    History published_history;
+    if (identity.published_value) published_history = identity.published_value->state.history;
+    auto coordinator = co_await open_coordinator(context_, options_.roles.coordinator, is_new_node,
+                                                 std::move(published_history));
     CIRRUS_CO_RETURN_IF_ERROR(coordinator);
     coordinator_ = *std::move(coordinator);
     membership_.emplace(context_, options_, std::move(identity), elector_, *coordinator_,
@@ -150,7 +153,11 @@ class Node {
     service_.add_handler(this, &Node::handle_recruit_log);
     speed_.emplace(context_, options_.capabilities);
     controller_host_.emplace(context_, options_, elector_, links_);
-    relay_.emplace(context_, options_.roles.session, links_, [this] { return make_report(); });
+    relay_.emplace(
+        context_, options_.roles.session, links_, [this] { return make_report(); },
+        [this](const History& history) {
+          return have_histories_forked(coordinator_->get_published_history(), history);
+        });
     session_.emplace(context_, options_.roles.session, elector_, [this] { return make_report(); });
     Task<Error> address_loss =
         address_check_.wait_for_address_loss([this] { return session_->is_registered(); });
@@ -245,6 +252,7 @@ class Node {
       report.metadata_position =
           view->state.history.locate_version(metadata_.get_position(), kMetadataDeltaStream);
     }
+    report.branch_version = coordinator_->get_published_history().branch_version;
     report.epoch = coordinator_->get_membership_number() / kMembershipsPerEpoch;
     for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
     for (RoleHealth& role : report.roles)

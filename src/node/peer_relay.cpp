@@ -12,11 +12,13 @@ constexpr size_t kCandidateCount = 3;
 }  // namespace
 
 PeerRelay::PeerRelay(RoleContext context, const SessionOptions& options, const LinkMonitor& links,
-                     std::function<NodeReport()> make_report)
+                     std::function<NodeReport()> make_report,
+                     std::function<bool(const History&)> has_forked_from)
     : context_(context),
       options_(options),
       links_(links),
       make_report_(std::move(make_report)),
+      has_forked_from_(std::move(has_forked_from)),
       service_(context.transport, kRelayService),
       tasks_(context.runtime.get_scheduler()) {
   service_.add_handler(this, &PeerRelay::handle_relay);
@@ -43,9 +45,7 @@ Task<> PeerRelay::send_heartbeat() {
   while (auto completion = co_await calls.read_next()) {
     if (!completion->result.is_ok()) continue;
     auto& [receipt, view] = *completion->result;
-    // After a restart, a peer that was cut off may offer a view that is older than the disk.
-    if (view.has_value() && !view->state.generations.empty() &&
-        view->get_generation().id >= request.heartbeat.report.newest_generation) {
+    if (can_accept_view(*completion->result, request.heartbeat.report.newest_generation)) {
       CIRRUS_PROBE("a node receives a view from a peer");
       context_.views.update(*std::move(view));
     }
@@ -58,6 +58,16 @@ Task<> PeerRelay::send_heartbeat() {
   }
   relay_.reset();
   is_view_current_ = false;
+}
+
+bool PeerRelay::can_accept_view(const RelayReply& reply, GenerationId newest_generation) const {
+  const auto& [receipt, view] = reply;
+  if (!view.has_value() || view->state.generations.empty()) return false;
+  // After a restart, a peer that was cut off may offer a view that is older than the disk.
+  if (!has_forked_from_(view->state.history)) return view->get_generation().id >= newest_generation;
+  // The peer may have missed a restore, so a running controller must have published `view`.
+  return view->get_generation().id > newest_generation && receipt.has_value() &&
+         receipt->published_view_id == view->id;
 }
 
 // When the controller dies all nodes look for a relay, so they use existing connections only.

@@ -13,12 +13,14 @@ namespace cirrus::node {
 class PeerRelay {
  public:
   PeerRelay(RoleContext context, const SessionOptions& options, const LinkMonitor& links,
-            std::function<NodeReport()> make_report);
+            std::function<NodeReport()> make_report,
+            std::function<bool(const History&)> has_forked_from);
 
   // Whether the last relayed heartbeat showed that the node has the controller's view.
   bool is_view_current() const { return is_view_current_; }
 
  private:
+  bool can_accept_view(const RelayReply& reply, GenerationId newest_generation) const;
   Task<> send_heartbeats();
   Task<> send_heartbeat();
   std::vector<Address> choose_peers() const;
@@ -28,6 +30,8 @@ class PeerRelay {
   SessionOptions options_;
   const LinkMonitor& links_;
   std::function<NodeReport()> make_report_;
+  // Whether the history of the node's newest view, stored or not, has forked from the argument.
+  std::function<bool(const History&)> has_forked_from_;
   std::optional<Address> relay_;  // The peer that delivered the last heartbeat.
   uint64_t token_ = 0;
   bool is_view_current_ = false;

@@ -97,8 +97,10 @@ struct ReadRegisterReply {
   RegisterState state;
   // Whether `state` covers every vote that the node has ever cast, which rules out an old disk.
   bool is_caught_up = false;
-  uint64_t instance_id = 0;  // The instance that the node has joined, or 0.
-  CIRRUS_FIELDS((1, node), (2, is_damaged), (3, state), (4, is_caught_up), (8, instance_id));
+  uint64_t instance_id = 0;   // The instance that the node has joined, or 0.
+  History published_history;  // Of the node's newest view, which may precede its restart.
+  CIRRUS_FIELDS((1, node), (2, is_damaged), (3, state), (4, is_caught_up), (8, instance_id),
+                (9, published_history));
 };
 
 // Reads one node's state. The reply is not a vote: it may come from an old disk.
@@ -110,8 +112,9 @@ struct ReadRegisterRequest {
 struct VoteReply {
   bool is_granted = false;
   BootId boot_id = 0;
-  RegisterState state;  // Without the value, if the request was a write.
-  CIRRUS_FIELDS((1, is_granted), (2, boot_id), (3, state));
+  RegisterState state;        // Without the value, if the request was a write.
+  History published_history;  // As in ReadRegisterReply; empty if the request was a write.
+  CIRRUS_FIELDS((1, is_granted), (2, boot_id), (3, state), (4, published_history));
 };
 
 // A claim, or a write if `value` is set. The vote is durable before the reply. It counts only

@@ -132,6 +132,8 @@ struct NodeReport {
   std::optional<ProbeTimes> probe_times;
   HistoryPoint metadata_position;  // No recovery may choose a lower version of its timeline.
   uint64_t epoch = 0;              // Of the node's register value; see Membership.
+  // Of the history of `newest_generation`; empty if the node is older than 0.3.0.
+  std::optional<Version> branch_version;
   std::optional<int64_t> wall_time_seconds;  // Set with TLS, which alone uses the wall clock.
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
                 (6, credential_id), (7, is_stopping), (25, is_link_slow), (8, instance_id),
@@ -141,7 +143,7 @@ struct NodeReport {
                 (21, engine_call_stall), (22, software_version), (23, lacks_metadata),
                 (30, probe_times), (35, is_polling), (31, background_cpu_time), (41, may_hold_data),
                 (42, unique_credential_id), (50, metadata_position), (51, epoch),
-                (60, wall_time_seconds));
+                (57, branch_version), (60, wall_time_seconds));
 };
 
 struct RoleMetrics {

@@ -47,13 +47,18 @@ HistoryGuard::HistoryGuard(const ControllerContext& context, const ViewPublisher
   tasks_.spawn(inform_superseded_coordinators());
 }
 
-bool HistoryGuard::has_higher_generation(const NodeReport& report) const {
-  const GenerationId generation = get_last_generation(context_.store.get_state());
-  return generation != 0 && report.newest_generation > generation;
+bool HistoryGuard::has_unknown_generation(const NodeReport& report) const {
+  const ClusterState& state = context_.store.get_state();
+  const GenerationId generation = get_last_generation(state);
+  if (generation == 0 || report.newest_generation < generation) return false;
+  // Generation ids repeat after a restore.
+  return report.newest_generation > generation ||
+         (report.branch_version.has_value() &&
+          report.branch_version != state.history.branch_version);
 }
 
 bool HistoryGuard::has_only_later_epoch(const NodeReport& report) const {
-  return epoch_.has_value() && report.epoch > *epoch_ && !has_higher_generation(report);
+  return epoch_.has_value() && report.epoch > *epoch_ && !has_unknown_generation(report);
 }
 
 // The later epoch of `node` supersedes this controller, unless a restore has taken away its
@@ -67,7 +72,7 @@ Task<bool> HistoryGuard::has_epoch_ended(Address node) {
   const RegisterSurvey survey =
       co_await survey_register(context_.transport, get_addresses(coordinators), SurveyExtent::all);
   // This controller may run on `node`, elected by the abandoned set, and then never gets a view.
-  if (publisher_.get_view() == nullptr) co_return is_epoch_abandoned(value, survey.replies);
+  if (publisher_.get_view() == nullptr) co_return is_value_abandoned(value, survey.replies);
   QuorumCounter quorum({coordinators});
   bool is_contradicted = false;
   for (const ReadRegisterReply& reply : survey.replies) {
@@ -85,7 +90,7 @@ Task<Status> HistoryGuard::check_node(NodeReport report) {
     const bool is_final = co_await has_epoch_ended(report.node.address);
     co_return make_refusal(report, is_final);
   }
-  if (!has_higher_generation(report)) co_return Status();
+  if (!has_unknown_generation(report)) co_return Status();
   const Result<ReadPublishedValueReply> reply = co_await context_.transport.call(
       {report.node.address, kNodeService}, ReadPublishedValueRequest{});
   CIRRUS_CO_RETURN_IF_ERROR(reply);
@@ -100,6 +105,15 @@ Task<Status> HistoryGuard::check_node(NodeReport report) {
   const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
   if (!is_rejected && !has_forked_from_published_history(state.history, store.get_state(),
                                                          context_.registry, view.get())) {
+    // If the abandoned set has elected this controller, no node of the register's history
+    // registers.
+    if (view == nullptr && have_histories_forked(state.history, store.get_state().history)) {
+      const bool is_abandoned = co_await has_epoch_ended(report.node.address);
+      if (is_abandoned) {
+        refused_processes_[report.node.id] = report.boot_id;
+        co_return make_refusal(report, true);
+      }
+    }
     refused_processes_.erase(report.node.id);
     co_return Status();
   }
@@ -115,7 +129,7 @@ bool HistoryGuard::is_refused(const NodeReport& report) const {
   if (has_only_later_epoch(report)) return true;
   const auto entry = refused_processes_.find(report.node.id);
   return entry != refused_processes_.end() && entry->second == report.boot_id &&
-         has_higher_generation(report);
+         has_unknown_generation(report);
 }
 
 // A node of a later epoch may have registered before the claim. As a coordinator, it would replace
@@ -140,7 +154,7 @@ Task<> HistoryGuard::remove_abandoned_nodes() {
     co_await sleep_for(context_.options.maintenance_interval);
     std::vector<NodeReport> reports;
     for (const auto& [id, record] : context_.registry.get_records()) {
-      if (has_higher_generation(record.report) || has_only_later_epoch(record.report)) {
+      if (has_unknown_generation(record.report) || has_only_later_epoch(record.report)) {
         reports.push_back(record.report);
       }
     }
@@ -184,7 +198,9 @@ Task<bool> HistoryGuard::inform_coordinator(NodeInfo node, RegisterValue value) 
   if (publisher_.get_view() == nullptr) {
     auto read = context_.transport.call(endpoint, ReadRegisterRequest{});
     const Result<ReadRegisterReply> stored = co_await read.get_result(kInformInterval);
-    if (!stored.is_ok() || contradicts_epoch(stored->state, value)) co_return false;
+    if (!stored.is_ok() || contradicts_value(stored->state, stored->published_history, value)) {
+      co_return false;
+    }
   }
   const VoteRequest request{.voter = node.id, .ballot = {value.stamp.ballot}, .value = value};
   auto write = context_.transport.call(endpoint, request);

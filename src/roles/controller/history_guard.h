@@ -14,18 +14,18 @@ class HistoryGuard {
  public:
   HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher);
 
-  // Fails if the node has a higher generation id and a history that has forked from the register's,
-  // or a later epoch without a higher generation id. The error is history_diverged once this
-  // controller has published a view and is not superseded, and unavailable otherwise.
-  // A node whose history extends the register's passes, so that it stops the recovery, unless a
-  // forced change has rejected that history.
+  // Fails if the node has an equal or higher generation id and a history that has forked from the
+  // register's, or a later epoch without a higher generation id. The error is history_diverged once
+  // this controller has published a view and is not superseded, and unavailable otherwise. A node
+  // whose history extends the register's passes, so that it stops the recovery, unless a forced
+  // change has rejected that history.
   Task<Status> check_node(NodeReport report);
 
   // Whether check_node() has failed for the process of `report`.
   bool is_refused(const NodeReport& report) const;
 
  private:
-  bool has_higher_generation(const NodeReport& report) const;
+  bool has_unknown_generation(const NodeReport& report) const;
   bool has_only_later_epoch(const NodeReport& report) const;
   Task<bool> has_epoch_ended(Address node);
   Task<> follow_epoch();

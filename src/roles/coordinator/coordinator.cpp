@@ -18,10 +18,11 @@ namespace {
 // adopts the coordinators' state as soon as it knows them, while they are still there.
 class CoordinatorRole final : public Coordinator {
  public:
-  CoordinatorRole(RoleContext context, const CoordinatorOptions& options, RegisterReplica replica)
+  CoordinatorRole(RoleContext context, const CoordinatorOptions& options, RegisterReplica replica,
+                  History published_history)
       : context_(context),
         options_(options),
-        register_(context, options, std::move(replica)),
+        register_(context, options, std::move(replica), std::move(published_history)),
         election_(context.runtime),
         service_(context.transport, kCoordinatorService),
         tasks_(context.runtime.get_scheduler()) {
@@ -47,6 +48,10 @@ class CoordinatorRole final : public Coordinator {
   WriteStamp get_durable_stamp() const override {
     return register_.get_replica().can_vote_on_value() ? register_.get_durable_stamp()
                                                        : WriteStamp{};
+  }
+
+  const History& get_published_history() const override {
+    return register_.get_published_history();
   }
 
   void observe_membership(const Membership& membership) override {
@@ -183,7 +188,8 @@ Status format_coordinator_file(FileSystem& file_system) {
 
 Task<Result<std::unique_ptr<Coordinator>>> open_coordinator(RoleContext context,
                                                             CoordinatorOptions options,
-                                                            bool is_new_node) {
+                                                            bool is_new_node,
+                                                            History published_history) {
   Disk& disk = context.runtime.get_disk();
   auto read = run_when_space_permits(context.runtime, DiskLane::control,
                                      [&file_system = disk.get_file_system()] {
@@ -198,7 +204,8 @@ Task<Result<std::unique_ptr<Coordinator>>> open_coordinator(RoleContext context,
   }
   co_return std::make_unique<coordinator::CoordinatorRole>(
       context, options,
-      coordinator::RegisterReplica(context.node.id, *std::move(stored_state), is_new_node));
+      coordinator::RegisterReplica(context.node.id, *std::move(stored_state), is_new_node),
+      std::move(published_history));
 }
 
 }  // namespace cirrus

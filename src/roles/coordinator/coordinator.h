@@ -27,6 +27,9 @@ class Coordinator : public Role {
   // The stamp of the value in the state file, or zero while the replica is not caught up.
   virtual WriteStamp get_durable_stamp() const = 0;
 
+  // Of the node's newest view, which may precede its restart.
+  virtual const History& get_published_history() const = 0;
+
   // Reports a membership that other coordinators have confirmed.
   virtual void observe_membership(const Membership& membership) = 0;
 };
@@ -38,8 +41,10 @@ inline constexpr const char* kCoordinatorFileName = "coordinator";
 Status format_coordinator_file(FileSystem& file_system);
 
 // `is_new_node` is true if this process has drawn the node id. Fails with unsupported_format.
+// `published_history` is that of the newest view that the node has stored.
 Task<Result<std::unique_ptr<Coordinator>>> open_coordinator(RoleContext context,
                                                             CoordinatorOptions options,
-                                                            bool is_new_node);
+                                                            bool is_new_node,
+                                                            History published_history = {});
 
 }  // namespace cirrus

@@ -34,21 +34,19 @@ Task<> complete_old_reply(rpc::Transport& transport, ReadRegisterReply& reply) {
   reply.is_caught_up = true;
 }
 
-// Whether `value` would raise the epoch of `own_state`, which that state or a peer contradicts.
-bool is_new_epoch_contradicted(const RegisterValue& value, const RegisterState& own_state,
-                               const std::vector<ReadRegisterReply>& replies) {
-  if (own_state.value && !value.membership.has_later_epoch(own_state.value->membership)) {
-    return false;
-  }
-  return contradicts_epoch(own_state, value) ||
-         std::ranges::any_of(replies, [&](const ReadRegisterReply& reply) {
-           return contradicts_epoch(reply.state, value);
-         });
+// Whether a merge of `value` would take `own_state` to another epoch or branch.
+bool would_change_history(const RegisterValue& value, const RegisterState& own_state) {
+  if (!own_state.value.has_value()) return true;
+  const RegisterValue& own = *own_state.value;
+  return value.membership.has_later_epoch(own.membership) ||
+         (value.get_order() > own.get_order() &&
+          value.state.history.branch_version != own.state.history.branch_version);
 }
 
-// Succeeds if a majority of each voter set of `value` holds its epoch or a later one. Otherwise the
-// epoch may be abandoned, and an adoption could give it back the majority that a restore removed.
-Task<Status> check_epoch_majority(rpc::Transport& transport, RegisterValue value) {
+// Succeeds if a majority of each voter set of `value` holds its epoch or a later one, and does not
+// contradict it. Otherwise `value` may be abandoned, and an adoption could give it back the
+// majority that a restore removed.
+Task<Status> check_history_majority(rpc::Transport& transport, RegisterValue value) {
   const uint64_t epoch = value.membership.get_epoch();
   QuorumCounter quorum(value.get_voter_sets());
   CallSet<NodeInfo, ReadRegisterReply> calls(transport.get_runtime(), kAdoptionTimeout);
@@ -58,6 +56,7 @@ Task<Status> check_epoch_majority(rpc::Transport& transport, RegisterValue value
   while (const auto completion = co_await calls.read_next()) {
     const auto& [voter, reply] = *completion;
     if (!reply.is_ok() || reply->node.id != voter.id || !reply->state.value) continue;
+    if (contradicts_value(reply->state, reply->published_history, value)) continue;
     if (reply->state.value->membership.get_epoch() >= epoch) quorum.record_success(voter);
     if (quorum.is_reached()) co_return Status();
   }
@@ -84,10 +83,11 @@ Status write_register_state(FileSystem& file_system, const RegisterState& state)
 }
 
 RegisterServer::RegisterServer(RoleContext context, const CoordinatorOptions& options,
-                               RegisterReplica replica)
+                               RegisterReplica replica, History stored_history)
     : context_(context),
       options_(options),
       replica_(std::move(replica)),
+      stored_history_(std::move(stored_history)),
       durable_stamp_(replica_.get_stamp()),
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(persist_changes());
@@ -100,8 +100,17 @@ void RegisterServer::add_handlers(rpc::Service& service) {
 }
 
 Result<ReadRegisterReply> RegisterServer::handle_read(const ReadRegisterRequest& /*request*/) {
-  return ReadRegisterReply{context_.node, replica_.is_damaged(), replica_.get_state(),
-                           replica_.is_caught_up(), context_.transport.get_instance_id()};
+  return ReadRegisterReply{context_.node,
+                           replica_.is_damaged(),
+                           replica_.get_state(),
+                           replica_.is_caught_up(),
+                           context_.transport.get_instance_id(),
+                           get_published_history()};
+}
+
+const History& RegisterServer::get_published_history() const {
+  const std::shared_ptr<const ClusterView>& view = context_.views.get();
+  return view != nullptr ? view->state.history : stored_history_;
 }
 
 Task<Result<VoteReply>> RegisterServer::handle_vote(VoteRequest request) {
@@ -136,7 +145,10 @@ Task<Result<VoteReply>> RegisterServer::handle_vote(VoteRequest request) {
   reply.is_granted =
       is_write ? replica_.write(request.ballot, *request.value) : replica_.claim(request.ballot);
   reply.state.promise = replica_.get_state().promise;
-  if (!is_write) reply.state.value = replica_.get_state().value;
+  if (!is_write) {
+    reply.state.value = replica_.get_state().value;
+    reply.published_history = get_published_history();
+  }
   state_changed_.notify_all();
 
   if (!co_await durable_change_count_.wait_until_at_least(replica_.get_change_count(),
@@ -201,8 +213,10 @@ Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& vot
   }
   const RegisterState peer_state = merge_replies(intact_replies);
   if (peer_state.value.has_value() &&
-      is_new_epoch_contradicted(*peer_state.value, replica_.get_state(), intact_replies)) {
-    const Status status = co_await check_epoch_majority(context_.transport, *peer_state.value);
+      would_change_history(*peer_state.value, replica_.get_state()) &&
+      (contradicts_value(replica_.get_state(), get_published_history(), *peer_state.value) ||
+       is_value_contradicted(*peer_state.value, intact_replies))) {
+    const Status status = co_await check_history_majority(context_.transport, *peer_state.value);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   replica_.discard_abandoned_value(find_current_state(intact_replies));

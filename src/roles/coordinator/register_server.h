@@ -14,7 +14,8 @@ Status write_register_state(FileSystem& file_system, const RegisterState& state)
 // Performs the I/O of a RegisterReplica: votes, the state file, and adoption from peers.
 class RegisterServer {
  public:
-  RegisterServer(RoleContext context, const CoordinatorOptions& options, RegisterReplica replica);
+  RegisterServer(RoleContext context, const CoordinatorOptions& options, RegisterReplica replica,
+                 History stored_history);
 
   void add_handlers(rpc::Service& service);
 
@@ -29,6 +30,8 @@ class RegisterServer {
 
   WriteStamp get_durable_stamp() const { return durable_stamp_; }
 
+  const History& get_published_history() const;
+
  private:
   Result<ReadRegisterReply> handle_read(const ReadRegisterRequest& request);
   Task<Result<VoteReply>> handle_vote(VoteRequest request);
@@ -40,6 +43,7 @@ class RegisterServer {
   RoleContext context_;
   CoordinatorOptions options_;
   RegisterReplica replica_;
+  History stored_history_;  // Of the newest view of the node's earlier processes.
   WriteStamp durable_stamp_;
   MonotonicValue durable_change_count_;
   Condition state_changed_;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/coordinator_messages.h"
 #include "protocol/log_messages.h"
 #include "rpc/service.h"
@@ -151,6 +153,26 @@ TEST_F(ResumedLogMachine, WithoutAWitnessTheNewerLogsAreQuarantined) {
 
   for (Process* node : {logs[1], logs[2]}) node->restart();
   EXPECT_TRUE(run_transactions_until([&] { return has_problem("keeps quarantined data"); }, 60s));
+}
+
+class KnownIssue : public ResumedLogMachine {};
+
+// Every reply equals that after the tolerated loss of two zones, so the recovery does not wait.
+TEST_F(KnownIssue, ResumedLogLosesCommitsThatNoReachableNodeHasSeen) {
+  start_three_zones();
+  for (Process* node : storage_nodes) node->crash();
+  take_snapshot();
+  ASSERT_TRUE(cluster->set_value("key", "after_snapshot").is_ok());
+  for (Process* node : logs) node->crash();
+  resume_snapshot();
+  get_world().run_for(60s);
+
+  for (Process* node : {logs[1], logs[2]}) node->restart();
+  for (Process* node : storage_nodes) node->restart();
+  cluster->reopen_database();
+  const Result<std::optional<Bytes>> value = cluster->get_value("key");
+  ASSERT_TRUE(value.is_ok()) << value.get_error().to_string();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*value, "after_snapshot"), "after_snapshot");
 }
 
 }  // namespace

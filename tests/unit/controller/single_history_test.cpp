@@ -55,7 +55,9 @@ class SingleHistory : public ClusterFixture {
   }
 
   void restore_snapshots() {
-    for (Process* node : cluster->get_nodes()) node->crash();
+    for (Process* node : cluster->get_nodes()) {
+      if (!node->is_paused()) node->crash();
+    }
     for (Process* node : cluster->get_nodes()) {
       if (!snapshots.contains(node->get_name())) continue;
       node->restore_disk(snapshots.at(node->get_name()));
@@ -151,6 +153,81 @@ TEST_F(SingleHistory, NodeOfAnAbandonedHistoryIsRefused) {
   cause_recoveries(1);
   EXPECT_TRUE(fetch_status().is_available);
   EXPECT_NE(exit_message.find("has abandoned"), std::string::npos);
+}
+
+// `late_nodes` have no snapshots, and are a minority of the abandoned history's coordinators.
+class AbandonedBranch : public SingleHistory {
+ protected:
+  void add_late_coordinators(size_t node_count, int recoveries) {
+    take_snapshots(cluster->get_nodes());
+    while (late_nodes.size() < node_count) {
+      late_nodes.push_back(cluster->add_machine({kStatelessOnly}).nodes[0]);
+    }
+    cause_recoveries(recoveries);
+    for (const Process* node : late_nodes) ASSERT_TRUE(has_role(*node, RoleKind::coordinator));
+  }
+
+  void check_restarts_beside_late_nodes() {
+    restore_snapshots();
+    run_transactions(1s);
+    for (int index = 0; index < 5; ++index) {
+      for (Process* node : cluster->get_nodes()) node->restart();
+      ASSERT_LT(run_transactions(1s), 10s);
+      check_acknowledged_commits();
+    }
+  }
+
+  GenerationId get_generation() { return cluster->inspect().view->get_generation().id; }
+
+  ProcessList late_nodes;
+};
+
+TEST_F(AbandonedBranch, OneCoordinatorDoesNotReplaceTheRegisterInARestart) {
+  add_late_coordinators(1, 20);
+  check_restarts_beside_late_nodes();
+}
+
+TEST_F(AbandonedBranch, TwoCoordinatorsDoNotReplaceTheRegisterInARestart) {
+  add_late_coordinators(2, 20);
+  check_restarts_beside_late_nodes();
+}
+
+TEST_F(AbandonedBranch, ResumedNodeWithAnEqualGenerationIdExits) {
+  add_late_coordinators(1, 20);
+  const GenerationId abandoned_generation = get_generation();
+  late_nodes[0]->pause();
+  restore_snapshots();
+  for (uint32_t index = 0; get_generation() < abandoned_generation; ++index) {
+    ASSERT_TRUE(configure({.resolver_count = 2 - index % 2}).is_ok());
+    get_world().run_for(5s);
+  }
+  ASSERT_EQ(get_generation(), abandoned_generation);
+  late_nodes[0]->resume();
+  get_world().run_for(10s);
+  EXPECT_NE(exit_message.find("has abandoned"), std::string::npos);
+  EXPECT_TRUE(fetch_status().is_fully_replicated);
+}
+
+TEST_F(AbandonedBranch, NodeWithoutAControllerIgnoresARelayedView) {
+  add_late_coordinators(1, 20);
+  late_nodes[0]->pause();
+  restore_snapshots();
+  const GenerationId restored_generation = get_generation();
+  const ProcessList restored_nodes = get_other_nodes(late_nodes);
+  for (Process* node : restored_nodes) {
+    get_network().partition({node}, get_other_nodes({node, late_nodes[0]}));
+  }
+  late_nodes[0]->resume();
+  get_world().run_for(20s);
+  for (const Process* node : restored_nodes) {
+    auto call =
+        cluster->get_transport().call({node->get_address(), kNodeService}, DescribeNodeRequest{});
+    const auto reply = cluster->run(make_task<Result<DescribeNodeReply>>(std::move(call)));
+    ASSERT_TRUE(reply.is_ok());
+    ASSERT_EQ(reply->report.newest_generation, restored_generation) << node->get_name();
+  }
+  get_network().heal();
+  EXPECT_LT(run_transactions(1s), 10s);
 }
 
 // `late_node` has no snapshot, and knows an epoch that the restored cluster lacks.
@@ -296,15 +373,28 @@ TEST_F(AbandonedEpoch, NodeThatRunsItsOwnControllerExits) {
   check_commits_after_restarts();
 }
 
+TEST_F(AbandonedEpoch, ReturningNodeDoesNotDelayARestart) {
+  restore_after_forced_change({coordinators[0]});
+  for (int index = 0; index < 30; ++index) {
+    for (Process* node : cluster->get_nodes()) node->restart();
+    EXPECT_LT(run_transactions(1s), 10s) << "restart " << index;
+  }
+  check_acknowledged_commits();
+}
+
 TEST_F(AbandonedEpoch, ForcedChangeRefusesAContradictedEpoch) {
   restore_after_forced_change({coordinators[0]});
   for (Process* node : cluster->get_nodes()) node->restart();
+  // Coordinators that have caught up would make `late_node` exit.
+  coordinators[1]->crash();
   // Running log nodes would deny the abandoned generation, which decides between the histories.
   for (const size_t index : {0, 1, 2}) cluster->get_machines()[index].nodes[1]->crash();
   get_world().run_for(3s);
   EXPECT_TRUE(force_change({coordinators[0], late_node}).has_error(ErrorCode::history_diverged));
 
   late_node->crash();
+  coordinators[1]->restart();
+  get_world().run_for(3s);
   ASSERT_TRUE(force_change(coordinators).is_ok());
   check_commits_after_restarts();
 }
