@@ -12,4 +12,5 @@
 - **Tests.** Five of `AbandonedEpoch.*` failed before the fix. `ForcedChangeRefusesAContradictedEpoch` fails without the refusal of `force-coordinators`.
 - **Cost.** One field in a node's report. Every node writes its register file after a recovery that may have lost commits.
 - **Limit.** An abandoned history that returns with a majority of its own coordinators and completes a recovery still wins. It cannot be told
-  from a forced change whose old majority ran on behind a partition.
+  from a forced change whose old majority ran on behind a partition. The known-issue scripts `abandoned_majority_replaces_history` and
+  `isolated_majority_ignores_forced_change` show the two cases.

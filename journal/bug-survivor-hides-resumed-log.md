@@ -23,3 +23,5 @@ of wall clocks could differ, and a wrong clock would then block a tolerated reco
 Idle commits are 200 ms apart, and a follower hears of them every 250 ms. So a survivor also misses a snapshot from about the last second
 before the failure, or from after its own isolation. A returning log is then quarantined if it knows a lost version to be committed. It is
 still deleted if all of its later records were in flight together, because every ordinary failure leaves such a tail.
+
+`KnownIssue.ResumedLogLosesCommitsThatNoReachableNodeHasSeen` shows the loss, as an expected failure.

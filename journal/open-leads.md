@@ -20,7 +20,7 @@ unless a line says otherwise. Paths are below `src/`.
 
 ## Fixes that no independent model has tried to break
 
-On real processes: 3542574 (possible losses), fc6bc57 (drain of a newer node), 5007ee1 and 3d83986 (stalled members), 9d6a20a (lagging teams), be1bec1 (memory),
+On real processes: 264d810 (abandoned minorities; its changed tests are also unreviewed), 3542574 (possible losses), fc6bc57 (drain of a newer node), 5007ee1 and 3d83986 (stalled members), 9d6a20a (lagging teams), be1bec1 (memory),
 603c298 to 6567287 (quotas), 526df63, de82afd and b1f2b6c (revocations and handshakes), the advice of `force-coordinators`, and any later change.
 The fixes of a closed engine, of point tombstones and of a full source were barely exercised.
 
