@@ -35,6 +35,7 @@ The fixes of a closed engine, of point tombstones and of a full source were bare
   and `reset_awaits_no_storage_node` (one complete team and one absent).
 - No test covers the refusal of `credential revoke` beside 0.2.0, or probably the commit proxy's refusal of a read version from before a salvage.
 - Never seen failing: `NamesMissingCoordinators`, `FrameOfAFailedSync*`, `MemberTransferOutlasts*`, `ClockProblem.*`, and the final watch test of 603c298.
+- Since the distributor leaves a node without storage links, `ExpiredDeletionUnlocksItsTenantDuringOtherDeletions` cuts off every stateless node. No second model has checked that.
 - `FaultBudget` takes its tolerance from the first coordinator count, so a rare seed may wipe two of four.
 - The `calibration` scenario needs a fleet. Some process tests assume that no recovery happens.
 - `AddedMachinesEndARestriction` fails with seeds 61 and 77, where the tenant refills a small node just before the test's only sample.

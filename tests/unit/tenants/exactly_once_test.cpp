@@ -118,7 +118,11 @@ TEST_F(TenantChangeOnce, AbandonedDeletionDoesNotApplyAfterItsExpiry) {
 }
 
 TEST_F(TenantChangeOnce, ExpiredDeletionUnlocksItsTenantDuringOtherDeletions) {
-  network_.partition({&distributor_}, cluster_.find_roles(RoleKind::storage));
+  // The distributor would move to any stateless node that reaches the storage nodes.
+  const ProcessList storage_nodes = cluster_.find_roles(RoleKind::storage);
+  for (const Machine& machine : cluster_.get_machines()) {
+    network_.partition({machine.nodes[0]}, storage_nodes);
+  }
   ASSERT_FALSE(world_.try_run(client_, administrator_.delete_tenant("shop"), 1s).has_value());
   world_.run_for(4500ms);
   ASSERT_TRUE(list_tenant("shop").at(0).is_locked);
