@@ -82,6 +82,18 @@ TEST_F(PlacementTest, LogsNeedDistinctZones) {
   EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{1, 3, 5}));
 }
 
+TEST_F(PlacementTest, RetiredNodeGetsNoLogAlthoughNoOtherExists) {
+  add_nodes(3, kLog);
+  add_node(kStateless);
+  view.state.configuration.drained_nodes = {1};
+  ASSERT_TRUE(place_generation().is_ok());
+  view.state.configuration.retired_nodes = {1};
+  EXPECT_TRUE(place_generation().has_error(ErrorCode::unavailable));
+  add_node(kLog);
+  start_generation();
+  EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{2, 3, 5}));
+}
+
 TEST_F(PlacementTest, AvoidsUnfitNodesUnlessNoOtherExists) {
   add_nodes(3, kLog);
   add_node(kStateless);

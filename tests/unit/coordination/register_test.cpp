@@ -387,6 +387,29 @@ TEST(RegisterReplica, DamageIsReportedUntilTheAdoptionFromTheCurrentSet) {
   EXPECT_FALSE(replica.is_damaged());
 }
 
+TEST(RegisterReplica, LearnsOnlyNewerValuesAndKeepsAHigherPromise) {
+  const VoterSet voters{{.id = 1}, {.id = 2}, {.id = 3}};
+  const auto make_value = [&](WriteStamp stamp) {
+    return RegisterValue{stamp, {.coordinators = voters}, {.coordinators = voters}};
+  };
+  coordinator::RegisterReplica replica(1, RegisterState{}, /*is_new_node=*/true);
+  ASSERT_TRUE(replica.write({3, 100}, make_value({3, 1})));
+  ASSERT_TRUE(replica.claim({7, 200}));
+  ASSERT_FALSE(replica.write({3, 100}, make_value({3, 2})));
+
+  const int64_t change_count = replica.get_change_count();
+  EXPECT_TRUE(replica.learn(make_value({3, 2})));
+  EXPECT_GT(replica.get_change_count(), change_count);
+  EXPECT_FALSE(replica.learn(make_value({3, 2})));
+  EXPECT_FALSE(replica.learn(make_value({3, 1})));
+  EXPECT_EQ(replica.get_stamp(), (WriteStamp{3, 2}));
+  EXPECT_EQ(replica.get_state().promise, (Ballot{7, 200}));
+
+  EXPECT_TRUE(replica.learn(make_value({9, 1})));
+  EXPECT_EQ(replica.get_stamp(), (WriteStamp{9, 1}));
+  EXPECT_EQ(replica.get_state().promise.number, 9U);
+}
+
 TEST(RegisterState, AdoptedPromiseOfTwoClaimantsMatchesNeither) {
   RegisterState state{.promise = {7, 100}};
   EXPECT_FALSE(state.merge({.promise = {7, 100}}));

@@ -148,12 +148,18 @@ TEST_F(LogAppend, NewSegmentsHaveTheirFullSize) {
 
 TEST_F(LogAppend, TrimmingKeepsTheTailAboveTheKnownCommittedVersion) {
   start_first_generation();
+  commit_records(100);
+  sent_entries_.clear();  // The reader starts after these records.
   const Version known_committed_version = committed_version_;
   for (int index = 0; index < 100; ++index) {
     committed_version_ = known_committed_version;
     commit_records(1);
   }
   trim_logs(last_version_);
+  // The cache also serves trimmed entries, so a complete stream alone proves nothing.
+  const auto trimmed_version = static_cast<Version>(nodes_[0].get_metric("trimmed_version"));
+  EXPECT_GT(trimmed_version, get_generation().start_version);
+  EXPECT_LE(trimmed_version, known_committed_version);
   EXPECT_EQ(fence_log(get_replica(0))->known_committed_version, known_committed_version);
   publish_generation(recruit_generation({{3, 4, 5}}, known_committed_version, last_version_));
   expect_complete_stream(start_reader(kStream, known_committed_version), kStream);

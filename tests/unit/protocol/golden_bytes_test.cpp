@@ -1,8 +1,8 @@
 // Pins the encoding of every message and stored record in tests/fixtures/golden-bytes.txt.
 //
 // A sample derives the value of each field from the field's name. The pinned sample must be a
-// subset of the current one, so a field may be added, but not renumbered, retyped or removed. To
-// pin new fields and structs, run the test with CIRRUSKV_UPDATE_GOLDEN_BYTES=1.
+// subset of the current one, so a field may be added, but not renumbered, retyped or removed. New
+// fields and structs fail the test until a run with CIRRUSKV_UPDATE_GOLDEN_BYTES=1 pins them.
 
 #include <gtest/gtest.h>
 
@@ -35,6 +35,7 @@
 #include "roles/storage/persistence/disk_format.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "rpc/memory_reservation.h"
+#include "rpc/reservation_service.h"
 
 namespace cirrus {
 namespace {
@@ -146,7 +147,7 @@ Samples make_samples() {
       storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
       RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest,
       LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, SalvageStatusRequest,
-      ForecastSalvageRequest>(samples);
+      ForecastSalvageRequest, rpc::ReleaseMemoryMessage, storage::ReadableRangesRequest>(samples);
   return samples;
 }
 
@@ -216,7 +217,11 @@ TEST(GoldenBytes, EveryPinnedFieldKeepsItsEncoding) {
   if (std::getenv("CIRRUSKV_UPDATE_GOLDEN_BYTES") != nullptr && !HasFailure()) {
     write_golden_file(samples);
   }
-  EXPECT_EQ(read_golden_file().size(), samples.size()) << "set CIRRUSKV_UPDATE_GOLDEN_BYTES=1";
+  const Samples pinned_samples = read_golden_file();
+  for (const auto& [name, bytes] : samples) {
+    EXPECT_TRUE(pinned_samples.contains(name) && pinned_samples.at(name) == bytes)
+        << name << " has unpinned fields; run test_protocol with CIRRUSKV_UPDATE_GOLDEN_BYTES=1";
+  }
 }
 
 struct RenumberedKeyRange {

@@ -51,6 +51,16 @@ TEST_F(RestoredCluster, FailsAClientThatHasSeenAHigherVersion) {
   expect_error_until_reopened();
 }
 
+// Each restart advances the ballot by a few claims at most, so one cannot overtake twenty.
+TEST_F(RestoredCluster, FailsAClientThatHasSeenAHigherViewId) {
+  write_after_snapshots(20);
+  const ViewId lost_view_id = cluster_.inspect().view->id;
+  restore_snapshots();
+  ASSERT_EQ(get_outcome_name(cluster_.wait_until_fully_replicated()), "ok");
+  expect_error_until_reopened();
+  EXPECT_LT(cluster_.inspect().view->id, lost_view_id);
+}
+
 // Each restore repeats the view ids, and draws a start version that may be below the last one.
 TEST_F(RestoredCluster, ServesAfterRepeatedRestores) {
   for (Process* node : cluster_.get_nodes()) {
