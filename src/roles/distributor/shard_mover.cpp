@@ -12,21 +12,28 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kHeldMoveDelay = 1s;
 constexpr uint32_t kMaxAnnouncedTenantCount = 4096;
 
-// Whether `team` alone has enough copies of a shard that it has swapped with `other`. They must
-// replace the members that `other` has transferred, and those that it still could.
-bool can_replace_copies(Team team, const Team& other, const NodeCensus& census) {
+// Whether `team` alone has enough copies of the swapped `shard`. They must also replace the members
+// that `other` has transferred. The result does not depend on a further transfer, which may be
+// impossible.
+bool can_replace_copies(const Shard& shard, Team team, const Team& other,
+                        const NodeCensus& census) {
   std::erase_if(team.members, [&](const TeamMember& member) {
     return !census.is_surviving(member) && !census.has_copy(team.id, member);
   });
   const CopyCounts copies = census.count_copies(team);
+  const CopyCounts other_copies = census.count_copies(other);
   const size_t replica_count = census.get_configuration().replica_count;
   const size_t ready_count = std::ranges::count_if(other.members, &TeamMember::is_ready);
   const size_t transferred_count = replica_count - std::min(ready_count, replica_count);
-  const size_t required_count = census.count_copies(other).awaited_count + transferred_count;
+  const size_t required_count = other_copies.awaited_count + transferred_count;
+  if (copies.awaited_count < std::min(required_count, replica_count) ||
+      copies.surviving_count < std::max<size_t>(other_copies.surviving_count, 1)) {
+    return false;
+  }
+  if (team.id == shard.owner || copies.surviving_count > other_copies.surviving_count) return true;
+  // On a tie, the destination must not undo the swap that precedes its transfer.
   team.members.insert(team.members.end(), other.members.begin(), other.members.end());
-  return copies.awaited_count >= std::min(required_count, replica_count) &&
-         copies.surviving_count == census.count_copies(team).surviving_count &&
-         copies.surviving_count > 0;
+  return copies.surviving_count == census.count_copies(team).surviving_count;
 }
 
 // Returns the team that should own `shard` next.
@@ -35,7 +42,8 @@ TeamId choose_next_owner(const Shard& shard, const Metadata& metadata, const Nod
   const Team& owner = *metadata.find_team(shard.owner);
   const Team& destination = *metadata.find_team(shard.destination);
   const auto get_rank = [&](const Team& team, const Team& other) {
-    return std::pair(census.count_sources(team) > 0, can_replace_copies(team, other, census));
+    return std::pair(census.count_sources(team) > 0,
+                     can_replace_copies(shard, team, other, census));
   };
   return get_rank(destination, owner) > get_rank(owner, destination) ? destination.id : owner.id;
 }
@@ -191,7 +199,7 @@ Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRan
   const Team& other = *metadata.find_team(is_owner ? shard.destination : shard.owner);
   const bool is_held =
       shard.is_swapped
-          ? !can_replace_copies(next_owner, other, census_)
+          ? !can_replace_copies(shard, next_owner, other, census_)
           : census_.count_copies(other).needs_member_transfer_to(census_.count_copies(next_owner));
   const auto plan_assignment = [&](const Shard& assigned) {
     const auto is_skipped = [&](const TeamMember& member) {

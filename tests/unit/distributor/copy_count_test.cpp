@@ -128,6 +128,26 @@ class CopyCount : public testing::Test {
     return *transferred_node;
   }
 
+  // Crashes zone 0 and then the transferred node. Returns the last survivor of its former team.
+  Process& crash_transferred_node() {
+    ProcessList sources = list_members(0);
+    Process& node = wait_for_member_transfer();
+    CIRRUS_ASSERT(std::erase(sources, &node) == 1);
+    node.crash();
+    return **std::ranges::find_if(sources, &Process::is_running);
+  }
+
+  // Expects that the moves keep the absent copies until zone 0 is drained, and then end.
+  void expect_moves_to_end_after_drain() {
+    run_for(kLongOutage);
+    EXPECT_TRUE(has_moving_shard());
+    drain_zone(0);
+    run_for(20s);
+    EXPECT_FALSE(has_moving_shard());
+    EXPECT_EQ(count_teams(), 1);
+    expect_all_rows();
+  }
+
   ClusterStatus fetch_status() {
     return cluster->run(
         fetch_cluster_status(cluster->get_transport(), cluster->get_cluster_file()));
@@ -273,6 +293,36 @@ TEST_F(CopyCount, AbsentZoneHoldsAllRowsAfterADrainOfTheTransferredNode) {
   drain_nodes({&wait_for_member_transfer()});
   run_for(kLongOutage);
   expect_current_copies_on(list_zone_nodes({0}));
+}
+
+TEST_F(CopyCount, SwappedMovesEndIfTheLastSurvivorOfTheSourceIsDrained) {
+  start_cluster({2, 1, 1, 1, 1});
+  drain_nodes({&crash_transferred_node()});
+  expect_moves_to_end_after_drain();
+}
+
+TEST_F(CopyCount, SwappedMovesEndIfTheLastSurvivorOfTheSourceIsFull) {
+  start_cluster({2, 1, 1, 1, 1});
+  DiskDevice& device = crash_transferred_node().get_device();
+  device.capacity_bytes = device.image.get_used_bytes() * 21 / 20;
+  expect_moves_to_end_after_drain();
+  EXPECT_EQ(describe(cluster->set_value("late", "value")), "ok");
+}
+
+// No transfer is possible, although the survivor is eligible.
+TEST_F(CopyCount, SwappedMovesEndIfTheirOwnerIsFull) {
+  start_cluster({2, 1, 1, 1, 1});
+  crash_transferred_node();
+  const ProcessList owners = list_members(1);
+  DiskDevice& device = (*std::ranges::find_if(owners, &Process::is_running))->get_device();
+  device.capacity_bytes = device.image.get_used_bytes() * 21 / 20;
+  run_for(kLongOutage);
+  drain_zone(0);
+  run_for(20s);
+  for (const Metadata metadata = get_metadata(); const auto shard : metadata.get_shards()) {
+    EXPECT_FALSE(shard.value.is_swapped);
+  }
+  expect_all_rows();
 }
 
 TEST_F(CopyCount, RowsStayReadableIfTheSourceOfATransferLosesItsLastMember) {
