@@ -10,4 +10,4 @@
 - **Cost:** A field of the metadata snapshot, with one number for each fork.
 - **Limit:** If a node of 0.2.0 wrote the snapshot after the fork, the last number before the fork is unknown. If the abandoned history has had a lossy recovery of its own,
   the fork is. A deleted tenant that is newer than all surviving shared ones may then look like one that the abandoned history created. The salvage keeps it, and the listing
-  says beforehand that it adds this tenant, which may have been deleted.
+  says beforehand that it adds this tenant, which may have been deleted. `KnownIssueOfSalvage.*` shows it.

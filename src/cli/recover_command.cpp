@@ -58,6 +58,14 @@ std::string describe_rows(const LostRows& rows) {
                      static_cast<double>(*rows.missing_version_count) / kVersionsPerSecond);
 }
 
+// Requires: `loss.last_kept_version` is set.
+std::string describe_later_versions(const LossReport& loss) {
+  if (!loss.last_committed_version.has_value()) return "The absent logs may have acknowledged some";
+  const Version count = *loss.last_committed_version - loss.last_kept_version.value_or(0);
+  return fmt::format("A node knows that the next {:.3f} s of versions were committed",
+                     static_cast<double>(count) / kVersionsPerSecond);
+}
+
 // `options` are those that the acceptance needs besides the ids.
 void print_losses(const std::vector<LossReport>& losses, std::string_view alternative,
                   std::string_view options) {
@@ -68,9 +76,8 @@ void print_losses(const std::vector<LossReport>& losses, std::string_view altern
                loss.team == kNoTeam ? "" : fmt::format(", of team {}", loss.team));
     if (loss.last_kept_version.has_value()) {
       fmt::print(
-          "  Any commits after version {}, of any tenant. The absent logs may have acknowledged "
-          "some.\n",
-          *loss.last_kept_version);
+          "  Any commits after version {}, of any tenant, and any tenant created since then. {}.\n",
+          *loss.last_kept_version, describe_later_versions(loss));
       continue;
     }
     for (const LostRows& rows : loss.parts) {
@@ -79,6 +86,10 @@ void print_losses(const std::vector<LossReport>& losses, std::string_view altern
     }
     for (const Bytes& name : loss.added_tenants) {
       fmt::print("  This adds the tenant {}, which only a copy knows. It may have been deleted.\n",
+                 escape_bytes(name));
+    }
+    for (const Bytes& name : loss.removed_tenants) {
+      fmt::print("  This removes the tenant {}, whose creation no running log or copy has.\n",
                  escape_bytes(name));
     }
     for (const Address& address : loss.waiting_copies) {
@@ -108,7 +119,7 @@ Error make_decision_error() {
                     "or pass the listed ids to --accept-loss");
 }
 
-// Clients must reopen the database after any recorded id, even a mistyped one.
+// Clients must reopen the database after any recorded id, even a mistyped or outdated one.
 std::vector<LossId> select_listed_ids(std::vector<LossId> ids,
                                       const std::vector<LossReport>& losses) {
   std::erase_if(ids,
@@ -170,9 +181,14 @@ Status report_salvage(const SalvageStatus& salvage, const std::vector<LossId>& a
   return make_decision_error();
 }
 
+Task<Status> request_recovery(ClusterSession& session, RecoverFromFewerLogsRequest request,
+                              std::vector<LossId> passed_ids);
+
 // Waits for a later generation than that of `request` to commit the salvage, or to need the
-// operator.
-Task<Status> wait_for_salvage(ClusterSession& session, RecoverFromFewerLogsRequest request) {
+// operator. `passed_ids` are those of --accept-loss. If the salvage lists one that `request` has
+// omitted as unlisted, a second request records it.
+Task<Status> wait_for_salvage(ClusterSession& session, RecoverFromFewerLogsRequest request,
+                              std::vector<LossId> passed_ids) {
   const Instant deadline = session.runtime.get_time() + kSalvageTimeout;
   std::string waiting_for = "the distributor";
   std::vector<LossReport> losses;
@@ -202,7 +218,13 @@ Task<Status> wait_for_salvage(ClusterSession& session, RecoverFromFewerLogsReque
     const bool has_ended = salvage->is_pending
                                ? salvage->needs_operator
                                : salvage->are_losses_known || !has_team_without_replica(*status);
-    if (has_ended) co_return report_salvage(*salvage, request.accepted_losses);
+    if (has_ended) {
+      const std::vector<LossId> listed_ids = select_listed_ids(passed_ids, salvage->losses);
+      if (listed_ids == select_listed_ids(request.accepted_losses, salvage->losses))
+        co_return report_salvage(*salvage, passed_ids);
+      co_return co_await request_recovery(session, {status->view->get_generation().id, listed_ids},
+                                          listed_ids);
+    }
     waiting_for = salvage->is_pending ? salvage->waiting_for : "a replica of each team";
     losses = salvage->losses;
   }
@@ -212,6 +234,17 @@ Task<Status> wait_for_salvage(ClusterSession& session, RecoverFromFewerLogsReque
                        "the forced recovery is recorded and continues, but is still waiting for "
                        "{}; run `cirruskv recover` to see its result",
                        waiting_for);
+}
+
+Task<Status> request_recovery(ClusterSession& session, RecoverFromFewerLogsRequest request,
+                              std::vector<LossId> passed_ids) {
+  const Result<rpc::Empty> reply = co_await call_controller(session, request);
+  if (!reply.is_ok()) {
+    const Status report = co_await report_new_losses(session, request);
+    co_return report.is_ok() ? reply.to_status() : report;
+  }
+  fmt::print("The forced recovery of generation {} is recorded.\n", request.generation);
+  co_return co_await wait_for_salvage(session, request, std::move(passed_ids));
 }
 
 Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptions& options) {
@@ -234,7 +267,7 @@ Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptio
   } else if (salvage.has_value() && salvage->is_pending) {
     fmt::print("The salvage of a forced recovery is pending.\n");
     if (accepted_losses->empty() && !options.may_omit_log_groups) {
-      co_return co_await wait_for_salvage(session, {});
+      co_return co_await wait_for_salvage(session, {}, {});
     }
   } else if (has_team_without_replica(*status)) {
     fmt::print("A team has no replica.\n");
@@ -254,6 +287,8 @@ Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptio
   RecoverFromFewerLogsRequest request{generation, *accepted_losses, options.may_omit_log_groups};
   // A controller of release 0.2.0 reports no `time`, and does not answer ForecastSalvageRequest.
   const bool needs_forecast = status->time.has_value() || !accepted_losses->empty();
+  std::vector<LossReport> listed_losses;
+  if (salvage.has_value()) listed_losses = salvage->losses;
   if (options.may_omit_log_groups || (is_recovering && needs_forecast)) {
     const Result<SalvageForecast> forecast = co_await confirm_loss_of_logs(session, request);
     CIRRUS_CO_RETURN_IF_ERROR(forecast);
@@ -261,16 +296,10 @@ Task<Status> recover_from_fewer_logs(ClusterSession& session, const RecoverOptio
       fmt::print("This gives up any commits after version {} that only absent disks hold.\n",
                  *forecast->unproven_version);
     }
-  } else if (salvage.has_value() && salvage->are_losses_known && !salvage->is_pending) {
-    request.accepted_losses = select_listed_ids(*accepted_losses, salvage->losses);
+    listed_losses.insert(listed_losses.end(), forecast->losses.begin(), forecast->losses.end());
   }
-  const Result<rpc::Empty> reply = co_await call_controller(session, request);
-  if (!reply.is_ok()) {
-    const Status report = co_await report_new_losses(session, request);
-    co_return report.is_ok() ? reply.to_status() : report;
-  }
-  fmt::print("The forced recovery of generation {} is recorded.\n", generation);
-  co_return co_await wait_for_salvage(session, request);
+  request.accepted_losses = select_listed_ids(*accepted_losses, listed_losses);
+  co_return co_await request_recovery(session, request, *accepted_losses);
 }
 
 }  // namespace

@@ -7,12 +7,14 @@
 namespace cirrus {
 namespace {
 
-// Neither a split of a shard nor another copy of the same version changes the id.
-LossId compute_loss_id(TeamId team, const TeamLoss& loss) {
+// Neither a split of a shard nor another copy of the same version changes the id. Nor does the last
+// version of current logs, because the recovery that records the acceptance has a later one.
+LossId compute_loss_id(const SalvageSources& sources, TeamId team, const TeamLoss& loss) {
   RangeMap<std::optional<RowVersion>> versions(kAbsoluteKeyEnd);
   for (const auto& [range, source] : loss.ranges) versions.assign(range, source.version);
   versions.coalesce({"", Bytes(kAbsoluteKeyEnd)});
   std::string text = std::to_string(team);
+  if (sources.is_log_group_outdated()) text += fmt::format(" {}", sources.get_newest_version());
   for (const auto entry : versions) {
     if (!entry.value.has_value()) continue;
     text += fmt::format(" {} {} {} {}", entry.begin, entry.end, entry.value->shared_version,
@@ -89,7 +91,7 @@ LossesByTeam select_ranges(const SalvageSources& sources, bool selects_newest) {
                                                     source.value);
     }
   }
-  for (auto& [team, loss] : losses) loss.id = compute_loss_id(team, loss);
+  for (auto& [team, loss] : losses) loss.id = compute_loss_id(sources, team, loss);
   return losses;
 }
 
@@ -138,13 +140,27 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
   }
   std::ranges::sort(
       spans, {}, [](const LostTenantSpan& span) { return std::pair(span.last_id, span.first_id); });
-  for (const auto& [name, id] : sources.get_metadata().get_tenant_names())
-    add_tenant_name(spans, id, name);
-  for (const auto& [id, tenant] : former_tenants) add_tenant_name(spans, id, tenant.name);
+  const Metadata& metadata = sources.get_metadata();
+  for (const auto& [name, id] : metadata.get_tenant_names()) add_tenant_name(spans, id, name);
+  const std::vector<TenantId> added_ids = select_tenants(sources, {}).added_ids;
   std::set<Bytes> added_names;
-  for (const TenantId id : select_tenants(sources, {}).added_ids) {
-    if (former_tenants.contains(id)) continue;
-    add_tenant_name(spans, id, *added_names.insert(make_recovered_name(id)).first);
+  for (const TenantId id : added_ids) {
+    // Only the salvage of reset metadata restores the former names.
+    const auto former = former_tenants.find(id);
+    const bool keeps_name = metadata.is_reset() && former != former_tenants.end();
+    add_tenant_name(
+        spans, id,
+        keeps_name ? former->second.name : *added_names.insert(make_recovered_name(id)).first);
+  }
+  std::set<Bytes> removed_names;
+  for (const auto& [id, tenant] : former_tenants) {
+    const uint64_t number = get_tenant_number(id);
+    const bool is_created_in_logs = metadata.is_reset()
+                                        ? metadata.find_tenant(id) != nullptr
+                                        : number < metadata.get_next_tenant_number();
+    if (is_created_in_logs || std::ranges::binary_search(added_ids, number, {}, get_tenant_number))
+      continue;
+    add_tenant_name(spans, id, *removed_names.insert(tenant.name).first);
   }
 
   std::vector<LossReport> reports;
@@ -157,20 +173,27 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
       }
     }
     std::set<Bytes> added_tenants;
+    std::set<Bytes> removed_tenants;
     for (auto& [source, names] : names_by_source[team]) {
       for (const Bytes& name : names) {
         if (added_names.contains(name)) added_tenants.insert(name);
+        if (removed_names.contains(name)) removed_tenants.insert(name);
       }
       reports.back().parts.push_back(describe_rows(sources, source, std::move(names)));
     }
     reports.back().added_tenants.assign(added_tenants.begin(), added_tenants.end());
+    reports.back().removed_tenants.assign(removed_tenants.begin(), removed_tenants.end());
   }
   return reports;
 }
 
-LossReport describe_loss_after(Version version) {
-  return {.id = static_cast<LossId>(compute_checksum(fmt::format("after {}", version))),
-          .last_kept_version = version};
+LossReport describe_loss_after(Version kept_version, Version committed_version) {
+  const std::string text =
+      fmt::format("after {} through {}", kept_version, std::max(kept_version, committed_version));
+  LossReport report{.id = static_cast<LossId>(compute_checksum(text)),
+                    .last_kept_version = kept_version};
+  if (committed_version > kept_version) report.last_committed_version = committed_version;
+  return report;
 }
 
 }  // namespace cirrus

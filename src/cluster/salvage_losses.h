@@ -11,7 +11,8 @@ namespace cirrus {
 
 // The ranges of one team that no copy provably holds at the newest version.
 struct TeamLoss {
-  // Changes with the ranges and with the versions of their best copies.
+  // Changes with the ranges, with the versions of their best copies, and with the newest version if
+  // a log group lacks that.
   LossId id = 0;
   std::vector<std::pair<KeyRange, RangeSource>> ranges;  // In key order.
 };
@@ -30,12 +31,13 @@ LossesByTeam find_newest_ranges(const SalvageSources& sources);
 std::set<TeamId> find_deferred_teams(const SalvageSources& sources, const LossesByTeam& losses,
                                      const std::vector<LossId>& accepted_losses);
 
-// `former_tenants` are those of discarded metadata. The salvage removes the ones that no copy
-// knows, so a loss affects them too.
+// `former_tenants` are those of metadata that the logs have lost. The salvage removes the ones that
+// neither the logs nor a copy know, so a loss affects them too.
 std::vector<LossReport> describe_losses(const SalvageSources& sources, const LossesByTeam& losses,
                                         const TenantsById& former_tenants);
 
-// Returns the loss of any commits after `version`, in all ranges.
-LossReport describe_loss_after(Version version);
+// Returns the loss of any commits after `kept_version`, in all ranges. `committed_version` is the
+// last version that is known to be committed; the id changes with it if it is the higher one.
+LossReport describe_loss_after(Version kept_version, Version committed_version);
 
 }  // namespace cirrus

@@ -85,9 +85,12 @@ uint64_t SalvageSources::find_fork_tenant_number(const CopyDescription& copy) co
   return 0;
 }
 
+bool SalvageSources::is_log_group_outdated() const {
+  return forced_timeline_.get_fork_version(std::nullopt) != newest_version_;
+}
+
 bool SalvageSources::are_logs_current() const {
-  return !metadata_.is_reset() &&
-         forced_timeline_.get_fork_version(std::nullopt) == newest_version_;
+  return !metadata_.is_reset() && !is_log_group_outdated();
 }
 
 bool SalvageSources::is_newest_version_unproven() const {

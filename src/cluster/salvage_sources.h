@@ -62,6 +62,9 @@ class SalvageSources {
   // which may be newer.
   bool is_newest_version_unproven() const;
 
+  // Whether a log group ends before the newest version. No transaction commits until the salvage.
+  bool is_log_group_outdated() const;
+
   // Whether every log group has the newest version, and so has each copy that follows its stream.
   bool are_logs_current() const;
 

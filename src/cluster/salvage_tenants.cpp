@@ -65,6 +65,7 @@ std::vector<TenantId> find_further_tenants(const SalvageSources& sources,
     current_history_ids.push_back(make_tenant_id(number));
   }
   std::set<TenantId> further_ids;
+  std::set<TenantId> ids_without_source;
   for (const auto& [node, surveyed] : sources.get_survey()) {
     const CopyDescription& copy = surveyed.description;
     const RowVersion version = sources.get_row_version(copy);
@@ -81,8 +82,16 @@ std::vector<TenantId> find_further_tenants(const SalvageSources& sources,
       const KeyRange range = get_tenant_range(id);
       for (const auto source : best_sources.find_intersecting(range.begin, range.end)) {
         if (source.value.node == node) further_ids.insert(id);
+        if (source.value.node == 0) ids_without_source.insert(id);
       }
     }
+  }
+  uint64_t last_added_number = 0;
+  for (const TenantId id : further_ids) {
+    last_added_number = std::max(last_added_number, get_tenant_number(id));
+  }
+  for (const TenantId id : ids_without_source) {
+    if (get_tenant_number(id) < last_added_number) further_ids.insert(id);
   }
   return {further_ids.begin(), further_ids.end()};
 }

@@ -15,6 +15,7 @@
 #include "node/role_host.h"
 #include "node/speed_monitor.h"
 #include "protocol/history_fork.h"
+#include "protocol/salvage_messages.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
 #include "runtime/disk_space.h"
@@ -84,6 +85,7 @@ class Node {
                         revocations_, [this] { return is_view_current(); });
     service_.add_handler(this, &Node::handle_describe);
     service_.add_handler(this, &Node::handle_read_published_value);
+    service_.add_handler(this, &Node::handle_list_known_tenants);
     CIRRUS_CO_RETURN_IF_ERROR(start_monitoring());
 
     std::optional<Error> error;
@@ -200,6 +202,10 @@ class Node {
     if (!reply.has_opened_logs) return reply;
     for (const Role* log : log_host_->get_roles()) reply.logs.push_back(log->get_health().service);
     return reply;
+  }
+
+  Result<KnownTenants> handle_list_known_tenants(const ListKnownTenantsRequest& /*request*/) {
+    return KnownTenants{metadata_.get_last_known_metadata().tenants};
   }
 
   DescribeNodeReply describe() {

@@ -57,6 +57,17 @@ struct DescribeCopyRequest {
   CIRRUS_FIELDS((1, should_strand), (2, forced_version), (3, should_list_former_tenants));
 };
 
+struct KnownTenants {
+  std::vector<TenantInfo> tenants;
+  CIRRUS_FIELDS((1, tenants));
+};
+
+// Asks kNodeService for MetadataFollower::get_last_known_metadata(), which old logs may lack.
+struct ListKnownTenantsRequest {
+  static constexpr rpc::MessageSpec kSpec{"node.list_known_tenants"};
+  using Reply = KnownTenants;
+};
+
 // Ranges that have the same best copy.
 struct LostRows {
   std::optional<Address> best_copy;  // Unset if no running node holds the ranges.
@@ -79,8 +90,13 @@ struct LossReport {
   std::optional<Version> last_kept_version;
   // The tenants of `parts` that only storage copies know, and that the salvage would add.
   std::vector<Bytes> added_tenants;
+  // The tenants of `parts` that neither the logs nor the copies know, and that it would remove.
+  std::vector<Bytes> removed_tenants;
+  // Set with `last_kept_version` if a node knows that later versions were committed: the last one.
+  std::optional<Version> last_committed_version;
   CIRRUS_FIELDS((1, id), (2, team), (3, is_team_down), (4, parts), (5, waiting_copies),
-                (6, last_kept_version), (7, added_tenants));
+                (6, last_kept_version), (7, added_tenants), (8, removed_tenants),
+                (9, last_committed_version));
 };
 
 struct SalvageStatus {

@@ -1,9 +1,11 @@
 """Forces recoveries from old or lost disks."""
 
+import contextlib
 import re
 import shutil
+import subprocess
 
-from harness import wait_until
+from harness import make_command, wait_until
 
 
 def run_shell(cluster, tenant, script):
@@ -133,3 +135,88 @@ def test_listing_a_loss_beside_an_old_log_gives_up_no_log(make_cluster, tmp_path
     cluster.run("local", "start", "--directory", cluster.directory)
     cluster.wait_until_healthy()
     assert "acknowledged" in run_shell(cluster, "late", "get key")
+
+
+def list_loss_ids(listing):
+    return re.findall(r"^Loss (\w+)", listing.stdout, re.MULTILINE)
+
+
+def count_live_nodes(cluster):
+    return sum(node["alive"] for node in cluster.get_status()["nodes"])
+
+
+@contextlib.contextmanager
+def restart_stopped_nodes(cluster, node_count):
+    """Starts the nodes without waiting for the cluster to become available."""
+    restart = cluster.spawn("local", "start", "--directory", cluster.directory)
+    try:
+        wait_until(lambda: count_live_nodes(cluster) == node_count, f"{node_count} nodes")
+        yield
+    finally:
+        restart.kill()
+        restart.communicate(timeout=120)
+
+
+def test_listing_names_the_tenant_that_old_disks_remove(make_cluster, tmp_path):
+    cluster = make_cluster("--stateless-nodes", 5, "--log-nodes", 3, "--storage-nodes", 3)
+    cluster.wait_until_healthy()
+    names = cluster.find_nodes("log") + cluster.find_nodes("storage")
+    for name in names:
+        shutil.copytree(cluster.directory / name, tmp_path / f"old-{name}")
+    cluster.run("tenant", "create", "late")
+    run_shell(cluster, "late", "set key acknowledged")
+
+    cluster.kill_nodes(*names)
+    wait_until(lambda: count_live_nodes(cluster) == 5, "5 nodes")
+    for name in names:
+        shutil.rmtree(cluster.directory / name)
+        (tmp_path / f"old-{name}").rename(cluster.directory / name)
+    with restart_stopped_nodes(cluster, 11):
+        listing = cluster.run("recover", "--accept-data-loss", check=False)
+        assert listing.returncode == 1 and "This removes the tenant late," in listing.stdout
+        cluster.run("recover", "--accept-data-loss", "--accept-loss", *list_loss_ids(listing))
+        cluster.wait_until_healthy()
+    assert cluster.run("tenant", "list").stdout.split() == ["default"]
+
+
+def test_outdated_loss_id_does_not_fail_running_clients(make_cluster):
+    cluster = make_cluster("--stateless-nodes", 5, "--log-nodes", 3, "--storage-nodes", 3)
+    cluster.wait_until_healthy()
+    logs = cluster.find_nodes("log")
+    with subprocess.Popen(
+        make_command("shell"),
+        env=cluster.get_environment(),
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    ) as client:
+        print("get key; set key acknowledged", file=client.stdin, flush=True)
+        wait_until(lambda: "acknowledged" in run_shell(cluster, "default", "get key"), "the commit")
+        cluster.kill_nodes(*logs)
+        wait_until(lambda: "--without-logs" in cluster.run("status").stdout, "the advice")
+        listing = cluster.run("recover", "--accept-data-loss", "--without-logs", check=False)
+
+        shutil.rmtree(cluster.directory / logs[0])
+        with restart_stopped_nodes(cluster, 11):
+            cluster.run("recover", "--accept-data-loss", "--accept-loss", *list_loss_ids(listing))
+            cluster.wait_until_healthy()
+        output, _ = client.communicate("get key\n", timeout=60)
+    assert client.returncode == 0 and "acknowledged" in output, output
+
+
+def test_loss_id_stays_valid_after_a_restart_of_the_distributor(make_cluster):
+    cluster = make_cluster("--stateless-nodes", 5, "--log-nodes", 3, "--storage-nodes", 3)
+    cluster.wait_until_healthy()
+    run_shell(cluster, "default", "set key stored")
+    storage_nodes = cluster.find_nodes("storage")
+    cluster.kill_nodes(*storage_nodes)
+    wait_until(lambda: count_live_nodes(cluster) == 8, "8 nodes")
+    for name in storage_nodes:
+        shutil.rmtree(cluster.directory / name)
+    with restart_stopped_nodes(cluster, 11):
+        listing = cluster.run("recover", "--accept-data-loss", check=False)
+    cluster.kill_nodes(*cluster.find_nodes("distributor"))
+    wait_until(lambda: count_live_nodes(cluster) == 10, "10 nodes")
+    cluster.run("recover", "--accept-data-loss", "--accept-loss", *list_loss_ids(listing))
+    assert "stored" not in run_shell(cluster, "default", "set next 3; get key")

@@ -75,14 +75,13 @@ class Forecaster {
     CIRRUS_CO_RETURN_IF_ERROR(status);
     const Result<Metadata> metadata = co_await read_metadata();
     CIRRUS_CO_RETURN_IF_ERROR(metadata);
-    TenantsById former_tenants;
-    if (metadata->is_reset()) former_tenants = co_await fetch_former_tenants();
+    const TenantsById former_tenants = co_await fetch_former_tenants(metadata->is_reset());
     for (auto& [node, copy] : survey_) advance_copy(node, copy.description);
     co_return list_losses(*metadata, former_tenants, possible_version);
   }
 
  private:
-  // The salvage does not know `committed_version_`, so the ids must not depend on it.
+  // The salvage does not know `committed_version_`, so the ids of ranges must not depend on it.
   SalvageForecast list_losses(const Metadata& metadata, const TenantsById& former_tenants,
                               Version possible_version) const {
     const SalvageSources sources(metadata, state_, survey_);
@@ -97,8 +96,9 @@ class Forecaster {
       std::ranges::move(
           describe_losses(committed_sources, find_newest_ranges(sources), former_tenants),
           std::back_inserter(reports));
-    } else if (possible_version > sources.get_newest_version()) {
-      reports.push_back(describe_loss_after(sources.get_newest_version()));
+    }
+    if (possible_version > sources.get_newest_version()) {
+      reports.push_back(describe_loss_after(sources.get_newest_version(), committed_version_));
     }
     return make_forecast(std::move(reports), sources.get_newest_version());
   }
@@ -194,10 +194,32 @@ class Forecaster {
                          follower.get_position());
   }
 
-  // Takes them from the first node that has not restarted since the loss of the logs.
-  Task<TenantsById> fetch_former_tenants() {
+  // Returns the running node that has followed the metadata furthest, if it is ahead of this one.
+  std::optional<Address> find_node_with_newer_metadata() const {
+    std::optional<Address> address;
+    Version version = context_.metadata.get_position();
+    for (const auto& [id, record] : context_.registry.get_records()) {
+      const HistoryPoint& position = record.report.metadata_position;
+      if (context_.registry.is_alive(record) && position.version > version &&
+          position.timeline == stored_generations_.back().start_version) {
+        version = position.version;
+        address = record.report.node.address;
+      }
+    }
+    return address;
+  }
+
+  // Only nodes that have not restarted since the loss of the logs know them. After a reset, a
+  // storage node may also remember metadata that it has discarded.
+  Task<TenantsById> fetch_former_tenants(bool is_metadata_reset) {
     std::vector<TenantInfo> tenants = context_.metadata.get_last_known_metadata().tenants;
-    for (auto entry = survey_.begin(); tenants.empty() && entry != survey_.end(); ++entry) {
+    if (const std::optional<Address> address = find_node_with_newer_metadata()) {
+      auto call = context_.transport.call({*address, kNodeService}, ListKnownTenantsRequest{});
+      Result<KnownTenants> reply = co_await call.get_result(kSurveyTimeout);
+      if (reply.is_ok() && !reply->tenants.empty()) tenants = std::move(reply->tenants);
+    }
+    for (auto entry = survey_.begin();
+         is_metadata_reset && tenants.empty() && entry != survey_.end(); ++entry) {
       auto call = context_.transport.call(entry->second.holder.node.get_storage_endpoint(),
                                           DescribeCopyRequest{.should_list_former_tenants = true});
       Result<CopyDescription> reply = co_await call.get_result(kSurveyTimeout);

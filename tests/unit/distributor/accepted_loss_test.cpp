@@ -216,6 +216,21 @@ TEST_F(ForcedRecovery, ResetMetadataWaitsForRestartingMembers) {
   expect_full_service();
 }
 
+// No metadata names the absent team, so only the timeout keeps its ranges from being offered as
+// lost.
+TEST_F(ForcedRecovery, ResetMetadataOffersNoLossWhileAnAbsentTeamMayRestart) {
+  start_cluster(6);
+  const ProcessList absent_members = list_members();
+  for (Process* node : absent_members) node->lose_power();
+  replace_disks(cluster->find_roles(RoleKind::log));
+  run_for(10s);
+  ASSERT_EQ(describe(cluster->run(force_recovery(*cluster, true, true))), "ok");
+  run_for(15s);
+  EXPECT_EQ(fetch_reported_losses(*cluster).size(), 0);
+  run_for(30s);
+  EXPECT_EQ(fetch_reported_losses(*cluster).size(), 1);
+}
+
 TEST_F(ForcedRecovery, IncompleteTeamWithoutLogsIsAListedLoss) {
   start_cluster(3);
   const ProcessList current_members = lose_logs_and_stop_current_members();

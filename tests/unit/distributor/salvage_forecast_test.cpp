@@ -1,5 +1,7 @@
 // The controller lists the losses of a forced recovery before it gives up any log.
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/controller_discovery.h"
 #include "protocol/controller_messages.h"
 #include "runtime/combinators.h"
@@ -21,8 +23,26 @@ Task<Result<typename Request::Reply>> call_controller(SimulatedCluster& cluster,
   }
 }
 
-size_t count_range_losses(const std::vector<LossReport>& losses) {
-  return std::ranges::count_if(losses, [](const LossReport& loss) { return !loss.parts.empty(); });
+// Returns the kind of each loss: "ranges" of a team, or later commits that are "known" or
+// "possible".
+std::string list_loss_kinds(const std::vector<LossReport>& losses) {
+  std::string kinds;
+  for (const LossReport& loss : losses) {
+    if (!kinds.empty()) kinds += ' ';
+    if (!loss.parts.empty()) kinds += "ranges";
+    if (loss.last_kept_version.has_value()) {
+      kinds += loss.last_committed_version.has_value() ? "known" : "possible";
+    }
+  }
+  return kinds;
+}
+
+std::vector<Bytes> list_removed_tenants(const std::vector<LossReport>& losses) {
+  std::vector<Bytes> names;
+  for (const LossReport& loss : losses) {
+    names.insert(names.end(), loss.removed_tenants.begin(), loss.removed_tenants.end());
+  }
+  return names;
 }
 
 // The parameter is the count of log groups. With two, the metadata's group survives.
@@ -99,6 +119,39 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     EXPECT_EQ(read_values(), make_values(value));
   }
 
+  // Creates the tenant "late" after snapshots of logs[0] and of all storage nodes. Then only
+  // logs[0] of `logs` runs, and these nodes have their snapshots.
+  void lose_creation_of_tenant() {
+    ProcessList nodes = list_all_members();
+    nodes.push_back(logs[0]);
+    take_snapshots(nodes);
+    ASSERT_EQ(describe(cluster->run(get_database().create_tenant("late"))), "ok");
+    run_for(1s);
+    for (Process* log : logs) log->lose_power();
+    replace_disks(nodes);
+  }
+
+  // Returns a node that could host a log, and is no coordinator, none of `logs` and not `excluded`.
+  Process& find_spare_node(const Process* excluded = nullptr) {
+    const std::vector<Address>& coordinators = cluster->get_cluster_file().coordinators;
+    const ClusterSnapshot snapshot = cluster->inspect();
+    const auto spare = std::ranges::find_if(snapshot.reports, [&](const auto& entry) {
+      const Address& address = entry.second.node.address;
+      const Process* node = &cluster->get_process(address);
+      return entry.second.capabilities.log && std::ranges::count(coordinators, address) == 0 &&
+             std::ranges::count(logs, node) == 0 && node != excluded;
+    });
+    CIRRUS_ASSERT(spare != snapshot.reports.end(), "the cluster has no spare log node");
+    return cluster->get_process(spare->second.node.address);
+  }
+
+  // The restarted nodes forget the committed version and the tenants that the logs lack.
+  void restart_running_nodes_except(const ProcessList& witnesses) {
+    for (Process* node : cluster->get_nodes()) {
+      if (node->is_running() && std::ranges::count(witnesses, node) == 0) node->restart();
+    }
+  }
+
   ProcessList list_all_members() const {
     ProcessList nodes = members;
     nodes.insert(nodes.end(), other_members.begin(), other_members.end());
@@ -113,7 +166,7 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
 
 TEST_P(LossForecast, ReturningLogsPreventTheListedLoss) {
   stop_logs_and_restart_team();
-  EXPECT_EQ(count_range_losses(forecast_losses()), 1);
+  EXPECT_EQ(list_loss_kinds(forecast_losses()), "ranges possible");
   for (Process* log : logs) log->restart();
   run_for(10s);
   EXPECT_EQ(read_values(), make_values("new"));
@@ -123,7 +176,7 @@ TEST_P(LossForecast, ReturningLogsPreventTheListedLoss) {
 TEST_P(LossForecast, SalvageHasExactlyTheListedLoss) {
   stop_logs_and_restart_team();
   const std::vector<LossReport> losses = forecast_losses();
-  ASSERT_EQ(count_range_losses(losses), 1);
+  ASSERT_EQ(list_loss_kinds(losses), "ranges possible");
   recover_with_losses(losses, true);
   EXPECT_EQ(read_values(), make_values("new", losses, "old"));
   EXPECT_NE(read_values(), make_values("new"));
@@ -133,7 +186,7 @@ TEST_P(LossForecast, SalvageHasExactlyTheListedLoss) {
 TEST_P(LossForecast, ListsNoRangeIfStorageHasAllCommits) {
   for (Process* log : logs) log->lose_power();
   const std::vector<LossReport> losses = forecast_losses();
-  EXPECT_EQ(count_range_losses(losses), 0);
+  EXPECT_EQ(list_loss_kinds(losses), "possible");
   recover_with_losses(losses, true);
   EXPECT_EQ(read_values(), make_values("new"));
 }
@@ -148,8 +201,8 @@ TEST_P(LossForecast, RequestIsRefusedIfATeamFailsAfterTheListing) {
 
 TEST_P(LossForecast, CurrentLogsPreventTheLossListedForAnOldLog) {
   lose_latest_values(members);
-  EXPECT_EQ(count_range_losses(forecast_losses(true)), 1);
-  EXPECT_EQ(count_range_losses(forecast_losses(false)), 1);
+  EXPECT_EQ(list_loss_kinds(forecast_losses(true)), "ranges");
+  EXPECT_EQ(list_loss_kinds(forecast_losses(false)), "ranges");
   for (Process* log : logs) log->restart();
   run_for(10s);
   EXPECT_EQ(read_values(), make_values("latest"));
@@ -233,6 +286,83 @@ TEST_P(LossForecastOfOneGroup, RecordedRecoveryKeepsTheLogsIfATeamFailsDuringThe
   expect_values_after_all_nodes_return("new");
 }
 
+TEST_P(LossForecastOfOneGroup, NamesTheTenantThatOldLogsAndOldCopiesRemove) {
+  lose_creation_of_tenant();
+  const std::vector<LossReport> losses = forecast_losses(false);
+  EXPECT_EQ(list_removed_tenants(losses), std::vector<Bytes>{"late"});
+  recover_with_losses(losses, false);
+  EXPECT_FALSE(get_metadata().get_tenant_names().contains("late"));
+  expect_full_service();
+}
+
+TEST_P(LossForecastOfOneGroup, NamesARemovedTenantThatOnlyASpareNodeKnows) {
+  Process& witness = find_spare_node();
+  lose_creation_of_tenant();
+  restart_running_nodes_except({&witness});
+  EXPECT_EQ(list_removed_tenants(forecast_losses(false)), std::vector<Bytes>{"late"});
+}
+
+TEST_P(LossForecastOfOneGroup, NamesNoRemovedTenantIfACopyKnowsIt) {
+  take_snapshots({logs[0]});
+  for (Process* node : members) node->lose_power();
+  ASSERT_EQ(describe(cluster->run(get_database().create_tenant("late"))), "ok");
+  run_for(1s);
+  for (Process* log : logs) log->lose_power();
+  replace_disks({logs[0]});
+  const std::vector<LossReport> losses = forecast_losses(false);
+  EXPECT_EQ(list_loss_kinds(losses), "ranges");
+  EXPECT_EQ(list_removed_tenants(losses), std::vector<Bytes>{});
+}
+
+// During the listing, only the paused witness knows of the "last" values.
+TEST_P(LossForecastOfOneGroup, RequestIsRefusedIfAResumedWitnessKnowsOfLaterCommits) {
+  Process& witness = find_spare_node();
+  for (Process* node : list_all_members()) node->lose_power();
+  write_values("latest");
+  run_for(1s);
+  take_snapshots({logs[0]});
+  write_values("last");
+  run_for(1s);
+  witness.pause();
+  for (Process* log : logs) log->lose_power();
+  replace_disks({logs[0]});
+  for (Process* node : list_all_members()) node->restart();
+  restart_running_nodes_except({&witness});
+  run_for(10s);
+  const std::vector<LossReport> losses = forecast_losses(false);
+  witness.resume();
+  EXPECT_EQ(list_loss_kinds(forecast_losses(false)), "ranges ranges known");
+  EXPECT_FALSE(request_recovery(losses, false).is_ok());
+  expect_values_after_all_nodes_return("last");
+}
+
+TEST_P(LossForecastOfOneGroup, RequestIsRefusedIfTheKnownLossHasGrown) {
+  Process& witness = find_spare_node();
+  Process& early_witness = find_spare_node(&witness);
+  ProcessList old_nodes = list_all_members();
+  old_nodes.push_back(logs[0]);
+  take_snapshots(old_nodes);
+  write_values("latest");
+  run_for(1s);
+  cluster->get_world().get_network().partition({&early_witness}, logs);
+  write_values("last");
+  run_for(1s);
+  witness.pause();
+  for (Process* log : logs) log->lose_power();
+  replace_disks(old_nodes);
+  restart_running_nodes_except({&witness, &early_witness});
+  run_for(10s);
+  const std::vector<LossReport> losses = forecast_losses(false);
+  ASSERT_EQ(list_loss_kinds(losses), "ranges ranges known");
+  witness.resume();
+  const std::vector<LossReport> later_losses = forecast_losses(false);
+  ASSERT_EQ(list_loss_kinds(later_losses), "ranges ranges known");
+  ASSERT_GT(later_losses.back().last_committed_version, losses.back().last_committed_version);
+  EXPECT_FALSE(request_recovery(losses, false).is_ok());
+  recover_with_losses(later_losses, false);
+  EXPECT_EQ(read_values(), make_values("new"));
+}
+
 INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfOneGroup, testing::Values(1));
 
 using LossForecastOfTwoGroups = LossForecast;
@@ -250,6 +380,19 @@ TEST_P(LossForecastOfTwoGroups, ListsVersionsAfterTheLastReportOfADeadTeam) {
 }
 
 INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfTwoGroups, testing::Values(2));
+
+using KnownIssueOfForecast = LossForecast;
+
+// Every reply equals that in IsEmptyAfterAPowerLossIfTheRemainingLogIsCurrent. The forecast names
+// the last kept version, but the recovery needs no id for it.
+TEST_P(KnownIssueOfForecast, EquallyOldDisksNeedNoLossId) {
+  lose_creation_of_tenant();
+  restart_running_nodes_except({});
+  const std::vector<LossReport> losses = forecast_losses(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_loss_kinds(losses), "possible"), "possible");
+}
+
+INSTANTIATE_TEST_SUITE_P(GroupCount, KnownIssueOfForecast, testing::Values(1));
 
 }  // namespace
 }  // namespace cirrus::simulator

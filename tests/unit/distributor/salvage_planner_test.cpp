@@ -1,5 +1,6 @@
 #include "roles/distributor/salvage_planner.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
@@ -160,6 +161,15 @@ TEST_F(SalvageTest, LossIdChangesOnlyWithTheLoss) {
   EXPECT_NE(get_loss_id(3), id);
 }
 
+// Node 7 proves that the logs are old, so no commit can follow before the salvage.
+TEST_F(SalvageTest, LossIdChangesIfANewerCopyOfOtherRangesReturns) {
+  add_copy(1, stranded, 3, 120, all_keys);
+  add_copy(7, stranded, 4, 150, {"", "m1"});
+  const LossId id = get_loss_id(3);
+  add_copy(8, stranded, 4, 180, {"", "m1"});
+  EXPECT_NE(get_loss_id(3), id);
+}
+
 // A returning storage node quarantines its copy only if that is below the replacement version.
 TEST_F(SalvageTest, RecordsTheReplacementVersionAfterAMetadataReset) {
   const Timeline forced{64 * kUnprovenJump, 100};
@@ -296,6 +306,61 @@ TEST_F(SalvageTest, AbandonedCopyWithoutTheLastSharedTenantRestoresNoDeletedTena
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(metadata.find_tenant(deleted_id), nullptr);
   EXPECT_NE(metadata.find_tenant(abandoned_id), nullptr);
+}
+
+// Only the abandoned history has created both tenants. The later one has its rows on team 3.
+TEST_F(SalvageTest, AcceptingOneAbandonedCopyKeepsTheTenantsOfADeferredTeam) {
+  const Timeline restore{2 * kUnprovenJump, 100};
+  const Timeline forced{64 * kUnprovenJump, restore.start_version + 100};
+  history = {{{10, 0}, restore, forced}, forced.start_version, forced};
+  const TenantId earlier_id = make_tenant_id(64);
+  const TenantId later_id = make_tenant_id(65);
+  const KeyRange deferred_keys = get_tenant_range(earlier_id);
+  apply_changes({PutTeam{{.id = 4, .members = {{.node = {7}}}}}, AssignShard{deferred_keys, {3, 4}},
+                 AssignShard{deferred_keys, {4}}},
+                60);
+  add_copy(1, stranded, 3, 150, {"", deferred_keys.begin});
+  survey[1].description.ranges.push_back({{deferred_keys.end, all_keys.end}, true, true});
+  add_copy(7, stranded, 4, 150, deferred_keys);
+  for (auto& [node, copy] : survey) {
+    copy.description.tenants = {std::min(earlier_id, later_id), std::max(earlier_id, later_id)};
+  }
+  apply_salvage({get_loss_id(3)});
+  ASSERT_NE(metadata.find_tenant(later_id), nullptr);
+
+  const Timeline next_forced{128 * kUnprovenJump, forced.start_version + 100};
+  history = {{{10, 0}, restore, forced, next_forced}, next_forced.start_version, next_forced};
+  survey[1].description.state = following;
+  survey[1].description.team = kNextTeam;
+  survey[1].description.point = {next_forced.start_version, next_forced.start_version};
+  apply_salvage({get_loss_id(4)});
+  EXPECT_EQ(get_first_holder(deferred_keys.begin), 7);
+  EXPECT_NE(metadata.find_tenant(earlier_id), nullptr);
+}
+
+using KnownIssueOfSalvage = SalvageTest;
+
+// The copy's history has had a lossy recovery of its own, so its fork is unknown, and it has
+// deleted tenant 65. Tenant 64 then looks like one that this history has created.
+TEST_F(KnownIssueOfSalvage, AbandonedCopyWithAnUnknownForkRestoresADeletedTenant) {
+  const Timeline restore{2 * kUnprovenJump, 100};
+  const Timeline forced{64 * kUnprovenJump, restore.start_version + 100};
+  history = {{{10, 0}, restore, forced}, forced.start_version, forced};
+  const TenantId deleted_id = make_tenant_id(64);
+  apply_changes({PutTenant{{.id = deleted_id, .name = "deleted"}},
+                 PutTenant{{.id = make_tenant_id(65), .name = "last shared"}}},
+                30);
+  apply_changes({PutTenant{{.id = make_tenant_id(restore.start_version), .name = "later"}},
+                 RemoveTenant{deleted_id}},
+                restore.start_version + 1);
+  add_copy(1, stranded, 3, 4 * kUnprovenJump, all_keys);
+  survey[1].description.point.timeline = 4 * kUnprovenJump;
+  survey[1].description.branch_version = 4 * kUnprovenJump;
+  survey[1].description.tenants = {deleted_id};
+  EXPECT_EQ(describe_losses(get_sources(), find_losses(get_sources()), {}).at(0).added_tenants,
+            std::vector<Bytes>{make_recovered_name(deleted_id)});
+  apply_salvage({get_loss_id(3)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(metadata.find_tenant(deleted_id), nullptr), "deleted_id");
 }
 
 // A step blocks the event loop. The CPU time of the setup is the unit, whatever the machine's

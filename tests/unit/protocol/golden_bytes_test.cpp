@@ -147,7 +147,8 @@ Samples make_samples() {
       storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
       RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest,
       LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, SalvageStatusRequest,
-      ForecastSalvageRequest, rpc::ReleaseMemoryMessage, storage::ReadableRangesRequest>(samples);
+      ListKnownTenantsRequest, ForecastSalvageRequest, rpc::ReleaseMemoryMessage,
+      storage::ReadableRangesRequest>(samples);
   return samples;
 }
 
