@@ -11,6 +11,4 @@
   epoch is refused, unless it must stop the recovery. `force-coordinators` does not choose between two such histories.
 - **Tests.** Five of `AbandonedEpoch.*` failed before the fix. `ForcedChangeRefusesAContradictedEpoch` fails without the refusal of `force-coordinators`.
 - **Cost.** One field in a node's report. Every node writes its register file after a recovery that may have lost commits.
-- **Limit.** An abandoned history that returns with a majority of its own coordinators and completes a recovery still wins. It cannot be told
-  from a forced change whose old majority ran on behind a partition. The known-issue scripts `abandoned_majority_replaces_history` and
-  `isolated_majority_ignores_forced_change` show the two cases.
+- **Limit.** An abandoned history with a majority of its own coordinators still won, until [a later fix](bug-abandoned-majority-replaces-history.md).

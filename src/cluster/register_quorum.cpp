@@ -220,6 +220,39 @@ bool is_value_abandoned(const RegisterValue& value, const std::vector<ReadRegist
   return quorum.is_unreachable();
 }
 
+bool holds_conflicting_branch(const RegisterState& state, const History& published_history,
+                              const History& other) {
+  return state.value.has_value() && has_conflicting_branch(state.value->state.history, other) &&
+         has_conflicting_branch(published_history, other);
+}
+
+Task<BranchSupport> survey_branch_support(rpc::Transport& transport, RegisterValue value,
+                                          History other) {
+  QuorumCounter quorum(value.get_voter_sets());
+  CallSet<NodeInfo, ReadRegisterReply> calls(transport.get_runtime(), kRoundTimeout);
+  for (const NodeInfo& voter : quorum.get_voters()) {
+    calls.add(voter, transport.call({voter.address, kCoordinatorService}, ReadRegisterRequest{}));
+  }
+  BranchSupport support = BranchSupport::none;
+  while (const auto completion = co_await calls.read_next()) {
+    const auto& [voter, reply] = *completion;
+    if (!reply.is_ok()) continue;
+    const std::optional<RegisterValue>& stored = reply->state.value;
+    if (reply->node.id == voter.id &&
+        holds_conflicting_branch(reply->state, reply->published_history, other)) {
+      quorum.record_success(voter);
+      support = BranchSupport::minority;
+    } else if (reply->node.id != voter.id ||
+               (stored && (stored->membership.has_later_epoch(value.membership) ||
+                           have_histories_forked(stored->state.history, value.state.history)))) {
+      quorum.record_failure(voter, {});
+    }
+    if (quorum.is_reached()) co_return BranchSupport::majority;
+    if (quorum.is_unreachable()) co_return BranchSupport::none;
+  }
+  co_return support;
+}
+
 RegisterState find_current_state(const std::vector<ReadRegisterReply>& replies) {
   RegisterState state;
   for (const ReadRegisterReply& reply : replies) {

@@ -74,6 +74,20 @@ bool is_value_contradicted(const RegisterValue& value,
 // are no majority.
 bool is_value_abandoned(const RegisterValue& value, const std::vector<ReadRegisterReply>& replies);
 
+// Whether both the value and the view of a node have a branch that conflicts with `other`.
+bool holds_conflicting_branch(const RegisterState& state, const History& published_history,
+                              const History& other);
+
+enum class BranchSupport : uint8_t {
+  none,  // No coordinator answers with the branch, or it can never have a majority again.
+  minority,
+  majority,
+};
+
+// Asks the coordinators of `value` whether they still hold a branch that conflicts with `other`.
+Task<BranchSupport> survey_branch_support(rpc::Transport& transport, RegisterValue value,
+                                          History other);
+
 // Merges the states of the nodes that have caught up. Returns an empty state unless they include a
 // majority of each voter set of the result, because a minority's value may never have been chosen.
 RegisterState find_current_state(const std::vector<ReadRegisterReply>& replies);

@@ -29,6 +29,15 @@ struct HeartbeatMessage {
   CIRRUS_FIELDS((1, report));
 };
 
+// One-way, from another controller of this cluster that has stopped its generation, because the
+// history of the receiver conflicts with its own.
+struct HistoryConflictMessage {
+  static constexpr rpc::MessageSpec kSpec{"controller.history_conflict"};
+
+  Address controller;  // The sender.
+  CIRRUS_FIELDS((1, controller));
+};
+
 // Why a storage member makes no durable progress, although a teammate does.
 enum class StorageStall : uint8_t { none, restart_loop, flush, rebuild, fetch };
 
@@ -132,9 +141,11 @@ struct ControllerStatus {
   uint64_t tenant_count = 0;
 
   std::optional<ControllerTime> time;  // Absent from version 0.2.0.
+  // The nodes that get no view, because their conflicting history may still be the current one.
+  std::vector<Address> conflicting_nodes;
   CIRRUS_FIELDS((1, address), (2, recovery), (3, view), (4, nodes), (5, committed_version),
                 (6, planned_coordinator_count), (7, metadata_position), (8, teams),
-                (9, tenant_count), (13, time));
+                (9, tenant_count), (13, time), (14, conflicting_nodes));
 };
 
 struct ControllerStatusRequest {

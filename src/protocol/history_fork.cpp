@@ -20,6 +20,19 @@ bool have_histories_forked(const History& left, const History& right) {
   return higher.branch_version <= start_version || higher.is_lost(start_version);
 }
 
+bool lacks_branch(const History& history, Version branch_version) {
+  const auto is_listed = [&](const std::vector<Timeline>& timelines) {
+    return std::ranges::count(timelines, branch_version, &Timeline::start_version) > 0;
+  };
+  return branch_version != history.branch_version &&
+         branch_version > history.unlisted_branch_version && !is_listed(history.timelines) &&
+         !is_listed(history.retired_branches);
+}
+
+bool has_conflicting_branch(const History& history, const History& other) {
+  return lacks_branch(other, history.branch_version) && have_histories_forked(history, other);
+}
+
 std::vector<Address> list_coordinators_and_logs(const ClusterState& state) {
   std::vector<Address> addresses = state.get_coordinator_addresses();
   for (const Generation& generation : state.generations) {

@@ -11,6 +11,13 @@ namespace cirrus {
 // them. Returns false if the recorded timelines do not prove it.
 bool have_histories_forked(const History& left, const History& right);
 
+// Whether `history` is known not to include the branch that starts at `branch_version`.
+bool lacks_branch(const History& history, Version branch_version);
+
+// Whether `history` has had a branch since it forked from `other`. It may then be a restore that
+// has replaced `other`, whatever their epochs and stamps are.
+bool has_conflicting_branch(const History& history, const History& other);
+
 // Returns 0 before the first recovery.
 inline GenerationId get_last_generation(const ClusterState& state) {
   return state.generations.empty() ? 0 : state.generations.back().id;

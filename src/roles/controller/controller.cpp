@@ -49,6 +49,7 @@ class Controller final : public Role {
         tasks_(context.runtime.get_scheduler()) {
     if (context.views.get() != nullptr) registry_.adopt_proxy_counts(*context.views.get());
     sessions_.add_handlers(service_);
+    service_.add_handler(&conflicts_, &HistoryConflictMonitor::handle_conflict);
     service_.add_handler(this, &Controller::handle_list_nodes);
     service_.add_handler(this, &Controller::handle_list_shards);
     service_.add_handler(this, &Controller::handle_get_status);
@@ -104,7 +105,8 @@ class Controller final : public Role {
       supervisor_.emplace(
           context_, publisher_, stalls_, std::move(recovered),
           apply_backoff(options_.commit_stall_timeout, stalled_generation_count_ / 2));
-      co_await race(wait_for_fault(fault), wait_for_forced_recovery(fault));
+      co_await race(wait_for_fault(fault), wait_for_forced_recovery(fault),
+                    wait_for_history_conflict(fault));
       const bool has_stalled =
           !fault.is_cause_certain && !supervisor_->get_detector().has_committed();
       stalled_generation_count_ = has_stalled ? stalled_generation_count_ + 1 : 0;
@@ -123,6 +125,11 @@ class Controller final : public Role {
     fault = {"an operator forced a recovery"};
   }
 
+  Task<> wait_for_history_conflict(Fault& fault) {
+    while (!conflicts_.get_conflicting_controller()) co_await nodes_changed_.wait();
+    fault = {"a second controller runs a forked history"};
+  }
+
   Task<RecoveredGeneration> run_recovery(Fault fault) {
     context_.runtime.log(Severity::info, "recovery_started", "{}", fault.reason);
     recovery_status_ = {.reason = std::move(fault.reason)};
@@ -131,7 +138,7 @@ class Controller final : public Role {
       CIRRUS_PROBE("consecutive generations commit nothing");
       co_await sleep_for(apply_backoff(kRepeatedStallDelay, stalled_generation_count_ - 2));
     }
-    recovery_.emplace(context_, recovery_status_, force_requests_);
+    recovery_.emplace(context_, recovery_status_, force_requests_, conflicts_);
     RecoveredGeneration recovered = co_await recovery_->run();
     recovery_.reset();
     recovery_status_.duration = context_.runtime.get_time() - recovery_start_time_;
@@ -189,13 +196,15 @@ class Controller final : public Role {
 
   Result<ControllerStatus> handle_get_status(ControllerStatusRequest /*request*/) {
     const Metadata& metadata = context_.metadata.get_metadata();
-    ControllerStatus status{.address = context_.node.address,
-                            .recovery = recovery_status_,
-                            .nodes = list_nodes(),
-                            .metadata_position = context_.metadata.get_position(),
-                            .teams = summarize_teams(metadata),
-                            .tenant_count = metadata.get_tenant_names().size(),
-                            .time = store_.get_time()};
+    ControllerStatus status{
+        .address = context_.node.address,
+        .recovery = recovery_status_,
+        .nodes = list_nodes(),
+        .metadata_position = context_.metadata.get_position(),
+        .teams = summarize_teams(metadata),
+        .tenant_count = metadata.get_tenant_names().size(),
+        .time = store_.get_time(),
+        .conflicting_nodes = sessions_.get_history_guard().list_conflicting_nodes()};
     if (publisher_.get_view() != nullptr) {
       status.view = *publisher_.get_view();
       status.planned_coordinator_count =
@@ -263,7 +272,8 @@ class Controller final : public Role {
   Condition nodes_changed_;
   ControllerContext context_;
   ViewPublisher publisher_;
-  NodeSessions sessions_{context_, publisher_};
+  HistoryConflictMonitor conflicts_{context_, publisher_};
+  NodeSessions sessions_{context_, publisher_, conflicts_};
   StallMonitor stalls_{context_};
 
   ForceRequests force_requests_;

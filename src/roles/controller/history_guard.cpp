@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration kInformInterval = 1s;
 
+// A refused node registers again within this time.
+constexpr Duration kRefusalRetention = 5s;
+
 // Nodes learn `newest_generation` from views only.
 bool is_generation_published(const NodeRegistry& registry, GenerationId generation) {
   return std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
@@ -40,8 +43,12 @@ Error make_refusal(const NodeReport& report, bool is_final) {
 
 }  // namespace
 
-HistoryGuard::HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher)
-    : context_(context), publisher_(publisher), tasks_(context.runtime.get_scheduler()) {
+HistoryGuard::HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher,
+                           HistoryConflictMonitor& conflicts)
+    : context_(context),
+      publisher_(publisher),
+      conflicts_(conflicts),
+      tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(follow_epoch());
   tasks_.spawn(remove_abandoned_nodes());
   tasks_.spawn(inform_superseded_coordinators());
@@ -132,6 +139,41 @@ bool HistoryGuard::is_refused(const NodeReport& report) const {
          has_unknown_generation(report);
 }
 
+bool HistoryGuard::would_lose_branch(const NodeReport& report) const {
+  const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
+  return view != nullptr && report.newest_generation < view->get_generation().id &&
+         lacks_branch(view->state.history, report.branch_version.value_or(0));
+}
+
+Task<Status> HistoryGuard::check_branch(NodeReport report) {
+  if (!would_lose_branch(report)) co_return Status();
+  const Address& node = report.node.address;
+  const Result<ReadPublishedValueReply> reply =
+      co_await context_.transport.call({node, kNodeService}, ReadPublishedValueRequest{});
+  CIRRUS_CO_RETURN_IF_ERROR(reply);
+  if (!reply->value.has_value()) co_return Status();
+  const BranchSupport support = co_await survey_branch_support(
+      context_.transport, *reply->value, publisher_.get_view()->state.history);
+  if (support == BranchSupport::none) {
+    branch_refusal_times_.erase(node);
+    co_return Status();
+  }
+  branch_refusal_times_[node] = context_.runtime.get_time();
+  conflicts_.add_suspect_node(node);
+  co_return make_error(
+      ErrorCode::unavailable,
+      "node {} has branch_version {} of a forked history with running coordinators",
+      node.to_string(), reply->value->state.history.branch_version);
+}
+
+std::vector<Address> HistoryGuard::list_conflicting_nodes() const {
+  std::vector<Address> nodes;
+  for (const auto& [node, time] : branch_refusal_times_) {
+    if (context_.runtime.get_time() - time < kRefusalRetention) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 // A node of a later epoch may have registered before the claim. As a coordinator, it would replace
 // the register, so it is removed before the recovery ends.
 Task<> HistoryGuard::follow_epoch() {
@@ -169,7 +211,7 @@ Task<> HistoryGuard::inform_superseded_coordinators() {
   std::set<NodeInfo> informed_nodes;
   while (true) {
     co_await sleep_for(kInformInterval);
-    if (!context_.store.is_claimed()) continue;
+    if (!context_.store.is_claimed() || conflicts_.get_conflicting_controller()) continue;
     const RegisterValue& value = context_.store.get_value();
     VoterSet nodes = value.superseded_coordinators;
     // A member on a disk from its time as the sole coordinator asks no peer, and never registers.
@@ -205,6 +247,7 @@ Task<bool> HistoryGuard::inform_coordinator(NodeInfo node, RegisterValue value) 
   const VoteRequest request{.voter = node.id, .ballot = {value.stamp.ballot}, .value = value};
   auto write = context_.transport.call(endpoint, request);
   const Result<VoteReply> reply = co_await write.get_result(kInformInterval);
+  if (reply.has_error(ErrorCode::history_diverged)) conflicts_.add_suspect_node(node.address);
   co_return reply.is_ok();
 }
 

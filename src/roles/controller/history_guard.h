@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "roles/controller/controller_context.h"
+#include "roles/controller/history_conflict.h"
 #include "roles/controller/view_publisher.h"
 
 namespace cirrus::controller {
@@ -12,7 +13,8 @@ namespace cirrus::controller {
 // an abandoned one from the registry, and informs the coordinators of a superseded one.
 class HistoryGuard {
  public:
-  HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher);
+  HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher,
+               HistoryConflictMonitor& conflicts);
 
   // Fails if the node has an equal or higher generation id and a history that has forked from the
   // register's, or a later epoch without a higher generation id. The error is history_diverged once
@@ -23,6 +25,15 @@ class HistoryGuard {
 
   // Whether check_node() has failed for the process of `report`.
   bool is_refused(const NodeReport& report) const;
+
+  // Whether the node would take the published view, although that lacks the node's last branch.
+  bool would_lose_branch(const NodeReport& report) const;
+
+  // Fails with unavailable if would_lose_branch(), and coordinators of that branch still run.
+  Task<Status> check_branch(NodeReport report);
+
+  // The nodes for which check_branch() has recently failed.
+  std::vector<Address> list_conflicting_nodes() const;
 
  private:
   bool has_unknown_generation(const NodeReport& report) const;
@@ -35,6 +46,8 @@ class HistoryGuard {
 
   ControllerContext context_;
   const ViewPublisher& publisher_;
+  HistoryConflictMonitor& conflicts_;
+  std::map<Address, Instant> branch_refusal_times_;
   std::map<NodeId, BootId> refused_processes_;
   std::optional<uint64_t> epoch_;  // Of the last claimed value.
   TaskGroup tasks_;

@@ -21,8 +21,8 @@ void NodeSessions::add_handlers(rpc::Service& service) {
 Task<> NodeSessions::handle_register_node(RegisterNodeRequest request,
                                           rpc::StreamWriter<ClusterView> writer) {
   const NodeInfo node = request.report.node;
-  const GenerationId newest_generation = request.report.newest_generation;
   Status admitted = co_await history_guard_.check_node(request.report);
+  if (admitted.is_ok()) admitted = co_await history_guard_.check_branch(request.report);
   if (admitted.is_ok()) admitted = co_await check_new_process(request.report);
   if (admitted.is_ok()) admitted = co_await check_previous_address(request.report);
   if (admitted.is_ok()) admitted = context_.registry.check_address(request.report);
@@ -32,20 +32,24 @@ Task<> NodeSessions::handle_register_node(RegisterNodeRequest request,
   }
   if (!admitted.is_ok()) co_return writer.fail(admitted.get_error());
 
-  const SessionId session = context_.registry.open_session(std::move(request.report));
+  const SessionId session = context_.registry.open_session(request.report);
   context_.runtime.log(Severity::debug, "node_registered", "{}", node.address.to_string());
   context_.nodes_changed.notify_all();
-  co_await race(send_views(writer, newest_generation), wait_until_replaced(node.id, session));
+  co_await race(send_views(writer, std::move(request.report)),
+                wait_until_replaced(node.id, session));
   writer.fail(make_error(ErrorCode::unavailable, "another registration replaced this session"));
   context_.runtime.log(Severity::info, "node_disconnected", "{}", node.address.to_string());
   context_.registry.close_session(node.id, session);
   context_.nodes_changed.notify_all();
 }
 
-Task<> NodeSessions::send_views(rpc::StreamWriter<ClusterView>& writer,
-                                GenerationId newest_generation) {
-  co_await race(publisher_.wait_for_generation(newest_generation), writer.wait_until_closed());
-  if (!writer.is_closed()) co_await publisher_.serve_node(writer);
+Task<> NodeSessions::send_views(rpc::StreamWriter<ClusterView>& writer, NodeReport report) {
+  co_await race(publisher_.wait_for_generation(report.newest_generation),
+                writer.wait_until_closed());
+  if (writer.is_closed()) co_return;
+  // The node may have registered before the first view.
+  const Status admitted = co_await history_guard_.check_branch(std::move(report));
+  if (admitted.is_ok()) co_await publisher_.serve_node(writer);
 }
 
 // Of two processes with one address, the node is the one that answers there.
@@ -89,7 +93,8 @@ void NodeSessions::handle_heartbeat(HeartbeatMessage message) {
 }
 
 Result<RelayReceipt> NodeSessions::handle_relayed_heartbeat(RelayedHeartbeatRequest request) {
-  if (history_guard_.is_refused(request.report)) {
+  if (history_guard_.is_refused(request.report) ||
+      history_guard_.would_lose_branch(request.report)) {
     return make_error(ErrorCode::history_diverged, "the node belongs to an abandoned history");
   }
   RelayReceipt receipt{context_.registry.record_relayed_heartbeat(

@@ -12,10 +12,13 @@ namespace cirrus::controller {
 // only that process receives views.
 class NodeSessions {
  public:
-  NodeSessions(const ControllerContext& context, ViewPublisher& publisher)
-      : context_(context), publisher_(publisher) {}
+  NodeSessions(const ControllerContext& context, ViewPublisher& publisher,
+               HistoryConflictMonitor& conflicts)
+      : context_(context), publisher_(publisher), history_guard_(context, publisher, conflicts) {}
 
   void add_handlers(rpc::Service& service);
+
+  const HistoryGuard& get_history_guard() const { return history_guard_; }
 
  private:
   Task<> handle_register_node(RegisterNodeRequest request, rpc::StreamWriter<ClusterView> writer);
@@ -24,12 +27,12 @@ class NodeSessions {
 
   Task<Status> check_new_process(const NodeReport& report);
   Task<Status> check_previous_address(const NodeReport& report);
-  Task<> send_views(rpc::StreamWriter<ClusterView>& writer, GenerationId newest_generation);
+  Task<> send_views(rpc::StreamWriter<ClusterView>& writer, NodeReport report);
   Task<> wait_until_replaced(NodeId node, SessionId session);
 
   ControllerContext context_;
   ViewPublisher& publisher_;
-  HistoryGuard history_guard_{context_, publisher_};
+  HistoryGuard history_guard_;
 };
 
 }  // namespace cirrus::controller

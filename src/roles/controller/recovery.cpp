@@ -18,10 +18,11 @@ constexpr uint64_t kMinForcedBallotGap = 100'000;
 }  // namespace
 
 Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status,
-                   ForceRequests& force_requests)
+                   ForceRequests& force_requests, const HistoryConflictMonitor& conflicts)
     : context_(context),
       status_(status),
       force_requests_(force_requests),
+      conflicts_(conflicts),
       recruiter_(context,
                  [this](std::string waiting_for) {
                    report_progress(RecoveryPhase::recruit, std::move(waiting_for));
@@ -55,6 +56,7 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   Result<RecoveryPoint> point = RecoveryPoint{};
   if (status_.previous_generation != 0) {
     fence.emplace(context_, context_.store.get_state().generations.back());
+    co_await wait_for_end_of_conflict();
     point = co_await wait_for_fence(*fence);
   }
   CIRRUS_CO_RETURN_IF_ERROR(point);
@@ -255,6 +257,19 @@ Result<RecoveryPoint> Recovery::include_late_replies(const LogFence& fence,
                                                      const RecoveryPoint& point) {
   if (is_forced() || is_force_requested()) return point;
   return choose_point(fence, context_.options.restarted_log_wait);
+}
+
+// The caller's fence stops the last generation meanwhile.
+Task<> Recovery::wait_for_end_of_conflict() {
+  while (const std::optional<Address>& controller = conflicts_.get_conflicting_controller()) {
+    report_progress(RecoveryPhase::fence,
+                    fmt::format("the end of a forked history that controller {} runs, as after a "
+                                "restore from snapshots; stop the nodes of the history to abandon",
+                                controller->to_string()));
+    // A successor would serve until it finds the conflict, so this is no reason to resign.
+    last_progress_time_ = context_.registry.get_clock();
+    co_await context_.nodes_changed.wait();
+  }
 }
 
 Task<Result<RecoveryPoint>> Recovery::wait_for_fence(const LogFence& fence) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "roles/controller/history_conflict.h"
 #include "roles/controller/log_fence.h"
 #include "roles/controller/recruiter.h"
 #include "roles/controller/state_changes.h"
@@ -24,7 +25,8 @@ class Recovery {
  public:
   // Keeps `status` current, apart from its reason and duration. `force_requests` may change during
   // the recovery, which removes each request once the register has it.
-  Recovery(const ControllerContext& context, RecoveryStatus& status, ForceRequests& force_requests);
+  Recovery(const ControllerContext& context, RecoveryStatus& status, ForceRequests& force_requests,
+           const HistoryConflictMonitor& conflicts);
 
   Task<RecoveredGeneration> run();
 
@@ -35,6 +37,7 @@ class Recovery {
   Task<Result<RecoveredGeneration>> run_attempt();
   Task<Status> claim_register();
   Task<Status> write_waiting_requests();
+  Task<> wait_for_end_of_conflict();
   Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
   Task<Status> write_force_requests(const LogFence& fence, const RecoveryPoint& point);
   Task<Status> check_forecast(const ClusterState& state, const LogFence& fence,
@@ -61,6 +64,7 @@ class Recovery {
   ControllerContext context_;
   RecoveryStatus& status_;
   ForceRequests& force_requests_;
+  const HistoryConflictMonitor& conflicts_;
   Recruiter recruiter_;
   Duration last_progress_time_;
   Duration start_time_ = last_progress_time_;

@@ -141,6 +141,13 @@ Task<Result<VoteReply>> RegisterServer::handle_vote(VoteRequest request) {
   }
 
   const bool is_write = request.value.has_value();
+  if (is_write && !request.is_forced &&
+      holds_conflicting_branch(replica_.get_state(), get_published_history(),
+                               request.value->state.history)) {
+    co_return make_error(ErrorCode::history_diverged,
+                         "the history of the value lacks the published branch_version {}",
+                         get_published_history().branch_version);
+  }
   VoteReply reply{.boot_id = context_.boot_id};
   reply.is_granted =
       is_write ? replica_.write(request.ballot, *request.value) : replica_.claim(request.ballot);
@@ -218,6 +225,17 @@ Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& vot
        is_value_contradicted(*peer_state.value, intact_replies))) {
     const Status status = co_await check_history_majority(context_.transport, *peer_state.value);
     CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  if (peer_state.value.has_value() &&
+      holds_conflicting_branch(replica_.get_state(), get_published_history(),
+                               peer_state.value->state.history)) {
+    const BranchSupport support = co_await survey_branch_support(
+        context_.transport, *replica_.get_state().value, peer_state.value->state.history);
+    if (support == BranchSupport::majority) {
+      co_return make_error(ErrorCode::unavailable,
+                           "has restarted, and found a coordinator of a forked history; stop the "
+                           "nodes of the history to abandon");
+    }
   }
   replica_.discard_abandoned_value(find_current_state(intact_replies));
   const size_t answer_count = absent_peers.empty() ? intact_count : caught_up_count;

@@ -3,8 +3,7 @@
 from collections.abc import Iterable
 from pathlib import Path
 
-from harness import Cluster, wait_until
-from support_operator import try_statements
+from harness import Cluster
 
 
 def make_cluster_file(cluster: Cluster, name: str, contact_indexes: Iterable[int]) -> Path:
@@ -18,15 +17,3 @@ def start_machines(cluster: Cluster, indexes: Iterable[int], contact_indexes: li
     for index in indexes:
         path = make_cluster_file(cluster, f"node-{index}", contact_indexes)
         cluster.start_nodes([index], zone_count=20, environment={"FDB_CLUSTER_FILE": str(path)})
-
-
-def force_coordinator(cluster: Cluster, index: int, new_indexes: Iterable[int]) -> None:
-    """Makes node `index` the sole coordinator, and adds the machines `new_indexes`."""
-    path = make_cluster_file(cluster, "forced", [index])
-    address = cluster.get_address(index)
-    cluster.run_command("force-coordinators", "-C", path, "--accept-data-loss", address)
-    start_machines(cluster, new_indexes, [index])
-    wait_until(
-        lambda: try_statements(cluster, path, "set forced 1").returncode == 0,
-        "a commit after the forced change",
-    )

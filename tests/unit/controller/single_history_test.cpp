@@ -1,5 +1,6 @@
 #include "cluster/register_client.h"
 #include "cluster/register_quorum.h"
+#include "protocol/history_fork.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -420,6 +421,140 @@ TEST_F(AbandonedEpoch, SoleCoordinatorDoesNotSupersedeTheRestoredOnes) {
   late_node->restart();
   get_world().run_for(30s);
   check_commits_after_restarts();
+}
+
+// The paused `abandoned_nodes` have no snapshots. They have the logs, the storage and a majority of
+// the coordinators of a later epoch.
+class AbandonedMajority : public SingleHistory {
+ protected:
+  void SetUp() override {
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(3, {NodeCapabilities()}), .coordinator_count = 3});
+    coordinators = cluster->get_nodes();
+    get_world().run_for(10s);
+    take_snapshots(coordinators);
+  }
+
+  void restore_after_forced_change(bool is_first_node_drained) {
+    coordinators[1]->crash();
+    coordinators[2]->crash();
+    ASSERT_TRUE(force_change({coordinators[0]}).is_ok());
+    for (int index = 0; index < 3; ++index) {
+      abandoned_nodes.push_back(cluster->add_machine({NodeCapabilities()}).nodes[0]);
+    }
+    get_world().run_for(30s);
+    if (is_first_node_drained) {
+      ASSERT_TRUE(configure({.nodes_to_drain = {get_node_id(*coordinators[0])}}).is_ok());
+      get_world().run_for(30s);
+    }
+    ASSERT_EQ(has_role(*coordinators[0], RoleKind::coordinator), !is_first_node_drained);
+    for (Process* node : abandoned_nodes) node->pause();
+    restore_snapshots();
+    get_world().run_for(30s);
+    restored_branch = describe_node(*coordinators[0]).report.branch_version;
+    ASSERT_TRUE(fetch_status_at(coordinators).is_available);
+  }
+
+  DescribeNodeReply describe_node(const Process& node) {
+    auto call =
+        cluster->get_transport().call({node.get_address(), kNodeService}, DescribeNodeRequest{});
+    return *cluster->run(make_task<Result<DescribeNodeReply>>(std::move(call)));
+  }
+
+  ClusterStatus fetch_status_at(const ProcessList& nodes) {
+    ClusterFile file = cluster->get_cluster_file();
+    file.coordinators = list_addresses(nodes);
+    return cluster->run(fetch_cluster_status(cluster->get_transport(), file));
+  }
+
+  void expect_remedy_at(const ProcessList& nodes) {
+    const std::string problems = fmt::to_string(fmt::join(fetch_status_at(nodes).problems, "; "));
+    EXPECT_NE(problems.find("stop the nodes of the history to abandon"), std::string::npos)
+        << problems;
+  }
+
+  void expect_restored_history() {
+    for (const Process* node : coordinators) {
+      const NodeReport report = describe_node(*node).report;
+      EXPECT_EQ(report.branch_version, restored_branch) << node->get_name();
+      EXPECT_EQ(report.epoch, 0U) << node->get_name();
+      EXPECT_EQ(report.quarantined_directory_count, 0U) << node->get_name();
+    }
+  }
+
+  void expect_restored_history_after_remedy() {
+    for (Process* node : abandoned_nodes) node->crash();
+    for (Process* node : coordinators) node->restart();
+    get_world().run_for(40s);
+    const ClusterStatus status = fetch_status_at(coordinators);
+    ASSERT_TRUE(status.is_fully_replicated);
+    EXPECT_FALSE(lacks_branch(status.view->state.history, *restored_branch));
+  }
+
+  void resume_abandoned_nodes() {
+    for (Process* node : abandoned_nodes) node->resume();
+    get_world().run_for(60s);
+  }
+
+  ProcessList abandoned_nodes;
+  std::optional<Version> restored_branch;
+};
+
+TEST_F(AbandonedMajority, StopsWhenOneOfItsCoordinatorsWasRestored) {
+  ASSERT_NO_FATAL_FAILURE(restore_after_forced_change(false));
+  resume_abandoned_nodes();
+  expect_restored_history();
+  EXPECT_TRUE(fetch_status_at(coordinators).is_fully_replicated);
+  EXPECT_FALSE(fetch_status_at(abandoned_nodes).is_available);
+  expect_remedy_at(abandoned_nodes);
+}
+
+TEST_F(AbandonedMajority, BothHistoriesWaitWithoutACommonCoordinator) {
+  ASSERT_NO_FATAL_FAILURE(restore_after_forced_change(true));
+  resume_abandoned_nodes();
+  expect_restored_history();
+  for (const ProcessList& nodes : {coordinators, abandoned_nodes}) {
+    EXPECT_FALSE(fetch_status_at(nodes).is_available);
+    expect_remedy_at(nodes);
+  }
+  for (Process* node : abandoned_nodes) node->crash();
+  get_world().run_for(10s);
+  EXPECT_TRUE(fetch_status_at(coordinators).is_fully_replicated);
+  expect_restored_history();
+}
+
+TEST_F(AbandonedMajority, ContinuesOnceTheRestoredNodesAreStopped) {
+  ASSERT_NO_FATAL_FAILURE(restore_after_forced_change(true));
+  resume_abandoned_nodes();
+  ASSERT_FALSE(fetch_status_at(abandoned_nodes).is_available);
+  for (Process* node : coordinators) node->crash();
+  get_world().run_for(10s);
+  EXPECT_TRUE(fetch_status_at(abandoned_nodes).is_available);
+}
+
+TEST_F(AbandonedMajority, RestartedNodesKeepTheRestoredHistory) {
+  ASSERT_NO_FATAL_FAILURE(restore_after_forced_change(false));
+  for (Process* node : coordinators) node->crash();
+  resume_abandoned_nodes();
+  for (Process* node : coordinators) {
+    node->restart();
+    get_world().run_for(15s);
+  }
+  expect_restored_history_after_remedy();
+}
+
+TEST_F(AbandonedMajority, RestoredNodeWithItsClusterFileGetsNoView) {
+  ASSERT_NO_FATAL_FAILURE(restore_after_forced_change(true));
+  resume_abandoned_nodes();
+  coordinators[2]->crash();
+  cluster->update_cluster_file(*coordinators[2]);
+  coordinators[2]->restart();
+  get_world().run_for(30s);
+  expect_restored_history();
+  const ControllerStatus controller = fetch_status_at(abandoned_nodes).controller.value();
+  EXPECT_EQ(std::ranges::count(controller.conflicting_nodes, coordinators[2]->get_address()), 1);
+  expect_remedy_at(abandoned_nodes);
+  expect_restored_history_after_remedy();
 }
 
 TEST_F(SingleHistory, CommittedVersionOfAnAbandonedTimelineBlocksNoRecovery) {

@@ -147,8 +147,8 @@ Samples make_samples() {
       storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
       RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest,
       LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, SalvageStatusRequest,
-      ListKnownTenantsRequest, ForecastSalvageRequest, rpc::ReleaseMemoryMessage,
-      storage::ReadableRangesRequest>(samples);
+      ListKnownTenantsRequest, ForecastSalvageRequest, HistoryConflictMessage,
+      rpc::ReleaseMemoryMessage, storage::ReadableRangesRequest>(samples);
   return samples;
 }
 
