@@ -25,7 +25,7 @@ class ValueMigration : public testing::Test {
     return std::unique_ptr<rocksdb::DB>(database);
   }
 
-  void add_format_1_table(const Rows& rows) {
+  void add_format_1_table(const Rows& rows, bool has_range_tombstone = false) {
     rocksdb::Options options = rocksdb_engine::make_batch_file_options(*rocksdb::Env::Default());
     options.table_properties_collector_factories.clear();
     options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->filter_policy.reset(
@@ -34,12 +34,17 @@ class ValueMigration : public testing::Test {
     const std::string path = directory_.get_path() + "/table";
     ASSERT_TRUE(writer.Open(path).ok());
     for (const auto& [key, value] : rows) ASSERT_TRUE(writer.Put(key, value).ok());
+    if (has_range_tombstone) ASSERT_TRUE(writer.DeleteRange("a", "b").ok());
     ASSERT_TRUE(writer.Finish().ok());
-    ASSERT_TRUE(open_database()->IngestExternalFile({path}, {}).ok());
+    ASSERT_TRUE(open_database()->IngestExternalFile({path}, {.write_global_seqno = false}).ok());
   }
 
   std::shared_ptr<Engine> open_engine() {
     return *open_rocksdb_engine(file_system_, make_engine_options("engine", false));
+  }
+
+  std::shared_ptr<Engine> open_engine_without_cache() {
+    return *open_rocksdb_engine(file_system_, {.directory = "engine"});
   }
 
  private:
@@ -69,6 +74,14 @@ TEST_F(ValueMigration, KeepsValuesWithTheAbsentPrefixInTablesOfBothFormats) {
                                                     rocksdb::BottommostLevelCompaction::kForce};
   ASSERT_TRUE(open_database()->CompactRange(compaction, nullptr, nullptr).ok());
   EXPECT_TRUE(*read_all_rows(*open_engine()) == expected);
+}
+
+TEST_F(ValueMigration, PrecedesTheRemovalOfRangeTombstones) {
+  add_format_1_table({{"a1", "cleared"}, {"a3", "cleared"}});
+  const Rows expected{{"a2", Bytes(kAbsentValue)}, {"c", concatenate(kAbsentValue, "tail")}};
+  add_format_1_table(expected, true);
+  EXPECT_EQ(*read_all_rows(*open_engine_without_cache()), expected);
+  EXPECT_EQ(*read_all_rows(*open_engine()), expected);
 }
 
 }  // namespace

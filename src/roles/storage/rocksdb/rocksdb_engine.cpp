@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "base/probe.h"
 #include "roles/storage/rocksdb/batch_file.h"
 #include "roles/storage/rocksdb/compaction_control.h"
 #include "roles/storage/rocksdb/conversions.h"
@@ -21,6 +22,7 @@
 #include "roles/storage/rocksdb/reader/table_scan.h"
 #include "roles/storage/rocksdb/row_samples.h"
 #include "roles/storage/rocksdb/table_loader.h"
+#include "roles/storage/rocksdb/tombstone_removal.h"
 #include "roles/storage/rocksdb/value_migration.h"
 #include "roles/storage/rocksdb/write_pacer.h"
 
@@ -33,6 +35,10 @@ constexpr uint64_t kMaxScannedFileBytes = 64 * kKibibyte;
 
 // Searching a range filter costs as much as this many checks of a point filter.
 constexpr uint64_t kReadCountPerScan = 4;
+
+// An engine opens range tombstones of up to this fraction of its memory for indexes. That is 2.5
+// times their budget, which its own batches do not reach.
+constexpr size_t kMaxTombstoneShareDivisor = 2;
 
 class RocksDbEngine final : public Engine {
  public:
@@ -58,6 +64,18 @@ class RocksDbEngine final : public Engine {
 
   // Makes reads see the database's current tables.
   Status refresh_tables() { return tables_.refresh(); }
+
+  // See remove_masked_tombstones().
+  Status remove_tombstones(const TombstoneMask& mask) {
+    return remove_masked_tombstones(*database_, *environment_, tables_, mask);
+  }
+
+  // Takes a file name.
+  bool is_live_table(const std::string& name) const {
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    database_->GetLiveFilesMetaData(&tables);
+    return std::ranges::count(tables, name, &rocksdb::LiveFileMetaData::relative_filename) > 0;
+  }
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
     read_count_.fetch_add(1, std::memory_order_relaxed);
@@ -215,7 +233,7 @@ Status remove_write_ahead_logs(FileSystem& file_system, const std::string& direc
   return {};
 }
 
-Result<std::shared_ptr<Engine>> open_engine(
+Result<std::shared_ptr<RocksDbEngine>> open_database(
     std::shared_ptr<rocksdb::Env> environment, const ReaderOptions& reader_options,
     std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, FileSystem& file_system,
     const EngineOptions& options) {
@@ -249,6 +267,51 @@ Result<std::shared_ptr<Engine>> open_engine(
   return engine;
 }
 
+// Removes the table files that are neither live nor in the sorted `old_names`. The engine would
+// keep them until its first batch.
+Status remove_failed_outputs(const RocksDbEngine& engine, const std::vector<std::string>& old_names,
+                             FileSystem& file_system, const std::string& directory) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  CIRRUS_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (!is_table_path(name) || std::ranges::binary_search(old_names, name)) continue;
+    if (engine.is_live_table(name)) continue;
+    CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(fmt::format("{}/{}", directory, name)));
+  }
+  return {};
+}
+
+// A run with more memory, or version 0.2.0, may have stored more range tombstones than fit.
+Result<std::shared_ptr<Engine>> open_engine(
+    const std::shared_ptr<rocksdb::Env>& environment, const ReaderOptions& reader_options,
+    const std::shared_ptr<rocksdb::RateLimiter>& batch_rate_limiter, FileSystem& file_system,
+    const EngineOptions& options) {
+  const auto mask = std::make_shared<TombstoneMask>(
+      environment, kMaxIndexCacheFactor * options.block_cache_bytes / kMaxTombstoneShareDivisor);
+  Result<std::shared_ptr<RocksDbEngine>> engine =
+      open_database(mask, reader_options, batch_rate_limiter, file_system, options);
+  CIRRUS_RETURN_IF_ERROR(engine);
+  mask->freeze_selection();
+  if (!mask->has_masked_tables()) return *engine;
+
+  const Result<std::vector<std::string>> old_names = file_system.list_directory(options.directory);
+  CIRRUS_RETURN_IF_ERROR(old_names);
+  const Status status = (*engine)->remove_tombstones(*mask);
+  if (status.is_ok()) return *engine;
+  if (status.has_error(ErrorCode::disk_full)) {
+    CIRRUS_RETURN_IF_ERROR(
+        remove_failed_outputs(**engine, *old_names, file_system, options.directory));
+  } else if (!status.has_error(ErrorCode::data_corrupt) && !status.has_error(kEngineStopped)) {
+    return status.get_error();
+  }
+  // Only an open engine can free space, or serve the intact rows of a damaged copy.
+  CIRRUS_PROBE("engine opens range tombstones that it could not remove");
+  engine->reset();
+  engine = open_database(environment, reader_options, batch_rate_limiter, file_system, options);
+  CIRRUS_RETURN_IF_ERROR(engine);
+  return *engine;
+}
+
 }  // namespace
 }  // namespace rocksdb_engine
 
@@ -265,8 +328,8 @@ Result<std::shared_ptr<Engine>> open_rocksdb_engine(FileSystem& file_system,
 Result<std::shared_ptr<Engine>> open_rocksdb_engine_in(std::shared_ptr<rocksdb::Env> environment,
                                                        FileSystem& file_system,
                                                        const EngineOptions& options) {
-  return rocksdb_engine::open_engine(std::move(environment), {options.block_cache_bytes}, nullptr,
-                                     file_system, options);
+  return rocksdb_engine::open_engine(environment, {options.block_cache_bytes}, nullptr, file_system,
+                                     options);
 }
 
 }  // namespace cirrus

@@ -37,6 +37,12 @@ bool has_valid_checksum(BytesView block) {
   return reader.read_fixed<uint32_t>() == (hash ^ (compression_type * kCompressionTypeFactor));
 }
 
+Bytes make_block_trailer(uint64_t hash) {
+  Bytes trailer(1, rocksdb::kNoCompression);
+  Writer(trailer).write_fixed(static_cast<uint32_t>(hash));
+  return trailer;
+}
+
 Result<BlockFile::Footer> BlockFile::open() {
   CIRRUS_RETURN_IF_ERROR(
       to_status(context_.file_system.NewRandomAccessFile(path_, {}, &file_, nullptr)));

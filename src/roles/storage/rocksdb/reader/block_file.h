@@ -17,6 +17,8 @@ inline constexpr uint64_t kFooterBytes = 53;
 
 // Takes a block with its trailer.
 bool has_valid_checksum(BytesView block);
+// Takes the XXH3 hash of an uncompressed block.
+Bytes make_block_trailer(uint64_t hash);
 
 // Keeps a block in the cache.
 class CachedBlock {
@@ -66,6 +68,8 @@ class BlockFile {
   // It must succeed before any other call.
   Result<Footer> open();
 
+  // Verifies nothing. Requires: size >= kBlockTrailerBytes.
+  Result<Bytes> read_bytes(uint64_t offset, uint64_t size, ReadMode mode) const;
   Result<Bytes> read_block(BlockHandle handle, ReadMode mode) const;
   Result<CachedBlock> read_cached_block(BlockHandle handle, ReadMode mode,
                                         rocksdb::Cache::Priority priority) const;
@@ -76,7 +80,6 @@ class BlockFile {
   Error make_damage_error(std::string_view defect) const;
 
  private:
-  Result<Bytes> read_bytes(uint64_t offset, uint64_t size, ReadMode mode) const;
   Result<Bytes> decompress_block(BytesView block) const;
 
   const Context& context_;

@@ -9,15 +9,9 @@
 namespace cirrus::rocksdb_engine {
 namespace {
 
-constexpr int kTypeBitCount = 8;
-
 // A top-level index stays in memory up to this size, plus this fraction of the data blocks.
 constexpr size_t kMinTopIndexLimit = 16 * kKibibyte;
 constexpr size_t kTopIndexDivisor = 1024;
-
-Version get_sequence_number(const BlockCursor& rows) {
-  return static_cast<Version>(rows.get_tag() >> kTypeBitCount);
-}
 
 // The result is empty if `block` lacks the property.
 BytesView find_property(BytesView block, BytesView name) {
@@ -65,7 +59,7 @@ Status Table::open() {
     return file_.make_damage_error("rows outside the key range that the MANIFEST records");
   }
   limit_top_index();
-  const BlockHandle tombstones = find_handle(*metaindex, "rocksdb.range_del");
+  const BlockHandle tombstones = find_handle(*metaindex, kRangeTombstoneBlockName);
   return tombstones.size == 0 ? Status() : read_range_tombstones(tombstones);
 }
 
@@ -123,22 +117,28 @@ Status Table::read_properties() {
   return {};
 }
 
-// A compaction copies a tombstone whole into each output, but it applies only to that table's keys.
 Status Table::read_range_tombstones(BlockHandle handle) {
   const Result<Bytes> block = file_.read_block(handle, ReadMode::blocking);
   CIRRUS_RETURN_IF_ERROR(block);
-  const KeyRange table_range{first_key_, last_key_};
   std::vector<Span> tombstones;
   for (BlockCursor cursor(*block, BlockFormat::rows); cursor.move_to_next();) {
-    const KeyRange range{Bytes(cursor.get_key()), Bytes(cursor.get_value())};
+    KeyRange range{Bytes(cursor.get_key()), Bytes(cursor.get_value())};
     statistics_.tombstone_bytes += get_tombstone_memory_bytes({range.begin, range.end});
-    tombstones.push_back({range.intersect(table_range), get_sequence_number(cursor)});
+    tombstones.push_back({std::move(range), get_sequence_number(cursor.get_tag())});
   }
+  set_range_tombstones(std::move(tombstones));
+  return {};
+}
+
+// A compaction copies a tombstone whole into each output, but it applies only to that table's keys.
+void Table::set_range_tombstones(std::vector<Span> tombstones) {
+  const KeyRange table_range{first_key_, last_key_};
   std::ranges::stable_sort(tombstones, {}, &Span::version);
-  for (const Span& tombstone : tombstones) {
+  range_tombstones_.clear();
+  for (const auto& [range, sequence_number] : tombstones) {
+    const Span tombstone{range.intersect(table_range), sequence_number};
     if (!tombstone.range.is_empty()) range_tombstones_.assign(tombstone);
   }
-  return {};
 }
 
 Result<KeyFilters> Table::read_filters() const {
@@ -189,7 +189,7 @@ Result<BlockPosition> Table::find_block(BytesView bound, bool is_reverse, ReadMo
 
 TableEntry Table::get_entry(const BlockCursor& rows) const {
   const Span* tombstone = range_tombstones_.find(rows.get_key());
-  if (tombstone != nullptr && tombstone->version > get_sequence_number(rows)) return {};
+  if (tombstone != nullptr && tombstone->version > get_sequence_number(rows.get_tag())) return {};
   return {TableEntry::Type{static_cast<uint8_t>(rows.get_tag())}, rows.get_value(),
           has_escaped_values_};
 }

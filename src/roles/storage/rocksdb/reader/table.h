@@ -17,10 +17,22 @@ using storage::SpanMap;
 // The target size of a data block. Extended to whole sectors, its read is about 8 kB.
 inline constexpr size_t kDataBlockBytes = 7680;
 
-// The memory of a range tombstone. The reader has three keys for it, and RocksDB has further copies
-// while it ingests or compacts the table, or has it in its table cache.
+// The key of the range-deletion block in the metaindex.
+inline constexpr BytesView kRangeTombstoneBlockName = "rocksdb.range_del";
+
+// The memory of range tombstones. The reader has three keys for each, and RocksDB has further
+// copies while it ingests or compacts the table, or has it in its table cache.
+inline size_t get_tombstone_memory_bytes(size_t tombstone_count, size_t key_bytes) {
+  return 4 * key_bytes + 400 * tombstone_count;
+}
 inline size_t get_tombstone_memory_bytes(KeyRangeView range) {
-  return 4 * (range.begin.size() + range.end.size()) + 400;
+  return get_tombstone_memory_bytes(1, range.begin.size() + range.end.size());
+}
+
+// Takes the result of BlockCursor::get_tag().
+inline Version get_sequence_number(uint64_t tag) {
+  constexpr int kTypeBitCount = 8;
+  return static_cast<Version>(tag >> kTypeBitCount);
 }
 
 // What one table holds for a key.
@@ -54,7 +66,7 @@ struct BlockPosition {
   std::optional<Bytes> next_bound;    // Empty if the table has no further block.
 };
 
-// An open table file. Once it is open it never changes, so any thread may read it.
+// An open table file. Once it is shared it never changes, so any thread may read it.
 class Table {
  public:
   Table(const BlockFile::Context& context, const rocksdb::SstFileMetaData& metadata)
@@ -77,6 +89,9 @@ class Table {
 
   // Each has its sequence number as the version, and hides all entries of older sorted runs.
   const SpanMap& get_range_tombstones() const { return range_tombstones_; }
+  // Replaces them with entries of the range-deletion block. Requires: no other thread has the
+  // table.
+  void set_range_tombstones(std::vector<Span> tombstones);
 
   Result<KeyFilters> read_filters() const;
 
