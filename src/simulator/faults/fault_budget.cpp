@@ -32,6 +32,11 @@ bool FaultBudget::try_lose_data(const std::string& zone) {
   Zones lost_zones = lost_zones_;
   lost_zones.insert(zone);
   if (!is_survivable(lost_zones, restarted_zones_)) return false;
+  for (const Zones& zones : reduced_coordinator_sets_) {
+    const size_t lost_count =
+        std::ranges::count_if(lost_zones, [&](const auto& lost) { return zones.contains(lost); });
+    if (zones.contains(zone) && 2 * lost_count >= zones.size()) return false;
+  }
   lost_zones_ = std::move(lost_zones);
   return true;
 }
@@ -42,10 +47,16 @@ bool FaultBudget::try_damage(const std::string& zone) {
   return true;
 }
 
+void FaultBudget::record_reduced_coordinators(Zones zones) {
+  reduced_coordinator_sets_.insert(zones);
+  last_coordinator_zones_ = std::move(zones);
+}
+
 void FaultBudget::reset() {
   has_been_replicated_ = true;
   restarted_zones_.clear();
   lost_zones_ = damaged_zones_;
+  reduced_coordinator_sets_ = {last_coordinator_zones_};
 }
 
 }  // namespace cirrus::simulator

@@ -34,6 +34,10 @@ class FaultBudget {
   bool try_damage(const std::string& zone);
   void forget_damage(const std::string& zone) { damaged_zones_.erase(zone); }
 
+  // A drain can shrink the coordinator set without a fault. Until the next reset() after a later
+  // call, lost zones must stay a minority of `zones`. An empty set adds no limit.
+  void record_reduced_coordinators(Zones zones);
+
   bool has_damage() const { return !damaged_zones_.empty(); }
 
   bool may_need_operator() const { return exceeds_tolerance(lost_zones_, restarted_zones_); }
@@ -51,6 +55,8 @@ class FaultBudget {
   Zones restarted_zones_;
   Zones lost_zones_;
   Zones damaged_zones_;
+  Zones last_coordinator_zones_;
+  std::set<Zones> reduced_coordinator_sets_;
 };
 
 }  // namespace cirrus::simulator

@@ -1,5 +1,8 @@
 #include "simulator/faults/fault_context.h"
 
+#include "protocol/coordinator_messages.h"
+#include "simulator/cluster/message_tap.h"
+
 namespace cirrus::simulator {
 
 FaultContext::FaultContext(SimulatedCluster& simulated_cluster, ProcessList client_processes,
@@ -10,7 +13,24 @@ FaultContext::FaultContext(SimulatedCluster& simulated_cluster, ProcessList clie
       clients(std::move(client_processes)),
       budget(cluster.get_options().configuration.replica_count,
              cluster.get_options().coordinator_count),
-      max_duration_(max_duration) {}
+      max_duration_(max_duration) {
+  MessageTap* tap = cluster.get_options().tap;
+  if (tap == nullptr) return;
+  tap->subscribe<VoteRequest>(TapPoint::request_sent, [this](const TappedCall<VoteRequest>& call) {
+    const VoteRequest request = call.decode_request();
+    if (request.value.has_value()) record_coordinators(request.value->state);
+  });
+}
+
+// Without a drain, a smaller set is the product's own choice, and excuses no outage.
+void FaultContext::record_coordinators(const ClusterState& state) {
+  FaultBudget::Zones zones;
+  if (!state.configuration.drained_nodes.empty() &&
+      state.coordinators.size() < cluster.get_options().coordinator_count) {
+    for (const NodeInfo& coordinator : state.coordinators) zones.insert(coordinator.zone);
+  }
+  budget.record_reduced_coordinators(std::move(zones));
+}
 
 std::vector<const Machine*> FaultContext::get_machines() const {
   std::vector<const Machine*> machines;

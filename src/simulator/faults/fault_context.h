@@ -69,6 +69,7 @@ class FaultContext {
 
  private:
   void end_fault(uint64_t fault_index);
+  void record_coordinators(const ClusterState& state);
 
   Duration max_duration_;
   FaultBudget::Zones destroyed_zones_;

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "simulator/cluster/message_tap.h"
+#include "simulator/scripts/fault_script.h"
+
 namespace cirrus::simulator {
 namespace {
 
@@ -51,6 +54,36 @@ TEST(FaultBudget, ReplicasAndCoordinatorsBothLimitTheTolerance) {
   EXPECT_EQ(FaultBudget(2, 5).get_tolerance(), 1U);
   EXPECT_EQ(FaultBudget(3, 3).get_tolerance(), 1U);
   EXPECT_EQ(FaultBudget(3, 5).get_tolerance(), 2U);
+}
+
+TEST(FaultBudget, FollowsTheCoordinatorCountThroughADrain) {
+  MessageTap tap;
+  SimulatedCluster cluster(
+      1,
+      {.machines = std::vector<MachineLayout>(5, {kAnyRole}), .coordinator_count = 5, .tap = &tap});
+  FaultContext context(cluster, {}, 1s);
+  ASSERT_TRUE(cluster.wait_until_fully_replicated().is_ok());
+  context.budget.reset();
+  const auto allows_two_losses = [&] {
+    FaultBudget budget = context.budget;
+    EXPECT_TRUE(budget.try_lose_data("m1"));
+    return budget.try_lose_data("m2");
+  };
+  EXPECT_TRUE(allows_two_losses());
+
+  const ConfigureRequest drain{.targets_to_drain = {{.zone = "m0"}}};
+  ASSERT_TRUE(cluster.run(send_configuration(cluster, drain)).is_ok());
+  cluster.get_world().run_for(60s);
+  ASSERT_EQ(cluster.find_roles(RoleKind::coordinator).size(), 4U);
+  EXPECT_FALSE(allows_two_losses());
+  context.budget.reset();
+  EXPECT_FALSE(allows_two_losses());
+
+  cluster.add_machine({kAnyRole});
+  cluster.get_world().run_for(60s);
+  ASSERT_EQ(cluster.find_roles(RoleKind::coordinator).size(), 5U);
+  context.budget.reset();
+  EXPECT_TRUE(allows_two_losses());
 }
 
 TEST(FaultBudget, UndetectedDamageOutlastsAReset) {
