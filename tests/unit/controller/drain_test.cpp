@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/stop_conditions.h"
 #include "protocol/log_messages.h"
 #include "protocol/sequencer_messages.h"
@@ -105,6 +107,35 @@ TEST_F(Drain, RetiredNodeRefusesALogAfterARestartWithoutAView) {
   ASSERT_FALSE(reply.is_ok());
   EXPECT_NE(reply.get_error().message.find("is retired"), std::string::npos)
       << reply.get_error().message;
+}
+
+// The suite KnownIssue of this program has another fixture.
+class KnownIssueOfDrain : public Drain {};
+
+// A controller of 0.2.0 publishes no retirement, and may recruit a drained node.
+TEST_F(KnownIssueOfDrain, NodeThatWasDownThroughoutItsDrainAcceptsALog) {
+  start_cluster();
+  Process& node = add_node(kLogOnly);
+  const NodeId id = get_node_id(node);
+  const NodeInfo info = cluster->inspect().reports.at(id).node;
+  node.crash();
+  ASSERT_TRUE(configure({.nodes_to_drain = {id}}).is_ok());
+  ASSERT_TRUE(wait_until_retired(id, 120s));
+  RecruitLogRequest request{.instance = {info, 1000},
+                            .generation = cluster->inspect().view->get_generation()};
+  ++request.generation.id;
+  request.generation.log_groups = {{.replicas = {request.instance}}};
+
+  // The recovery waits for the logs, so no view tells the node of its retirement.
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  for (Process* other : get_other_nodes(logs)) other->crash();
+  for (Process* log : logs) log->pause();
+  for (Process* other : get_other_nodes(logs)) other->restart();
+  get_world().run_for(5s);
+  auto call = cluster->get_transport().call({node.get_address(), kNodeService}, request);
+  const Result<rpc::Empty> reply = cluster->run(make_task<Result<rpc::Empty>>(std::move(call)));
+  if (!reply.is_ok()) std::cout << reply.get_error().to_string();  // DBG
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reply.is_ok()), "reply.is_ok()");
 }
 
 TEST_F(Drain, UndoOfAZoneCoversANodeThatTheControllerHasNeverSeen) {

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "roles/controller/recovery_version.h"
 #include "unit/controller/cluster_fixture.h"
 
@@ -47,6 +49,19 @@ class RestartedLogs : public ClusterFixture {
     }
   }
 
+  // Removes the later half of its frames. The log then ends early, and reports no damage.
+  static void truncate_last_segment(Process& log) {
+    DiskImage& image = log.get_device().image;
+    for (const std::string& path : image.list_files() | std::views::reverse) {
+      if (path.find("/segment") == std::string::npos) continue;
+      FileContent& content = image.find(path)->content;
+      const Bytes bytes = content.get_bytes().read(0, content.get_bytes().size());
+      const size_t last_offset = bytes.find_last_not_of('\0');
+      if (last_offset != Bytes::npos) return content.resize(last_offset / 2);
+    }
+    FAIL() << log.get_name() << " has no segment with a frame";
+  }
+
   void expect_blocked_recovery(std::string_view problem, Duration duration = kOutageDuration) {
     get_world().run_for(duration);
     EXPECT_EQ(recovery_count, 0);
@@ -72,6 +87,16 @@ TEST_F(RestartedLogs, TwoOldDisksWaitForAnAbsentLog) {
   restore_old_disks({logs[0], logs[1]});
   restart_nodes(get_other_nodes({logs[2]}));
   expect_blocked_recovery(kRecoverCommand);
+  logs[2]->restart();
+  check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, TwoTruncatedLogsWaitForAnAbsentLog) {
+  cut_cluster_power();
+  for (Process* log : {logs[0], logs[1]}) truncate_last_segment(*log);
+  restart_nodes(get_other_nodes({logs[2]}));
+  expect_blocked_recovery(kRecoverCommand);
+  ASSERT_FALSE(has_problem("is damaged") || has_problem("is unreadable"));
   logs[2]->restart();
   check_acknowledged_commits();
 }

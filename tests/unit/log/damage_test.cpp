@@ -1,5 +1,7 @@
 // Damage to a log's files must not pass as a trim, an unfinished recruitment or the end of a read.
 
+#include <gtest/gtest-spi.h>
+
 #include "roles/log/log_directory.h"
 #include "unit/log/log_fixture.h"
 
@@ -251,6 +253,23 @@ TEST_F(LogDamage, InterruptedRemovalLeavesTheWholeLogOrNoFile) {
     EXPECT_FALSE(is_damaged_after_restart());
     EXPECT_EQ(nodes_[0].host->get_roles().empty(), nodes_[0].list_files("logs/").empty());
   }
+}
+
+class KnownIssue : public LogDamage {};
+
+// The end marker covers only the first frame of a segment.
+TEST_F(KnownIssue, LastSegmentTruncatedAfterItsFirstFramePassesAsAnOldDisk) {
+  start_first_generation();
+  const std::string path = commit_into_new_segment();
+  const Version first_frame_version = last_version_;
+  commit_records(2);
+  nodes_[0].process.crash();
+  get_image().find(path)->content.resize(options_.block_bytes);
+
+  const FenceReply reply = restart_and_fence();
+  ASSERT_EQ(reply.durable_version, first_frame_version);
+  ASSERT_TRUE(reply.has_restarted);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.is_damaged), "is_damaged");
 }
 
 TEST_F(LogDamage, FrameOfAFailedSyncIsNotReportedAsDurable) {
