@@ -12,8 +12,8 @@ Revoking either refuses it.
 
 Sending both ids would have permanently revoked other issuers' certificates with the same serial number.
 
-**Tests.** `test_revocation_spares_both_ids_of_an_external_node_credential` shows the first symptom. The second needs a build of
-0.2.0, and has no test in the repository.
+**Tests.** `test_revocation_spares_both_ids_of_an_external_node_credential` shows the first symptom. `RevocationBesideOlderNode.*` checks
+the refusal against reports as 0.2.0 sends them; no test runs that release.
 
 **Cost.** One more field in each node report. During an upgrade, serial numbers and other authorities' files need the command of 0.2.0.
 An id needs `--ignore-silent-nodes` while a silent node's credential is unknown.

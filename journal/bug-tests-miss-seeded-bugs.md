@@ -10,6 +10,11 @@
 | `log_trims_uncommitted_tail` | The trimmed entries were still readable. | `LogAppend.TrimmingKeepsTheTailAboveTheKnownCommittedVersion` checks the trimmed version |
 | `client_keeps_view_of_lost_history` | The scenario did not check that the restored view id is lower. | `RestoredCluster.FailsAClientThatHasSeenAHigherViewId` |
 | `commit_reads_before_the_salvage` | It had no test. | `SalvageAdmission.RefusesOnlyReadsFromBeforeTheSalvage` |
+| `revocation_ignores_older_nodes` | It had no test. | `RevocationBesideOlderNode.*` |
+
+`test_revocation_fails_until_the_generation_has_it` accepted any failure. In 2 of 4 attempts on a loaded machine, the controller detected the pause
+before the request arrived, and the command failed without reaching the fix. The test now pauses the nodes once the command is connected (6 of 6 reached
+the fix), requires the error of the fix, and checks that the credential is refused afterwards. It fails without `wait_until_enforced`.
 
 `GoldenBytes.EveryPinnedFieldKeepsItsEncoding` compared only the number of samples, so the newest fields of 15 samples were unpinned. It now
 fails until every field is pinned. Two messages were not listed at all, which the test still cannot detect.

@@ -1,9 +1,11 @@
 """The checks of `credential revoke` on real processes."""
 
+import fcntl
 import signal
 import subprocess
+from pathlib import Path
 
-from harness import wait_until
+from harness import LocalCluster, wait_until
 
 
 def create_certificate(directory, name, subject, *options):
@@ -68,20 +70,54 @@ def test_revocation_spares_the_credential_of_a_silent_node(make_cluster):
     wait_until(try_forced_revocation, "a revocation with --ignore-silent-nodes")
 
 
+def revoke_beside_paused_generation(cluster: LocalCluster, credential: Path) -> str:
+    """Returns the error output of the command, which must fail."""
+    cluster.wait_until_healthy()
+    # Without the logs, the controller cannot replace the generation.
+    paused_nodes = {*cluster.find_nodes("sequencer"), *cluster.find_nodes("log")}
+    # The command's start takes about as long as the controller's failure detection. It opens
+    # `credential` once it is connected, and a write lease blocks that call until the pause.
+    try:
+        with credential.open() as leased_file:
+            fcntl.fcntl(leased_file, fcntl.F_SETSIG, signal.SIGURG)  # Ignored, unlike SIGIO.
+            fcntl.fcntl(leased_file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            command = cluster.spawn("credential", "revoke", credential)
+            wait_until(
+                lambda: fcntl.fcntl(leased_file, fcntl.F_GETLEASE) != fcntl.F_WRLCK,
+                "the command opens the credential",
+            )
+            for name in paused_nodes:
+                cluster.signal_node(name, signal.SIGSTOP)
+        output, error_output = command.communicate(timeout=180)
+    finally:
+        for name in paused_nodes:
+            cluster.signal_node(name, signal.SIGCONT)
+    assert command.returncode == 1 and "Revoked" not in output, output
+    return str(error_output)
+
+
 def test_revocation_fails_until_the_generation_has_it(make_cluster):
     cluster = make_cluster("--stateless-nodes", 8, "--log-nodes", 3, "--storage-nodes", 3, "--tls")
     cluster.wait_until_healthy()
     credential = cluster.issue_credential("revoked.pem", "--administrator")
-    # Without the logs, the controller cannot replace the generation.
-    paused_nodes = {*cluster.find_nodes("sequencer"), *cluster.find_nodes("log")}
-    for name in paused_nodes:
-        cluster.signal_node(name, signal.SIGSTOP)
-    try:
-        result = cluster.run("credential", "revoke", credential, check=False)
-    finally:
-        for name in paused_nodes:
-            cluster.signal_node(name, signal.SIGCONT)
-    assert result.returncode == 1 and "Revoked" not in result.stdout
+    cluster.run("tenant", "create", "before", "--credential", credential)
+
+    # A controller that has already detected the pause records nothing, which proves nothing.
+    for _ in range(5):
+        error_output = revoke_beside_paused_generation(cluster, credential)
+        if "the revocation is recorded" in error_output:
+            break
+        assert "has not applied" in error_output or "may not have applied" in error_output
+    assert "the revocation is recorded" in error_output
+    assert "may still accept the credentials" in error_output
+
+    def is_credential_refused() -> bool:
+        result = cluster.run("tenant", "list", "--credential", credential, check=False)
+        return result.returncode == 1 and "revoked" in result.stderr
 
     cluster.wait_until_healthy()
+    wait_until(is_credential_refused, "a refusal without a repetition of the command")
     assert "Revoked" in cluster.run("credential", "revoke", credential).stdout
+    result = cluster.run("tenant", "create", "after", "--credential", credential, check=False)
+    assert result.returncode == 1 and "revoked" in result.stderr, result.stderr
+    assert cluster.run("tenant", "list").stdout.split() == ["before", "default"]

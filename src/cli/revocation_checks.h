@@ -1,0 +1,30 @@
+#pragma once
+
+// The checks of `credential revoke` against the cluster's nodes.
+
+#include <vector>
+
+#include "protocol/controller_messages.h"
+#include "rpc/tls/credential.h"
+
+namespace cirrus::cli {
+
+struct RevocationTarget {
+  rpc::CredentialId id = 0;
+  // Both are known only for a file; the defaults are the safe assumptions for an id.
+  bool is_serial_id = false;
+  bool may_be_node = true;
+};
+
+// A revocation is permanent, so it must not disconnect the cluster's own nodes. A silent node may
+// only be paused or partitioned, and its credential_id is 0 if it has not reached this controller.
+Status check_unused(const RevocationTarget& target, const std::vector<NodeStatus>& nodes,
+                    bool should_ignore_silent_nodes);
+
+// A node older than 0.3.0 compares and reports only serial ids. It would keep accepting a
+// credential that is revoked by another id, and check_unused() cannot tell whether it uses that
+// credential.
+Status check_enforceable(const RevocationTarget& target, const std::vector<NodeStatus>& nodes,
+                         bool should_ignore_silent_nodes);
+
+}  // namespace cirrus::cli
