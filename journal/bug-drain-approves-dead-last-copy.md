@@ -7,7 +7,10 @@
   the node, or another at its address, runs.
 - **Second case:** all other disks were restored, so the dead node's copy was newer than those of its live teammates. `drain` approved it, also on real processes.
   After each recovery that may have lost commits, the controller now records the absent members in the same way, unless it has a report that shows no lost version.
-- **Not covered:** a node that the restored metadata does not list as a member, or that runs too briefly to detect its lost versions.
-- **Tests:** `Drain.DeadMemberOfAnAbandonedTeamBlocksIt` and `Drain.DeadMemberThatIsNewerThanItsRestoredTeammatesBlocksIt` fail without their fixes.
+- **Third case:** the dead node had joined its team after the snapshots, and the restored state listed it only as a log. The controller now also records the logs and
+  coordinators that it has never seen, and each node whose last report names a lost version, even if the node has not detected that.
+- **Not covered:** a node of which the restored cluster has no record. `drain` refuses its address, and does not name it when it drains its host or zone.
+- **Tests:** `Drain.DeadMemberOfAnAbandonedTeamBlocksIt` and `Drain.DeadMemberThatIsNewerThanItsRestoredTeammatesBlocksIt` fail without their fixes,
+  as do the two tests of `drain_after_restore_test.cpp`.
 - **Cost:** the drain of such a machine does not finish if it is destroyed and no node takes its address. A power loss of the whole cluster looks like a restore,
-  so this includes a storage machine that never returns from one. Its data is repaired regardless.
+  so this includes a machine with storage, a log or a vote that never returns from one. Its data is repaired regardless.

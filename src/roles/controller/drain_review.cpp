@@ -11,10 +11,17 @@ namespace {
 // Every view carries the locations, and the older ones are those of wiped nodes.
 constexpr ptrdiff_t kMaxDrainedLocationCount = 1000;
 
-// A member replaces its stranded copy by itself, and its team blocks a drain until then.
-bool has_unused_data(const NodeReport& report) {
-  return report.quarantined_directory_count > 0 ||
-         (report.storage && report.storage->is_stranded && report.storage->team == kNoTeam);
+bool has_lost_versions(const StorageProgress& copy, const History& history) {
+  return !history.contains({copy.timeline, copy.committed_version}, copy.team);
+}
+
+// A member replaces its stranded copy by itself, and its team blocks a drain until then. A node may
+// stop before it detects that its copy has lost versions.
+bool has_unused_data(const NodeReport& report, const History& history) {
+  if (report.quarantined_directory_count > 0) return true;
+  const std::optional<StorageProgress>& copy = report.storage;
+  return copy.has_value() && ((copy->is_stranded && copy->team == kNoTeam) ||
+                              (copy->timeline != 0 && has_lost_versions(*copy, history)));
 }
 
 // A node at the address of a dead one reports what is left in that data directory.
@@ -33,9 +40,22 @@ void add_holder(const NodeInfo& node, ClusterState& state) {
 // Whether the node's last report to this controller names only versions that `history` has kept.
 bool has_reported_kept_copy(NodeId node, const NodeRegistry& registry, const History& history) {
   const NodeRecord* record = registry.find_node(node);
-  if (record == nullptr || !record->report.storage) return false;
-  const StorageProgress& copy = *record->report.storage;
-  return history.contains({copy.timeline, copy.committed_version}, copy.team);
+  return record != nullptr && record->report.storage &&
+         !has_lost_versions(*record->report.storage, history);
+}
+
+// These nodes may have joined a team in the lost history. Any other node outside the teams is
+// unknown to the cluster, so no drain can name it.
+void record_unseen_logs_and_coordinators(const NodeRegistry& registry, ClusterState& state) {
+  std::vector<NodeInfo> nodes = state.coordinators;
+  for (const Generation& generation : state.generations) {
+    for (const LogGroup& group : generation.log_groups) {
+      for (const RoleInstance& log : group.replicas) nodes.push_back(log.node);
+    }
+  }
+  for (const NodeInfo& node : nodes) {
+    if (registry.find_node(node.id) == nullptr) add_holder(node, state);
+  }
 }
 
 std::vector<NodeId> list_unretired_nodes(const ClusterConfiguration& configuration) {
@@ -52,7 +72,7 @@ void record_unused_data(const NodeRegistry& registry, ClusterState& state) {
   std::vector<NodeInfo>& holders = state.unused_data_holders;
   std::erase_if(holders, [&](const NodeInfo& node) { return registry.is_alive(node.id); });
   for (const auto& [id, record] : registry.get_records()) {
-    if (has_unused_data(record.report)) add_holder(record.report.node, state);
+    if (has_unused_data(record.report, state.history)) add_holder(record.report.node, state);
   }
   std::erase_if(holders, [&](const NodeInfo& node) { return is_replaced(node, registry); });
   std::ranges::sort(holders, {}, &NodeInfo::id);
@@ -76,7 +96,9 @@ void record_unseen_members(const Metadata& metadata, Version position, const Nod
                            ClusterState& state) {
   // Such a recovery suspends all teams until the controller has read them.
   const std::optional<TeamSuspension>& suspension = state.team_suspension;
-  if (!suspension || !suspension->includes_all_teams || position < suspension->version) return;
+  if (!suspension || !suspension->includes_all_teams) return;
+  record_unseen_logs_and_coordinators(registry, state);
+  if (position < suspension->version) return;
   for (const auto& [id, team] : metadata.get_teams()) {
     for (const TeamMember& member : team.members) {
       const NodeId node = member.node.id;

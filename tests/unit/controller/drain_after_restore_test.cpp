@@ -1,0 +1,83 @@
+// The drain of dead nodes that the restored metadata does not list as team members.
+
+#include "cluster/stop_conditions.h"
+#include "roles/controller/drain_review.h"
+#include "simulator/faults/recovery_commands.h"
+#include "unit/controller/cluster_fixture.h"
+#include "unit/controller/registry_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+using DrainAfterRestore = ClusterFixture;
+
+TEST_F(DrainAfterRestore, DeadLogThatJoinedATeamAfterTheSnapshotsBlocksIt) {
+  ClusterOptions options{.machines = std::vector<MachineLayout>(5, {kStatelessOnly})};
+  options.machines.insert(options.machines.end(), 3, MachineLayout{kLogOnly, kStorageOnly});
+  start_cluster(options);
+  const ProcessList members = cluster->find_roles(RoleKind::storage);
+  Process& spare = *cluster->add_machine({{.stateless = false}}).nodes.front();
+  get_world().run_for(2s);
+  const NodeId node = get_node_id(spare);
+  ASSERT_TRUE(configure({.nodes_to_drain = {get_node_id(find_worker(RoleKind::log))}}).is_ok());
+  get_world().run_for(60s);
+  ASSERT_TRUE(has_role(spare, RoleKind::log));
+  ASSERT_FALSE(has_role(spare, RoleKind::storage));
+  std::vector<std::pair<Process*, DiskImage>> snapshots;
+  for (Process* other : get_other_nodes({&spare})) {
+    snapshots.emplace_back(other, other->snapshot_disk());
+  }
+
+  ASSERT_TRUE(configure({.nodes_to_drain = {get_node_id(*members.front())}}).is_ok());
+  ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
+  get_world().run_for(60s);
+  ASSERT_TRUE(has_role(spare, RoleKind::storage));
+  for (Process* other : cluster->get_nodes()) other->crash();
+  for (const auto& [other, snapshot] : snapshots) {
+    other->restore_disk(snapshot);
+    other->restart();
+  }
+  cluster->add_machine({kLogOnly});
+  get_world().run_for(20s);
+  for (int attempt_count = 0; !fetch_status().is_available; ++attempt_count) {
+    ASSERT_LT(attempt_count, 6) << fmt::to_string(fmt::join(fetch_status().problems, "; "));
+    run_advised_command(*cluster);
+    get_world().run_for(10s);
+  }
+
+  ASSERT_TRUE(configure({.nodes_to_drain = {node}}).is_ok());
+  get_world().run_for(90s);
+  const ClusterStatus status = fetch_status();
+  ASSERT_FALSE(status.view->state.configuration.is_retired(node));
+  const std::vector<std::string> blockers = find_drain_blockers(status, node);
+  ASSERT_EQ(blockers.size(), 1U);
+  EXPECT_NE(blockers.front().find("may have lost commits"), std::string::npos) << blockers.front();
+
+  spare.wipe_disk();
+  spare.restart();
+  get_world().run_for(30s);
+  EXPECT_TRUE(fetch_status().view->state.configuration.is_retired(node));
+}
+
+using UnusedDataRecord = controller::RegistryFixture;
+
+TEST_F(UnusedDataRecord, CoversANodeThatStopsBeforeItDetectsItsLostVersions) {
+  ClusterState state;
+  state.history.timelines = {{.start_version = 10},
+                             {.start_version = 2 * kUnprovenJump, .fork_version = 100}};
+  const auto add_stopped_node = [&](Version committed_version) {
+    const NodeId node = add_node();
+    reports[node].storage = {.team = 1, .committed_version = committed_version, .timeline = 10};
+    registry.record_heartbeat(reports[node]);
+    disconnect_node(node);
+    return node;
+  };
+  add_stopped_node(100);
+  const NodeId newer_node = add_stopped_node(101);
+  controller::record_unused_data(registry, state);
+  ASSERT_EQ(state.unused_data_holders.size(), 1U);
+  EXPECT_EQ(state.unused_data_holders.front().id, newer_node);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
