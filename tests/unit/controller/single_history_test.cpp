@@ -1,6 +1,9 @@
 #include "cluster/register_client.h"
 #include "cluster/register_quorum.h"
 #include "protocol/history_fork.h"
+#include "protocol/link_messages.h"
+#include "protocol/view_messages.h"
+#include "simulator/cluster/message_tap.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -12,12 +15,13 @@ std::vector<Address> list_addresses(const ProcessList& nodes) {
   return addresses;
 }
 
-class SingleHistory : public ClusterFixture {
+class SingleHistory : protected MessageTap, public ClusterFixture {
  protected:
   void SetUp() override {
     start_cluster({.machines = std::vector<MachineLayout>(
                        3, {kStatelessOnly, kLogOnly, kStorageOnly, kStatelessOnly}),
-                   .coordinator_count = 3});
+                   .coordinator_count = 3,
+                   .tap = this});
     coordinators = cluster->find_roles(RoleKind::coordinator);
     get_world().get_trace().add_observer([this](const TraceEvent& event) {
       if (event.name == Process::kExitEvent) exit_message = event.message;
@@ -211,6 +215,7 @@ TEST_F(AbandonedBranch, ResumedNodeWithAnEqualGenerationIdExits) {
 
 TEST_F(AbandonedBranch, NodeWithoutAControllerIgnoresARelayedView) {
   add_late_coordinators(1, 20);
+  const NodeInfo late_node = cluster->inspect().reports.at(get_node_id(*late_nodes[0])).node;
   late_nodes[0]->pause();
   restore_snapshots();
   const GenerationId restored_generation = get_generation();
@@ -218,8 +223,25 @@ TEST_F(AbandonedBranch, NodeWithoutAControllerIgnoresARelayedView) {
   for (Process* node : restored_nodes) {
     get_network().partition({node}, get_other_nodes({node, late_nodes[0]}));
   }
+  // A controller or the coordinators would make the late node exit before it relays a view.
+  get_network().partition(late_nodes, coordinators);
+  get_world().run_for(5s);
+  const auto offer_count = std::make_shared<int>();
+  subscribe<RelayRequest>(TapPoint::reply_received, [=](const TappedCall<RelayRequest>& call) {
+    const Result<RelayReply> reply = call.decode_reply();
+    if (reply.is_ok() && reply->view && reply->view->get_generation().id > restored_generation) {
+      ++*offer_count;
+    }
+  });
   late_nodes[0]->resume();
+  // A node looks for a relay only among its existing connections.
+  for (const Process* node : restored_nodes) {
+    auto call = cluster->get_transport().call({node->get_address(), kLinkService},
+                                              PingPeersRequest{{late_node}, 1s});
+    ASSERT_TRUE(cluster->run(make_task<Result<PingPeersReply>>(std::move(call))).is_ok());
+  }
   get_world().run_for(20s);
+  ASSERT_GT(*offer_count, 0) << "no node has been offered the abandoned view";
   for (const Process* node : restored_nodes) {
     auto call =
         cluster->get_transport().call({node->get_address(), kNodeService}, DescribeNodeRequest{});
