@@ -21,5 +21,5 @@
   survivors, counts transferred members, and applies the hold timeout to each member instead of the age of the run.
 - **Cost:** `Shard` has one more field. A single survivor that cannot be transferred, for its zone or its space, holds the moves until a spare, a drain or
   the hold timeout. That timeout is 60 s once the logs lack room, so the wait does not fill them. A swapped shard cannot move to a third team.
-- **What remains:** a sequencer of 0.2.0 makes the source drop a swapped range, as its own moves do. If both teams' remaining members are in the same two
-  zones, the four copies are in those zones during the rebuild; `CopyInvariants` permits that.
+- **What remains:** a sequencer of 0.2.0 makes the source drop a swapped range, as its own moves do. A transfer that left copies in two zones was
+  [fixed later](bug-transfer-lowers-zone-count.md).

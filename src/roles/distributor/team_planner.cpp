@@ -45,6 +45,25 @@ bool has_space_for_copy(const NodeReport& report, int64_t byte_count, const Node
   return census.get_usable_bytes(report) >= byte_count + NodeCensus::get_reserved_bytes(report);
 }
 
+// Whether the copies of `source`'s shards stay in as many zones while `transferred_node` rebuilds.
+// They do not if the survivors of `destination` share their zones with the rest of `source`.
+bool keeps_zone_count(Team source, NodeId transferred_node, const Team& destination,
+                      const NodeCensus& census) {
+  std::erase_if(source.members, [](const TeamMember& member) { return !member.is_ready; });
+  const CopyCounts source_copies = census.count_copies(source);
+  Team holders = std::move(source);
+  std::ranges::copy_if(destination.members, std::back_inserter(holders.members),
+                       [&](const TeamMember& member) { return census.is_surviving(member); });
+  // The destination's zones may replace an earlier transferred member. They are required only
+  // while an absent member is awaited, so that a drain or the hold timeout ends the wait.
+  const size_t required_count = source_copies.awaited_count > source_copies.surviving_count
+                                    ? census.count_copies(holders).awaited_count
+                                    : source_copies.awaited_count;
+  std::erase_if(holders.members,
+                [&](const TeamMember& member) { return member.node.id == transferred_node; });
+  return census.count_copies(holders).awaited_count >= required_count;
+}
+
 class TeamPlanner {
  public:
   TeamPlanner(const Metadata& metadata, const NodeCensus& census, NextIds next_ids, Random& random)
@@ -350,7 +369,8 @@ Changes plan_member_transfer(Team source, Team destination, const NodeCensus& ce
   const auto member = std::ranges::find_if(source.members, [&](const TeamMember& candidate) {
     return census.get_member_state(source.id, candidate) == serving &&
            !zones.contains(candidate.node.zone) &&
-           has_space_for_copy(*census.find_live_node(candidate.node.id), byte_count, census);
+           has_space_for_copy(*census.find_live_node(candidate.node.id), byte_count, census) &&
+           keeps_zone_count(source, candidate.node.id, destination, census);
   });
   if (member == source.members.end()) return {};
   CIRRUS_PROBE("a member of an evacuated team joins the destination");

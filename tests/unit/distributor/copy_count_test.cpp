@@ -81,6 +81,13 @@ class CopyCount : public testing::Test {
     ASSERT_EQ(describe(cluster->run(send_configuration(*cluster, request))), "ok");
   }
 
+  void drain_absent_nodes(const ProcessList& nodes) {
+    ConfigureRequest request;
+    for (const Process* node : nodes)
+      request.targets_to_drain.push_back({.address = node->get_address().to_string()});
+    ASSERT_EQ(describe(cluster->run(send_configuration(*cluster, request))), "ok");
+  }
+
   void drain_zone(size_t zone_index) {
     const std::string zone = cluster->get_machines()[kFirstStorageMachine + zone_index].zone;
     const ConfigureRequest request{.targets_to_drain = {{.zone = zone}}};
@@ -146,6 +153,27 @@ class CopyCount : public testing::Test {
     EXPECT_FALSE(has_moving_shard());
     EXPECT_EQ(count_teams(), 1);
     expect_all_rows();
+  }
+
+  // Requires: two teams in the same three zones. Crashes the first team's member in zone 0 and the
+  // second team's in zone 2, so that each transfer would leave copies in only two zones.
+  ProcessList crash_members_in_different_zones() {
+    const ProcessList first_team = list_members(0);
+    const ProcessList second_team = list_members(1);
+    const ProcessList nodes{*std::ranges::find_first_of(first_team, list_zone_nodes({0})),
+                            *std::ranges::find_first_of(second_team, list_zone_nodes({2}))};
+    for (Process* node : nodes) node->crash();
+    return nodes;
+  }
+
+  void power_cycle_running_nodes() {
+    for (const auto& machine : cluster->get_machines()) {
+      for (Process* node : machine.nodes) {
+        if (!node->is_running()) continue;
+        node->lose_power();
+        node->restart();
+      }
+    }
   }
 
   ClusterStatus fetch_status() {
@@ -325,6 +353,67 @@ TEST_F(CopyCount, SwappedMovesEndIfTheirOwnerIsFull) {
   expect_all_rows();
 }
 
+TEST_F(CopyCount, RowsOutlastTwoZonesAfterOutagesInDifferentZones) {
+  start_cluster({2, 2, 2});
+  cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
+    if (event.name == "storage_left_team") transferred_node = event.process;
+  });
+  crash_members_in_different_zones();
+  if (cluster->get_world().run_until([&] { return transferred_node != nullptr; }, kLongOutage)) {
+    transferred_node->pause();
+  }
+  EXPECT_TRUE(has_problem("Shard moves keep"));
+  expect_current_copies_on(list_zone_nodes({2}));
+}
+
+// The source's absent member shares its zone with a survivor of the destination.
+TEST_F(CopyCount, SecondTransferLeavesNoCopiesInOnlyTwoZones) {
+  start_cluster({2, 1, 1, 1, 1});
+  const ProcessList sources = list_members(0);
+  const ProcessList destinations = list_members(1);
+  const ProcessList shared_zone = list_zone_nodes({0});
+  const auto is_in_shared_zone = [&](Process* node) {
+    return std::ranges::count(shared_zone, node) > 0;
+  };
+  Process* absent_source = *std::ranges::find_if(sources, is_in_shared_zone);
+  absent_source->crash();
+  (*std::ranges::find_if_not(destinations, is_in_shared_zone))->crash();
+  wait_for_member_transfer({}).crash();
+  ASSERT_EQ(std::ranges::count_if(sources, &Process::is_running), 1);
+  transferred_node = nullptr;
+  EXPECT_FALSE(
+      cluster->get_world().run_until([&] { return transferred_node != nullptr; }, kLongOutage));
+  EXPECT_TRUE(has_problem("Shard moves keep"));
+  drain_absent_nodes({absent_source});
+  EXPECT_EQ(describe(cluster->wait_until_fully_replicated(120s)), "ok");
+  expect_all_rows();
+}
+
+TEST_F(CopyCount, RepairFinishesOnceMembersInDifferentZonesAreDrained) {
+  start_cluster({2, 2, 2});
+  const ProcessList nodes = crash_members_in_different_zones();
+  run_for(kLongOutage);
+  drain_absent_nodes(nodes);
+  expect_repair_with_one_team();
+}
+
+TEST_F(CopyCount, RepairFinishesOnceMembersInDifferentZonesExceedTheHoldTimeout) {
+  options.roles.distributor.reboot_trim_hold_timeout = kLongOutage;
+  start_cluster({2, 2, 2});
+  crash_members_in_different_zones();
+  expect_repair_with_one_team();
+}
+
+TEST_F(CopyCount, StatusReportsNoStrandedCopyThroughoutARepair) {
+  start_cluster({2, 2, 1, 1});
+  wait_for_member_transfer();
+  for (int sample_count = 0; sample_count < 600; ++sample_count) {
+    EXPECT_FALSE(has_problem("stranded copy")) << sample_count;
+    run_for(50ms);
+  }
+  expect_repair_with_one_team();
+}
+
 TEST_F(CopyCount, RowsStayReadableIfTheSourceOfATransferLosesItsLastMember) {
   start_cluster({2, 2, 1, 1});
   wait_for_member_transfer().pause();
@@ -367,14 +456,16 @@ TEST_F(CopyCount, HeldMovesOfASingleSurvivorOutlastIt) {
 TEST_F(CopyCount, TransferOfASingleSurvivorFinishesAfterAPowerLoss) {
   start_cluster({2, 1, 1, 1, 1});
   wait_for_member_transfer({0, 1});
-  for (const auto& machine : cluster->get_machines()) {
-    for (Process* node : machine.nodes) {
-      if (!node->is_running()) continue;
-      node->lose_power();
-      node->restart();
-    }
-  }
+  power_cycle_running_nodes();
   expect_repair_with_one_team();
+}
+
+TEST_F(CopyCount, AbsentZoneHoldsAllRowsAfterALostTransferredNodeAndAPowerLoss) {
+  start_cluster({2, 2, 1, 1});
+  crash_transferred_node();
+  power_cycle_running_nodes();
+  run_for(kLongOutage);
+  expect_current_copies_on(list_zone_nodes({0}));
 }
 
 TEST_F(CopyCount, HeldMovesDoNotCountTowardTheMoveLimit) {
