@@ -44,19 +44,23 @@ void CopyInvariants::record_node_list(const TappedCall<ListNodesRequest>& call) 
   lists.previous_healthy_nodes = std::exchange(lists.healthy_nodes, {});
   lists.previous_view_id = std::exchange(lists.view_id, lists.reported_view_id);
   const Instant now = call.process.get_runtime().get_time();
-  lists.list_time = now;
+  lists.previous_hold_times = lists.hold_times;
+  HoldTimes& hold_times = lists.hold_times;
+  hold_times.list_time = now;
   lists.first_list_time = lists.first_list_time.value_or(now);
-  std::map<std::string, uint64_t> log_bytes_by_host;
-  lists.may_logs_lack_space = false;
+  std::map<std::pair<std::string, uint64_t>, uint64_t> log_bytes_by_disk;
+  hold_times.do_logs_lack_space = false;
   for (const NodeStatus& node : reply->nodes) {
     const NodeId id = node.report.node.id;
-    uint64_t& log_bytes = log_bytes_by_host[node.report.node.address.host];
-    for (const RoleHealth& role : node.report.roles) log_bytes += role.reclaimable_bytes;
-    lists.may_logs_lack_space |=
-        node.is_alive && log_bytes > node.report.disk_space.available_bytes;
+    if (node.is_alive) {
+      const DiskSpace& space = node.report.disk_space;
+      uint64_t& log_bytes = log_bytes_by_disk[{node.report.node.address.host, space.device_id}];
+      for (const RoleHealth& role : node.report.roles) log_bytes += role.reclaimable_bytes;
+      hold_times.do_logs_lack_space |= log_bytes > space.available_bytes;
+    }
     if (node.is_alive && !node.is_suspect) lists.last_healthy_times[id] = now;
     if (node.is_alive && !node.is_suspect && node.report.storage) lists.healthy_nodes.insert(id);
-    Instant& hold_start_time = lists.hold_start_times.try_emplace(id, now).first->second;
+    Instant& hold_start_time = hold_times.start_times.try_emplace(id, now).first->second;
     hold_start_time = lists.healthy_nodes.contains(id)
                           ? now
                           : std::min(hold_start_time, now - node.unhealthy_duration);
@@ -79,14 +83,13 @@ void CopyInvariants::record_view(const TappedCall<RegisterNodeRequest>& call) {
   const History& history = view->state.history;
   if (std::exchange(branch_version_, history.branch_version) == history.branch_version) return;
   // The recovery may have lost the recorded deltas.
-  transferred_counts_.clear();
   idle_owners_.assign({"", Bytes(kAbsoluteKeyEnd)}, kNoTeam);
   const auto is_lost = [&](Version version) {
     return history.is_lost(version, kMetadataDeltaStream);
   };
-  std::erase_if(moves_, [&](const auto& entry) {
-    return entry.second.shard.is_swapped || is_lost(entry.second.start_version);
-  });
+  for (auto& [team, versions] : transfer_versions_) std::erase_if(versions, is_lost);
+  std::erase_if(moves_,
+                [&](const auto& entry) { return is_lost(entry.second.assignment_version); });
   std::erase_if(completed_moves_,
                 [&](const CompletedMove& move) { return is_lost(move.switch_version); });
   for (auto& [team, members] : members_) {
@@ -107,10 +110,13 @@ void CopyInvariants::record_proposal(const TappedCall<ProposeDeltaRequest>& call
       record_assignment(*assignment, call.process);
     } else if (const auto* update = std::get_if<PutTeam>(&change)) {
       if (is_member_transfer(request.delta, members_[update->team.id], update->team)) {
-        record_member_transfer(update->team);
+        record_member_transfer(update->team, call.process);
       }
-      if (!std::ranges::all_of(update->team.members, &TeamMember::is_ready)) {
-        transferred_counts_.erase(update->team.id);
+      const size_t ready_count = std::ranges::count_if(update->team.members, &TeamMember::is_ready);
+      std::vector<Version>& versions = transfer_versions_[update->team.id];
+      while (!versions.empty() &&
+             ready_count + versions.size() > options_.configuration.replica_count) {
+        versions.pop_back();
       }
       std::erase_if(members_[update->team.id], [&](const TeamMember& member) {
         return std::ranges::count(update->team.members, member) == 0;
@@ -142,7 +148,8 @@ void CopyInvariants::record_assignment(const AssignShard& change, const Process&
   if (move == moves_.end()) return;
   const Shard& shard = move->second.shard;
   if (!shard.is_swapped && shard.destination != change.shard.owner) return;
-  const size_t copy_count = count_confirmed_copies(change.range, move->second, change.shard.owner);
+  const size_t copy_count =
+      list_confirmed_zones(change.range, move->second, change.shard.owner).size();
   if (copy_count >= options_.configuration.replica_count) return;
   const TeamId source = move->second.get_other_team(change.shard.owner);
   const size_t required_count =
@@ -153,32 +160,45 @@ void CopyInvariants::record_assignment(const AssignShard& change, const Process&
                   change.range.to_string(), source, change.shard.owner, copy_count, required_count);
 }
 
-void CopyInvariants::record_member_transfer(const Team& source) {
+void CopyInvariants::record_member_transfer(const Team& source, const Process& distributor) {
   proposed_transfer_source_ = source.id;
-  const size_t member_count = std::ranges::count_if(source.members, [](const TeamMember& member) {
-    return member.is_ready && !member.is_released();
-  });
-  const auto check_count = [&](const KeyRange& range, size_t copy_count) {
-    if (copy_count >= options_.configuration.replica_count) return;
-    proposal_violation_ = fmt::format("team {} transfers a member while {} has {} other copies",
-                                      source.id, range.to_string(), copy_count);
+  size_t member_count = 0;
+  Zones member_zones;
+  for (const TeamMember& member : source.members) {
+    if (!member.is_ready || member.is_released()) continue;
+    ++member_count;
+    member_zones.insert(member.node.zone);
+  }
+  const auto check_copies = [&](const KeyRange& range, Zones zones) {
+    const size_t copy_count = member_count + zones.size();
+    if (copy_count < options_.configuration.replica_count) {
+      proposal_violation_ = fmt::format("team {} transfers a member while {} has {} other copies",
+                                        source.id, range.to_string(), copy_count);
+    }
+    zones.insert(member_zones.begin(), member_zones.end());
+    if (zones.size() >= options_.configuration.replica_count) return;
+    const size_t required_count =
+        count_awaited_zones(range, source.id, true, node_lists_.get_state(distributor),
+                            options_.roles.distributor.trim_hold_timeout);
+    if (zones.size() >= required_count) return;
+    proposal_violation_ = fmt::format("team {} transfers a member and leaves {} in {} of {} zones",
+                                      source.id, range.to_string(), zones.size(), required_count);
   };
   for (const auto shard : idle_owners_) {
-    if (shard.value == source.id) check_count(shard.get_range(), member_count);
+    if (shard.value == source.id) check_copies(shard.get_range(), {});
   }
   for (const auto& [range, move] : moves_) {
     if (move.shard.owner != source.id && move.shard.destination != source.id) continue;
-    check_count(range,
-                member_count + count_confirmed_copies(range, move, move.get_other_team(source.id)));
+    check_copies(range, list_confirmed_zones(range, move, move.get_other_team(source.id)));
   }
 }
 
 // A copy that was lost after all members had theirs counts, like one lost just after the switch.
-size_t CopyInvariants::count_confirmed_copies(const KeyRange& range, const Move& move,
-                                              TeamId team) {
+CopyInvariants::Zones CopyInvariants::list_confirmed_zones(const KeyRange& range, const Move& move,
+                                                           TeamId team) {
   const auto confirmations = move.confirmations.find(team);
-  if (confirmations == move.confirmations.end()) return 0;
-  std::set<std::string> zones;
+  if (confirmations == move.confirmations.end()) return {};
+  Zones zones;
   for (const auto& [id, time] : confirmations->second.last_times) {
     const StorageNode& node = nodes_.at(id);
     if (time >= confirmations->second.last_new_time ||
@@ -196,7 +216,7 @@ size_t CopyInvariants::count_confirmed_copies(const KeyRange& range, const Move&
       zones.insert(node->second.zone);
     }
   }
-  return zones.size();
+  return zones;
 }
 
 // A distributor may not have learned of an undo.
@@ -219,26 +239,26 @@ bool CopyInvariants::has_complete_team(const NodeLists& lists) const {
   });
 }
 
-bool CopyInvariants::may_have_expired(NodeId node, const NodeLists& lists) const {
-  const DistributorOptions& options = options_.roles.distributor;
-  Duration timeout = options.reboot_trim_hold_timeout;
-  if (lists.may_logs_lack_space) timeout = std::min(timeout, options.trim_hold_timeout);
-  const auto entry = lists.hold_start_times.find(node);
-  const Instant start_time = entry != lists.hold_start_times.end()
-                                 ? entry->second
-                                 : lists.first_list_time.value_or(lists.list_time);
-  const bool has_just_returned =
-      lists.healthy_nodes.contains(node) && !lists.previous_healthy_nodes.contains(node);
-  return has_just_returned || lists.list_time - start_time + kListDelay >= timeout;
+// `low_space_timeout` replaces `reboot_trim_hold_timeout` while the logs lack space.
+bool CopyInvariants::may_have_expired(NodeId node, const NodeLists& lists,
+                                      Duration low_space_timeout) const {
+  const auto has_expired = [&](const HoldTimes& times) {
+    Duration timeout = options_.roles.distributor.reboot_trim_hold_timeout;
+    if (times.do_logs_lack_space) timeout = std::min(timeout, low_space_timeout);
+    const auto entry = times.start_times.find(node);
+    const Instant start_time = entry != times.start_times.end()
+                                   ? entry->second
+                                   : lists.first_list_time.value_or(times.list_time);
+    return times.list_time - start_time + kListDelay >= timeout;
+  };
+  return has_expired(lists.hold_times) || has_expired(lists.previous_hold_times);
 }
 
-// Only a repair that began while every team lacked a member may give up members that have timed
-// out, and only those that are drained or have exceeded their hold timeout.
-size_t CopyInvariants::count_required_copies(const KeyRange& range, TeamId source, bool is_swapped,
-                                             const Process& distributor) {
-  const NodeLists& lists = node_lists_.get_state(distributor);
-  std::set<std::string> zones;
-  const bool is_repair = is_swapped || !has_complete_team(lists);
+// Only a repair may give up members that have timed out, and only those that are drained or have
+// exceeded their hold timeout.
+size_t CopyInvariants::count_awaited_zones(const KeyRange& range, TeamId source, bool is_repair,
+                                           const NodeLists& lists, Duration low_space_timeout) {
+  Zones zones;
   for (const TeamMember& member : members_[source]) {
     const NodeId id = member.node.id;
     if (member.is_released() || !member.is_ready || !nodes_.contains(id) ||
@@ -247,22 +267,40 @@ size_t CopyInvariants::count_required_copies(const KeyRange& range, TeamId sourc
     }
     const bool is_present =
         lists.present_nodes.contains(id) && lists.previous_present_nodes.contains(id);
-    if (is_present || !is_repair || !(may_be_drained(id, lists) || may_have_expired(id, lists))) {
+    if (is_present || !is_repair ||
+        !(may_be_drained(id, lists) || may_have_expired(id, lists, low_space_timeout))) {
       zones.insert(member.node.zone);
     }
   }
-  const size_t transferred_count = is_swapped ? transferred_counts_[source] : 0;
-  return std::clamp<size_t>(zones.size() + transferred_count, 1,
-                            options_.configuration.replica_count);
+  return std::min<size_t>(zones.size(), options_.configuration.replica_count);
+}
+
+// A move is a repair if every team lacks a member, or did at its swap. Before a swap, a lack of
+// log space lowers the count to no less than half of the replicas.
+size_t CopyInvariants::count_required_copies(const KeyRange& range, TeamId source, bool is_swapped,
+                                             const Process& distributor) {
+  const NodeLists& lists = node_lists_.get_state(distributor);
+  const DistributorOptions& options = options_.roles.distributor;
+  const size_t replica_count = options_.configuration.replica_count;
+  const bool is_repair = is_swapped || !has_complete_team(lists);
+  const auto count_zones = [&](Duration low_space_timeout) {
+    return count_awaited_zones(range, source, is_repair, lists, low_space_timeout);
+  };
+  const size_t awaited_count = count_zones(options.trim_hold_timeout);
+  const size_t required_count =
+      is_swapped ? awaited_count + transfer_versions_[source].size()
+                 : std::max(awaited_count, std::min(count_zones(options.reboot_trim_hold_timeout),
+                                                    (replica_count + 1) / 2));
+  return std::clamp<size_t>(required_count, 1, replica_count);
 }
 
 void CopyInvariants::check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call) {
   const Result<ProposeDeltaReply> reply = call.decode_reply();
   if (!reply.is_ok() || call.request != proposal_) return;
   if (!proposal_violation_.empty()) violations_.add("copies: {}", proposal_violation_);
-  if (proposed_transfer_source_ != kNoTeam)
-    ++transferred_counts_[std::exchange(proposed_transfer_source_, kNoTeam)];
   const Version version = reply->commit_version;
+  if (proposed_transfer_source_ != kNoTeam)
+    transfer_versions_[std::exchange(proposed_transfer_source_, kNoTeam)].push_back(version);
   const ProposeDeltaRequest request = call.decode_request();
   for (const MetadataChange& change : request.delta.changes) {
     if (const auto* update = std::get_if<PutTeam>(&change)) {
@@ -278,14 +316,16 @@ void CopyInvariants::check_committed_proposal(const TappedCall<ProposeDeltaReque
     if (shard.destination == kNoTeam) idle_owners_.assign(range, shard.owner);
     if (shard.is_swapped) {
       const auto move = moves_.insert(proposed_swaps_.extract(range));
-      if (move.inserted) move.position->second.shard = shard;
+      if (!move.inserted) continue;
+      move.position->second.shard = shard;
+      move.position->second.assignment_version = version;
     } else if (shard.destination != kNoTeam) {
-      moves_[range] = {shard, version};
+      moves_[range] = {shard, shard.owner, version, version};
     } else if (const auto move = moves_.extract(range); !move.empty()) {
       // A former owner has had its copies since before the move.
-      const bool was_swapped = move.mapped().shard.is_swapped;
-      const Version min_version = was_swapped ? 0 : move.mapped().start_version;
-      if (was_swapped || move.mapped().shard.destination == shard.owner) {
+      const Version min_version =
+          shard.owner == move.mapped().source ? 0 : move.mapped().start_version;
+      if (move.mapped().shard.is_swapped || move.mapped().shard.destination == shard.owner) {
         completed_moves_.push_back({{range, shard.owner, min_version}, version});
       }
     }

@@ -25,6 +25,8 @@ class CopyInvariants {
   CopyInvariants(MessageTap& tap, const ClusterOptions& options, Violations& violations);
 
  private:
+  using Zones = std::set<std::string>;
+
   struct StorageNode {
     Process* process = nullptr;
     std::string zone;
@@ -37,7 +39,9 @@ class CopyInvariants {
 
   struct Move {
     Shard shard;
+    TeamId source = kNoTeam;  // The owner at `start_version`.
     Version start_version = 0;
+    Version assignment_version = 0;  // Of the start or the last swap.
     std::map<TeamId, Confirmations> confirmations;
 
     TeamId get_other_team(TeamId team) const {
@@ -50,15 +54,21 @@ class CopyInvariants {
     Version switch_version = 0;
   };
 
+  // The state of the hold timeouts at one node list.
+  struct HoldTimes {
+    // No hold timeout has begun before these times.
+    std::map<NodeId, Instant> start_times;
+    Instant list_time;
+    bool do_logs_lack_space = false;
+  };
+
   // What the controller has told the distributor of one process. A node is present if it is alive
   // or well within `failure_timeout`. The distributor may still act on the previous list.
   struct NodeLists {
     std::map<NodeId, Instant> last_healthy_times;
-    // No hold timeout has begun before these times.
     std::optional<Instant> first_list_time;
-    std::map<NodeId, Instant> hold_start_times;
-    Instant list_time;
-    bool may_logs_lack_space = false;
+    HoldTimes hold_times;
+    HoldTimes previous_hold_times;
     std::set<NodeId> present_nodes;
     std::set<NodeId> previous_present_nodes;
     std::set<NodeId> healthy_nodes;
@@ -73,16 +83,18 @@ class CopyInvariants {
   void record_view(const TappedCall<RegisterNodeRequest>& call);
   void record_proposal(const TappedCall<ProposeDeltaRequest>& call);
   void record_assignment(const AssignShard& change, const Process& distributor);
-  void record_member_transfer(const Team& source);
+  void record_member_transfer(const Team& source, const Process& distributor);
   void check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call);
   void check_report(const TappedCall<HeartbeatMessage>& call);
   void check_move_confirmation(const TappedCall<AwaitRangeDurableRequest>& call);
   void check_copy_confirmation(const TappedCall<ConfirmCopyRequest>& call);
   void check_disk(Process& process, const RangeCopy& copy, std::string_view claim);
-  size_t count_confirmed_copies(const KeyRange& range, const Move& move, TeamId team);
-  bool may_have_expired(NodeId node, const NodeLists& lists) const;
+  Zones list_confirmed_zones(const KeyRange& range, const Move& move, TeamId team);
+  bool may_have_expired(NodeId node, const NodeLists& lists, Duration low_space_timeout) const;
   bool may_be_drained(NodeId node, const NodeLists& lists) const;
   bool has_complete_team(const NodeLists& lists) const;
+  size_t count_awaited_zones(const KeyRange& range, TeamId source, bool is_repair,
+                             const NodeLists& lists, Duration low_space_timeout);
   size_t count_required_copies(const KeyRange& range, TeamId source, bool is_swapped,
                                const Process& distributor);
 
@@ -96,8 +108,8 @@ class CopyInvariants {
   std::vector<CompletedMove> completed_moves_;     // Those whose range has not moved again.
   RangeMap<TeamId> idle_owners_{kAbsoluteKeyEnd};  // kNoTeam if the range may be moving.
   std::map<KeyRange, Move> proposed_swaps_;
-  // The members that each team has transferred since it last gained one.
-  std::map<TeamId, size_t> transferred_counts_;
+  // The versions of each team's member transfers that no ready member has replaced.
+  std::map<TeamId, std::vector<Version>> transfer_versions_;
   ProcessStates<Version> checked_switch_versions_;
   ProcessStates<NodeLists> node_lists_;
   std::map<NodeId, ViewId> last_drained_view_ids_;
