@@ -237,17 +237,33 @@ TEST_F(QuotaScenario, ClearEndsARestriction) {
 }
 
 // One machine replaces the small member; three form a team that takes shards.
+// With three machines, the replaced node forms a new team. Balancing may give it the shard that the
+// tenant appends to, so that its disk fills once more.
 TEST_F(QuotaScenario, AddedMachinesEndARestriction) {
-  for (const int machine_count : {1, 3}) {
-    start();
+  for (const auto [seed, machine_count] : {std::pair(1, 1), {1, 3}, {61, 3}, {77, 3}}) {
+    SCOPED_TRACE(fmt::format("seed {}, machine_count {}", seed, machine_count));
+    start(seed);
     noisy = quiet = {};
     DiskDevice& device = cluster->find_role(RoleKind::storage).get_device();
     fill_disk();
     ASSERT_EQ(describe(noisy.last_status), "disk_full");
     for (int index = 0; index < machine_count; ++index) cluster->add_machine({kStorageOnly});
-    run_with_linked_checkpoints(device, 20s);
-    EXPECT_EQ(describe(noisy.last_status), "ok") << machine_count;
-    EXPECT_EQ(quiet.refusal_count, 0) << machine_count;
+    std::vector<Duration> restriction_durations;
+    bool was_restricted = false;
+    for (Duration elapsed{}; elapsed < 40s || was_restricted; elapsed += 1s) {
+      const uint64_t refusal_count = noisy.refusal_count;
+      run_with_linked_checkpoints(device, 1s);
+      const bool is_restricted = noisy.refusal_count > refusal_count;
+      if (!std::exchange(was_restricted, is_restricted) && is_restricted) {
+        restriction_durations.emplace_back();
+      }
+      if (!is_restricted) continue;
+      restriction_durations.back() += 1s;
+      ASSERT_LE(restriction_durations.back(), 15s);
+    }
+    EXPECT_EQ(describe(noisy.last_status), "ok");
+    EXPECT_LE(restriction_durations.size(), machine_count == 1 ? 1 : 2);
+    EXPECT_EQ(quiet.refusal_count, 0);
   }
 }
 
