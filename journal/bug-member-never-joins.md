@@ -5,5 +5,7 @@
 - **Cause:** stalls were measured only for the team that a node reported. A joiner also dropped its stall before it waited for its disk to leave a team.
 - **Fix:** `mark_stalled_joins` makes a live member suspect that has not reported its membership after 10 s. A leaving joiner reports its stall until its disk has answered.
 - **Test:** `StalledMember.JoinerThatReachesNoLogIsReplaced` and the first script fail without `mark_stalled_joins`. The second script passes, but it also passed once
-  without this fix. No test covers the leaving joiner.
-- **Cost:** a node that needs over 40 s to delete its former copy can be replaced. An idle spare with a frozen file system is detected only once it joins.
+  without this fix. `StalledMember.JoinerWithAFrozenDiskJoinsNoFurtherTeam` and `FoundingMemberWithAFrozenDiskIsReleased` fail without the change of `leave_team`.
+  On real processes with blocked syncs, a founding member left its team after 43 s and a joiner was replaced after 52 s (one run each). Neither joined again within 200 s.
+- **Cost:** a node that needs over 40 s to delete its former copy can be replaced. An idle spare with a frozen file system is detected only once it joins,
+  which `SpareKnownIssue.FrozenDiskIsNotReportedUntilTheSpareJoinsATeam` shows. Earlier detection needs periodic writes on idle nodes, and was not attempted.

@@ -85,8 +85,11 @@ Duration SimulatedDisk::draw_read_delay(DiskLane lane) {
 
 void SimulatedDisk::advance_job(DiskLane lane, QueuedJob& job) {
   EventQueue& events = process_.get_world().get_events();
-  const Duration stalled_until = process_.get_device().stalled_until;
-  if (stalled_until > events.get_time()) return events.schedule(job.event, stalled_until);
+  const DiskDevice& device = process_.get_device();
+  const bool is_exempt = lane == DiskLane::control && device.is_control_lane_exempt_from_stalls;
+  if (device.stalled_until > events.get_time() && !is_exempt) {
+    return events.schedule(job.event, device.stalled_until);
+  }
 
   if (!job.has_executed) {
     job.has_executed = true;

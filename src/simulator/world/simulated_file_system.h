@@ -38,6 +38,8 @@ struct DiskDevice {
   ReadDelay read_delay;
   // No job runs or completes before this world time.
   Duration stalled_until{};
+  // Models a frozen file system on a storage node, whose DiskLane::control only reads.
+  bool is_control_lane_exempt_from_stalls = false;
   // The next write, resize or sync fails with io_error.
   bool should_fail_next_write = false;
   // If it is set, it decides for each sync of a file or a directory whether that fails likewise.

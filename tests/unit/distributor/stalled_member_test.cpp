@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/cluster_status.h"
 #include "runtime/disk_space.h"
 #include "simulator/checks/copy_invariants.h"
@@ -93,6 +95,15 @@ class StalledMember : public testing::Test {
   static void fill_disk(Process& node) { node.get_device().capacity_bytes = 1; }
   static void free_disk(Process& node) {
     node.get_device().capacity_bytes = DiskDevice::kDefaultCapacityBytes;
+  }
+
+  // Adds a spare whose file system then blocks all writes, but still reports its free space.
+  Process& add_frozen_spare() {
+    Process& node = add_spare();
+    run_for(5s);
+    node.get_device().is_control_lane_exempt_from_stalls = true;
+    node.stall_disk(1h);
+    return node;
   }
 
   // Each flush ends the process, which SimulatedCluster then restarts.
@@ -404,6 +415,65 @@ TEST_F(StalledMember, JoinerThatReachesNoLogIsReplaced) {
   expect_problem(joiner, "fails to copy");
   add_spare();
   expect_full_replication();
+}
+
+TEST_F(StalledMember, JoinerWithAFrozenDiskJoinsNoFurtherTeam) {
+  start_cluster({1, 1, 1});
+  Process& joiner = add_frozen_spare();
+  list_members().front()->lose_power();
+  run_for(70s);
+  expect_problem(joiner, "fails to copy");
+  add_spare();
+  ASSERT_EQ(describe(cluster->wait_until_fully_replicated(120s)), "ok");
+  run_for(5s);
+  ASSERT_FALSE(is_member(joiner));
+  expect_problem(joiner, "fails to copy");
+
+  add_spare();
+  add_spare();
+  run_for(30s);
+  EXPECT_FALSE(is_holding_logs(joiner));
+}
+
+TEST_F(StalledMember, FoundingMemberWithAFrozenDiskIsReleased) {
+  start_cluster({1, 1, 1});
+  Process& node = add_frozen_spare();
+  add_spare();
+  add_spare();
+  run_for(25s);
+  ASSERT_TRUE(is_holding_logs(node));
+  expect_problem(node, "fails to copy");
+  run_for(60s);
+  EXPECT_FALSE(is_holding_logs(node));
+  expect_full_replication();
+}
+
+// Only a rebuild shows whether the fault of the spare has ended.
+TEST_F(StalledMember, StalledSpareThatJoinsAgainIsReleasedAndLaterRepairsItsTeam) {
+  start_cluster({1, 1, 1});
+  Process& joiner = start_isolated_joiner();
+  get_network().partition({&joiner}, {&add_spare()});
+  expect_full_replication();
+  run_for(5s);
+  ASSERT_FALSE(is_member(joiner));
+
+  list_members().front()->lose_power();
+  run_for(35s);
+  ASSERT_TRUE(is_member(joiner));
+  run_for(90s);
+  EXPECT_FALSE(is_holding_logs(joiner));
+  get_network().heal();
+  expect_full_replication();
+}
+
+class SpareKnownIssue : public StalledMember {};
+
+// An idle spare writes nothing.
+TEST_F(SpareKnownIssue, FrozenDiskIsNotReportedUntilTheSpareJoinsATeam) {
+  start_cluster({1, 1, 1});
+  Process& node = add_frozen_spare();
+  run_for(120s);
+  EXPECT_NONFATAL_FAILURE(expect_problem(node, ""), "status.problems");
 }
 
 TEST_F(StalledMember, EvacuationEndsIfTheDistributorCannotReachADestination) {
