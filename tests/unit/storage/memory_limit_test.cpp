@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "roles/storage/memory_budget.h"
 #include "roles/storage/rows/row_table.h"
 #include "unit/storage/storage_fixture.h"
@@ -11,11 +13,12 @@ class RowTableMemory : public testing::Test {
  protected:
   static constexpr size_t kRowCount = 100;
 
-  void collect_batch_through(Version version) {
+  EngineBatch collect_batch_through(Version version) {
     EngineBatch batch;
     table_.begin_expiry(version);
     EXPECT_TRUE(table_.expire_changes(SIZE_MAX));
     EXPECT_TRUE(table_.collect_batch(batch, SIZE_MAX));
+    return batch;
   }
 
   void cache_large_values() {
@@ -56,6 +59,18 @@ TEST_F(RowTableMemory, ValuesThatAreReadBelowAWriteAreEvictable) {
   EXPECT_EQ(table_.get_memory_bytes(), expected_bytes);
   EXPECT_FALSE(table_.find(make_key(1), 1).has_value());
   EXPECT_EQ(table_.find(make_key(1), 2).value(), "new");
+}
+
+// The version cannot be evicted before its batch is durable, so nothing would offset that growth.
+TEST_F(RowTableMemory, BatchOfManySmallClearsTakesNoMoreMemoryThanTheirVersion) {
+  constexpr size_t kClearCount = 10'000;
+  for (size_t index = 0; index < kClearCount; ++index) {
+    table_.clear_range(make_key(index), make_key(index) + "/", 2, kRowCount);
+  }
+  const size_t version_bytes = table_.get_memory_bytes();
+  const EngineBatch batch = collect_batch_through(2);
+  EXPECT_LE(table_.get_memory_bytes(), version_bytes);
+  EXPECT_EQ(batch.to_sorted_mutations().capacity(), kClearCount);
 }
 
 TEST_F(RowTableMemory, UnreadCounterFreesItsPersistedOperands) {
@@ -295,6 +310,24 @@ TEST_F(BlockedBatchMemory, UnpersistedRowsPauseTheStreamUntilSpaceReturns) {
   nodes_[0].process->get_device().capacity_bytes = simulator::DiskDevice::kDefaultCapacityBytes;
   world_.run_for(2 * kPersistenceDelay);
   EXPECT_EQ(get(0, make_key(4 * kKeyCount - 1)), value);
+}
+
+class KnownIssue : public BlockedBatchMemory {};
+
+// The clear covers every row, so a batch that included it would be small enough for the disk.
+TEST_F(KnownIssue, NodeWithFullMemoryAndFullDiskDoesNotReceiveAClear) {
+  for (size_t index = kKeyCount; index < 4 * kKeyCount; ++index) {
+    set(make_key(index), Bytes(20'000, 'v'));
+    world_.run_for(10ms);
+  }
+  const Version clear_version = write(MutationType::clear_range, "key/", "key0");
+  world_.run_for(4 * kPersistenceDelay);
+  const auto get_durable_version = [&] { return nodes_[0].role->get_progress().durable_version; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(get_durable_version(), clear_version), "clear_version");
+
+  nodes_[0].process->get_device().capacity_bytes = simulator::DiskDevice::kDefaultCapacityBytes;
+  world_.run_for(2 * kPersistenceDelay);
+  EXPECT_GE(get_durable_version(), clear_version);
 }
 
 }  // namespace

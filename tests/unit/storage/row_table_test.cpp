@@ -38,7 +38,9 @@ void apply_batch(const EngineBatch& batch, RowMap& engine) {
     } else if (mutation.type == MutationType::clear) {
       engine.erase(key);
     } else if (mutation.type == MutationType::merge) {
-      for (const KeyRange& range : batch.cleared_ranges) ASSERT_FALSE(range.contains(key));
+      for (const KeyRangeView& range : batch.cleared_ranges) {
+        ASSERT_FALSE(range.begin <= key && key < range.end);
+      }
       AtomicOperationList operations;
       ASSERT_TRUE(operations.append_encoded(mutation.value));
       assign_value(engine, key, operations.apply_to(std::optional<Bytes>(find_value(engine, key))));
@@ -443,7 +445,8 @@ TEST(RowTable, LaterScansCrossAnyCountOfEmptyLoadsInOneStep) {
 TEST(EngineBatch, MergeInClearedRangeBecomesItsResult) {
   AtomicOperationList operations;
   operations.push_back(MutationType::append_if_fits, "new");
-  EngineBatch batch{.cleared_ranges = {{"a", "z"}}};
+  EngineBatch batch;
+  batch.cleared_ranges.push_back({"a", "z"});
   batch.add_copied_row(MutationType::merge, "m", operations.get_encoded());
   const MutationView mutation = batch.to_sorted_mutations().back();
   EXPECT_EQ(mutation.type, MutationType::set);

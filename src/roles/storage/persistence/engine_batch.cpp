@@ -9,12 +9,15 @@
 namespace cirrus::storage {
 namespace {
 
-std::vector<MutationView> make_range_clears(const std::vector<KeyRange>& ranges) {
+// The result has the capacity for `row_count` more mutations.
+std::vector<MutationView> make_range_clears(const KeyRangeList& ranges, size_t row_count) {
   std::vector<KeyRangeView> views;
   views.reserve(ranges.size());
-  for (const KeyRange& range : ranges) views.push_back({range.begin, range.end});
+  for (const KeyRangeView& range : ranges) views.push_back(range);
+  views = merge_ranges(std::move(views));
   std::vector<MutationView> clears;
-  for (const KeyRangeView& range : merge_ranges(std::move(views))) {
+  clears.reserve(views.size() + row_count);
+  for (const KeyRangeView& range : views) {
     clears.push_back({MutationType::clear_range, range.begin, range.end});
   }
   return clears;
@@ -62,8 +65,7 @@ std::vector<MutationView> EngineBatch::to_sorted_mutations() const {
   }
   std::sort(order.begin(), order.end());
 
-  std::vector<MutationView> sorted = make_range_clears(cleared_ranges);
-  sorted.reserve(sorted.size() + rows.size());
+  std::vector<MutationView> sorted = make_range_clears(cleared_ranges, rows.size());
   const MutationSpan clears = sorted;
   for (const SortableRow& row : order) {
     MutationView& mutation = sorted.emplace_back(*row.mutation);

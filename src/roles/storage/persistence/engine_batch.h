@@ -17,8 +17,8 @@ struct EngineBatch {
   // cleared range is replaced by its result.
   std::vector<MutationView> to_sorted_mutations() const;
 
-  std::vector<KeyRange> cleared_ranges;  // In any order; they may overlap.
-  std::vector<MutationView> rows;        // In any order; `set`, `clear` or `merge`.
+  KeyRangeList cleared_ranges;     // In any order; they may overlap.
+  std::vector<MutationView> rows;  // In any order; `set`, `clear` or `merge`.
 
   // These keep the bytes of `rows` alive.
   std::shared_ptr<const void> row_owner;

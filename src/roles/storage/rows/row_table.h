@@ -11,6 +11,7 @@
 #include "roles/storage/persistence/engine_batch.h"
 #include "roles/storage/rows/byte_sample.h"
 #include "roles/storage/rows/empty_spans.h"
+#include "roles/storage/rows/key_queue.h"
 #include "roles/storage/rows/miss_history.h"
 #include "roles/storage/rows/row_index.h"
 #include "roles/storage/rows/wide_clears.h"
@@ -168,7 +169,7 @@ class RowTable {
   size_t get_row_count() const { return index_.get_row_count(); }
   size_t get_memory_bytes() const {
     return index_.get_memory_bytes() + changes_.size() * sizeof(Change) + window_copy_bytes_ +
-           dirty_copy_bytes_ + new_rows_.get_key_bytes() + deleted_key_bytes_;
+           dirty_copy_bytes_ + new_rows_.get_key_bytes() + deleted_keys_.get_memory_bytes();
   }
   // The memory that cannot be evicted: first for the unexpired changes, then for the dirty rows.
   uint64_t get_window_bytes() const { return written_bytes_ - expired_bytes_; }
@@ -185,7 +186,7 @@ class RowTable {
     enum class Kind : uint8_t {
       row,
       covered_row,  // A range clear in the same version deletes the row in the engine.
-      range,        // The next element of cleared_ranges_.
+      range,        // The next two keys of cleared_bounds_.
       wide_clear,
     };
 
@@ -238,7 +239,7 @@ class RowTable {
   bool try_clear_rows(BytesView begin, BytesView end, Version version, size_t max_row_count);
   void add_wide_clear(BytesView begin, BytesView end, Version version);
   void index_version_writes(Version version);
-  static size_t get_range_change_bytes(const KeyRange& range);
+  static size_t get_range_change_bytes(KeyRangeView range);
   bool apply_wide_clears(EngineBatch& batch, size_t max_row_count);
   void apply_wide_clear(Row& row, Version version);
 
@@ -251,7 +252,6 @@ class RowTable {
     dirty_bytes_ -= std::min(dirty_bytes_, byte_count);
   }
   void collect_row(Row& row, EngineBatch& batch);
-  void add_deleted_key(const Row& row);
 
   Version find_wide_clear(BytesView key, Version version) {
     return wide_clears_.is_empty() ? kBaseVersion
@@ -303,7 +303,7 @@ class RowTable {
 
   // The changes above oldest_version_, in version order.
   std::deque<Change> changes_;
-  std::deque<KeyRange> cleared_ranges_;
+  KeyQueue cleared_bounds_;  // The begin and the end of each change of Kind::range.
   uint64_t written_bytes_ = 0;
   uint64_t expired_bytes_ = 0;
   uint64_t persisted_bytes_ = 0;
@@ -314,15 +314,14 @@ class RowTable {
 
   // What changed between engine_version_ and oldest_version_. A removed row leaves a null.
   std::vector<Row*> dirty_rows_;
-  std::vector<KeyRange> dirty_ranges_;
+  KeyRangeList dirty_ranges_;
   uint64_t dirty_bytes_ = 0;
   size_t collected_row_count_ = 0;
   // The rows before this key show the expired wide clears.
   Bytes wide_clear_cursor_;
 
   // Candidates for remove_deleted_rows().
-  std::deque<Bytes> deleted_keys_;
-  size_t deleted_key_bytes_ = 0;
+  KeyQueue deleted_keys_;
 
   Sweep sweep_;
   uint64_t sweep_count_ = 0;

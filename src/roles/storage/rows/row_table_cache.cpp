@@ -116,10 +116,8 @@ RowTable::Iterator RowTable::remove_row(Iterator position) {
 
 bool RowTable::remove_deleted_rows(size_t max_row_count) {
   for (size_t count = 0; count < max_row_count && !deleted_keys_.empty(); ++count) {
-    const Iterator position = index_.find_at_or_before(deleted_keys_.front());
+    const Iterator position = index_.find_at_or_before(deleted_keys_.take_front());
     if (is_removable_deletion(position)) remove_row(position);
-    deleted_key_bytes_ -= sizeof(Bytes) + deleted_keys_.front().size();
-    deleted_keys_.pop_front();
   }
   return deleted_keys_.empty();
 }

@@ -22,7 +22,7 @@ constexpr size_t kWideClearSizeFactor = 3;
 
 }  // namespace
 
-size_t RowTable::get_range_change_bytes(const KeyRange& range) {
+size_t RowTable::get_range_change_bytes(KeyRangeView range) {
   return 2 * RowIndex::get_row_memory_bytes(range.begin.size() + range.end.size());
 }
 
@@ -57,9 +57,9 @@ bool RowTable::try_clear_rows(BytesView begin, BytesView end, Version version,
 
   const bool needs_range = has_unknown_keys || rows.size() > kMaxSingleClearCount;
   if (needs_range) {
-    cleared_ranges_.push_back({Bytes(begin), Bytes(end)});
-    add_change(version, nullptr, get_range_change_bytes(cleared_ranges_.back()),
-               Change::Kind::range);
+    cleared_bounds_.push_back(begin);
+    cleared_bounds_.push_back(end);
+    add_change(version, nullptr, get_range_change_bytes({begin, end}), Change::Kind::range);
   }
   for (Row* row : rows) {
     add_revision(*row, std::nullopt, version,
@@ -85,7 +85,7 @@ void RowTable::add_wide_clear(BytesView begin, BytesView end, Version version) {
     wide_clear_bounds_.insert_or_assign(wide_clear_bounds_.end(), index_.find(bound)->get_key(),
                                         version);
   }
-  add_change(version, nullptr, kWideClearSizeFactor * get_range_change_bytes(clear.range),
+  add_change(version, nullptr, kWideClearSizeFactor * get_range_change_bytes({begin, end}),
              Change::Kind::wide_clear);
   version_writes_.written_bytes = written_bytes_;
 }
@@ -112,7 +112,7 @@ bool RowTable::apply_wide_clears(EngineBatch& batch, size_t max_row_count) {
     }
     wide_clear_cursor_ = position->get_key();
     if (&*position != end_row) return false;
-    batch.cleared_ranges.push_back(clear->range);
+    batch.cleared_ranges.push_back({clear->range.begin, clear->range.end});
   }
   return true;
 }

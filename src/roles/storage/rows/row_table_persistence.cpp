@@ -30,8 +30,8 @@ bool RowTable::expire_changes(size_t max_change_count) {
       dirty_copy_bytes_ += copy_bytes;
     }
     if (change.kind == Change::Kind::range) {
-      dirty_ranges_.push_back(std::move(cleared_ranges_.front()));
-      cleared_ranges_.pop_front();
+      const Bytes begin = cleared_bounds_.take_front();
+      dirty_ranges_.push_back({begin, cleared_bounds_.take_front()});
     }
     expired_bytes_ = change.written_bytes;
     changes_.pop_front();
@@ -58,7 +58,7 @@ void RowTable::expire_row(const Change& change) {
   const bool was_clean = row.dirty_index == Row::kClean;
   mark_dirty(row, revision);
   if (change.kind == Change::Kind::covered_row) row.may_be_stored = false;
-  if (!revision.is_present && !row.may_be_stored) add_deleted_key(row);
+  if (!revision.is_present && !row.may_be_stored) deleted_keys_.push_back(row.get_key());
   if (!revision.is_operand()) {
     index_.clear_revisions(revision.older);
   } else if (was_clean && revision.find_base() == nullptr) {
@@ -129,12 +129,7 @@ void RowTable::collect_row(Row& row, EngineBatch& batch) {
     return;
   }
   if (row.may_be_stored) batch.rows.push_back({MutationType::clear, row.get_key(), {}});
-  add_deleted_key(row);
-}
-
-void RowTable::add_deleted_key(const Row& row) {
-  deleted_keys_.emplace_back(row.get_key());
-  deleted_key_bytes_ += sizeof(Bytes) + row.key_size;
+  deleted_keys_.push_back(row.get_key());
 }
 
 void RowTable::cancel_batch(EngineBatch batch) {

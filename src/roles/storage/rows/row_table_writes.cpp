@@ -81,12 +81,12 @@ void RowTable::roll_back(Version version) {
     window_copy_bytes_ -= get_copy_bytes(change.written_bytes - written_bytes_);
     if (change.kind != Change::Kind::range) continue;
     CIRRUS_PROBE("storage rolls back a range clear");
-    const KeyRange& range = cleared_ranges_.back();
-    for (Iterator position = index_.find_at_or_after(range.begin);
-         position != index_.end() && position->get_key() < range.end; ++position) {
+    const Bytes end = cleared_bounds_.take_back();
+    const Bytes begin = cleared_bounds_.take_back();
+    for (Iterator position = index_.find_at_or_after(begin);
+         position != index_.end() && position->get_key() < end; ++position) {
       discard_above(*position, version);
     }
-    cleared_ranges_.pop_back();
   }
 }
 

@@ -1,0 +1,12 @@
+# Persisting a commit of many range clears exceeded the memory limit
+
+- **Found by:** the model that fixed `bug-row-table-budget.md`.
+- **Symptom:** commits of 350,000 range clears took a storage node of 256 MiB to 263 to 271 MiB.
+- **Cause:** the peak came while the version was being persisted, when none of its rows is evictable. Its ranges moved into a doubling vector of 64 bytes for each,
+  each deleted key was queued twice as a string, and the sorted batch grew by doubling too.
+- **Fix:** the bounds of ranges and the deleted keys are packed (`KeyQueue`, `KeyRangeList`), and the sorted batch is allocated once. Three runs peaked at 229, 239 and 242 MiB.
+- **Test:** `RowTableMemory.BatchOfManySmallClearsTakesNoMoreMemoryThanTheirVersion` fails without the fix.
+- **Cost:** one more copy of the bounds at expiry; not measured.
+- **Remaining:** commits near both limits of a transaction, with 399,000 clears, 8.4 MB of bounds and no conflict ranges, still peaked at 265 and 289 MiB
+  (`tests/known_issues/scripts/many_clears_exceed_memory.py`). The row table counts 187 MiB for one such version, with two rows, a revision and two changes for each clear.
+  A remedy needs a form of range clear without rows at its bounds.
