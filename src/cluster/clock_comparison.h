@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
+#include <string_view>
 #include <vector>
 
 #include "protocol/node_messages.h"
@@ -8,19 +10,20 @@
 namespace cirrus {
 
 // Finds the nodes whose wall clocks differ from the median. They refuse valid credentials or accept
-// expired ones.
+// expired ones. Each zone counts once, because the nodes of a machine share its clock.
 class ClockComparison {
  public:
   // `reports` are those of the live nodes.
   explicit ClockComparison(const std::vector<const NodeReport*>& reports) {
-    std::vector<int64_t> times;
+    std::map<std::string_view, std::vector<int64_t>> times_by_zone;
     for (const NodeReport* report : reports) {
-      if (report->wall_time_seconds.has_value()) times.push_back(*report->wall_time_seconds);
+      if (!report->wall_time_seconds.has_value()) continue;
+      times_by_zone[report->node.zone].push_back(*report->wall_time_seconds);
     }
-    if (times.empty()) return;
-    const auto median = times.begin() + (std::ssize(times) - 1) / 2;
-    std::ranges::nth_element(times, median);
-    median_seconds_ = *median;
+    std::vector<int64_t> zone_times;
+    zone_times.reserve(times_by_zone.size());
+    for (auto& [zone, times] : times_by_zone) zone_times.push_back(select_median(times));
+    if (!zone_times.empty()) median_seconds_ = select_median(zone_times);
   }
 
   int64_t get_offset_seconds(const NodeReport& report) const {
@@ -33,6 +36,12 @@ class ClockComparison {
 
  private:
   static constexpr int64_t kMaxOffsetSeconds = 60;  // Far above the age of a live node's report.
+
+  static int64_t select_median(std::vector<int64_t>& times) {
+    const auto median = times.begin() + (std::ssize(times) - 1) / 2;
+    std::ranges::nth_element(times, median);
+    return *median;
+  }
 
   int64_t median_seconds_ = 0;
 };

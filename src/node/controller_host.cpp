@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kFitnessCheckInterval = 100ms;
 constexpr Duration kViewTimeout = 1s;  // After a change of the coordinators.
+constexpr uint32_t kWrongClockPenalty = 500'000;
 constexpr uint32_t kDrainedPenalty = 1'000'000;
 constexpr uint32_t kSlowLinkPenalty = 2'000'000;
 
@@ -103,16 +104,21 @@ Task<> ControllerHost::resign_on_failure() {
 }
 
 Task<> ControllerHost::follow_fitness() {
+  bool has_wrong_clock = false;
   for (uint32_t unfitness = 0, penalty = 0;;) {
     co_await context_.views.wait_for_change(
         get_time_until_tick(context_.runtime, kFitnessCheckInterval));
     const std::shared_ptr<const ClusterView>& view = context_.views.get();
     const bool is_drained =
         view != nullptr && view->state.configuration.is_drained(context_.node.id);
-    const uint32_t previous =
-        std::exchange(unfitness, (is_drained ? kDrainedPenalty : 0) +
-                                     (links_.was_link_recently_slow() ? kSlowLinkPenalty : 0) +
-                                     (links_.is_link_slow() ? kSlowLinkPenalty : 0));
+    // A new term starts with few reports. If it cleared its own node, each term could resign again.
+    has_wrong_clock =
+        view != nullptr && (std::ranges::count(view->wrong_clock_nodes, context_.node.id) > 0 ||
+                            (has_wrong_clock && view->controller == context_.node.address));
+    const uint32_t previous = std::exchange(
+        unfitness, (is_drained ? kDrainedPenalty : 0) + (has_wrong_clock ? kWrongClockPenalty : 0) +
+                       (links_.was_link_recently_slow() ? kSlowLinkPenalty : 0) +
+                       (links_.is_link_slow() ? kSlowLinkPenalty : 0));
     const uint32_t new_penalty =
         unfitness +
         get_penalty(options_.capabilities, view != nullptr && has_proxy(*view, context_.node.id));

@@ -278,10 +278,12 @@ struct ClusterView {
   // Such a node in the controller's zone, preferably its own. If the zone fails, only an election
   // replaces that node's roles, so the controller's lease then follows `failure_timeout`.
   std::optional<NodeInfo> colocated_node;
+  // See ClockComparison. The election of the controller avoids them.
+  std::vector<NodeId> wrong_clock_nodes;
   CIRRUS_FIELDS((1, id), (2, state), (3, controller), (4, transaction_roles),
                 (5, read_version_proxies), (6, distributor), (7, rate_limiter),
                 (8, is_log_space_low), (9, register_stamp), (10, membership_number),
-                (14, failure_timeout), (15, colocated_node));
+                (14, failure_timeout), (15, colocated_node), (16, wrong_clock_nodes));
 
   // Of the register value that holds `state`.
   WriteStamp register_stamp;

@@ -116,6 +116,14 @@ Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& c
   }
 }
 
+std::vector<NodeId> Placement::list_wrong_clock_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, candidate] : candidates_) {
+    if (candidate.has_wrong_clock) nodes.push_back(id);
+  }
+  return nodes;
+}
+
 RoleCounts Placement::get_role_counts() const {
   uint32_t storage_count = 0;
   uint32_t log_count = 0;

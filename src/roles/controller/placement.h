@@ -76,6 +76,8 @@ class Placement {
   // Whether the node has more work than one role of the generation.
   bool is_shared(NodeId node) const;
 
+  std::vector<NodeId> list_wrong_clock_nodes() const;
+
   // Of the roles placed or added so far.
   const PlacementCost& get_cost() const { return cost_; }
   size_t get_role_count() const { return role_count_; }

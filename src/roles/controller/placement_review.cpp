@@ -93,7 +93,10 @@ bool PlacementReview::update_replaceable_roles(ClusterView& view) {
                    placement, view.read_version_proxies);
   update_singleton(RoleKind::distributor, placement, view.distributor);
   update_singleton(RoleKind::rate_limiter, placement, view.rate_limiter);
-  return list_replaceable_roles(view) != old_instances;
+  const std::vector<NodeId> old_wrong_clock_nodes =
+      std::exchange(view.wrong_clock_nodes, placement.list_wrong_clock_nodes());
+  return list_replaceable_roles(view) != old_instances ||
+         view.wrong_clock_nodes != old_wrong_clock_nodes;
 }
 
 void PlacementReview::update_instances(RoleKind kind, uint32_t count, Placement& placement,

@@ -18,7 +18,8 @@ class PlacementReview {
   // Whether a read version proxy, the distributor or the rate limiter is dead or has failed.
   bool has_lost_replaceable_role(const ClusterView& view) const;
 
-  // Adds, moves and removes those roles, which needs no recovery. Returns whether `view` changed.
+  // Adds, moves and removes those roles, which needs no recovery, and lists the wrong clocks.
+  // Returns whether `view` changed.
   bool update_replaceable_roles(ClusterView& view);
 
   // Call at the start of the generation. `previous_view` names nodes that a new controller has

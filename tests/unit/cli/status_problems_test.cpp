@@ -5,19 +5,33 @@
 namespace cirrus {
 namespace {
 
-TEST(ClockProblem, NamesOnlyTheLiveNodeFarFromTheMedian) {
+// Each pair is a node's zone and its wall time, which is 0 for a dead node. Ports start at 1.
+std::vector<std::string> list_clock_problems(
+    const std::vector<std::pair<std::string, int64_t>>& clocks) {
   ClusterStatus status;
   status.view.emplace().state.generations.emplace_back();
   uint16_t port = 0;
-  for (const int64_t seconds : {1000, 1030, 8230, 0}) {
+  for (const auto& [zone, seconds] : clocks) {
     ObservedNode& node = status.nodes.emplace_back();
     node.is_alive = seconds != 0;
     ++port;
-    node.report = {.node = {port, {"host", port}}, .wall_time_seconds = seconds};
+    node.report = {.node = {port, {"host", port}, zone}, .wall_time_seconds = seconds};
   }
   assess_health(status, Status());
-  ASSERT_EQ(status.problems.size(), 1);
-  EXPECT_NE(status.problems[0].find("host:3 is +7200 s"), std::string::npos);
+  return status.problems;
+}
+
+TEST(ClockProblem, NamesOnlyTheLiveNodeFarFromTheMedian) {
+  const auto problems = list_clock_problems({{"a", 1000}, {"b", 1030}, {"c", 8230}, {"d", 0}});
+  ASSERT_EQ(problems.size(), 1);
+  EXPECT_NE(problems[0].find("host:3 is +7200 s"), std::string::npos);
+}
+
+TEST(ClockProblem, ZoneWithMostNodesDoesNotDecideTheMedian) {
+  const auto problems =
+      list_clock_problems({{"a", 1000}, {"b", 1030}, {"c", 8230}, {"c", 8230}, {"c", 8230}});
+  ASSERT_EQ(problems.size(), 3);
+  for (const std::string& problem : problems) EXPECT_NE(problem.find("+7200 s"), std::string::npos);
 }
 
 // The view predates a forced change of the coordinators.

@@ -1,0 +1,9 @@
+# A wrong clock on the controller's node refused administrators
+
+- **Found by:** a model that retested the fix for proxies with a wrong clock.
+- **Symptom:** With that clock 2 h ahead, a valid credential of 1 h could not change the configuration. If one machine ran most nodes and had the
+  wrong clock, `status` blamed the other machines, and the roles moved to it.
+- **Cause:** Placement avoided such a node, but the election did not. The median counted nodes.
+- **Fix:** The view lists the nodes with a wrong clock. They rank low in the election, and a listed controller resigns once. The median counts each zone once.
+- **Tests:** `tests/cluster/test_wrong_clock.py` fails on real processes without the fix. `ClockProblem.ZoneWithMostNodesDoesNotDecideTheMedian` covers the median.
+- **Cost:** One optional field in the view, and one recovery. If half of the zones or more share a wrong clock, no comparison can tell which is right.
