@@ -1,11 +1,15 @@
 #include "node/campaign.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace cirrus::node {
 namespace {
 
-constexpr uint32_t kPenaltyPerResignation = 8;
+// A resignation's penalty falls by one step for each kResignationStepDuration of its age.
+constexpr uint32_t kPenaltyPerResignationStep = 8;
+constexpr Duration kResignationStepDuration = 500ms;
 constexpr Duration kResignationMemory = 60s;
 
 }  // namespace
@@ -20,9 +24,21 @@ void Campaign::set_penalty(std::optional<uint32_t> penalty) {
 
 void Campaign::resign(Instant now) {
   if (!is_elected()) return;
-  ++resignation_count_;
-  last_resignation_time_ = now;
+  record_resignation(now);
   end_term();
+}
+
+void Campaign::record_resignation(Instant now) {
+  // A further resignation within one step must also lower the rank.
+  resignation_expiry_time_ = std::max(
+      now + kResignationMemory, resignation_expiry_time_.value_or(now) + kResignationStepDuration);
+  update_resignation_penalty(now);
+}
+
+void Campaign::update_resignation_penalty(Instant now) {
+  const Duration remaining_duration = std::max(resignation_expiry_time_.value_or(now), now) - now;
+  resignation_penalty_ = kPenaltyPerResignationStep *
+                         static_cast<uint32_t>(remaining_duration / kResignationStepDuration);
 }
 
 // A new id makes the nominations of the ended term void.
@@ -51,14 +67,14 @@ void Campaign::end_split_vote(const ElectionTally& tally, Instant now) {
   }
   if (!split_start_time_.has_value()) split_start_time_ = now;
   if (now - *split_start_time_ <= lease_) return;
-  ++resignation_count_;
-  last_resignation_time_ = now;
+  record_resignation(now);
   split_start_time_.reset();
 }
 
 void Campaign::update(const ElectionTally& tally, Instant now) {
   const bool was_paused = now - std::exchange(last_update_time_, now) > lease_;
-  if (now - last_resignation_time_ > kResignationMemory) resignation_count_ = 0;
+  // The coordinators would send each change of the controller's candidacy to all nodes.
+  if (!is_elected()) update_resignation_penalty(now);
   observe_membership(tally, now);
   can_reach_majority_ = tally.has_answers_of_majority();
   if (was_paused) {
@@ -91,7 +107,7 @@ void Campaign::update(const ElectionTally& tally, Instant now) {
 std::optional<Candidacy> Campaign::get_candidacy() const {
   if (!base_penalty_.has_value() || !(is_elected() || can_reach_majority_)) return std::nullopt;
   Candidacy candidacy = candidacy_;
-  candidacy.penalty = *base_penalty_ + kPenaltyPerResignation * resignation_count_;
+  candidacy.penalty = *base_penalty_ + resignation_penalty_;
   return candidacy;
 }
 

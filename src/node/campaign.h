@@ -16,7 +16,8 @@ class Campaign {
   // An empty `penalty` withdraws the node. Among the candidates, the lowest penalty wins.
   void set_penalty(std::optional<uint32_t> penalty);
 
-  // Ends the node's term, and ranks it below the candidates that have resigned less often.
+  // Ends the node's term, and ranks it below the candidates that have resigned less recently, so
+  // that each of them gets a term before this node gets another.
   void resign(Instant now);
 
   // Call after each change of `tally`, and several times per lease.
@@ -32,6 +33,8 @@ class Campaign {
 
  private:
   void end_term();
+  void record_resignation(Instant now);
+  void update_resignation_penalty(Instant now);
   void end_split_vote(const ElectionTally& tally, Instant now);
   void observe_membership(const ElectionTally& tally, Instant now);
 
@@ -40,12 +43,12 @@ class Campaign {
   Candidacy candidacy_;
   std::optional<Candidacy> controller_;
   std::optional<uint32_t> base_penalty_;
-  uint32_t resignation_count_ = 0;
+  uint32_t resignation_penalty_ = 0;
   bool can_reach_majority_ = false;
   uint64_t membership_number_ = 0;
   Instant last_update_time_;
   Instant last_majority_time_;
-  Instant last_resignation_time_;
+  std::optional<Instant> resignation_expiry_time_;
   std::optional<Instant> split_start_time_;
   Instant earliest_term_time_;
 };

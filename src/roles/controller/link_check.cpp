@@ -5,6 +5,32 @@
 #include "cluster/link_service.h"
 
 namespace cirrus::controller {
+namespace {
+
+// One zone for each end of a broken link, and one that has neither.
+constexpr size_t kWitnessZoneCount = 3;
+
+// Makes one node in each of a few zones ping all `nodes`. If the caller's machine has all roles
+// that need a node, only such a witness can show that the node is running.
+std::vector<rpc::Call<PingPeersReply>> start_witness_pings(rpc::Transport& transport,
+                                                           const std::vector<NodeInfo>& nodes,
+                                                           Duration timeout) {
+  std::set<std::string_view> zones;
+  std::vector<rpc::Call<PingPeersReply>> calls;
+  for (const NodeInfo& node : nodes) {
+    if (zones.size() == kWitnessZoneCount || !zones.insert(node.zone).second) continue;
+    calls.push_back(transport.call({node.address, kLinkService}, PingPeersRequest{nodes, timeout}));
+  }
+  return calls;
+}
+
+bool has_reached_all_peers(rpc::Call<PingPeersReply>& call) {
+  if (!call.is_ready()) return false;
+  const Result<PingPeersReply> reply = call.take_result();
+  return reply.is_ok() && reply->unreachable_peers.empty();
+}
+
+}  // namespace
 
 // The sequencer and every other role call each other, and a proxy also calls the logs.
 NeededLinks list_needed_links(const GenerationRoles& roles,
@@ -49,11 +75,15 @@ Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Durati
     calls.push_back(transport.call({node.address, kLinkService},
                                    PingPeersRequest{{peers.begin(), peers.end()}, timeout}));
   }
+  std::vector<rpc::Call<PingPeersReply>> witness_calls =
+      start_witness_pings(transport, nodes, timeout);
 
   // The caller's own pings tell a silent node from one that is still waiting for a peer.
   const PingPeersReply own_pings = co_await ping_peers(transport, nodes, timeout);
   LinkCheck check;
   check.silent_nodes.insert(own_pings.unreachable_peers.begin(), own_pings.unreachable_peers.end());
+  check.is_caller_cut_off =
+      !check.silent_nodes.empty() && std::ranges::any_of(witness_calls, has_reached_all_peers);
   CallSet<NodeInfo, PingPeersReply> reports(transport.get_runtime(), timeout * 3 / 2);
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (check.silent_nodes.contains(nodes[index].id)) continue;

@@ -4,22 +4,43 @@ namespace cirrus::simulator {
 namespace {
 
 // The parameter is the seed. Even seeds run three nodes on each machine.
-class ThreeMachines : public ClusterFixture, public testing::WithParamInterface<uint64_t> {};
+class ThreeMachines : public ClusterFixture, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static MachineLayout get_layout() {
+    return GetParam() % 2 == 0 ? MachineLayout{kStatelessOnly, kLogOnly, kStorageOnly}
+                               : MachineLayout{kAnyRole};
+  }
+};
 
 TEST_P(ThreeMachines, CommitWithinFiveSecondsIfOneCannotConnectToAnother) {
-  const MachineLayout layout = GetParam() % 2 == 0
-                                   ? MachineLayout{kStatelessOnly, kLogOnly, kStorageOnly}
-                                   : MachineLayout{kAnyRole};
   for (size_t client_index = 0; client_index < 3; ++client_index) {
     for (const size_t server_index : {(client_index + 1) % 3, (client_index + 2) % 3}) {
       SCOPED_TRACE(fmt::format("client_index {}, server_index {}", client_index, server_index));
-      start_cluster({.machines = std::vector(3, layout), .coordinator_count = 3}, GetParam());
+      start_cluster({.machines = std::vector(3, get_layout()), .coordinator_count = 3}, GetParam());
       get_network().block_connections(cluster->get_machines()[client_index].nodes,
                                       cluster->get_machines()[server_index].nodes);
       EXPECT_LT(run_transactions(15s), 5s);
       check_acknowledged_commits();
     }
   }
+}
+
+// Each block meets the placement and the penalties that the earlier ones have left.
+TEST_P(ThreeMachines, CommitWithinFiveSecondsInEachOfManyBlocks) {
+  start_cluster({.machines = std::vector(3, get_layout()), .coordinator_count = 3}, GetParam());
+  Random random(GetParam());
+  for (int block_index = 0; block_index < 8; ++block_index) {
+    const size_t client_index = random.draw_below(3);
+    const size_t server_index = (client_index + 1 + random.draw_below(2)) % 3;
+    SCOPED_TRACE(fmt::format("block_index {}, client_index {}, server_index {}", block_index,
+                             client_index, server_index));
+    get_network().block_connections(cluster->get_machines()[client_index].nodes,
+                                    cluster->get_machines()[server_index].nodes);
+    EXPECT_LT(run_transactions(10s), 5s);
+    get_network().heal();
+    EXPECT_LT(run_transactions(5s), 5s);
+  }
+  check_acknowledged_commits();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ThreeMachines, testing::Range<uint64_t>(1, 5));

@@ -1,0 +1,11 @@
+# A second block of connections among three machines stopped commits for up to 9.5 s
+
+- **Found by:** a model that retested the fix for the first block: 5.5 to 6.9 s on real processes, 3 of 3.
+- **Causes:** The election ranked candidates by their number of resignations, so a node without the needed link won several terms in a row while the
+  only fit node carried its earlier ones. And once one machine had all stateless roles, no other node needed a link to the silent log, so nothing showed
+  the controller that its own link was at fault. It waited 3 s, not 0.2 s.
+- **Fix:** The latest resignation weighs most, so the candidates take turns. In a link check, one node in each of three zones pings all nodes. The
+  check does not wait for those answers.
+- **Test:** `ThreeMachines.CommitWithinFiveSecondsInEachOfManyBlocks` failed with 17 of 20 seeds. With the first change alone, gaps of 6.9 s remained. With both,
+  all 20 pass. The case was not repeated on real processes.
+- **Cost:** Three more requests, with their pings, in each link check.
