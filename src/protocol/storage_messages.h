@@ -22,8 +22,10 @@ struct ReadContext {
   Version max_version = 0;
   // The client waits for its read version anyway, so such a delay does not slow it.
   uint32_t tolerated_delay_microseconds = 0;
+  // The cluster's own read, which must not wait for the tenant's quota. Needs node access.
+  bool is_internal = false;
   CIRRUS_FIELDS((1, tenant), (2, version), (3, is_known_committed), (4, max_version),
-                (5, tolerated_delay_microseconds));
+                (5, tolerated_delay_microseconds), (6, is_internal));
 };
 
 struct GetValueReply {

@@ -30,6 +30,31 @@ TEST(TenantDeletion, NeverRemovesAnAcknowledgedWrite) {
   EXPECT_GT(write_count, 0);
 }
 
+TEST(TenantDeletion, DoesNotWaitForTheReadQuota) {
+  SimulatedCluster cluster(1, make_cluster_options(3));
+  Database& database = cluster.get_database();
+  ASSERT_EQ(describe(cluster.run(database.create_tenant("shop"))), "ok");
+  const TenantQuota quota{.read_bytes_per_second = 100};
+  ASSERT_EQ(describe(cluster.run(database.set_tenant_quota("shop", quota))), "ok");
+  const auto get_key = [](int index) { return fmt::format("key{}", index); };
+  constexpr int kKeyCount = 30;
+  for (int index = 0; index < kKeyCount; ++index) {
+    const Status status =
+        cluster.run(write_key(database, "shop", get_key(index), Bytes(50'000, 'v')));
+    ASSERT_EQ(describe(status), "ok");
+  }
+  cluster.get_world().run_for(2s);
+  // Each replica admits one read, and then has a debt of minutes.
+  std::vector<Future<Result<std::optional<Bytes>>>> reads;
+  reads.reserve(kKeyCount);
+  for (int index = 0; index < kKeyCount; ++index) {
+    reads.push_back(
+        cluster.get_world().start(cluster.get_client(), read_key(database, "shop", get_key(index))));
+  }
+  cluster.get_world().run_for(2s);
+  EXPECT_EQ(describe(cluster.run(database.delete_tenant("shop"), 2s)), "tenant_not_empty");
+}
+
 TEST(TenantDeletion, StorageRefusesACachedDeadPrefix) {
   SimulatedCluster cluster(1, make_cluster_options(6));
   Database& administrator = cluster.get_database();

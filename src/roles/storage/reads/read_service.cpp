@@ -150,10 +150,11 @@ void ReadService::choose_version(ReadContext& context) const {
 }
 
 // A client resends a throttled read, so an expired one must fail without using the quota.
-Status ReadService::admit_read(const ReadContext& context) {
+Status ReadService::admit_read(const ReadContext& context, const rpc::Principal& caller) {
   if (context.version < state_.get_oldest_readable_version()) {
     return state_.check_readable({}, {}, context.version);
   }
+  if (context.is_internal && caller.access == rpc::Access::node) return Status();
   return meter_.admit_operation(context.tenant);
 }
 
@@ -170,7 +171,7 @@ Task<Status> ReadService::wait_for_version(ReadPoint point) {
 void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& responder) {
   const TenantId tenant = request.context.tenant;
   choose_version(request.context);
-  if (!accept(admit_read(request.context), responder)) return;
+  if (!accept(admit_read(request.context, responder.get_principal()), responder)) return;
   record_tolerated_delay(request.context);
   if (turns_.can_run(tenant, responder) && try_get_value(request, responder)) return;
   if (std::optional<Slot> slot = acquire_read_slot(tenant, request.key.size(), responder)) {
@@ -225,7 +226,7 @@ void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& res
   record_tolerated_delay(request.context);
   choose_version(request.context);
   const ReadContext& context = request.context;
-  if (!accept(admit_read(context), responder)) return;
+  if (!accept(admit_read(context, responder.get_principal()), responder)) return;
   assign_absolute_key(scan_.range.begin, context.tenant, request.range.begin);
   assign_absolute_key(scan_.range.end, context.tenant, request.range.end);
   scan_.point = get_read_point(context);

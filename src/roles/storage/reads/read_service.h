@@ -47,7 +47,7 @@ class ReadService {
   void serve_range_reads();
 
   void choose_version(ReadContext& context) const;
-  Status admit_read(const ReadContext& context);
+  Status admit_read(const ReadContext& context, const rpc::Principal& caller);
   void record_tolerated_delay(const ReadContext& context);
   Task<Status> wait_for_version(ReadPoint point);
 
