@@ -51,6 +51,10 @@ Version get_last_possible_commit(const FencedGroup& group) {
   return version;
 }
 
+bool lacks_log(const FencedReplica& replica) {
+  return replica.error && replica.error->code == ErrorCode::unknown_service;
+}
+
 std::string describe_replica(const FencedReplica& replica) {
   if (is_intact(replica)) {
     return fmt::format("{} version {}", is_continuous(replica) ? "has" : "restarted with",
@@ -61,10 +65,7 @@ std::string describe_replica(const FencedReplica& replica) {
     return fmt::format("is damaged and has seen version {}", replica.reply->last_seen_version);
   }
   if (replica.error && replica.error->code == ErrorCode::data_corrupt) return "is damaged";
-  if (replica.error && replica.error->code == ErrorCode::unknown_service) {
-    return "does not have the log";
-  }
-  return "does not answer";
+  return lacks_log(replica) ? "does not have the log" : "does not answer";
 }
 
 // `missing_logs` completes the phrase "waiting for".
@@ -74,10 +75,16 @@ Error make_wait_error(std::string_view missing_logs, const FencedGroup& group) {
     text += fmt::format("{}{} {}", text.empty() ? "" : ", ",
                         replica.instance.node.address.to_string(), describe_replica(replica));
   }
+  const std::string_view restore_advice =
+      std::ranges::all_of(group, lacks_log)
+          ? "if these nodes were restored from snapshots, run `cirruskv force-coordinators "
+            "--accept-data-loss` with all coordinators' addresses, which returns to the logs that "
+            "the snapshots hold; otherwise "
+          : "";
   return make_error(ErrorCode::unavailable,
-                    "{} ({}); start the nodes with their current disks, or if those are lost for "
+                    "{} ({}); {}start the nodes with their current disks, or if those are lost for "
                     "good, run `cirruskv recover --accept-data-loss{}`",
-                    missing_logs, text,
+                    missing_logs, text, restore_advice,
                     std::ranges::any_of(group, is_intact) ? "" : " --without-logs");
 }
 

@@ -37,6 +37,15 @@ TEST(RecoveryVersion, AdvisedCommandCoversAllBlockedGroups) {
   EXPECT_NE(point.get_error().message.find("--without-logs"), std::string::npos);
 }
 
+// Restored disks may hold all logs of an earlier generation, which `--without-logs` would discard.
+TEST(RecoveryVersion, AdvisesAnEarlierStateFirstIfAllNodesLackTheirLogs) {
+  FencedGroup group(3, {.error = Error{ErrorCode::unknown_service, {}}});
+  const auto get_advice = [&] { return choose_recovery_point({group}, {}).get_error().message; };
+  EXPECT_LT(get_advice().find("force-coordinators"), get_advice().find("--without-logs"));
+  group.back() = make_silent();
+  EXPECT_EQ(get_advice().find("force-coordinators"), std::string::npos);
+}
+
 TEST(RecoveryVersion, OldDiskCannotLowerTheVersion) {
   EXPECT_EQ(choose_version({{make_restarted(10), make_restarted(50), make_restarted(52)}}), 52);
   EXPECT_EQ(choose_version({{make_restarted(10), make_continuous(50), make_silent()}}), 50);
