@@ -55,7 +55,9 @@ class ReplicaCalls {
 
 Task<Result<bool>> check_range_is_empty(RoleContext context, KeyRange range, Version version) {
   const GetRangeRequest request{
-      .context = {.tenant = get_tenant_of_key(range.begin), .version = version, .is_internal = true},
+      .context = {.tenant = get_tenant_of_key(range.begin),
+                  .version = version,
+                  .is_internal = true},
       .range = {Bytes(get_relative_key(range.begin)), Bytes(get_relative_key(range.end))},
       .row_limit = 1};
   ReplicaCalls calls(context, get_ready_replicas(context.metadata.get_metadata(), range.begin),

@@ -48,8 +48,8 @@ TEST(TenantDeletion, DoesNotWaitForTheReadQuota) {
   std::vector<Future<Result<std::optional<Bytes>>>> reads;
   reads.reserve(kKeyCount);
   for (int index = 0; index < kKeyCount; ++index) {
-    reads.push_back(
-        cluster.get_world().start(cluster.get_client(), read_key(database, "shop", get_key(index))));
+    reads.push_back(cluster.get_world().start(cluster.get_client(),
+                                              read_key(database, "shop", get_key(index))));
   }
   cluster.get_world().run_for(2s);
   EXPECT_EQ(describe(cluster.run(database.delete_tenant("shop"), 2s)), "tenant_not_empty");
