@@ -141,8 +141,13 @@ class StorageNode final : public StorageRole {
 
   // It may wait for disk space without limit.
   Task<> strand_replica() {
-    replica_->strand("the node has left its team");
-    co_await handle_failure(co_await wait_for_replica_failure());
+    Status status;
+    while (status.is_ok()) {
+      replica_->strand("the node has left its team");
+      const Error error = co_await wait_for_replica_failure();
+      status = co_await reopen_if_stopped(error);
+    }
+    co_await handle_failure(status.get_error());
   }
 
   Task<> wait_until_redundant(CopyDescription copy) {

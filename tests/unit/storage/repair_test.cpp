@@ -291,6 +291,23 @@ TEST_P(StorageRepair, NoFreeByteCountEndsTheProcess) {
   EXPECT_EQ(get_metric(0, "rebuilds_total"), 0);
 }
 
+TEST_P(StorageRepair, NoFreeByteCountEndsAProcessThatLeavesItsTeam) {
+  simulator::DiskDevice& device = nodes_[0].process->get_device();
+  device.capacity_bytes = device.image.get_used_bytes();
+  set("b", "1");
+  world_.run_for(1s);
+  nodes_[1].process->crash();  // No other copy is confirmed, so the node persists its own.
+  assign_members(kTeam, {1, 4});
+  while (nodes_[0].role->get_progress().team != kNoTeam) {
+    ASSERT_LT(device.get_available_bytes(), 100 * kKibibyte);
+    device.capacity_bytes += 64;
+    world_.run_for(1s);
+    ASSERT_FALSE(nodes_[0].process->get_exit_error().has_value());
+  }
+  simulator::SimulatedFileSystem file_system(device);
+  EXPECT_FALSE(file_system.list_directory("storage")->empty());
+}
+
 TEST_P(StorageRepair, CheckpointThatFindsNoSpaceIsCopiedLater) {
   trim_logs();
   simulator::DiskDevice& device = nodes_[4].process->get_device();
