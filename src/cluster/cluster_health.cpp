@@ -11,6 +11,8 @@ namespace {
 // A member that trails the committed version by more than this does not count as a replica. The
 // logs may stop retaining its stream, and it could then never catch up without a teammate.
 constexpr Version kMaxReplicaLag = 4 * kVersionsPerSecond;
+// No load explains such a long write of the register.
+constexpr Duration kMaxCoordinatorDiskStall = 5s;
 
 void append_address(std::string& list, const NodeInfo& node, std::string_view state) {
   list += fmt::format("{}{} {}", list.empty() ? "" : ", ", node.address.to_string(), state);
@@ -109,6 +111,7 @@ class HealthAssessment {
     const NodeId node = coordinator.id;
     if (const std::string_view defect = find_node_defect(node); !defect.empty()) return defect;
     if (find_live_report(node)->node.address != coordinator.address) return "has moved";
+    if (find_live_report(node)->disk_stall >= kMaxCoordinatorDiskStall) return "has a hung disk";
     const bool is_current = find_live_report(node)->register_stamp >= status_.view->register_stamp;
     return is_current ? "" : "has not stored the current cluster state";
   }

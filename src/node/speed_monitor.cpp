@@ -1,5 +1,6 @@
 #include "node/speed_monitor.h"
 
+#include "protocol/coordinator_messages.h"
 #include "protocol/link_messages.h"
 #include "runtime/ticks.h"
 
@@ -7,6 +8,7 @@ namespace cirrus::node {
 namespace {
 
 constexpr Duration kProbeInterval = 1s;
+constexpr Duration kCoordinatorProbeInterval = 5s;
 constexpr const char* kProbeFileName = "speed-probe";
 constexpr size_t kProbeFileBytes = 4 * kKibibyte;
 
@@ -37,6 +39,7 @@ Status write_probe_file(FileSystem& file_system) {
 
 SpeedMonitor::SpeedMonitor(RoleContext context, NodeCapabilities capabilities)
     : context_(context), tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(probe_coordinator_disk());
   if (capabilities.log) tasks_.spawn(probe_disk());
   if (capabilities.log || capabilities.stateless) {
     tasks_.spawn(probe_cpu());
@@ -83,6 +86,21 @@ Task<> SpeedMonitor::probe_disk() {
                  [&file_system = disk.get_file_system()] { return write_probe_file(file_system); });
     const Status& status = co_await write;
     if (status.is_ok()) durable_writes_.record_sample(runtime.get_time() - start_time);
+  }
+}
+
+// An idle coordinator writes nothing. On its lane, a probe that hangs shows as the node's
+// `disk_stall` before a recovery needs the vote.
+Task<> SpeedMonitor::probe_coordinator_disk() {
+  Disk& disk = context_.runtime.get_disk();
+  while (true) {
+    co_await sleep_until_tick(context_.runtime, kCoordinatorProbeInterval);
+    const ClusterView* view = context_.views.get().get();
+    if (view == nullptr || !contains_node(view->state.coordinators, context_.node.id)) continue;
+    const Future<Status> write =
+        disk.run(DiskLane::control,
+                 [&file_system = disk.get_file_system()] { return write_probe_file(file_system); });
+    std::ignore = co_await write;
   }
 }
 

@@ -35,6 +35,7 @@ class SpeedMonitor {
   Task<> probe_cpu();
   Task<> probe_network();
   Task<> probe_disk();
+  Task<> probe_coordinator_disk();
 
   RoleContext context_;
   SlidingMedian computations_;

@@ -29,6 +29,23 @@ TEST_F(CoordinatorCount, TwoReplicasAreFullyReplicatedOnceTheLostZoneIsDrained) 
   EXPECT_TRUE(run_transactions_until([&] { return fetch_status().is_fully_replicated; }, 30s));
 }
 
+TEST_F(CoordinatorCount, IdleCoordinatorsWithHungDisksAreReportedAndReplaced) {
+  // The first five machines are the coordinators, and have no other role that writes.
+  std::vector<MachineLayout> machines(5, {kStatelessOnly});
+  machines.resize(8, {kAnyRole});
+  start_cluster({.machines = machines, .coordinator_count = 5});
+  run_transactions(30s);
+  for (const size_t index : {0, 1}) cluster->get_nodes()[index]->stall_disk(3600s);
+  EXPECT_TRUE(run_transactions_until([&] { return has_problem("has a hung disk"); }, 15s));
+  EXPECT_FALSE(fetch_status().is_fully_replicated);
+  run_transactions(45s);
+  EXPECT_TRUE(fetch_status().is_fully_replicated);
+  cluster->get_nodes()[2]->crash();
+  cluster->find_role(RoleKind::sequencer).restart();
+  EXPECT_LT(run_transactions(10s), 5s);
+  check_acknowledged_commits();
+}
+
 TEST_F(CoordinatorCount, OldSoleCoordinatorWithItsOldClusterFileRejoins) {
   cluster.emplace(1, ClusterOptions{.machines = std::vector<MachineLayout>(5, {kAnyRole}),
                                     .coordinator_count = 1});
