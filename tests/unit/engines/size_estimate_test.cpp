@@ -1,5 +1,6 @@
 // The size of a range must depend neither on other ranges nor on a failed read.
 
+#include "protocol/atomic_operation_list.h"
 #include "simulator/engines/rocksdb_environment.h"
 #include "unit/engines/engine_fixture.h"
 
@@ -49,6 +50,27 @@ TEST_F(SizeEstimate, DoesNotDependOnTheCompressionOfOtherRangesInTheTable) {
   EXPECT_NEAR(estimate_live_bytes({"a", "b"}), incompressible_bytes, incompressible_bytes / 10);
   EXPECT_NEAR(estimate_live_bytes({"b", "c"}), compressible_bytes, compressible_bytes / 10);
   EXPECT_NEAR(estimate_live_bytes({"c", "d"}), small_row_bytes, small_row_bytes / 10);
+}
+
+TEST_F(SizeEstimate, CountsACounterOnceButEachPartOfAnAppendedValue) {
+  constexpr uint64_t kRowCount = 2000;
+  constexpr size_t kValueBytes = 100;
+  const double row_bytes = add_rows("a", kRowCount, kValueBytes);
+  add_rows("b", kRowCount, kValueBytes);
+  add_rows("c", 20 * kRowCount, kValueBytes);  // No compaction merges the operands into these.
+  write_table();
+  batch_ = {};
+  for (const auto& [prefix, type] :
+       {std::pair("a", MutationType::add), std::pair("b", MutationType::append_if_fits)}) {
+    for (uint64_t number = 0; number < kRowCount; ++number) {
+      AtomicOperationList operations;
+      operations.push_back(type, random_.draw_bytes(kValueBytes));
+      batch_.push_back({MutationType::merge, prefix + make_key(number), operations.get_encoded()});
+    }
+  }
+  ASSERT_TRUE(write_list(*engine_, batch_).is_ok());
+  EXPECT_NEAR(estimate_live_bytes({"a", "b"}), row_bytes, row_bytes / 5);
+  EXPECT_NEAR(estimate_live_bytes({"b", "c"}), 2 * row_bytes, row_bytes / 5);
 }
 
 TEST_F(SizeEstimate, ReadErrorCausesNoScanAndAddsNoRowsOfOtherRanges) {

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/random.h"
+#include "protocol/atomic_operation_list.h"
 #include "roles/storage/rocksdb/range_sizes.h"
 #include "roles/storage/rocksdb/reader/run_lookup.h"
 #include "roles/storage/rocksdb/table_totals.h"
@@ -78,14 +79,18 @@ uint64_t read_row_bytes(std::span<const SortedRun> runs, const SampledEntry& sam
   return byte_count;
 }
 
+bool replaces_older_bytes(const TableEntry& entry) {
+  return entry.type != TableEntry::Type::operands ||
+         AtomicOperationList::determines_value_size(entry.bytes);
+}
+
 bool is_obsolete(std::span<const SortedRun> newer_runs, const SampledEntry& sample) {
   CachedBlock block;
   return sample.is_deletion || std::ranges::any_of(newer_runs, [&](const SortedRun& run) {
            if (run.find_range_tombstone(sample.key) != nullptr) return true;
            const auto entry = find_entry(run.find_table(sample.key), sample.key, sample.key_hash,
                                          ReadMode::blocking, block);
-           return entry.is_ok() && entry->has_value() &&
-                  (*entry)->type != TableEntry::Type::operands;
+           return entry.is_ok() && entry->has_value() && replaces_older_bytes(**entry);
          });
 }
 
