@@ -22,11 +22,14 @@ Extending every blocked batch would be simpler, but the larger batch might not f
 **Cost.** Up to 256 lookups in memory for each failed attempt.
 
 **Still open.** A clear of older rows alone frees nothing while a batch of newer ones waits, and that batch holds the logs
-(`tests/known_issues/scripts/blocked_batch_delays_clear.py`). No clear helps once unpersisted rows have filled the node's memory, because it then stops reading
-its stream. `bug-clear-stalls-behind-blocked-batch.md` covers a clear that itself reaches that limit.
+(`KnownIssue.ClearOfOlderRowsDoesNotEndTheWaitOfABatchForSpace`, and `tests/known_issues/scripts/blocked_batch_delays_clear.py`, which passes if the last batch happens to fit).
+No clear helps once unpersisted rows have filled the node's memory, because it then stops reading its stream
+(`KnownIssue.NodeWithFullMemoryAndFullDiskDoesNotReceiveAClear`). `bug-clear-stalls-behind-blocked-batch.md` covers a clear that itself reaches that limit.
 
 | Option | Verdict |
 |---|---|
 | Write the clear ahead of the batch | The engine would hold a state of no version, which a restart, a checkpoint or a salvage could serve. Not built. |
+| Extend every blocked batch, and release the whole ballast for it | Tried once with the script, which still failed, with 577 to 598 of 600 MiB in use. The ballast has 32 MiB, and the tables of that run had 23 to 72 MB, so neither a batch nor the compaction after it is sure to fit. Not kept. |
+| Read ahead in a paused stream, and skip the rows that a later clear covers | No version before that clear could then be served or persisted, which every reader of the row table would have to observe. Not built. |
 | Read the quota with `quotactl_fd`, and keep the usual reserve | The likely remedy for local quotas, but not for NFS or another program's files. The test kernel had no quota format, and a seccomp filter may end a process for that call. Not built. |
 | Find the free space by trial allocations | Each would take gigabytes from the node's own writes for a moment. Not built. |

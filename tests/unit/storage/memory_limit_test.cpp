@@ -314,6 +314,16 @@ TEST_F(BlockedBatchMemory, UnpersistedRowsPauseTheStreamUntilSpaceReturns) {
 
 class KnownIssue : public BlockedBatchMemory {};
 
+// The cleared rows take eight times the space that the blocked batch needs.
+TEST_F(KnownIssue, ClearOfOlderRowsDoesNotEndTheWaitOfABatchForSpace) {
+  const Version clear_version =
+      write(MutationType::clear_range, make_key(0), make_key(kPersistedKeyCount));
+  world_.run_for(4 * kPersistenceDelay);
+  EXPECT_EQ(get(0, make_key(0)), "absent");
+  const Version durable_version = nodes_[0].role->get_progress().durable_version;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(durable_version, clear_version), "clear_version");
+}
+
 // The clear covers every row, so a batch that included it would be small enough for the disk.
 TEST_F(KnownIssue, NodeWithFullMemoryAndFullDiskDoesNotReceiveAClear) {
   for (size_t index = kKeyCount; index < 4 * kKeyCount; ++index) {
