@@ -44,7 +44,7 @@ LogFence::LogFence(const ControllerContext& context, const Generation& generatio
   }
   for (FencedGroup& group : groups_) {
     for (FencedReplica& replica : group) {
-      requests_.spawn(fence_replica(replica, context.store.get_value().membership));
+      requests_.spawn(fence_replica(replica, context.store.get_membership()));
     }
   }
 }

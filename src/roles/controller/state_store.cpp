@@ -29,6 +29,7 @@ Task<Status> StateStore::claim() {
   Result<ClusterState> state = co_await client_.claim();
   CIRRUS_CO_RETURN_IF_ERROR(state);
   state_ = *std::move(state);
+  membership_ = client_.get_value().membership;
   is_claimed_ = true;
   is_written_ = false;
   co_return Status();
@@ -40,6 +41,7 @@ Task<Status> StateStore::write(ClusterState state) {
   const Status status = co_await client_.write(state);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   state_ = std::move(state);
+  membership_ = client_.get_value().membership;
   is_claimed_ = true;
   is_written_ = true;
   for (const auto& entry : std::exchange(decided_requests_, {})) {

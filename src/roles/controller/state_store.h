@@ -48,6 +48,7 @@ class StateStore {
 
   // The last value claimed or written. Only a written one may be published.
   const ClusterState& get_state() const { return state_; }
+  const Membership& get_membership() const { return membership_; }
 
   // The same, with its stamp and membership. Requires: is_claimed().
   const RegisterValue& get_value() const { return client_.get_value(); }
@@ -70,6 +71,7 @@ class StateStore {
   std::function<ControllerStatus()> describe_cluster_;
   RegisterClient client_;
   ClusterState state_;
+  Membership membership_;
   bool is_claimed_ = false;
   bool is_written_ = false;
 
