@@ -42,7 +42,8 @@ class StorageNode final : public StorageRole {
       : context_(context),
         options_(options),
         store_(context, options_, std::move(open_engine),
-               [this] { return must_quarantine_copy() || has_unconfirmed_damaged_copy_; }),
+               std::bind_front(&StorageNode::must_preserve_copy, this),
+               std::bind_front(&StorageNode::wait_until_replaceable, this)),
         tasks_(context.runtime.get_scheduler()) {
     close_replica();
   }
@@ -199,6 +200,32 @@ class StorageNode final : public StorageRole {
     // A salvage may have chosen the copy meanwhile.
     co_return is_confirmed && !must_quarantine_copy() &&
         !get_metadata().is_salvage_pending(get_history());
+  }
+
+  // Whether a copy for the current membership may replace the stored one.
+  Task<bool> check_replaceability(CopyDescription copy) {
+    const bool is_redundant =
+        co_await check_redundancy(std::move(copy), DeletionPurpose::replace_copy);
+    co_return find_membership() == membership_ && (is_redundant || must_preserve_copy());
+  }
+
+  // The other copies of the former team may have been lost during the rebuild. The node's own new
+  // copy counts for the ranges that it has received from that team.
+  Task<> wait_until_replaceable(const StoredReplica& replacement) {
+    CopyDescription copy = closed_copy_;
+    if (replacement.marker.version >= copy.point.version) {
+      copy.ranges = subtract_complete_ranges(copy.ranges, ShardMap(replacement.shards));
+    }
+    while (true) {
+      const bool is_replaceable = co_await check_replaceability(copy);
+      if (is_replaceable) co_return;
+      rebuild_->record_failure(context_.runtime.get_time());
+      co_await sleep_for(kConfirmationInterval);
+    }
+  }
+
+  bool must_preserve_copy() const {
+    return must_quarantine_copy() || has_unconfirmed_damaged_copy_;
   }
 
   // Other copies prove nothing for one that has outlived its history.
@@ -371,12 +398,8 @@ class StorageNode final : public StorageRole {
       const Duration delay = apply_backoff(kMinRebuildDelay, failure_count, kMaxRebuildDelay);
       co_await retry_logs_until_metadata_is_current();
       if (replica_ != nullptr) co_return;
-      const bool is_redundant =
-          co_await check_redundancy(closed_copy_, DeletionPurpose::replace_copy);
-      if (find_membership() == membership_ &&
-          (is_redundant || must_quarantine_copy() || has_unconfirmed_damaged_copy_)) {
-        co_await try_rebuild();
-      }
+      const bool is_replaceable = co_await check_replaceability(closed_copy_);
+      if (is_replaceable) co_await try_rebuild();
       if (replica_ == nullptr && delay == kMaxRebuildDelay) co_await recheck_copy();
       if (replica_ != nullptr) co_return;
       co_await sleep_for(delay);

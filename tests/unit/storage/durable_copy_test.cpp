@@ -1,3 +1,4 @@
+#include "protocol/salvage_messages.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace cirrus::storage {
@@ -67,6 +68,40 @@ TEST_F(DurableCopy, KeptEngineDoesNotBlockTheRepairOfTheOwner) {
   world_.run_for(3 * kPersistenceDelay);
   EXPECT_EQ(get(0, "key"), "value");
 }
+
+// Node 0 leaves kTeam for kOtherTeam. The parameter tells whether its sources fail during the copy.
+class TransferredMember : public StorageFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(TransferredMember, KeepsItsFormerCopyIfThatBecomesTheLastOneDuringTheRebuild) {
+  options_.max_replay_versions = kVersionsPerSecond;
+  start_cluster();
+  set("key", "value");
+  world_.run_for(2 * kPersistenceDelay);
+  bool has_copy_started = false;
+  world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
+    has_copy_started |= event.name == "storage_checkpoint_started";
+  });
+  nodes_[4].process->crash();
+  assign_members(kTeam, {1, 4});
+  assign_members(kOtherTeam, {2, 3, 0});
+  ASSERT_TRUE(world_.run_until([&] { return has_copy_started; }, 30s));
+  const std::vector<size_t> failed_indexes =
+      GetParam() ? std::vector<size_t>{1, 2, 3} : std::vector<size_t>{1};
+  for (const size_t index : failed_indexes) nodes_[index].process->crash();
+  world_.run_for(60s);
+  const Result<CopyDescription> copy = call(0, DescribeCopyRequest{});
+  ASSERT_TRUE(copy.is_ok());
+  EXPECT_EQ(copy->team, kTeam);
+  EXPECT_EQ(copy->state, CopyDescription::State::stranded);
+  EXPECT_GT(nodes_[0].role->get_progress().rebuild_stall, 30s);
+
+  for (const size_t index : failed_indexes) restart_node(index);
+  world_.run_for(3 * kPersistenceDelay);
+  EXPECT_EQ(nodes_[0].role->get_progress().team, kOtherTeam);
+  EXPECT_TRUE(nodes_[0].role->get_progress().has_complete_copy);
+}
+
+INSTANTIATE_TEST_SUITE_P(SourcesFail, TransferredMember, testing::Bool());
 
 }  // namespace
 }  // namespace cirrus::storage

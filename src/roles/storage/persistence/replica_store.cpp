@@ -114,7 +114,7 @@ Task<StoredReplica> ReplicaStore::create_empty_copy(Membership membership, Versi
   Result<StoredReplica> stored = co_await std::move(job);
   if (!stored.is_ok()) co_await context_.runtime.terminate_process(stored.get_error());
   engine_ = stored->engine;
-  co_await switch_to(manifest);
+  co_await replace_copy(manifest, *stored);
   co_return *std::move(stored);
 }
 
@@ -140,7 +140,7 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
   progress.begin_verification();
   Result<StoredReplica> stored = co_await open_directory(manifest.engine_id, membership.team, true);
   if (stored.is_ok()) {
-    co_await switch_to(manifest);
+    co_await replace_copy(manifest, *stored);
   } else {
     CIRRUS_PROBE("a copied checkpoint is damaged");
     context_.transport.send(source.get_storage_endpoint(), SuspectDamageMessage{});
@@ -247,6 +247,13 @@ Task<> ReplicaStore::mark_disposable(uint64_t engine_id) {
   return require_success(run_job([engine_id](FileSystem& file_system) {
     return mark_engine_disposable(file_system, engine_id);
   }));
+}
+
+Task<> ReplicaStore::replace_copy(Manifest manifest, const StoredReplica& replacement) {
+  if (manifest_.has_value() && manifest_->membership.team != manifest.membership.team) {
+    co_await wait_until_replaceable_(replacement);
+  }
+  co_await switch_to(std::move(manifest));
 }
 
 Task<> ReplicaStore::switch_to(Manifest manifest, bool lacks_rows) {

@@ -14,13 +14,17 @@ namespace cirrus::storage {
 // time.
 class ReplicaStore {
  public:
+  // Returns once the stored copy may make way for the given one, which is of another team.
+  using ReplacementGate = std::function<Task<>(const StoredReplica&)>;
+
   // `must_preserve_copy` tells a replacement whether to quarantine the copy instead of deleting it.
   ReplicaStore(const RoleContext& context, const StorageOptions& options, EngineOpener open_engine,
-               std::function<bool()> must_preserve_copy)
+               std::function<bool()> must_preserve_copy, ReplacementGate wait_until_replaceable)
       : context_(context),
         options_(options),
         open_engine_(std::move(open_engine)),
-        must_preserve_copy_(std::move(must_preserve_copy)) {}
+        must_preserve_copy_(std::move(must_preserve_copy)),
+        wait_until_replaceable_(std::move(wait_until_replaceable)) {}
 
   // Reads the manifest, and removes or quarantines the files that it does not name. Fails with
   // unsupported_format.
@@ -84,6 +88,7 @@ class ReplicaStore {
   Task<Manifest> prepare_engine(Membership membership);
   Task<> mark_disposable(uint64_t engine_id);
   Task<Result<StoredReplica>> scan_damaged_copy(std::optional<uint64_t> destination_id);
+  Task<> replace_copy(Manifest manifest, const StoredReplica& replacement);
   Task<> switch_to(Manifest manifest, bool lacks_rows = false);
   Task<> store_manifest(Manifest manifest);
   Task<> quarantine_path(std::string path, std::string reason);
@@ -93,6 +98,7 @@ class ReplicaStore {
   const StorageOptions& options_;
   EngineOpener open_engine_;
   std::function<bool()> must_preserve_copy_;
+  ReplacementGate wait_until_replaceable_;
   std::optional<Manifest> manifest_;
   bool is_copy_salvaged_ = false;
   std::shared_ptr<Engine> engine_;

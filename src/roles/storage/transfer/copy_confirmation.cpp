@@ -75,6 +75,20 @@ Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> rang
   co_return true;
 }
 
+std::vector<HeldRange> subtract_complete_ranges(const std::vector<HeldRange>& ranges,
+                                                const ShardMap& shards) {
+  ShardMap remainder;
+  for (const HeldRange& held : ranges) {
+    if (held.is_complete) remainder.assign(held.range, {CopyState::complete});
+  }
+  for (const KeyRange& range : shards.list_complete_ranges()) remainder.assign(range, {});
+  std::vector<HeldRange> parts;
+  for (KeyRange& range : remainder.list_complete_ranges()) {
+    parts.push_back({.range = std::move(range), .is_complete = true});
+  }
+  return parts;
+}
+
 Task<std::optional<ShardMap>> query_readable_ranges(RoleContext context, Team team) {
   std::optional<ShardMap> readable;
   for (const TeamMember& member : team.members) {

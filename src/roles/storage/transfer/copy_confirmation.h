@@ -24,6 +24,10 @@ enum class DeletionPurpose : uint8_t {
 Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> ranges, Version version,
                                 DeletionPurpose purpose);
 
+// Returns the parts of the complete `ranges` that are not complete in `shards`.
+std::vector<HeldRange> subtract_complete_ranges(const std::vector<HeldRange>& ranges,
+                                                const ShardMap& shards);
+
 // Returns a map whose complete ranges are those that the damaged or incomplete copies of the other
 // members of `team` can read. Returns nothing if no member reports such a copy.
 Task<std::optional<ShardMap>> query_readable_ranges(RoleContext context, Team team);
