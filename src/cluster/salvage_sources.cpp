@@ -35,6 +35,11 @@ SalvageSources::SalvageSources(const Metadata& metadata, const ClusterState& sta
       survey_(survey),
       forced_timeline_(find_first_unsalvaged_timeline(metadata, history_)),
       newest_version_(std::max(forced_timeline_.fork_version, committed_version)) {
+  newest_version_ = std::max(newest_version_, forced_timeline_.forecast_version.value_or(0));
+  for (const Timeline& timeline : history_.timelines) {
+    if (timeline.start_version <= forced_timeline_.start_version) continue;
+    newest_version_ = std::max(newest_version_, timeline.forecast_version.value_or(0));
+  }
   for (const auto& [node, copy] : survey) {
     if (copy.description.state != stranded) continue;
     newest_version_ = std::max(newest_version_, get_row_version(copy.description).shared_version);

@@ -121,7 +121,8 @@ struct SalvageForecast {
   std::vector<LossReport> losses;
   // The last kept version, if no log proves that it is the last commit.
   std::optional<Version> unproven_version;
-  CIRRUS_FIELDS((1, losses), (2, unproven_version));
+  Version newest_version = 0;  // See Timeline::forecast_version.
+  CIRRUS_FIELDS((1, losses), (2, unproven_version), (3, newest_version));
 
   // Returns null if `accepted_losses` has the id of every loss.
   const LossReport* find_unaccepted_loss(const std::vector<LossId>& accepted_losses) const {

@@ -192,6 +192,7 @@ Task<Status> Recovery::write_force_requests(const LogFence& fence, const Recover
 // failed, or a node that knows of later commits may have returned.
 Task<Status> Recovery::check_forecast(const ClusterState& state, const LogFence& fence,
                                       const RecoveryPoint& point) {
+  forecast_version_.reset();
   if (!state.must_check_forecast) co_return Status();
   const Result<SalvageForecast> forecast =
       co_await forecast_salvage_at(context_, state, fence, point);
@@ -204,6 +205,7 @@ Task<Status> Recovery::check_forecast(const ClusterState& state, const LogFence&
                                 "copies, or list it with `cirruskv recover --accept-data-loss{}`",
                                 loss->id, point.omitted_groups.empty() ? "" : " --without-logs"));
   } else {
+    forecast_version_ = forecast->newest_version;
     co_return Status();
   }
   co_return make_error(ErrorCode::unavailable, "waiting for {}", status_.waiting_for);
@@ -353,6 +355,10 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
   const Version recovery_version = generation.recovery_version;
   append_generation(state, std::move(generation), kind);
   state.history.timelines.back().unproven_logs = std::move(unproven_logs);
+  if (kind == RecoveryKind::forced) {
+    state.history.timelines.back().forecast_version = forecast_version_;
+    state.history.forced_timeline.forecast_version = forecast_version_;
+  }
   update_addresses(state, context_.registry);
   const Status status = co_await avoid_metadata_reset(context_, state);
   if (!status.is_ok()) {

@@ -68,7 +68,8 @@ class Recovery {
   Recruiter recruiter_;
   Duration last_progress_time_;
   Duration start_time_ = last_progress_time_;
-  std::optional<TeamWait> team_wait_;  // It spans attempts.
+  std::optional<TeamWait> team_wait_;        // It spans attempts.
+  std::optional<Version> forecast_version_;  // Of the last check_forecast(); see Timeline.
   bool is_starting_roles_ = false;
   bool has_recruitment_failed_ = false;
 };

@@ -106,7 +106,8 @@ class Forecaster {
   SalvageForecast make_forecast(std::vector<LossReport> losses, Version newest_version) const {
     const bool is_unproven =
         point_.has_value() && point_->max_acknowledged_version > newest_version;
-    return {std::move(losses), is_unproven ? std::optional(newest_version) : std::nullopt};
+    return {std::move(losses), is_unproven ? std::optional(newest_version) : std::nullopt,
+            newest_version};
   }
 
   // Returns the last version that is committed, or that lost or old logs may have acknowledged.

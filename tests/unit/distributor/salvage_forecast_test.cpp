@@ -152,6 +152,29 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     }
   }
 
+  // Only one member of each team has the value "latest". The forecast lists no loss, and these
+  // members fail once the recovery has given up the current logs.
+  void lose_newest_copies_after_recovery() {
+    const ProcessList current_nodes = {members[0], other_members[0]};
+    const ProcessList old_nodes = {logs[0], members[1], members[2], other_members[1],
+                                   other_members[2]};
+    take_snapshots(old_nodes);
+    write_values("latest");
+    run_for(kPersistenceDelay);
+    for (Process* log : logs) log->lose_power();
+    replace_disks(old_nodes);
+    const std::vector<LossReport> losses = forecast_losses(false);
+    ASSERT_EQ(list_loss_kinds(losses), "");
+    ASSERT_EQ(describe(request_recovery(losses, false)), "ok");
+    for (int count = 0; cluster->inspect().view->get_generation().id == generation.id; ++count) {
+      ASSERT_LT(count, 10'000);
+      run_for(1ms);
+    }
+    for (Process* node : current_nodes) node->lose_power();
+    run_for(60s);
+    cluster->reopen_database();
+  }
+
   ProcessList list_all_members() const {
     ProcessList nodes = members;
     nodes.insert(nodes.end(), other_members.begin(), other_members.end());
@@ -361,6 +384,21 @@ TEST_P(LossForecastOfOneGroup, RequestIsRefusedIfTheKnownLossHasGrown) {
   EXPECT_FALSE(request_recovery(losses, false).is_ok());
   recover_with_losses(later_losses, false);
   EXPECT_EQ(read_values(), make_values("new"));
+}
+
+TEST_P(LossForecastOfOneGroup, SalvageWaitsIfTheNewestCopiesFailAfterTheForecast) {
+  lose_newest_copies_after_recovery();
+  EXPECT_EQ(read_values(), make_values("unavailable"));
+  expect_values_after_all_nodes_return("latest");
+}
+
+TEST_P(LossForecastOfOneGroup, LossOfTheNewestCopiesAfterTheForecastCanBeAccepted) {
+  lose_newest_copies_after_recovery();
+  ASSERT_EQ(list_loss_kinds(accept_reported_losses(*cluster)), "ranges ranges");
+  run_for(60s);
+  cluster->reopen_database();
+  EXPECT_EQ(read_values(), make_values("new"));
+  write_values("last");
 }
 
 INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfOneGroup, testing::Values(1));
