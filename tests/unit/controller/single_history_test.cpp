@@ -270,6 +270,10 @@ class AbandonedEpoch : public SingleHistory {
     ASSERT_TRUE(force_change(new_coordinators).is_ok());
     coordinators[1]->restart();
     coordinators[2]->restart();
+    restore_after_coordinator_growth();
+  }
+
+  void restore_after_coordinator_growth() {
     get_world().run_for(20s);
     Task<RegisterSurvey> survey =
         survey_register(cluster->get_transport(), {late_node->get_address()}, SurveyExtent::all);
@@ -342,6 +346,25 @@ TEST_F(AbandonedEpoch, RestoredCoordinatorsGiveItNoMajority) {
 TEST_F(AbandonedEpoch, RestartedCoordinatorsDoNotAdoptIt) {
   restore_after_forced_change({coordinators[0]});
   claim_abandoned_epoch_during_restart(cluster->get_nodes());
+}
+
+// No majority of the restored set answers, but every member of the abandoned set does.
+TEST_F(AbandonedEpoch, LoneRestoredCoordinatorDoesNotAdoptIt) {
+  ASSERT_TRUE(force_change({coordinators[0], late_node}).is_ok());
+  restore_after_coordinator_growth();
+  for (Process* node : coordinators) node->crash();
+  for (Process* node : get_other_nodes({coordinators[1], coordinators[2]})) node->restart();
+  get_world().run_for(10s);
+  RegisterClient client(cluster->get_transport(), {}, abandoned_state);
+  EXPECT_FALSE(cluster->run(client.claim()).is_ok());
+  const RegisterSurvey survey = cluster->run(survey_register(
+      cluster->get_transport(), {coordinators[0]->get_address()}, SurveyExtent::all));
+  ASSERT_EQ(survey.replies.size(), 1U);
+  EXPECT_EQ(survey.replies[0].state.value->membership.get_epoch(), 0U);
+
+  for (Process* node : {coordinators[1], coordinators[2]}) node->restart();
+  ASSERT_LT(run_transactions(1s), 30s);
+  check_acknowledged_commits();
 }
 
 // `late_node` and `coordinators[0]` are a majority that has caught up, but in different histories.
