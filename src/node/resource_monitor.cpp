@@ -58,6 +58,9 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
   report.resident_bytes = usage_.resident_bytes;
   report.quarantined_directory_count = quarantined_directory_count_;
   report.may_hold_data = !is_disk_unused_ || !is_drained();
+  // A stranded copy may end in quarantine, and a drain judges a dead node by its last report.
+  const bool is_stranded = report.storage && report.storage->is_stranded;
+  if (std::exchange(was_copy_stranded_, is_stranded) && !is_stranded) scan_requested_.notify_all();
 }
 
 Task<> ResourceMonitor::sample_periodically() {
@@ -84,7 +87,8 @@ Task<> ResourceMonitor::sample_periodically() {
 Task<> ResourceMonitor::watch_data_directory() {
   while (true) {
     co_await scan_data_directory();
-    co_await sleep_until_tick(runtime_, is_drained() ? kSampleInterval : kQuarantineInterval);
+    co_await scan_requested_.wait(
+        get_time_until_tick(runtime_, is_drained() ? kSampleInterval : kQuarantineInterval));
   }
 }
 

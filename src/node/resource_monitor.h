@@ -30,7 +30,9 @@ class ResourceMonitor {
   DiskSpace space_;
   ProcessUsage usage_;
   uint32_t quarantined_directory_count_ = 0;
-  bool is_disk_unused_ = false;  // By a scan that began while the node was drained.
+  bool is_disk_unused_ = false;             // By a scan that began while the node was drained.
+  mutable bool was_copy_stranded_ = false;  // In the last report.
+  mutable Condition scan_requested_;
   TaskGroup tasks_;
 };
 

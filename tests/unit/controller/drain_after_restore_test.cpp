@@ -1,4 +1,4 @@
-// The drain of dead nodes that the restored metadata does not list as team members.
+// The drain of dead nodes that may hold the only copy of commits after a restore.
 
 #include "cluster/stop_conditions.h"
 #include "roles/controller/drain_review.h"
@@ -9,7 +9,68 @@
 namespace cirrus::simulator {
 namespace {
 
-using DrainAfterRestore = ClusterFixture;
+class DrainAfterRestore : public ClusterFixture {
+ protected:
+  void take_other_snapshots(Process& excluded) {
+    for (Process* other : get_other_nodes({&excluded})) {
+      snapshots.emplace_back(other, other->snapshot_disk());
+    }
+  }
+
+  void restore_snapshots() {
+    for (Process* other : cluster->get_nodes()) other->crash();
+    for (const auto& [other, snapshot] : snapshots) {
+      other->restore_disk(snapshot);
+      other->restart();
+    }
+  }
+
+  // Leaves `member` running with a newer copy, and cut off from its restored teammates.
+  void strand_newer_member() {
+    ClusterOptions options{.machines = std::vector<MachineLayout>(5, {kStatelessOnly, kLogOnly})};
+    options.machines.insert(options.machines.end(), 3, MachineLayout{kStorageOnly});
+    start_cluster(options);
+    const ProcessList members = cluster->find_roles(RoleKind::storage);
+    member = members.front();
+    member_id = get_node_id(*member);
+    take_other_snapshots(*member);
+    ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
+    get_world().run_for(60s);
+    restore_snapshots();
+    get_world().run_for(10s);
+    // A node with an equal or higher generation id would be refused.
+    for (int index = 0; index < 5; ++index) {
+      find_worker(RoleKind::log).restart();
+      get_world().run_for(3s);
+    }
+
+    get_network().partition({member}, {members[1], members[2]});
+    member->restart();
+    get_world().run_for(5s);
+    ASSERT_TRUE(has_problem("holds a stranded copy"));
+  }
+
+  // Requires: `process` is down, and has the id `node`.
+  void expect_blocked_drain(Process& process, NodeId node) {
+    ASSERT_TRUE(configure({.nodes_to_drain = {node}}).is_ok());
+    get_world().run_for(90s);
+    const ClusterStatus status = fetch_status();
+    ASSERT_FALSE(status.view->state.configuration.is_retired(node));
+    const std::vector<std::string> blockers = find_drain_blockers(status, node);
+    ASSERT_EQ(blockers.size(), 1U);
+    EXPECT_NE(blockers.front().find("may have lost commits"), std::string::npos)
+        << blockers.front();
+
+    process.wipe_disk();
+    process.restart();
+    get_world().run_for(30s);
+    EXPECT_TRUE(fetch_status().view->state.configuration.is_retired(node));
+  }
+
+  std::vector<std::pair<Process*, DiskImage>> snapshots;
+  Process* member = nullptr;
+  NodeId member_id = 0;
+};
 
 TEST_F(DrainAfterRestore, DeadLogThatJoinedATeamAfterTheSnapshotsBlocksIt) {
   ClusterOptions options{.machines = std::vector<MachineLayout>(5, {kStatelessOnly})};
@@ -23,20 +84,13 @@ TEST_F(DrainAfterRestore, DeadLogThatJoinedATeamAfterTheSnapshotsBlocksIt) {
   get_world().run_for(60s);
   ASSERT_TRUE(has_role(spare, RoleKind::log));
   ASSERT_FALSE(has_role(spare, RoleKind::storage));
-  std::vector<std::pair<Process*, DiskImage>> snapshots;
-  for (Process* other : get_other_nodes({&spare})) {
-    snapshots.emplace_back(other, other->snapshot_disk());
-  }
+  take_other_snapshots(spare);
 
   ASSERT_TRUE(configure({.nodes_to_drain = {get_node_id(*members.front())}}).is_ok());
   ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
   get_world().run_for(60s);
   ASSERT_TRUE(has_role(spare, RoleKind::storage));
-  for (Process* other : cluster->get_nodes()) other->crash();
-  for (const auto& [other, snapshot] : snapshots) {
-    other->restore_disk(snapshot);
-    other->restart();
-  }
+  restore_snapshots();
   cluster->add_machine({kLogOnly});
   get_world().run_for(20s);
   for (int attempt_count = 0; !fetch_status().is_available; ++attempt_count) {
@@ -45,18 +99,29 @@ TEST_F(DrainAfterRestore, DeadLogThatJoinedATeamAfterTheSnapshotsBlocksIt) {
     get_world().run_for(10s);
   }
 
-  ASSERT_TRUE(configure({.nodes_to_drain = {node}}).is_ok());
-  get_world().run_for(90s);
-  const ClusterStatus status = fetch_status();
-  ASSERT_FALSE(status.view->state.configuration.is_retired(node));
-  const std::vector<std::string> blockers = find_drain_blockers(status, node);
-  ASSERT_EQ(blockers.size(), 1U);
-  EXPECT_NE(blockers.front().find("may have lost commits"), std::string::npos) << blockers.front();
+  expect_blocked_drain(spare, node);
+}
 
-  spare.wipe_disk();
-  spare.restart();
-  get_world().run_for(30s);
-  EXPECT_TRUE(fetch_status().view->state.configuration.is_retired(node));
+TEST_F(DrainAfterRestore, MemberThatFailsWhileItReplacesItsNewerCopyBlocksIt) {
+  ASSERT_NO_FATAL_FAILURE(strand_newer_member());
+  member->crash();
+  cluster->add_machine({kStorageOnly});
+  expect_blocked_drain(*member, member_id);
+}
+
+TEST_F(DrainAfterRestore, MemberThatFailsJustAfterItsQuarantineBlocksIt) {
+  ASSERT_NO_FATAL_FAILURE(strand_newer_member());
+  bool has_rebuilt_copy = false;
+  call_on_event("storage_opened", "", [&](Process&) { has_rebuilt_copy = true; });
+  get_network().heal();
+  for (int step_count = 0; !has_rebuilt_copy; ++step_count) {
+    ASSERT_LT(step_count, 6000);
+    get_world().run_for(10ms);
+  }
+  get_world().run_for(500ms);
+  member->crash();
+  cluster->add_machine({kStorageOnly});
+  expect_blocked_drain(*member, member_id);
 }
 
 using UnusedDataRecord = controller::RegistryFixture;
