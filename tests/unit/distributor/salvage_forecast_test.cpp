@@ -175,6 +175,25 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     cluster->reopen_database();
   }
 
+  // Returns shortly after a batch of the idle cluster, and so long before the next one.
+  void wait_for_periodic_batch() {
+    const auto get_applied_version = [&] {
+      Version version = 0;
+      const ClusterSnapshot snapshot = cluster->inspect();
+      for (const auto& [id, report] : snapshot.reports) {
+        if (report.storage.has_value())
+          version = std::max(version, report.storage->applied_version);
+      }
+      return version;
+    };
+    const Version version = get_applied_version();
+    for (int count = 0; get_applied_version() == version; ++count) {
+      ASSERT_LT(count, 1000);
+      run_for(1ms);
+    }
+    run_for(10ms);
+  }
+
   ProcessList list_all_members() const {
     ProcessList nodes = members;
     nodes.insert(nodes.end(), other_members.begin(), other_members.end());
@@ -281,6 +300,8 @@ TEST_P(LossForecastOfOneGroup, ListsPossibleCommitsThatNoRunningNodeKnows) {
 }
 
 TEST_P(LossForecastOfOneGroup, ListsTheOnlyBatchThatAnOldLogLacks) {
+  // A second batch after the snapshot would tell the storage nodes that the first is committed.
+  wait_for_periodic_batch();
   take_snapshots({logs[0]});
   ASSERT_EQ(describe(cluster->set_value("key", "latest")), "ok");
   ASSERT_EQ(*cluster->get_value("key"), "latest");
