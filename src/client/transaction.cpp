@@ -14,13 +14,13 @@ Status check_range_bounds(BytesView begin, BytesView end, BytesView legal_end) {
   return client::check_user_bound(std::max(begin, end), legal_end);
 }
 
-Status check_ordered_range(BytesView begin, BytesView end) {
+Status check_ordered_range(BytesView begin, BytesView end, const Attempt& attempt) {
   if (begin > end) {
     return make_error(ErrorCode::inverted_range, "begin key {} is greater than end key {}",
                       escape_bytes(begin), escape_bytes(end));
   }
   if (begin == kMetadataVersionKey && KeyRangeView{begin, end}.is_single_key()) return {};
-  return check_range_bounds(begin, end, kUserKeyEnd);
+  return check_range_bounds(begin, end, attempt.get_readable_end());
 }
 
 KeyRange truncate_range(KeyRange range) {
@@ -199,7 +199,7 @@ Task<Result<RangeResult>> Transaction::get_range(KeySelector begin, KeySelector 
 Task<Result<EstimateSizeReply>> Transaction::estimate_size(KeyRange range, uint64_t chunk_bytes) {
   const boost::intrusive_ptr<Attempt> attempt = attempt_;
   CIRRUS_CO_RETURN_IF_ERROR(check_usable());
-  CIRRUS_CO_RETURN_IF_ERROR(check_ordered_range(range.begin, range.end));
+  CIRRUS_CO_RETURN_IF_ERROR(check_ordered_range(range.begin, range.end, *attempt));
   co_return co_await attempt->run_interruptibly(
       client::estimate_size(*attempt, truncate_range(std::move(range)), chunk_bytes),
       get_remaining_time());
@@ -257,7 +257,8 @@ void Transaction::clear(BytesView key) { add_mutation({MutationType::clear, key,
 
 void Transaction::clear_range(BytesView begin, BytesView end) {
   if (!check_usable().is_ok()) return;
-  if (begin > end) return attempt_->record_write_failure(check_ordered_range(begin, end));
+  if (begin > end)
+    return attempt_->record_write_failure(check_ordered_range(begin, end, *attempt_));
   add_mutation({MutationType::clear_range, begin, end});
 }
 
@@ -276,7 +277,7 @@ void Transaction::skip_next_write_conflict() { attempt_->get_writes().skip_next_
 
 Status Transaction::add_read_conflict_range(BytesView begin, BytesView end) {
   CIRRUS_RETURN_IF_ERROR(check_usable());
-  CIRRUS_RETURN_IF_ERROR(check_ordered_range(begin, end));
+  CIRRUS_RETURN_IF_ERROR(check_ordered_range(begin, end, *attempt_));
   attempt_->get_writes().add_read_conflict(client::truncate_bound(begin),
                                            client::truncate_bound(end),
                                            get_visible_writes(Isolation::serializable).get());
@@ -285,7 +286,7 @@ Status Transaction::add_read_conflict_range(BytesView begin, BytesView end) {
 
 Status Transaction::add_write_conflict_range(BytesView begin, BytesView end) {
   CIRRUS_RETURN_IF_ERROR(check_usable());
-  CIRRUS_RETURN_IF_ERROR(check_ordered_range(begin, end));
+  CIRRUS_RETURN_IF_ERROR(check_ordered_range(begin, end, *attempt_));
   attempt_->get_writes().add_write_conflict(client::truncate_bound(begin),
                                             client::truncate_bound(end));
   return {};

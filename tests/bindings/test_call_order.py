@@ -80,6 +80,22 @@ def test_invalid_read_argument_and_oversized_clear_have_no_effect(tenant):
     assert tenant[b"key"] == b"value"
 
 
+def test_system_key_access_extends_conflict_ranges_and_estimates(tenant):
+    reader = tenant.create_transaction()
+    reader.options.set_access_system_keys()
+    assert reader.get_estimated_range_size_bytes(b"", b"\xff\xff").wait() >= 0
+    assert reader.get_range_split_points(b"", b"\xff\xff", 10**6).wait() == [b"", b"\xff\xff"]
+    reader.get_read_version().wait()
+    reader.add_read_conflict_range(b"\xff", b"\xff\xff")
+    reader[b"key"] = b"value"
+    writer = tenant.create_transaction()
+    writer.options.set_access_system_keys()
+    writer.add_write_conflict_range(b"", b"\xff\xff")
+    writer.commit().wait()
+    with expect_error(NOT_COMMITTED):
+        reader.commit().wait()
+
+
 def test_system_key_reads_include_the_metadata_version_key(tenant):
     tenant.set_versionstamped_value(METADATA_VERSION_KEY, bytes(14))
     first_key = fdb.KeySelector.first_greater_or_equal(b"")
