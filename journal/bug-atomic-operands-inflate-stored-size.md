@@ -2,7 +2,9 @@
 
 - **Found by:** a model that tested the clients.
 - **Symptom:** One `add` on each of 140,000 uncached counters raised the size from 7.4 to 15.1 MB. Writes failed with `storage_quota_exceeded` until a compaction.
-- **Cause:** The estimate counted both a stored row and the merge operand above it.
-- **Fix:** The result of an integer operation has the size of its operand, so the older entries of that key no longer count.
-- **Test:** `SizeEstimate.CountsACounterOnceButEachPartOfAnAppendedValue` fails without it.
-- **Cost:** None. `byte_min`, `byte_max` and `compare_and_clear` can keep a larger old value, so both entries still count until a compaction.
+  A tenant that deleted all its rows with `compare_and_clear` measured 15 MB, and stayed refused.
+- **Cause:** The estimate counted both a stored row and the merge operands above it.
+- **Fix:** The entries of a sampled row with operands share the size of its merged value. A first fix only ignored the entries below an integer operation,
+  which left `compare_and_clear`, `byte_min` and `byte_max` wrong.
+- **Tests:** `SizeEstimate.CountsACounterOnceButEachPartOfAnAppendedValue` and `OmitsRowsThatAnAtomicOperationHasCleared` fail without it.
+- **Cost:** One more filter lookup in the newer runs for each sampled row, and two reads of a row with operands.

@@ -36,17 +36,6 @@ bool AtomicOperationList::append_encoded(BytesView encoded) {
   return true;
 }
 
-// An integer operation cuts or extends the value to the size of its operand.
-bool AtomicOperationList::determines_value_size(BytesView encoded) {
-  for (Reader reader(encoded); !reader.is_at_end() && !reader.has_failed(); reader.read_bytes()) {
-    const auto type = reader.read_fixed<MutationType>();
-    if (is_associative(type) && type != MutationType::byte_min && type != MutationType::byte_max) {
-      return true;
-    }
-  }
-  return false;
-}
-
 std::optional<Bytes> AtomicOperationList::apply_to(std::optional<Bytes> value) const {
   for (Reader reader(encoded_); !reader.is_at_end();) {
     const auto type = reader.read_fixed<MutationType>();

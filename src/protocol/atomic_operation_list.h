@@ -16,9 +16,6 @@ class AtomicOperationList {
 
   std::optional<Bytes> apply_to(std::optional<Bytes> value) const;
 
-  // Whether the size of the result depends on the operands of `encoded` alone.
-  static bool determines_value_size(BytesView encoded);
-
   bool empty() const { return encoded_.empty(); }
   const Bytes& get_encoded() const { return encoded_; }
 

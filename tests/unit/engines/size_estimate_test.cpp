@@ -73,6 +73,20 @@ TEST_F(SizeEstimate, CountsACounterOnceButEachPartOfAnAppendedValue) {
   EXPECT_NEAR(estimate_live_bytes({"b", "c"}), 2 * row_bytes, row_bytes / 5);
 }
 
+TEST_F(SizeEstimate, OmitsRowsThatAnAtomicOperationHasCleared) {
+  const double row_bytes = add_rows("a", 2000, 100);
+  MutationList operands;
+  for (const MutationView row : batch_) {
+    AtomicOperationList operations;
+    operations.push_back(MutationType::compare_and_clear, row.value);
+    operands.push_back({MutationType::merge, row.key, operations.get_encoded()});
+  }
+  add_rows("b", 40'000, 100);
+  write_table();
+  ASSERT_TRUE(write_list(*engine_, operands).is_ok());
+  EXPECT_LT(estimate_live_bytes({"a", "b"}), row_bytes / 10);
+}
+
 TEST_F(SizeEstimate, ReadErrorCausesNoScanAndAddsNoRowsOfOtherRanges) {
   constexpr uint64_t kRowCount = 1000;  // Each has a block of its own.
   add_rows("a", kRowCount, 8000);

@@ -5,7 +5,6 @@
 
 #include "base/checksum.h"
 #include "base/random.h"
-#include "protocol/atomic_operation_list.h"
 #include "roles/storage/rocksdb/range_sizes.h"
 #include "roles/storage/rocksdb/reader/run_lookup.h"
 #include "roles/storage/rocksdb/table_totals.h"
@@ -23,6 +22,7 @@ struct SampledEntry {
   uint64_t key_hash = 0;
   uint64_t byte_count = 0;
   bool is_deletion = false;
+  bool has_operands = false;
 };
 
 // What one sampled block tells about its part of a run.
@@ -56,8 +56,9 @@ std::vector<SampledEntry> read_entries(const Table& table, BlockHandle handle) {
   if (!block.is_ok()) return entries;
   for (BlockCursor rows(*block, BlockFormat::rows); rows.move_to_next();) {
     const BytesView key = rows.get_key();
+    const TableEntry::Type type = table.get_entry(rows).type;
     entries.push_back({Bytes(key), compute_checksum(key), key.size() + rows.get_value().size(),
-                       table.get_entry(rows).type == TableEntry::Type::deletion});
+                       type == TableEntry::Type::deletion, type == TableEntry::Type::operands});
   }
   return entries;
 }
@@ -79,19 +80,28 @@ uint64_t read_row_bytes(std::span<const SortedRun> runs, const SampledEntry& sam
   return byte_count;
 }
 
-bool replaces_older_bytes(const TableEntry& entry) {
-  return entry.type != TableEntry::Type::operands ||
-         AtomicOperationList::determines_value_size(entry.bytes);
-}
-
 bool is_obsolete(std::span<const SortedRun> newer_runs, const SampledEntry& sample) {
   CachedBlock block;
   return sample.is_deletion || std::ranges::any_of(newer_runs, [&](const SortedRun& run) {
            if (run.find_range_tombstone(sample.key) != nullptr) return true;
            const auto entry = find_entry(run.find_table(sample.key), sample.key, sample.key_hash,
                                          ReadMode::blocking, block);
-           return entry.is_ok() && entry->has_value() && replaces_older_bytes(**entry);
+           return entry.is_ok() && entry->has_value() &&
+                  (*entry)->type != TableEntry::Type::operands;
          });
+}
+
+// The entries of a row with merge operands share the bytes of its merged value.
+double measure_live_share(const TableSet& tables, std::span<const SortedRun> newer_runs,
+                          const SampledEntry& sample) {
+  if (is_obsolete(newer_runs, sample)) return 0;
+  if (!sample.has_operands && read_row_bytes(newer_runs, sample) == 0) return 1;
+  const Result<std::optional<Bytes>> value = tables.read_value(sample.key, ReadMode::blocking);
+  if (!value.is_ok()) return 1;
+  if (!value->has_value()) return 0;
+  const uint64_t live_bytes = sample.key.size() + (*value)->size();
+  const uint64_t stored_bytes = std::max(read_row_bytes(tables.runs, sample), live_bytes);
+  return static_cast<double>(live_bytes) / static_cast<double>(std::max<uint64_t>(stored_bytes, 1));
 }
 
 uint64_t sum_entry_bytes(const std::vector<SampledEntry>& entries) {
@@ -101,23 +111,26 @@ uint64_t sum_entry_bytes(const std::vector<SampledEntry>& entries) {
 }
 
 // Checks the entries at evenly spaced bytes, so that a large row among small ones is never missed.
-double measure_obsolete_fraction(std::span<const SortedRun> newer_runs,
+double measure_obsolete_fraction(const TableSet& tables, std::span<const SortedRun> newer_runs,
                                  const std::vector<SampledEntry>& entries, Random& random) {
   const uint64_t total_bytes = sum_entry_bytes(entries);
   if (total_bytes == 0) return 0;
   uint64_t position = random.draw_below(total_bytes);
-  uint64_t obsolete_count = 0;
+  double obsolete_count = 0;
   for (const SampledEntry& entry : entries) {
     position += entry.byte_count * kMaxEntriesPerBlock;
-    if (position >= total_bytes && is_obsolete(newer_runs, entry))
-      obsolete_count += position / total_bytes;
+    if (const uint64_t sample_count = position / total_bytes) {
+      obsolete_count +=
+          static_cast<double>(sample_count) * (1 - measure_live_share(tables, newer_runs, entry));
+    }
     position %= total_bytes;
   }
-  return static_cast<double>(obsolete_count) / kMaxEntriesPerBlock;
+  return obsolete_count / kMaxEntriesPerBlock;
 }
 
 // `offset` counts from the start of the first extent. Returns nothing after a read error.
-std::optional<BlockSample> sample_block(std::span<const SortedRun> newer_runs,
+std::optional<BlockSample> sample_block(const TableSet& tables,
+                                        std::span<const SortedRun> newer_runs,
                                         const std::vector<TableExtent>& extents,
                                         const KeyRange& range, uint64_t offset, Random& random) {
   auto extent = extents.begin();
@@ -135,7 +148,7 @@ std::optional<BlockSample> sample_block(std::span<const SortedRun> newer_runs,
   const DataSize size =
       is_whole_table ? DataSize{statistics.row_bytes, statistics.data_bytes}
                      : DataSize{sum_entry_bytes(entries), handle->get_end() - handle->offset};
-  return BlockSample{1 - measure_obsolete_fraction(newer_runs, entries, random),
+  return BlockSample{1 - measure_obsolete_fraction(tables, newer_runs, entries, random),
                      size.get_compression_ratio(), is_whole_table};
 }
 
@@ -209,7 +222,8 @@ uint64_t sample_live_bytes(const TableSet& tables, const KeyRange& range, size_t
     std::vector<BlockSample> run_samples;
     for (uint64_t index = 0; index < sample_count; ++index) {
       const uint64_t offset = index * stride_bytes + random.draw_below(stride_bytes);
-      const auto sample = sample_block({tables.runs.begin(), run}, extents, range, offset, random);
+      const auto sample =
+          sample_block(tables, {tables.runs.begin(), run}, extents, range, offset, random);
       if (sample.has_value()) run_samples.push_back(*sample);
     }
     for (const BlockSample& sample : run_samples) {
