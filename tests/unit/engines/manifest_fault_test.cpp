@@ -61,6 +61,22 @@ TEST_F(ManifestFaults, NoFlippedBitOrTruncationDeletesATable) {
   }
 }
 
+TEST_F(ManifestFaults, OneCorruptReadTruncatesNothing) {
+  engine_.reset();
+  const Files manifests = read_files(device_.image, "/MANIFEST-");
+  bool has_failed = false;
+  device_.choose_read_fault = [&](const std::string& path) {
+    const bool should_fail = path == manifest_path_ && !std::exchange(has_failed, true);
+    return should_fail ? ReadFault::flipped_bit : ReadFault::none;
+  };
+  EXPECT_TRUE(open_engine(file_system_, false).has_error(ErrorCode::data_corrupt));
+  ASSERT_TRUE(has_failed);
+  EXPECT_EQ(read_files(device_.image, "/MANIFEST-"), manifests);
+  const auto engine = open_engine(file_system_, false);
+  ASSERT_TRUE(engine.is_ok()) << engine.get_error().to_string();
+  EXPECT_EQ(read_all_rows(**engine)->size(), 3);
+}
+
 TEST_F(ManifestFaults, FirstBatchReleasesTheFilesThatTheManifestHasLost) {
   engine_.reset();
   const std::string newest_table = read_files(device_.image, ".sst").rbegin()->first;

@@ -43,6 +43,12 @@ Status truncate_at_invalid_record(FileSystem& file_system, const std::string& di
   CIRRUS_RETURN_IF_ERROR(content);
   const size_t valid_bytes = measure_valid_records(*content);
   if (valid_bytes == content->size()) return {};
+  (*file)->evict_cached_pages();
+  const Result<Bytes> second_content = (*file)->read(0, *file_bytes);
+  CIRRUS_RETURN_IF_ERROR(second_content);
+  if (*second_content != *content) {
+    return make_error(ErrorCode::data_corrupt, "two reads of {}/{} differ", directory, name);
+  }
   CIRRUS_PROBE("engine truncates a torn RocksDB manifest");
   const std::string copy_path = fmt::format("{}/{}{}", directory, kOriginalPrefix, name);
   CIRRUS_RETURN_IF_ERROR(replace_file(file_system, copy_path, *content));

@@ -13,6 +13,7 @@ size_t measure_valid_records(BytesView content);
 // the whole database. This truncates the file at its first invalid record. Each prefix describes a
 // state that the database once had; if that state's tables are gone, opening it still fails. The
 // record may be a synced one with damage instead, so a copy of the original file is kept.
+// Fails with data_corrupt, and leaves the file as it is, unless a second read has the same bytes.
 // Returns the names of all such copies in `directory`.
 Result<std::vector<std::string>> truncate_torn_manifests(FileSystem& file_system,
                                                          const std::string& directory);
