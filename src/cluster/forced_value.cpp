@@ -107,10 +107,12 @@ Result<RegisterValue> choose_forced_value(const std::vector<NodeKnowledge>& node
     }
   }
   if (state == nullptr) {
-    return make_error(ErrorCode::unavailable,
-                      "no log node of generation {} has its log; start the nodes with their "
-                      "current disks, or with snapshots of one instant",
-                      get_last_generation(candidates.front().value->state));
+    return make_error(
+        ErrorCode::unavailable,
+        "no log node of generation {} has its log; start the nodes with their "
+        "current disks, or else stop every node and restore snapshots of one instant "
+        "again, because a node that runs during a restore overwrites the restored state",
+        get_last_generation(candidates.front().value->state));
   }
   RegisterValue value = *candidates.front().value;
   const VoterSet coordinators = value.state.coordinators;
