@@ -70,11 +70,12 @@ struct StorageProgress {
   // For how long the member's rebuild has not advanced, and all of its shard fetches have failed.
   Duration rebuild_stall{};
   Duration fetch_stall{};
+  bool may_hold_lost_commits = false;  // In the stranded copy.
   CIRRUS_FIELDS((1, team), (2, joined_version), (3, has_complete_copy), (4, applied_version),
                 (5, committed_version), (6, durable_version), (7, retained_version),
                 (8, stored_bytes), (9, queued_bytes), (10, unpersisted_bytes),
                 (11, compaction_bytes), (12, is_stranded), (13, is_damaged), (14, timeline),
-                (20, rebuild_stall), (21, fetch_stall));
+                (20, rebuild_stall), (21, fetch_stall), (22, may_hold_lost_commits));
 };
 
 // The recent median durations of operations that are the same on every node; zero if not measured.

@@ -15,18 +15,14 @@ bool has_lost_versions(const StorageProgress& copy, const History& history) {
   return !history.contains({copy.timeline, copy.committed_version}, copy.team);
 }
 
-bool has_stranded_copy(NodeId node, const NodeRegistry& registry) {
-  const NodeRecord* record = registry.find_node(node);
-  return record != nullptr && record->report.storage && record->report.storage->is_stranded;
-}
-
-// A member's stranded copy usually is only outdated, so it does not count by itself. A node may
+// A member's stranded copy does not count if it is only outdated. A node may
 // stop before it detects that its copy has lost versions.
 bool has_unused_data(const NodeReport& report, const History& history) {
   if (report.quarantined_directory_count > 0) return true;
   const std::optional<StorageProgress>& copy = report.storage;
-  return copy.has_value() && ((copy->is_stranded && copy->team == kNoTeam) ||
-                              (copy->timeline != 0 && has_lost_versions(*copy, history)));
+  return copy.has_value() &&
+         (copy->may_hold_lost_commits || (copy->is_stranded && copy->team == kNoTeam) ||
+          (copy->timeline != 0 && has_lost_versions(*copy, history)));
 }
 
 // A node at the address of a dead one reports what is left in that data directory.
@@ -75,10 +71,7 @@ std::vector<NodeId> list_unretired_nodes(const ClusterConfiguration& configurati
 
 void record_unused_data(const NodeRegistry& registry, ClusterState& state) {
   std::vector<NodeInfo>& holders = state.unused_data_holders;
-  // The report of a stranded copy no longer shows its versions.
-  std::erase_if(holders, [&](const NodeInfo& node) {
-    return registry.is_alive(node.id) && !has_stranded_copy(node.id, registry);
-  });
+  std::erase_if(holders, [&](const NodeInfo& node) { return registry.is_alive(node.id); });
   for (const auto& [id, record] : registry.get_records()) {
     if (has_unused_data(record.report, state.history)) add_holder(record.report.node, state);
   }
@@ -110,8 +103,7 @@ void record_unseen_members(const Metadata& metadata, Version position, const Nod
   for (const auto& [id, team] : metadata.get_teams()) {
     for (const TeamMember& member : team.members) {
       const NodeId node = member.node.id;
-      if (has_stranded_copy(node, registry) ||
-          (!registry.is_alive(node) && !has_reported_kept_copy(node, registry, state.history))) {
+      if (!registry.is_alive(node) && !has_reported_kept_copy(node, registry, state.history)) {
         add_holder(member.node, state);
       }
     }

@@ -15,9 +15,9 @@ void record_unused_data(const NodeRegistry& registry, ClusterState& state);
 void record_absent_teams(const Metadata& metadata, const NodeRegistry& registry,
                          ClusterState& state);
 
-// Adds to `state.unused_data_holders` the team members, logs and coordinators that are absent or
-// stranded after a recovery that may have lost commits, which their disks may hold. `position` is
-// that of `metadata`. Requires: review_team_suspension() has not yet seen this `position`.
+// Adds to `state.unused_data_holders` the team members, logs and coordinators that are absent after
+// a recovery that may have lost commits, which their disks may hold. `position` is that of
+// `metadata`. Requires: review_team_suspension() has not yet seen this `position`.
 void record_unseen_members(const Metadata& metadata, Version position, const NodeRegistry& registry,
                            ClusterState& state);
 

@@ -79,6 +79,8 @@ class StorageNode final : public StorageRole {
     if (replica_ != nullptr) progress = replica_->get_progress();
     progress.joined_version = membership_.joined_version;
     progress.is_stranded = is_stranded();
+    progress.may_hold_lost_commits =
+        is_stranded() && context_.views.get() != nullptr && must_quarantine_copy();
     progress.is_damaged = is_copy_damaged_;
     if (rebuild_.has_value())
       progress.rebuild_stall = rebuild_->get_stall(context_.runtime.get_time());

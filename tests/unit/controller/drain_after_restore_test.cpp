@@ -144,5 +144,17 @@ TEST_F(UnusedDataRecord, CoversANodeThatStopsBeforeItDetectsItsLostVersions) {
   EXPECT_EQ(state.unused_data_holders.front().id, newer_node);
 }
 
+TEST_F(UnusedDataRecord, CoversAStrandedMemberOnlyIfItMayHoldLostCommits) {
+  const NodeId node = add_node();
+  for (const bool may_hold_lost_commits : {false, true}) {
+    reports[node].storage = {
+        .team = 1, .is_stranded = true, .may_hold_lost_commits = may_hold_lost_commits};
+    registry.record_heartbeat(reports[node]);
+    ClusterState state;
+    controller::record_unused_data(registry, state);
+    EXPECT_EQ(state.unused_data_holders.size(), may_hold_lost_commits ? 1U : 0U);
+  }
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
