@@ -131,6 +131,7 @@ class StorageNode final : public StorageRole {
     close_replica();
     membership_ = {};
     has_unconfirmed_damaged_copy_ |= is_copy_damaged_ && store_.get_membership().has_value();
+    has_unconfirmed_former_copy_ = false;
     is_copy_damaged_ = false;
     is_copy_trimmed_ = false;
     retained_version_ = 0;
@@ -211,23 +212,28 @@ class StorageNode final : public StorageRole {
     co_return find_membership() == membership_ && (is_redundant || must_preserve_copy());
   }
 
-  // The other copies of the former team may have been lost during the rebuild. The node's own new
-  // copy counts for the ranges that it has received from that team.
+  // The other copies of the former team may have been lost during the rebuild. The new copy counts
+  // for the ranges that it has received from that team. A restart or a salvage would discard it, so
+  // it waits only while it has another copy itself; otherwise the former copy is quarantined.
   Task<> wait_until_replaceable(const StoredReplica& replacement) {
+    const ShardMap new_shards(replacement.shards);
     CopyDescription copy = closed_copy_;
-    if (replacement.marker.version >= copy.point.version) {
-      copy.ranges = subtract_complete_ranges(copy.ranges, ShardMap(replacement.shards));
-    }
+    copy.ranges = subtract_complete_ranges(copy.ranges, new_shards);
     while (true) {
       const bool is_replaceable = co_await check_replaceability(copy);
       if (is_replaceable) co_return;
+      const bool can_wait =
+          co_await confirm_other_copies(context_, list_held_ranges(new_shards),
+                                        replacement.marker.version, DeletionPurpose::replace_copy);
+      has_unconfirmed_former_copy_ = !can_wait && find_membership() == membership_;
+      if (has_unconfirmed_former_copy_) co_return;
       rebuild_->record_failure(context_.runtime.get_time());
       co_await sleep_for(kConfirmationInterval);
     }
   }
 
   bool must_preserve_copy() const {
-    return must_quarantine_copy() || has_unconfirmed_damaged_copy_;
+    return must_quarantine_copy() || has_unconfirmed_damaged_copy_ || has_unconfirmed_former_copy_;
   }
 
   // Other copies prove nothing for one that has outlived its history.
@@ -632,6 +638,7 @@ class StorageNode final : public StorageRole {
     rebuild_.reset();
     is_copy_damaged_ = false;
     has_unconfirmed_damaged_copy_ = false;
+    has_unconfirmed_former_copy_ = false;
     is_copy_trimmed_ = false;
     closed_copy_ = {};
     replica_ = std::make_unique<Replica>(context_, options_, stored);
@@ -680,6 +687,8 @@ class StorageNode final : public StorageRole {
   // The ranges of a former membership's damaged copy are unknown, so it is kept, or quarantined
   // when it is replaced, until one member of every team has confirmed an intact copy.
   bool has_unconfirmed_damaged_copy_ = false;
+  // Set while a rebuild replaces a copy of another team that may be the last one.
+  bool has_unconfirmed_former_copy_ = false;
   // Whether the copy is stranded because a log has trimmed its position.
   bool is_copy_trimmed_ = false;
   // The start version of the last forced recovery after which the node has retried the logs.

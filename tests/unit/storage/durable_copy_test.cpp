@@ -103,5 +103,37 @@ TEST_P(TransferredMember, KeepsItsFormerCopyIfThatBecomesTheLastOneDuringTheRebu
 
 INSTANTIATE_TEST_SUITE_P(SourcesFail, TransferredMember, testing::Bool());
 
+// The parameter tells whether the new team has received all ranges of the former one.
+class LastCheckpoint : public StorageFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(LastCheckpoint, ServesAndDeletesNoRowThatOnlyTheFormerCopyHas) {
+  options_.max_replay_versions = kVersionsPerSecond;
+  start_cluster();
+  set("a", "former");
+  set("z", "new");
+  const KeyRange moved_range{GetParam() ? Bytes() : make_absolute_key(tenant_, "m"),
+                             Bytes(kAbsoluteKeyEnd)};
+  log_.append_delta({AssignShard{moved_range, {kTeam, kOtherTeam}}});
+  world_.run_for(2 * kPersistenceDelay);
+  bool has_copy_arrived = false;
+  world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
+    has_copy_arrived |= event.name == "storage_checkpoint_received";
+  });
+  nodes_[4].process->crash();
+  assign_members(kTeam, {1, 4});
+  assign_members(kOtherTeam, {2, 3, 0});
+  ASSERT_TRUE(world_.run_until([&] { return has_copy_arrived; }, 30s));
+  for (const size_t index : {1, 2, 3}) nodes_[index].process->crash();
+  log_.append_delta({AssignShard{moved_range, {kOtherTeam}}});
+  world_.run_for(30s);
+  EXPECT_EQ(get(0, "z"), "new");
+  const bool has_quarantine =
+      std::ranges::any_of(nodes_[0].process->get_device().image.list_files(),
+                          [](const std::string& path) { return path.starts_with("quarantine-"); });
+  EXPECT_EQ(has_quarantine, !GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(HasAllRanges, LastCheckpoint, testing::Bool());
+
 }  // namespace
 }  // namespace cirrus::storage

@@ -75,6 +75,14 @@ Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> rang
   co_return true;
 }
 
+std::vector<HeldRange> list_held_ranges(const ShardMap& shards) {
+  std::vector<HeldRange> ranges;
+  for (KeyRange& range : shards.list_complete_ranges()) {
+    ranges.push_back({.range = std::move(range), .is_complete = true});
+  }
+  return ranges;
+}
+
 std::vector<HeldRange> subtract_complete_ranges(const std::vector<HeldRange>& ranges,
                                                 const ShardMap& shards) {
   ShardMap remainder;
@@ -82,11 +90,7 @@ std::vector<HeldRange> subtract_complete_ranges(const std::vector<HeldRange>& ra
     if (held.is_complete) remainder.assign(held.range, {CopyState::complete});
   }
   for (const KeyRange& range : shards.list_complete_ranges()) remainder.assign(range, {});
-  std::vector<HeldRange> parts;
-  for (KeyRange& range : remainder.list_complete_ranges()) {
-    parts.push_back({.range = std::move(range), .is_complete = true});
-  }
-  return parts;
+  return list_held_ranges(remainder);
 }
 
 Task<std::optional<ShardMap>> query_readable_ranges(RoleContext context, Team team) {

@@ -24,6 +24,9 @@ enum class DeletionPurpose : uint8_t {
 Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> ranges, Version version,
                                 DeletionPurpose purpose);
 
+// Returns the complete ranges of `shards`.
+std::vector<HeldRange> list_held_ranges(const ShardMap& shards);
+
 // Returns the parts of the complete `ranges` that are not complete in `shards`.
 std::vector<HeldRange> subtract_complete_ranges(const std::vector<HeldRange>& ranges,
                                                 const ShardMap& shards);
