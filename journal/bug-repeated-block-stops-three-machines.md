@@ -7,5 +7,7 @@
 - **Fix:** The latest resignation weighs most, so the candidates take turns. In a link check, one node in each of three zones pings all nodes. The
   check does not wait for those answers.
 - **Test:** `ThreeMachines.CommitWithinFiveSecondsInEachOfManyBlocks` failed with 17 of 20 seeds. With the first change alone, gaps of 6.9 s remained. With both,
-  all 20 pass. The case was not repeated on real processes.
+  all 20 pass. On real processes, a second model measured at most 2.9 s with one node on each machine.
 - **Cost:** Three more requests, with their pings, in each link check.
+- **Still open:** The turns go by node, and a candidacy names no zone. That model measured 6.1 s with two stateless nodes on each machine, and 8.4 s with four.
+  `ElectionKnownIssue.*` shows it, as an expected failure.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -44,6 +46,23 @@ TEST_P(ThreeMachines, CommitWithinFiveSecondsInEachOfManyBlocks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ThreeMachines, testing::Range<uint64_t>(1, 5));
+
+using ElectionKnownIssue = ClusterFixture;
+
+// Nodes take turns as the controller, so each node of a machine without the link gets a term.
+TEST_F(ElectionKnownIssue, BlockOfConnectionsStopsCommitsLongerWithManyNodesOnAMachine) {
+  start_cluster({.machines = std::vector(3, MachineLayout(4, kAnyRole)), .coordinator_count = 3});
+  Duration max_gap{};
+  for (size_t index = 0; index < 12; ++index) {
+    get_network().block_connections(cluster->get_machines()[index % 3].nodes,
+                                    cluster->get_machines()[(index + 1 + index / 6) % 3].nodes);
+    max_gap = std::max(max_gap, run_transactions(15s));
+    get_network().heal();
+    run_transactions(5s);
+  }
+  check_acknowledged_commits();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_gap, 5s), "max_gap");
+}
 
 }  // namespace
 }  // namespace cirrus::simulator
