@@ -12,6 +12,7 @@
 | `commit_reads_before_the_salvage` | It had no test. | `SalvageAdmission.RefusesOnlyReadsFromBeforeTheSalvage` |
 | `node_takes_abandoned_relayed_view` | The controller made the late node exit before it relayed a view. | `AbandonedBranch.NodeWithoutAControllerIgnoresARelayedView` now checks that a node is offered the view |
 | `restarted_coordinator_adopts_abandoned_epoch` | Later checks hid the mutation, and even the removal of `check_history_majority`, which it now is. | `AbandonedEpoch.LoneRestoredCoordinatorDoesNotAdoptIt` |
+| `delta_applies_after_expiry` | The distributor moved away from the test's partition. | `TenantChangeOnce.AbandonedDeletionDoesNotApplyAfterItsExpiry` cuts off every stateless node |
 | `revocation_ignores_older_nodes` | It had no test. | `RevocationBesideOlderNode.*` |
 
 `test_revocation_fails_until_the_generation_has_it` accepted any failure. In 2 of 4 attempts on a loaded machine, the controller detected the pause

@@ -42,6 +42,14 @@ class TenantChangeOnce : protected MessageTap, public TransactionFixture {
     return result;
   }
 
+  void block_emptiness_checks() {
+    // The distributor would move to any stateless node that reaches the storage nodes.
+    const ProcessList storage_nodes = cluster_.find_roles(RoleKind::storage);
+    for (const Machine& machine : cluster_.get_machines()) {
+      network_.partition({machine.nodes[0]}, storage_nodes);
+    }
+  }
+
   void reconnect_client() {
     network_.reset_connections(client_);
     network_.heal();
@@ -108,21 +116,18 @@ TEST_F(TenantChangeOnce, RefusedDeletionDoesNotApplyWhenItsFirstTransmissionArri
 }
 
 TEST_F(TenantChangeOnce, AbandonedDeletionDoesNotApplyAfterItsExpiry) {
-  network_.partition({&distributor_}, cluster_.find_roles(RoleKind::storage));
+  block_emptiness_checks();
   ASSERT_FALSE(world_.try_run(client_, administrator_.delete_tenant("shop"), 1s).has_value());
   ASSERT_TRUE(list_tenant("shop").at(0).is_locked);
   world_.run_for(4500ms);
+  ASSERT_TRUE(list_tenant("shop").at(0).is_locked);
   network_.heal();
   world_.run_for(10s);
   EXPECT_EQ(run_to_outcome(write_key(database_, "shop", "key", "value")), "ok");
 }
 
 TEST_F(TenantChangeOnce, ExpiredDeletionUnlocksItsTenantDuringOtherDeletions) {
-  // The distributor would move to any stateless node that reaches the storage nodes.
-  const ProcessList storage_nodes = cluster_.find_roles(RoleKind::storage);
-  for (const Machine& machine : cluster_.get_machines()) {
-    network_.partition({machine.nodes[0]}, storage_nodes);
-  }
+  block_emptiness_checks();
   ASSERT_FALSE(world_.try_run(client_, administrator_.delete_tenant("shop"), 1s).has_value());
   world_.run_for(4500ms);
   ASSERT_TRUE(list_tenant("shop").at(0).is_locked);
