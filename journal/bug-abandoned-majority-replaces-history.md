@@ -5,9 +5,11 @@
   and quarantined their acknowledged commits.
 - **Cause.** A later epoch with a majority always won. Its controller sent its value to the coordinators that it had superseded, and admitted every node
   with a lower generation id.
-- **Fix.** A coordinator refuses a value whose forked history lacks the branch that it has published, and does not adopt one while its own history has a majority. A
+- **Fix.** A coordinator refuses a value whose forked history lacks the branch that it has published, and does not adopt one while its own history may regain a majority. A
   controller gives no view to such a node while coordinators of that branch run. A controller that finds a second one with such a branch fences its generation,
   and has the other do the same. The restored history continues only if it has taken over a coordinator of the other, which proves the restore. `status` names the remedy.
+- **A second defect,** found by a model that retested the fix. The adoption was refused only while a majority of the node's own coordinators answered. So restored nodes
+  that restarted one at a time each adopted the abandoned value. A coordinator on a forked disk now waits until its former peers answer, or an operator acts.
 - **Rejected.** Letting both histories serve. An old majority that restarts with its logs after `force-coordinators` has the same disks as a restored cluster, and
   would have stayed a second cluster for ever.
 - **Tests.** `AbandonedMajority.*` fail without the fix. The script that showed the bug on real processes passes, and is deleted.

@@ -226,14 +226,13 @@ bool holds_conflicting_branch(const RegisterState& state, const History& publish
          has_conflicting_branch(published_history, other);
 }
 
-Task<BranchSupport> survey_branch_support(rpc::Transport& transport, RegisterValue value,
-                                          History other) {
+Task<bool> may_branch_be_current(rpc::Transport& transport, RegisterValue value, History other) {
   QuorumCounter quorum(value.get_voter_sets());
   CallSet<NodeInfo, ReadRegisterReply> calls(transport.get_runtime(), kRoundTimeout);
   for (const NodeInfo& voter : quorum.get_voters()) {
     calls.add(voter, transport.call({voter.address, kCoordinatorService}, ReadRegisterRequest{}));
   }
-  BranchSupport support = BranchSupport::none;
+  bool has_holder = false;
   while (const auto completion = co_await calls.read_next()) {
     const auto& [voter, reply] = *completion;
     if (!reply.is_ok()) continue;
@@ -241,16 +240,16 @@ Task<BranchSupport> survey_branch_support(rpc::Transport& transport, RegisterVal
     if (reply->node.id == voter.id &&
         holds_conflicting_branch(reply->state, reply->published_history, other)) {
       quorum.record_success(voter);
-      support = BranchSupport::minority;
+      has_holder = true;
     } else if (reply->node.id != voter.id ||
                (stored && (stored->membership.has_later_epoch(value.membership) ||
                            have_histories_forked(stored->state.history, value.state.history)))) {
       quorum.record_failure(voter, {});
     }
-    if (quorum.is_reached()) co_return BranchSupport::majority;
-    if (quorum.is_unreachable()) co_return BranchSupport::none;
+    if (quorum.is_reached()) co_return true;
+    if (quorum.is_unreachable()) co_return false;
   }
-  co_return support;
+  co_return has_holder;
 }
 
 RegisterState find_current_state(const std::vector<ReadRegisterReply>& replies) {

@@ -78,15 +78,9 @@ bool is_value_abandoned(const RegisterValue& value, const std::vector<ReadRegist
 bool holds_conflicting_branch(const RegisterState& state, const History& published_history,
                               const History& other);
 
-enum class BranchSupport : uint8_t {
-  none,  // No coordinator answers with the branch, or it can never have a majority again.
-  minority,
-  majority,
-};
-
-// Asks the coordinators of `value` whether they still hold a branch that conflicts with `other`.
-Task<BranchSupport> survey_branch_support(rpc::Transport& transport, RegisterValue value,
-                                          History other);
+// Whether a coordinator of `value` answers with a branch that conflicts with `other`, and so few
+// have left that branch that it may have a majority.
+Task<bool> may_branch_be_current(rpc::Transport& transport, RegisterValue value, History other);
 
 // Merges the states of the nodes that have caught up. Returns an empty state unless they include a
 // majority of each voter set of the result, because a minority's value may never have been chosen.

@@ -152,9 +152,9 @@ Task<Status> HistoryGuard::check_branch(NodeReport report) {
       co_await context_.transport.call({node, kNodeService}, ReadPublishedValueRequest{});
   CIRRUS_CO_RETURN_IF_ERROR(reply);
   if (!reply->value.has_value()) co_return Status();
-  const BranchSupport support = co_await survey_branch_support(
-      context_.transport, *reply->value, publisher_.get_view()->state.history);
-  if (support == BranchSupport::none) {
+  const bool may_be_current = co_await may_branch_be_current(context_.transport, *reply->value,
+                                                             publisher_.get_view()->state.history);
+  if (!may_be_current) {
     branch_refusal_times_.erase(node);
     co_return Status();
   }

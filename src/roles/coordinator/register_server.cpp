@@ -229,9 +229,9 @@ Task<Result<RegisterState>> RegisterServer::read_peer_states(const VoterSet& vot
   if (peer_state.value.has_value() &&
       holds_conflicting_branch(replica_.get_state(), get_published_history(),
                                peer_state.value->state.history)) {
-    const BranchSupport support = co_await survey_branch_support(
+    const bool may_be_current = co_await may_branch_be_current(
         context_.transport, *replica_.get_state().value, peer_state.value->state.history);
-    if (support == BranchSupport::majority) {
+    if (may_be_current) {
       co_return make_error(ErrorCode::unavailable,
                            "has restarted, and found a coordinator of a forked history; stop the "
                            "nodes of the history to abandon");

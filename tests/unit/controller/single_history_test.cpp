@@ -394,8 +394,17 @@ TEST_F(AbandonedEpoch, CoordinatorOnAForkedDiskAdoptsTheEpochOfAMajority) {
   for (Process* node : get_other_nodes(new_coordinators)) node->crash();
   for (Process* node : new_coordinators) node->restart();
   get_world().run_for(10s);
-  const RegisterSurvey survey = cluster->run(survey_register(
-      cluster->get_transport(), {coordinators[0]->get_address()}, SurveyExtent::all));
+  const auto survey_node = [&] {
+    return cluster->run(survey_register(cluster->get_transport(), {coordinators[0]->get_address()},
+                                        SurveyExtent::all));
+  };
+  // While the other coordinators of the forked disk are down, its history may be the current one.
+  EXPECT_EQ(survey_node().newest_state.value->membership.get_epoch(), 0U);
+
+  coordinators[1]->restart();
+  coordinators[2]->restart();
+  get_world().run_for(10s);
+  const RegisterSurvey survey = survey_node();
   ASSERT_EQ(survey.replies.size(), 1U);
   EXPECT_TRUE(survey.replies[0].is_caught_up);
   EXPECT_EQ(survey.newest_state.value->membership.get_epoch(), 1U);
@@ -585,6 +594,31 @@ TEST_F(AbandonedMajority, RestartedNodesKeepTheRestoredHistory) {
     node->restart();
     get_world().run_for(15s);
   }
+  expect_restored_history_after_remedy();
+}
+
+// `coordinators[0]` is a coordinator of both histories, which have the same epoch.
+TEST_F(AbandonedMajority, CommonCoordinatorThatRestartsFirstKeepsTheRestoredHistory) {
+  for (int index = 0; index < 4; ++index) {
+    abandoned_nodes.push_back(cluster->add_machine({NodeCapabilities()}).nodes[0]);
+  }
+  get_world().run_for(10s);
+  const std::vector<NodeId> ids = {get_node_id(*coordinators[1]), get_node_id(*coordinators[2])};
+  ASSERT_TRUE(configure({.nodes_to_drain = ids}).is_ok());
+  get_world().run_for(60s);
+  ASSERT_TRUE(has_role(*coordinators[0], RoleKind::coordinator));
+  restore_snapshots();
+  get_world().run_for(30s);
+  restored_branch = describe_node(*coordinators[0]).report.branch_version;
+  ASSERT_TRUE(fetch_status_at(coordinators).is_available);
+
+  for (Process* node : coordinators) node->crash();
+  for (Process* node : abandoned_nodes) node->restart();
+  for (Process* node : coordinators) {
+    get_world().run_for(3s);
+    node->restart();
+  }
+  get_world().run_for(30s);
   expect_restored_history_after_remedy();
 }
 
