@@ -5,6 +5,6 @@
   A tenant that deleted all its rows with `compare_and_clear` measured 15 MB, and stayed refused.
 - **Cause:** The estimate counted both a stored row and the merge operands above it.
 - **Fix:** The entries of a sampled row with operands share the size of its merged value. A first fix only ignored the entries below an integer operation,
-  which left `compare_and_clear`, `byte_min` and `byte_max` wrong.
-- **Tests:** `SizeEstimate.CountsACounterOnceButEachPartOfAnAppendedValue` and `OmitsRowsThatAnAtomicOperationHasCleared` fail without it.
+  which left `compare_and_clear`, `byte_min` and `byte_max` wrong. A retest then found that the marker which a compaction stores for such a cleared row counted too.
+- **Tests:** `SizeEstimate.CountsACounterOnceButEachPartOfAnAppendedValue` and `OmitsRowsThatAnAtomicOperationHasCleared` fail without it, and `ValueMigration.AbsentValuesAreNoLiveBytes` without the last part.
 - **Cost:** One more filter lookup in the newer runs for each sampled row, and two reads of a row with operands.

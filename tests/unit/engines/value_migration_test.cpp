@@ -30,6 +30,11 @@ class ValueMigration : public testing::Test {
     options.table_properties_collector_factories.clear();
     options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()->filter_policy.reset(
         rocksdb::NewBloomFilterPolicy(10));
+    add_table(options, rows, has_range_tombstone);
+  }
+
+  void add_table(const rocksdb::Options& options, const Rows& rows,
+                 bool has_range_tombstone = false) {
     rocksdb::SstFileWriter writer({}, options);
     const std::string path = directory_.get_path() + "/table";
     ASSERT_TRUE(writer.Open(path).ok());
@@ -74,6 +79,17 @@ TEST_F(ValueMigration, KeepsValuesWithTheAbsentPrefixInTablesOfBothFormats) {
                                                     rocksdb::BottommostLevelCompaction::kForce};
   ASSERT_TRUE(open_database()->CompactRange(compaction, nullptr, nullptr).ok());
   EXPECT_TRUE(*read_all_rows(*open_engine()) == expected);
+}
+
+// A first compaction stores kAbsentValue for a row that a merge clears, and a second removes it.
+TEST_F(ValueMigration, AbsentValuesAreNoLiveBytes) {
+  Rows rows;
+  Random random(1);  // A small table would be scanned, not sampled.
+  while (rows.size() < 20'000) rows.emplace("key" + random.draw_bytes(100), kAbsentValue);
+  add_table(rocksdb_engine::make_batch_file_options(*rocksdb::Env::Default()), rows);
+  const std::shared_ptr<Engine> engine = open_engine();
+  ASSERT_TRUE(read_all_rows(*engine)->empty());
+  EXPECT_EQ(engine->estimate_live_bytes({"", "\xff"}, 16), 0);
 }
 
 TEST_F(ValueMigration, PrecedesTheRemovalOfRangeTombstones) {

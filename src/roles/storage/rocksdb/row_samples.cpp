@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/random.h"
+#include "roles/storage/rocksdb/merge_operator.h"
 #include "roles/storage/rocksdb/range_sizes.h"
 #include "roles/storage/rocksdb/reader/run_lookup.h"
 #include "roles/storage/rocksdb/table_totals.h"
@@ -22,7 +23,7 @@ struct SampledEntry {
   uint64_t key_hash = 0;
   uint64_t byte_count = 0;
   bool is_deletion = false;
-  bool has_operands = false;
+  bool is_live_value = false;  // Unless a newer entry changes it.
 };
 
 // What one sampled block tells about its part of a run.
@@ -56,9 +57,11 @@ std::vector<SampledEntry> read_entries(const Table& table, BlockHandle handle) {
   if (!block.is_ok()) return entries;
   for (BlockCursor rows(*block, BlockFormat::rows); rows.move_to_next();) {
     const BytesView key = rows.get_key();
-    const TableEntry::Type type = table.get_entry(rows).type;
+    const TableEntry entry = table.get_entry(rows);
+    const bool is_absent = entry.is_escaped && entry.bytes == kAbsentValue;
     entries.push_back({Bytes(key), compute_checksum(key), key.size() + rows.get_value().size(),
-                       type == TableEntry::Type::deletion, type == TableEntry::Type::operands});
+                       entry.type == TableEntry::Type::deletion,
+                       entry.type == TableEntry::Type::value && !is_absent});
   }
   return entries;
 }
@@ -95,7 +98,7 @@ bool is_obsolete(std::span<const SortedRun> newer_runs, const SampledEntry& samp
 double measure_live_share(const TableSet& tables, std::span<const SortedRun> newer_runs,
                           const SampledEntry& sample) {
   if (is_obsolete(newer_runs, sample)) return 0;
-  if (!sample.has_operands && read_row_bytes(newer_runs, sample) == 0) return 1;
+  if (sample.is_live_value && read_row_bytes(newer_runs, sample) == 0) return 1;
   const Result<std::optional<Bytes>> value = tables.read_value(sample.key, ReadMode::blocking);
   if (!value.is_ok()) return 1;
   if (!value->has_value()) return 0;
