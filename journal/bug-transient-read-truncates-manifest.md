@@ -6,3 +6,6 @@
 - **Fix:** It evicts the file's cached pages and reads it again. If the reads differ, the opening fails as damage, which the node rechecks.
 - **Test:** `ManifestFaults.OneCorruptReadTruncatesNothing` fails without it.
 - **Cost:** One more read of a MANIFEST with an invalid record. Two equal corrupt reads still pass as damage of the disk.
+
+The same model then corrupted RocksDB's own, later read of the file (5 of 5). RocksDB took a wrong length in the last record for a torn tail, opened the
+earlier state and deleted the MANIFEST. It now gets the validated bytes from memory. `ManifestFaults.CorruptReadAfterTheValidationLosesNoBatch` fails without that.

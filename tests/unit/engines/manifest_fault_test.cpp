@@ -77,6 +77,25 @@ TEST_F(ManifestFaults, OneCorruptReadTruncatesNothing) {
   EXPECT_EQ(read_all_rows(**engine)->size(), 3);
 }
 
+// RocksDB takes a last record whose length exceeds the file for a torn one, and ignores it.
+TEST_F(ManifestFaults, CorruptReadAfterTheValidationLosesNoBatch) {
+  engine_.reset();
+  for (uint64_t offset = 0; offset < manifest_.size(); ++offset) {
+    DiskDevice device{.image = device_.image.clone()};
+    SimulatedFileSystem file_system(device);
+    int read_count = 0;
+    device.choose_read_fault = [&](const std::string& path) {
+      if (path == manifest_path_ && ++read_count == 2) {
+        device.image.find(path)->content.flip_bit(offset, 6);
+      }
+      return ReadFault::none;
+    };
+    const auto engine = open_engine(file_system, false);
+    ASSERT_TRUE(engine.is_ok() || engine.has_error(ErrorCode::data_corrupt)) << offset;
+    if (engine.is_ok()) ASSERT_EQ(read_all_rows(**engine)->size(), 3) << offset;
+  }
+}
+
 TEST_F(ManifestFaults, FirstBatchReleasesTheFilesThatTheManifestHasLost) {
   engine_.reset();
   const std::string newest_table = read_files(device_.image, ".sst").rbegin()->first;

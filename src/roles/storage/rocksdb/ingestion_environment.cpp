@@ -2,6 +2,7 @@
 
 #include <rocksdb/file_system.h>
 
+#include <filesystem>
 #include <map>
 #include <utility>
 
@@ -35,12 +36,34 @@ class CachingInput final : public rocksdb::FSRandomAccessFileOwnerWrapper {
   ReadCache& cache_;
 };
 
+class MemoryInput final : public rocksdb::FSSequentialFile {
+ public:
+  explicit MemoryInput(Bytes content) : content_(std::move(content)) {}
+
+  rocksdb::IOStatus Read(size_t size, const rocksdb::IOOptions& /*options*/, rocksdb::Slice* result,
+                         char* buffer, rocksdb::IODebugContext* /*context*/) override {
+    *result = {buffer, content_.copy(buffer, size, offset_)};
+    return Skip(result->size());
+  }
+
+  rocksdb::IOStatus Skip(uint64_t size) override {
+    offset_ += std::min<uint64_t>(size, content_.size() - offset_);
+    return {};
+  }
+
+ private:
+  Bytes content_;
+  size_t offset_ = 0;
+};
+
 }  // namespace
 
 // Only ingest_table() reads a staged table, so one cache suffices and needs no lock.
 class IngestionEnvironment::CachingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  using FileSystemWrapper::FileSystemWrapper;
+  CachingFileSystem(const std::shared_ptr<rocksdb::FileSystem>& target,
+                    std::map<std::string, Bytes> manifests_by_name)
+      : FileSystemWrapper(target), manifests_by_name_(std::move(manifests_by_name)) {}
 
   const char* Name() const override { return "CachingFileSystem"; }
 
@@ -55,17 +78,29 @@ class IngestionEnvironment::CachingFileSystem final : public rocksdb::FileSystem
     return status;
   }
 
+  // Only the opening reads a MANIFEST that existed before it, so only that changes the map.
+  rocksdb::IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& options,
+                                      std::unique_ptr<rocksdb::FSSequentialFile>* result,
+                                      rocksdb::IODebugContext* context) override {
+    auto manifest = manifests_by_name_.extract(std::filesystem::path(path).filename());
+    if (manifest.empty()) return target()->NewSequentialFile(path, options, result, context);
+    *result = std::make_unique<MemoryInput>(std::move(manifest.mapped()));
+    return {};
+  }
+
   void clear_cache() { cache_.clear(); }
 
  private:
   ReadCache cache_;
+  std::map<std::string, Bytes> manifests_by_name_;
 };
 
-IngestionEnvironment::IngestionEnvironment(std::shared_ptr<rocksdb::Env> base_environment)
+IngestionEnvironment::IngestionEnvironment(std::shared_ptr<rocksdb::Env> base_environment,
+                                           std::map<std::string, Bytes> manifests_by_name)
     : EnvWrapper(base_environment.get()),
       base_environment_(std::move(base_environment)),
-      caching_file_system_(
-          std::make_shared<CachingFileSystem>(base_environment_->GetFileSystem())) {
+      caching_file_system_(std::make_shared<CachingFileSystem>(base_environment_->GetFileSystem(),
+                                                               std::move(manifests_by_name))) {
   file_system_ = caching_file_system_;
   system_clock_ = base_environment_->GetSystemClock();
 }

@@ -3,9 +3,11 @@
 #include <rocksdb/db.h>
 #include <rocksdb/env.h>
 
+#include <map>
 #include <memory>
 #include <string>
 
+#include "base/bytes.h"
 #include "base/error.h"
 
 namespace cirrus::rocksdb_engine {
@@ -13,10 +15,12 @@ namespace cirrus::rocksdb_engine {
 // RocksDB 7.8 takes the key range of an ingested table from its first and last block, and ignores
 // the status of those reads. After a failed read or a checksum mismatch it records a wrong range,
 // which hides the table's rows, or fails an assertion. This environment serves those blocks from
-// memory once they are verified, so that RocksDB's reads of them cannot fail.
+// memory once they are verified, so that RocksDB's reads of them cannot fail. It also serves
+// the validated MANIFEST once, because RocksDB takes a misread last record for a torn one.
 class IngestionEnvironment final : public rocksdb::EnvWrapper {
  public:
-  explicit IngestionEnvironment(std::shared_ptr<rocksdb::Env> base_environment);
+  IngestionEnvironment(std::shared_ptr<rocksdb::Env> base_environment,
+                       std::map<std::string, Bytes> manifests_by_name);
 
   const char* Name() const override { return "IngestionEnvironment"; }
 

@@ -32,17 +32,18 @@ size_t measure_record(BytesView block) {
   return is_valid ? kRecordHeaderBytes + payload_bytes : 0;
 }
 
-Status truncate_at_invalid_record(FileSystem& file_system, const std::string& directory,
-                                  const std::string& name) {
+// Returns the remaining content.
+Result<Bytes> truncate_at_invalid_record(FileSystem& file_system, const std::string& directory,
+                                         const std::string& name) {
   const Result<std::unique_ptr<File>> file =
       file_system.open_file(fmt::format("{}/{}", directory, name), OpenMode::existing);
   CIRRUS_RETURN_IF_ERROR(file);
   const Result<uint64_t> file_bytes = (*file)->get_size();
   CIRRUS_RETURN_IF_ERROR(file_bytes);
-  const Result<Bytes> content = (*file)->read(0, *file_bytes);
+  Result<Bytes> content = (*file)->read(0, *file_bytes);
   CIRRUS_RETURN_IF_ERROR(content);
   const size_t valid_bytes = measure_valid_records(*content);
-  if (valid_bytes == content->size()) return {};
+  if (valid_bytes == content->size()) return content;
   (*file)->evict_cached_pages();
   const Result<Bytes> second_content = (*file)->read(0, *file_bytes);
   CIRRUS_RETURN_IF_ERROR(second_content);
@@ -53,7 +54,8 @@ Status truncate_at_invalid_record(FileSystem& file_system, const std::string& di
   const std::string copy_path = fmt::format("{}/{}{}", directory, kOriginalPrefix, name);
   CIRRUS_RETURN_IF_ERROR(replace_file(file_system, copy_path, *content));
   CIRRUS_RETURN_IF_ERROR((*file)->resize(valid_bytes));
-  return (*file)->sync();
+  CIRRUS_RETURN_IF_ERROR((*file)->sync());
+  return content->substr(0, valid_bytes);
 }
 
 Result<std::vector<std::string>> list_names(FileSystem& file_system, const std::string& directory,
@@ -78,15 +80,22 @@ size_t measure_valid_records(BytesView content) {
   return content.size();
 }
 
-Result<std::vector<std::string>> truncate_torn_manifests(FileSystem& file_system,
-                                                         const std::string& directory) {
+Result<ValidatedManifests> truncate_torn_manifests(FileSystem& file_system,
+                                                   const std::string& directory) {
   const Result<std::vector<std::string>> names =
       list_names(file_system, directory, kManifestPrefix);
   CIRRUS_RETURN_IF_ERROR(names);
+  ValidatedManifests manifests;
   for (const std::string& name : *names) {
-    CIRRUS_RETURN_IF_ERROR(truncate_at_invalid_record(file_system, directory, name));
+    Result<Bytes> content = truncate_at_invalid_record(file_system, directory, name);
+    CIRRUS_RETURN_IF_ERROR(content);
+    manifests.content_by_name[name] = *std::move(content);
   }
-  return list_names(file_system, directory, kOriginalPrefix);
+  Result<std::vector<std::string>> original_names =
+      list_names(file_system, directory, kOriginalPrefix);
+  CIRRUS_RETURN_IF_ERROR(original_names);
+  manifests.original_names = *std::move(original_names);
+  return manifests;
 }
 
 }  // namespace cirrus::rocksdb_engine

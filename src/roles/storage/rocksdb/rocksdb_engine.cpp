@@ -246,12 +246,13 @@ Result<std::shared_ptr<RocksDbEngine>> open_database(
     return make_error(ErrorCode::data_corrupt, "directory {}/{} holds no RocksDB database",
                       file_system.get_root_path(), options.directory);
   }
-  const auto original_names = truncate_torn_manifests(file_system, options.directory);
-  CIRRUS_RETURN_IF_ERROR(original_names);
+  Result<ValidatedManifests> manifests = truncate_torn_manifests(file_system, options.directory);
+  CIRRUS_RETURN_IF_ERROR(manifests);
   CIRRUS_RETURN_IF_ERROR(remove_write_ahead_logs(file_system, options.directory));
-  auto ingestion_environment = std::make_shared<IngestionEnvironment>(std::move(environment));
+  auto ingestion_environment = std::make_shared<IngestionEnvironment>(
+      std::move(environment), std::move(manifests->content_by_name));
   auto obsolete_files = std::make_unique<ObsoleteFiles>(ingestion_environment, path);
-  for (const std::string& name : *original_names) {
+  for (const std::string& name : manifests->original_names) {
     obsolete_files->add_file(fmt::format("{}/{}", path, name));
   }
   rocksdb::Options database_options = make_database_options(*obsolete_files, options);
