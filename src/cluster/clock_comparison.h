@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -20,14 +21,30 @@ class ClockComparison {
       if (!report->wall_time_seconds.has_value()) continue;
       times_by_zone[report->node.zone].push_back(*report->wall_time_seconds);
     }
-    std::vector<int64_t> zone_times;
-    zone_times.reserve(times_by_zone.size());
-    for (auto& [zone, times] : times_by_zone) zone_times.push_back(select_median(times));
-    if (!zone_times.empty()) median_seconds_ = select_median(zone_times);
+    std::vector<int64_t> lower_times;
+    std::vector<int64_t> upper_times;
+    for (auto& [zone, times] : times_by_zone) {
+      std::ranges::sort(times);
+      lower_times.push_back(times[(times.size() - 1) / 2]);
+      upper_times.push_back(times[times.size() / 2]);
+    }
+    if (times_by_zone.empty()) return;
+    std::ranges::sort(lower_times);
+    std::ranges::sort(upper_times);
+    lower_median_seconds_ = lower_times[(lower_times.size() - 1) / 2];
+    upper_median_seconds_ = upper_times[upper_times.size() / 2];
   }
 
+  // Zero for any time between the two medians.
   int64_t get_offset_seconds(const NodeReport& report) const {
-    return report.wall_time_seconds.value_or(median_seconds_) - median_seconds_;
+    const int64_t seconds = report.wall_time_seconds.value_or(lower_median_seconds_);
+    return seconds - std::clamp(seconds, lower_median_seconds_, upper_median_seconds_);
+  }
+
+  // Set if half of the clocks differ from the others, so that nothing tells which are wrong.
+  std::optional<int64_t> find_split_seconds() const {
+    const int64_t seconds = upper_median_seconds_ - lower_median_seconds_;
+    return seconds > kMaxOffsetSeconds ? std::optional(seconds) : std::nullopt;
   }
 
   bool has_wrong_clock(const NodeReport& report) const {
@@ -37,13 +54,8 @@ class ClockComparison {
  private:
   static constexpr int64_t kMaxOffsetSeconds = 60;  // Far above the age of a live node's report.
 
-  static int64_t select_median(std::vector<int64_t>& times) {
-    const auto median = times.begin() + (std::ssize(times) - 1) / 2;
-    std::ranges::nth_element(times, median);
-    return *median;
-  }
-
-  int64_t median_seconds_ = 0;
+  int64_t lower_median_seconds_ = 0;
+  int64_t upper_median_seconds_ = 0;
 };
 
 }  // namespace cirrus

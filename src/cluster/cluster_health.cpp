@@ -381,6 +381,12 @@ class HealthAssessment {
       if (node.is_alive) reports.push_back(&node.report);
     }
     const ClockComparison clocks(reports);
+    if (const std::optional<int64_t> seconds = clocks.find_split_seconds()) {
+      add_problem(
+          "Half of the clocks are {} s or more ahead of the others, so some nodes misjudge the "
+          "validity of credentials; correct them",
+          *seconds);
+    }
     for (const NodeReport* report : reports) {
       if (!clocks.has_wrong_clock(*report)) continue;
       add_problem(
