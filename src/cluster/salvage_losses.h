@@ -12,7 +12,7 @@ namespace cirrus {
 // The ranges of one team that no copy provably holds at the newest version.
 struct TeamLoss {
   // Changes with the ranges, with the versions of their best copies, and with the newest version if
-  // a log group lacks that.
+  // a log group lacks that. Otherwise it changes once the team has resumed.
   LossId id = 0;
   std::vector<std::pair<KeyRange, RangeSource>> ranges;  // In key order.
 };

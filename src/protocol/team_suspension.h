@@ -7,6 +7,14 @@
 
 namespace cirrus {
 
+struct LastWritableGeneration {
+  TeamId team = kNoTeam;
+  GenerationId generation = 0;
+  CIRRUS_STORED_FIELDS((1, team), (2, generation));
+
+  friend bool operator==(const LastWritableGeneration&, const LastWritableGeneration&) = default;
+};
+
 // The teams that take no commits, because no member is known to apply them. A salvage would
 // abandon such a team, and with it every commit in its stream.
 struct TeamSuspension {
@@ -17,10 +25,23 @@ struct TeamSuspension {
   // Set until the controller has read the teams from the metadata.
   bool includes_all_teams = false;
   std::vector<TeamId> teams;  // Sorted.
-  CIRRUS_STORED_FIELDS((1, generation), (2, version), (3, includes_all_teams), (4, teams));
+  // The last generation in which a suspended team could take commits. The default applies to the
+  // teams without an entry.
+  std::vector<LastWritableGeneration> last_writable_generations;  // Sorted by team.
+  GenerationId default_last_writable_generation = 0;
+  CIRRUS_STORED_FIELDS((1, generation), (2, version), (3, includes_all_teams), (4, teams),
+                       (5, last_writable_generations), (6, default_last_writable_generation));
 
   bool includes_team(TeamId team) const {
     return includes_all_teams || std::ranges::binary_search(teams, team);
+  }
+
+  // Requires: includes_team(team).
+  GenerationId get_last_writable_generation(TeamId team) const {
+    const auto entry = std::ranges::lower_bound(last_writable_generations, team, {},
+                                                &LastWritableGeneration::team);
+    const bool has_entry = entry != last_writable_generations.end() && entry->team == team;
+    return has_entry ? entry->generation : default_last_writable_generation;
   }
 
   friend bool operator==(const TeamSuspension&, const TeamSuspension&) = default;

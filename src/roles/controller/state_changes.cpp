@@ -158,6 +158,20 @@ void append_timeline(ClusterState& state, const Generation& generation, Recovery
   history.timelines.push_back(std::move(timeline));
 }
 
+// Teams that are already suspended keep their last writable generation.
+void suspend_all_teams(ClusterState& state, Version version) {
+  TeamSuspension next{.version = version, .includes_all_teams = true};
+  if (!state.generations.empty()) {
+    next.default_last_writable_generation = state.generations.back().id;
+    if (const TeamSuspension* previous = state.find_team_suspension()) {
+      next.last_writable_generations = previous->last_writable_generations;
+      if (previous->includes_all_teams)
+        next.default_last_writable_generation = previous->default_last_writable_generation;
+    }
+  }
+  state.team_suspension = std::move(next);
+}
+
 }  // namespace
 
 Version draw_start_version(Version recovery_version, const VersionLimits& limits, RecoveryKind kind,
@@ -172,9 +186,7 @@ Version draw_start_version(Version recovery_version, const VersionLimits& limits
 void append_generation(ClusterState& state, Generation generation, RecoveryKind kind) {
   append_timeline(state, generation, kind);
   generation.resets_metadata = kind == RecoveryKind::forced && has_metadata_gap(state.generations);
-  if (kind != RecoveryKind::lossless) {
-    state.team_suspension = {.version = generation.start_version, .includes_all_teams = true};
-  }
+  if (kind != RecoveryKind::lossless) suspend_all_teams(state, generation.start_version);
   if (state.team_suspension.has_value()) state.team_suspension->generation = generation.id;
   // The skipped versions are no elapsed time.
   Version& maintenance_end = state.configuration.maintenance.end_version;

@@ -50,6 +50,11 @@ void review_team_suspension(const Metadata& metadata, Version position,
       next.version = position;
     }
   }
+  for (const TeamId id : next.teams) {
+    next.last_writable_generations.push_back({id, previous.includes_team(id)
+                                                      ? previous.get_last_writable_generation(id)
+                                                      : next.generation});
+  }
   state.team_suspension = next.teams.empty() ? std::nullopt : std::optional(std::move(next));
 }
 

@@ -1,4 +1,5 @@
 #include "cluster/cluster_status.h"
+#include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "runtime/combinators.h"
 #include "unit/distributor/forced_recovery_fixture.h"
@@ -48,6 +49,41 @@ TEST_F(ForcedRecovery, OldCopyServesOnlyOnceItsLossIsAccepted) {
   accept_losses();
   EXPECT_EQ(read_values(), make_values("new", losses, "old"));
   expect_full_service();
+}
+
+TEST_F(ForcedRecovery, LossIdExpiresWhenTheTeamResumes) {
+  start_cluster(3);
+  const ProcessList members = list_members();
+  const auto list_loss_of_old_copy = [&] {
+    for (Process* node : members) node->lose_power();
+    replace_disks({members[0]});
+    EXPECT_EQ(describe(run_recover()), "ok");
+    return fetch_reported_losses(*cluster).at(0);
+  };
+  take_snapshots({members[0]});
+  write_values("new");
+  trim_logs();
+  const LossReport first_loss = list_loss_of_old_copy();
+  ASSERT_EQ(first_loss.parts.at(0).best_copy, members[0]->get_address());
+  ASSERT_EQ(describe(run_recover()), "ok");
+  EXPECT_EQ(fetch_reported_losses(*cluster).at(0).id, first_loss.id);
+
+  for (Process* node : {members[1], members[2]}) node->restart();
+  expect_full_service();
+  const LossReport second_loss = list_loss_of_old_copy();
+  ASSERT_EQ(second_loss.team, first_loss.team);
+  ASSERT_EQ(second_loss.parts.at(0).best_copy, members[0]->get_address());
+  EXPECT_NE(second_loss.id, first_loss.id);
+  const ClusterView view = *cluster->inspect().view;
+  auto call = cluster->get_transport().call(
+      {view.controller, kControllerService},
+      RecoverFromFewerLogsRequest{view.get_generation().id, {first_loss.id}});
+  ASSERT_TRUE(cluster->run(make_task<Result<rpc::Empty>>(std::move(call))).is_ok());
+  run_for(60s);
+  cluster->reopen_database();
+  EXPECT_EQ(read_values(), make_values("unavailable"));
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("old"));
 }
 
 TEST_F(ForcedRecovery, LostTeamBecomesEmptyOnceItsLossIsAccepted) {
