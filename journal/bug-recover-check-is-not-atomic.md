@@ -11,3 +11,9 @@
 - **Cost:** One field in the request and one in the register, which a controller of 0.2.0 ignores. A recorded recovery may need a second decision.
 - **Left open:** A storage node can fail between the new generation and the commit of the salvage, about 30 s later (`storage_fails_during_salvage.py`).
   Its ranges wait for it or for an acceptance, but returning logs are not read. The salvage commits through the new generation, so the two cannot be one write.
+- **Failed attempt:** A model let the cursors of storage nodes ignore `last_readable_version`, so that they keep asking the logs that were given up. In the second test below,
+  the same loss was still listed. The generation of omitted logs ends at the recovery version, and the timeline records everything after it as lost, so no cursor requests those versions.
+  Reading them needs a replay outside the recorded history, which must also decide which of the returning logs' versions were committed, and revive metadata that was reset. That is no small change.
+  A longer wait before the generation would shorten the interval, but not close it.
+- **Tests of the open case:** Both are in `LossForecastOfOneGroup`. `TeamThatFailsBeforeTheSalvageServesAgainWhenItReturns` shows that the returning team serves its last commit without an acceptance.
+  `ReturningLogsAreKeptIfATeamLosesItsDisksBeforeTheSalvage` shows that the returning logs keep their records, also after the acceptance.

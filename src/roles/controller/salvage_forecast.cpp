@@ -5,15 +5,18 @@
 
 #include "cluster/kept_version.h"
 #include "cluster/salvage_losses.h"
+#include "cluster/stream_cursor.h"
 #include "protocol/metadata_snapshot.h"
 #include "roles/controller/log_fence.h"
 #include "roles/controller/lost_logs.h"
 #include "roles/controller/state_changes.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::controller {
 namespace {
 
 constexpr Duration kSurveyTimeout = 2s;
+constexpr Duration kTrimCheckTimeout = 1s;
 
 // Returns the first version from `position` on after which no log supplies `stream`, if any.
 std::optional<Version> find_stream_gap(const std::vector<Generation>& generations, StreamId stream,
@@ -76,7 +79,7 @@ class Forecaster {
     const Result<Metadata> metadata = co_await read_metadata();
     CIRRUS_CO_RETURN_IF_ERROR(metadata);
     const TenantsById former_tenants = co_await fetch_former_tenants(metadata->is_reset());
-    for (auto& [node, copy] : survey_) advance_copy(node, copy.description);
+    co_await advance_copies();
     co_return list_losses(*metadata, former_tenants, possible_version);
   }
 
@@ -231,10 +234,53 @@ class Forecaster {
     co_return tenants_by_id;
   }
 
+  // Omits the failed replicas of groups that have a running one, so that no cursor waits for them.
+  ClusterState make_state_with_running_logs() const {
+    const auto has_failed = [this](const RoleInstance& log) {
+      const NodeRecord* record = context_.registry.find_node(log.node.id);
+      return record == nullptr ||
+             (!context_.registry.is_alive(*record) && !context_.registry.is_relayed(*record));
+    };
+    ClusterState state = state_;
+    for (Generation& generation : state.generations) {
+      for (LogGroup& group : generation.log_groups) {
+        if (!std::ranges::all_of(group.replicas, has_failed))
+          std::erase_if(group.replicas, has_failed);
+      }
+    }
+    return state;
+  }
+
+  Task<> advance_copies() {
+    ViewHolder views;
+    views.update({.state = make_state_with_running_logs()});
+    TaskGroup tasks(co_await GetScheduler{});
+    for (auto& [node, copy] : survey_) tasks.spawn(advance_copy(views, node, copy.description));
+    co_await tasks.join();
+  }
+
+  // A copy on a node without a view has not asked the logs for its position yet.
+  Task<bool> is_position_trimmed(ViewHolder& views, const CopyDescription& copy) const {
+    const HistoryPoint point = copy.point;
+    if (point.version >= state_.history.timelines.back().get_fork_version(copy.team))
+      co_return false;
+    StreamCursor cursor(context_.transport, views, copy.team, point.version,
+                        {.timeline = point.timeline});
+    const Instant deadline = context_.runtime.get_time() + kTrimCheckTimeout;
+    while (context_.runtime.get_time() < deadline) {
+      const std::optional<Result<CursorBatch>> next =
+          co_await run_with_timeout(cursor.read_next(), deadline - context_.runtime.get_time());
+      if (!next.has_value()) break;
+      if (!next->is_ok()) co_return next->has_error(ErrorCode::stream_trimmed);
+      if ((*next)->batch.end_version > point.version) break;
+    }
+    co_return false;
+  }
+
   // Moves an open copy to the last version that its memory and the remaining logs supply.
-  void advance_copy(NodeId node, CopyDescription& copy) const {
+  Task<> advance_copy(ViewHolder& views, NodeId node, CopyDescription& copy) const {
     using enum CopyDescription::State;
-    if (copy.state == absent || copy.state == stranded) return;
+    if (copy.state == absent || copy.state == stranded) co_return;
     copy.state = stranded;
     HistoryPoint& point = copy.point;
     const NodeRecord* record = context_.registry.find_node(node);
@@ -243,9 +289,10 @@ class Forecaster {
       point.version =
           find_kept_version(state_, copy.team, point, record->report.storage->applied_version);
     }
-    if (!state_.history.contains(point, copy.team)) return;
+    if (!state_.history.contains(point, copy.team)) co_return;
+    const bool is_trimmed = co_await is_position_trimmed(views, copy);
     const std::optional<Version> gap =
-        find_stream_gap(state_.generations, copy.team, point.version);
+        is_trimmed ? point.version : find_stream_gap(state_.generations, copy.team, point.version);
     if (!gap.has_value()) copy.state = following;
     point = state_.history.locate_version(gap.value_or(state_.generations.back().start_version),
                                           copy.team);

@@ -6,6 +6,7 @@
 #include "protocol/controller_messages.h"
 #include "runtime/combinators.h"
 #include "unit/distributor/forced_recovery_fixture.h"
+#include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -166,13 +167,48 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     const std::vector<LossReport> losses = forecast_losses(false);
     ASSERT_EQ(list_loss_kinds(losses), "");
     ASSERT_EQ(describe(request_recovery(losses, false)), "ok");
+    wait_for_next_generation();
+    for (Process* node : current_nodes) node->lose_power();
+    run_for(60s);
+    cluster->reopen_database();
+  }
+
+  void wait_for_next_generation() {
     for (int count = 0; cluster->inspect().view->get_generation().id == generation.id; ++count) {
       ASSERT_LT(count, 10'000);
       run_for(1ms);
     }
-    for (Process* node : current_nodes) node->lose_power();
+  }
+
+  // The team of `members` fails after the recovery has given up all logs, which then return.
+  // Its snapshots have the value "latest", but not "last_key".
+  void lose_team_before_salvage() {
+    write_values("latest");
+    run_for(kPersistenceDelay);
+    take_snapshots(members);
+    ASSERT_EQ(describe(cluster->set_value("last_key", "last value in the logs")), "ok");
+    run_for(1s);
+    for (Process* log : logs) log->lose_power();
+    const std::vector<LossReport> losses = forecast_losses();
+    ASSERT_EQ(list_loss_kinds(losses), "possible");
+    ASSERT_EQ(describe(request_recovery(losses, true)), "ok");
+    wait_for_next_generation();
+    for (Process* node : members) node->lose_power();
     run_for(60s);
+    for (Process* log : logs) log->restart();
+    run_for(2 * kPersistenceDelay);
     cluster->reopen_database();
+    EXPECT_EQ(list_loss_kinds(fetch_reported_losses(*cluster)), "ranges");
+    EXPECT_EQ(read_values(), make_values("unavailable"));
+    expect_logs_to_keep_bytes("last value in the logs");
+  }
+
+  void expect_logs_to_keep_bytes(BytesView bytes) {
+    for (Process* log : logs) {
+      EXPECT_TRUE(has_quarantined_bytes(*log, bytes) ||
+                  has_bytes_in_directory(*log, "logs/", bytes))
+          << log->get_address().to_string();
+    }
   }
 
   // Returns shortly after a batch of the idle cluster, and so long before the next one.
@@ -420,6 +456,49 @@ TEST_P(LossForecastOfOneGroup, LossOfTheNewestCopiesAfterTheForecastCanBeAccepte
   cluster->reopen_database();
   EXPECT_EQ(read_values(), make_values("new"));
   write_values("last");
+}
+
+TEST_P(LossForecastOfOneGroup, TeamThatFailsBeforeTheSalvageServesAgainWhenItReturns) {
+  lose_team_before_salvage();
+  expect_values_after_all_nodes_return("latest");
+  EXPECT_EQ(*cluster->get_value("last_key"), "last value in the logs");
+  expect_full_service();
+}
+
+TEST_P(LossForecastOfOneGroup, ReturningLogsAreKeptIfATeamLosesItsDisksBeforeTheSalvage) {
+  lose_team_before_salvage();
+  replace_disks(members);
+  run_for(60s);
+  const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
+  ASSERT_EQ(list_loss_kinds(losses), "ranges");
+  for (const LostRows& rows : losses[0].parts) EXPECT_TRUE(rows.best_copy.has_value());
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("latest"));
+  expect_full_service();
+  run_for(2 * kPersistenceDelay);
+  expect_logs_to_keep_bytes("last value in the logs");
+}
+
+// The restarted nodes have no view, so the old copies cannot learn of the trim by themselves.
+TEST_P(LossForecastOfOneGroup, ListsTheWholeLossOfCopiesBelowTheTrimmedVersion) {
+  take_snapshots(members);
+  write_values("latest");
+  trim_logs();
+  take_snapshots({logs[0]});
+  write_values("last");
+  run_for(kPersistenceDelay);
+  for (Process* node : cluster->get_nodes()) node->lose_power();
+  replace_disks(members);
+  replace_disks({logs[0]});
+  for (Process* node : cluster->get_nodes()) {
+    if (!node->is_running() && std::ranges::count(logs, node) == 0) node->restart();
+  }
+  const std::vector<LossReport> losses = forecast_losses(false);
+  ASSERT_FALSE(losses.empty());
+  EXPECT_GT(losses[0].parts.at(0).missing_version_count.value(), 100 * kVersionsPerSecond);
+  recover_with_losses(losses, false);
+  EXPECT_EQ(list_loss_kinds(fetch_reported_losses(*cluster)), "");
+  EXPECT_EQ(read_values(), make_values("last", losses, "old"));
 }
 
 INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfOneGroup, testing::Values(1));
