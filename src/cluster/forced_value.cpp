@@ -111,7 +111,7 @@ Result<RegisterValue> choose_forced_value(const std::vector<NodeKnowledge>& node
         ErrorCode::unavailable,
         "no log node of generation {} has its log; start the nodes with their "
         "current disks, or else stop every node and restore snapshots of one instant "
-        "again, because a node that runs during a restore overwrites the restored state",
+        "again, because a node that runs during a restore may overwrite the restored state",
         get_last_generation(candidates.front().value->state));
   }
   RegisterValue value = *candidates.front().value;

@@ -72,6 +72,11 @@ Task<Error> ClusterMembership::follow_coordinators() {
   }
 }
 
+void ClusterMembership::add_coordinator_contacts(const ClusterState& state) {
+  if (elector_.get_tally().find_majority_nominee().has_value()) return;
+  for (const NodeInfo& node : state.coordinators) elector_.add_contact(node.address);
+}
+
 Task<> ClusterMembership::join_instance(uint64_t instance_id) {
   NodeIdentity joined = identity_;
   joined.instance_id = instance_id;
@@ -124,11 +129,9 @@ Task<> ClusterMembership::search_for_coordinators() {
     co_await sleep_until_tick(context_.runtime, kSearchInterval);
     if (elector_.get_tally().find_majority_nominee().has_value()) continue;
     if (const std::shared_ptr<const ClusterView>& view = context_.views.get()) {
-      for (const NodeInfo& node : view->state.coordinators) elector_.add_contact(node.address);
+      add_coordinator_contacts(view->state);
     } else if (identity_.published_value.has_value()) {
-      for (const NodeInfo& node : identity_.published_value->state.coordinators) {
-        elector_.add_contact(node.address);
-      }
+      add_coordinator_contacts(identity_.published_value->state);
     }
     if (!options_.reload_cluster_file) continue;
     const Future<Result<ClusterFile>> read =

@@ -26,6 +26,9 @@ class ClusterMembership {
   // Returns when the coordinators turn out to be those of another cluster.
   Task<Error> follow_coordinators();
 
+  // Has the elector ask the coordinators of `state`, unless it has found a majority's nominee.
+  void add_coordinator_contacts(const ClusterState& state);
+
  private:
   Task<> join_instance(uint64_t instance_id);
   Status check_cluster() const;

@@ -159,7 +159,8 @@ class Node {
         context_, options_.roles.session, links_, [this] { return make_report(); },
         [this](const History& history) {
           return have_histories_forked(coordinator_->get_published_history(), history);
-        });
+        },
+        [this](const ClusterState& state) { membership_->add_coordinator_contacts(state); });
     session_.emplace(context_, options_.roles.session, elector_, [this] { return make_report(); });
     Task<Error> address_loss =
         address_check_.wait_for_address_loss([this] { return session_->is_registered(); });

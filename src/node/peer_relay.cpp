@@ -13,12 +13,14 @@ constexpr size_t kCandidateCount = 3;
 
 PeerRelay::PeerRelay(RoleContext context, const SessionOptions& options, const LinkMonitor& links,
                      std::function<NodeReport()> make_report,
-                     std::function<bool(const History&)> has_forked_from)
+                     std::function<bool(const History&)> has_forked_from,
+                     std::function<void(const ClusterState&)> add_coordinator_contacts)
     : context_(context),
       options_(options),
       links_(links),
       make_report_(std::move(make_report)),
       has_forked_from_(std::move(has_forked_from)),
+      add_coordinator_contacts_(std::move(add_coordinator_contacts)),
       service_(context.transport, kRelayService),
       tasks_(context.runtime.get_scheduler()) {
   service_.add_handler(this, &PeerRelay::handle_relay);
@@ -44,11 +46,8 @@ Task<> PeerRelay::send_heartbeat() {
   }
   while (auto completion = co_await calls.read_next()) {
     if (!completion->result.is_ok()) continue;
-    auto& [receipt, view] = *completion->result;
-    if (can_accept_view(*completion->result, request.heartbeat.report.newest_generation)) {
-      CIRRUS_PROBE("a node receives a view from a peer");
-      context_.views.update(*std::move(view));
-    }
+    process_view(*completion->result, request.heartbeat.report);
+    const std::optional<RelayReceipt>& receipt = completion->result->receipt;
     if (!receipt.has_value()) continue;
     relay_ = completion->key;
     token_ = receipt->next_token;
@@ -60,14 +59,25 @@ Task<> PeerRelay::send_heartbeat() {
   is_view_current_ = false;
 }
 
-bool PeerRelay::can_accept_view(const RelayReply& reply, GenerationId newest_generation) const {
-  const auto& [receipt, view] = reply;
-  if (!view.has_value() || view->state.generations.empty()) return false;
+void PeerRelay::process_view(RelayReply& reply, const NodeReport& report) {
+  auto& [receipt, view] = reply;
+  if (!view.has_value() || view->state.generations.empty()) return;
+  const GenerationId generation = view->get_generation().id;
   // After a restart, a peer that was cut off may offer a view that is older than the disk.
-  if (!has_forked_from_(view->state.history)) return view->get_generation().id >= newest_generation;
-  // The peer may have missed a restore, so a running controller must have published `view`.
-  return view->get_generation().id > newest_generation && receipt.has_value() &&
-         receipt->published_view_id == view->id;
+  if (generation < report.newest_generation) return;
+  const bool is_later = generation > report.newest_generation;
+  const bool is_confirmed = receipt.has_value() && receipt->published_view_id == view->id;
+  if (has_forked_from_(view->state.history)) {
+    // The peer may have missed a restore, so a running controller must have published `view`.
+    if (!is_later || !is_confirmed) return;
+  } else if (is_later && !is_confirmed && report.view_id == ViewId{}) {
+    // This process has followed no controller yet, so its disk may be a restored snapshot. `view`
+    // would replace the stored state that names the snapshot's logs.
+    add_coordinator_contacts_(view->state);
+    return;
+  }
+  CIRRUS_PROBE("a node receives a view from a peer");
+  context_.views.update(*std::move(view));
 }
 
 // When the controller dies all nodes look for a relay, so they use existing connections only.

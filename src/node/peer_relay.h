@@ -14,13 +14,14 @@ class PeerRelay {
  public:
   PeerRelay(RoleContext context, const SessionOptions& options, const LinkMonitor& links,
             std::function<NodeReport()> make_report,
-            std::function<bool(const History&)> has_forked_from);
+            std::function<bool(const History&)> has_forked_from,
+            std::function<void(const ClusterState&)> add_coordinator_contacts);
 
   // Whether the last relayed heartbeat showed that the node has the controller's view.
   bool is_view_current() const { return is_view_current_; }
 
  private:
-  bool can_accept_view(const RelayReply& reply, GenerationId newest_generation) const;
+  void process_view(RelayReply& reply, const NodeReport& report);
   Task<> send_heartbeats();
   Task<> send_heartbeat();
   std::vector<Address> choose_peers() const;
@@ -32,6 +33,7 @@ class PeerRelay {
   std::function<NodeReport()> make_report_;
   // Whether the history of the node's newest view, stored or not, has forked from the argument.
   std::function<bool(const History&)> has_forked_from_;
+  std::function<void(const ClusterState&)> add_coordinator_contacts_;
   std::optional<Address> relay_;  // The peer that delivered the last heartbeat.
   uint64_t token_ = 0;
   bool is_view_current_ = false;

@@ -112,6 +112,7 @@ class Controller final : public Role {
       stalled_generation_count_ = has_stalled ? stalled_generation_count_ + 1 : 0;
       for (const NodeId node : fault.blamed_nodes) registry_.record_fault(node);
       supervisor_.reset();
+      publisher_.end_generation();
     }
     CIRRUS_PROBE("a controller suspects its own link");
     resignation_ = Error{ErrorCode::unavailable, std::move(fault.reason)};
@@ -214,8 +215,23 @@ class Controller final : public Role {
       status.committed_version = supervisor_->get_detector().get_committed_version();
     } else {
       status.recovery.duration = context_.runtime.get_time() - recovery_start_time_;
+      if (status.recovery.phase == RecoveryPhase::recruit)
+        status.recovery.waiting_for += describe_refused_nodes();
     }
     return status;
+  }
+
+  // Such nodes join only once a view is published, so the recovery cannot recruit them.
+  std::string describe_refused_nodes() const {
+    std::vector<std::string> addresses;
+    for (const Address& node : sessions_.get_history_guard().list_waiting_nodes()) {
+      addresses.push_back(node.to_string());
+    }
+    if (addresses.empty()) return {};
+    return fmt::format(
+        "; the nodes {} have an abandoned history, and get no role in this recovery; restart them, "
+        "and start new nodes with the missing roles at other addresses",
+        fmt::join(addresses, ", "));
   }
 
   Task<Result<ClusterConfiguration>> handle_configure(ConfigureRequest request) {

@@ -32,6 +32,15 @@ bool has_forked_from_published_history(const History& history, const ClusterStat
           (view != nullptr && have_histories_forked(history, view->state.history)));
 }
 
+std::vector<Address> list_recent_refusals(const std::map<Address, Instant>& refusal_times,
+                                          Instant now) {
+  std::vector<Address> nodes;
+  for (const auto& [node, time] : refusal_times) {
+    if (now - time < kRefusalRetention) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 Error make_refusal(const NodeReport& report, bool is_final) {
   return make_error(
       is_final ? ErrorCode::history_diverged : ErrorCode::unavailable,
@@ -129,6 +138,7 @@ Task<Status> HistoryGuard::check_node(NodeReport report) {
   bool is_final = view != nullptr && reply->value->is_abandoned_by(get_published_value(*view));
   refused_processes_[report.node.id] = report.boot_id;
   if (!is_final) is_final = co_await has_epoch_ended(report.node.address);
+  if (!is_final) history_refusal_times_[report.node.address] = context_.runtime.get_time();
   co_return make_refusal(report, is_final);
 }
 
@@ -167,11 +177,11 @@ Task<Status> HistoryGuard::check_branch(NodeReport report) {
 }
 
 std::vector<Address> HistoryGuard::list_conflicting_nodes() const {
-  std::vector<Address> nodes;
-  for (const auto& [node, time] : branch_refusal_times_) {
-    if (context_.runtime.get_time() - time < kRefusalRetention) nodes.push_back(node);
-  }
-  return nodes;
+  return list_recent_refusals(branch_refusal_times_, context_.runtime.get_time());
+}
+
+std::vector<Address> HistoryGuard::list_waiting_nodes() const {
+  return list_recent_refusals(history_refusal_times_, context_.runtime.get_time());
 }
 
 // A node of a later epoch may have registered before the claim. As a coordinator, it would replace

@@ -35,6 +35,9 @@ class HistoryGuard {
   // The nodes for which check_branch() has recently failed.
   std::vector<Address> list_conflicting_nodes() const;
 
+  // The nodes that check_node() has recently refused for their history, but not yet finally.
+  std::vector<Address> list_waiting_nodes() const;
+
  private:
   bool has_unknown_generation(const NodeReport& report) const;
   bool has_only_later_epoch(const NodeReport& report) const;
@@ -48,6 +51,7 @@ class HistoryGuard {
   const ViewPublisher& publisher_;
   HistoryConflictMonitor& conflicts_;
   std::map<Address, Instant> branch_refusal_times_;
+  std::map<Address, Instant> history_refusal_times_;
   std::map<NodeId, BootId> refused_processes_;
   std::optional<uint64_t> epoch_;  // Of the last claimed value.
   TaskGroup tasks_;

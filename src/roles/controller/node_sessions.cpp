@@ -44,8 +44,7 @@ Task<> NodeSessions::handle_register_node(RegisterNodeRequest request,
 }
 
 Task<> NodeSessions::send_views(rpc::StreamWriter<ClusterView>& writer, NodeReport report) {
-  co_await race(publisher_.wait_for_generation(report.newest_generation),
-                writer.wait_until_closed());
+  co_await race(publisher_.wait_for_suitable_view(report), writer.wait_until_closed());
   if (writer.is_closed()) co_return;
   // The node may have registered before the first view.
   const Status admitted = co_await history_guard_.check_branch(std::move(report));
@@ -97,9 +96,11 @@ Result<RelayReceipt> NodeSessions::handle_relayed_heartbeat(RelayedHeartbeatRequ
       history_guard_.would_lose_branch(request.report)) {
     return make_error(ErrorCode::history_diverged, "the node belongs to an abandoned history");
   }
+  const bool can_confirm_view =
+      publisher_.get_view() != nullptr && !publisher_.must_withhold_view(request.report);
   RelayReceipt receipt{context_.registry.record_relayed_heartbeat(
       std::move(request.report), request.token, draw_identifier(context_.runtime.get_random()))};
-  if (publisher_.get_view() != nullptr) receipt.published_view_id = publisher_.get_view()->id;
+  if (can_confirm_view) receipt.published_view_id = publisher_.get_view()->id;
   return receipt;
 }
 

@@ -6,7 +6,18 @@ namespace cirrus::controller {
 
 void ViewPublisher::publish(ClusterView view, uint64_t ballot) {
   view.id = {.ballot = ballot, .sequence = ++last_sequence_};
+  has_generation_ended_ = false;
   views_.update(std::move(view));
+}
+
+bool ViewPublisher::must_withhold_view(const NodeReport& report) const {
+  return has_generation_ended_ && report.view_id == ViewId{} &&
+         report.newest_generation < get_view()->get_generation().id;
+}
+
+Task<> ViewPublisher::wait_for_suitable_view(NodeReport report) {
+  co_await views_.wait_for_generation(report.newest_generation);
+  while (must_withhold_view(report)) co_await views_.wait_for_change();
 }
 
 Task<> ViewPublisher::serve_node(rpc::StreamWriter<ClusterView>& writer) {

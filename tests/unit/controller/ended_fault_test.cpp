@@ -56,16 +56,19 @@ TEST_F(EndedFault, NodesLoadMetadataAfterAllLogsOfARetainedGenerationAreReplaced
 // A log node is paused, and loses its connections, while all coordinators are replaced.
 class MissedCoordinatorChange : public EndedFault {
  protected:
-  Process& add_outdated_node() {
+  // `absent_coordinator`, if set, is stopped before the replacement.
+  Process& add_outdated_node(Process* absent_coordinator = nullptr) {
     for (size_t index = 0; index < 5; ++index) cluster->add_machine({kStatelessOnly});
     run_transactions(5s);
     Process& spare_log = *cluster->add_machine({kLogOnly}).nodes.front();
     run_transactions(5s);
     const ProcessList old_coordinators = cluster->find_roles(RoleKind::coordinator);
     spare_log.pause();
+    if (absent_coordinator != nullptr) absent_coordinator->crash();
     for (size_t index = 0; index < 5; ++index) cluster->add_machine({kStatelessOnly});
     ConfigureRequest request;
     for (Process* node : old_coordinators) {
+      if (node == absent_coordinator) continue;
       request.nodes_to_drain.push_back(get_node_id(*node));
       node->restart();
       run_transactions(2s);
@@ -73,6 +76,7 @@ class MissedCoordinatorChange : public EndedFault {
     EXPECT_TRUE(configure(request).is_ok());
     run_transactions(20s);
     for (Process* node : old_coordinators) {
+      if (node == absent_coordinator) continue;
       EXPECT_FALSE(has_role(*node, RoleKind::coordinator));
       node->crash();
     }
@@ -84,6 +88,21 @@ TEST_F(MissedCoordinatorChange, NodeRegistersThroughARelayedView) {
   add_outdated_node().resume();
   run_transactions(5s);
   list_nodes(kLogIndex).front()->crash();
+  check_service();
+}
+
+// The node's only running contact has missed the replacement too. The new controller publishes no
+// view before the node has registered.
+TEST_F(MissedCoordinatorChange, RestartedNodeRegistersThroughAnUnconfirmedView) {
+  Process& absent_coordinator = *list_nodes(kStatelessIndex).front();
+  Process& spare_log = add_outdated_node(&absent_coordinator);
+  spare_log.crash();
+  list_nodes(kLogIndex).front()->crash();
+  cluster->find_roles(RoleKind::controller).front()->restart();
+  get_world().run_for(10s);
+  ASSERT_FALSE(fetch_status().is_available);
+  absent_coordinator.restart();
+  spare_log.restart();
   check_service();
 }
 

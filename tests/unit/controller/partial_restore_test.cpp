@@ -1,0 +1,108 @@
+// Some nodes are restored from snapshots, while others keep a later generation.
+
+#include <gtest/gtest-spi.h>
+
+#include "cluster/register_client.h"
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class PartialRestore : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+         .coordinator_count = 3});
+    coordinators = cluster->find_roles(RoleKind::coordinator);
+    for (const Machine& machine : cluster->get_machines()) logs.push_back(machine.nodes[1]);
+    run_transactions(2s);
+  }
+
+  GenerationId get_generation() { return cluster->inspect().view->get_generation().id; }
+
+  // Returns `nodes` to their present disks after one more generation and `downtime`.
+  void restore_after_recovery(const ProcessList& nodes, Duration downtime) {
+    const GenerationId snapshot_generation = get_generation();
+    std::vector<DiskImage> snapshots;
+    for (Process* node : nodes) snapshots.push_back(node->snapshot_disk());
+    logs.front()->restart();
+    get_world().run_for(3s);
+    EXPECT_GT(get_generation(), snapshot_generation);
+    for (Process* node : nodes) node->crash();
+    get_world().run_for(downtime);
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      nodes[index]->restore_disk(snapshots[index]);
+      nodes[index]->restart();
+    }
+    get_world().run_for(60s);
+    EXPECT_FALSE(fetch_status().is_available);
+  }
+
+  void force_same_coordinators() {
+    std::vector<Address> addresses;
+    for (const Process* node : coordinators) addresses.push_back(node->get_address());
+    const Status status =
+        cluster->run(force_coordinators(cluster->get_transport(), addresses, addresses));
+    ASSERT_TRUE(status.is_ok()) << status.get_error().message;
+    get_world().run_for(30s);
+  }
+
+  ProcessList coordinators;
+  ProcessList logs;
+};
+
+TEST_F(PartialRestore, RecoveringControllerWithholdsItsViewFromRestoredNodes) {
+  const GenerationId snapshot_generation = get_generation();
+  restore_after_recovery(logs, 100ms);
+  for (const Process* node : logs) {
+    EXPECT_EQ(cluster->inspect().reports.at(get_node_id(*node)).newest_generation,
+              snapshot_generation);
+  }
+}
+
+// The parameters are the index of the coordinator that keeps running while all other nodes are
+// restored, and their downtime in milliseconds. A controller's term outlasts the shorter ones.
+class RestoreWithRunningNode : public PartialRestore,
+                               public testing::WithParamInterface<std::tuple<size_t, int>> {};
+
+TEST_P(RestoreWithRunningNode, ForcedChangeKeepsTheCommitsOfTheSnapshots) {
+  const auto [running_index, downtime_milliseconds] = GetParam();
+  const ProcessList restored_nodes = get_other_nodes({coordinators[running_index]});
+  restore_after_recovery(restored_nodes, downtime_milliseconds * 1ms);
+  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
+  ASSERT_TRUE(fetch_status().is_fully_replicated);
+  for (const Process* node : restored_nodes) EXPECT_TRUE(node->is_running()) << node->get_name();
+  check_acknowledged_commits();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachCoordinator, RestoreWithRunningNode,
+                         testing::Combine(testing::Values(0, 1, 2),
+                                          testing::Values(10, 250, 3000)));
+
+TEST_F(PartialRestore, StatusNamesTheRefusedStatelessNodesAndTheRemedy) {
+  restore_after_recovery(get_other_nodes(coordinators), 3s);
+  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
+  EXPECT_TRUE(has_problem("restart them, and start new nodes with the missing roles"));
+  for (const Process* node : coordinators)
+    EXPECT_TRUE(has_problem(node->get_address().to_string()));
+
+  for (Process* node : coordinators) node->restart();
+  cluster->add_machine({kStatelessOnly});
+  get_world().run_for(30s);
+  ASSERT_TRUE(fetch_status().is_fully_replicated);
+  check_acknowledged_commits();
+}
+
+using RestoreKnownIssue = PartialRestore;
+
+// A node of a rejected timeline is admitted only once a view is published.
+TEST_F(RestoreKnownIssue, ForcedChangeWithoutARestoredStatelessNodeNeedsANewOne) {
+  restore_after_recovery(get_other_nodes(coordinators), 3s);
+  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
+  const bool is_available = fetch_status().is_available;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
