@@ -134,7 +134,6 @@ TEST_F(KnownIssueOfDrain, NodeThatWasDownThroughoutItsDrainAcceptsALog) {
   get_world().run_for(5s);
   auto call = cluster->get_transport().call({node.get_address(), kNodeService}, request);
   const Result<rpc::Empty> reply = cluster->run(make_task<Result<rpc::Empty>>(std::move(call)));
-  if (!reply.is_ok()) std::cout << reply.get_error().to_string();  // DBG
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reply.is_ok()), "reply.is_ok()");
 }
 

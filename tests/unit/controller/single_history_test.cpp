@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/register_client.h"
 #include "cluster/register_quorum.h"
 #include "protocol/history_fork.h"
@@ -5,6 +7,7 @@
 #include "protocol/view_messages.h"
 #include "simulator/cluster/message_tap.h"
 #include "unit/controller/cluster_fixture.h"
+#include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -367,6 +370,37 @@ TEST_F(AbandonedEpoch, LoneRestoredCoordinatorDoesNotAdoptIt) {
   check_acknowledged_commits();
 }
 
+// The disk of `coordinators[0]` precedes the fork, so only a peer contradicts the abandoned epoch.
+TEST_F(AbandonedEpoch, CoordinatorThatIsRestoredLastDoesNotAdoptIt) {
+  ASSERT_TRUE(force_change({coordinators[0], late_node}).is_ok());
+  coordinators[1]->restart();
+  coordinators[2]->restart();
+  get_world().run_for(20s);
+  static_cast<void>(cluster->inspect());  // Updates get_cluster_file().
+  ASSERT_TRUE(cluster
+                  ->run(force_coordinators(
+                      cluster->get_transport(), cluster->get_cluster_file().coordinators,
+                      list_addresses({coordinators[0], coordinators[1], late_node})))
+                  .is_ok());
+  restore_after_coordinator_growth();
+  ASSERT_TRUE(is_abandoned_coordinator(coordinators[0]));
+  ASSERT_TRUE(is_abandoned_coordinator(coordinators[1]));
+  for (Process* node : cluster->get_nodes()) node->crash();
+  coordinators[0]->restore_disk(snapshots.at(coordinators[0]->get_name()));
+  for (Process* node : get_other_nodes({coordinators[2]})) node->restart();
+  get_world().run_for(10s);
+  RegisterClient client(cluster->get_transport(), {}, abandoned_state);
+  EXPECT_FALSE(cluster->run(client.claim()).is_ok());
+  const RegisterSurvey survey = cluster->run(survey_register(
+      cluster->get_transport(), {coordinators[0]->get_address()}, SurveyExtent::all));
+  ASSERT_EQ(survey.replies.size(), 1U);
+  EXPECT_EQ(survey.replies[0].state.value->membership.get_epoch(), 0U);
+
+  coordinators[2]->restart();
+  ASSERT_LT(run_transactions(1s), 30s);
+  check_acknowledged_commits();
+}
+
 // `late_node` and `coordinators[0]` are a majority that has caught up, but in different histories.
 TEST_F(AbandonedEpoch, RestartedCoordinatorKeepsItsValueBesideACaughtUpPeer) {
   restore_after_forced_change({coordinators[0]});
@@ -634,6 +668,94 @@ TEST_F(AbandonedMajority, RestoredNodeWithItsClusterFileGetsNoView) {
   EXPECT_EQ(std::ranges::count(controller.conflicting_nodes, coordinators[2]->get_address()), 1);
   expect_remedy_at(abandoned_nodes);
   expect_restored_history_after_remedy();
+}
+
+// The abandoned history has replaced every machine. The restored logs and storage nodes are among
+// `workers`, which are not coordinators.
+class AbandonedReplacement : public AbandonedMajority {
+ protected:
+  static constexpr BytesView kRestoredValue = "committed after the restore";
+
+  // NOLINTNEXTLINE(bugprone-parent-virtual-call): the workers need the layout of SingleHistory.
+  void SetUp() override { SingleHistory::SetUp(); }
+
+  void commit_after_restore() {
+    workers = get_other_nodes(coordinators);
+    ConfigureRequest drain;
+    for (const Process* node : cluster->get_nodes()) {
+      drain.nodes_to_drain.push_back(get_node_id(*node));
+    }
+    take_snapshots(cluster->get_nodes());
+    for (int index = 0; index < 3; ++index) {
+      abandoned_nodes.push_back(cluster->add_machine({NodeCapabilities()}).nodes[0]);
+    }
+    get_world().run_for(20s);
+    ASSERT_TRUE(configure(drain).is_ok());
+    get_world().run_for(90s);
+    for (Process* node : abandoned_nodes) node->pause();
+    restore_snapshots();
+    get_world().run_for(30s);
+    cluster->reopen_database();
+    restored_branch = describe_node(*coordinators[0]).report.branch_version;
+    ASSERT_TRUE(cluster->set_value("key", Bytes(kRestoredValue)).is_ok());
+    get_world().run_for(20s);
+  }
+
+  void restart_workers_with_abandoned_cluster_file(const ProcessList& restarted_coordinators) {
+    for (Process* node : get_other_nodes(abandoned_nodes)) node->crash();
+    resume_abandoned_nodes();
+    static_cast<void>(cluster->inspect());  // Updates get_cluster_file().
+    ASSERT_TRUE(std::ranges::is_permutation(cluster->get_cluster_file().coordinators,
+                                            list_addresses(abandoned_nodes)));
+    for (Process* node : restarted_coordinators) node->restart();
+    for (Process* node : workers) {
+      cluster->update_cluster_file(*node);
+      node->restart();
+    }
+    get_world().run_for(120s);
+  }
+
+  size_t count_workers_on_restored_branch() {
+    return std::ranges::count_if(workers, [&](const Process* node) {
+      return describe_node(*node).report.branch_version == restored_branch;
+    });
+  }
+
+  bool is_value_readable_after_remedy() {
+    for (Process* node : cluster->get_nodes()) node->crash();
+    for (Process* node : get_other_nodes(abandoned_nodes)) node->restart();
+    get_world().run_for(60s);
+    const Result<std::optional<Bytes>> value = cluster->get_value("key");
+    return value.is_ok() && *value == kRestoredValue;
+  }
+
+  ProcessList workers;
+};
+
+TEST_F(AbandonedReplacement, OneRunningCoordinatorKeepsTheWorkersInTheRestoredHistory) {
+  ASSERT_NO_FATAL_FAILURE(commit_after_restore());
+  ASSERT_NO_FATAL_FAILURE(restart_workers_with_abandoned_cluster_file({coordinators[1]}));
+  EXPECT_EQ(count_workers_on_restored_branch(), workers.size());
+  EXPECT_TRUE(is_value_readable_after_remedy());
+}
+
+using KnownIssueOfRestore = AbandonedReplacement;
+
+// The controller admits a node of a forked history unless a coordinator of that history answers.
+TEST_F(KnownIssueOfRestore, NodesJoinAnAbandonedHistoryWhileAllTheirCoordinatorsAreDown) {
+  ASSERT_NO_FATAL_FAILURE(commit_after_restore());
+  ASSERT_NO_FATAL_FAILURE(restart_workers_with_abandoned_cluster_file({}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_workers_on_restored_branch(), workers.size()),
+                          "count_workers_on_restored_branch");
+  // The log node and the storage node of each machine keep the commit, but only in quarantine.
+  for (const size_t machine_index : {0, 1, 2}) {
+    for (const size_t layout_index : {1, 2}) {
+      Process& node = *cluster->get_machines()[machine_index].nodes[layout_index];
+      EXPECT_TRUE(has_quarantined_bytes(node, kRestoredValue)) << node.get_name();
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_value_readable_after_remedy()),
+                          "is_value_readable_after_remedy");
 }
 
 TEST_F(SingleHistory, CommittedVersionOfAnAbandonedTimelineBlocksNoRecovery) {
