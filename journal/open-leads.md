@@ -35,6 +35,10 @@ Every change after 9f9e8d3.
 | | A resumed machine that is itself the controller was not tried. No recorded run moved a resolver boundary. |
 | | An old sole coordinator that is no longer a member needs a restart with the current cluster file. |
 | | `recover` can print many identical lines about a copy of unknown age for one loss (seen). |
+| | With old logs of an earlier generation, `recover --without-logs` named at most one of six affected tenants, with its warning that the list may be incomplete (seen twice). |
+| | After `force-coordinators` on one of three machines, a log that never restarted can count as restarted, so `status` asks for `recover` (seen). `may_have_resumed_from_snapshot` probably counts a new node with a peer's view. |
+| | The loss id of a team that is down but not suspended stays valid within its generation. The forecast's trim check covers one generation, and assumes no trim after 1 s of silence. |
+| | Coordinators that ran during a restore refuse the new generation until they restart, and `status` then shows only `history_diverged`. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
 | | A removal of stored tombstones that runs out of space keeps what it has written: free space fell from 650 to 153 MiB (seen once). It was measured only up to 250 MB. |
