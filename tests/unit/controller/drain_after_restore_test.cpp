@@ -1,10 +1,13 @@
 // The drain of dead nodes that may hold the only copy of commits after a restore.
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/stop_conditions.h"
 #include "roles/controller/drain_review.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 #include "unit/controller/registry_fixture.h"
+#include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -122,6 +125,49 @@ TEST_F(DrainAfterRestore, MemberThatFailsJustAfterItsQuarantineBlocksIt) {
   member->crash();
   cluster->add_machine({kStorageOnly});
   expect_blocked_drain(*member, member_id);
+}
+
+using KnownIssueOfZoneDrain = DrainAfterRestore;
+
+// No restored disk has a record of `late_node`, so the drain of its zone does not select it.
+TEST_F(KnownIssueOfZoneDrain, FinishesDespiteADeadNodeThatJoinedAfterTheSnapshots) {
+  constexpr std::string_view kLostValue = "commit-after-the-snapshots";
+  ClusterOptions options{.machines = std::vector<MachineLayout>(5, {kStatelessOnly, kLogOnly})};
+  options.machines.insert(options.machines.end(), 3, MachineLayout{kStorageOnly});
+  start_cluster(options);
+  const NodeId replaced_member = get_node_id(*cluster->find_roles(RoleKind::storage).front());
+  const Machine machine = cluster->add_machine({kStatelessOnly, kStorageOnly});
+  Process& late_node = *machine.nodes[1];
+  late_node.crash();
+  get_world().run_for(30s);
+  const DrainTarget target{.zone = machine.zone};
+  ASSERT_EQ(select_nodes(fetch_status(), {target}).size(), 1U);
+  take_other_snapshots(late_node);
+
+  late_node.restart();
+  ASSERT_TRUE(configure({.nodes_to_drain = {replaced_member}}).is_ok());
+  ASSERT_TRUE(cluster->set_value("key", Bytes(kLostValue)).is_ok());
+  get_world().run_for(60s);
+  ASSERT_TRUE(has_role(late_node, RoleKind::storage));
+  restore_snapshots();
+  get_world().run_for(30s);
+  const auto restored_value = cluster->get_value("key");
+  ASSERT_TRUE(restored_value.is_ok());
+  ASSERT_FALSE(restored_value->has_value());
+  for (Process* node : cluster->get_nodes()) {
+    ASSERT_EQ(has_bytes_in_directory(*node, "", kLostValue), node == &late_node)
+        << node->get_name();
+  }
+
+  const Result<ClusterConfiguration> configuration = configure({.targets_to_drain = {target}});
+  ASSERT_TRUE(configuration.is_ok());
+  ASSERT_TRUE(controller::has_unfinished_drain(*configuration));
+  get_world().run_for(90s);
+  const ClusterStatus status = fetch_status();
+  ASSERT_TRUE(status.is_available);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(controller::has_unfinished_drain(status.view->state.configuration)),
+      "has_unfinished_drain");
 }
 
 using UnusedDataRecord = controller::RegistryFixture;
