@@ -15,6 +15,7 @@
 | `delta_applies_after_expiry` | The distributor moved away from the test's partition. | `TenantChangeOnce.AbandonedDeletionDoesNotApplyAfterItsExpiry` cuts off every stateless node |
 | `revocation_ignores_older_nodes` | It had no test. | `RevocationBesideOlderNode.*` |
 | `restarted_coordinator_adopts_abandoned_epoch`, again | The later check of a coordinator's own branch also refuses the adoption. It does not apply to a disk from before the fork. | `AbandonedEpoch.CoordinatorThatIsRestoredLastDoesNotAdoptIt` |
+| `adoption_counts_earlier_epoch` | It is the original mutation of that entry (`>= epoch` to `<=`), which was replaced after it had passed the `Abandoned*` tests. It is not equivalent: it counts a voter from before the fork, and omits one with a later epoch. | `AdoptionMajority.ExcludesAVoterWithAnEarlierEpoch` and `IncludesAVoterWithALaterEpoch` |
 
 `test_revocation_fails_until_the_generation_has_it` accepted any failure. In 2 of 4 attempts on a loaded machine, the controller detected the pause
 before the request arrived, and the command failed without reaching the fix. The test now pauses the nodes once the command is connected (6 of 6 reached
