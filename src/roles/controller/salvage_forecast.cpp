@@ -68,7 +68,12 @@ class Forecaster {
     const Version possible_version = find_last_possible_commit();
     if (!gives_up_logs(std::nullopt) &&
         (!point_.has_value() || std::ranges::min(point_->group_versions) >= possible_version)) {
-      co_return make_forecast({}, point_.has_value() ? point_->recovery_version : 0);
+      SalvageForecast forecast =
+          make_forecast({}, point_.has_value() ? point_->recovery_version : 0);
+      // No copy was surveyed, and `recovery_version` is no bound for the copies if an earlier
+      // forced recovery awaits its salvage. Otherwise the salvage has it as the `fork_version`.
+      forecast.newest_version = 0;
+      co_return forecast;
     }
     Status status = co_await survey_copies();
     CIRRUS_CO_RETURN_IF_ERROR(status);

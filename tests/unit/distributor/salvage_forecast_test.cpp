@@ -449,6 +449,16 @@ TEST_P(LossForecastOfOneGroup, SalvageWaitsIfTheNewestCopiesFailAfterTheForecast
   expect_values_after_all_nodes_return("latest");
 }
 
+TEST_P(LossForecastOfOneGroup, RepeatedRecoveryBeforeTheSalvageRequiresOnlyTheFirstForecast) {
+  lose_newest_copies_after_recovery();
+  generation = cluster->inspect().view->get_generation();
+  recover_with_losses({}, true);
+  ASSERT_GT(cluster->inspect().view->state.history.forced_timeline.start_version,
+            generation.start_version);
+  EXPECT_EQ(read_values(), make_values("unavailable"));
+  expect_values_after_all_nodes_return("latest");
+}
+
 TEST_P(LossForecastOfOneGroup, LossOfTheNewestCopiesAfterTheForecastCanBeAccepted) {
   lose_newest_copies_after_recovery();
   ASSERT_EQ(list_loss_kinds(accept_reported_losses(*cluster)), "ranges ranges");
