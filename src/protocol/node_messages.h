@@ -70,7 +70,7 @@ struct StorageProgress {
   // For how long the member's rebuild has not advanced, and all of its shard fetches have failed.
   Duration rebuild_stall{};
   Duration fetch_stall{};
-  bool may_hold_lost_commits = false;  // In the stranded copy.
+  bool may_hold_lost_commits = false;  // In the stranded or damaged copy.
   CIRRUS_FIELDS((1, team), (2, joined_version), (3, has_complete_copy), (4, applied_version),
                 (5, committed_version), (6, durable_version), (7, retained_version),
                 (8, stored_bytes), (9, queued_bytes), (10, unpersisted_bytes),

@@ -79,8 +79,8 @@ class StorageNode final : public StorageRole {
     if (replica_ != nullptr) progress = replica_->get_progress();
     progress.joined_version = membership_.joined_version;
     progress.is_stranded = is_stranded();
-    progress.may_hold_lost_commits =
-        is_stranded() && context_.views.get() != nullptr && must_quarantine_copy();
+    progress.may_hold_lost_commits = (is_stranded() || is_copy_damaged_) &&
+                                     context_.views.get() != nullptr && must_quarantine_copy();
     progress.is_damaged = is_copy_damaged_;
     if (rebuild_.has_value())
       progress.rebuild_stall = rebuild_->get_stall(context_.runtime.get_time());
@@ -557,10 +557,11 @@ class StorageNode final : public StorageRole {
     }
   }
 
-  // The order is the same after a restart, because only the same source can resume a copy.
+  // The order is the same after a restart, because only the same source can resume a copy. A
+  // released member is down or stalled, and costs its timeouts.
   Task<> copy_from_teammate(std::vector<TeamMember> members) {
     std::ranges::sort(members, {}, [this](const TeamMember& member) {
-      return std::pair(!member.is_ready, member.node.id ^ context_.node.id);
+      return std::tuple(!member.is_ready, member.is_released(), member.node.id ^ context_.node.id);
     });
     for (const TeamMember& member : members) {
       if (member.node.id != context_.node.id) co_await copy_from_source(member.node);

@@ -29,7 +29,7 @@ class DrainAfterRestore : public ClusterFixture {
   }
 
   // Leaves `member` running with a newer copy, and cut off from its restored teammates.
-  void strand_newer_member() {
+  void strand_newer_member(bool is_copy_damaged = false) {
     ClusterOptions options{.machines = std::vector<MachineLayout>(5, {kStatelessOnly, kLogOnly})};
     options.machines.insert(options.machines.end(), 3, MachineLayout{kStorageOnly});
     start_cluster(options);
@@ -48,9 +48,14 @@ class DrainAfterRestore : public ClusterFixture {
     }
 
     get_network().partition({member}, {members[1], members[2]});
+    for (const std::string& path : member->get_device().image.list_files()) {
+      if (!is_copy_damaged || !path.starts_with("storage/engine-")) continue;
+      FileContent& content = member->get_device().image.find(path)->content;
+      content.resize(1);
+    }
     member->restart();
     get_world().run_for(5s);
-    ASSERT_TRUE(has_problem("holds a stranded copy"));
+    ASSERT_TRUE(has_problem(is_copy_damaged ? "damaged" : "holds a stranded copy"));
   }
 
   // Requires: `process` is down, and has the id `node`.
@@ -107,6 +112,13 @@ TEST_F(DrainAfterRestore, DeadLogThatJoinedATeamAfterTheSnapshotsBlocksIt) {
 
 TEST_F(DrainAfterRestore, MemberThatFailsWhileItReplacesItsNewerCopyBlocksIt) {
   ASSERT_NO_FATAL_FAILURE(strand_newer_member());
+  member->crash();
+  cluster->add_machine({kStorageOnly});
+  expect_blocked_drain(*member, member_id);
+}
+
+TEST_F(DrainAfterRestore, MemberThatFailsWhileItReplacesItsDamagedNewerCopyBlocksIt) {
+  ASSERT_NO_FATAL_FAILURE(strand_newer_member(true));
   member->crash();
   cluster->add_machine({kStorageOnly});
   expect_blocked_drain(*member, member_id);

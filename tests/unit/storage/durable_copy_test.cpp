@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/salvage_messages.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -103,34 +105,58 @@ TEST_P(TransferredMember, KeepsItsFormerCopyIfThatBecomesTheLastOneDuringTheRebu
 
 INSTANTIATE_TEST_SUITE_P(SourcesFail, TransferredMember, testing::Bool());
 
+class CheckpointFixture : public StorageFixture {
+ protected:
+  // Node 0 leaves kTeam for kOtherTeam. All other members fail once its checkpoint has arrived.
+  void fail_members_during_verification(bool does_new_team_have_all_ranges) {
+    options_.max_replay_versions = kVersionsPerSecond;
+    start_cluster();
+    set("a", "former");
+    set("z", "new");
+    const KeyRange moved_range{
+        does_new_team_have_all_ranges ? Bytes() : make_absolute_key(tenant_, "m"),
+        Bytes(kAbsoluteKeyEnd)};
+    log_.append_delta({AssignShard{moved_range, {kTeam, kOtherTeam}}});
+    world_.run_for(2 * kPersistenceDelay);
+    world_.get_trace().add_observer([this](const simulator::TraceEvent& event) {
+      has_copy_arrived_ |= event.name == "storage_checkpoint_received";
+    });
+    nodes_[4].process->crash();
+    assign_members(kTeam, {1, 4});
+    assign_members(kOtherTeam, {2, 3, 0});
+    ASSERT_TRUE(world_.run_until([&] { return has_copy_arrived_; }, 30s));
+    for (const size_t index : {1, 2, 3}) nodes_[index].process->crash();
+    log_.append_delta({AssignShard{moved_range, {kOtherTeam}}});
+  }
+
+  bool has_quarantine() {
+    return std::ranges::any_of(
+        nodes_[0].process->get_device().image.list_files(),
+        [](const std::string& path) { return path.starts_with("quarantine-"); });
+  }
+
+  bool has_copy_arrived_ = false;
+};
+
+using RebuildKnownIssue = CheckpointFixture;
+
+// A salvage cannot use a quarantined copy.
+TEST_F(RebuildKnownIssue, RestartOfTheSourcesQuarantinesTheLastCopyOfTheFormerTeam) {
+  ASSERT_NO_FATAL_FAILURE(fail_members_during_verification(false));
+  world_.run_for(6s);
+  for (const size_t index : {2, 3}) restart_node(index);
+  world_.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_quarantine()), "has_quarantine");
+}
+
 // The parameter tells whether the new team has received all ranges of the former one.
-class LastCheckpoint : public StorageFixture, public testing::WithParamInterface<bool> {};
+class LastCheckpoint : public CheckpointFixture, public testing::WithParamInterface<bool> {};
 
 TEST_P(LastCheckpoint, ServesAndDeletesNoRowThatOnlyTheFormerCopyHas) {
-  options_.max_replay_versions = kVersionsPerSecond;
-  start_cluster();
-  set("a", "former");
-  set("z", "new");
-  const KeyRange moved_range{GetParam() ? Bytes() : make_absolute_key(tenant_, "m"),
-                             Bytes(kAbsoluteKeyEnd)};
-  log_.append_delta({AssignShard{moved_range, {kTeam, kOtherTeam}}});
-  world_.run_for(2 * kPersistenceDelay);
-  bool has_copy_arrived = false;
-  world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
-    has_copy_arrived |= event.name == "storage_checkpoint_received";
-  });
-  nodes_[4].process->crash();
-  assign_members(kTeam, {1, 4});
-  assign_members(kOtherTeam, {2, 3, 0});
-  ASSERT_TRUE(world_.run_until([&] { return has_copy_arrived; }, 30s));
-  for (const size_t index : {1, 2, 3}) nodes_[index].process->crash();
-  log_.append_delta({AssignShard{moved_range, {kOtherTeam}}});
+  ASSERT_NO_FATAL_FAILURE(fail_members_during_verification(GetParam()));
   world_.run_for(30s);
   EXPECT_EQ(get(0, "z"), "new");
-  const bool has_quarantine =
-      std::ranges::any_of(nodes_[0].process->get_device().image.list_files(),
-                          [](const std::string& path) { return path.starts_with("quarantine-"); });
-  EXPECT_EQ(has_quarantine, !GetParam());
+  EXPECT_EQ(has_quarantine(), !GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(HasAllRanges, LastCheckpoint, testing::Bool());

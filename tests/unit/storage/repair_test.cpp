@@ -63,6 +63,24 @@ TEST_P(StorageRepair, SpareCopiesCheckpointAndFormerMemberDeletesItsData) {
   EXPECT_TRUE(file_system.list_directory("storage")->empty());
 }
 
+TEST_P(StorageRepair, RebuildAsksAReleasedMemberLast) {
+  trim_logs();
+  for (const size_t released_index : {0, 1}) {
+    Team team = *log_.get_metadata().find_team(kTeam);
+    team.members = {team.members[0], team.members[1], {nodes_[4 - released_index].info}};
+    for (TeamMember& member : team.members) member.retention_version = 0;
+    team.members[released_index].retention_version = TeamMember::kReleased;
+    ASSERT_TRUE(team.members[released_index].is_released());
+    nodes_[released_index].process->stall_disk(60s);
+    assign_members(kOtherTeam, {2});
+    log_.append_delta({PutTeam{team}});
+    world_.run_for(kPersistenceDelay);
+    EXPECT_EQ(get(4 - released_index, "a"), "0") << "released_index " << released_index;
+    nodes_[released_index].process->stall_disk(0s);
+    world_.run_for(kPersistenceDelay);
+  }
+}
+
 TEST_P(StorageRepair, OldDiskIsRebuiltAndNeverServesStaleData) {
   const simulator::DiskImage old_disk = nodes_[0].process->snapshot_disk();
   set("a", "1");
