@@ -30,6 +30,7 @@ RegisterInvariants::RegisterInvariants(MessageTap& tap, Violations& violations)
   tap.subscribe(TapPoint::reply_sent, this, &RegisterInvariants::record_identity);
   tap.subscribe(TapPoint::request_sent, this, &RegisterInvariants::record_first_read);
   tap.subscribe(TapPoint::reply_received, this, &RegisterInvariants::record_peer_state);
+  tap.subscribe(TapPoint::request_received, this, &RegisterInvariants::record_membership);
   tap.subscribe(TapPoint::request_sent, this, &RegisterInvariants::check_request);
   tap.subscribe(TapPoint::reply_sent, this, &RegisterInvariants::check_vote);
   tap.subscribe(TapPoint::reply_sent, this, &RegisterInvariants::check_confirmation);
@@ -56,6 +57,14 @@ void RegisterInvariants::record_peer_state(const TappedCall<ReadRegisterRequest>
   if (reply->is_caught_up) voter.caught_up_peers.insert(reply->node.id);
 }
 
+// Runs at the receiver, because the operator's transport, which sends forced changes, has no tap.
+void RegisterInvariants::record_membership(const TappedCall<VoteRequest>& call) {
+  const std::optional<RegisterValue> value = call.decode_request().value;
+  if (!value.has_value()) return;
+  const uint64_t number = value->membership.number;
+  memberships_.emplace(value->is_joint() ? number + 1 : number, value->state.coordinators);
+}
+
 void RegisterInvariants::check_request(const TappedCall<VoteRequest>& call) {
   const VoteRequest request = call.decode_request();
   Term& term = get_term(request.ballot);
@@ -79,7 +88,6 @@ void RegisterInvariants::check_membership_change(const Process& writer,
   const RegisterValue& value = *request.value;
   const VoterSet& target = value.state.coordinators;
   const uint64_t number = value.membership.number;
-  memberships_.emplace(value.is_joint() ? number + 1 : number, target);
   if (value.is_joint() && proposed_changes_.emplace(number + 1, target).second &&
       !is_majority(target, get_term(request.ballot).prepared_voters[target])) {
     violations_.add("register: {} begins the change to membership {} before a majority of it voted",

@@ -40,6 +40,7 @@ class RegisterInvariants {
   void record_identity(const TappedCall<ReadRegisterRequest>& call);
   void record_first_read(const TappedCall<ReadRegisterRequest>& call);
   void record_peer_state(const TappedCall<ReadRegisterRequest>& call);
+  void record_membership(const TappedCall<VoteRequest>& call);
   void check_request(const TappedCall<VoteRequest>& call);
   void check_membership_change(const Process& writer, const VoteRequest& request);
   void check_vote(const TappedCall<VoteRequest>& call);
