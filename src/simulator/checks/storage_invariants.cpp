@@ -5,6 +5,17 @@
 #include "simulator/world.h"
 
 namespace cirrus::simulator {
+namespace {
+
+std::vector<NodeId> list_unreleased_nodes(const std::vector<TeamMember>& members) {
+  std::vector<NodeId> nodes;
+  for (const TeamMember& member : members) {
+    if (!member.is_released()) nodes.push_back(member.node.id);
+  }
+  return nodes;
+}
+
+}  // namespace
 
 StorageInvariants::StorageInvariants(MessageTap& tap, const LogInvariants& logs,
                                      Violations& violations)
@@ -33,6 +44,10 @@ void StorageInvariants::record_proposal(const TappedCall<ProposeDeltaRequest>& c
       const bool is_transfer =
           is_member_transfer(request.delta, team.proposed_members, update->team);
       team.proposal_violation = is_transfer ? "" : find_early_deletion(team, update->team);
+      if (is_transfer) {
+        team.transfer_survivors = list_unreleased_nodes(update->team.members);
+        team.transfer_end_version = std::numeric_limits<Version>::max();
+      }
       team.proposal = call.request;
       team.proposed_members = update->team.members;
       team.is_proposal_committed = false;
@@ -56,10 +71,14 @@ std::string StorageInvariants::find_early_deletion(const TeamHistory& history, c
 }
 
 void StorageInvariants::check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call) {
-  if (!call.decode_reply().is_ok()) return;
+  const Result<ProposeDeltaReply> reply = call.decode_reply();
+  if (!reply.is_ok()) return;
   for (auto& [id, team] : teams_) {
     if (team.proposal != call.request) continue;
     team.is_proposal_committed = true;
+    if (list_unreleased_nodes(team.proposed_members).size() > team.transfer_survivors.size()) {
+      team.transfer_end_version = std::min(team.transfer_end_version, reply->commit_version);
+    }
     if (!team.proposal_violation.empty()) violations_.add("storage: {}", team.proposal_violation);
   }
 }
@@ -90,6 +109,18 @@ void StorageInvariants::check_batch_duration(Process& process) {
                   process.get_name(), to_seconds(batch_duration));
 }
 
+// The destination team has the other copies, and CopyInvariants counts them.
+bool StorageInvariants::is_retained_by_transfer_survivors(const TeamHistory& team,
+                                                          Version version) {
+  return !team.transfer_survivors.empty() && version < team.transfer_end_version &&
+         std::ranges::all_of(
+             team.transfer_survivors,
+             [&](NodeId node) {
+               const auto entry = team.max_retained_versions.find(node);
+               return entry != team.max_retained_versions.end() && entry->second >= version;
+             });
+}
+
 void StorageInvariants::check_trim(const TappedCall<TrimMessage>& call) {
   const Version version = call.decode_request().version;
   const LogInvariants::Placement& log = logs_.get_placement(call.service);
@@ -99,7 +130,8 @@ void StorageInvariants::check_trim(const TappedCall<TrimMessage>& call) {
     team.replica_count = log.group.replicas.size();
     const size_t copy_count = std::ranges::count_if(
         team.max_retained_versions, [&](const auto& entry) { return entry.second >= version; });
-    if (copy_count < std::min(log.group.replicas.size() / 2 + 1, team.min_member_count)) {
+    if (copy_count < std::min(log.group.replicas.size() / 2 + 1, team.min_member_count) &&
+        !is_retained_by_transfer_survivors(team, version)) {
       violations_.add("storage: {} trims through version {}, which {} members of team {} have",
                       call.process.get_name(), version, copy_count, id);
     }

@@ -13,7 +13,8 @@ namespace cirrus::simulator {
 // Checks that no log is trimmed past what a majority of each of its teams has made durable, that
 // a copy is deleted only while `replica_count` others are durable beyond every trim, and that the
 // source of a move does not keep refusing pages because its read window has advanced. It also
-// checks that no background work holds up an engine batch on a healthy disk.
+// checks that no background work holds up an engine batch on a healthy disk. A member transfer may
+// leave its source with less than a majority of unreleased members; a trim then needs all of them.
 class StorageInvariants {
  public:
   StorageInvariants(MessageTap& tap, const LogInvariants& logs, Violations& violations);
@@ -29,6 +30,11 @@ class StorageInvariants {
     Version max_trim_version = 0;
     size_t replica_count = 0;  // Known from the first trim.
 
+    // The unreleased members after the last member transfer from this team, and the commit version
+    // of the delta that has raised their count again.
+    std::vector<NodeId> transfer_survivors;
+    Version transfer_end_version = std::numeric_limits<Version>::max();
+
     // The last proposal that changes the team, and the violation that it is if it commits.
     Bytes proposal;
     std::vector<TeamMember> proposed_members;
@@ -37,6 +43,7 @@ class StorageInvariants {
   };
 
   static std::string find_early_deletion(const TeamHistory& history, const Team& team);
+  static bool is_retained_by_transfer_survivors(const TeamHistory& team, Version version);
 
   void record_proposal(const TappedCall<ProposeDeltaRequest>& call);
   void check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call);
