@@ -1,15 +1,19 @@
-# What the fixes since 0.2.0 cost in throughput
+# What the fixes since 0.2.0 cost in throughput and recovery time
 
-7defc95 and 29696f4 ran alternately on one 32-core AMD EPYC virtual machine, each on a new cluster of `cirruskv local start`:
+7defc95 and a790f43 ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. Each run had new clusters of `cirruskv local start`:
 
 ```sh
-cirruskv bench --workload tenant-mix --tenants 400 --keys 200000 --clients 1024 --processes 4 --warmup 5 --duration 15
+workload="--tenants 400 --keys 200000 --clients 1024 --processes 4"
+cirruskv bench --workload tenant-mix $workload --warmup 5 --duration 15
+benchmarks/recovery_time.py --directory DIRECTORY --load-fraction 0 --trials 2 -- $workload --rate 100000
 ```
 
-| Commit | Commits/s | Per server core | Writing p99, ms |
+| Commit | Commits/s | Commit gap after a killed log, 6 trials | After a paused log, 6 trials |
 |---|---|---|---|
-| 7defc95 | 235,031; 234,681; 286,935 | 62,762; 64,954; 80,345 | 13.8; 13.6; 12.0 |
-| 29696f4 | 221,762; 297,784; 271,186 | 59,968; 84,503; 76,400 | 14.7; 11.9; 12.5 |
+| 7defc95 | 280,155; 282,106; 278,312 | 25 to 39 ms | 149 to 175 ms |
+| a790f43 | 265,819; 264,039; 271,611 | 29 to 36 ms | 154 to 180 ms |
 
-The host became faster after the third run, so the ranges overlap. In the first and the last pair, the new code is 5.5% slower.
-Three runs cannot separate that from noise. The costs in availability are in each `bug-*.md`.
+The median throughput is 5.1% lower, and the ranges do not overlap. Nothing was tuned, and the cost was not attributed to single fixes. The gaps do not differ.
+
+An earlier comparison with 29696f4 was inconclusive: 235,031, 234,681 and 286,935 against 221,762, 297,784 and 271,186, on a host that became faster
+after the third run. The costs in availability are in each `bug-*.md`.

@@ -12,6 +12,15 @@ otherwise. Paths are below `src/`.
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
 | `drain` of a dead node that was already replaced exits 1 with "no node has the address", once the controller has restarted (seen). | It changes nothing. |
 
+## Failing seeds
+
+They replay at a790f43.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 920015695 | A commit waits over 5 s after one of four machines is isolated. | Another machine was still starting after 36 s. A node serves no role, not even its log, until its engine has removed excess range tombstones, and the simulated engine without a cache removes all. The check took that node for a lost coordinator, so two machines were down. |
+| 920018313 | The cluster does not become fully replicated. | The coordinators grew from four to five 0.25 s after a member lost power, with that member's successor. Four undrained zones were left, so the dead member stays until it is drained. `can_resize_coordinators` should have waited for its report; why it did not is unexamined. |
+
 ## Fixes that no independent model has tried to break
 
 Every change after 9f9e8d3.
@@ -20,6 +29,7 @@ Every change after 9f9e8d3.
 
 - `CopyInvariants` exempts drained or expired absent members, counts a transfer's source by its flags, and skips unrecorded moves. No seeded bug exercises most of its narrower exemptions.
 - `AddedMachinesEndARestriction` permits a second restriction with three new machines.
+- `RegisterInvariants` does not see the register requests that the operator sends.
 - `test_protocol` fails on a field that is not pinned, but not on a message that is not listed.
 - 14 of the 16 seeded bugs that only seeds catch have not run since 714633b. The final watch test of 603c298 was never seen failing.
 - The `calibration` scenario needs a fleet. Some process tests assume that no recovery happens.

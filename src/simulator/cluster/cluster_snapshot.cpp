@@ -71,6 +71,15 @@ std::vector<RoleInstance> list_instances(const ClusterView& view, RoleKind role)
   return instances;
 }
 
+// The zones that can provide a coordinator.
+std::set<std::string> list_undrained_zones(const ClusterSnapshot& snapshot) {
+  std::set<std::string> zones;
+  for (const auto& [id, report] : snapshot.reports) {
+    if (!snapshot.view->state.configuration.is_drained(id)) zones.insert(report.node.zone);
+  }
+  return zones;
+}
+
 Status check_instances(const ClusterSnapshot& snapshot, RoleKind role) {
   for (const RoleInstance& instance : list_instances(*snapshot.view, role)) {
     const auto report = snapshot.reports.find(instance.node.id);
@@ -177,8 +186,7 @@ void ClusterSnapshot::remove_irreplaceable_coordinator() {
   std::vector<NodeInfo>& coordinators = view->state.coordinators;
   const auto is_absent = [&](const NodeInfo& node) { return !reports.contains(node.id); };
   if (coordinators.size() % 2 == 0 || std::ranges::count_if(coordinators, is_absent) != 1) return;
-  std::set<std::string> free_zones;
-  for (const auto& [id, report] : reports) free_zones.insert(report.node.zone);
+  std::set<std::string> free_zones = list_undrained_zones(*this);
   for (const NodeInfo& node : coordinators) {
     if (is_absent(node) && view->state.configuration.is_drained(node.id)) return;
     if (!is_absent(node)) free_zones.erase(node.zone);
@@ -187,8 +195,7 @@ void ClusterSnapshot::remove_irreplaceable_coordinator() {
 }
 
 Status ClusterSnapshot::check_coordinator_count(size_t expected_count) const {
-  std::set<std::string> zones;
-  for (const auto& [id, report] : reports) zones.insert(report.node.zone);
+  const std::set<std::string> zones = list_undrained_zones(*this);
   const size_t count = view->state.coordinators.size();
   if (count >= expected_count || zones.size() < expected_count) return {};
   return make_error(ErrorCode::unavailable, "{} zones have only {} of {} coordinators",
