@@ -540,6 +540,39 @@ TEST_P(KnownIssueOfForecast, EquallyOldDisksNeedNoLossId) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_loss_kinds(losses), "possible"), "possible");
 }
 
+// The id includes the team's last writable generation, and a forecast starts no generation.
+// The team is never suspended, because the old copy only waits for its logs.
+TEST_P(KnownIssueOfForecast, LossIdStaysValidIfTheTeamCommitsInTheSameGeneration) {
+  const ProcessList current_members = {members[1], members[2]};
+  members[0]->lose_power();
+  for (Process* log : logs) {
+    replace_disks({log});
+    run_for(10s);
+    write_values("before listing");
+    run_for(kPersistenceDelay);
+  }
+  generation = cluster->inspect().view->get_generation();
+  const auto list_loss_of_old_copy = [&] {
+    for (Process* node : current_members) node->lose_power();
+    members[0]->restart();
+    return forecast_losses();
+  };
+  const std::vector<LossReport> first_losses = list_loss_of_old_copy();
+  ASSERT_EQ(list_loss_kinds(first_losses), "ranges");
+  ASSERT_EQ(forecast_losses().at(0).id, first_losses[0].id);
+
+  members[0]->lose_power();
+  for (Process* node : current_members) node->restart();
+  run_for(2s);
+  write_values("after listing");
+  ASSERT_EQ(read_values(), make_values("after listing"));
+  const std::vector<LossReport> second_losses = list_loss_of_old_copy();
+  ASSERT_EQ(list_loss_kinds(second_losses), "ranges");
+  ASSERT_EQ(second_losses[0].team, first_losses[0].team);
+  ASSERT_EQ(cluster->inspect().view->get_generation().id, generation.id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(second_losses[0].id, first_losses[0].id), "first_losses");
+}
+
 INSTANTIATE_TEST_SUITE_P(GroupCount, KnownIssueOfForecast, testing::Values(1));
 
 }  // namespace
