@@ -9,3 +9,4 @@
 - **Cost:** One optional field in the view, and one recovery. If most zones share a wrong clock, `status` blames the others.
 - **A regression:** With two zones, the lower median moved the controller from a correct clock to a slow one (3 of 3, found by a second model). A tie now
   blames no node and moves no role, and `status` reports the difference (`ClockProblem.BlamesNoNodeIfHalfOfTheZonesDiffer`).
+  That took one wrong node of four in two zones for a tie (3 of 3, a third model), so the median of medians became a weighted median (`NamesOneOfFourNodesInTwoZones`).

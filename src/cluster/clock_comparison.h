@@ -11,7 +11,7 @@
 namespace cirrus {
 
 // Finds the nodes whose wall clocks differ from the median. They refuse valid credentials or accept
-// expired ones. Each zone counts once, because the nodes of a machine share its clock.
+// expired ones. Each zone has the same weight, because the nodes of a machine share its clock.
 class ClockComparison {
  public:
   // `reports` are those of the live nodes.
@@ -21,18 +21,19 @@ class ClockComparison {
       if (!report->wall_time_seconds.has_value()) continue;
       times_by_zone[report->node.zone].push_back(*report->wall_time_seconds);
     }
-    std::vector<int64_t> lower_times;
-    std::vector<int64_t> upper_times;
-    for (auto& [zone, times] : times_by_zone) {
-      std::ranges::sort(times);
-      lower_times.push_back(times[(times.size() - 1) / 2]);
-      upper_times.push_back(times[times.size() / 2]);
+    std::map<int64_t, double> weights_by_time;
+    for (const auto& [zone, times] : times_by_zone) {
+      for (const int64_t seconds : times) {
+        weights_by_time[seconds] += 1 / static_cast<double>(times.size());
+      }
     }
-    if (times_by_zone.empty()) return;
-    std::ranges::sort(lower_times);
-    std::ranges::sort(upper_times);
-    lower_median_seconds_ = lower_times[(lower_times.size() - 1) / 2];
-    upper_median_seconds_ = upper_times[upper_times.size() / 2];
+    constexpr double kRoundingError = 1e-9;
+    double remaining_weight = static_cast<double>(times_by_zone.size()) / 2;
+    for (const auto& [seconds, weight] : weights_by_time) {
+      if (remaining_weight > kRoundingError) lower_median_seconds_ = seconds;
+      if (remaining_weight > -kRoundingError) upper_median_seconds_ = seconds;
+      remaining_weight -= weight;
+    }
   }
 
   // Zero for any time between the two medians.

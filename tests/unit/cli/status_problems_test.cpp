@@ -33,6 +33,12 @@ TEST(ClockProblem, BlamesNoNodeIfHalfOfTheZonesDiffer) {
   EXPECT_NE(problems[0].find("Half of the clocks are 7200 s or more ahead"), std::string::npos);
 }
 
+TEST(ClockProblem, NamesOneOfFourNodesInTwoZones) {
+  const auto problems = list_clock_problems({{"a", 1000}, {"a", 1000}, {"b", 1000}, {"b", 8200}});
+  ASSERT_EQ(problems.size(), 1);
+  EXPECT_NE(problems[0].find("host:4 is +7200 s"), std::string::npos);
+}
+
 TEST(ClockProblem, ZoneWithMostNodesDoesNotDecideTheMedian) {
   const auto problems =
       list_clock_problems({{"a", 1000}, {"b", 1030}, {"c", 8230}, {"c", 8230}, {"c", 8230}});
