@@ -47,7 +47,7 @@ Every change after 9f9e8d3.
 | | `recover` can print many identical lines about a copy of unknown age for one loss (seen). |
 | | With old logs of an earlier generation, `recover --without-logs` named at most one of six affected tenants, with its warning that the list may be incomplete (seen twice). |
 | | After `force-coordinators` on one of three machines, a log that never restarted can count as restarted, so `status` asks for `recover` (seen). `may_have_resumed_from_snapshot` probably counts a new node with a peer's view. |
-| | The loss id of a team that is down but not suspended stays valid within its generation. The forecast's trim check covers one generation, and assumes no trim after 1 s of silence. |
+| | The forecast's trim check covers one generation, and assumes no trim after 1 s of silence. |
 | | Coordinators that ran during a restore refuse the new generation until they restart, and `status` then shows only `history_diverged`. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
