@@ -9,6 +9,12 @@ namespace {
 
 constexpr size_t kCandidateCount = 3;
 
+bool has_recoverable_view(const RelayReply& reply) {
+  return reply.receipt.has_value() && reply.view.has_value() &&
+         !reply.view->state.generations.empty() &&
+         reply.view->get_generation().id == reply.receipt->recoverable_generation;
+}
+
 }  // namespace
 
 PeerRelay::PeerRelay(RoleContext context, const SessionOptions& options, const LinkMonitor& links,
@@ -32,6 +38,7 @@ Task<> PeerRelay::send_heartbeats() {
     co_await sleep_until_tick(context_.runtime, options_.heartbeat_interval);
     if (links_.get_reachable_controller().has_value()) {
       is_view_current_ = false;
+      if (context_.views.get() == nullptr) co_await fetch_recoverable_view();
     } else {
       co_await send_heartbeat();
     }
@@ -41,9 +48,7 @@ Task<> PeerRelay::send_heartbeats() {
 Task<> PeerRelay::send_heartbeat() {
   const RelayRequest request{{make_report_(), token_}};
   CallSet<Address, RelayReply> calls(context_.runtime, options_.relay_timeout * 5 / 4);
-  for (const Address& peer : choose_peers()) {
-    calls.add(peer, context_.transport.call({peer, kRelayService}, request));
-  }
+  call_peers(request, calls);
   while (auto completion = co_await calls.read_next()) {
     if (!completion->result.is_ok()) continue;
     process_view(*completion->result, request.heartbeat.report);
@@ -59,6 +64,25 @@ Task<> PeerRelay::send_heartbeat() {
   is_view_current_ = false;
 }
 
+// A new controller has no view to send during its first recovery. That recovery may need the space
+// of this node's retired logs, which only a view identifies.
+Task<> PeerRelay::fetch_recoverable_view() {
+  // Without a token, the controller does not apply the report.
+  const RelayRequest request{{make_report_(), 0}};
+  const NodeReport& report = request.heartbeat.report;
+  if (std::ranges::count(report.roles, RoleKind::log, &RoleHealth::kind) == 0) co_return;
+  relay_.reset();
+  CallSet<Address, RelayReply> calls(context_.runtime, options_.relay_timeout * 5 / 4);
+  call_peers(request, calls);
+  while (auto completion = co_await calls.read_next()) {
+    Result<RelayReply>& reply = completion->result;
+    if (!reply.is_ok() || !has_recoverable_view(*reply)) continue;
+    // A controller that has published a view sends it directly.
+    if (reply->receipt->published_view_id == ViewId{}) process_view(*reply, report);
+    co_return;
+  }
+}
+
 void PeerRelay::process_view(RelayReply& reply, const NodeReport& report) {
   auto& [receipt, view] = reply;
   if (!view.has_value() || view->state.generations.empty()) return;
@@ -70,7 +94,8 @@ void PeerRelay::process_view(RelayReply& reply, const NodeReport& report) {
   if (has_forked_from_(view->state.history)) {
     // The peer may have missed a restore, so a running controller must have published `view`.
     if (!is_later || !is_confirmed) return;
-  } else if (is_later && !is_confirmed && report.view_id == ViewId{}) {
+  } else if (is_later && !is_confirmed && !has_recoverable_view(reply) &&
+             report.view_id == ViewId{}) {
     // This process has followed no controller yet, so its disk may be a restored snapshot. `view`
     // would replace the stored state that names the snapshot's logs.
     add_coordinator_contacts_(view->state);
@@ -88,6 +113,12 @@ std::vector<Address> PeerRelay::choose_peers() const {
   context_.runtime.get_random().shuffle(peers);
   peers.resize(std::min(peers.size(), kCandidateCount));
   return peers;
+}
+
+void PeerRelay::call_peers(const RelayRequest& request, CallSet<Address, RelayReply>& calls) const {
+  for (const Address& peer : choose_peers()) {
+    calls.add(peer, context_.transport.call({peer, kRelayService}, request));
+  }
 }
 
 Task<Result<RelayReply>> PeerRelay::handle_relay(RelayRequest request) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "cluster/call_set.h"
 #include "node/link_monitor.h"
 #include "node/session_options.h"
 #include "protocol/view_messages.h"
@@ -24,7 +25,9 @@ class PeerRelay {
   void process_view(RelayReply& reply, const NodeReport& report);
   Task<> send_heartbeats();
   Task<> send_heartbeat();
+  Task<> fetch_recoverable_view();
   std::vector<Address> choose_peers() const;
+  void call_peers(const RelayRequest& request, CallSet<Address, RelayReply>& calls) const;
   Task<Result<RelayReply>> handle_relay(RelayRequest request);
 
   RoleContext context_;

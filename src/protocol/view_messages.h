@@ -38,7 +38,9 @@ struct WatchClientViewRequest {
 struct RelayReceipt {
   uint64_t next_token = 0;
   ViewId published_view_id;  // Zero until the controller's first view.
-  CIRRUS_FIELDS((1, next_token), (2, published_view_id));
+  // The register's last generation, if a live node has a log of it or its recovery is forced.
+  GenerationId recoverable_generation = 0;
+  CIRRUS_FIELDS((1, next_token), (2, published_view_id), (3, recoverable_generation));
 };
 
 // From a relaying peer to kControllerService. Reports can overtake each other on different routes,

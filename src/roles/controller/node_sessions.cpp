@@ -10,6 +10,27 @@ namespace {
 
 constexpr Duration kIdentifyTimeout = 2s;
 
+bool has_live_log(const NodeRegistry& registry, const Generation& generation) {
+  for (const LogGroup& group : generation.log_groups) {
+    for (const RoleInstance& log : group.replicas) {
+      const NodeRecord* record = registry.find_node(log.node.id);
+      if (record == nullptr || record->find_role(log.service) == nullptr) continue;
+      if (registry.is_alive(*record) || registry.is_relayed(*record)) return true;
+    }
+  }
+  return false;
+}
+
+// Returns the last generation of `state`, or 0 if it has no live log and its recovery is unforced.
+GenerationId find_recoverable_generation(const NodeRegistry& registry, const ClusterState& state) {
+  if (state.generations.empty()) return 0;
+  const Generation& generation = state.generations.back();
+  const bool is_forced = std::ranges::any_of(generation.log_groups, [](const LogGroup& group) {
+    return group.forced_version.has_value();
+  });
+  return is_forced || has_live_log(registry, generation) ? generation.id : 0;
+}
+
 }  // namespace
 
 void NodeSessions::add_handlers(rpc::Service& service) {
@@ -44,11 +65,25 @@ Task<> NodeSessions::handle_register_node(RegisterNodeRequest request,
 }
 
 Task<> NodeSessions::send_views(rpc::StreamWriter<ClusterView>& writer, NodeReport report) {
-  co_await race(publisher_.wait_for_suitable_view(report), writer.wait_until_closed());
+  co_await race(wait_for_suitable_view(report), writer.wait_until_closed());
   if (writer.is_closed()) co_return;
   // The node may have registered before the first view.
   const Status admitted = co_await history_guard_.check_branch(std::move(report));
   if (admitted.is_ok()) co_await publisher_.serve_node(writer);
+}
+
+Task<> NodeSessions::wait_for_suitable_view(NodeReport report) {
+  co_await publisher_.wait_for_generation(report.newest_generation);
+  while (must_withhold_view(report)) co_await context_.nodes_changed.wait();
+}
+
+// If no node has a log of the view's ended generation, the node of `report` may be a restored
+// snapshot, and the view would replace the stored state that names the snapshot's logs. A recovery
+// that can recruit must not withhold the view, because a full disk needs it to delete retired logs.
+bool NodeSessions::must_withhold_view(const NodeReport& report) const {
+  if (!publisher_.has_generation_ended() || report.view_id != ViewId{}) return false;
+  return report.newest_generation < publisher_.get_view()->get_generation().id &&
+         find_recoverable_generation(context_.registry, context_.store.get_state()) == 0;
 }
 
 // Of two processes with one address, the node is the one that answers there.
@@ -97,10 +132,12 @@ Result<RelayReceipt> NodeSessions::handle_relayed_heartbeat(RelayedHeartbeatRequ
     return make_error(ErrorCode::history_diverged, "the node belongs to an abandoned history");
   }
   const bool can_confirm_view =
-      publisher_.get_view() != nullptr && !publisher_.must_withhold_view(request.report);
+      publisher_.get_view() != nullptr && !must_withhold_view(request.report);
   RelayReceipt receipt{context_.registry.record_relayed_heartbeat(
       std::move(request.report), request.token, draw_identifier(context_.runtime.get_random()))};
   if (can_confirm_view) receipt.published_view_id = publisher_.get_view()->id;
+  receipt.recoverable_generation =
+      find_recoverable_generation(context_.registry, context_.store.get_state());
   return receipt;
 }
 

@@ -28,6 +28,8 @@ class NodeSessions {
   Task<Status> check_new_process(const NodeReport& report);
   Task<Status> check_previous_address(const NodeReport& report);
   Task<> send_views(rpc::StreamWriter<ClusterView>& writer, NodeReport report);
+  Task<> wait_for_suitable_view(NodeReport report);
+  bool must_withhold_view(const NodeReport& report) const;
   Task<> wait_until_replaced(NodeId node, SessionId session);
 
   ControllerContext context_;

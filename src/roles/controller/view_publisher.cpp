@@ -10,16 +10,6 @@ void ViewPublisher::publish(ClusterView view, uint64_t ballot) {
   views_.update(std::move(view));
 }
 
-bool ViewPublisher::must_withhold_view(const NodeReport& report) const {
-  return has_generation_ended_ && report.view_id == ViewId{} &&
-         report.newest_generation < get_view()->get_generation().id;
-}
-
-Task<> ViewPublisher::wait_for_suitable_view(NodeReport report) {
-  co_await views_.wait_for_generation(report.newest_generation);
-  while (must_withhold_view(report)) co_await views_.wait_for_change();
-}
-
 Task<> ViewPublisher::serve_node(rpc::StreamWriter<ClusterView>& writer) {
   return race(writer.wait_until_closed(), send_cluster_views(writer));
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "cluster/view_holder.h"
-#include "protocol/node_messages.h"
 #include "rpc/responder.h"
 
 namespace cirrus::controller {
@@ -17,13 +16,11 @@ class ViewPublisher {
 
   // Records that the generation of the current view has ended.
   void end_generation() { has_generation_ended_ = true; }
+  bool has_generation_ended() const { return has_generation_ended_; }
 
-  // Whether the node may be a restored snapshot from before the view's generation, which has ended.
-  // The view would replace the stored state that names the snapshot's logs.
-  bool must_withhold_view(const NodeReport& report) const;
-
-  // Returns once the view has at least the node's generation, and need not be withheld from it.
-  Task<> wait_for_suitable_view(NodeReport report);
+  Task<> wait_for_generation(GenerationId generation) {
+    return views_.wait_for_generation(generation);
+  }
 
   // Returns when the stream closes.
   Task<> serve_node(rpc::StreamWriter<ClusterView>& writer);

@@ -119,6 +119,60 @@ TEST_F(FullDisk, NodesWithoutBallastWaitForSpace) {
   }
 }
 
+// Without its ballast, a stopped log node has space for a new log only after it has deleted the
+// retired one. The recovery needs that node.
+class RetiredLogOnFullDisk : public FullDisk {
+ protected:
+  void SetUp() override {
+    FullDisk::SetUp();
+    const ProcessList logs = cluster->find_roles(RoleKind::log);
+    full_node = logs[0];
+    ASSERT_TRUE(cluster->run(commit_rows(cluster->get_database(), 50)).is_ok());
+    full_node->crash();
+    cluster->add_machine({kLogOnly});
+    run_transactions(30s);
+    ASSERT_TRUE(fetch_status().is_fully_replicated);
+
+    DiskDevice& device = full_node->get_device();
+    device.image.remove(kBallastFileName);
+    device.capacity_bytes = device.image.get_used_bytes();
+    logs[1]->crash();
+    get_world().run_for(1s);
+    ASSERT_FALSE(fetch_status().is_available);
+  }
+
+  void check_recovery(Duration timeout) {
+    get_world().run_for(timeout);
+    ASSERT_TRUE(fetch_status().is_available);
+    check_growth_resumes();
+  }
+
+  Process* full_node = nullptr;
+};
+
+TEST_F(RetiredLogOnFullDisk, IsDeletedForABlockedRecovery) {
+  full_node->restart();
+  check_recovery(2s);
+}
+
+// The first controller resigns after 3 s.
+TEST_F(RetiredLogOnFullDisk, IsDeletedForTheRecoveryOfANewController) {
+  get_world().run_for(10s);
+  full_node->restart();
+  check_recovery(2s);
+}
+
+// The node already reaches the controller when the logs of the last generation return.
+TEST_F(RetiredLogOnFullDisk, IsDeletedWhenTheLastLogsReturn) {
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  for (Process* node : logs) node->crash();
+  get_world().run_for(10s);
+  full_node->restart();
+  get_world().run_for(3s);
+  for (Process* node : logs) node->restart();
+  check_recovery(5s);
+}
+
 // Each round lets the restart get further, so every directory sync of it fails at some point.
 TEST_F(FullRocksDbDisk, LackOfSpaceAtADirectorySyncEndsNoNode) {
   for (int success_count = 0; success_count < 20; ++success_count) {

@@ -104,5 +104,35 @@ TEST_F(RestoreKnownIssue, ForcedChangeWithoutARestoredStatelessNodeNeedsANewOne)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
 }
 
+using RelayedViewKnownIssue = PartialRestore;
+
+// The generation serves without a majority of the coordinators, but no controller confirms its
+// view.
+TEST_F(RelayedViewKnownIssue, RestartedNodeNeedsAControllerForALaterGeneration) {
+  Process& storage = *cluster->find_roles(RoleKind::storage).front();
+  const GenerationId missed_generation = get_generation() + 1;
+  storage.crash();
+  for (size_t index = 0; index < 8; ++index) cluster->add_machine({kStatelessOnly});
+  run_transactions(15s);
+  ProcessList majority = cluster->find_roles(RoleKind::coordinator);
+  majority.resize(majority.size() / 2 + 1);
+  // The restarts move the transaction roles to other nodes.
+  for (Process* node : majority) {
+    node->restart();
+    run_transactions(2s);
+  }
+  logs.front()->restart();
+  run_transactions(2s);
+  ASSERT_GE(get_generation(), missed_generation);
+  for (Process* node : majority) node->crash();
+  get_world().run_for(5s);
+  storage.restart();
+  get_world().run_for(5s);
+  ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
+  const bool has_view =
+      cluster->inspect().reports.at(get_node_id(storage)).newest_generation >= missed_generation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_view), "has_view");
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
