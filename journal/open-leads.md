@@ -23,12 +23,14 @@ They replay at a790f43.
 
 ## Fixes that no independent model has tried to break
 
-Every change after 9f9e8d3.
+The limit of 4 s on the margin of read reservations. A model had only 20 minutes for 593d8c4, 376c1f5 and ec4d5f8, and for the drain of a damaged newer copy.
 
 ## Tests
 
 - `CopyInvariants` exempts drained or expired absent members, counts a transfer's source by its flags, and skips unrecorded moves. No seeded bug exercises most of its narrower exemptions.
 - `AddedMachinesEndARestriction` permits a second restriction with three new machines.
+- `test_full_disk_refuses_only_growth_and_a_clear_ends_it` failed once at a command, whose message was lost, and then passed 8 of 8 runs.
+- After a member transfer, `StorageInvariants` accepts a trim that all unreleased members of the source retain, even if that is one. It required a majority before.
 - `RegisterInvariants` does not see the register requests that the operator sends.
 - `test_protocol` fails on a field that is not pinned, but not on a message that is not listed.
 - 14 of the 16 seeded bugs that only seeds catch have not run since 714633b. The final watch test of 603c298 was never seen failing.
@@ -49,6 +51,7 @@ Every change after 9f9e8d3.
 | | After `force-coordinators` on one of three machines, a log that never restarted can count as restarted, so `status` asks for `recover` (seen). `may_have_resumed_from_snapshot` probably counts a new node with a peer's view. |
 | | The forecast's trim check covers one generation, and assumes no trim after 1 s of silence. |
 | | Coordinators that ran during a restore refuse the new generation until they restart, and `status` then shows only `history_diverged`. |
+| | While a recovery waits for its last log, a restarted storage node gets no view and does not catch up. An obsolete copy may then also fill a disk that a log needs. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
 | | A removal of stored tombstones that runs out of space keeps what it has written: free space fell from 650 to 153 MiB (seen once). It was measured only up to 250 MB. |

@@ -14,6 +14,10 @@ constexpr size_t kMaxBoundBytes = 128;
 // the first read. It doubles with each further conflict.
 constexpr Duration kMinMargin = 10ms;
 constexpr uint32_t kMaxMarginDoublingCount = 9;  // Reaches kMaxDuration.
+// Only this much of the margin may extend a reservation beyond kLongDuration. That is below the
+// read window, so an attempt that awaits a write of its reserved key does not expire.
+constexpr Duration kShortMargin = 1280ms;
+constexpr Duration kLongDuration = 4s;
 constexpr Duration kMaxDuration = 5s;
 
 }  // namespace
@@ -61,10 +65,11 @@ std::optional<ReservationRequest> make_reservation_request(const ConflictRanges&
   const Duration attempt_duration = kVersionDuration * (version - read_version);
   const uint32_t doubling_count =
       std::min(transaction.conflict_count - kMinConflictCount, kMaxMarginDoublingCount);
-  return ReservationRequest{
-      transaction.retry_id, transaction.conflict_count, CoveringRanges(transaction.reads),
-      CoveringRanges(transaction.writes),
-      std::min(2 * attempt_duration + kMinMargin * (1 << doubling_count), kMaxDuration)};
+  const Duration max_margin = std::max(kShortMargin, kLongDuration - 2 * attempt_duration);
+  const Duration margin = std::min(kMinMargin * (1 << doubling_count), max_margin);
+  return ReservationRequest{transaction.retry_id, transaction.conflict_count,
+                            CoveringRanges(transaction.reads), CoveringRanges(transaction.writes),
+                            std::min(2 * attempt_duration + margin, kMaxDuration)};
 }
 
 }  // namespace cirrus::sequencer

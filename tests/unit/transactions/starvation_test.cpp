@@ -48,6 +48,22 @@ class Starvation : public TransactionFixture {
     }
   }
 
+  // Each attempt reads "hot", and then waits for another transaction's write of it.
+  Task<Status> conflict_with_awaited_writes(int attempt_count) {
+    const AttemptPlan write{.written_keys = {"hot"}};
+    for (int index = 0; index < attempt_count; ++index) {
+      Transaction transaction(database_);
+      const Result<std::optional<Bytes>> value = co_await transaction.get("hot");
+      CIRRUS_CO_RETURN_IF_ERROR(value);
+      const Status write_status = co_await commit_with_on_error(write);
+      CIRRUS_CO_RETURN_IF_ERROR(write_status);
+      transaction.set("copy", "value");
+      const Status status = co_await transaction.commit();
+      EXPECT_EQ(get_outcome_name(status), "not_committed") << "index " << index;
+    }
+    co_return Status();
+  }
+
   Task<Status> repeat_commits(AttemptPlan plan, Duration start_delay) {
     co_await sleep_for(start_delay);
     while (true) {
@@ -83,6 +99,10 @@ TEST_F(Starvation, AttemptThatWorksBeforeItsFirstReadCommits) {
   const AttemptPlan plan{
       .read_keys = {"hot"}, .duration = 50ms, .written_keys = {"copy"}, .delay_before_reads = 3s};
   EXPECT_EQ(wait_for_outcome(start_task(commit_with_on_error(plan)), 60s), "ok");
+}
+
+TEST_F(Starvation, AttemptThatAwaitsAWriteOfItsReservedKeyDoesNotExpire) {
+  EXPECT_EQ(wait_for_outcome(start_task(conflict_with_awaited_writes(40)), 200s), "ok");
 }
 
 TEST_F(Starvation, ReaderCommitsBesideBlindWritesThatNeverFail) {
