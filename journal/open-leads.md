@@ -23,7 +23,7 @@ They replay at a790f43.
 
 ## Fixes that no independent model has tried to break
 
-The limit of 4 s on the margin of read reservations. A model had only 20 minutes for 593d8c4, 376c1f5 and ec4d5f8, and for the drain of a damaged newer copy.
+The limit of 4 s on the margin of read reservations, and the fix of `bug-running-log-node-deletes-restored-logs.md`. A model had only 15 minutes for 593d8c4, 376c1f5 and ec4d5f8, and for the drain of a damaged newer copy.
 
 ## Tests
 

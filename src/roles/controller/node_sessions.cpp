@@ -10,15 +10,19 @@ namespace {
 
 constexpr Duration kIdentifyTimeout = 2s;
 
+// Whether a log runs, and at most as many running nodes lack theirs, as they do after a restore.
 bool has_live_log(const NodeRegistry& registry, const Generation& generation) {
+  size_t live_count = 0;
+  size_t missing_count = 0;
   for (const LogGroup& group : generation.log_groups) {
     for (const RoleInstance& log : group.replicas) {
       const NodeRecord* record = registry.find_node(log.node.id);
-      if (record == nullptr || record->find_role(log.service) == nullptr) continue;
-      if (registry.is_alive(*record) || registry.is_relayed(*record)) return true;
+      if (record == nullptr || !(registry.is_alive(*record) || registry.is_relayed(*record)))
+        continue;
+      ++(record->find_role(log.service) == nullptr ? missing_count : live_count);
     }
   }
-  return false;
+  return live_count > 0 && live_count >= missing_count;
 }
 
 // Returns the last generation of `state`, or 0 if it has no live log and its recovery is unforced.

@@ -61,6 +61,17 @@ TEST_F(PartialRestore, RecoveringControllerWithholdsItsViewFromRestoredNodes) {
   }
 }
 
+// The view of the later generation would make them delete the logs of the snapshots.
+TEST_F(PartialRestore, OneRunningLogGivesTheRestoredLogNodesNoView) {
+  const GenerationId snapshot_generation = get_generation();
+  restore_after_recovery(get_other_nodes({logs.back(), cluster->get_machines().back().nodes[0]}),
+                         3s);
+  for (const Process* node : {logs[0], logs[1]}) {
+    EXPECT_EQ(cluster->inspect().reports.at(get_node_id(*node)).newest_generation,
+              snapshot_generation);
+  }
+}
+
 // The parameters are the index of the coordinator that keeps running while all other nodes are
 // restored, and their downtime in milliseconds. A controller's term outlasts the shorter ones.
 class RestoreWithRunningNode : public PartialRestore,
@@ -99,6 +110,19 @@ using RestoreKnownIssue = PartialRestore;
 // A node of a rejected timeline is admitted only once a view is published.
 TEST_F(RestoreKnownIssue, ForcedChangeWithoutARestoredStatelessNodeNeedsANewOne) {
   restore_after_recovery(get_other_nodes(coordinators), 3s);
+  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
+  const bool is_available = fetch_status().is_available;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+}
+
+// A wiped node has another id, so it does not deny the later generation's log.
+TEST_F(RestoreKnownIssue, ForcedChangeKeepsTheLaterStateIfItsLastLogNodeWasWiped) {
+  restore_after_recovery(get_other_nodes({logs.back(), cluster->get_machines().back().nodes[0]}),
+                         3s);
+  logs.back()->crash();
+  logs.back()->wipe_disk();
+  logs.back()->restart();
+  get_world().run_for(10s);
   ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
   const bool is_available = fetch_status().is_available;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
