@@ -16,9 +16,6 @@
 - **Cost.** One message and one status field. If such an old majority completes its recovery before it hears of the forced change, both clusters now wait until an
   operator stops one. Before, the old one lost its new commits.
 - **Limits.** Both histories commit until they meet, and for about 2 s afterwards and after each election. A restored node that is given the other history's cluster file
-  takes its peers to that election, so they need a restart once the other is stopped. A node still joins the other history if none of its own coordinators runs.
+  takes its peers to that election, so they need a restart once the other is stopped.
+  A node joined the other history if none of its own coordinators ran; see `bug-absent-coordinators-abandon-branch.md`.
   Nodes of 0.2.0 report no branch, and follow the later epoch.
-- **Open.** `KnownIssueOfRestore.NodesJoinAnAbandonedHistoryWhileAllTheirCoordinatorsAreDown` shows that limit in the simulator. The abandoned history must be running,
-  and the restored nodes must start with its cluster file while all their coordinators are down. Each log and storage node then quarantines its data, including a commit
-  acknowledged after the restore. Stopping the abandoned history does not bring that commit back: the restored one waits for logs that are in quarantine.
-  With their own cluster file, or with one of their coordinators running, the nodes keep their history.

@@ -93,9 +93,9 @@ class HealthAssessment {
   void report_conflicting_nodes(const std::vector<Address>& nodes) {
     for (const Address& node : nodes) {
       add_problem(
-          "Node {} is refused, because it has a forked history with running coordinators, as after "
-          "a restore from snapshots; stop the nodes of the history to abandon, and restart the "
-          "others",
+          "Node {} is refused, because it has a forked history that may be the current one, as "
+          "after a restore from snapshots; stop the nodes of the history to abandon, give them "
+          "empty data directories, and restart the others",
           node.to_string());
     }
   }

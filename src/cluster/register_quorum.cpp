@@ -227,20 +227,24 @@ bool holds_conflicting_branch(const RegisterState& state, const History& publish
 }
 
 Task<bool> may_branch_be_current(rpc::Transport& transport, RegisterValue value, History other) {
+  if (!has_conflicting_branch(value.state.history, other)) co_return false;
   QuorumCounter quorum(value.get_voter_sets());
   CallSet<NodeInfo, ReadRegisterReply> calls(transport.get_runtime(), kRoundTimeout);
   for (const NodeInfo& voter : quorum.get_voters()) {
     calls.add(voter, transport.call({voter.address, kCoordinatorService}, ReadRegisterRequest{}));
   }
-  bool has_holder = false;
+  bool may_have_holder = false;
   while (const auto completion = co_await calls.read_next()) {
     const auto& [voter, reply] = *completion;
-    if (!reply.is_ok()) continue;
+    if (!reply.is_ok()) {
+      may_have_holder = true;
+      continue;
+    }
     const std::optional<RegisterValue>& stored = reply->state.value;
     if (reply->node.id == voter.id &&
         holds_conflicting_branch(reply->state, reply->published_history, other)) {
       quorum.record_success(voter);
-      has_holder = true;
+      may_have_holder = true;
     } else if (reply->node.id != voter.id ||
                (stored && (stored->membership.has_later_epoch(value.membership) ||
                            have_histories_forked(stored->state.history, value.state.history)))) {
@@ -249,7 +253,7 @@ Task<bool> may_branch_be_current(rpc::Transport& transport, RegisterValue value,
     if (quorum.is_reached()) co_return true;
     if (quorum.is_unreachable()) co_return false;
   }
-  co_return has_holder;
+  co_return may_have_holder;
 }
 
 RegisterState find_current_state(const std::vector<ReadRegisterReply>& replies) {

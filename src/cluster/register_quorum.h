@@ -78,8 +78,8 @@ bool is_value_abandoned(const RegisterValue& value, const std::vector<ReadRegist
 bool holds_conflicting_branch(const RegisterState& state, const History& published_history,
                               const History& other);
 
-// Whether a coordinator of `value` answers with a branch that conflicts with `other`, and so few
-// have left that branch that it may have a majority.
+// Whether `value` has a branch that conflicts with `other`, one of its coordinators holds such a
+// branch or does not answer, and so few have left that branch that it may have a majority.
 Task<bool> may_branch_be_current(rpc::Transport& transport, RegisterValue value, History other);
 
 // Merges the states of the nodes that have caught up. Returns an empty state unless they include a

@@ -170,10 +170,9 @@ Task<Status> HistoryGuard::check_branch(NodeReport report) {
   }
   branch_refusal_times_[node] = context_.runtime.get_time();
   conflicts_.add_suspect_node(node);
-  co_return make_error(
-      ErrorCode::unavailable,
-      "node {} has branch_version {} of a forked history with running coordinators",
-      node.to_string(), reply->value->state.history.branch_version);
+  co_return make_error(ErrorCode::unavailable,
+                       "node {} has branch_version {} of a forked history that may be current",
+                       node.to_string(), reply->value->state.history.branch_version);
 }
 
 std::vector<Address> HistoryGuard::list_conflicting_nodes() const {

@@ -29,7 +29,7 @@ class HistoryGuard {
   // Whether the node would take the published view, although that lacks the node's last branch.
   bool would_lose_branch(const NodeReport& report) const;
 
-  // Fails with unavailable if would_lose_branch(), and coordinators of that branch still run.
+  // Fails with unavailable if would_lose_branch(), and that branch may be the current one.
   Task<Status> check_branch(NodeReport report);
 
   // The nodes for which check_branch() has recently failed.

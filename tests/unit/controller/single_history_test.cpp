@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "cluster/register_client.h"
 #include "cluster/register_quorum.h"
 #include "protocol/history_fork.h"
@@ -739,23 +737,28 @@ TEST_F(AbandonedReplacement, OneRunningCoordinatorKeepsTheWorkersInTheRestoredHi
   EXPECT_TRUE(is_value_readable_after_remedy());
 }
 
-using KnownIssueOfRestore = AbandonedReplacement;
-
-// The controller admits a node of a forked history unless a coordinator of that history answers.
-TEST_F(KnownIssueOfRestore, NodesJoinAnAbandonedHistoryWhileAllTheirCoordinatorsAreDown) {
+TEST_F(AbandonedReplacement, WorkersKeepTheRestoredHistoryWhileAllTheirCoordinatorsAreDown) {
   ASSERT_NO_FATAL_FAILURE(commit_after_restore());
   ASSERT_NO_FATAL_FAILURE(restart_workers_with_abandoned_cluster_file({}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_workers_on_restored_branch(), workers.size()),
-                          "count_workers_on_restored_branch");
-  // The log node and the storage node of each machine keep the commit, but only in quarantine.
-  for (const size_t machine_index : {0, 1, 2}) {
-    for (const size_t layout_index : {1, 2}) {
-      Process& node = *cluster->get_machines()[machine_index].nodes[layout_index];
-      EXPECT_TRUE(has_quarantined_bytes(node, kRestoredValue)) << node.get_name();
-    }
+  EXPECT_EQ(count_workers_on_restored_branch(), workers.size());
+  for (Process* node : workers) {
+    EXPECT_FALSE(has_quarantined_bytes(*node, kRestoredValue)) << node->get_name();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_value_readable_after_remedy()),
-                          "is_value_readable_after_remedy");
+  expect_remedy_at(abandoned_nodes);
+  EXPECT_TRUE(is_value_readable_after_remedy());
+}
+
+TEST_F(AbandonedReplacement, WorkersJoinOnceMostOfTheirCoordinatorsAreWiped) {
+  ASSERT_NO_FATAL_FAILURE(commit_after_restore());
+  ASSERT_NO_FATAL_FAILURE(restart_workers_with_abandoned_cluster_file({}));
+  for (Process* node : {coordinators[0], coordinators[1]}) {
+    EXPECT_EQ(count_workers_on_restored_branch(), workers.size());
+    node->wipe_disk();
+    cluster->update_cluster_file(*node);
+    node->restart();
+    get_world().run_for(30s);
+  }
+  EXPECT_EQ(count_workers_on_restored_branch(), 0U);
 }
 
 TEST_F(SingleHistory, CommittedVersionOfAnAbandonedTimelineBlocksNoRecovery) {
