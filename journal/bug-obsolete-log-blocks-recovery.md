@@ -10,5 +10,4 @@
 - **Tests:** `RetiredLogOnFullDisk.*`.
 - **Cost:** A node with logs but no view sends up to three relay requests per heartbeat interval.
 - **Limits:** Under a new controller, some peer must still have the last generation's view, and neither may run 0.2.0.
-  Without a controller, a restarted storage node that has missed a generation gets no view, although that generation may still serve.
-  That second regression of 1261de6 is open, and no fix was tried; expected to fail: `RelayedViewKnownIssue.RestartedNodeNeedsAControllerForALaterGeneration`.
+  A second regression of 1261de6 is in `bug-restarted-node-misses-serving-generation.md`.

@@ -143,6 +143,7 @@ Task<> ClusterMembership::search_for_coordinators() {
 }
 
 // After a forced change, none of this node's contacts may be left to name the new coordinators.
+// The same holds after an ordinary change, if the node restarts while all its contacts are down.
 Task<> ClusterMembership::search_later_epochs() {
   while (true) {
     co_await sleep_for(kEpochSearchInterval);
@@ -161,7 +162,10 @@ Task<> ClusterMembership::search_later_epochs() {
     }
     while (const auto completion = co_await calls.read_next()) {
       const auto& [node, state] = *completion;
-      if (state.is_ok() && state->membership && state->membership->has_later_epoch(membership)) {
+      if (!state.is_ok() || !state->membership) continue;
+      const bool is_first_membership = !elector_.get_tally().get_membership().has_value() &&
+                                       state->membership->instance_id == membership.instance_id;
+      if (is_first_membership || state->membership->has_later_epoch(membership)) {
         elector_.add_contact(node);
       }
     }

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/call_set.h"
+#include "protocol/proxy_messages.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::node {
@@ -49,9 +50,13 @@ Task<> PeerRelay::send_heartbeat() {
   const RelayRequest request{{make_report_(), token_}};
   CallSet<Address, RelayReply> calls(context_.runtime, options_.relay_timeout * 5 / 4);
   call_peers(request, calls);
+  std::optional<ClusterView> unconfirmed_view;
   while (auto completion = co_await calls.read_next()) {
     if (!completion->result.is_ok()) continue;
-    process_view(*completion->result, request.heartbeat.report);
+    std::optional<ClusterView> view = process_view(*completion->result, request.heartbeat.report);
+    if (view.has_value() && (!unconfirmed_view.has_value() || view->id > unconfirmed_view->id)) {
+      unconfirmed_view = std::move(view);
+    }
     const std::optional<RelayReceipt>& receipt = completion->result->receipt;
     if (!receipt.has_value()) continue;
     relay_ = completion->key;
@@ -62,6 +67,21 @@ Task<> PeerRelay::send_heartbeat() {
   }
   relay_.reset();
   is_view_current_ = false;
+  if (unconfirmed_view.has_value()) co_await take_view_if_serving(*std::move(unconfirmed_view));
+}
+
+// A generation can outlast its controller. It grants a read version only while all logs of a group
+// are open, so no restore has ended it.
+Task<> PeerRelay::take_view_if_serving(ClusterView view) {
+  if (view.read_version_proxies.empty()) co_return;
+  const RoleInstance& proxy = context_.runtime.get_random().draw_element(view.read_version_proxies);
+  auto call =
+      context_.transport.call(proxy.get_endpoint(), ReadVersionRequest{.transaction_count = 0});
+  const Result<ReadVersionReply> reply = co_await call.get_result(options_.relay_timeout);
+  // A controller may have sent another view during the call.
+  if (!reply.is_ok() || has_forked_from_(view.state.history)) co_return;
+  CIRRUS_PROBE("a read version confirms a view from a peer");
+  context_.views.update(std::move(view));
 }
 
 // A new controller has no view to send during its first recovery. That recovery may need the space
@@ -83,26 +103,27 @@ Task<> PeerRelay::fetch_recoverable_view() {
   }
 }
 
-void PeerRelay::process_view(RelayReply& reply, const NodeReport& report) {
+std::optional<ClusterView> PeerRelay::process_view(RelayReply& reply, const NodeReport& report) {
   auto& [receipt, view] = reply;
-  if (!view.has_value() || view->state.generations.empty()) return;
+  if (!view.has_value() || view->state.generations.empty()) return std::nullopt;
   const GenerationId generation = view->get_generation().id;
   // After a restart, a peer that was cut off may offer a view that is older than the disk.
-  if (generation < report.newest_generation) return;
+  if (generation < report.newest_generation) return std::nullopt;
   const bool is_later = generation > report.newest_generation;
   const bool is_confirmed = receipt.has_value() && receipt->published_view_id == view->id;
   if (has_forked_from_(view->state.history)) {
     // The peer may have missed a restore, so a running controller must have published `view`.
-    if (!is_later || !is_confirmed) return;
+    if (!is_later || !is_confirmed) return std::nullopt;
   } else if (is_later && !is_confirmed && !has_recoverable_view(reply) &&
              report.view_id == ViewId{}) {
     // This process has followed no controller yet, so its disk may be a restored snapshot. `view`
     // would replace the stored state that names the snapshot's logs.
     add_coordinator_contacts_(view->state);
-    return;
+    return std::move(view);
   }
   CIRRUS_PROBE("a node receives a view from a peer");
   context_.views.update(*std::move(view));
+  return std::nullopt;
 }
 
 // When the controller dies all nodes look for a relay, so they use existing connections only.

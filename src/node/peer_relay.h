@@ -22,7 +22,9 @@ class PeerRelay {
   bool is_view_current() const { return is_view_current_; }
 
  private:
-  void process_view(RelayReply& reply, const NodeReport& report);
+  // Takes or ignores the view of `reply`, or returns it if its generation needs a confirmation.
+  std::optional<ClusterView> process_view(RelayReply& reply, const NodeReport& report);
+  Task<> take_view_if_serving(ClusterView view);
   Task<> send_heartbeats();
   Task<> send_heartbeat();
   Task<> fetch_recoverable_view();
