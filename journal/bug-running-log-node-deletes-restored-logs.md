@@ -7,9 +7,4 @@
 - **Test:** `PartialRestore.OneRunningLogGivesTheRestoredLogNodesNoView` fails without it. The script passes 3 of 3.
 - **Cost:** In that state, restarted nodes that missed the generation get no view until a recovery is forced. If half of the logs or more keep running, the restored
   nodes still get it.
-
-## Still open
-
-If that node is wiped afterwards, `force-coordinators` exits 0 and keeps the later state, because a node with another id denies no log (2 of 2). Only a second
-restore keeps the snapshots' commits; `recover --without-logs` lists their loss. No fix was tried.
-`RestoreKnownIssue.ForcedChangeKeepsTheLaterStateIfItsLastLogNodeWasWiped` shows it, as an expected failure.
+- **Limits:** That node must then be wiped; see `bug-wiped-log-node-blocks-restore.md`.

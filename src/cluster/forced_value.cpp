@@ -42,17 +42,47 @@ Status check_single_instance(const std::vector<Candidate>& candidates) {
       fmt::join(instance_ids, " and "));
 }
 
-// A wiped node has another id, and so denies nothing.
+// Returns null unless the node with `id` has answered.
+const NodeKnowledge* find_node(const std::vector<NodeKnowledge>& nodes, NodeId id) {
+  const auto node = std::ranges::find(
+      nodes, id, [](const NodeKnowledge& knowledge) { return knowledge.accepted.node.id; });
+  return node == nodes.end() ? nullptr : &*node;
+}
+
+// Whether a majority of `members` has disks from before the last generation of `state`.
+bool has_older_majority(const std::vector<NodeInfo>& members, const ClusterState& state,
+                        const std::vector<NodeKnowledge>& nodes) {
+  const size_t older_count = std::ranges::count_if(members, [&](const NodeInfo& member) {
+    const NodeKnowledge* node = find_node(nodes, member.id);
+    return node != nullptr && node->published.value.has_value() &&
+           get_last_generation(node->published.value->state) < get_last_generation(state);
+  });
+  return older_count >= get_majority_size(members.size());
+}
+
+// A wiped node has another id. Storage usually has the commits of its log, which an earlier state
+// would abandon. So it denies the log only if the other nodes show a restore of the cluster.
+bool is_denied_by_group(const LogGroup& group, const ClusterState& state,
+                        const std::vector<NodeKnowledge>& nodes) {
+  std::vector<NodeInfo> log_nodes(group.replicas.size());
+  std::ranges::transform(group.replicas, log_nodes.begin(), &RoleInstance::node);
+  const bool is_restored = has_older_majority(log_nodes, state, nodes) &&
+                           has_older_majority(state.coordinators, state, nodes);
+  return std::ranges::all_of(group.replicas, [&](const RoleInstance& log) {
+    if (const NodeKnowledge* node = find_node(nodes, log.node.id)) {
+      return node->published.has_opened_logs &&
+             std::ranges::count(node->published.logs, log.service) == 0;
+    }
+    return is_restored && std::ranges::any_of(nodes, [&](const NodeKnowledge& node) {
+             return node.accepted.node.address == log.node.address;
+           });
+  });
+}
+
 bool is_denied_by_logs(const ClusterState& state, const std::vector<NodeKnowledge>& nodes) {
-  const auto is_denied = [&](const RoleInstance& log) {
-    return std::ranges::any_of(nodes, [&](const NodeKnowledge& node) {
-      return node.accepted.node.id == log.node.id && node.published.has_opened_logs &&
-             std::ranges::count(node.published.logs, log.service) == 0;
-    });
-  };
   return !state.generations.empty() &&
          std::ranges::all_of(state.generations.back().log_groups, [&](const LogGroup& group) {
-           return std::ranges::all_of(group.replicas, is_denied);
+           return is_denied_by_group(group, state, nodes);
          });
 }
 

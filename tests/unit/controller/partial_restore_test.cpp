@@ -21,8 +21,14 @@ class PartialRestore : public ClusterFixture {
 
   GenerationId get_generation() { return cluster->inspect().view->get_generation().id; }
 
+  GenerationId get_recovering_generation() {
+    return fetch_status().controller.value().recovery.previous_generation;
+  }
+
   // Returns `nodes` to their present disks after one more generation and `downtime`.
-  void restore_after_recovery(const ProcessList& nodes, Duration downtime) {
+  // `wiped_nodes` restart with empty disks at the same time.
+  void restore_after_recovery(const ProcessList& nodes, Duration downtime,
+                              const ProcessList& wiped_nodes = {}) {
     const GenerationId snapshot_generation = get_generation();
     std::vector<DiskImage> snapshots;
     for (Process* node : nodes) snapshots.push_back(node->snapshot_disk());
@@ -30,7 +36,12 @@ class PartialRestore : public ClusterFixture {
     get_world().run_for(3s);
     EXPECT_GT(get_generation(), snapshot_generation);
     for (Process* node : nodes) node->crash();
+    for (Process* node : wiped_nodes) node->crash();
     get_world().run_for(downtime);
+    for (Process* node : wiped_nodes) {
+      node->wipe_disk();
+      node->restart();
+    }
     for (size_t index = 0; index < nodes.size(); ++index) {
       nodes[index]->restore_disk(snapshots[index]);
       nodes[index]->restart();
@@ -115,8 +126,8 @@ TEST_F(RestoreKnownIssue, ForcedChangeWithoutARestoredStatelessNodeNeedsANewOne)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
 }
 
-// A wiped node has another id, so it does not deny the later generation's log.
-TEST_F(RestoreKnownIssue, ForcedChangeKeepsTheLaterStateIfItsLastLogNodeWasWiped) {
+TEST_F(PartialRestore, ForcedChangeReturnsToTheSnapshotsIfTheRunningLogNodeWasWiped) {
+  const GenerationId snapshot_generation = get_generation();
   restore_after_recovery(get_other_nodes({logs.back(), cluster->get_machines().back().nodes[0]}),
                          3s);
   logs.back()->crash();
@@ -124,15 +135,28 @@ TEST_F(RestoreKnownIssue, ForcedChangeKeepsTheLaterStateIfItsLastLogNodeWasWiped
   logs.back()->restart();
   get_world().run_for(10s);
   ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
-  const bool is_available = fetch_status().is_available;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+  ASSERT_EQ(get_recovering_generation(), snapshot_generation);
+  // Two restarted logs beside an empty disk always need an operator's consent.
+  ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{snapshot_generation}).is_ok());
+  get_world().run_for(60s);
+  ASSERT_TRUE(fetch_status().is_fully_replicated);
+  check_acknowledged_commits();
 }
 
-using RelayedViewKnownIssue = PartialRestore;
+// Storage has the commits of the later generation, which the earlier state would abandon.
+TEST_F(PartialRestore, ForcedChangeKeepsTheLaterStateBesideAWipedLogIfOnlyLogsWereRestored) {
+  restore_after_recovery({logs[0], logs[1]}, 3s, {logs[2]});
+  const GenerationId later_generation = get_recovering_generation();
+  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
+  EXPECT_EQ(get_recovering_generation(), later_generation);
+  EXPECT_TRUE(has_problem("--without-logs"));
+}
+
+using RelayedView = PartialRestore;
 
 // The generation serves without a majority of the coordinators, but no controller confirms its
 // view.
-TEST_F(RelayedViewKnownIssue, RestartedNodeNeedsAControllerForALaterGeneration) {
+TEST_F(RelayedView, RestartedNodeTakesALaterGenerationThatServesWithoutAController) {
   Process& storage = *cluster->find_roles(RoleKind::storage).front();
   const GenerationId missed_generation = get_generation() + 1;
   storage.crash();
@@ -153,9 +177,13 @@ TEST_F(RelayedViewKnownIssue, RestartedNodeNeedsAControllerForALaterGeneration) 
   storage.restart();
   get_world().run_for(5s);
   ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
-  const bool has_view =
-      cluster->inspect().reports.at(get_node_id(storage)).newest_generation >= missed_generation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_view), "has_view");
+  EXPECT_GE(cluster->inspect().reports.at(get_node_id(storage)).newest_generation,
+            missed_generation);
+  for (Process* node : cluster->find_roles(RoleKind::storage)) {
+    if (node != &storage) node->crash();
+  }
+  const Result<std::optional<Bytes>> value = cluster->get_value("key");
+  EXPECT_TRUE(value.is_ok() && *value == "value");
 }
 
 }  // namespace
