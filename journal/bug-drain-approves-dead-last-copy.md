@@ -9,7 +9,7 @@
   After each recovery that may have lost commits, the controller now records the absent members in the same way, unless it has a report that shows no lost version.
 - **Third case:** the dead node had joined its team after the snapshots, and the restored state listed it only as a log. The controller now also records the logs and
   coordinators that it has never seen, and each node whose last report names a lost version, even if the node has not detected that.
-- **Not covered:** a node of which the restored cluster has no record. `drain` refuses its address, and does not name it when it drains its host or zone.
+- **Unknown nodes:** `bug-zone-drain-omits-unknown-node.md` covers a node of which the restored cluster has no record.
 - **Tests:** `Drain.DeadMemberOfAnAbandonedTeamBlocksIt` and `Drain.DeadMemberThatIsNewerThanItsRestoredTeammatesBlocksIt` fail without their fixes,
   as do the two tests of `drain_after_restore_test.cpp`.
 - **Cost:** the drain of such a machine does not finish if it is destroyed and no node takes its address. A power loss of the whole cluster looks like a restore,

@@ -130,7 +130,7 @@ Task<Status> wait_until_drained(ClusterSession& session, const DrainTargets& tar
     const std::string& blockers = *description;
     if (blockers.empty()) {
       print_retired_nodes(status, nodes);
-      co_return Status();
+      co_return check_targets_are_known(status.view->state.history, targets, nodes);
     }
     const double elapsed_seconds = to_seconds(session.runtime.get_time() - start_time);
     if (blockers != std::exchange(printed_blockers, blockers)) {
@@ -163,20 +163,20 @@ Task<Status> drain_nodes(ClusterSession& session, const DrainOptions& options) {
   const Result<ClusterConfiguration> configuration =
       co_await change_configuration(session, request);
   CIRRUS_CO_RETURN_IF_ERROR(configuration);
+  Status outcome;
   if (options.is_undo) {
     for (const NodeInfo& node : *nodes) {
       fmt::print("{} accepts roles and data again.\n", node.address.to_string());
     }
   } else {
-    const Status status = co_await wait_until_drained(session, targets, configuration->version,
-                                                      *nodes, options.timeout_seconds);
-    CIRRUS_CO_RETURN_IF_ERROR(status);
+    outcome = co_await wait_until_drained(session, targets, configuration->version, *nodes,
+                                          options.timeout_seconds);
   }
   if (session.discovery.get_cluster_file() != session.settings.cluster_file) {
     fmt::print("The coordinators have changed. The cluster file is now:\n{}\n",
                session.discovery.get_cluster_file().to_string());
   }
-  co_return Status();
+  co_return outcome;
 }
 
 }  // namespace

@@ -108,6 +108,28 @@ std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId
   return {std::move(remaining_data)};
 }
 
+Status check_targets_are_known(const History& history, const std::vector<DrainTarget>& targets,
+                               const std::vector<NodeInfo>& nodes) {
+  // A node that joined in a lost history has left no record on the disks that remain.
+  if (history.branch_version == 0) return {};
+  for (const DrainTarget& target : targets) {
+    std::vector<std::string> addresses;
+    for (const NodeInfo& node : nodes) {
+      if (target.contains(node)) addresses.push_back(node.address.to_string());
+    }
+    if (std::ranges::count(addresses, target.address) > 0) continue;
+    return make_error(
+        ErrorCode::operation_failed,
+        "{} '{}' must not be wiped as a whole: a recovery may have lost commits, as after a "
+        "restore or a restart of all logs, and a node that joined before it may be down with their "
+        "last copy and unknown to the cluster; run `cirruskv drain` with the HOST:PORT of every "
+        "data directory there, of which the cluster knows {}",
+        target.zone.empty() ? "host" : "zone", escape_bytes(target.address + target.zone),
+        fmt::join(addresses, " "));
+  }
+  return {};
+}
+
 Status check_zone_may_stop(const ClusterStatus& status, const Maintenance& current,
                            const std::string& zone) {
   const bool has_version = status.controller && status.view;

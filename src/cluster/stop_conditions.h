@@ -27,6 +27,11 @@ bool can_inspect_disk(const ClusterStatus& status, NodeId node);
 // describes one moment; only the disk of a retired node stays safe to wipe.
 std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId node);
 
+// Fails with operation_failed if a zone or host in `targets` may have nodes that the cluster does
+// not know and that hold the last copy of lost commits. `nodes` are the known nodes of `targets`.
+Status check_targets_are_known(const History& history, const std::vector<DrainTarget>& targets,
+                               const std::vector<NodeInfo>& nodes);
+
 // Fails with invalid_argument or operation_failed unless a maintenance of `zone` may replace
 // `current`. Success implies that `status` has a view and a controller.
 Status check_zone_may_stop(const ClusterStatus& status, const Maintenance& current,

@@ -1,9 +1,11 @@
-"""Tests what `drain` reports while quarantined data blocks it, and its undo in an outage."""
+"""Tests which nodes `drain` approves for a wipe, and its undo in an outage."""
 
+import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
-from harness import wait_until
+from harness import make_command, wait_until
 
 
 @pytest.fixture
@@ -45,3 +47,48 @@ def test_undo_ends_an_outage_that_a_drained_node_can_end(four_node_cluster):
     cluster.run("drain", "--zone", drained_zone, "--undo")
     wait_until(lambda: cluster.get_status()["available"], "the end of the recovery")
     assert "value" in cluster.run("shell", "--execute", "get key").stdout
+
+
+def start_server(cluster, index, zone):
+    """Returns the address and the Popen of a node that `cirruskv local` does not manage."""
+    address = f"127.0.0.1:{cluster.base_port + cluster.PORT_COUNT - 1 - index}"
+    directory = cluster.directory / f"added-{index}"
+    directory.mkdir()
+    command = make_command(
+        *("server", "--cluster-file", shutil.copy(cluster.cluster_file, directory)),
+        *("--listen", address, "--zone", zone, "--data-directory", directory / "data"),
+    )
+    return address, subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+
+def test_zone_is_not_approved_after_a_restore(four_node_cluster, tmp_path):
+    cluster = four_node_cluster
+    cluster.wait_until_healthy()
+    names = cluster.get_node_names()
+    other_address, known_address = (get_node(cluster, name)["address"] for name in names[-2:])
+    zone = names[-1]
+    cluster.kill_nodes(*names)
+    for name in names:
+        shutil.copytree(cluster.directory / name, tmp_path / "snapshots" / name)
+    cluster.start()
+
+    late_address, late_node = start_server(cluster, 0, zone)
+    try:
+        cluster.run("drain", other_address, known_address, "--timeout", 120)
+        cluster.run("shell", "--execute", "set key after-the-snapshots; get key")
+    finally:
+        late_node.kill()
+        late_node.wait()
+    cluster.kill_nodes(*names)
+    for name in names:
+        shutil.rmtree(cluster.directory / name)
+        (tmp_path / "snapshots" / name).rename(cluster.directory / name)
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert "after-the-snapshots" not in cluster.run("shell", "--execute", "get key").stdout
+
+    result = cluster.run("drain", "--zone", zone, "--timeout", 120, check=False)
+    assert result.returncode == 1 and "must not be wiped as a whole" in result.stderr
+    assert f"{known_address} can be stopped and wiped" in result.stdout
+    assert cluster.run("drain", known_address, late_address, check=False).returncode == 1
+    cluster.run("drain", known_address)

@@ -1,7 +1,5 @@
 // The drain of dead nodes that may hold the only copy of commits after a restore.
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/stop_conditions.h"
 #include "roles/controller/drain_review.h"
 #include "simulator/faults/recovery_commands.h"
@@ -139,10 +137,8 @@ TEST_F(DrainAfterRestore, MemberThatFailsJustAfterItsQuarantineBlocksIt) {
   expect_blocked_drain(*member, member_id);
 }
 
-using KnownIssueOfZoneDrain = DrainAfterRestore;
-
 // No restored disk has a record of `late_node`, so the drain of its zone does not select it.
-TEST_F(KnownIssueOfZoneDrain, FinishesDespiteADeadNodeThatJoinedAfterTheSnapshots) {
+TEST_F(DrainAfterRestore, DeadNodeThatJoinedAfterTheSnapshotsPreventsTheApprovalOfItsZone) {
   constexpr std::string_view kLostValue = "commit-after-the-snapshots";
   ClusterOptions options{.machines = std::vector<MachineLayout>(5, {kStatelessOnly, kLogOnly})};
   options.machines.insert(options.machines.end(), 3, MachineLayout{kStorageOnly});
@@ -153,7 +149,13 @@ TEST_F(KnownIssueOfZoneDrain, FinishesDespiteADeadNodeThatJoinedAfterTheSnapshot
   late_node.crash();
   get_world().run_for(30s);
   const DrainTarget target{.zone = machine.zone};
-  ASSERT_EQ(select_nodes(fetch_status(), {target}).size(), 1U);
+  const std::vector<NodeInfo> known_nodes = select_nodes(fetch_status(), {target});
+  ASSERT_EQ(known_nodes.size(), 1U);
+  const auto check_target = [&](const DrainTarget& checked_target) {
+    return check_targets_are_known(fetch_status().view->state.history, {checked_target},
+                                   known_nodes);
+  };
+  EXPECT_TRUE(check_target(target).is_ok());
   take_other_snapshots(late_node);
 
   late_node.restart();
@@ -177,9 +179,10 @@ TEST_F(KnownIssueOfZoneDrain, FinishesDespiteADeadNodeThatJoinedAfterTheSnapshot
   get_world().run_for(90s);
   const ClusterStatus status = fetch_status();
   ASSERT_TRUE(status.is_available);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(controller::has_unfinished_drain(status.view->state.configuration)),
-      "has_unfinished_drain");
+  const Address& address = known_nodes.front().address;
+  EXPECT_TRUE(check_target(target).has_error(ErrorCode::operation_failed));
+  EXPECT_TRUE(check_target({.address = address.host}).has_error(ErrorCode::operation_failed));
+  EXPECT_TRUE(check_target({.address = address.to_string()}).is_ok());
 }
 
 using UnusedDataRecord = controller::RegistryFixture;
