@@ -141,15 +141,18 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
 }
 
 bool can_resize_coordinators(const ClusterState& state, const NodeRegistry& registry,
-                             size_t planned_count, Duration plan_time) {
+                             const std::vector<NodeInfo>& planned_members, Duration plan_time) {
+  const size_t planned_count = planned_members.size();
   if (planned_count == state.coordinators.size()) return true;
   const Duration cutoff_time =
       planned_count < state.coordinators.size() ? plan_time : registry.get_last_registration_time();
   // The plan itself allows for the failures that are known.
-  return std::ranges::all_of(state.coordinators, [&](const NodeInfo& member) {
+  const auto has_known_state = [&](const NodeInfo& member) {
     return !registry.is_alive(member.id) ||
            registry.find_node(member.id)->last_report_time > cutoff_time;
-  });
+  };
+  return std::ranges::all_of(state.coordinators, has_known_state) &&
+         std::ranges::all_of(planned_members, has_known_state);
 }
 
 }  // namespace cirrus::controller

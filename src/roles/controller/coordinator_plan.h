@@ -14,11 +14,11 @@ namespace cirrus::controller {
 std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeRegistry& registry,
                                         const ControllerOptions& options);
 
-// Whether the reports of the coordinators are recent enough for a set of `planned_count` members.
+// Whether the reports of the current coordinators and of `planned_members` allow a change of size.
 // Growth needs reports after the last registration of a node, because a new zone may be the only
 // replacement of a member whose failure is undetected. A smaller set needs reports after
 // `plan_time`, the registry's clock when it was first planned, so that it counts no such member.
 bool can_resize_coordinators(const ClusterState& state, const NodeRegistry& registry,
-                             size_t planned_count, Duration plan_time);
+                             const std::vector<NodeInfo>& planned_members, Duration plan_time);
 
 }  // namespace cirrus::controller

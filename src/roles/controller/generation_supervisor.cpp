@@ -281,7 +281,7 @@ void GenerationSupervisor::update_coordinators(ClusterState& state) {
   if (std::exchange(planned_coordinator_count_, coordinators.size()) != coordinators.size()) {
     coordinator_plan_time_ = registry.get_clock();
   }
-  if (can_resize_coordinators(state, registry, coordinators.size(), coordinator_plan_time_)) {
+  if (can_resize_coordinators(state, registry, coordinators, coordinator_plan_time_)) {
     state.coordinators = std::move(coordinators);
   }
 }

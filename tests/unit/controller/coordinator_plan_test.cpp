@@ -20,6 +20,11 @@ class CoordinatorPlanTest : public RegistryFixture {
     return members;
   }
 
+  bool can_apply_plan(Duration plan_time = {}) const {
+    const std::vector<NodeInfo> members = plan_coordinators(state, registry, options);
+    return can_resize_coordinators(state, registry, members, plan_time);
+  }
+
   ClusterState state;
 };
 
@@ -35,19 +40,37 @@ TEST_F(CoordinatorPlanTest, GrowthAwaitsAReportOfEachMember) {
   add_coordinators(4);
   run_for(options.tick_interval);
   add_node();
-  EXPECT_FALSE(can_resize_coordinators(state, registry, 5, {}));
+  EXPECT_FALSE(can_apply_plan());
   run_for(options.tick_interval);
-  EXPECT_TRUE(can_resize_coordinators(state, registry, 5, {}));
+  EXPECT_TRUE(can_apply_plan());
+}
+
+// The replacement of a drained member fails undetected, and a node of a further zone registers.
+TEST_F(CoordinatorPlanTest, GrowthAwaitsAReportOfEachNewMember) {
+  add_coordinators(4);
+  state.configuration.drained_nodes = {4};
+  const NodeId failed_node = add_node();
+  run_for(options.tick_interval);
+  silent_nodes.insert(failed_node);
+  const NodeId new_node = add_node();
+  run_for(options.tick_interval);
+  ASSERT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3, failed_node, new_node}));
+  EXPECT_FALSE(can_apply_plan());
+  run_for(options.node_silence_timeout);
+  EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3, new_node}));
+  EXPECT_TRUE(can_apply_plan());
 }
 
 TEST_F(CoordinatorPlanTest, RemovalAwaitsAReportOfEachMemberAfterThePlan) {
   add_coordinators(5);
   run_for(options.tick_interval);
   const Duration plan_time = registry.get_clock();
-  EXPECT_TRUE(can_resize_coordinators(state, registry, 5, plan_time));
-  EXPECT_FALSE(can_resize_coordinators(state, registry, 4, plan_time));
+  EXPECT_TRUE(can_apply_plan(plan_time));
+  state.configuration.drained_nodes = {5};
+  ASSERT_EQ(plan_members().size(), 4U);
+  EXPECT_FALSE(can_apply_plan(plan_time));
   run_for(options.tick_interval);
-  EXPECT_TRUE(can_resize_coordinators(state, registry, 4, plan_time));
+  EXPECT_TRUE(can_apply_plan(plan_time));
 }
 
 TEST_F(CoordinatorPlanTest, SpreadsMembersThatShareAZone) {
