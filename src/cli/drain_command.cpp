@@ -33,11 +33,12 @@ DrainTargets list_targets(const DrainOptions& options) {
 
 Result<std::vector<NodeInfo>> resolve_targets(const ClusterStatus& status,
                                               const DrainTargets& targets, bool is_undo) {
-  const auto select_target_nodes = is_undo ? select_nodes_to_undrain : select_nodes;
+  const auto select_target_nodes = is_undo ? select_nodes_to_undrain : select_nodes_to_drain;
   for (const DrainTarget& target : targets) {
     if (!select_target_nodes(status, {target}).empty()) continue;
     return make_error(ErrorCode::invalid_argument,
-                      "no node has the {} '{}'; `cirruskv status` lists the nodes",
+                      "no node has the {} '{}', or it is down and the cluster has no record of it; "
+                      "`cirruskv status` lists the known nodes",
                       target.address.empty() ? "zone" : "address", target.address + target.zone);
   }
   return select_target_nodes(status, targets);

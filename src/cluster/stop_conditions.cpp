@@ -59,6 +59,22 @@ std::vector<NodeInfo> select_nodes(const ClusterStatus& status,
   return nodes;
 }
 
+std::vector<NodeInfo> select_nodes_to_drain(const ClusterStatus& status,
+                                            const std::vector<DrainTarget>& targets) {
+  std::vector<NodeInfo> nodes = select_nodes(status, targets);
+  if (!status.view || status.view->state.history.branch_version != 0) return nodes;
+  std::vector<DrainTarget> empty_targets = targets;
+  std::erase_if(empty_targets,
+                [&](const DrainTarget& target) { return !select_nodes(status, {target}).empty(); });
+  for (const NodeInfo& node : select_nodes_to_undrain(status, empty_targets)) {
+    // The location is outdated if the node has moved, or another one has its address.
+    const bool is_outdated = status.find_node(node.id) != nullptr ||
+                             !select_nodes(status, {{.address = node.address.to_string()}}).empty();
+    if (!is_outdated && status.view->state.configuration.is_drained(node.id)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 std::vector<NodeInfo> select_nodes_to_undrain(const ClusterStatus& status,
                                               const std::vector<DrainTarget>& targets) {
   std::vector<NodeInfo> nodes = select_nodes(status, targets);

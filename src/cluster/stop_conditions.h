@@ -16,6 +16,12 @@ bool contains_node(const std::vector<DrainTarget>& targets, const NodeInfo& node
 std::vector<NodeInfo> select_nodes(const ClusterStatus& status,
                                    const std::vector<DrainTarget>& targets);
 
+// Adds to select_nodes() the drained nodes of each target without another node, so that a drain can
+// be repeated. It adds none after a recovery that may have lost commits, and with them the record
+// of a later node at the same address.
+std::vector<NodeInfo> select_nodes_to_drain(const ClusterStatus& status,
+                                            const std::vector<DrainTarget>& targets);
+
 // Adds to select_nodes() the drained nodes of `targets` that only the register knows.
 std::vector<NodeInfo> select_nodes_to_undrain(const ClusterStatus& status,
                                               const std::vector<DrainTarget>& targets);

@@ -92,3 +92,28 @@ def test_zone_is_not_approved_after_a_restore(four_node_cluster, tmp_path):
     assert f"{known_address} can be stopped and wiped" in result.stdout
     assert cluster.run("drain", known_address, late_address, check=False).returncode == 1
     cluster.run("drain", known_address)
+
+
+def restart_controller(cluster):
+    """Returns once a new controller has made the cluster fully replicated."""
+    generation = cluster.get_status()["generation"]
+    cluster.kill_nodes(*cluster.find_nodes("controller"))
+    cluster.start()
+    assert cluster.wait_until_healthy()["generation"] > generation
+
+
+def test_repeated_drain_finds_a_node_that_the_controller_never_saw(small_cluster):
+    cluster = small_cluster
+    cluster.wait_until_healthy()
+    address, server = start_server(cluster, 0, "added")
+    try:
+        wait_until(lambda: len(cluster.get_status()["nodes"]) == 4, "4 nodes")
+        cluster.run("drain", address, "--timeout", 120)
+    finally:
+        server.kill()
+        server.wait()
+    restart_controller(cluster)
+    assert address not in [node["address"] for node in cluster.get_status()["nodes"]]
+
+    for target in ([address], ["--zone", "added"]):
+        assert f"{address} can be stopped and wiped" in cluster.run("drain", *target).stdout

@@ -185,6 +185,29 @@ TEST_F(DrainAfterRestore, DeadNodeThatJoinedAfterTheSnapshotsPreventsTheApproval
   EXPECT_TRUE(check_target({.address = address.to_string()}).is_ok());
 }
 
+TEST(RepeatedDrain, SelectsARecordedNodeOnlyIfNoOtherMayHaveItsAddress) {
+  const NodeInfo node{1, {"10.0.0.1", 4500}, "old"};
+  ClusterStatus status{.view = ClusterView()};
+  ClusterState& state = status.view->state;
+  state.drained_node_locations = {node};
+  const auto count_selected = [&] {
+    return select_nodes_to_drain(status, {{.zone = "old"}}).size();
+  };
+  EXPECT_EQ(count_selected(), 0U) << "the drain was undone";
+  state.configuration.drained_nodes = {node.id};
+  EXPECT_EQ(count_selected(), 1U);
+
+  const NodeInfo successor{2, node.address, "new"};
+  const NodeInfo moved_node{node.id, {"10.0.0.2", 4500}, "new"};
+  for (const NodeInfo& listed_node : {successor, moved_node}) {
+    status.nodes = {ObservedNode{{.report = {.node = listed_node}}}};
+    EXPECT_EQ(count_selected(), 0U) << listed_node.id;
+  }
+  status.nodes.clear();
+  state.history.branch_version = kUnprovenJump;
+  EXPECT_EQ(count_selected(), 0U);
+}
+
 using UnusedDataRecord = controller::RegistryFixture;
 
 TEST_F(UnusedDataRecord, CoversANodeThatStopsBeforeItDetectsItsLostVersions) {
