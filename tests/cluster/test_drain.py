@@ -117,3 +117,33 @@ def test_repeated_drain_finds_a_node_that_the_controller_never_saw(small_cluster
 
     for target in ([address], ["--zone", "added"]):
         assert f"{address} can be stopped and wiped" in cluster.run("drain", *target).stdout
+
+
+def test_four_coordinators_are_fully_replicated_and_survive_two_losses(make_cluster):
+    cluster = make_cluster("--combined-nodes", 5)
+    wait_until(lambda: len(cluster.find_nodes("coordinator")) == 5, "5 coordinators")
+    drained_zone = cluster.get_node_names()[-1]
+    cluster.run("drain", "--zone", drained_zone, "--timeout", 120)
+    cluster.kill_nodes(drained_zone)
+    assert len(cluster.wait_until_healthy()["coordinators"]) == 4
+    wait_until(
+        lambda: "with only 4 of 5 coordinators" in cluster.run("status").stdout, "the summary"
+    )
+    cluster.run("shell", "--execute", "set key acknowledged")
+
+    # Three logs and three replicas on four nodes share at least two.
+    lost_zones = sorted(set(cluster.find_nodes("log")) & set(cluster.find_nodes("storage")))[:2]
+    surviving_zones = set(cluster.find_nodes("coordinator")) - set(lost_zones)
+    addresses = [get_node(cluster, zone)["address"] for zone in sorted(surviving_zones)]
+    assert len(addresses) == 2
+    cluster.kill_nodes(*lost_zones)
+    new_address, new_node = start_server(cluster, 0, "added")
+    try:
+        wait_until(lambda: "force-coordinators" in cluster.run("status").stdout, "the advice")
+        assert not cluster.get_status()["fully_replicated"]
+        cluster.run("force-coordinators", "--accept-data-loss", *addresses, new_address)
+        wait_until(lambda: cluster.get_status()["available"], "the end of the recovery")
+        assert "acknowledged" in cluster.run("shell", "--execute", "get key").stdout
+    finally:
+        new_node.kill()
+        new_node.wait()
