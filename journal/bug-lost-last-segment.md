@@ -17,8 +17,4 @@ A torn write precedes the rename, so a power loss causes no damage.
 **Cost.** A directory listing, a rename and a directory sync on the commit path for each segment after the first; not measured. The manifest gains a field.
 A power loss that also destroys a log's last segment now needs `recover --accept-data-loss`, as one that destroys its disk does.
 
-**Limit.** A last segment that is truncated after its first frame still looks like an old disk; to detect that, each commit would need a second sync.
-`KnownIssue.LastSegmentTruncatedAfterItsFirstFramePassesAsAnOldDisk` shows it. Within the tolerated faults it loses no commit, because the recovery
-waits for every restarted log and takes the longest (`RestartedLogs.TwoTruncatedLogsWaitForAnAbsentLog`). With all three logs truncated and old
-storage disks, a simulated cluster lost acknowledged commits and reported nothing.
-Logs that 0.2.0 created have no marker.
+**Limit.** Logs that 0.2.0 created have no marker. [Truncation after the first frame](bug-truncated-last-segment.md) was a separate bug.

@@ -104,6 +104,13 @@ Result<std::optional<FrameInfo>> FrameReader::read_frame_info(uint64_t offset) {
                    offset + header.frame_bytes, is_format_1};
 }
 
+Result<bool> FrameReader::may_have_frame(uint64_t offset) {
+  const Result<BytesView> tag = read_bytes(offset, sizeof(FrameHeader::tag));
+  CIRRUS_RETURN_IF_ERROR(tag);
+  return tag->size() < sizeof(FrameHeader::tag) ||
+         Reader(*tag).read_fixed<uint64_t>() == make_frame_tag(segment_key_, offset);
+}
+
 Status FrameReader::verify_chunks(const FrameInfo& frame) {
   uint64_t offset = frame.chunks_offset;
   for (const ChunkInfo& chunk : frame.directory.chunks) {

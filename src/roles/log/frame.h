@@ -31,8 +31,10 @@ struct FrameDirectory {
   Version last_version = 0;
   Version known_committed_version = 0;
   std::vector<ChunkInfo> chunks;
-  CIRRUS_FIELDS((1, previous_version), (2, last_version), (3, known_committed_version),
-                (4, chunks));
+  // In the first frame of a segment: the durable size of its file before that frame, if any.
+  uint64_t allocated_bytes = 0;
+  CIRRUS_FIELDS((1, previous_version), (2, last_version), (3, known_committed_version), (4, chunks),
+                (5, allocated_bytes));
 };
 
 struct FrameInfo {
@@ -57,6 +59,8 @@ class FrameBuilder {
   // Requires: `record` follows the previously added one.
   void add_record(const LogRecord& record);
 
+  void set_allocated_bytes(uint64_t byte_count) { directory_.allocated_bytes = byte_count; }
+
   size_t get_byte_count() const { return byte_count_; }
 
   EncodedFrame encode(uint64_t segment_key, uint64_t offset, size_t block_bytes) const;
@@ -75,6 +79,9 @@ class FrameReader {
 
   // Returns nothing unless an intact header and directory are at `offset`.
   Result<std::optional<FrameInfo>> read_frame_info(uint64_t offset);
+
+  // Returns false only if the bytes at `offset` show that no frame was written there.
+  Result<bool> may_have_frame(uint64_t offset);
 
   // Both fail with data_corrupt for a damaged chunk. read_entries() reads selected chunks only,
   // and converts the entries of disk format 1.

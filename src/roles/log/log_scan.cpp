@@ -49,7 +49,8 @@ class LogScanner {
                                "the log ends at version {}, but had reached version {}",
                                log_.index.get_last_version(), required_version));
     }
-    if (is_marker_lost || log_.last_seen_version < required_version) {
+    record_damage(truncation_);
+    if (is_marker_lost || !truncation_.is_ok() || log_.last_seen_version < required_version) {
       log_.last_seen_version = std::numeric_limits<Version>::max();
     }
   }
@@ -71,7 +72,8 @@ class LogScanner {
     CIRRUS_RETURN_IF_ERROR(file_size);
     FrameReader reader(file, directory_.get_segment_key(number), kScanReadaheadBytes);
     uint64_t valid_bytes = 0;
-    bool has_frame_header = false;
+    uint64_t allocated_bytes = 0;
+    uint64_t end_offset = 0;  // Of the last frame with a header.
     for (uint64_t offset = 0; offset < *file_size;) {
       const Result<std::optional<FrameInfo>> found = reader.read_frame_info(offset);
       CIRRUS_RETURN_IF_ERROR(found);
@@ -79,9 +81,10 @@ class LogScanner {
         offset += kFrameAlignment;
         continue;
       }
-      has_frame_header = true;
       const FrameInfo& frame = **found;
       offset = frame.end_offset;
+      end_offset = offset;
+      allocated_bytes = std::max(allocated_bytes, frame.directory.allocated_bytes);
       log_.last_seen_version = std::max(log_.last_seen_version, frame.directory.last_version);
       log_.seen_committed_version =
           std::max(log_.seen_committed_version, frame.directory.known_committed_version);
@@ -96,7 +99,17 @@ class LogScanner {
       log_.index.add_frame(number, frame);
       valid_bytes = offset;
     }
-    return has_frame_header;
+    if (end_offset == 0) return false;
+    truncation_ = {};
+    if (*file_size >= allocated_bytes) return true;
+    const Result<bool> may_lack_frames = reader.may_have_frame(end_offset);
+    CIRRUS_RETURN_IF_ERROR(may_lack_frames);
+    if (*may_lack_frames) {
+      truncation_ = make_error(ErrorCode::data_corrupt,
+                               "segment {:x} is truncated to {} of its {} allocated bytes", number,
+                               *file_size, allocated_bytes);
+    }
+    return true;
   }
 
   Status check_chain(uint64_t number, const FrameInfo& frame, uint64_t expected_offset) const {
@@ -137,6 +150,8 @@ class LogScanner {
   const LogDirectory& directory_;
   ScannedLog log_;
   bool has_empty_first_segment_ = false;
+  // Of the last segment with a frame. In an earlier one, the version chain shows a lost frame.
+  Status truncation_;
 };
 
 }  // namespace

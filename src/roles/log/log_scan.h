@@ -16,8 +16,8 @@ struct ScannedLog {
   // Trims account for the missing versions up to this one. Only a damaged index begins later.
   Version trim_point = 0;
   // The highest last and known committed version in any valid frame directory. They include a torn
-  // frame, and the frames after damage. An unreadable segment or a lost last one may hold any
-  // version, so it sets last_seen_version to the maximum.
+  // frame, and the frames after damage. An unreadable segment, or a lost or truncated last one, may
+  // hold any version, so it sets last_seen_version to the maximum.
   Version last_seen_version = 0;
   Version seen_committed_version = 0;
   Version start_version = 0;  // 0 without a valid manifest.
@@ -34,6 +34,7 @@ struct ScannedLog {
 //   no start record, or a missing uncommitted tail     damage
 //   a missing version after the recorded trim point    damage
 //   an end before the end marker, or a lost marker     damage
+//   a last segment that is truncated within its frames damage
 //   a read error, or an invalid or lost manifest       damage
 //
 // Also fails with unsupported_format, or with the error of a sync.

@@ -153,18 +153,25 @@ void LogStore::select_segment() {
 Task<Result<LogStore::WrittenFrame>> LogStore::write_next_group() {
   const uint64_t byte_count = unwritten_groups_.front().get_byte_count();
   const bool should_measure_space = space_gauge_.count_frame(byte_count, runtime_.get_time());
-  // The manifest's start_version already shows the loss of segment 0.
-  const bool should_mark_end = write_offset_ == 0 && active_segment_.number > 0;
-  auto write_frame =
-      [group = std::move(unwritten_groups_.front()), file = active_segment_.file,
-       segment_key = directory_.get_segment_key(active_segment_.number), offset = write_offset_,
-       block_bytes = options_.block_bytes, should_measure_space,
-       directory = should_mark_end ? std::optional(directory_) : std::nullopt,
-       &file_system = runtime_.get_disk().get_file_system()]() -> Result<WrittenFrame> {
+  // A restart must detect the loss of this frame. The manifest's start_version shows that for the
+  // frames of the recruitment, and the file's size for the later frames within `allocated_bytes`.
+  // All others need the end marker.
+  const bool is_first_frame = write_offset_ == 0;
+  if (is_first_frame)
+    unwritten_groups_.front().set_allocated_bytes(active_segment_.allocated_bytes);
+  uint64_t max_unmarked_offset = is_first_frame ? 0 : active_segment_.allocated_bytes;
+  if (is_recruitment_running() || (is_first_frame && active_segment_.number == 0))
+    max_unmarked_offset = UINT64_MAX;
+  auto write_frame = [group = std::move(unwritten_groups_.front()), file = active_segment_.file,
+                      segment_key = directory_.get_segment_key(active_segment_.number),
+                      offset = write_offset_, block_bytes = options_.block_bytes,
+                      should_measure_space, directory = directory_, max_unmarked_offset,
+                      &file_system =
+                          runtime_.get_disk().get_file_system()]() -> Result<WrittenFrame> {
     EncodedFrame frame = group.encode(segment_key, offset, block_bytes);
     CIRRUS_RETURN_IF_ERROR(file->write_durably(offset, frame.bytes));
-    if (directory.has_value()) {
-      CIRRUS_RETURN_IF_ERROR(directory->write_reached_version(frame.info.directory.last_version));
+    if (frame.info.end_offset > max_unmarked_offset) {
+      CIRRUS_RETURN_IF_ERROR(directory.write_reached_version(frame.info.directory.last_version));
     }
     WrittenFrame written{std::move(frame.info)};
     if (!should_measure_space) return written;

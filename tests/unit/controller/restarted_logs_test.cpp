@@ -49,15 +49,19 @@ class RestartedLogs : public ClusterFixture {
     }
   }
 
-  // Removes the later half of its frames. The log then ends early, and reports no damage.
-  static void truncate_last_segment(Process& log) {
+  // Removes the later half of its frames. If `keeps_file_size`, zeros replace them, so that the log
+  // ends early and reports no damage.
+  static void truncate_last_segment(Process& log, bool keeps_file_size) {
     DiskImage& image = log.get_device().image;
     for (const std::string& path : image.list_files() | std::views::reverse) {
       if (path.find("/segment") == std::string::npos) continue;
       FileContent& content = image.find(path)->content;
       const Bytes bytes = content.get_bytes().read(0, content.get_bytes().size());
       const size_t last_offset = bytes.find_last_not_of('\0');
-      if (last_offset != Bytes::npos) return content.resize(last_offset / 2);
+      if (last_offset == Bytes::npos) continue;
+      content.resize(last_offset / 2);
+      if (keeps_file_size) content.resize(bytes.size());
+      return;
     }
     FAIL() << log.get_name() << " has no segment with a frame";
   }
@@ -91,14 +95,22 @@ TEST_F(RestartedLogs, TwoOldDisksWaitForAnAbsentLog) {
   check_acknowledged_commits();
 }
 
-TEST_F(RestartedLogs, TwoTruncatedLogsWaitForAnAbsentLog) {
+TEST_F(RestartedLogs, TwoLogsWithZeroedFramesWaitForAnAbsentLog) {
   cut_cluster_power();
-  for (Process* log : {logs[0], logs[1]}) truncate_last_segment(*log);
+  for (Process* log : {logs[0], logs[1]}) truncate_last_segment(*log, /*keeps_file_size=*/true);
   restart_nodes(get_other_nodes({logs[2]}));
   expect_blocked_recovery(kRecoverCommand);
   ASSERT_FALSE(has_problem("is damaged") || has_problem("is unreadable"));
   logs[2]->restart();
   check_acknowledged_commits();
+}
+
+TEST_F(RestartedLogs, TruncatedLogsDecideNothingBesideOldStorageDisks) {
+  cut_cluster_power();
+  for (Process* log : logs) truncate_last_segment(*log, /*keeps_file_size=*/false);
+  restart_nodes(get_other_nodes({}));
+  expect_blocked_recovery(kRecoverCommand);
+  EXPECT_TRUE(has_problem("is damaged") || has_problem("is unreadable"));
 }
 
 // Its machine may have resumed from a snapshot of its memory.

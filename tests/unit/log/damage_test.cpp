@@ -1,7 +1,5 @@
 // Damage to a log's files must not pass as a trim, an unfinished recruitment or the end of a read.
 
-#include <gtest/gtest-spi.h>
-
 #include "roles/log/log_directory.h"
 #include "unit/log/log_fixture.h"
 
@@ -255,21 +253,55 @@ TEST_F(LogDamage, InterruptedRemovalLeavesTheWholeLogOrNoFile) {
   }
 }
 
-class KnownIssue : public LogDamage {};
+// The last segment has three frames of one block each.
+class TruncatedSegment : public LogDamage {
+ protected:
+  void write_last_segment() {
+    start_first_generation();
+    path_ = commit_into_new_segment();
+    commit_records(2);
+    nodes_[0].process.crash();
+  }
 
-// The end marker covers only the first frame of a segment.
-TEST_F(KnownIssue, LastSegmentTruncatedAfterItsFirstFramePassesAsAnOldDisk) {
+  FenceReply truncate_and_fence(uint64_t byte_count) {
+    nodes_[0].process.crash();
+    get_image().find(path_)->content.resize(byte_count);
+    return restart_and_fence();
+  }
+
+  std::string path_;
+};
+
+TEST_F(TruncatedSegment, IsDamageThatMayHideAnyVersion) {
+  write_last_segment();
+  const size_t block_bytes = options_.block_bytes;
+  for (const size_t byte_count :
+       {2 * block_bytes + 30, 2 * block_bytes, block_bytes + 4, block_bytes, block_bytes - 1}) {
+    const FenceReply reply = truncate_and_fence(byte_count);
+    EXPECT_TRUE(reply.is_damaged) << "byte_count " << byte_count;
+    EXPECT_GE(reply.last_seen_version, last_version_) << "byte_count " << byte_count;
+  }
+}
+
+TEST_F(TruncatedSegment, IsIntactIfOnlyUnusedBytesAreLost) {
+  write_last_segment();
+  const FenceReply reply = truncate_and_fence(3 * options_.block_bytes + 8);
+  EXPECT_FALSE(reply.is_damaged);
+  EXPECT_EQ(reply.durable_version, last_version_);
+}
+
+// With so little free space, the log allocates no segment in advance.
+TEST_F(TruncatedSegment, IsDamageIfItsFramesHaveExtendedTheFile) {
+  options_.initial_segment_bytes = options_.segment_bytes = 512 * kMebibyte;
+  nodes_.emplace_back(world_, 0, options_).process.get_device().capacity_bytes = 2 * kGibibyte;
   start_first_generation();
-  const std::string path = commit_into_new_segment();
-  const Version first_frame_version = last_version_;
-  commit_records(2);
-  nodes_[0].process.crash();
-  get_image().find(path)->content.resize(options_.block_bytes);
-
-  const FenceReply reply = restart_and_fence();
-  ASSERT_EQ(reply.durable_version, first_frame_version);
-  ASSERT_TRUE(reply.has_restarted);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.is_damaged), "is_damaged");
+  commit_records(10);
+  path_ = nodes_[0].list_files("segment").back();
+  const uint64_t byte_count = get_image().find(path_)->content.get_bytes().size();
+  ASSERT_LT(byte_count, kMebibyte);
+  const FenceReply reply = truncate_and_fence(byte_count - options_.block_bytes);
+  EXPECT_TRUE(reply.is_damaged);
+  EXPECT_GE(reply.last_seen_version, last_version_);
 }
 
 TEST_F(LogDamage, FrameOfAFailedSyncIsNotReportedAsDurable) {
