@@ -16,11 +16,4 @@ received ranges only if it was as new as the former copy, and it trails by 5 s. 
 
 The checkpoint now counts whatever its version, since the logs continue it. If no other node confirms either copy, the node opens the new one and quarantines
 the former. Both cases of `LastCheckpoint.ServesAndDeletesNoRowThatOnlyTheFormerCopyHas` fail without that. A node that is isolated just as its
-rebuild ends also quarantines that copy.
-
-## Still open
-
-A third model showed the price of that quarantine (2 of 2). If the former team has lost its last other member, and the new team's sources merely restart during
-the verification, the last copy of the former team is quarantined. Its files stay, but `recover` cannot use them and lists their rows as lost. That takes more
-lost zones than the cluster tolerates. Waiting risks the new copy, and switching hides the old one; a full fix needs a node that holds two copies.
-`RebuildKnownIssue.*` shows it, as an expected failure.
+rebuild ends also quarantines that copy. A salvage [can use it](bug-quarantined-former-copy-unusable.md).

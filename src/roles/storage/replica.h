@@ -15,7 +15,8 @@ namespace cirrus::storage {
 // endpoint until it is destroyed.
 class Replica {
  public:
-  Replica(const RoleContext& context, const StorageOptions& options, const StoredReplica& stored);
+  Replica(const RoleContext& context, const StorageOptions& options, const StoredReplica& stored,
+          std::optional<FormerCopy> former_copy);
 
   // Returns data_corrupt, the error of a failed write, or, once the copy is stranded,
   // stream_trimmed or history_diverged.
@@ -38,8 +39,9 @@ class Replica {
 
  private:
   void handle_persist_early(const PersistEarlyMessage& message);
-  Result<CopyDescription> handle_describe_copy(const DescribeCopyRequest& request);
+  Task<Result<CopyDescription>> handle_describe_copy(DescribeCopyRequest request);
 
+  const std::optional<FormerCopy> former_copy_;
   ReplicaState state_;
   RowReader reader_{state_};
   StreamApplier applier_{state_, reader_};

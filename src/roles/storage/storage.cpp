@@ -79,8 +79,9 @@ class StorageNode final : public StorageRole {
     if (replica_ != nullptr) progress = replica_->get_progress();
     progress.joined_version = membership_.joined_version;
     progress.is_stranded = is_stranded();
-    progress.may_hold_lost_commits = (is_stranded() || is_copy_damaged_) &&
-                                     context_.views.get() != nullptr && must_quarantine_copy();
+    progress.may_hold_lost_commits =
+        (is_stranded() || is_copy_damaged_ || has_unconfirmed_damaged_copy_) &&
+        context_.views.get() != nullptr && must_quarantine_copy();
     progress.is_damaged = is_copy_damaged_;
     if (rebuild_.has_value())
       progress.rebuild_stall = rebuild_->get_stall(context_.runtime.get_time());
@@ -214,19 +215,24 @@ class StorageNode final : public StorageRole {
 
   // The other copies of the former team may have been lost during the rebuild. The new copy counts
   // for the ranges that it has received from that team. A restart or a salvage would discard it, so
-  // it waits only while it has another copy itself; otherwise the former copy is quarantined.
-  Task<> wait_until_replaceable(const StoredReplica& replacement) {
+  // it waits only while it has another copy itself. Otherwise the former copy is quarantined, and
+  // the result describes it for a later salvage.
+  Task<std::optional<CopyDescription>> wait_until_replaceable(const StoredReplica& replacement) {
     const ShardMap new_shards(replacement.shards);
     CopyDescription copy = closed_copy_;
     copy.ranges = subtract_complete_ranges(copy.ranges, new_shards);
     while (true) {
       const bool is_replaceable = co_await check_replaceability(copy);
-      if (is_replaceable) co_return;
+      if (is_replaceable) co_return std::nullopt;
       const bool can_wait =
           co_await confirm_other_copies(context_, list_held_ranges(new_shards),
                                         replacement.marker.version, DeletionPurpose::replace_copy);
       has_unconfirmed_former_copy_ = !can_wait && find_membership() == membership_;
-      if (has_unconfirmed_former_copy_) co_return;
+      if (has_unconfirmed_former_copy_) {
+        CopyDescription former = closed_copy_;
+        former.branch_version = store_.get_branch_version();
+        co_return is_stranded() ? std::optional(std::move(former)) : std::nullopt;
+      }
       rebuild_->record_failure(context_.runtime.get_time());
       co_await sleep_for(kConfirmationInterval);
     }
@@ -242,7 +248,7 @@ class StorageNode final : public StorageRole {
     if (!membership.has_value()) return false;
     return may_hold_lost_commits(membership->team) ||
            get_history().is_lost(membership->joined_version, kMetadataDeltaStream) ||
-           get_metadata().is_abandoned(membership->team) || is_seed();
+           get_metadata().is_abandoned(membership->team) || is_seed() || is_former_copy_seed();
   }
 
   bool may_hold_lost_commits(TeamId team) const {
@@ -274,9 +280,17 @@ class StorageNode final : public StorageRole {
   }
 
   // Whether the stranded copy is the initial content of the node's team.
-  bool is_seed() const {
+  bool is_seed() const { return is_stranded() && is_seed_version(closed_copy_.point.version); }
+
+  bool is_former_copy_seed() const {
+    const std::optional<FormerCopy>& former = store_.get_former_copy();
+    return former.has_value() && is_seed_version(former->description.point.version) &&
+           store_.get_membership()->team != find_membership().team;
+  }
+
+  bool is_seed_version(Version version) const {
     const Team* team = get_metadata().find_team_of_node(context_.node.id);
-    return team != nullptr && is_stranded() && team->seed_version == closed_copy_.point.version &&
+    return team != nullptr && team->seed_version == version &&
            find_membership().joined_version == team->created_version;
   }
 
@@ -438,17 +452,22 @@ class StorageNode final : public StorageRole {
 
   // A log that was unreachable when another reported the trim may still have the copy's position.
   Task<> retry_logs() {
-    const std::optional<bool> can_continue =
-        co_await run_with_timeout(can_logs_continue_copy(), kLogRetryTimeout);
-    if (!can_continue.value_or(false)) co_return;
+    const bool can_continue = co_await check_logs(closed_copy_.team, closed_copy_.point);
+    if (!can_continue) co_return;
     CIRRUS_PROBE("a log continues a trimmed copy");
     const Status status = co_await open_stored_copy();
     if (!status.is_ok()) co_await handle_failure(status.get_error());
   }
 
-  Task<bool> can_logs_continue_copy() {
-    const HistoryPoint point = closed_copy_.point;
-    StreamCursor cursor(context_.transport, context_.views, closed_copy_.team, point.version,
+  // Returns whether a log serves the stream of `team` after `point`.
+  Task<bool> check_logs(TeamId team, HistoryPoint point) {
+    const std::optional<bool> can_continue =
+        co_await run_with_timeout(can_logs_continue_copy(team, point), kLogRetryTimeout);
+    co_return can_continue.value_or(false);
+  }
+
+  Task<bool> can_logs_continue_copy(TeamId team, HistoryPoint point) {
+    StreamCursor cursor(context_.transport, context_.views, team, point.version,
                         {.local_node = context_.node.id, .timeline = point.timeline});
     while (true) {
       const Result<CursorBatch> next = co_await cursor.read_next();
@@ -523,7 +542,13 @@ class StorageNode final : public StorageRole {
 
   Task<> try_rebuild() {
     const Team team = *get_metadata().find_team(membership_.team);
-    if (is_seed()) {
+    if (is_former_copy_seed()) {
+      const Result<StoredReplica> stored =
+          co_await store_.convert_former_copy(membership_, make_initial_marker(team));
+      if (stored.is_ok()) co_return open_replica(*stored);
+      context_.runtime.log(Severity::error, "storage_seed_failed", "{}",
+                           stored.get_error().to_string());
+    } else if (is_seed()) {
       const Result<StoredReplica> stored =
           co_await store_.convert_copy(membership_, make_initial_marker(team));
       if (stored.is_ok()) co_return open_replica(*stored);
@@ -539,10 +564,19 @@ class StorageNode final : public StorageRole {
         (stored->team == team.id ||
          (team.created_version < get_history().branch_version && must_quarantine_copy()));
     const bool may_replay = !has_copy && !team.seed_version.has_value();
-    if (!may_replay || !is_team_new) co_await copy_from_teammate(team.members);
-    if (replica_ == nullptr && may_replay) {
-      open_replica(co_await store_.create_empty_copy(membership_, make_initial_marker(team)));
+    if (may_replay && is_team_new) co_await try_replay(team);
+    if (replica_ == nullptr) co_await copy_from_teammate(team.members);
+    if (replica_ == nullptr && may_replay && !is_team_new) co_await try_replay(team);
+  }
+
+  // An empty copy that the logs cannot fill is no replacement for the rows of a former team.
+  Task<> try_replay(Team team) {
+    const VersionMarker marker = make_initial_marker(team);
+    if (store_.get_membership().has_value()) {
+      const bool can_replay = co_await check_logs(team.id, {marker.timeline, marker.version});
+      if (!can_replay) co_return;
     }
+    open_replica(co_await store_.create_empty_copy(membership_, marker));
   }
 
   VersionMarker make_initial_marker(const Team& team) const {
@@ -642,7 +676,7 @@ class StorageNode final : public StorageRole {
     has_unconfirmed_former_copy_ = false;
     is_copy_trimmed_ = false;
     closed_copy_ = {};
-    replica_ = std::make_unique<Replica>(context_, options_, stored);
+    replica_ = std::make_unique<Replica>(context_, options_, stored, store_.get_former_copy());
     replica_->request_durability(replaced_durable_version_);
     request_recoverable_copy();
     context_.health_changed.notify_all();

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "protocol/salvage_messages.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -71,6 +69,22 @@ TEST_F(DurableCopy, KeptEngineDoesNotBlockTheRepairOfTheOwner) {
   EXPECT_EQ(get(0, "key"), "value");
 }
 
+TEST_F(DurableCopy, FormerMemberReportsThatItsDamagedCopyMayHoldLostCommits) {
+  nodes_[0].process->crash();
+  simulator::DiskImage& image = nodes_[0].process->get_device().image;
+  for (const std::string& path : image.list_files()) {
+    if (path.starts_with("storage/engine-")) image.find(path)->content.flip_bit(0, 0);
+  }
+  log_.append_delta({Salvage{.abandoned_teams = {kTeam}}});
+  restart_node(0);
+  world_.run_for(kPersistenceDelay);
+  const StorageProgress progress = nodes_[0].role->get_progress();
+  ASSERT_EQ(progress.team, kNoTeam);
+  ASSERT_FALSE(progress.is_stranded);
+  EXPECT_TRUE(has_engine(0));
+  EXPECT_TRUE(progress.may_hold_lost_commits);
+}
+
 // Node 0 leaves kTeam for kOtherTeam. The parameter tells whether its sources fail during the copy.
 class TransferredMember : public StorageFixture, public testing::WithParamInterface<bool> {};
 
@@ -105,6 +119,29 @@ TEST_P(TransferredMember, KeepsItsFormerCopyIfThatBecomesTheLastOneDuringTheRebu
 
 INSTANTIATE_TEST_SUITE_P(SourcesFail, TransferredMember, testing::Bool());
 
+using JoinerWithoutSources = StorageFixture;
+
+TEST_F(JoinerWithoutSources, KeepsItsFormerCopyIfTheLogsCannotFillAnEmptyOne) {
+  options_.max_replay_versions = kVersionsPerSecond;
+  start_cluster();
+  const Version version = set("key", "value");
+  world_.run_for(2 * kPersistenceDelay);
+  empty_cache(2);
+  empty_cache(3);
+  log_.trim_teams(version);
+  for (const size_t index : {2, 3, 4}) nodes_[index].process->crash();
+  assign_members(kTeam, {1, 4});
+  assign_members(kOtherTeam, {2, 3, 0});
+  world_.run_for(30s);
+  const Result<CopyDescription> copy = call(0, DescribeCopyRequest{});
+  ASSERT_TRUE(copy.is_ok());
+  EXPECT_EQ(copy->team, kTeam);
+
+  for (const size_t index : {2, 3}) restart_node(index);
+  world_.run_for(3 * kPersistenceDelay);
+  EXPECT_TRUE(nodes_[0].role->get_progress().has_complete_copy);
+}
+
 class CheckpointFixture : public StorageFixture {
  protected:
   // Node 0 leaves kTeam for kOtherTeam. All other members fail once its checkpoint has arrived.
@@ -138,15 +175,84 @@ class CheckpointFixture : public StorageFixture {
   bool has_copy_arrived_ = false;
 };
 
-using RebuildKnownIssue = CheckpointFixture;
+// The sources of node 0 have only restarted, so its quarantined copy of kTeam is the last one.
+class LastFormerCopy : public CheckpointFixture {
+ protected:
+  static constexpr TeamId kSeededTeam = kOtherTeam + 1;
 
-// A salvage cannot use a quarantined copy.
-TEST_F(RebuildKnownIssue, RestartOfTheSourcesQuarantinesTheLastCopyOfTheFormerTeam) {
-  ASSERT_NO_FATAL_FAILURE(fail_members_during_verification(false));
-  world_.run_for(6s);
-  for (const size_t index : {2, 3}) restart_node(index);
-  world_.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_quarantine()), "has_quarantine");
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(fail_members_during_verification(false));
+    world_.run_for(6s);
+    for (const size_t index : {2, 3}) restart_node(index);
+    world_.run_for(30s);
+  }
+
+  CopyDescription describe_copy() { return *call(0, DescribeCopyRequest{}); }
+
+  // Appends what a salvage plans for the copy that node 0 describes.
+  void seed_team() {
+    const CopyDescription copy = describe_copy();
+    ASSERT_EQ(copy.team, kTeam);
+    ASSERT_EQ(copy.state, CopyDescription::State::stranded);
+    const KeyRange range{"", make_absolute_key(tenant_, "m")};
+    Team other_team = *log_.get_metadata().find_team(kOtherTeam);
+    std::erase_if(other_team.members,
+                  [&](const TeamMember& member) { return member.node.id == nodes_[0].info.id; });
+    log_.append_delta(
+        {PutTeam{other_team},
+         PutTeam{{.id = kSeededTeam,
+                  .members = {{nodes_[0].info}},
+                  .seed_version = copy.point.version}},
+         Salvage{.abandoned_teams = {kTeam},
+                 .shards = {{range, {kSeededTeam}}},
+                 .controls = {{kSeededTeam, {TeamControl::Kind::restore_range, range}}}}});
+  }
+};
+
+TEST_F(LastFormerCopy, SeedsATeamInASalvage) {
+  EXPECT_EQ(get(0, "z"), "new");
+  ASSERT_NO_FATAL_FAILURE(seed_team());
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(get(0, "a"), "former");
+  EXPECT_EQ(get(2, "z"), "new");
+}
+
+TEST_F(LastFormerCopy, SeedsATeamDespiteRestartsBeforeAndAfterTheSurvey) {
+  restart_node(0);
+  world_.run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(seed_team());
+  restart_node(0);
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(get(0, "a"), "former");
+}
+
+TEST_F(LastFormerCopy, DoesNotHideTheLastCopyOfTheCurrentTeam) {
+  for (const size_t index : {2, 3}) nodes_[index].process->crash();
+  EXPECT_EQ(describe_copy().team, kOtherTeam);
+}
+
+TEST_F(LastFormerCopy, IsNotOfferedWhileItsTeamHasAMember) {
+  restart_node(1);
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(describe_copy().team, kOtherTeam);
+}
+
+TEST_F(LastFormerCopy, IsNotOfferedAfterASalvageHasEmptiedItsRanges) {
+  const KeyRange range{"", make_absolute_key(tenant_, "m")};
+  log_.append_delta({PutTeam{{.id = kSeededTeam, .members = {{nodes_[4].info}}}},
+                     Salvage{.abandoned_teams = {kTeam}, .shards = {{range, {kSeededTeam}}}}});
+  world_.run_for(1s);
+  EXPECT_EQ(describe_copy().team, kOtherTeam);
+}
+
+TEST_F(LastFormerCopy, IsNotOfferedAfterAnOperatorHasDeletedIt) {
+  simulator::DiskImage& image = nodes_[0].process->get_device().image;
+  const std::vector<std::string> paths = image.list_files();
+  const auto path = std::ranges::find_if(
+      paths, [](const std::string& candidate) { return candidate.starts_with("quarantine-"); });
+  ASSERT_NE(path, paths.end());
+  image.remove(path->substr(0, path->find('/')));
+  EXPECT_EQ(describe_copy().team, kOtherTeam);
 }
 
 // The parameter tells whether the new team has received all ranges of the former one.
