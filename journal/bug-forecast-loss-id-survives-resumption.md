@@ -1,16 +1,17 @@
-# Open: a loss id that only the forecast listed accepts a later, larger loss
+# A loss id that only the forecast listed accepted a later, larger loss
 
 - **Found by:** a model that tested 88cb981 on real processes (2 of 2 runs). `bug-loss-id-outlives-resumed-team.md` had left the case open.
+  The model that fixed it found the second symptom.
 - **Symptom:** A storage node is down while all logs are replaced. Its teammates fail, the node starts, and `recover --accept-data-loss --without-logs` lists a loss.
-  The teammates return, acknowledge a commit and fail again, with no recovery in between. The old id is then accepted, and that commit is lost.
-- **Cause:** With current logs, the id covers the team, its ranges, the versions of their best copies and the team's last writable generation.
-  A forecast starts no generation and writes nothing to the register, so none of these changes.
-- **Attempt:** The plan was to add the version of the team's suspension to the id. The simulator test showed that the register has no suspension at either listing:
-  the old copy only waits for its logs, and `needs_salvage` requires a stranded or damaged copy. The plan was therefore not implemented.
-- **Rejected without a test:** The last version of the logs advances while the team is down, so an id that includes it would never be accepted.
-  The last reports of the failed members are only in the controller's memory, and the salvage must compute the same id.
-- **Possible fix, untested:** Before it lists a team, the forecast stores a marker for that team in the register, and the id includes it. The controller deletes the marker
-  before the team acknowledges another commit. This requires a suspension, or an equivalent barrier, and changes a listing into a write.
-- **Workaround:** If a member of the team has run since the listing, do not pass the old id; start that member again. A new listing prints the same id,
-  so check its count of missing versions before accepting it.
-- **Test:** `KnownIssueOfForecast.LossIdStaysValidIfTheTeamCommitsInTheSameGeneration`, an expected failure.
+  The teammates return, acknowledge a commit and fail again, with no recovery in between. The old id was then accepted, and that commit was lost.
+  Even while the teammates stayed down, the logs acknowledged the team's writes without reads after the listing, and the id discarded those too.
+- **Cause:** With current logs, an id bounds the loss only through the suspension of its team. A forecast of a running generation listed teams that were not suspended:
+  `needs_salvage` requires a stranded or damaged copy, and this one only waited for its logs. The id also named only the generation of a suspension, in which a team can be suspended repeatedly.
+- **Fix:** The controller suspends each such team in the register, repeats the forecast, and returns only a list whose teams are all suspended.
+  Each suspension within a generation has a random `suspension_id`, which the loss id includes. A returning member ends the suspension as before.
+- **Rejected:** The version of the suspension alone, because the register had none at either listing. The last version of the logs, because it advances while the team is down.
+  The last reports of the failed members, because only the controller's memory has them, and the salvage must compute the same id.
+- **Tests:** `LossForecastOfRunningGeneration.*`; both fail without the fix. On real processes, one run each: before the fix, both listings had one id, which discarded the later commit.
+  With it, the write without a read was refused, the old id was refused, and the new one was accepted.
+- **Cost:** After such a listing, the team refuses writes until a member follows the logs or the loss is accepted; it served no reads before either. The first listing needs a write of the register,
+  and took 2.0 s instead of 1.0 s. One optional field of the register, which a controller of 0.2.0 ignores.

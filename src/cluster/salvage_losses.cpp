@@ -9,15 +9,19 @@ namespace {
 
 // Neither a split of a shard nor another copy of the same version changes the id. Nor does the last
 // version of current logs, because the recovery that records the acceptance has a later one. The
-// loss can then grow only if the team resumes, which changes its last writable generation.
+// loss can then grow only if the team resumes, after which it has another last writable generation
+// or another `suspension_id`.
 LossId compute_loss_id(const SalvageSources& sources, TeamId team, const TeamLoss& loss) {
   RangeMap<std::optional<RowVersion>> versions(kAbsoluteKeyEnd);
   for (const auto& [range, source] : loss.ranges) versions.assign(range, source.version);
   versions.coalesce({"", Bytes(kAbsoluteKeyEnd)});
   std::string text = std::to_string(team);
   if (sources.is_log_group_outdated()) text += fmt::format(" {}", sources.get_newest_version());
-  const GenerationId generation = sources.find_last_writable_generation(team);
-  if (sources.are_logs_current() && generation != 0) text += fmt::format(" in {}", generation);
+  const LastWritableGeneration writable = sources.find_last_writable_generation(team);
+  if (sources.are_logs_current() && writable.generation != 0) {
+    text += fmt::format(" in {}", writable.generation);
+    if (writable.suspension_id != 0) text += fmt::format(" until {}", writable.suspension_id);
+  }
   for (const auto entry : versions) {
     if (!entry.value.has_value()) continue;
     text += fmt::format(" {} {} {} {}", entry.begin, entry.end, entry.value->shared_version,

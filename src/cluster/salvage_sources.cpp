@@ -98,10 +98,11 @@ bool SalvageSources::are_logs_current() const {
   return !metadata_.is_reset() && !is_log_group_outdated();
 }
 
-GenerationId SalvageSources::find_last_writable_generation(TeamId team) const {
+LastWritableGeneration SalvageSources::find_last_writable_generation(TeamId team) const {
   const TeamSuspension* suspension = state_.find_team_suspension();
   const bool is_suspended = suspension != nullptr && suspension->includes_team(team);
-  return is_suspended ? suspension->get_last_writable_generation(team) : 0;
+  return is_suspended ? suspension->get_last_writable_generation(team)
+                      : LastWritableGeneration{team};
 }
 
 bool SalvageSources::is_newest_version_unproven() const {

@@ -69,8 +69,9 @@ class SalvageSources {
   // Whether every log group has the newest version, and so has each copy that follows its stream.
   bool are_logs_current() const;
 
-  // Returns the last generation in which `team` could take commits, or 0 if it is not suspended.
-  GenerationId find_last_writable_generation(TeamId team) const;
+  // Returns the last generation in which `team` could take commits. That is generation 0 if the
+  // team is not suspended.
+  LastWritableGeneration find_last_writable_generation(TeamId team) const;
 
   // Whether teams may have existed although the metadata has none. Their members are then unknown.
   bool is_shard_map_lost() const { return metadata_.get_teams().empty() && !are_logs_current(); }

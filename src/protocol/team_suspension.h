@@ -10,7 +10,10 @@ namespace cirrus {
 struct LastWritableGeneration {
   TeamId team = kNoTeam;
   GenerationId generation = 0;
-  CIRRUS_STORED_FIELDS((1, team), (2, generation));
+  // Random if the team was suspended while `generation` ran, which can happen repeatedly.
+  // Otherwise 0.
+  uint64_t suspension_id = 0;
+  CIRRUS_STORED_FIELDS((1, team), (2, generation), (3, suspension_id));
 
   friend bool operator==(const LastWritableGeneration&, const LastWritableGeneration&) = default;
 };
@@ -37,11 +40,11 @@ struct TeamSuspension {
   }
 
   // Requires: includes_team(team).
-  GenerationId get_last_writable_generation(TeamId team) const {
+  LastWritableGeneration get_last_writable_generation(TeamId team) const {
     const auto entry = std::ranges::lower_bound(last_writable_generations, team, {},
                                                 &LastWritableGeneration::team);
     const bool has_entry = entry != last_writable_generations.end() && entry->team == team;
-    return has_entry ? entry->generation : default_last_writable_generation;
+    return has_entry ? *entry : LastWritableGeneration{team, default_last_writable_generation};
   }
 
   friend bool operator==(const TeamSuspension&, const TeamSuspension&) = default;

@@ -238,16 +238,31 @@ class Controller final : public Role {
     return store_.configure(std::move(request));
   }
 
+  // Suspends each team before it lists its loss, so that the id accepts no later commit.
   Task<Result<SalvageForecast>> handle_forecast_salvage(ForecastSalvageRequest request) {
     const std::vector<Generation>& generations = store_.get_state().generations;
     if (generations.empty()) {
       co_return make_error(ErrorCode::unavailable, "the controller has read no generation yet");
     }
-    if (request.generation == generations.back().id) {
+    const auto is_last_generation = [&] {
+      return !generations.empty() && request.generation == generations.back().id;
+    };
+    for (bool is_repeated = false; is_last_generation(); is_repeated = true) {
       const bool has_generation_ended = !supervisor_.has_value();
-      Result<SalvageForecast> forecast =
+      Result<ForecastResult> result =
           co_await forecast_salvage(context_, has_generation_ended, request.may_omit_log_groups);
-      if (!generations.empty() && request.generation == generations.back().id) co_return forecast;
+      if (!is_last_generation()) break;
+      CIRRUS_CO_RETURN_IF_ERROR(result);
+      if (result->writable_teams.empty()) co_return std::move(result->forecast);
+      if (is_repeated) {
+        co_return make_error(ErrorCode::unavailable,
+                             "team {} has resumed or failed during the listing; repeat the command",
+                             *result->writable_teams.begin());
+      }
+      if (!supervisor_.has_value()) continue;
+      supervisor_->request_suspension(result->writable_teams);
+      const Result<ClusterConfiguration> empty_change = co_await store_.configure({});
+      CIRRUS_CO_RETURN_IF_ERROR(empty_change);
     }
     co_return make_error(ErrorCode::invalid_argument, "generation {} is not the last generation",
                          request.generation);

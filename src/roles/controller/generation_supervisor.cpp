@@ -251,7 +251,9 @@ Task<Status> GenerationSupervisor::update_register() {
   record_unseen_members(context_.metadata.get_metadata(), context_.metadata.get_position(),
                         context_.registry, state);
   review_team_suspension(context_.metadata.get_metadata(), context_.metadata.get_position(),
-                         context_.registry, state);
+                         context_.registry, context_.runtime.get_random(), state);
+  suspend_teams(std::exchange(teams_to_suspend_, {}), detector_.get_committed_version(),
+                context_.runtime.get_random(), state);
   record_absent_teams(context_.metadata.get_metadata(), context_.registry, state);
   record_unused_data(context_.registry, state);
   if (has_unfinished_drain(state.configuration)) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "roles/controller/fault_detector.h"
 #include "roles/controller/placement_review.h"
 #include "roles/controller/recovery.h"
@@ -22,6 +24,11 @@ class GenerationSupervisor {
   Task<Fault> run();
 
   const FaultDetector& get_detector() const { return detector_; }
+
+  // The next update of the register suspends `teams`. It is not repeated if its write fails.
+  void request_suspension(const std::set<TeamId>& teams) {
+    teams_to_suspend_.insert(teams.begin(), teams.end());
+  }
 
  private:
   const ClusterView& publish_first_view(TransactionRoles roles);
@@ -53,6 +60,7 @@ class GenerationSupervisor {
   ClusterView view_;
   FaultDetector detector_;
   std::optional<Fault> fault_;
+  std::set<TeamId> teams_to_suspend_;
   // The metadata at `fenced_delta_version_` has every delta that the sequencer accepted before it
   // knew the view `fenced_view_id_`.
   ViewId fenced_view_id_;

@@ -37,7 +37,10 @@ std::optional<Version> find_stream_gap(const std::vector<Generation>& generation
 class Forecaster {
  public:
   Forecaster(const ControllerContext& context, ClusterState state)
-      : context_(context), state_(std::move(state)) {}
+      : context_(context), state_(std::move(state)) {
+    if (const TeamSuspension* suspension = state_.find_team_suspension())
+      stored_suspension_ = *suspension;
+  }
 
   Task<Status> record_lost_logs(bool has_generation_ended, bool may_omit_log_groups) {
     const Status status =
@@ -85,8 +88,13 @@ class Forecaster {
     CIRRUS_CO_RETURN_IF_ERROR(metadata);
     const TenantsById former_tenants = co_await fetch_former_tenants(metadata->is_reset());
     co_await advance_copies();
-    co_return list_losses(*metadata, former_tenants, possible_version);
+    SalvageForecast forecast = list_losses(*metadata, former_tenants, possible_version);
+    writable_teams_ = find_writable_teams(*metadata, forecast.losses);
+    co_return forecast;
   }
+
+  // See ForecastResult. Requires: forecast_losses() has succeeded.
+  const std::set<TeamId>& get_writable_teams() const { return writable_teams_; }
 
  private:
   // The salvage does not know `committed_version_`, so the ids of ranges must not depend on it.
@@ -109,6 +117,18 @@ class Forecaster {
       reports.push_back(describe_loss_after(sources.get_newest_version(), committed_version_));
     }
     return make_forecast(std::move(reports), sources.get_newest_version());
+  }
+
+  // Only with current logs does an id rely on the suspension of its team; see TeamLoss.
+  std::set<TeamId> find_writable_teams(const Metadata& metadata,
+                                       const std::vector<LossReport>& losses) const {
+    std::set<TeamId> teams;
+    if (point_.has_value() || !SalvageSources(metadata, state_, survey_).are_logs_current())
+      return teams;
+    for (const LossReport& loss : losses) {
+      if (!stored_suspension_.includes_team(loss.team)) teams.insert(loss.team);
+    }
+    return teams;
   }
 
   SalvageForecast make_forecast(std::vector<LossReport> losses, Version newest_version) const {
@@ -306,6 +326,8 @@ class Forecaster {
   ControllerContext context_;
   ClusterState state_;
   std::vector<Generation> stored_generations_ = context_.store.get_state().generations;
+  TeamSuspension stored_suspension_;
+  std::set<TeamId> writable_teams_;
   std::optional<RecoveryPoint> point_;  // Unset while the generation runs.
   CopySurvey survey_;
   Version committed_version_ =
@@ -314,13 +336,15 @@ class Forecaster {
 
 }  // namespace
 
-Task<Result<SalvageForecast>> forecast_salvage(ControllerContext context, bool has_generation_ended,
-                                               bool may_omit_log_groups) {
+Task<Result<ForecastResult>> forecast_salvage(ControllerContext context, bool has_generation_ended,
+                                              bool may_omit_log_groups) {
   Forecaster forecaster(context, context.store.get_state());
   const Status status =
       co_await forecaster.record_lost_logs(has_generation_ended, may_omit_log_groups);
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  co_return co_await forecaster.forecast_losses();
+  Result<SalvageForecast> forecast = co_await forecaster.forecast_losses();
+  CIRRUS_CO_RETURN_IF_ERROR(forecast);
+  co_return ForecastResult{*std::move(forecast), forecaster.get_writable_teams()};
 }
 
 Task<Result<SalvageForecast>> forecast_salvage_at(ControllerContext context, ClusterState state,

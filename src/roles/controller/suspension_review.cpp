@@ -33,29 +33,44 @@ bool needs_salvage(const std::vector<StorageProgress>& copies) {
 }  // namespace
 
 void review_team_suspension(const Metadata& metadata, Version position,
-                            const NodeRegistry& registry, ClusterState& state) {
+                            const NodeRegistry& registry, Random& random, ClusterState& state) {
   const TeamSuspension previous = state.team_suspension.value_or(TeamSuspension());
   if (position < previous.version) return;
   TeamSuspension next{.generation = state.generations.back().id, .version = previous.version};
+  std::set<TeamId> teams_to_suspend;
   for (const auto& [id, team] : metadata.get_teams()) {
     const std::vector<StorageProgress> copies = list_running_copies(team, registry);
     const auto is_following = [&](const StorageProgress& copy) {
       return has_followed_stream(copy, previous.version, state.history);
     };
     if (previous.includes_team(id)) {
-      if (std::ranges::none_of(copies, is_following)) next.teams.push_back(id);
-    } else if (needs_salvage(copies)) {
+      if (std::ranges::any_of(copies, is_following)) continue;
       next.teams.push_back(id);
-      // After a restart, a stranded copy counts as complete until it has asked the logs.
-      next.version = position;
+      next.last_writable_generations.push_back(previous.get_last_writable_generation(id));
+    } else if (needs_salvage(copies)) {
+      teams_to_suspend.insert(id);
     }
   }
-  for (const TeamId id : next.teams) {
-    next.last_writable_generations.push_back({id, previous.includes_team(id)
-                                                      ? previous.get_last_writable_generation(id)
-                                                      : next.generation});
-  }
   state.team_suspension = next.teams.empty() ? std::nullopt : std::optional(std::move(next));
+  // After a restart, a stranded copy counts as complete until it has asked the logs.
+  suspend_teams(teams_to_suspend, position, random, state);
+}
+
+void suspend_teams(const std::set<TeamId>& teams, Version version, Random& random,
+                   ClusterState& state) {
+  const GenerationId generation = state.generations.back().id;
+  for (const TeamId team : teams) {
+    const TeamSuspension* previous = state.find_team_suspension();
+    TeamSuspension next =
+        previous != nullptr ? *previous : TeamSuspension{.generation = generation};
+    if (next.includes_team(team)) continue;
+    next.version = std::max(next.version, version);
+    next.teams.insert(std::ranges::lower_bound(next.teams, team), team);
+    std::vector<LastWritableGeneration>& entries = next.last_writable_generations;
+    entries.insert(std::ranges::lower_bound(entries, team, {}, &LastWritableGeneration::team),
+                   {team, generation, draw_identifier(random)});
+    state.team_suspension = std::move(next);
+  }
 }
 
 }  // namespace cirrus::controller

@@ -529,6 +529,65 @@ TEST_P(LossForecastOfTwoGroups, ListsVersionsAfterTheLastReportOfADeadTeam) {
 
 INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfTwoGroups, testing::Values(2));
 
+// The generation runs throughout. members[0] has an old copy, which needs logs that are replaced.
+class LossForecastOfRunningGeneration : public LossForecast {
+ protected:
+  void SetUp() override {
+    LossForecast::SetUp();
+    members[0]->lose_power();
+    for (Process* log : logs) {
+      replace_disks({log});
+      run_for(10s);
+      write_values("before listing");
+      run_for(kPersistenceDelay);
+    }
+    generation = cluster->inspect().view->get_generation();
+  }
+
+  std::vector<LossReport> list_loss_of_old_copy() {
+    for (Process* node : {members[1], members[2]}) node->lose_power();
+    members[0]->restart();
+    return forecast_losses();
+  }
+};
+
+TEST_P(LossForecastOfRunningGeneration, LossIdExpiresIfTheTeamCommitsInTheSameGeneration) {
+  const std::vector<LossReport> first_losses = list_loss_of_old_copy();
+  ASSERT_EQ(list_loss_kinds(first_losses), "ranges");
+  ASSERT_EQ(forecast_losses().at(0).id, first_losses[0].id);
+
+  members[0]->lose_power();
+  for (Process* node : {members[1], members[2]}) node->restart();
+  run_for(2s);
+  write_values("after listing");
+  ASSERT_EQ(read_values(), make_values("after listing"));
+  const std::vector<LossReport> second_losses = list_loss_of_old_copy();
+  ASSERT_EQ(list_loss_kinds(second_losses), "ranges");
+  ASSERT_EQ(second_losses[0].team, first_losses[0].team);
+  ASSERT_EQ(cluster->inspect().view->get_generation().id, generation.id);
+  EXPECT_NE(second_losses[0].id, first_losses[0].id);
+  EXPECT_FALSE(request_recovery(first_losses, true).is_ok());
+  expect_values_after_all_nodes_return("after listing");
+}
+
+// A write without a read needs only the logs, and not a member of its team.
+TEST_P(LossForecastOfRunningGeneration, ListedTeamTakesNoCommitUntilItsLossIsAccepted) {
+  const std::vector<LossReport> losses = list_loss_of_old_copy();
+  ASSERT_EQ(list_loss_kinds(losses), "ranges");
+  for (const Bytes& name : names) {
+    const std::optional<Status> status = cluster->get_world().try_run(
+        cluster->get_client(), write_key(get_database(), name, "key", "after listing"), 5s);
+    EXPECT_EQ(status.has_value() && status->is_ok(), get_owner(name) != losses[0].team) << name;
+  }
+  recover_with_losses(losses, true);
+  EXPECT_EQ(list_loss_kinds(fetch_reported_losses(*cluster)), "");
+  EXPECT_EQ(read_values(), make_values("after listing", losses, "old"));
+  for (Process* node : {members[1], members[2]}) node->restart();
+  expect_full_service();
+}
+
+INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfRunningGeneration, testing::Values(1));
+
 using KnownIssueOfForecast = LossForecast;
 
 // Every reply equals that in IsEmptyAfterAPowerLossIfTheRemainingLogIsCurrent. The forecast names
@@ -538,39 +597,6 @@ TEST_P(KnownIssueOfForecast, EquallyOldDisksNeedNoLossId) {
   restart_running_nodes_except({});
   const std::vector<LossReport> losses = forecast_losses(false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_loss_kinds(losses), "possible"), "possible");
-}
-
-// The id includes the team's last writable generation, and a forecast starts no generation.
-// The team is never suspended, because the old copy only waits for its logs.
-TEST_P(KnownIssueOfForecast, LossIdStaysValidIfTheTeamCommitsInTheSameGeneration) {
-  const ProcessList current_members = {members[1], members[2]};
-  members[0]->lose_power();
-  for (Process* log : logs) {
-    replace_disks({log});
-    run_for(10s);
-    write_values("before listing");
-    run_for(kPersistenceDelay);
-  }
-  generation = cluster->inspect().view->get_generation();
-  const auto list_loss_of_old_copy = [&] {
-    for (Process* node : current_members) node->lose_power();
-    members[0]->restart();
-    return forecast_losses();
-  };
-  const std::vector<LossReport> first_losses = list_loss_of_old_copy();
-  ASSERT_EQ(list_loss_kinds(first_losses), "ranges");
-  ASSERT_EQ(forecast_losses().at(0).id, first_losses[0].id);
-
-  members[0]->lose_power();
-  for (Process* node : current_members) node->restart();
-  run_for(2s);
-  write_values("after listing");
-  ASSERT_EQ(read_values(), make_values("after listing"));
-  const std::vector<LossReport> second_losses = list_loss_of_old_copy();
-  ASSERT_EQ(list_loss_kinds(second_losses), "ranges");
-  ASSERT_EQ(second_losses[0].team, first_losses[0].team);
-  ASSERT_EQ(cluster->inspect().view->get_generation().id, generation.id);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(second_losses[0].id, first_losses[0].id), "first_losses");
 }
 
 INSTANTIATE_TEST_SUITE_P(GroupCount, KnownIssueOfForecast, testing::Values(1));
