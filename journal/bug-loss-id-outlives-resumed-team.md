@@ -9,4 +9,4 @@
   count of recoveries while the team is suspended.
 - **Test:** `ForcedRecovery.LossIdExpiresWhenTheTeamResumes`.
 - **Cost:** Two optional fields of the team suspension. A controller or distributor of 0.2.0 computes the id as before, so a loss may be listed a second time during an upgrade.
-- **Left open:** A forecast can list a team that is down but not suspended. That id stays valid until the generation ends, although the team takes writes.
+- **Related:** The forecast [listed teams that were not suspended](bug-forecast-loss-id-survives-resumption.md).

@@ -15,5 +15,8 @@
   the same loss was still listed. The generation of omitted logs ends at the recovery version, and the timeline records everything after it as lost, so no cursor requests those versions.
   Reading them needs a replay outside the recorded history, which must also decide which of the returning logs' versions were committed, and revive metadata that was reset. That is no small change.
   A longer wait before the generation would shorten the interval, but not close it.
+- **Why no small fix remains:** Some write gives up the logs, and a team can fail just after it, so no listing can cover every loss. If that write were the salvage, a team that failed
+  just after the salvage would lose the same rows. Moving the 30 s wait before the generation would only shorten the interval in which the command reports such a failure.
+  The late loss still needs its own id. Only reading logs that were given up would save more commits.
 - **Tests of the open case:** Both are in `LossForecastOfOneGroup`. `TeamThatFailsBeforeTheSalvageServesAgainWhenItReturns` shows that the returning team serves its last commit without an acceptance.
   `ReturningLogsAreKeptIfATeamLosesItsDisksBeforeTheSalvage` shows that the returning logs keep their records, also after the acceptance.

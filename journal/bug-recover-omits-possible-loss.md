@@ -13,4 +13,4 @@
   That test and `LossForecast.IsEmptyIfStorageHasAllCommits` (now `ListsNoRangeIfStorageHasAllCommits`) expected no listing without proof. They now accept the listed loss and keep their data checks.
 - **Cost:** `--without-logs` usually takes two runs, and clients must then reopen the database. Two fields in the forecast.
 - **Limit:** If every group has a running log and no running node has seen a later version, old disks cannot be told from current ones. The command
-  prints the last kept version, and `--accept-data-loss` alone accepts the loss of later commits. `KnownIssueOfForecast.*` shows it.
+  prints the last kept version, and `--accept-data-loss` alone accepts the loss of later commits. It is [still open](bug-equally-old-disks-need-no-loss-id.md).

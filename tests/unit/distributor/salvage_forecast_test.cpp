@@ -599,6 +599,22 @@ TEST_P(KnownIssueOfForecast, EquallyOldDisksNeedNoLossId) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_loss_kinds(losses), "possible"), "possible");
 }
 
+// Only the lost logs could show that the first salvage was never committed.
+TEST_P(KnownIssueOfForecast, SecondLossOfTheLogsListsCurrentCopies) {
+  replace_disks(logs);
+  ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
+  wait_for_next_generation();
+  run_for(3s);
+  const ClusterView view = *cluster->inspect().view;
+  ASSERT_TRUE(get_metadata().is_salvage_pending(view.state.history));
+  generation = view.get_generation();
+  for (const RoleInstance& log : generation.log_groups[0].replicas) {
+    replace_disks({&cluster->get_process(log.node.address)});
+  }
+  const std::vector<LossReport> losses = forecast_losses();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_loss_kinds(losses), "possible"), "ranges");
+}
+
 INSTANTIATE_TEST_SUITE_P(GroupCount, KnownIssueOfForecast, testing::Values(1));
 
 }  // namespace
