@@ -7,4 +7,5 @@
 - **Test:** `PartialRestore.OneRunningLogGivesTheRestoredLogNodesNoView` fails without it. The script passes 3 of 3.
 - **Cost:** In that state, restarted nodes that missed the generation get no view until a recovery is forced. If half of the logs or more keep running, the restored
   nodes still get it.
-- **Limits:** That node must then be wiped; see `bug-wiped-log-node-blocks-restore.md`.
+- **Limits:** This count was insufficient, and has been replaced; see `bug-restored-logs-deleted-as-retired.md`.
+  That node must then be wiped; see `bug-wiped-log-node-blocks-restore.md`.

@@ -304,7 +304,8 @@ class Controller final : public Role {
   ControllerContext context_;
   ViewPublisher publisher_;
   HistoryConflictMonitor conflicts_{context_, publisher_};
-  NodeSessions sessions_{context_, publisher_, conflicts_};
+  RecoveryStatus recovery_status_;
+  NodeSessions sessions_{context_, publisher_, conflicts_, recovery_status_};
   StallMonitor stalls_{context_};
 
   ForceRequests force_requests_;
@@ -312,7 +313,6 @@ class Controller final : public Role {
   Condition recovery_forced_;
   std::optional<Recovery> recovery_;
   std::optional<GenerationSupervisor> supervisor_;
-  RecoveryStatus recovery_status_;
   Instant recovery_start_time_;
   std::optional<Error> resignation_;
   uint64_t recovery_count_ = 0;

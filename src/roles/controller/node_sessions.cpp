@@ -10,29 +10,18 @@ namespace {
 
 constexpr Duration kIdentifyTimeout = 2s;
 
-// Whether a log runs, and at most as many running nodes lack theirs, as they do after a restore.
-bool has_live_log(const NodeRegistry& registry, const Generation& generation) {
-  size_t live_count = 0;
-  size_t missing_count = 0;
-  for (const LogGroup& group : generation.log_groups) {
-    for (const RoleInstance& log : group.replicas) {
-      const NodeRecord* record = registry.find_node(log.node.id);
-      if (record == nullptr || !(registry.is_alive(*record) || registry.is_relayed(*record)))
-        continue;
-      ++(record->find_role(log.service) == nullptr ? missing_count : live_count);
-    }
-  }
-  return live_count > 0 && live_count >= missing_count;
-}
-
-// Returns the last generation of `state`, or 0 if it has no live log and its recovery is unforced.
-GenerationId find_recoverable_generation(const NodeRegistry& registry, const ClusterState& state) {
-  if (state.generations.empty()) return 0;
+// Returns the last generation of `state` while its unforced recovery is past the fence, and 0
+// otherwise. Its view then deletes no log that the next view would keep or quarantine.
+GenerationId find_recoverable_generation(const RecoveryStatus& recovery,
+                                         const ClusterState& state) {
+  const bool has_passed_fence =
+      recovery.phase == RecoveryPhase::recruit || recovery.phase == RecoveryPhase::publish;
+  if (state.generations.empty() || !has_passed_fence) return 0;
   const Generation& generation = state.generations.back();
   const bool is_forced = std::ranges::any_of(generation.log_groups, [](const LogGroup& group) {
     return group.forced_version.has_value();
   });
-  return is_forced || has_live_log(registry, generation) ? generation.id : 0;
+  return is_forced ? 0 : generation.id;
 }
 
 }  // namespace
@@ -81,13 +70,14 @@ Task<> NodeSessions::wait_for_suitable_view(NodeReport report) {
   while (must_withhold_view(report)) co_await context_.nodes_changed.wait();
 }
 
-// If no node has a log of the view's ended generation, the node of `report` may be a restored
-// snapshot, and the view would replace the stored state that names the snapshot's logs. A recovery
-// that can recruit must not withhold the view, because a full disk needs it to delete retired logs.
+// While the recovery lacks the logs of the view's ended generation, the node of `report` may be a
+// restored snapshot, and the view would replace the stored state that names the snapshot's logs. A
+// recovery that can recruit must not withhold the view, because a full disk needs it to delete
+// retired logs.
 bool NodeSessions::must_withhold_view(const NodeReport& report) const {
   if (!publisher_.has_generation_ended() || report.view_id != ViewId{}) return false;
   return report.newest_generation < publisher_.get_view()->get_generation().id &&
-         find_recoverable_generation(context_.registry, context_.store.get_state()) == 0;
+         find_recoverable_generation(recovery_, context_.store.get_state()) == 0;
 }
 
 // Of two processes with one address, the node is the one that answers there.
@@ -141,7 +131,7 @@ Result<RelayReceipt> NodeSessions::handle_relayed_heartbeat(RelayedHeartbeatRequ
       std::move(request.report), request.token, draw_identifier(context_.runtime.get_random()))};
   if (can_confirm_view) receipt.published_view_id = publisher_.get_view()->id;
   receipt.recoverable_generation =
-      find_recoverable_generation(context_.registry, context_.store.get_state());
+      find_recoverable_generation(recovery_, context_.store.get_state());
   return receipt;
 }
 

@@ -13,8 +13,11 @@ namespace cirrus::controller {
 class NodeSessions {
  public:
   NodeSessions(const ControllerContext& context, ViewPublisher& publisher,
-               HistoryConflictMonitor& conflicts)
-      : context_(context), publisher_(publisher), history_guard_(context, publisher, conflicts) {}
+               HistoryConflictMonitor& conflicts, const RecoveryStatus& recovery)
+      : context_(context),
+        publisher_(publisher),
+        recovery_(recovery),
+        history_guard_(context, publisher, conflicts) {}
 
   void add_handlers(rpc::Service& service);
 
@@ -34,6 +37,7 @@ class NodeSessions {
 
   ControllerContext context_;
   ViewPublisher& publisher_;
+  const RecoveryStatus& recovery_;
   HistoryGuard history_guard_;
 };
 

@@ -206,16 +206,32 @@ class DiskLogHost final : public LogHost {
     }
   }
 
+  bool lacks_listed_log(const ClusterView& view) const {
+    for (const Generation& generation : view.state.generations) {
+      for (const LogGroup& group : generation.log_groups) {
+        for (const RoleInstance& log : group.replicas) {
+          if (log.node.id == context_.node.id && !logs_.contains({generation.id, log.service})) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
   // A log that the view omits may still be published by a register write in flight, unless the
-  // view has a later generation.
+  // view has a later generation. A disk that lacks a listed log is old, and storage may have been
+  // restored with it. It keeps all its logs until storage has passed the missing one, which the
+  // view then omits.
   void apply_view() {
     const std::shared_ptr<const ClusterView>& view = context_.views.get();
     if (view == nullptr) return;
     cancel_recruitments_before(view->get_generation().id);
+    const bool is_disk_old = lacks_listed_log(*view);
     for (auto position = logs_.begin(); position != logs_.end();) {
       const LogId id = position->first;
       if (id.generation >= view->get_generation().id) break;
-      if (is_listed(*view, id)) {
+      if (is_disk_old || is_listed(*view, id)) {
         (position++)->second->fence();
         continue;
       }

@@ -3,7 +3,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "cluster/register_client.h"
+#include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
+#include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -50,6 +52,29 @@ class PartialRestore : public ClusterFixture {
     EXPECT_FALSE(fetch_status().is_available);
   }
 
+  // Returns `nodes` to their present disks after new nodes have taken over all logs. Returns the
+  // new nodes, of which the last `running_count` keep running.
+  ProcessList restore_after_log_replacement(const ProcessList& nodes, size_t running_count) {
+    std::vector<DiskImage> snapshots;
+    for (Process* node : nodes) snapshots.push_back(node->snapshot_disk());
+    ProcessList new_logs;
+    for (Process* node : logs) {
+      new_logs.push_back(cluster->add_machine({kLogOnly}).nodes[0]);
+      node->crash();
+      get_world().run_for(30s);
+    }
+    for (size_t index = 0; index + running_count < new_logs.size(); ++index) {
+      new_logs[index]->crash();
+    }
+    for (Process* node : nodes) node->crash();
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      nodes[index]->restore_disk(snapshots[index]);
+      nodes[index]->restart();
+    }
+    get_world().run_for(60s);
+    return new_logs;
+  }
+
   void force_same_coordinators() {
     std::vector<Address> addresses;
     for (const Process* node : coordinators) addresses.push_back(node->get_address());
@@ -81,6 +106,94 @@ TEST_F(PartialRestore, OneRunningLogGivesTheRestoredLogNodesNoView) {
     EXPECT_EQ(cluster->inspect().reports.at(get_node_id(*node)).newest_generation,
               snapshot_generation);
   }
+}
+
+// One log node and one coordinator keep running. The other nodes return to snapshots whose logs
+// have since been retired.
+class RestoreWithRunningLog : public PartialRestore {
+ protected:
+  static constexpr BytesView kValue = "committed before the snapshots";
+
+  void SetUp() override {
+    PartialRestore::SetUp();
+    ASSERT_TRUE(cluster->set_value("key", Bytes(kValue)).is_ok());
+    snapshot_generation = get_generation();
+    restored_logs = {logs[0], logs[1]};
+    running_nodes = {cluster->get_machines().back().nodes[0], logs[2]};
+    other_restored_nodes = get_other_nodes({running_nodes[0], logs[0], logs[1], logs[2]});
+    const ProcessList nodes = get_other_nodes(running_nodes);
+    std::vector<DiskImage> snapshots;
+    for (Process* node : nodes) snapshots.push_back(node->snapshot_disk());
+    logs.front()->restart();
+    get_world().run_for(60s);
+    ASSERT_EQ(cluster->inspect().view->state.generations.size(), 1U);
+    for (Process* node : nodes) node->crash();
+    get_world().run_for(3s);
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      nodes[index]->restore_disk(snapshots[index]);
+    }
+  }
+
+  void start_nodes(const ProcessList& nodes, Duration interval) {
+    for (Process* node : nodes) {
+      node->restart();
+      get_world().run_for(interval);
+    }
+  }
+
+  GenerationId snapshot_generation = 0;
+  ProcessList running_nodes;
+  ProcessList restored_logs;
+  ProcessList other_restored_nodes;
+};
+
+TEST_F(RestoreWithRunningLog, BlockedRecoveryGivesStaggeredLogNodesNoView) {
+  // A restarted log needs an operator, so the recovery does not pass its fence.
+  logs[2]->restart();
+  start_nodes(other_restored_nodes, 0s);
+  start_nodes(restored_logs, 10s);
+  for (const Process* node : restored_logs) {
+    EXPECT_EQ(cluster->inspect().reports.at(get_node_id(*node)).newest_generation,
+              snapshot_generation);
+  }
+}
+
+// The running log lets the recovery end, but the restored storage copies cannot follow it.
+TEST_F(RestoreWithRunningLog, CompletedRecoveryDeletesNoRestoredLog) {
+  start_nodes(get_other_nodes(running_nodes), 2s);
+  get_world().run_for(120s);
+  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+  for (Process* node : restored_logs) {
+    EXPECT_TRUE(has_bytes_in_directory(*node, "logs", kValue)) << node->get_name();
+  }
+}
+
+TEST_F(RestoreWithRunningLog, ForcedRecoveryQuarantinesTheRestoredLogs) {
+  logs[2]->restart();
+  start_nodes(other_restored_nodes, 0s);
+  start_nodes({logs[1]}, 10s);
+  // The forced recovery waits for a third zone, so the ended generation's view could arrive first.
+  ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{get_recovering_generation()}).is_ok());
+  get_world().run_for(10s);
+  start_nodes({logs[0]}, 40s);
+  accept_reported_losses(*cluster);
+  get_world().run_for(120s);
+  for (Process* node : restored_logs) {
+    EXPECT_TRUE(has_quarantined_bytes(*node, kValue)) << node->get_name();
+  }
+}
+
+TEST_F(PartialRestore, SingleOldDiskDeletesItsRetiredLogOnceStorageHasPassedTheMissingOne) {
+  const DiskImage snapshot = logs[0]->snapshot_disk();
+  logs[0]->restart();
+  run_transactions(30s);
+  logs[0]->crash();
+  logs[0]->restore_disk(snapshot);
+  logs[0]->restart();
+  run_transactions(30s);
+  const NodeReport report = cluster->inspect().reports.at(get_node_id(*logs[0]));
+  EXPECT_EQ(std::ranges::count(report.roles, RoleKind::log, &RoleHealth::kind), 1);
+  EXPECT_FALSE(has_quarantined_file(*logs[0]));
 }
 
 // The parameters are the index of the coordinator that keeps running while all other nodes are
@@ -143,6 +256,21 @@ TEST_F(PartialRestore, ForcedChangeReturnsToTheSnapshotsIfTheRunningLogNodeWasWi
   check_acknowledged_commits();
 }
 
+// A stopped node may still have the later commits, so it denies no log.
+TEST_F(PartialRestore, ForcedChangeReturnsToTheSnapshotsOnceTheLaterLogNodesAreWiped) {
+  const ProcessList new_logs = restore_after_log_replacement(get_other_nodes({coordinators[2]}), 0);
+  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
+  ASSERT_FALSE(fetch_status().is_available);
+  for (Process* node : new_logs) {
+    node->wipe_disk();
+    node->restart();
+  }
+  get_world().run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
+  ASSERT_TRUE(fetch_status().is_available);
+  check_acknowledged_commits();
+}
+
 // Storage has the commits of the later generation, which the earlier state would abandon.
 TEST_F(PartialRestore, ForcedChangeKeepsTheLaterStateBesideAWipedLogIfOnlyLogsWereRestored) {
   restore_after_recovery({logs[0], logs[1]}, 3s, {logs[2]});
@@ -150,6 +278,17 @@ TEST_F(PartialRestore, ForcedChangeKeepsTheLaterStateBesideAWipedLogIfOnlyLogsWe
   ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
   EXPECT_EQ(get_recovering_generation(), later_generation);
   EXPECT_TRUE(has_problem("--without-logs"));
+}
+
+// The logs have moved since the snapshots, so no restored log node lacks a listed log.
+TEST_F(RestoreKnownIssue, ReplacedLogNodesDeleteTheirLogsIfALaterLogKeepsRunning) {
+  constexpr BytesView kValue = "committed before the snapshots";
+  ASSERT_TRUE(cluster->set_value("key", Bytes(kValue)).is_ok());
+  restore_after_log_replacement(get_other_nodes(coordinators), 1);
+  const bool has_copy = std::ranges::any_of(cluster->get_nodes(), [&](Process* node) {
+    return has_bytes_in_directory(*node, "", kValue);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_copy), "has_copy");
 }
 
 using RelayedView = PartialRestore;
