@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/key_space.h"
 #include "roles/commit_proxy/range_coarsener.h"
 
 namespace cirrus::sequencer {
@@ -20,6 +21,45 @@ constexpr Duration kShortMargin = 1280ms;
 constexpr Duration kLongDuration = 4s;
 constexpr Duration kMaxDuration = 5s;
 
+// A range read with a limit ends at its last row, which differs in each attempt of a queue's
+// consumer. From this number of earlier conflicts, a request includes the rows beyond it.
+constexpr uint32_t kMinWideningConflictCount = kMinConflictCount + 2;
+
+// Returns a key above all tenant-relative keys that have `prefix`.
+Bytes get_prefix_end(BytesView prefix) {
+  Bytes end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
+  if (end.empty()) return Bytes(kRelativeKeyEnd);
+  ++end.back();
+  return end;
+}
+
+// Replaces each range of several keys by all keys with the common prefix of its bounds.
+KeyRangeList widen_ranges(const EncodedRanges& ranges) {
+  KeyRangeList widened_ranges;
+  for (const KeyRangeView& range : ranges) {
+    if (range.is_single_key() || range.begin >= range.end) {
+      widened_ranges.push_back(range);
+      continue;
+    }
+    const BytesView prefix(range.begin.begin(), std::ranges::mismatch(range.begin, range.end).in1);
+    widened_ranges.push_back({prefix, get_prefix_end(prefix)});
+  }
+  return widened_ranges;
+}
+
+Duration compute_duration(Duration attempt_duration, uint32_t conflict_count) {
+  const uint32_t request_count = conflict_count - kMinConflictCount;
+  // The rejected attempt may have awaited a write for its whole reservation. Once the margin has
+  // stopped doubling, such a reservation has lasted kLongDuration, and the interval after it
+  // outlasts the next request. Only then is it safe to add the attempt to kLongDuration.
+  const Duration long_duration =
+      kLongDuration + (request_count > kMaxMarginDoublingCount ? attempt_duration : 0s);
+  const Duration max_margin = std::max(kShortMargin, long_duration - 2 * attempt_duration);
+  const Duration margin =
+      std::min(kMinMargin * (1 << std::min(request_count, kMaxMarginDoublingCount)), max_margin);
+  return std::min(2 * attempt_duration + margin, kMaxDuration);
+}
+
 }  // namespace
 
 CoveringRanges::CoveringRanges(const EncodedRanges& ranges) {
@@ -27,11 +67,7 @@ CoveringRanges::CoveringRanges(const EncodedRanges& ranges) {
   Bytes end;
   for (const KeyRangeView& range : ranges) {
     end = range.end.substr(0, kMaxBoundBytes);
-    if (end.size() < range.end.size()) {
-      // The successor of the prefix, which is above all keys that have it.
-      while (end.size() > 1 && end.back() == '\xff') end.pop_back();
-      if (end.back() != '\xff') ++end.back();
-    }
+    if (end.size() < range.end.size()) end = get_prefix_end(end);
     coarsener.add_range({range.begin.substr(0, kMaxBoundBytes), end});
   }
   for (const KeyRangeView& range : coarsener.take_ranges()) {
@@ -63,13 +99,13 @@ std::optional<ReservationRequest> make_reservation_request(const ConflictRanges&
   const Version read_version =
       std::clamp(transaction.read_version, version - kMaxDuration / kVersionDuration, version);
   const Duration attempt_duration = kVersionDuration * (version - read_version);
-  const uint32_t doubling_count =
-      std::min(transaction.conflict_count - kMinConflictCount, kMaxMarginDoublingCount);
-  const Duration max_margin = std::max(kShortMargin, kLongDuration - 2 * attempt_duration);
-  const Duration margin = std::min(kMinMargin * (1 << doubling_count), max_margin);
-  return ReservationRequest{transaction.retry_id, transaction.conflict_count,
-                            CoveringRanges(transaction.reads), CoveringRanges(transaction.writes),
-                            std::min(2 * attempt_duration + margin, kMaxDuration)};
+  const bool is_widened = transaction.conflict_count >= kMinWideningConflictCount;
+  const CoveringRanges reads =
+      is_widened ? CoveringRanges(EncodedRanges{widen_ranges(transaction.reads).get_encoded()})
+                 : CoveringRanges(transaction.reads);
+  return ReservationRequest{transaction.retry_id, transaction.conflict_count, reads,
+                            CoveringRanges(transaction.writes),
+                            compute_duration(attempt_duration, transaction.conflict_count)};
 }
 
 }  // namespace cirrus::sequencer
