@@ -159,7 +159,9 @@ class Transaction {
   Status check_committable();
   void add_mutation(const MutationView& mutation);
   boost::intrusive_ptr<client::Attempt> make_attempt() const;
+  void start_first_attempt();
   void discard_attempt();
+  client::AttemptHashes compute_hashes() const;
   Duration get_remaining_time() const;
   Duration draw_conflict_delay();
   Duration draw_retry_delay(ErrorCode code);

@@ -48,6 +48,19 @@ class Starvation : public TransactionFixture {
     }
   }
 
+  // Destroys each failed transaction after creating its retry, as a loop in Python does.
+  Task<Status> commit_with_replaced_transactions(std::function<AttemptPlan()> make_plan,
+                                                 Duration retry_delay = {}) {
+    std::unique_ptr<Transaction> transaction;
+    while (true) {
+      transaction = std::make_unique<Transaction>(database_);
+      const AttemptPlan plan = make_plan();
+      const Status status = co_await run_attempt(*transaction, plan);
+      if (!status.has_error(ErrorCode::not_committed)) co_return status;
+      if (retry_delay > 0s) co_await sleep_for(retry_delay);
+    }
+  }
+
   // Each attempt reads "hot", and then waits for another transaction's write of it.
   Task<Status> conflict_with_awaited_writes(int attempt_count) {
     const AttemptPlan write{.written_keys = {"hot"}};
@@ -101,6 +114,17 @@ TEST_F(Starvation, AttemptThatWorksBeforeItsFirstReadCommits) {
   EXPECT_EQ(wait_for_outcome(start_task(commit_with_on_error(plan)), 60s), "ok");
 }
 
+TEST_F(Starvation, AttemptThatWorksBeforeAndAfterItsFirstReadCommits) {
+  start_load(4, {{"hot"}, 5ms, {"hot"}});
+  for (const Duration delay : {3300ms, 3750ms}) {
+    const AttemptPlan plan{.read_keys = {"hot"},
+                           .duration = 1s,
+                           .written_keys = {"copy"},
+                           .delay_before_reads = delay};
+    EXPECT_EQ(wait_for_outcome(start_task(commit_with_on_error(plan)), 120s), "ok");
+  }
+}
+
 TEST_F(Starvation, AttemptThatAwaitsAWriteOfItsReservedKeyDoesNotExpire) {
   EXPECT_EQ(wait_for_outcome(start_task(conflict_with_awaited_writes(40)), 200s), "ok");
 }
@@ -152,6 +176,94 @@ TEST_F(Starvation, OverloadedKeyKeepsItsCommitRate) {
   world_.run_for(10s);
   EXPECT_GT(load_commit_count_, 10s / 20ms / 3);
 }
+
+// The retry loop does not call on_error(), and shares its Database with all other transactions.
+class SharedDatabaseStarvation : public Starvation {
+ protected:
+  std::string run_retry_loop(Duration retry_delay) {
+    const auto make_plan = [] { return AttemptPlan{{"hot"}, 100ms, {"copy"}}; };
+    return wait_for_outcome(start_task(commit_with_replaced_transactions(make_plan, retry_delay)),
+                            3s);
+  }
+};
+
+TEST_F(SharedDatabaseStarvation, RetryCommitsBesideReaders) {
+  start_load(1, {{}, 5ms, {"hot"}});
+  start_load(1, {{"hot"}, 10ms, {}});
+  EXPECT_EQ(run_retry_loop(0ms), "ok");
+  EXPECT_EQ(run_retry_loop(50ms), "ok");
+}
+
+TEST_F(SharedDatabaseStarvation, RetryCommitsBesideWritersOfOtherKeys) {
+  start_load(1, {{}, 5ms, {"hot"}});
+  start_load(1, {{"cold"}, 10ms, {"cold"}});
+  EXPECT_EQ(run_retry_loop(0ms), "ok");
+  EXPECT_EQ(run_retry_loop(50ms), "ok");
+}
+
+TEST_F(SharedDatabaseStarvation, ImmediateRetryCommitsBesideWritersWithTheSameFirstRead) {
+  start_load(1, {{"hot"}, 5ms, {"hot"}});
+  EXPECT_EQ(run_retry_loop(0ms), "ok");
+}
+
+TEST_F(SharedDatabaseStarvation, RetryWithAChangingFirstReadCommitsBesideReaders) {
+  start_load(1, {{}, 5ms, {"hot"}});
+  start_load(1, {{"cold"}, 10ms, {}});
+  const auto make_plan = [index = 0]() mutable {
+    return AttemptPlan{{fmt::format("cold{}", ++index), "hot"}, 100ms, {"copy"}};
+  };
+  EXPECT_EQ(wait_for_outcome(start_task(commit_with_replaced_transactions(make_plan)), 3s), "ok");
+}
+
+class StarvationKnownIssue : public SharedDatabaseStarvation {};
+
+// The faster transaction begins first, so the client takes it for the retry.
+TEST_F(StarvationKnownIssue, DelayedRetryStarvesBesideWritersWithTheSameFirstRead) {
+  start_load(1, {{"hot"}, 5ms, {"hot"}});
+  EXPECT_EQ(run_retry_loop(50ms), "pending");
+}
+
+// Each consumer clears the first or the last row of a range.
+class QueueStarvation : public Starvation {
+ protected:
+  void expect_slow_consumer_commits(bool is_reverse) {
+    for (int index = 0; index < 5000; ++index) {
+      transaction_.set(fmt::format("queue/{:08}", index), "item");
+    }
+    ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
+    start_task(repeat_pop(is_reverse));
+    start_load(1, {{}, 10ms, {"other"}});
+    EXPECT_EQ(wait_for_outcome(start_task(pop_item(500ms, is_reverse)), 10s), "ok");
+    EXPECT_LT(max_load_latency_, 200ms);
+  }
+
+  Task<Status> pop_item(Duration duration, bool is_reverse) {
+    Transaction transaction(database_);
+    const KeyRange range{"queue/", "queue0"};
+    while (true) {
+      const Result<RangeResult> result =
+          co_await transaction.get_range(range, {.row_limit = 1, .is_reverse = is_reverse});
+      CIRRUS_CO_RETURN_IF_ERROR(result);
+      co_await sleep_for(duration);
+      for (const auto& row : result->rows) transaction.clear(row.key);
+      const Status status = co_await transaction.commit();
+      if (status.is_ok()) co_return status;
+      const Status retry_status = co_await transaction.on_error(status.get_error());
+      CIRRUS_CO_RETURN_IF_ERROR(retry_status);
+    }
+  }
+
+  Task<Status> repeat_pop(bool is_reverse) {
+    while (true) {
+      const Status status = co_await pop_item(20ms, is_reverse);
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+    }
+  }
+};
+
+TEST_F(QueueStarvation, SlowConsumerOfTheFirstRowCommits) { expect_slow_consumer_commits(false); }
+
+TEST_F(QueueStarvation, SlowConsumerOfTheLastRowCommits) { expect_slow_consumer_commits(true); }
 
 // Each attempt of a reader reads a new counter, so no reservation protects it.
 class FailingReaderStarvation : public Starvation {
