@@ -10,7 +10,7 @@ otherwise. Paths are below `src/`.
 | A client whose view comes from a node of 0.2.0 misses a restore. A controller of 0.2.0 gives up logs before a listing, and its distributor absent copies. A restored node of 0.2.0 joins an abandoned history. | The simulator runs no code of 0.2.0. Sending `skipped_versions` with each read version would end the first. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
-| `drain` of a dead node that was already replaced exits 1 with "no node has the address", once the controller has restarted (seen). | It changes nothing. |
+| Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |
 
 ## Failing seeds
 
@@ -19,7 +19,6 @@ They replay at a790f43.
 | Seed | Failure | Cause |
 |---|---|---|
 | 920015695 | A commit waits over 5 s after one of four machines is isolated. | Another machine was still starting after 36 s. A node serves no role, not even its log, until its engine has removed excess range tombstones, and the simulated engine without a cache removes all. The check took that node for a lost coordinator, so two machines were down. |
-| 920018313 | The cluster does not become fully replicated. | The coordinators grew from four to five 0.25 s after a member lost power, with that member's successor. Four undrained zones were left, so the dead member stays until it is drained. `can_resize_coordinators` should have waited for its report; why it did not is unexamined. |
 
 ## Fixes that no independent model has tried to break
 
@@ -55,7 +54,6 @@ The limit of 4 s on the margin of read reservations, and the fix of `bug-running
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
 | | A removal of stored tombstones that runs out of space keeps what it has written: free space fell from 650 to 153 MiB (seen once). It was measured only up to 250 MB. |
-| | If all sources of a transferred member restart, it replaces its outdated former copy by an empty one after a single confirmation. |
 | | A team that was evacuated for a slow disk forms again from the same nodes (seen twice). With over three zones, the planner misses a transfer that avoids its wait. |
 | | A node that was paused through 182 restarts still reported a stranded copy after 15 s (seen once). Damage in sparse tables may overlap across members. |
 | Quotas | Tenant sizes are sampled for at most 250 ms, so those of large tenants may fluctuate. Floods on slow disks were not tried. |
