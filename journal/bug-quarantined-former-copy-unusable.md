@@ -14,4 +14,4 @@
   `recover` now lists the copy and leaves 30,000 of 30,000 rows, against 11,950 before (one run each).
 - **Cost:** The storage manifest gains a field. A node with such a record answers a survey up to 1.5 s later.
 - **Limit:** While its open copy is stranded or unconfirmed, as after the loss of the logs, the node offers only that one. The record ends
-  when the node leaves its new team and deletes that copy. The files then stay in quarantine.
+  when the node leaves its new team and deletes that copy. The files then stay in quarantine. `FormerCopyKnownIssue.*` is the expected failure.

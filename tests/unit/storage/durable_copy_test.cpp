@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/salvage_messages.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -253,6 +255,18 @@ TEST_F(LastFormerCopy, IsNotOfferedAfterAnOperatorHasDeletedIt) {
   ASSERT_NE(path, paths.end());
   image.remove(path->substr(0, path->find('/')));
   EXPECT_EQ(describe_copy().team, kOtherTeam);
+}
+
+using FormerCopyKnownIssue = LastFormerCopy;
+
+TEST_F(FormerCopyKnownIssue, QuarantinedLastCopyIsNotOfferedAfterTheNodeLeavesItsTeam) {
+  ASSERT_EQ(describe_copy().team, kTeam);
+  assign_members(kOtherTeam, {2, 3});
+  world_.run_for(3 * kPersistenceDelay);
+  ASSERT_TRUE(has_quarantine());
+  const Result<CopyDescription> copy = call(0, DescribeCopyRequest{});
+  const bool is_offered = copy.is_ok() && copy->team == kTeam;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_offered), "is_offered");
 }
 
 // The parameter tells whether the new team has received all ranges of the former one.
