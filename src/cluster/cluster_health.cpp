@@ -361,6 +361,12 @@ class HealthAssessment {
             "without a replica, run `cirruskv recover --accept-data-loss`",
             report.node.address.to_string());
       }
+      if (report.has_unopened_data) {
+        add_problem(
+            "Node {} has unopened data in {}/{{logs,storage}}, of a role that it does not run; "
+            "restart it with that role and drain it before you change its roles",
+            report.node.address.to_string(), escape_bytes(report.data_directory));
+      }
       if (report.quarantined_directory_count > 0) {
         add_problem("Node {} keeps quarantined data in {}/quarantine-*",
                     report.node.address.to_string(), escape_bytes(report.data_directory));

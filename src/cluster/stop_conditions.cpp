@@ -16,6 +16,8 @@ constexpr Duration kInspectionTimeout = 10s;
 // Returns an empty string if the disk of `node` holds no data, as far as anyone can know.
 std::string describe_remaining_data(const ClusterStatus& status, NodeId node) {
   const ObservedNode* observed = status.find_node(node);
+  const bool is_data_holder =
+      std::ranges::count(status.view->state.unused_data_holders, node, &NodeInfo::id) > 0;
   if (observed != nullptr && observed->is_alive) {
     const NodeReport& report = observed->report;
     if (report.quarantined_directory_count > 0) {
@@ -23,14 +25,26 @@ std::string describe_remaining_data(const ClusterStatus& status, NodeId node) {
           "quarantined data, which may be a last copy (move or delete {}/quarantine-*)",
           escape_bytes(report.data_directory));
     }
+    if (report.has_unopened_data) {
+      return fmt::format(
+          "files in {}/{{logs,storage}} of a role that it does not run, which may be a last copy "
+          "(restart it with that role)",
+          escape_bytes(report.data_directory));
+    }
     if (report.storage && report.storage->is_stranded) return "a stranded copy";
-    if (!report.may_hold_data || !can_inspect_disk(status, node)) return {};
+    if (!report.may_hold_data) return {};
+    if (!can_inspect_disk(status, node)) {
+      return is_data_holder ? "a hung disk with a copy that may hold lost commits (restart the "
+                              "node, with an empty directory if its disk is lost)"
+                            : "";
+    }
     return fmt::format("files in {}/{{logs,storage}} that it has yet to delete",
                        escape_bytes(report.data_directory));
   }
-  if (std::ranges::count(status.view->state.unused_data_holders, node, &NodeInfo::id) > 0) {
-    return "down with quarantined or stranded data, or since a recovery that may have lost commits "
-           "(start it, with an empty directory if its disk is lost)";
+  if (is_data_holder) {
+    return "down with quarantined or stranded data, with files of a role that it did not run, or "
+           "since a recovery that may have lost commits (start it, with an empty directory if its "
+           "disk is lost)";
   }
   const bool has_registered = observed != nullptr && observed->report.boot_id != 0;
   const Duration silence = has_registered

@@ -46,7 +46,7 @@ class Node {
                  views_,
                  metadata_,
                  health_changed_},
-        resources_(context_, space),
+        resources_(context_, options.capabilities, space),
         elector_(transport, info_.address,
                  options.transport.tls == nullptr ? options.cluster_file.coordinators
                                                   : std::vector<Address>(),

@@ -166,14 +166,10 @@ Status store_identity(FileSystem& file_system, const NodeIdentity& identity) {
   return {};
 }
 
-Result<bool> has_role_data(FileSystem& file_system) {
-  for (const char* directory : kRoleDirectoryNames) {
-    const Result<std::vector<std::string>> names = file_system.list_directory(directory);
-    if (names.has_error(ErrorCode::file_not_found)) continue;
-    CIRRUS_RETURN_IF_ERROR(names);
-    if (std::ranges::any_of(*names, is_role_entry_name)) return true;
-  }
-  return false;
+bool may_have_role_data(FileSystem& file_system, const char* directory) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  if (!names.is_ok()) return !names.has_error(ErrorCode::file_not_found);
+  return std::ranges::any_of(*names, is_role_entry_name);
 }
 
 }  // namespace cirrus::node

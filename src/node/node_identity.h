@@ -11,7 +11,9 @@
 
 namespace cirrus::node {
 
-inline constexpr std::array kRoleDirectoryNames{"logs", "storage"};
+inline constexpr const char* kLogDirectoryName = "logs";
+inline constexpr const char* kStorageDirectoryName = "storage";
+inline constexpr std::array kRoleDirectoryNames{kLogDirectoryName, kStorageDirectoryName};
 
 struct NodeIdentity {
   std::string cluster_id;
@@ -65,8 +67,8 @@ Result<NodeIdentity> move_identity(FileSystem& file_system, const Address& addre
 
 Status store_identity(FileSystem& file_system, const NodeIdentity& identity);
 
-// Whether the directory of the logs or of storage has an entry that a role may have created,
-// whichever roles the node runs.
-Result<bool> has_role_data(FileSystem& file_system);
+// Whether `directory`, one of kRoleDirectoryNames, has an entry that a role may have created, or
+// cannot be listed.
+bool may_have_role_data(FileSystem& file_system, const char* directory);
 
 }  // namespace cirrus::node

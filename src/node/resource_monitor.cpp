@@ -1,6 +1,7 @@
 #include "node/resource_monitor.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "cluster/quarantine.h"
 #include "node/node_identity.h"
@@ -15,23 +16,28 @@ constexpr Duration kQuarantineInterval = 2s;
 
 struct DirectoryScan {
   bool may_have_role_data = true;
-  uint32_t quarantined_directory_count = 0;
+  bool has_unopened_data = false;
+  Result<uint32_t> quarantined_directory_count;
 };
 
 // Data moves only from the roles' directories into quarantine, so this order misses none.
-Result<DirectoryScan> scan_directories(FileSystem& file_system, bool should_scan_roles) {
-  const Result<bool> has_data = should_scan_roles ? has_role_data(file_system) : Result<bool>(true);
-  const Result<uint32_t> count = count_quarantined_directories(file_system);
-  CIRRUS_RETURN_IF_ERROR(count);
-  return DirectoryScan{!has_data.is_ok() || *has_data, *count};
+DirectoryScan scan_directories(FileSystem& file_system, NodeCapabilities capabilities,
+                               bool should_scan_roles) {
+  const auto may_have_data = std::bind_front(may_have_role_data, std::ref(file_system));
+  return {!should_scan_roles || std::ranges::any_of(kRoleDirectoryNames, may_have_data),
+          (!capabilities.log && may_have_data(kLogDirectoryName)) ||
+              (!capabilities.storage && may_have_data(kStorageDirectoryName)),
+          count_quarantined_directories(file_system)};
 }
 
 }  // namespace
 
-ResourceMonitor::ResourceMonitor(const RoleContext& context, DiskSpace initial_space)
+ResourceMonitor::ResourceMonitor(const RoleContext& context, NodeCapabilities capabilities,
+                                 DiskSpace initial_space)
     : runtime_(context.runtime),
       views_(context.views),
       node_id_(context.node.id),
+      capabilities_(capabilities),
       space_(initial_space),
       usage_(runtime_.get_usage()),
       tasks_(runtime_.get_scheduler()) {
@@ -58,6 +64,7 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
   report.resident_bytes = usage_.resident_bytes;
   report.quarantined_directory_count = quarantined_directory_count_;
   report.may_hold_data = !is_disk_unused_ || !is_drained();
+  report.has_unopened_data = has_unopened_data_;
   // A stranded copy may end in quarantine, and a drain judges a dead node by its last report.
   const bool is_stranded = report.storage && report.storage->is_stranded;
   if (std::exchange(was_copy_stranded_, is_stranded) && !is_stranded) scan_requested_.notify_all();
@@ -94,13 +101,16 @@ Task<> ResourceMonitor::watch_data_directory() {
 
 Task<> ResourceMonitor::scan_data_directory() {
   Disk& disk = runtime_.get_disk();
-  const auto listing = disk.run(
-      DiskLane::control, [&file_system = disk.get_file_system(), should_scan_roles = is_drained()] {
-        return scan_directories(file_system, should_scan_roles);
+  const auto listing =
+      disk.run(DiskLane::control, [&file_system = disk.get_file_system(),
+                                   capabilities = capabilities_, should_scan_roles = is_drained()] {
+        return scan_directories(file_system, capabilities, should_scan_roles);
       });
-  const Result<DirectoryScan>& scan = co_await listing;
-  if (scan.is_ok()) quarantined_directory_count_ = scan->quarantined_directory_count;
-  is_disk_unused_ = scan.is_ok() && !scan->may_have_role_data && quarantined_directory_count_ == 0;
+  const DirectoryScan& scan = co_await listing;
+  const Result<uint32_t>& count = scan.quarantined_directory_count;
+  if (count.is_ok()) quarantined_directory_count_ = *count;
+  has_unopened_data_ = scan.has_unopened_data;
+  is_disk_unused_ = count.is_ok() && *count == 0 && !scan.may_have_role_data;
 }
 
 bool ResourceMonitor::is_drained() const {

@@ -11,7 +11,8 @@ namespace cirrus::node {
 // It also maintains the ballast file.
 class ResourceMonitor {
  public:
-  ResourceMonitor(const RoleContext& context, DiskSpace initial_space);
+  ResourceMonitor(const RoleContext& context, NodeCapabilities capabilities,
+                  DiskSpace initial_space);
 
   void sample_usage() { usage_ = runtime_.get_usage(); }
 
@@ -27,9 +28,11 @@ class ResourceMonitor {
   Runtime& runtime_;
   ViewHolder& views_;
   NodeId node_id_;
+  NodeCapabilities capabilities_;
   DiskSpace space_;
   ProcessUsage usage_;
   uint32_t quarantined_directory_count_ = 0;
+  bool has_unopened_data_ = false;
   bool is_disk_unused_ = false;             // By a scan that began while the node was drained.
   mutable bool was_copy_stranded_ = false;  // In the last report.
   mutable Condition scan_requested_;

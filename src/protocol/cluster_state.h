@@ -188,7 +188,7 @@ struct ClusterState {
   History history;
   // The last move of each node that has moved, by node id.
   std::vector<NodeMove> node_moves;
-  // The nodes whose last report, to any controller, named quarantined or stranded data.
+  // The nodes whose last report, to any controller, named quarantined, stranded or unopened data.
   std::vector<NodeInfo> unused_data_holders;
   // The addresses and zones of the last drained nodes, oldest first, for an undo while they are
   // down.

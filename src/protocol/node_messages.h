@@ -123,6 +123,8 @@ struct NodeReport {
   uint32_t quarantined_directory_count = 0;
   // Set unless the node is drained, and has since found no log, copy or quarantine on its disk.
   bool may_hold_data = false;
+  // Whether the disk has a log or a copy of a role that `capabilities` excludes.
+  bool has_unopened_data = false;
 
   // Of the register value on the disk; zero until the node has caught up after its start.
   WriteStamp register_stamp;
@@ -144,7 +146,7 @@ struct NodeReport {
                 (21, engine_call_stall), (22, software_version), (23, lacks_metadata),
                 (30, probe_times), (35, is_polling), (31, background_cpu_time), (41, may_hold_data),
                 (42, unique_credential_id), (50, metadata_position), (51, epoch),
-                (57, branch_version), (60, wall_time_seconds));
+                (57, branch_version), (60, wall_time_seconds), (83, has_unopened_data));
 };
 
 struct RoleMetrics {

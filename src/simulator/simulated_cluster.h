@@ -64,6 +64,11 @@ class SimulatedCluster {
   // Gives a node the current cluster file for its next start, as an operator would.
   void update_cluster_file(const Process& node);
 
+  // Takes effect at the next start of `node`.
+  void set_capabilities(const Process& node, NodeCapabilities capabilities) {
+    nodes_.at(node.get_name()).capabilities = capabilities;
+  }
+
   // Takes effect at the next start of each node.
   void install_software(const Machine& machine, SoftwareVersion version);
 

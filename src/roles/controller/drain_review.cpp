@@ -18,7 +18,7 @@ bool has_lost_versions(const StorageProgress& copy, const History& history) {
 // A member's stranded copy does not count if it is only outdated. A node may
 // stop before it detects that its copy has lost versions.
 bool has_unused_data(const NodeReport& report, const History& history) {
-  if (report.quarantined_directory_count > 0) return true;
+  if (report.quarantined_directory_count > 0 || report.has_unopened_data) return true;
   const std::optional<StorageProgress>& copy = report.storage;
   return copy.has_value() &&
          (copy->may_hold_lost_commits || (copy->is_stranded && copy->team == kNoTeam) ||

@@ -56,6 +56,26 @@ class DrainAfterRestore : public ClusterFixture {
     ASSERT_TRUE(has_problem(is_copy_damaged ? "damaged" : "holds a stranded copy"));
   }
 
+  void recover_as_advised() {
+    for (int attempt_count = 0; !fetch_status().is_available; ++attempt_count) {
+      ASSERT_LT(attempt_count, 6) << fmt::to_string(fmt::join(fetch_status().problems, "; "));
+      run_advised_command(*cluster);
+      get_world().run_for(10s);
+    }
+  }
+
+  // Starts `process` as a stateless node, and crashes it after it has registered.
+  void run_without_disk_roles(Process& process) {
+    cluster->set_capabilities(process, kStatelessOnly);
+    process.restart();
+    get_world().run_for(10s);
+    const ClusterStatus status = fetch_status();
+    const ObservedNode* observed = status.find_node(get_node_id(process));
+    ASSERT_TRUE(observed != nullptr && observed->is_alive);
+    EXPECT_TRUE(has_problem("has unopened data"));
+    process.crash();
+  }
+
   // Requires: `process` is down, and has the id `node`.
   void expect_blocked_drain(Process& process, NodeId node) {
     ASSERT_TRUE(configure({.nodes_to_drain = {node}}).is_ok());
@@ -99,11 +119,7 @@ TEST_F(DrainAfterRestore, DeadLogThatJoinedATeamAfterTheSnapshotsBlocksIt) {
   restore_snapshots();
   cluster->add_machine({kLogOnly});
   get_world().run_for(20s);
-  for (int attempt_count = 0; !fetch_status().is_available; ++attempt_count) {
-    ASSERT_LT(attempt_count, 6) << fmt::to_string(fmt::join(fetch_status().problems, "; "));
-    run_advised_command(*cluster);
-    get_world().run_for(10s);
-  }
+  ASSERT_NO_FATAL_FAILURE(recover_as_advised());
 
   expect_blocked_drain(spare, node);
 }
@@ -122,6 +138,20 @@ TEST_F(DrainAfterRestore, MemberThatFailsWhileItReplacesItsDamagedNewerCopyBlock
   expect_blocked_drain(*member, member_id);
 }
 
+TEST_F(DrainAfterRestore, MemberWhoseDiskHangsWithADamagedNewerCopyBlocksIt) {
+  ASSERT_NO_FATAL_FAILURE(strand_newer_member(true));
+  member->get_device().stalled_until = get_world().get_time() + 1h;
+  cluster->add_machine({kStorageOnly});
+  ASSERT_TRUE(configure({.nodes_to_drain = {member_id}}).is_ok());
+  get_world().run_for(90s);
+  const ClusterStatus status = fetch_status();
+  ASSERT_TRUE(status.find_node(member_id)->is_alive);
+  ASSERT_FALSE(status.view->state.configuration.is_retired(member_id));
+  const std::vector<std::string> blockers = find_drain_blockers(status, member_id);
+  ASSERT_EQ(blockers.size(), 1U);
+  EXPECT_TRUE(blockers.front().starts_with("a hung disk")) << blockers.front();
+}
+
 TEST_F(DrainAfterRestore, MemberThatFailsJustAfterItsQuarantineBlocksIt) {
   ASSERT_NO_FATAL_FAILURE(strand_newer_member());
   bool has_rebuilt_copy = false;
@@ -135,6 +165,30 @@ TEST_F(DrainAfterRestore, MemberThatFailsJustAfterItsQuarantineBlocksIt) {
   member->crash();
   cluster->add_machine({kStorageOnly});
   expect_blocked_drain(*member, member_id);
+}
+
+TEST_F(DrainAfterRestore, MemberThatLastRanWithoutTheStorageRoleBlocksIt) {
+  ASSERT_NO_FATAL_FAILURE(strand_newer_member());
+  member->crash();
+  get_network().heal();
+  cluster->add_machine({kStorageOnly});
+  get_world().run_for(90s);
+  ASSERT_NO_FATAL_FAILURE(run_without_disk_roles(*member));
+  expect_blocked_drain(*member, member_id);
+}
+
+TEST_F(DrainAfterRestore, NewerLogThatLastRanWithoutTheLogRoleBlocksIt) {
+  start_cluster(
+      {.machines = std::vector<MachineLayout>(5, {kStatelessOnly, kLogOnly, kStorageOnly})});
+  Process& log = find_worker(RoleKind::log);
+  const NodeId node = get_node_id(log);
+  take_other_snapshots(log);
+  ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
+  restore_snapshots();
+  get_world().run_for(20s);
+  ASSERT_NO_FATAL_FAILURE(recover_as_advised());
+  ASSERT_NO_FATAL_FAILURE(run_without_disk_roles(log));
+  expect_blocked_drain(log, node);
 }
 
 // No restored disk has a record of `late_node`, so the drain of its zone does not select it.
