@@ -10,3 +10,4 @@
   `CopyInvariants` checks the copies of both teams at the transfer and at the end of each move.
 - **Test.** The seed fails with the old check and passes with the new one on the same product code. With the new check, the first failing seed is 1 for the seeded bug
   `trim_to_the_fastest_member` and 11 for `trim_to_a_single_copy`.
+- **Follow-up.** The first version of this exemption was [too loose](bug-trim-check-trusts-proposals.md).

@@ -28,6 +28,7 @@ StorageInvariants::StorageInvariants(MessageTap& tap, const LogInvariants& logs,
   tap.subscribe<RelayedHeartbeatRequest>(TapPoint::request_sent, record);
   tap.subscribe(TapPoint::request_received, this, &StorageInvariants::record_proposal);
   tap.subscribe(TapPoint::reply_sent, this, &StorageInvariants::check_committed_proposal);
+  tap.subscribe(TapPoint::reply_sent, this, &StorageInvariants::record_stream_batch);
   tap.subscribe(TapPoint::request_sent, this, &StorageInvariants::check_trim);
   tap.subscribe(TapPoint::reply_sent, this, &StorageInvariants::check_page);
 }
@@ -35,19 +36,12 @@ StorageInvariants::StorageInvariants(MessageTap& tap, const LogInvariants& logs,
 void StorageInvariants::record_proposal(const TappedCall<ProposeDeltaRequest>& call) {
   const ProposeDeltaRequest request = call.decode_request();
   for (const MetadataChange& change : request.delta.changes) {
-    if (const auto* removal = std::get_if<RemoveTeam>(&change)) {
-      teams_[removal->team].min_member_count = 0;
-    } else if (const auto* update = std::get_if<PutTeam>(&change)) {
+    if (const auto* update = std::get_if<PutTeam>(&change)) {
       TeamHistory& team = teams_[update->team.id];
-      team.min_member_count = std::min(team.min_member_count, update->team.members.size());
       // CopyInvariants counts the copies of both teams of a transfer.
       const bool is_transfer =
           is_member_transfer(request.delta, team.proposed_members, update->team);
       team.proposal_violation = is_transfer ? "" : find_early_deletion(team, update->team);
-      if (is_transfer) {
-        team.transfer_survivors = list_unreleased_nodes(update->team.members);
-        team.transfer_end_version = std::numeric_limits<Version>::max();
-      }
       team.proposal = call.request;
       team.proposed_members = update->team.members;
       team.is_proposal_committed = false;
@@ -71,15 +65,45 @@ std::string StorageInvariants::find_early_deletion(const TeamHistory& history, c
 }
 
 void StorageInvariants::check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call) {
-  const Result<ProposeDeltaReply> reply = call.decode_reply();
-  if (!reply.is_ok()) return;
+  if (!call.decode_reply().is_ok()) return;
   for (auto& [id, team] : teams_) {
     if (team.proposal != call.request) continue;
     team.is_proposal_committed = true;
-    if (list_unreleased_nodes(team.proposed_members).size() > team.transfer_survivors.size()) {
-      team.transfer_end_version = std::min(team.transfer_end_version, reply->commit_version);
-    }
     if (!team.proposal_violation.empty()) violations_.add("storage: {}", team.proposal_violation);
+  }
+}
+
+// The controller plans its trims from this stream, so a delta appears here before any trim that
+// depends on it, even if the sequencer never replies to the proposal.
+void StorageInvariants::record_stream_batch(const TappedCall<SubscribeRequest>& call) {
+  const SubscribeRequest request = call.decode_request();
+  if (request.stream != kMetadataDeltaStream || !request.is_committed_only) return;
+  const Result<StreamBatch> batch = call.decode_item();
+  if (!batch.is_ok()) return;
+  for (const StreamEntry& entry : batch->entries) {
+    if (entry.version <= last_metadata_entry_version_) continue;
+    last_metadata_entry_version_ = entry.version;
+    const Result<MetadataStreamEntry> decoded = deserialize<MetadataStreamEntry>(entry.payload);
+    if (decoded.is_ok() && decoded->delta) record_committed_delta(*decoded->delta, entry.version);
+  }
+}
+
+void StorageInvariants::record_committed_delta(const MetadataDelta& delta, Version commit_version) {
+  for (const MetadataChange& change : delta.changes) {
+    if (const auto* removal = std::get_if<RemoveTeam>(&change)) {
+      teams_[removal->team].min_member_count = 0;
+    } else if (const auto* update = std::get_if<PutTeam>(&change)) {
+      TeamHistory& team = teams_[update->team.id];
+      team.min_member_count = std::min(team.min_member_count, update->team.members.size());
+      std::vector<NodeId> unreleased_nodes = list_unreleased_nodes(update->team.members);
+      if (is_member_transfer(delta, team.committed_members, update->team)) {
+        team.transfer_survivors = std::move(unreleased_nodes);
+        team.transfer_end_version = std::numeric_limits<Version>::max();
+      } else if (unreleased_nodes.size() > team.transfer_survivors.size()) {
+        team.transfer_end_version = std::min(team.transfer_end_version, commit_version);
+      }
+      team.committed_members = update->team.members;
+    }
   }
 }
 

@@ -21,7 +21,7 @@ class StorageInvariants {
 
  private:
   struct TeamHistory {
-    // The fewest members that any proposal gave the team; 0 once its removal has been proposed.
+    // The fewest members that any committed delta gave the team; 0 once it has been removed.
     size_t min_member_count = std::numeric_limits<size_t>::max();
     // The lowest retained version that a member has reported. The team existed by the next one.
     Version first_version = std::numeric_limits<Version>::max();
@@ -30,8 +30,9 @@ class StorageInvariants {
     Version max_trim_version = 0;
     size_t replica_count = 0;  // Known from the first trim.
 
-    // The unreleased members after the last member transfer from this team, and the commit version
-    // of the delta that has raised their count again.
+    std::vector<TeamMember> committed_members;
+    // The unreleased members after the last committed member transfer from this team, and the
+    // commit version of the delta that has raised their count again.
     std::vector<NodeId> transfer_survivors;
     Version transfer_end_version = std::numeric_limits<Version>::max();
 
@@ -47,6 +48,8 @@ class StorageInvariants {
 
   void record_proposal(const TappedCall<ProposeDeltaRequest>& call);
   void check_committed_proposal(const TappedCall<ProposeDeltaRequest>& call);
+  void record_stream_batch(const TappedCall<SubscribeRequest>& call);
+  void record_committed_delta(const MetadataDelta& delta, Version commit_version);
   void record_report(const NodeReport& report);
   void check_batch_duration(Process& process);
   void check_trim(const TappedCall<TrimMessage>& call);
@@ -55,6 +58,7 @@ class StorageInvariants {
   const LogInvariants& logs_;
   Violations& violations_;
   std::map<TeamId, TeamHistory> teams_;
+  Version last_metadata_entry_version_ = 0;
   // The first heartbeat of the running batch since which the disk has had no fault.
   ProcessStates<std::optional<Duration>> healthy_disk_times_;
   ProcessStates<std::set<Duration>> page_refusal_times_;  // Since the last page that was served.
