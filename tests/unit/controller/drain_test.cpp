@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "cluster/register_client.h"
 #include "cluster/stop_conditions.h"
 #include "protocol/log_messages.h"
 #include "protocol/sequencer_messages.h"
@@ -42,6 +43,23 @@ class Drain : public ClusterFixture {
     }
     ASSERT_TRUE(configure({.nodes_to_drain = old_log_ids}).is_ok());
     for (const NodeId node : old_log_ids) ASSERT_TRUE(wait_until_retired(node));
+  }
+
+  // Changes the register as a controller of 0.2.0 does, which leaves the newer fields as they are.
+  void configure_as_earlier_version(const std::function<void(std::vector<NodeId>&)>& change_nodes) {
+    RegisterClient client(cluster->get_transport(),
+                          cluster->inspect().view->state.get_coordinator_addresses());
+    run_transactions(2s);
+    Process& controller = cluster->find_role(RoleKind::controller);
+    Result<ClusterState> state = cluster->run(client.claim());
+    ASSERT_TRUE(state.is_ok());
+    change_nodes(state->configuration.drained_nodes);
+    ++state->configuration.version;
+    const Status status = cluster->run(client.write(*state));
+    ASSERT_TRUE(status.is_ok()) << status.get_error().message;
+    controller.restart();
+    run_transactions(10s);
+    ASSERT_EQ(get_configuration().version, state->configuration.version);
   }
 
   static void add_quarantine_directory(Process& node) {
@@ -310,6 +328,52 @@ TEST_F(Drain, UndoOfOneNodeEndsTheDrainOfItsZone) {
   ASSERT_TRUE(configure({.targets_to_undrain = {target}}).is_ok());
   run_transactions(2s);
   EXPECT_FALSE(get_configuration().is_drained(node));
+}
+
+TEST_F(Drain, UndoByAControllerOfAnEarlierVersionLasts) {
+  start_cluster();
+  Process& holder = add_node(kStorageOnly);
+  const NodeId node = get_node_id(holder);
+  const DrainTarget target{.address = holder.get_address().to_string()};
+  add_quarantine_directory(holder);
+  ASSERT_TRUE(configure({.targets_to_drain = {target}})->is_drained(node));
+  configure_as_earlier_version([&](auto& drained_nodes) { std::erase(drained_nodes, node); });
+  EXPECT_FALSE(get_configuration().is_drained(node));
+
+  // A later drain keeps its target.
+  ASSERT_TRUE(configure({.targets_to_drain = {target}}).is_ok());
+  run_transactions(5s);
+  EXPECT_EQ(get_configuration().drain_targets, std::vector{target});
+}
+
+TEST_F(Drain, RepetitionByAnEarlierVersionLeavesAReplacementUndrained) {
+  start_cluster();
+  Process& holder = add_node(kStorageOnly);
+  const NodeId node = get_node_id(holder);
+  add_quarantine_directory(holder);
+  const DrainTarget target{.address = holder.get_address().to_string()};
+  ASSERT_TRUE(configure({.targets_to_drain = {target}}).is_ok());
+  configure_as_earlier_version([](auto& /*drained_nodes*/) {});
+  holder.crash();
+  holder.wipe_disk();
+  holder.restart();
+  run_transactions(5s);
+  EXPECT_EQ(get_configuration().drained_nodes, std::vector{node});
+}
+
+// The retirement predates the undo, and nothing in the register shows that undo.
+TEST_F(KnownIssueOfDrain, NodeThatAnEarlierVersionDrainsAgainCountsAsRetired) {
+  start_cluster();
+  Process& holder = add_node(kStorageOnly);
+  const NodeId node = get_node_id(holder);
+  ASSERT_TRUE(configure({.nodes_to_drain = {node}}).is_ok());
+  ASSERT_TRUE(wait_until_retired(node));
+  configure_as_earlier_version([&](auto& drained_nodes) { std::erase(drained_nodes, node); });
+  add_quarantine_directory(holder);
+  run_transactions(5s);
+  configure_as_earlier_version([&](auto& drained_nodes) { drained_nodes.push_back(node); });
+  ASSERT_TRUE(has_blocker(node, "quarantined data"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_configuration().is_retired(node)), "is_retired");
 }
 
 TEST_F(Drain, QuarantinedDataBlocksItAlsoWhileTheNodeIsDown) {
