@@ -9,6 +9,6 @@
   (the first version lacked this condition; see `bug-obsolete-log-blocks-recovery.md`).
 - **Failed attempt:** The rule for peers alone failed 1 of 2 runs on real processes. The running node was the controller, and its term outlasted a restore of 0.3 s.
 - **Tests:** `RestoreWithRunningNode.*`, `PartialRestore.RecoveringControllerWithholdsItsViewFromRestoredNodes`,
-  `MissedCoordinatorChange.RestartedNodeRegistersThroughAnUnconfirmedView`.
+  `MissedCoordinatorChange.RestartedNode*`.
 - **Cost:** A new node, or a restarted one that has missed a generation, gets no view while all logs of the last generation are down, or neither a controller nor that generation runs.
 - **Limits:** A controller that has not yet noticed the loss of its logs, or one of 0.2.0, still gives out its view. The refusal then says to stop every node and restore again.

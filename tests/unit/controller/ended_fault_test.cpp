@@ -106,6 +106,28 @@ TEST_F(MissedCoordinatorChange, RestartedNodeRegistersThroughAnUnconfirmedView) 
   check_service();
 }
 
+// Without a running log, the recovery stays before its fence, so the node takes no relayed view.
+TEST_F(MissedCoordinatorChange, RestartedNodeFindsTheControllerWhileAllLogsAreDown) {
+  Process& absent_coordinator = *list_nodes(kStatelessIndex).front();
+  Process& spare_log = add_outdated_node(&absent_coordinator);
+  spare_log.crash();
+  Process& relay = *list_nodes(kLogIndex).front();
+  cluster->add_machine({kLogOnly});
+  ASSERT_TRUE(configure({.nodes_to_drain = {get_node_id(relay)}}).is_ok());
+  ASSERT_TRUE(run_transactions_until([&] { return !has_role(relay, RoleKind::log); }, 60s));
+  for (Process* log : cluster->find_roles(RoleKind::log)) log->crash();
+  get_world().run_for(10s);
+
+  // `status` would also list a node that only reaches the controller through `relay`.
+  const auto has_found_controller = std::make_shared<bool>(false);
+  get_world().get_trace().add_observer([has_found_controller, &spare_log](const TraceEvent& event) {
+    *has_found_controller |= event.process == &spare_log && event.name == "controller_found";
+  });
+  absent_coordinator.restart();
+  spare_log.restart();
+  EXPECT_TRUE(get_world().run_until([&] { return *has_found_controller; }, 20s));
+}
+
 TEST_F(MissedCoordinatorChange, NodeWithoutPeersRegistersThroughItsClusterFile) {
   Process& spare_log = add_outdated_node();
   Process* new_log = nullptr;
