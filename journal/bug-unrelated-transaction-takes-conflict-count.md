@@ -10,6 +10,9 @@
 - **Cost:** one hash of the tenant's name for each transaction. A retry that repeats its first read and then changes it restarts its count.
   A conflict can be inherited for 4 s instead of 2 s. The effect on throughput is not measured.
 
+The first version accessed the `Database` in every transaction's destructor. AddressSanitizer reported that in a test that destroys the `Database` first.
+A conflict now refers to its successor by a weak pointer.
+
 ## What remains
 
 The C API does not say which transaction is a retry. If the loop sleeps between attempts, a faster writer of the same process with the same first read

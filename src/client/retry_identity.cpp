@@ -12,24 +12,26 @@ constexpr size_t kMaxExaminedConflictCount = 16;  // Bounds the work for one com
 }  // namespace
 
 bool RetryIdentities::Conflict::is_repeated_by_successor() const {
-  return is_discarded && successor_id != 0 && compute_successor_read_hash() == hashes.read_hash;
+  const SuccessorHandle compute_read_hash = successor.lock();
+  return is_discarded && compute_read_hash != nullptr && (*compute_read_hash)() == hashes.read_hash;
 }
 
-RetryIdentity RetryIdentities::create_identity(uint64_t tenant_hash,
-                                               HashFunction compute_read_hash) {
-  const uint64_t transaction_id = ++last_transaction_id_;
+RetryIdentities::SuccessorHandle RetryIdentities::add_successor(uint64_t transaction_id,
+                                                                uint64_t tenant_hash,
+                                                                HashFunction compute_read_hash) {
   const auto entry = conflicts_.find(next_predecessor_id_);
-  if (entry != conflicts_.end() && entry->second.hashes.tenant_hash == tenant_hash) {
-    entry->second.successor_id = transaction_id;
-    entry->second.compute_successor_read_hash = std::move(compute_read_hash);
-    predecessor_ids_.emplace(transaction_id, std::exchange(next_predecessor_id_, 0));
-  }
-  return {transaction_id};
+  if (entry == conflicts_.end() || entry->second.hashes.tenant_hash != tenant_hash) return nullptr;
+  Conflict& conflict = entry->second;
+  predecessor_ids_.erase(std::exchange(conflict.successor_id, transaction_id));
+  predecessor_ids_.emplace(transaction_id, std::exchange(next_predecessor_id_, 0));
+  SuccessorHandle handle = std::make_shared<HashFunction>(std::move(compute_read_hash));
+  conflict.successor = handle;
+  return handle;
 }
 
 void RetryIdentities::remove_successor(uint64_t transaction_id) {
   const auto entry = predecessor_ids_.extract(transaction_id);
-  if (!entry.empty()) conflicts_.at(entry.mapped()).successor_id = 0;
+  if (!entry.empty()) conflicts_.at(entry.mapped()).successor.reset();
 }
 
 bool RetryIdentities::has_discarded_predecessor(uint64_t transaction_id) const {
@@ -59,7 +61,7 @@ void RetryIdentities::record_discarded_conflict(RetryIdentity identity) {
   if (conflict.accepts_other_read()) {
     conflict_keys_.emplace(conflict.hashes.tenant_hash, conflict.time, identity.transaction_id);
   }
-  if (conflict.successor_id == 0) next_predecessor_id_ = identity.transaction_id;
+  if (conflict.successor.expired()) next_predecessor_id_ = identity.transaction_id;
 }
 
 void RetryIdentities::remove_conflict(uint64_t transaction_id) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <tuple>
@@ -41,10 +42,14 @@ class RetryIdentities {
  public:
   using HashFunction = std::function<uint64_t()>;
 
-  // `compute_read_hash` describes the new transaction, and must stay valid until its id is passed
-  // to take_conflict() or remove_successor().
-  RetryIdentity create_identity(uint64_t tenant_hash, HashFunction compute_read_hash);
-  void remove_successor(uint64_t transaction_id);
+  // A transaction is a successor until it destroys this, or calls take_conflict().
+  using SuccessorHandle = std::shared_ptr<HashFunction>;
+
+  RetryIdentity create_identity() { return {++last_transaction_id_}; }
+  // Returns null if no conflict of the tenant awaits a successor. `compute_read_hash` describes the
+  // new transaction.
+  SuccessorHandle add_successor(uint64_t transaction_id, uint64_t tenant_hash,
+                                HashFunction compute_read_hash);
   bool has_discarded_predecessor(uint64_t transaction_id) const;
 
   void record_conflict(RetryIdentity identity, AttemptHashes hashes, Instant now);
@@ -62,8 +67,8 @@ class RetryIdentities {
     AttemptHashes hashes;
     Instant time;
     bool is_discarded = false;
-    uint64_t successor_id = 0;  // 0 without a successor.
-    HashFunction compute_successor_read_hash;
+    uint64_t successor_id = 0;  // Of the last successor, or 0.
+    std::weak_ptr<HashFunction> successor;
 
     bool accepts_other_read() const { return is_discarded && !retry.has_repeated_read; }
     bool is_repeated_by_successor() const;
@@ -72,6 +77,7 @@ class RetryIdentities {
   using ConflictKey = std::tuple<uint64_t, Instant, uint64_t>;
 
   void add_conflict(RetryIdentity retry, AttemptHashes hashes, Instant time);
+  void remove_successor(uint64_t transaction_id);
   const Conflict* find_predecessor(uint64_t transaction_id) const;
   // Returns the last available conflict with `hash` shortly before `start_time`.
   const Conflict* find_conflict(uint64_t hash, Instant start_time) const;

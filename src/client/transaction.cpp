@@ -79,8 +79,10 @@ boost::intrusive_ptr<Attempt> Transaction::make_attempt() const {
 }
 
 void Transaction::start_first_attempt() {
-  identity_ = context_.retry_identities.create_identity(
-      compute_checksum(tenant_.get_name()), [this] { return compute_hashes().read_hash; });
+  identity_ = context_.retry_identities.create_identity();
+  successor_handle_ = context_.retry_identities.add_successor(
+      identity_.transaction_id, compute_checksum(tenant_.get_name()),
+      [this] { return compute_hashes().read_hash; });
   attempt_ = make_attempt();
 }
 
@@ -91,7 +93,7 @@ client::AttemptHashes Transaction::compute_hashes() const {
 }
 
 void Transaction::discard_attempt() {
-  context_.retry_identities.remove_successor(identity_.transaction_id);
+  successor_handle_.reset();
   if (attempt_->has_conflicted()) context_.retry_identities.record_discarded_conflict(identity_);
   cancel();
 }
@@ -337,7 +339,7 @@ std::optional<Instant> Transaction::find_local_commit_deadline() const {
 
 bool Transaction::try_commit_locally() {
   if (!attempt_->is_commit_local() || get_remaining_time() <= Duration::zero()) return false;
-  context_.retry_identities.remove_successor(identity_.transaction_id);
+  successor_handle_.reset();
   attempt_->finish_commit({});
   return true;
 }

@@ -181,6 +181,7 @@ class Transaction {
   TransactionOptions options_;
   Instant start_time_;
   client::RetryIdentity identity_;
+  client::RetryIdentities::SuccessorHandle successor_handle_;
   uint32_t retry_count_ = 0;
   boost::intrusive_ptr<client::Attempt> attempt_;
 };
