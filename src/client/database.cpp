@@ -55,8 +55,8 @@ Tenant Database::open_tenant(BytesView name) { return Tenant(context_->locations
 Tenant Database::get_default_tenant() const { return Tenant(context_->default_tenant); }
 
 Task<Result<TenantId>> Database::find_tenant_id(Bytes name) {
-  const Result<FindTenantReply> reply = co_await context_->read_version_proxies.call_until_answered(
-      FindTenantRequest{std::move(name)});
+  const Result<FindTenantReply> reply = co_await context_->call_and_confirm_history(
+      context_->read_version_proxies, FindTenantRequest{std::move(name)});
   CIRRUS_CO_RETURN_IF_ERROR(reply);
   co_return reply->tenant;
 }
@@ -105,8 +105,8 @@ Task<Status> Database::set_default_quota(TenantQuota quota) {
 }
 
 Task<Result<TenantQuota>> Database::get_default_quota() {
-  const Result<ListTenantsReply> listing =
-      co_await context_->distributor.call_until_answered(ListTenantsRequest{.limit = 1});
+  const Result<ListTenantsReply> listing = co_await context_->call_and_confirm_history(
+      context_->distributor, ListTenantsRequest{.limit = 1});
   CIRRUS_CO_RETURN_IF_ERROR(listing);
   co_return listing->default_quota;
 }
@@ -116,7 +116,8 @@ Task<Result<std::vector<TenantSize>>> Database::measure_tenants(std::vector<Tena
   for (std::span<const TenantId> remaining = tenants; !remaining.empty();) {
     const size_t count = std::min(remaining.size(), MeasureTenantsRequest::kMaxTenantCount);
     const MeasureTenantsRequest request{{remaining.begin(), remaining.begin() + count}};
-    Result<TenantSizesReply> reply = co_await context_->distributor.call_until_answered(request);
+    Result<TenantSizesReply> reply =
+        co_await context_->call_and_confirm_history(context_->distributor, request);
     CIRRUS_CO_RETURN_IF_ERROR(reply);
     std::ranges::move(reply->tenants, std::back_inserter(sizes));
     remaining = remaining.subspan(count);
@@ -164,8 +165,8 @@ Task<Result<std::vector<TenantInfo>>> Database::list_tenants(KeyRange names, uin
   std::vector<TenantInfo> tenants;
   while (!names.is_empty() && (limit == 0 || tenants.size() < limit)) {
     const uint32_t remaining_count = limit == 0 ? 0 : limit - tenants.size();
-    Result<ListTenantsReply> reply = co_await context_->distributor.call_until_answered(
-        ListTenantsRequest{names, remaining_count, read_version});
+    Result<ListTenantsReply> reply = co_await context_->call_and_confirm_history(
+        context_->distributor, ListTenantsRequest{names, remaining_count, read_version});
     CIRRUS_CO_RETURN_IF_ERROR(reply);
     std::ranges::move(reply->tenants, std::back_inserter(tenants));
     if (!reply->has_more || tenants.empty()) break;

@@ -25,6 +25,17 @@ struct DatabaseContext {
         committer(transport, follower, read_versions, storage, options, observation),
         default_tenant(locations.get_entry(options.default_tenant_name)) {}
 
+  // For a request without a read version, whose reply may come from a restored cluster.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_and_confirm_history(ProxyCaller& role,
+                                                                 Request request) {
+    Result<typename Request::Reply> reply = co_await role.call_until_answered(std::move(request));
+    if (!reply.is_ok() && !reply.has_error(ErrorCode::tenant_not_found)) co_return reply;
+    const Status history = co_await read_versions.confirm_history();
+    CIRRUS_CO_RETURN_IF_ERROR(history);
+    co_return reply;
+  }
+
   Runtime& runtime;
   DatabaseOptions options;
   rpc::Transport transport;

@@ -106,11 +106,22 @@ Status ReadVersionBatcher::check_history(Version known_version, Version read_ver
       seen_versions.record_loss(highest_version);
     }
   }
-  if (seen_versions.get_lost_version() == 0) return {};
+  return check_known_loss();
+}
+
+Task<Status> ReadVersionBatcher::confirm_history() {
+  const Future<Result<Version>> read_version = get_unsent_batch().version;
+  const Result<Version>& version = co_await read_version;
+  co_return version.to_status();
+}
+
+Status ReadVersionBatcher::check_known_loss() const {
+  const Version lost_version = observation_.seen_versions->get_lost_version();
+  if (lost_version == 0) return {};
   return make_error(ErrorCode::history_diverged,
                     "this client has seen version {}, which the cluster has lost in a restore or a "
                     "forced recovery; open the database again",
-                    seen_versions.get_lost_version());
+                    lost_version);
 }
 
 }  // namespace cirrus::client

@@ -47,6 +47,13 @@ class ReadVersionBatcher {
   std::optional<Validation> request_validation(const FirstRead& read);
   void count_first_read(bool is_hit) { ++(is_hit ? request_.hit_count : request_.miss_count); }
 
+  // Fails with history_diverged if the cluster has lost a version that this client has seen.
+  // Otherwise the client has then seen every commit that was acknowledged before this call.
+  Task<Status> confirm_history();
+
+  // Fails with history_diverged if an earlier read version has revealed a loss.
+  Status check_known_loss() const;
+
   // Of the latest request.
   Duration get_latency() const { return latency_; }
 

@@ -32,7 +32,7 @@ Task<Status> commit_tenant_request(DatabaseContext& context, Request& request, K
   for (uint32_t failure_count = 0;;) {
     const std::optional<rpc::Endpoint> instance = context.follower.get_view()->distributor;
     const Result<ListTenantsReply> listing =
-        co_await context.distributor.call_until_answered(list_request);
+        co_await context.call_and_confirm_history(context.distributor, list_request);
     CIRRUS_CO_RETURN_IF_ERROR(listing);
     // Only the listing tells whether its distributor records outcomes.
     const std::optional<size_t> index =
@@ -46,10 +46,20 @@ Task<Status> commit_tenant_request(DatabaseContext& context, Request& request, K
     CIRRUS_CO_RETURN_IF_ERROR(prepare(*listing));
     const Result<rpc::Empty> reply = co_await context.distributor.call_instance(*index, request);
     Status status = reply.to_status();
-    if (!status.is_ok() && status.get_error().get_class() == ErrorClass::unknown_outcome) {
+    const bool is_reply_lost =
+        !status.is_ok() && status.get_error().get_class() == ErrorClass::unknown_outcome;
+    if (is_reply_lost) {
       if (listing->committed_version == 0) co_return make_unknown_outcome_error(status.get_error());
       status = co_await resolve_outcome(context.distributor,
                                         {request.request_id, request.metadata_version});
+    }
+    if (status.is_ok() || is_reply_lost) {
+      // A restored cluster has no record of a change that applied before the restore. The new read
+      // version also lets the client detect a later loss of the change.
+      const Status history = co_await context.read_versions.confirm_history();
+      if (history.has_error(ErrorCode::history_diverged)) {
+        co_return make_unknown_outcome_error(history.get_error());
+      }
     }
     if (status.is_ok() || is_final_error(status.get_error())) co_return status;
     co_await context.follower.back_off(failure_count++);

@@ -213,6 +213,7 @@ Task<Result<EstimateSizeReply>> Transaction::estimate_size(KeyRange range, uint6
   const boost::intrusive_ptr<Attempt> attempt = attempt_;
   CIRRUS_CO_RETURN_IF_ERROR(check_usable());
   CIRRUS_CO_RETURN_IF_ERROR(check_ordered_range(range.begin, range.end, *attempt));
+  CIRRUS_CO_RETURN_IF_ERROR(context_.read_versions.check_known_loss());
   co_return co_await attempt->run_interruptibly(
       client::estimate_size(*attempt, truncate_range(std::move(range)), chunk_bytes),
       get_remaining_time());
@@ -238,6 +239,7 @@ Task<Result<std::vector<Bytes>>> Transaction::get_range_split_points(KeyRange ra
 Task<Result<std::vector<Bytes>>> Transaction::get_shard_boundaries() {
   const boost::intrusive_ptr<Attempt> attempt = attempt_;
   CIRRUS_CO_RETURN_IF_ERROR(check_usable());
+  CIRRUS_CO_RETURN_IF_ERROR(context_.read_versions.check_known_loss());
   co_return co_await attempt->run_interruptibly(client::find_shard_boundaries(*attempt),
                                                 get_remaining_time());
 }

@@ -87,6 +87,25 @@ TEST_F(TenantChangeOnce, QuotaWithALostReplyDoesNotUndoALaterOneAfterAPowerLoss)
   EXPECT_EQ(list_tenant("shop").at(0).quota.commits_per_second, 777);
 }
 
+TEST_F(TenantChangeOnce, CreationWithALostReplyHasAnUnknownOutcomeAfterARestore) {
+  const ProcessList nodes = cluster_.get_nodes();
+  std::vector<DiskImage> snapshots;
+  for (Process* node : nodes) snapshots.push_back(node->snapshot_disk());
+  ASSERT_EQ(get_outcome_name(cluster_.set_value("key", "new")), "ok");
+  const auto creation =
+      start_without_reply<ChangeTenantsRequest>(administrator_.create_tenant("a"));
+  ASSERT_EQ(list_tenant("a").size(), 1);
+  for (Process* node : nodes) node->lose_power();
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index]->restore_disk(snapshots[index]);
+    nodes[index]->restart();
+  }
+  reconnect_client();
+  EXPECT_EQ(wait_for_outcome(creation), "commit_unknown_result_fatal");
+  cluster_.reopen_database();
+  EXPECT_EQ(run_to_outcome(cluster_.get_database().find_tenant_id("a")), "tenant_not_found");
+}
+
 TEST_F(TenantChangeOnce, ConcurrentQuotaEditsAllApply) {
   const auto increment_rate = [](TenantQuota& quota) { ++quota.reads_per_second; };
   std::array<Future<Result<TenantQuota>>, 8> edits;

@@ -126,5 +126,31 @@ TEST_F(RestoredCluster, EndsACommitInFlight) {
   EXPECT_EQ(get_outcome_name(commit.get_value()), "commit_unknown_result_fatal");
 }
 
+TEST_F(RestoredCluster, FailsTenantOperations) {
+  ASSERT_EQ(run_to_outcome(database_.create_tenant("kept")), "ok");
+  write_after_snapshots(0);
+  restore_snapshots();
+  EXPECT_EQ(run_to_outcome(database_.create_tenant("created")), "history_diverged");
+  EXPECT_EQ(run_to_outcome(database_.delete_tenant("kept")), "history_diverged");
+  EXPECT_EQ(run_to_outcome(database_.delete_tenant("absent")), "history_diverged");
+  EXPECT_EQ(run_to_outcome(database_.set_tenant_quota("kept", {})), "history_diverged");
+  EXPECT_EQ(run_to_outcome(database_.set_default_quota({})), "history_diverged");
+  EXPECT_EQ(run_to_outcome(database_.get_default_quota()), "history_diverged");
+  EXPECT_EQ(run_to_outcome(database_.list_tenants()), "history_diverged");
+  EXPECT_EQ(run_to_outcome(transaction_.estimate_range_size({"a", "z"})), "history_diverged");
+  EXPECT_EQ(run_to_outcome(transaction_.get_shard_boundaries()), "history_diverged");
+  cluster_.reopen_database();
+  Database& reopened = cluster_.get_database();
+  EXPECT_EQ(run_to_outcome(reopened.find_tenant_id("created")), "tenant_not_found");
+  EXPECT_EQ(run_to_outcome(reopened.delete_tenant("kept")), "ok");
+}
+
+TEST_F(RestoredCluster, FailsAClientWhoseOnlyLostCommitCreatedATenant) {
+  for (Process* node : cluster_.get_nodes()) snapshots_.push_back(node->snapshot_disk());
+  ASSERT_EQ(run_to_outcome(database_.create_tenant("lost")), "ok");
+  restore_snapshots();
+  EXPECT_EQ(run_to_outcome(database_.delete_tenant("lost")), "history_diverged");
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
