@@ -229,6 +229,7 @@ Task<Status> Attempt::run_tenant_commit(const TenantCommit& tenant_commit) {
 
 Task<Status> Attempt::send_commit(size_t size_limit_bytes) {
   CIRRUS_CO_RETURN_IF_ERROR(writes_.fit_size_limit(size_limit_bytes));
+  writes_.merge_tenant_map_reads();
   CommitRequest& request = writes_.get_request();
   if (!is_prepared()) {
     const bool needs_version = is_version_required_ || !request.read_ranges.empty();

@@ -38,8 +38,10 @@ Task<Result<std::vector<TenantInfo>>> read_tenant_map(Database& database, Attemp
                                                       KeyRange names, Isolation isolation) {
   const Result<Version> version = co_await attempt.obtain_read_version();
   CIRRUS_CO_RETURN_IF_ERROR(version);
-  if (isolation == Isolation::serializable) {
-    attempt.get_writes().get_request().tenant_map_read_version = *version;
+  if (isolation == Isolation::serializable && !names.is_empty()) {
+    CommitRequest& request = attempt.get_writes().get_request();
+    request.tenant_map_read_version = *version;
+    request.tenant_map_read_names.push_back({names.begin, names.end});
   }
   co_return co_await database.list_tenants(std::move(names), 0, *version);
 }

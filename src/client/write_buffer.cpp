@@ -178,6 +178,13 @@ size_t WriteBuffer::get_byte_size() const {
 
 void WriteBuffer::merge_read_ranges() { request_.read_ranges = merge_ranges(request_.read_ranges); }
 
+void WriteBuffer::merge_tenant_map_reads() {
+  constexpr size_t kMaxNameBytes = 100'000;
+  KeyRangeList& names = request_.tenant_map_read_names;
+  if (!names.empty()) names = merge_ranges(names);
+  if (names.get_byte_size() > kMaxNameBytes) names = {};
+}
+
 Status WriteBuffer::fit_size_limit(size_t limit_bytes) {
   if (get_byte_size() <= limit_bytes && request_.mutations.size() <= kMaxMutationCount) return {};
   merge_read_ranges();

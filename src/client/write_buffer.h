@@ -51,6 +51,8 @@ class WriteBuffer {
   // with transaction_too_large.
   Status fit_size_limit(size_t limit_bytes);
   void merge_read_ranges();
+  // Sorts and merges tenant_map_read_names. A very long list is replaced by all names.
+  void merge_tenant_map_reads();
 
   CommitRequest& get_request() { return request_; }
 

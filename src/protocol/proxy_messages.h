@@ -116,11 +116,14 @@ struct CommitRequest {
   uint64_t transaction_id = 0;
   uint32_t conflict_count = 0;
   bool accepts_early_conflict = false;
-  // If set, the commit conflicts with each creation or deletion of a tenant after this version.
+  // If set, the commit conflicts with each later creation or deletion of a tenant whose name is in
+  // `tenant_map_read_names`. Those ranges are sorted and disjoint; an empty list means all names.
   std::optional<Version> tenant_map_read_version;
+  KeyRangeList tenant_map_read_names;
   CIRRUS_FIELDS((1, tenant), (2, id), (3, read_version), (4, expiry_version), (5, read_ranges),
                 (6, mutations), (7, do_mutations_conflict), (8, write_ranges), (9, transaction_id),
-                (10, conflict_count), (11, accepts_early_conflict), (12, tenant_map_read_version));
+                (10, conflict_count), (11, accepts_early_conflict), (12, tenant_map_read_version),
+                (13, tenant_map_read_names));
 };
 
 // Waits for the version of an early conflict. The reply is a committed version, but not a read

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/copy_on_write.h"
 #include "base/key_range.h"
+#include "base/packed_list.h"
 #include "protocol/identifiers.h"
 
 namespace cirrus {
@@ -20,8 +23,18 @@ class TenantMapHistory {
 
   Version get_oldest_version() const { return oldest_version_; }
 
-  bool may_have_changed_after(Version version) const {
-    return version < (changes_->empty() ? oldest_version_ : changes_->back().version);
+  // Requires: `names` are sorted and disjoint. An empty list means all names.
+  bool may_have_changed_after(const KeyRangeList& names, Version version) const {
+    if (version < oldest_version_) return true;
+    std::vector<KeyRangeView> ranges;
+    for (const KeyRangeView& range : names) ranges.push_back(range);
+    for (auto change = changes_->rbegin(); change != changes_->rend(); ++change) {
+      if (change->version <= version) break;
+      const BytesView name = change->name;
+      const auto range = std::ranges::upper_bound(ranges, name, {}, &KeyRangeView::end);
+      if (ranges.empty() || (range != ranges.end() && range->begin <= name)) return true;
+    }
+    return false;
   }
 
   // Returns a version after which no tenant with `name` has been deleted.

@@ -38,7 +38,8 @@ Status Admission::check_permission(const CommitRequest& request,
                       escape_bytes(tenant->name));
   }
   if (request.tenant_map_read_version.has_value() &&
-      metadata_.get_tenant_map_history().may_have_changed_after(*request.tenant_map_read_version)) {
+      metadata_.get_tenant_map_history().may_have_changed_after(request.tenant_map_read_names,
+                                                                *request.tenant_map_read_version)) {
     return make_error(ErrorCode::not_committed, "the tenant map has changed after read version {}",
                       *request.tenant_map_read_version);
   }

@@ -22,6 +22,23 @@ Status check_ranges(const KeyRangeList& ranges, size_t& key_bytes) {
   return {};
 }
 
+Status check_tenant_map_reads(const KeyRangeList& names, const rpc::Principal& principal) {
+  // A conflict would reveal the names of other tenants.
+  if (!names.empty() && principal.access == rpc::Access::tenant) {
+    return make_error(ErrorCode::permission_denied, "the credential cannot read the tenant map");
+  }
+  BytesView previous_end;
+  for (const KeyRangeView& range : names) {
+    if (range.begin < previous_end || range.end < range.begin) {
+      return make_error(ErrorCode::invalid_argument,
+                        "tenant_map_read_names is not sorted and disjoint at name {}",
+                        escape_bytes(range.begin));
+    }
+    previous_end = range.end;
+  }
+  return {};
+}
+
 bool is_versionstamped(MutationType type) {
   return type == MutationType::set_versionstamped_key ||
          type == MutationType::set_versionstamped_value;
@@ -39,6 +56,7 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
   CIRRUS_RETURN_IF_ERROR(check_count("conflict ranges",
                                      request.read_ranges.size() + request.write_ranges.size(),
                                      kMaxConflictRangeCount));
+  CIRRUS_RETURN_IF_ERROR(check_tenant_map_reads(request.tenant_map_read_names, principal));
   RequestSummary summary;
   size_t content_bytes = 0;
   CIRRUS_RETURN_IF_ERROR(check_ranges(request.read_ranges, content_bytes));

@@ -183,6 +183,14 @@ TEST_F(Scope, ReadWriteCredentialStaysInItsTenant) {
   expect_node_messages_denied();
 }
 
+TEST_F(Scope, TenantCredentialCannotConflictWithTenantNames) {
+  connect_as({Access::tenant, own_tenant_});
+  CommitRequest request{.tenant = own_tenant_, .tenant_map_read_version = get_read_version()};
+  request.tenant_map_read_names.push_back({"a", "b"});
+  const rpc::Endpoint proxy = view_.transaction_roles.commit_proxies.front().get_endpoint();
+  EXPECT_TRUE(call(proxy, request).has_error(kDenied));
+}
+
 TEST_F(Scope, ReadOnlyCredentialCannotCommit) {
   connect_as({Access::tenant, own_tenant_, true});
   expect_reads_of_own_tenant_only();

@@ -103,6 +103,55 @@ TEST_F(TenantMap, HasNoWriteSkewWithOrdinaryKeys) {
   EXPECT_EQ(creation_outcomes.size(), 2);
 }
 
+TEST_F(TenantMap, CommitOfKeysConflictsOnlyWithTheNamesThatItHasRead) {
+  const std::map<Bytes, std::string> expected_outcomes{
+      {"a", "ok"}, {"b", "not_committed"}, {"c", "not_committed"},
+      {"d", "ok"}, {"e", "not_committed"}, {"ee", "ok"}};
+  for (const auto& [name, expected_outcome] : expected_outcomes) {
+    for (const bool is_deletion : {false, true}) {
+      Transaction writer(database_);
+      for (const KeyRange& names : {make_single_key_range("e"), {"b", "d"}, {"b", "bb"}}) {
+        ASSERT_EQ(run_to_outcome(writer.list_tenants(names)), "ok");
+      }
+      ASSERT_EQ(run_to_outcome(is_deletion ? database_.delete_tenant(name)
+                                           : database_.create_tenant(name)),
+                "ok");
+      ASSERT_EQ(run_to_outcome(database_.create_tenant(fmt::format("z{}{}", name, is_deletion))),
+                "ok");
+      writer.set("key", "new");
+      EXPECT_EQ(run_to_outcome(writer.commit()), expected_outcome) << name;
+    }
+  }
+}
+
+TEST_F(TenantMap, CommitThatHasReadVeryManyNamesStillConflicts) {
+  const auto make_name = [](int index) { return fmt::format("{:01000}", index); };
+  for (int index = 0; index < 120; ++index) {
+    const KeyRange names = make_single_key_range(make_name(index));
+    ASSERT_EQ(run_to_outcome(transaction_.list_tenants(names)), "ok");
+  }
+  ASSERT_EQ(run_to_outcome(database_.create_tenant(make_name(119))), "ok");
+  transaction_.set("key", "new");
+  EXPECT_EQ(run_to_outcome(transaction_.commit()), "not_committed");
+}
+
+using TenantMapKnownIssue = TenantMap;
+
+// No reservation delays a tenant change.
+TEST_F(TenantMapKnownIssue, CreationsStarveAWriterThatReadsTheirNames) {
+  for (int attempt_count = 0; attempt_count < 20; ++attempt_count) {
+    EXPECT_EQ(read_names(transaction_).size(), attempt_count);
+    const Future<Status> creation =
+        start_task(database_.create_tenant(fmt::format("b{}", attempt_count)));
+    world_.run_for(300ms);
+    transaction_.set("key", "new");
+    const Status status = cluster_.run(transaction_.commit());
+    ASSERT_EQ(get_outcome_name(status), "not_committed");
+    ASSERT_EQ(wait_for_outcome(creation), "ok");
+    ASSERT_EQ(run_to_outcome(transaction_.on_error(status.get_error())), "ok");
+  }
+}
+
 TEST_F(TenantMap, KeyReadConflictsWithTheRecreationOfItsTenant) {
   ASSERT_EQ(run_to_outcome(database_.create_tenant("registry")), "ok");
   Transaction creator(database_, database_.open_tenant("registry"));
