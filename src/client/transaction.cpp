@@ -57,6 +57,11 @@ auto cancel_on_destruction(Attempt& attempt) {
   return absl::Cleanup([&attempt] { attempt.interrupt({ErrorCode::transaction_cancelled, {}}); });
 }
 
+uint64_t compute_read_hash(BytesView tenant_name, const CommitRequest& request) {
+  if (request.read_ranges.empty()) return 0;
+  return compute_checksum(request.read_ranges.begin()->begin, compute_checksum(tenant_name));
+}
+
 }  // namespace
 
 Transaction::Transaction(Database& database)
@@ -67,35 +72,17 @@ Transaction::Transaction(Database& database, Tenant tenant)
       context_(*database.context_),
       tenant_(std::move(tenant)),
       options_(context_.options.transaction),
-      start_time_(context_.runtime.get_current_time()) {
-  start_first_attempt();
-}
+      start_time_(context_.runtime.get_current_time()),
+      identity_(context_.retry_identities.take_identity()),
+      attempt_(make_attempt()) {}
 
 Transaction::~Transaction() { discard_attempt(); }
 
 boost::intrusive_ptr<Attempt> Transaction::make_attempt() const {
-  const bool follows_conflict =
-      identity_.conflict_count > 0 ||
-      context_.retry_identities.has_discarded_predecessor(identity_.transaction_id);
-  return new Attempt(context_, tenant_.entry_, follows_conflict);
-}
-
-void Transaction::start_first_attempt() {
-  identity_ = context_.retry_identities.create_identity();
-  successor_handle_ = context_.retry_identities.add_successor(
-      identity_.transaction_id, compute_checksum(tenant_.get_name()),
-      [this] { return compute_hashes().read_hash; });
-  attempt_ = make_attempt();
-}
-
-client::AttemptHashes Transaction::compute_hashes() const {
-  const uint64_t tenant_hash = compute_checksum(tenant_.get_name());
-  const KeyRangeList& reads = attempt_->get_writes().get_request().read_ranges;
-  return {tenant_hash, reads.empty() ? 0 : compute_checksum(reads.begin()->begin, tenant_hash)};
+  return new Attempt(context_, tenant_.entry_, identity_.conflict_count > 0);
 }
 
 void Transaction::discard_attempt() {
-  successor_handle_.reset();
   if (attempt_->has_conflicted()) context_.retry_identities.record_discarded_conflict(identity_);
   cancel();
 }
@@ -343,7 +330,6 @@ std::optional<Instant> Transaction::find_local_commit_deadline() const {
 
 bool Transaction::try_commit_locally() {
   if (!attempt_->is_commit_local() || get_remaining_time() <= Duration::zero()) return false;
-  successor_handle_.reset();
   attempt_->finish_commit({});
   return true;
 }
@@ -355,11 +341,9 @@ Task<Status> Transaction::commit(TenantCommit tenant_commit) {
   auto cancellation = cancel_on_destruction(*attempt);
   CommitRequest& request = attempt->get_writes().get_request();
   client::DatabaseContext& context = context_;  // This Transaction may be destroyed meanwhile.
-  const client::AttemptHashes hashes = compute_hashes();
-  if (identity_.conflict_count == 0) {
-    identity_ =
-        context.retry_identities.take_conflict(identity_.transaction_id, hashes, start_time_)
-            .value_or(identity_);
+  const uint64_t read_hash = compute_read_hash(tenant_.get_name(), request);
+  if (retry_count_ == 0 && identity_.conflict_count == 0 && !request.read_ranges.empty()) {
+    identity_ = context.retry_identities.take_conflict(read_hash, start_time_).value_or(identity_);
   }
   const client::RetryIdentity identity = identity_;
   request.transaction_id = identity.transaction_id;
@@ -369,7 +353,8 @@ Task<Status> Transaction::commit(TenantCommit tenant_commit) {
       get_remaining_time());
   std::move(cancellation).Cancel();
   if (status.has_error(ErrorCode::not_committed)) {
-    context.retry_identities.record_conflict(identity, hashes, context.runtime.get_current_time());
+    context.retry_identities.record_conflict(identity, read_hash,
+                                             context.runtime.get_current_time());
   }
   co_return attempt->is_committed() ? Status() : status;
 }
@@ -455,8 +440,9 @@ void Transaction::reset() {
   discard_attempt();
   options_ = context_.options.transaction;
   start_time_ = context_.runtime.get_current_time();
+  identity_ = context_.retry_identities.take_identity();
   retry_count_ = 0;
-  start_first_attempt();
+  attempt_ = make_attempt();
 }
 
 }  // namespace cirrus

@@ -159,9 +159,7 @@ class Transaction {
   Status check_committable();
   void add_mutation(const MutationView& mutation);
   boost::intrusive_ptr<client::Attempt> make_attempt() const;
-  void start_first_attempt();
   void discard_attempt();
-  client::AttemptHashes compute_hashes() const;
   Duration get_remaining_time() const;
   Duration draw_conflict_delay();
   Duration draw_retry_delay(ErrorCode code);
@@ -181,7 +179,6 @@ class Transaction {
   TransactionOptions options_;
   Instant start_time_;
   client::RetryIdentity identity_;
-  client::RetryIdentities::SuccessorHandle successor_handle_;
   uint32_t retry_count_ = 0;
   boost::intrusive_ptr<client::Attempt> attempt_;
 };
