@@ -141,6 +141,11 @@ Status FrameReader::read_entries(const FrameInfo& frame, const EntryQuery& query
   return {};
 }
 
+void FrameReader::discard_cached_bytes() {
+  file_.evict_cached_pages();
+  buffer_.clear();
+}
+
 Result<BytesView> FrameReader::read_chunk(uint64_t offset, const ChunkInfo& chunk) {
   Result<BytesView> content = read_bytes(offset, chunk.byte_count);
   CIRRUS_RETURN_IF_ERROR(content);

@@ -89,6 +89,9 @@ class FrameReader {
   Status read_entries(const FrameInfo& frame, const EntryQuery& query,
                       std::vector<LogEntry>& entries);
 
+  // The next read comes from the device.
+  void discard_cached_bytes();
+
  private:
   // The view lasts until the next read, and is short at the end of the file.
   Result<BytesView> read_bytes(uint64_t offset, size_t size);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -74,11 +75,18 @@ class LogScanner {
     uint64_t valid_bytes = 0;
     uint64_t allocated_bytes = 0;
     uint64_t end_offset = 0;  // Of the last frame with a header.
+    // The frame after the intact ones counts as invalid only if a second read agrees.
+    std::optional<uint64_t> reread_offset;
+    const auto try_prepare_reread = [&](uint64_t offset) {
+      if (offset != valid_bytes || std::exchange(reread_offset, offset) == offset) return false;
+      reader.discard_cached_bytes();
+      return true;
+    };
     for (uint64_t offset = 0; offset < *file_size;) {
       const Result<std::optional<FrameInfo>> found = reader.read_frame_info(offset);
       CIRRUS_RETURN_IF_ERROR(found);
       if (!found->has_value()) {
-        offset += kFrameAlignment;
+        if (!try_prepare_reread(offset)) offset += kFrameAlignment;
         continue;
       }
       const FrameInfo& frame = **found;
@@ -93,6 +101,7 @@ class LogScanner {
       const Status status = reader.verify_chunks(frame);
       if (status.has_error(ErrorCode::data_corrupt)) {
         CIRRUS_PROBE("log has a frame with an invalid chunk");
+        if (try_prepare_reread(frame.offset)) offset = frame.offset;
         continue;
       }
       CIRRUS_RETURN_IF_ERROR(status);

@@ -1,6 +1,7 @@
 // Damage to a log's files must not pass as a trim, an unfinished recruitment or the end of a read.
 
 #include "roles/log/log_directory.h"
+#include "roles/log/log_scan.h"
 #include "unit/log/log_fixture.h"
 
 namespace cirrus::simulator {
@@ -303,6 +304,36 @@ TEST_F(TruncatedSegment, IsDamageIfItsFramesHaveExtendedTheFile) {
   EXPECT_TRUE(reply.is_damaged);
   EXPECT_GE(reply.last_seen_version, last_version_);
 }
+
+// The parameter is the payload size. A corrupt read flips a bit in its middle, which is in a header
+// for frames of one block, and mostly in a chunk for larger ones.
+class CorruptLogRead : public LogDamage, public testing::WithParamInterface<size_t> {};
+
+TEST_P(CorruptLogRead, PassesNeitherAsATornWriteNorAsDamage) {
+  start_first_generation();
+  for (size_t record_count = 1; record_count <= 30; ++record_count) {
+    commit_record({{kStream, Bytes(GetParam(), 'x')}});
+    for (size_t fault_index = 0, read_count = 1; fault_index < read_count; ++fault_index) {
+      DiskDevice device;
+      SimulatedFileSystem file_system(device);
+      const LogDirectory directory = get_directory(file_system);
+      device.image = get_image().clone_durable(directory.get_path());
+      read_count = 0;
+      device.choose_read_fault = [&](const std::string& path) {
+        const bool is_corrupt =
+            path.find("/segment-") != std::string::npos && read_count++ == fault_index;
+        return is_corrupt ? ReadFault::flipped_bit : ReadFault::none;
+      };
+      const Result<log_role::ScannedLog> log = log_role::scan_log(directory, kMebibyte);
+      SCOPED_TRACE(fmt::format("record_count {}, fault_index {}", record_count, fault_index));
+      ASSERT_TRUE(log.is_ok());
+      ASSERT_EQ(log->index.get_last_version(), last_version_);
+      ASSERT_FALSE(log->damage.has_value());
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(PayloadBytes, CorruptLogRead, testing::Values(10, 1300));
 
 TEST_F(LogDamage, FrameOfAFailedSyncIsNotReportedAsDurable) {
   start_first_generation();
