@@ -9,6 +9,7 @@ otherwise. Paths are below `src/`.
 |---|---|
 | A client whose view comes from a node of 0.2.0 misses a restore. A controller of 0.2.0 gives up logs before a listing, and its distributor absent copies. A restored node of 0.2.0 joins an abandoned history. | The simulator runs no code of 0.2.0. Sending `skipped_versions` with each read version would end the first. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
+| An attempt of over about 4.8 s can starve on a hot key (seen with 4.9 s). | The client's backoff counts against the 5 s of its reservation. |
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
 | Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |
 
@@ -29,7 +30,7 @@ The limit of 4 s on the margin of read reservations, and the fix of `bug-running
 - `CopyInvariants` exempts drained or expired absent members, counts a transfer's source by its flags, and skips unrecorded moves. No seeded bug exercises most of its narrower exemptions.
 - `AddedMachinesEndARestriction` permits a second restriction with three new machines.
 - `test_full_disk_refuses_only_growth_and_a_clear_ends_it` failed once at a command, whose message was lost, and then passed 8 of 8 runs.
-- After a member transfer, `StorageInvariants` accepts a trim that all unreleased members of the source retain, even if that is one. It required a majority before.
+- After a committed member transfer, `StorageInvariants` accepts a trim that all unreleased members of the source retain, even if that is one. It required a majority before.
 - `RegisterInvariants` does not see the register requests that the operator sends.
 - `test_protocol` fails on a field that is not pinned, but not on a message that is not listed.
 - 14 of the 16 seeded bugs that only seeds catch have not run since 714633b. The final watch test of 603c298 was never seen failing.
@@ -51,6 +52,8 @@ The limit of 4 s on the margin of read reservations, and the fix of `bug-running
 | | The forecast's trim check covers one generation, and assumes no trim after 1 s of silence. |
 | | Coordinators that ran during a restore refuse the new generation until they restart, and `status` then shows only `history_diverged`. |
 | | While a recovery waits for its last log, a restarted storage node gets no view and does not catch up. An obsolete copy may then also fill a disk that a log needs. |
+| | After a successful `force-coordinators`, `status` still showed the error that had recommended it (seen twice). |
+| | A dead node of 0.2.0 blocks every drain for up to 10 minutes. A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
 | | A removal of stored tombstones that runs out of space keeps what it has written: free space fell from 650 to 153 MiB (seen once). It was measured only up to 250 MB. |
@@ -60,3 +63,5 @@ The limit of 4 s on the margin of read reservations, and the fix of `bug-running
 | | Beside 64 throttled scans, a point read of the same tenant waited over 26 s, as in 0.2.0 (seen). On loaded cores, a clear took up to 19 s to count. |
 | Clients | `verify` applies `--timeout` to each phase and each group of shards, so it can take several times as long. |
 | | Attempts that set a read version or begin with a watch bypass the admission of reads. A queue benchmark with 16,000 clients timed out, also before the read reservations. |
+| | Discarded conflict counts have no age limit, so a job with one attempt every 4.5 s gains a reservation, and blind writes of its key waited up to 4 s (seen once). |
+| | Under a saturated rate quota, a transaction of 0.2 s on a hot key took up to 54 s (seen). A client with `history_diverged` still gets size estimates until another operation reveals the loss. |
