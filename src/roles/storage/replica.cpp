@@ -1,13 +1,10 @@
 #include "roles/storage/replica.h"
 
-#include "roles/storage/former_copy.h"
-
 namespace cirrus::storage {
 
 Replica::Replica(const RoleContext& context, const StorageOptions& options,
-                 const StoredReplica& stored, std::optional<FormerCopy> former_copy)
-    : former_copy_(std::move(former_copy)),
-      state_(context, options, stored),
+                 const StoredReplica& stored)
+    : state_(context, options, stored),
       persister_(state_, scrubber_, stored.stored_bytes),
       tasks_(context.runtime.get_scheduler()),
       service_(context.transport, context.node.id) {
@@ -48,7 +45,7 @@ void Replica::handle_persist_early(const PersistEarlyMessage& /*message*/) {
   request_durability(state_.versions.get_window_start());
 }
 
-Task<Result<CopyDescription>> Replica::handle_describe_copy(DescribeCopyRequest request) {
+Result<CopyDescription> Replica::handle_describe_copy(const DescribeCopyRequest& request) {
   // A node that has restarted since the survey must first replay what only the logs hold.
   const VersionTracker& versions = state_.versions;
   if (request.should_strand && versions.is_following_stream() &&
@@ -59,9 +56,7 @@ Task<Result<CopyDescription>> Replica::handle_describe_copy(DescribeCopyRequest 
   if (request.should_list_former_tenants) {
     copy.former_tenants = state_.context.metadata.get_last_known_metadata().tenants;
   }
-  if (!former_copy_.has_value()) co_return copy;
-  co_return co_await choose_salvage_copy(state_.context, std::move(copy), *former_copy_,
-                                         request.forced_version);
+  return copy;
 }
 
 StorageProgress Replica::get_progress() const {

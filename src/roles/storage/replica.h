@@ -15,8 +15,7 @@ namespace cirrus::storage {
 // endpoint until it is destroyed.
 class Replica {
  public:
-  Replica(const RoleContext& context, const StorageOptions& options, const StoredReplica& stored,
-          std::optional<FormerCopy> former_copy);
+  Replica(const RoleContext& context, const StorageOptions& options, const StoredReplica& stored);
 
   // Returns data_corrupt, the error of a failed write, or, once the copy is stranded,
   // stream_trimmed or history_diverged.
@@ -39,9 +38,8 @@ class Replica {
 
  private:
   void handle_persist_early(const PersistEarlyMessage& message);
-  Task<Result<CopyDescription>> handle_describe_copy(DescribeCopyRequest request);
+  Result<CopyDescription> handle_describe_copy(const DescribeCopyRequest& request);
 
-  const std::optional<FormerCopy> former_copy_;
   ReplicaState state_;
   RowReader reader_{state_};
   StreamApplier applier_{state_, reader_};

@@ -215,24 +215,19 @@ class StorageNode final : public StorageRole {
 
   // The other copies of the former team may have been lost during the rebuild. The new copy counts
   // for the ranges that it has received from that team. A restart or a salvage would discard it, so
-  // it waits only while it has another copy itself. Otherwise the former copy is quarantined, and
-  // the result describes it for a later salvage.
-  Task<std::optional<CopyDescription>> wait_until_replaceable(const StoredReplica& replacement) {
+  // it waits only while it has another copy itself; otherwise the former copy is quarantined.
+  Task<> wait_until_replaceable(const StoredReplica& replacement) {
     const ShardMap new_shards(replacement.shards);
     CopyDescription copy = closed_copy_;
     copy.ranges = subtract_complete_ranges(copy.ranges, new_shards);
     while (true) {
       const bool is_replaceable = co_await check_replaceability(copy);
-      if (is_replaceable) co_return std::nullopt;
+      if (is_replaceable) co_return;
       const bool can_wait =
           co_await confirm_other_copies(context_, list_held_ranges(new_shards),
                                         replacement.marker.version, DeletionPurpose::replace_copy);
       has_unconfirmed_former_copy_ = !can_wait && find_membership() == membership_;
-      if (has_unconfirmed_former_copy_) {
-        CopyDescription former = closed_copy_;
-        former.branch_version = store_.get_branch_version();
-        co_return is_stranded() ? std::optional(std::move(former)) : std::nullopt;
-      }
+      if (has_unconfirmed_former_copy_) co_return;
       rebuild_->record_failure(context_.runtime.get_time());
       co_await sleep_for(kConfirmationInterval);
     }
@@ -248,7 +243,7 @@ class StorageNode final : public StorageRole {
     if (!membership.has_value()) return false;
     return may_hold_lost_commits(membership->team) ||
            get_history().is_lost(membership->joined_version, kMetadataDeltaStream) ||
-           get_metadata().is_abandoned(membership->team) || is_seed() || is_former_copy_seed();
+           get_metadata().is_abandoned(membership->team) || is_seed();
   }
 
   bool may_hold_lost_commits(TeamId team) const {
@@ -280,17 +275,9 @@ class StorageNode final : public StorageRole {
   }
 
   // Whether the stranded copy is the initial content of the node's team.
-  bool is_seed() const { return is_stranded() && is_seed_version(closed_copy_.point.version); }
-
-  bool is_former_copy_seed() const {
-    const std::optional<FormerCopy>& former = store_.get_former_copy();
-    return former.has_value() && is_seed_version(former->description.point.version) &&
-           store_.get_membership()->team != find_membership().team;
-  }
-
-  bool is_seed_version(Version version) const {
+  bool is_seed() const {
     const Team* team = get_metadata().find_team_of_node(context_.node.id);
-    return team != nullptr && team->seed_version == version &&
+    return team != nullptr && is_stranded() && team->seed_version == closed_copy_.point.version &&
            find_membership().joined_version == team->created_version;
   }
 
@@ -542,13 +529,7 @@ class StorageNode final : public StorageRole {
 
   Task<> try_rebuild() {
     const Team team = *get_metadata().find_team(membership_.team);
-    if (is_former_copy_seed()) {
-      const Result<StoredReplica> stored =
-          co_await store_.convert_former_copy(membership_, make_initial_marker(team));
-      if (stored.is_ok()) co_return open_replica(*stored);
-      context_.runtime.log(Severity::error, "storage_seed_failed", "{}",
-                           stored.get_error().to_string());
-    } else if (is_seed()) {
+    if (is_seed()) {
       const Result<StoredReplica> stored =
           co_await store_.convert_copy(membership_, make_initial_marker(team));
       if (stored.is_ok()) co_return open_replica(*stored);
@@ -676,7 +657,7 @@ class StorageNode final : public StorageRole {
     has_unconfirmed_former_copy_ = false;
     is_copy_trimmed_ = false;
     closed_copy_ = {};
-    replica_ = std::make_unique<Replica>(context_, options_, stored, store_.get_former_copy());
+    replica_ = std::make_unique<Replica>(context_, options_, stored);
     replica_->request_durability(replaced_durable_version_);
     request_recoverable_copy();
     context_.health_changed.notify_all();

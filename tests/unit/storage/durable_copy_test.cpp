@@ -180,8 +180,6 @@ class CheckpointFixture : public StorageFixture {
 // The sources of node 0 have only restarted, so its quarantined copy of kTeam is the last one.
 class LastFormerCopy : public CheckpointFixture {
  protected:
-  static constexpr TeamId kSeededTeam = kOtherTeam + 1;
-
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(fail_members_during_verification(false));
     world_.run_for(6s);
@@ -190,42 +188,14 @@ class LastFormerCopy : public CheckpointFixture {
   }
 
   CopyDescription describe_copy() { return *call(0, DescribeCopyRequest{}); }
-
-  // Appends what a salvage plans for the copy that node 0 describes.
-  void seed_team() {
-    const CopyDescription copy = describe_copy();
-    ASSERT_EQ(copy.team, kTeam);
-    ASSERT_EQ(copy.state, CopyDescription::State::stranded);
-    const KeyRange range{"", make_absolute_key(tenant_, "m")};
-    Team other_team = *log_.get_metadata().find_team(kOtherTeam);
-    std::erase_if(other_team.members,
-                  [&](const TeamMember& member) { return member.node.id == nodes_[0].info.id; });
-    log_.append_delta(
-        {PutTeam{other_team},
-         PutTeam{{.id = kSeededTeam,
-                  .members = {{nodes_[0].info}},
-                  .seed_version = copy.point.version}},
-         Salvage{.abandoned_teams = {kTeam},
-                 .shards = {{range, {kSeededTeam}}},
-                 .controls = {{kSeededTeam, {TeamControl::Kind::restore_range, range}}}}});
-  }
 };
 
-TEST_F(LastFormerCopy, SeedsATeamInASalvage) {
-  EXPECT_EQ(get(0, "z"), "new");
-  ASSERT_NO_FATAL_FAILURE(seed_team());
-  world_.run_for(kPersistenceDelay);
-  EXPECT_EQ(get(0, "a"), "former");
-  EXPECT_EQ(get(2, "z"), "new");
-}
-
-TEST_F(LastFormerCopy, SeedsATeamDespiteRestartsBeforeAndAfterTheSurvey) {
-  restart_node(0);
-  world_.run_for(1s);
-  ASSERT_NO_FATAL_FAILURE(seed_team());
-  restart_node(0);
-  world_.run_for(kPersistenceDelay);
-  EXPECT_EQ(get(0, "a"), "former");
+// The teammates may fail before they answer the same survey, so their copies are no substitute.
+TEST_F(LastFormerCopy, DoesNotHideTheOpenCopyFromASurvey) {
+  ASSERT_TRUE(has_quarantine());
+  const CopyDescription copy = describe_copy();
+  EXPECT_EQ(copy.team, kOtherTeam);
+  EXPECT_EQ(copy.state, CopyDescription::State::following);
 }
 
 TEST_F(LastFormerCopy, DoesNotHideTheLastCopyOfTheCurrentTeam) {
@@ -233,40 +203,11 @@ TEST_F(LastFormerCopy, DoesNotHideTheLastCopyOfTheCurrentTeam) {
   EXPECT_EQ(describe_copy().team, kOtherTeam);
 }
 
-TEST_F(LastFormerCopy, IsNotOfferedWhileItsTeamHasAMember) {
-  restart_node(1);
-  world_.run_for(kPersistenceDelay);
-  EXPECT_EQ(describe_copy().team, kOtherTeam);
-}
+using RebuildKnownIssue = LastFormerCopy;
 
-TEST_F(LastFormerCopy, IsNotOfferedAfterASalvageHasEmptiedItsRanges) {
-  const KeyRange range{"", make_absolute_key(tenant_, "m")};
-  log_.append_delta({PutTeam{{.id = kSeededTeam, .members = {{nodes_[4].info}}}},
-                     Salvage{.abandoned_teams = {kTeam}, .shards = {{range, {kSeededTeam}}}}});
-  world_.run_for(1s);
-  EXPECT_EQ(describe_copy().team, kOtherTeam);
-}
-
-TEST_F(LastFormerCopy, IsNotOfferedAfterAnOperatorHasDeletedIt) {
-  simulator::DiskImage& image = nodes_[0].process->get_device().image;
-  const std::vector<std::string> paths = image.list_files();
-  const auto path = std::ranges::find_if(
-      paths, [](const std::string& candidate) { return candidate.starts_with("quarantine-"); });
-  ASSERT_NE(path, paths.end());
-  image.remove(path->substr(0, path->find('/')));
-  EXPECT_EQ(describe_copy().team, kOtherTeam);
-}
-
-using FormerCopyKnownIssue = LastFormerCopy;
-
-TEST_F(FormerCopyKnownIssue, QuarantinedLastCopyIsNotOfferedAfterTheNodeLeavesItsTeam) {
-  ASSERT_EQ(describe_copy().team, kTeam);
-  assign_members(kOtherTeam, {2, 3});
-  world_.run_for(3 * kPersistenceDelay);
-  ASSERT_TRUE(has_quarantine());
-  const Result<CopyDescription> copy = call(0, DescribeCopyRequest{});
-  const bool is_offered = copy.is_ok() && copy->team == kTeam;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_offered), "is_offered");
+// A salvage cannot use a quarantined copy.
+TEST_F(RebuildKnownIssue, RestartOfTheSourcesQuarantinesTheLastCopyOfTheFormerTeam) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_quarantine()), "has_quarantine");
 }
 
 // The parameter tells whether the new team has received all ranges of the former one.

@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "protocol/salvage_messages.h"
 #include "roles/storage/persistence/engine.h"
 #include "roles/storage/persistence/engine_batch.h"
 #include "roles/storage/storage_options.h"
@@ -28,14 +27,6 @@ struct Membership {
   friend bool operator==(const Membership&, const Membership&) = default;
 };
 
-// An intact copy of a former team, which a rebuild has quarantined because no other node confirmed
-// its ranges.
-struct FormerCopy {
-  uint64_t engine_id = 0;
-  CopyDescription description;
-  CIRRUS_FIELDS((1, engine_id), (2, description));
-};
-
 // Names the one engine directory that is complete. Replacing it switches to a new copy atomically.
 struct Manifest {
   Membership membership;
@@ -44,9 +35,8 @@ struct Manifest {
   std::optional<uint64_t> preserved_engine_id;
   // Of a History that contains all versions of the engine. It stays readable if the engine is not.
   Version branch_version = 0;
-  std::optional<FormerCopy> former_copy;
   CIRRUS_STORED_FIELDS((1, membership), (2, engine_id), (3, preserved_engine_id),
-                       (4, branch_version), (5, former_copy));
+                       (4, branch_version));
 };
 
 // Written atomically with each batch: the engine holds the team's stream through `version`.

@@ -150,40 +150,9 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
 
 Task<Result<StoredReplica>> ReplicaStore::convert_copy(Membership membership,
                                                        VersionMarker marker) {
-  return convert_engine(make_engine_options(options_, manifest_->engine_id), membership, marker);
-}
-
-Task<Result<StoredReplica>> ReplicaStore::convert_former_copy(Membership membership,
-                                                              VersionMarker marker) {
-  const FormerCopy former = *manifest_->former_copy;
-  EngineOptions options = make_engine_options(options_, former.engine_id);
-  options.directory = get_quarantine_name(former.engine_id);
-  // After a restore of the data directory, that name may belong to another state of the engine.
-  auto check = run_job(
-      [open_engine = open_engine_, options,
-       expected_version = former.description.point.version](FileSystem& file_system) -> Status {
-        const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
-        CIRRUS_RETURN_IF_ERROR(engine);
-        const Result<Version> version = read_stored_version(**engine, ReadMode::blocking);
-        if (!version.is_ok() || *version == expected_version) return version.to_status();
-        return make_error(ErrorCode::data_corrupt, "{} has version {}, expected version {}",
-                          options.directory, *version, expected_version);
-      });
-  const Status status = co_await std::move(check);
-  if (status.has_error(ErrorCode::data_corrupt)) {
-    Manifest manifest = *manifest_;
-    manifest.former_copy.reset();
-    co_await store_manifest(std::move(manifest));
-  }
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-  co_return co_await convert_engine(std::move(options), membership, marker);
-}
-
-Task<Result<StoredReplica>> ReplicaStore::convert_engine(EngineOptions old_options,
-                                                         Membership membership,
-                                                         VersionMarker marker) {
   const Manifest manifest = co_await prepare_engine(membership);
-  auto job = run_job([open_engine = open_engine_, old_options = std::move(old_options),
+  auto job = run_job([open_engine = open_engine_,
+                      old_options = make_engine_options(options_, manifest_->engine_id),
                       options = make_engine_options(options_, manifest.engine_id),
                       marker](FileSystem& file_system) -> Result<StoredReplica> {
     CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(options.directory));
@@ -281,10 +250,8 @@ Task<> ReplicaStore::mark_disposable(uint64_t engine_id) {
 }
 
 Task<> ReplicaStore::replace_copy(Manifest manifest, const StoredReplica& replacement) {
-  manifest.former_copy = get_former_copy();
   if (manifest_.has_value() && manifest_->membership.team != manifest.membership.team) {
-    const std::optional<CopyDescription> former = co_await wait_until_replaceable_(replacement);
-    if (former.has_value()) manifest.former_copy = {manifest_->engine_id, *former};
+    co_await wait_until_replaceable_(replacement);
   }
   co_await switch_to(std::move(manifest));
 }

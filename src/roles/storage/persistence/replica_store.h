@@ -14,9 +14,8 @@ namespace cirrus::storage {
 // time.
 class ReplicaStore {
  public:
-  // Returns once the stored copy may make way for the given one, which is of another team. A result
-  // describes the stored copy, which then becomes the FormerCopy.
-  using ReplacementGate = std::function<Task<std::optional<CopyDescription>>(const StoredReplica&)>;
+  // Returns once the stored copy may make way for the given one, which is of another team.
+  using ReplacementGate = std::function<Task<>(const StoredReplica&)>;
 
   // `must_preserve_copy` tells a replacement whether to quarantine the copy instead of deleting it.
   ReplicaStore(const RoleContext& context, const StorageOptions& options, EngineOpener open_engine,
@@ -36,11 +35,6 @@ class ReplicaStore {
     return manifest_ ? std::optional(manifest_->membership) : std::nullopt;
   }
 
-  const std::optional<FormerCopy>& get_former_copy() const {
-    static const std::optional<FormerCopy> kNoCopy;
-    return manifest_ ? manifest_->former_copy : kNoCopy;
-  }
-
   // Whether the manifest was lost and the copy was found by a search. The membership then has the
   // copy's own version, until confirm_membership() stores the true one.
   bool is_copy_salvaged() const { return is_copy_salvaged_; }
@@ -49,14 +43,12 @@ class ReplicaStore {
   // Requires: there is a copy. Fails if it is damaged.
   Task<Result<StoredReplica>> open_copy(bool should_verify);
 
-  // These four replace the copy, but only once the new one is complete and durable.
-  // convert_copy() gives the same rows a new marker. convert_former_copy() takes the rows of the
-  // FormerCopy instead, and forgets that if it is damaged or missing.
+  // These three replace the copy, but only once the new one is complete and durable.
+  // convert_copy() gives the same rows a new marker.
   Task<StoredReplica> create_empty_copy(Membership membership, VersionMarker marker);
   Task<Result<StoredReplica>> fetch_copy(Membership membership, NodeInfo source,
                                          RebuildProgress& progress);
   Task<Result<StoredReplica>> convert_copy(Membership membership, VersionMarker marker);
-  Task<Result<StoredReplica>> convert_former_copy(Membership membership, VersionMarker marker);
 
   // Both require a closed, damaged copy. The first returns its shards, with the unreadable ranges
   // as incomplete. The second replaces it by a copy of its readable rows and quarantines it, but
@@ -91,8 +83,6 @@ class ReplicaStore {
   }
 
   Task<Result<StoredReplica>> open_directory(uint64_t engine_id, TeamId team, bool should_verify);
-  Task<Result<StoredReplica>> convert_engine(EngineOptions old_options, Membership membership,
-                                             VersionMarker marker);
   Task<Status> find_salvageable_copy();
   Task<Status> salvage_copy(bool is_manifest_damaged);
   Task<Manifest> prepare_engine(Membership membership);
