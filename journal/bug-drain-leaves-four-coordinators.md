@@ -10,11 +10,10 @@
     would block `maintenance` and rolling restarts.
   - Three coordinators stop after one loss and one restart, which four survive (`CoordinatorCount.FourSurviveALossAndARestart`). No count lets
     four zones commit after two failures, because the logs need three zones.
-- **The expected failure was wrong.** `drain_leaves_four_coordinators` required the field to be false. The field promises that acknowledged commits survive
-  the loss of two zones, not that the cluster then serves without an operator, and the state after the drain is that of any cluster created with four
-  zones. `test_four_coordinators_are_fully_replicated_and_survive_two_losses` replaces the script, and checks that promise on real processes: after
-  the same drain it kills two nodes that each have a vote, a log and a replica, runs the `force-coordinators` that `status` advises, and reads the last commit.
-  It passes without a change to the product. `status --json` lists the `coordinators` for a monitor that needs five.
+- **Still open.** `drain_leaves_four_coordinators` requires the field to be false, and is expected to fail. It was once replaced by
+  `test_four_coordinators_are_fully_replicated_and_survive_two_losses`, which checks what the field does promise: after the same drain and the loss of two nodes,
+  `force-coordinators` restores the last commit. A model that checked the replacement found it less strict, so both tests stay.
+  `status --json` lists the `coordinators` for a monitor that needs five.
 
 With two replicas, the loss of one of three zones leaves one of three coordinators down. The cluster is then rightly not fully replicated, until
 a zone is added or the lost node is drained (`CoordinatorCount.TwoReplicasAreFullyReplicatedOnceTheLostZoneIsDrained`).

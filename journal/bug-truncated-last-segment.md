@@ -10,9 +10,10 @@
 - **Tests:** `TruncatedSegment.IsDamageThatMayHideAnyVersion`, `.IsDamageIfItsFramesHaveExtendedTheFile` and
   `RestartedLogs.TruncatedLogsDecideNothingBesideOldStorageDisks` fail without it. The case on real processes now waits, and `status` names the three logs.
   `RestartedLogs.TwoTruncatedLogsWaitForAnAbsentLog` required that the logs report no damage. It is now `TwoLogsWithZeroedFramesWaitForAnAbsentLog`,
-  which keeps the file's size and all assertions.
-- **Cost:** A frame's directory gains a field. A frame that extends its file costs a directory listing, a rename and a directory sync; not measured. That is every frame on a
+  which keeps the file's size and all assertions. `TwoTruncatedLogsWaitForAnAbsentLogAndTheOperator` keeps the original trigger.
+- **Cost:** A frame's directory gains a field. A frame that extends its file costs a directory listing, a rename and a directory sync. That is every frame on a
   disk with less than eight segments of free space, and otherwise only one that finds no segment ready or exceeds a whole one.
+  With 130 MiB free, the median commit latency rose from 2.7 to 4.4 ms (two runs each, on a loaded machine).
   If all logs of a group restart and one is truncated, the recovery now needs `recover --accept-data-loss`, as with a lost last segment. If all are
   truncated it needs `--without-logs`.
 - **Limit:** Zeros in place of the last frames leave the same bytes as an old disk. Segments that 0.2.0 wrote record no size.

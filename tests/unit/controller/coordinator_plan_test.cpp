@@ -73,6 +73,17 @@ TEST_F(CoordinatorPlanTest, RemovalAwaitsAReportOfEachMemberAfterThePlan) {
   EXPECT_TRUE(can_apply_plan(plan_time));
 }
 
+TEST_F(CoordinatorPlanTest, RemovalAwaitsAReportOfTheDepartingMember) {
+  add_coordinators(5);
+  run_for(options.tick_interval);
+  const Duration plan_time = registry.get_clock();
+  state.configuration.drained_nodes = {5};
+  silent_nodes.insert(5);
+  run_for(options.tick_interval);
+  ASSERT_EQ(plan_members().size(), 4U);
+  EXPECT_FALSE(can_apply_plan(plan_time));
+}
+
 TEST_F(CoordinatorPlanTest, SpreadsMembersThatShareAZone) {
   for (int count = 0; count < 3; ++count)
     state.coordinators.push_back(reports[add_node({}, "shared")].node);

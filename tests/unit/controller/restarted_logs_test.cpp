@@ -105,6 +105,17 @@ TEST_F(RestartedLogs, TwoLogsWithZeroedFramesWaitForAnAbsentLog) {
   check_acknowledged_commits();
 }
 
+TEST_F(RestartedLogs, TwoTruncatedLogsWaitForAnAbsentLogAndTheOperator) {
+  cut_cluster_power();
+  for (Process* log : {logs[0], logs[1]}) truncate_last_segment(*log, /*keeps_file_size=*/false);
+  restart_nodes(get_other_nodes({logs[2]}));
+  expect_blocked_recovery(kRecoverCommand);
+  logs[2]->restart();
+  expect_blocked_recovery(kRecoverCommand);
+  ASSERT_TRUE(force_recovery().is_ok());
+  check_acknowledged_commits();
+}
+
 TEST_F(RestartedLogs, TruncatedLogsDecideNothingBesideOldStorageDisks) {
   cut_cluster_power();
   for (Process* log : logs) truncate_last_segment(*log, /*keeps_file_size=*/false);
