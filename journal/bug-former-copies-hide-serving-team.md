@@ -8,5 +8,6 @@
 - **Fix:** The offer of former copies and its manifest field are removed, so a node always describes its open copy. The two other fixes of 074edf45 stay.
 - **Rejected:** To count only the confirmation of a teammate with a lower node id. That teammate can fail between its confirmation and the survey, or be missing from
   the survey, and the planner would again see no copy. Only the planner knows which copies a survey contains.
-- **Test:** `LastFormerCopy.DoesNotHideTheOpenCopyFromASurvey` fails without the fix.
+- **Test:** `LastFormerCopy.DoesNotHideTheOpenCopyFromASurvey` fails without the fix. On real processes, `recover` now lists only the lost team,
+  and keeps all 194 sampled rows of the serving one (one run).
 - **Cost:** The earlier bug is open again.
