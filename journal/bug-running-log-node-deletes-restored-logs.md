@@ -8,4 +8,4 @@
 - **Cost:** In that state, restarted nodes that missed the generation get no view until a recovery is forced. If half of the logs or more keep running, the restored
   nodes still get it.
 - **Limits:** This count was insufficient, and has been replaced; see `bug-restored-logs-deleted-as-retired.md`.
-  That node must then be wiped; see `bug-wiped-log-node-blocks-restore.md`.
+  If that node is wiped afterwards, the snapshots must be restored again; see `bug-wiped-log-node-blocks-restore.md`.

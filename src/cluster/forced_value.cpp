@@ -42,56 +42,13 @@ Status check_single_instance(const std::vector<Candidate>& candidates) {
       fmt::join(instance_ids, " and "));
 }
 
-// Returns null unless the node with `id` has answered.
-const NodeKnowledge* find_node(const std::vector<NodeKnowledge>& nodes, NodeId id) {
-  const auto node = std::ranges::find(
-      nodes, id, [](const NodeKnowledge& knowledge) { return knowledge.accepted.node.id; });
-  return node == nodes.end() ? nullptr : &*node;
-}
-
-bool has_log(const NodeKnowledge* node, const RoleInstance& log) {
-  return node != nullptr && std::ranges::count(node->published.logs, log.service) > 0;
-}
-
-// Whether a majority of each log group of `generation` has answered with its log.
-bool has_most_logs(const Generation& generation, const std::vector<NodeKnowledge>& nodes) {
-  return std::ranges::all_of(generation.log_groups, [&](const LogGroup& group) {
-    const size_t log_count = std::ranges::count_if(group.replicas, [&](const RoleInstance& log) {
-      return has_log(find_node(nodes, log.node.id), log);
-    });
-    return log_count >= get_majority_size(group.replicas.size());
-  });
-}
-
-// Whether most coordinators of `state` that answer with a view have last seen an earlier generation
-// whose logs exist, as after a restore from snapshots.
-bool is_undone_by_restore(const ClusterState& state, const std::vector<NodeKnowledge>& nodes) {
-  size_t answer_count = 0;
-  size_t restored_count = 0;
-  for (const NodeInfo& coordinator : state.coordinators) {
-    const NodeKnowledge* node = find_node(nodes, coordinator.id);
-    if (node == nullptr || !node->published.value.has_value()) continue;
-    ++answer_count;
-    const std::vector<Generation>& generations = node->published.value->state.generations;
-    if (!generations.empty() && generations.back().id < get_last_generation(state) &&
-        has_most_logs(generations.back(), nodes)) {
-      ++restored_count;
-    }
-  }
-  return restored_count >= get_majority_size(answer_count);
-}
-
-// A wiped node has another id. Storage usually has the commits of its log, which an earlier state
-// would abandon. So it denies the log only after a restore.
+// A wiped node has another id, and so denies nothing.
 bool is_denied_by_logs(const ClusterState& state, const std::vector<NodeKnowledge>& nodes) {
-  const bool is_undone = is_undone_by_restore(state, nodes);
   const auto is_denied = [&](const RoleInstance& log) {
-    if (const NodeKnowledge* node = find_node(nodes, log.node.id)) {
-      return node->published.has_opened_logs && !has_log(node, log);
-    }
-    return is_undone && std::ranges::any_of(nodes, [&](const NodeKnowledge& node) {
-             return node.accepted.node.address == log.node.address;
-           });
+    return std::ranges::any_of(nodes, [&](const NodeKnowledge& node) {
+      return node.accepted.node.id == log.node.id && node.published.has_opened_logs &&
+             std::ranges::count(node.published.logs, log.service) == 0;
+    });
   };
   return !state.generations.empty() &&
          std::ranges::all_of(state.generations.back().log_groups, [&](const LogGroup& group) {
