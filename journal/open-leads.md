@@ -31,6 +31,7 @@ The limit of 4 s on the margin of read reservations, and the fix of `bug-running
 - `AddedMachinesEndARestriction` permits a second restriction with three new machines.
 - `test_full_disk_refuses_only_growth_and_a_clear_ends_it` failed once at a command, whose message was lost, and then passed 8 of 8 runs.
 - After a committed member transfer, `StorageInvariants` accepts a trim that all unreleased members of the source retain, even if that is one. It required a majority before.
+  The exemption stays open if every metadata follower loads a snapshot instead of the delta that ends it.
 - `RegisterInvariants` does not see the register requests that the operator sends.
 - `test_protocol` fails on a field that is not pinned, but not on a message that is not listed.
 - 14 of the 16 seeded bugs that only seeds catch have not run since 714633b. The final watch test of 603c298 was never seen failing.
@@ -53,6 +54,8 @@ The limit of 4 s on the margin of read reservations, and the fix of `bug-running
 | | Coordinators that ran during a restore refuse the new generation until they restart, and `status` then shows only `history_diverged`. |
 | | While a recovery waits for its last log, a restarted storage node gets no view and does not catch up. An obsolete copy may then also fill a disk that a log needs. |
 | | After a successful `force-coordinators`, `status` still showed the error that had recommended it (seen twice). |
+| | If all logs of a generation are lost, a tenant that it created comes back as `recovered-<id>` (seen). |
+| | If a log node drops its role across a restart of all nodes, `status` advises `recover` and omits that node's unopened files (seen once). |
 | | A dead node of 0.2.0 blocks every drain for up to 10 minutes. A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
