@@ -16,13 +16,8 @@
 - **Cost:** A restarted node that has missed a generation gets no view while a recovery waits at its fence or is forced. A forced recovery therefore cannot use
   a log node whose disk is full of a retired log, and an old disk frees that space later.
 
-## Still open
+## Later changes
 
-If no restored node has a log of the later generation, because all were replaced, and one of its logs keeps running, the recovery ends and all restored logs are deleted.
-`RestoreKnownIssue.ReplacedLogNodesDeleteTheirLogsIfALaterLogKeepsRunning` shows it, as an expected failure.
-
-Each such node looks like one that was down while it was replaced, which is the ordinary case. Two designs were considered, and neither was built:
-
-- Quarantining every log whose retirement the process did not see. Each replaced log node that returns would keep a quarantine, and a full disk would block a recovery again.
-- Keeping such a log until the next retirement. A dead storage node delays that while the logs fill their disks, so it needs an exception for low space,
-  and a view that says whether its generation has ended.
+This fix left one case open: if all log nodes had been replaced since the snapshots, none lacked a listed log, and all deleted their logs.
+It also [blocked recoveries on a full disk](bug-full-disk-keeps-retired-log.md). [A check with storage](bug-restore-deletes-log-that-storage-needs.md) has replaced
+the rule for old disks and ended that case, and forced recoveries send their view again.

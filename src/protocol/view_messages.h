@@ -38,7 +38,7 @@ struct WatchClientViewRequest {
 struct RelayReceipt {
   uint64_t next_token = 0;
   ViewId published_view_id;  // Zero until the controller's first view.
-  // The register's last generation, while its unforced recovery is past the fence.
+  // The register's last generation, while its recovery is past the fence.
   GenerationId recoverable_generation = 0;
   CIRRUS_FIELDS((1, next_token), (2, published_view_id), (3, recoverable_generation));
 };

@@ -10,18 +10,12 @@ namespace {
 
 constexpr Duration kIdentifyTimeout = 2s;
 
-// Returns the last generation of `state` while its unforced recovery is past the fence, and 0
-// otherwise. Its view then deletes no log that the next view would keep or quarantine.
+// Returns the last generation of `state` while its recovery is past the fence, and 0 otherwise.
 GenerationId find_recoverable_generation(const RecoveryStatus& recovery,
                                          const ClusterState& state) {
   const bool has_passed_fence =
       recovery.phase == RecoveryPhase::recruit || recovery.phase == RecoveryPhase::publish;
-  if (state.generations.empty() || !has_passed_fence) return 0;
-  const Generation& generation = state.generations.back();
-  const bool is_forced = std::ranges::any_of(generation.log_groups, [](const LogGroup& group) {
-    return group.forced_version.has_value();
-  });
-  return is_forced ? 0 : generation.id;
+  return has_passed_fence && !state.generations.empty() ? state.generations.back().id : 0;
 }
 
 }  // namespace

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/probe.h"
 #include "cluster/quarantine.h"
 #include "roles/log/log_server.h"
+#include "roles/log/retirement_check.h"
 #include "roles/log/tail_copy.h"
 #include "runtime/combinators.h"
 #include "runtime/disk_space.h"
@@ -44,6 +46,10 @@ bool is_listed(const ClusterView& view, const LogId& id) {
   return false;
 }
 
+bool is_retired(const ClusterView& view, const LogId& id) {
+  return id.generation < view.get_generation().id && !is_listed(view, id);
+}
+
 class DiskLogHost final : public LogHost {
  public:
   DiskLogHost(RoleContext context, LogOptions options)
@@ -63,6 +69,7 @@ class DiskLogHost final : public LogHost {
       CIRRUS_CO_RETURN_IF_ERROR(status);
     }
     tasks_.spawn(follow_views());
+    tasks_.spawn(confirm_retirements());
     co_return Status();
   }
 
@@ -120,6 +127,7 @@ class DiskLogHost final : public LogHost {
                  store->get_last_version());
     logs_[id] = std::make_unique<LogServer>(context_, options_, id, start_version, std::move(store),
                                             std::nullopt);
+    unconfirmed_logs_.insert(id);
     co_return Status();
   }
 
@@ -157,6 +165,11 @@ class DiskLogHost final : public LogHost {
         co_await fetch_initial_records(context_.transport, options_, request);
     CIRRUS_CO_RETURN_IF_ERROR(records);
 
+    SpaceWaiter waiter(runtime_);
+    std::unique_ptr<LogStore> store;
+    TaskGroup space_monitor(runtime_.get_scheduler());
+    space_monitor.spawn(free_space_for_recruitment(waiter, store));
+
     const LogDirectory directory = get_directory(id);
     const LogManifest manifest{.id = id,
                                .begin_version = request.generation.begin_version,
@@ -164,19 +177,21 @@ class DiskLogHost final : public LogHost {
                                .has_trim_marker = true,
                                .has_end_marker = true};
     const Result<std::shared_ptr<File>> first_segment = co_await run_when_space_permits(
-        runtime_, DiskLane::log_write, [directory, manifest]() -> Result<std::shared_ptr<File>> {
+        runtime_, DiskLane::log_write,
+        [directory, manifest]() -> Result<std::shared_ptr<File>> {
           CIRRUS_RETURN_IF_ERROR(directory.create(manifest.begin_version));
           return directory.create_segment(0);
-        });
+        },
+        &waiter);
     if (!first_segment.is_ok()) co_await runtime_.terminate_process(first_segment.get_error());
 
-    auto store = std::make_unique<LogStore>(runtime_, options_, directory, manifest.begin_version,
-                                            *first_segment);
+    store = std::make_unique<LogStore>(runtime_, options_, directory, manifest.begin_version,
+                                       *first_segment);
     for (LogRecord& record : *records) store->append(std::move(record));
     co_await store->wait_until_durable(manifest.start_version);
     const Status status = co_await run_when_space_permits(
         runtime_, DiskLane::log_write,
-        [directory, manifest] { return directory.write_manifest(manifest); });
+        [directory, manifest] { return directory.write_manifest(manifest); }, &waiter);
     if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
 
     runtime_.log(Severity::info, "log_recruited",
@@ -206,32 +221,55 @@ class DiskLogHost final : public LogHost {
     }
   }
 
-  bool lacks_listed_log(const ClusterView& view) const {
-    for (const Generation& generation : view.state.generations) {
-      for (const LogGroup& group : generation.log_groups) {
-        for (const RoleInstance& log : group.replicas) {
-          if (log.node.id == context_.node.id && !logs_.contains({generation.id, log.service})) {
-            return true;
-          }
-        }
+  // A retirement that precedes this process may also precede a restore of storage.
+  Task<> confirm_retirements() {
+    while (!unconfirmed_logs_.empty()) {
+      const std::shared_ptr<const ClusterView> view = context_.views.get();
+      if (view == nullptr || std::ranges::none_of(unconfirmed_logs_, [&view](const LogId& id) {
+            return is_retired(*view, id);
+          })) {
+        co_await context_.views.wait_for_change();
+        continue;
       }
+      co_await wait_for_durable_copies(context_, view->state.generations.front().begin_version);
+      accept_retirements(*view);
     }
-    return false;
+  }
+
+  // A recovery that waits for this disk may be what keeps storage from confirming a retirement.
+  // `waiter` and `store` belong to a recruitment, and must outlive the task.
+  Task<> free_space_for_recruitment(const SpaceWaiter& waiter,
+                                    const std::unique_ptr<LogStore>& store) {
+    while (!unconfirmed_logs_.empty()) {
+      co_await sleep_for(options_.health_check_interval);
+      const bool is_blocked =
+          waiter.is_blocked() || (store != nullptr && store->is_awaiting_space());
+      if (is_blocked && context_.views.get() != nullptr) accept_retirements(*context_.views.get());
+    }
+  }
+
+  void accept_retirements(const ClusterView& view) {
+    std::erase_if(unconfirmed_logs_, [&view](const LogId& id) { return is_retired(view, id); });
+    apply_view();
+  }
+
+  // A quarantine loses nothing, so it needs no confirmation.
+  bool must_await_storage(const ClusterView& view, const LogId& id) const {
+    return unconfirmed_logs_.contains(id) &&
+           !logs_.at(id)->may_have_lost_commits(view.state.history);
   }
 
   // A log that the view omits may still be published by a register write in flight, unless the
-  // view has a later generation. A disk that lacks a listed log is old, and storage may have been
-  // restored with it. It keeps all its logs until storage has passed the missing one, which the
-  // view then omits.
+  // view has a later generation.
   void apply_view() {
     const std::shared_ptr<const ClusterView>& view = context_.views.get();
     if (view == nullptr) return;
     cancel_recruitments_before(view->get_generation().id);
-    const bool is_disk_old = lacks_listed_log(*view);
+    std::erase_if(unconfirmed_logs_, [&view](const LogId& id) { return is_listed(*view, id); });
     for (auto position = logs_.begin(); position != logs_.end();) {
       const LogId id = position->first;
       if (id.generation >= view->get_generation().id) break;
-      if (is_disk_old || is_listed(*view, id)) {
+      if (is_listed(*view, id) || must_await_storage(*view, id)) {
         (position++)->second->fence();
         continue;
       }
@@ -249,6 +287,7 @@ class DiskLogHost final : public LogHost {
 
   LogMap::iterator remove_log(LogMap::iterator position) {
     recruitments_.erase(position->first);
+    unconfirmed_logs_.erase(position->first);
     const std::shared_ptr<const ClusterView>& view = context_.views.get();
     const bool must_keep =
         view != nullptr && position->second->may_have_lost_commits(view->state.history);
@@ -282,6 +321,8 @@ class DiskLogHost final : public LogHost {
   Runtime& runtime_;
   LogOptions options_;
   LogMap logs_;
+  // The reopened logs that no view has listed since, and that storage may still need.
+  std::set<LogId> unconfirmed_logs_;
   std::map<LogId, Future<Status>> recruitments_;  // Those running, and those that succeeded.
   std::map<LogId, Condition> cancellations_;      // Of the running recruitments.
   TaskGroup tasks_;

@@ -1,4 +1,5 @@
 #include "runtime/disk_space.h"
+#include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -153,6 +154,25 @@ class RetiredLogOnFullDisk : public FullDisk {
 TEST_F(RetiredLogOnFullDisk, IsDeletedForABlockedRecovery) {
   full_node->restart();
   check_recovery(2s);
+}
+
+TEST_F(RetiredLogOnFullDisk, IsDeletedForARecoveryWhileStorageIsDown) {
+  for (Process* node : cluster->find_roles(RoleKind::storage)) node->crash();
+  full_node->restart();
+  get_world().run_for(5s);
+  EXPECT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+}
+
+TEST_F(RetiredLogOnFullDisk, IsDeletedForAForcedRecovery) {
+  for (Process* node : cluster->find_roles(RoleKind::log)) {
+    if (node->is_running()) node->restart();
+  }
+  get_world().run_for(10s);
+  full_node->restart();
+  get_world().run_for(5s);
+  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::fence);
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, false)).is_ok());
+  check_recovery(30s);
 }
 
 // The first controller resigns after 3 s.

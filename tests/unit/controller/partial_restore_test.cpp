@@ -3,12 +3,25 @@
 #include <gtest/gtest-spi.h>
 
 #include "cluster/register_client.h"
+#include "runtime/disk_space.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 #include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
+
+// Leaves fewer free bytes than compute_disk_reserve() demands.
+void exhaust_disk_reserve(Process& node) {
+  DiskDevice& device = node.get_device();
+  device.capacity_bytes = device.image.get_used_bytes() * 21 / 20;
+}
+
+void fill_disk_without_ballast(Process& node) {
+  DiskDevice& device = node.get_device();
+  device.image.remove(kBallastFileName);
+  device.capacity_bytes = device.image.get_used_bytes();
+}
 
 class PartialRestore : public ClusterFixture {
  protected:
@@ -168,6 +181,13 @@ TEST_F(RestoreWithRunningLog, CompletedRecoveryDeletesNoRestoredLog) {
   }
 }
 
+TEST_F(RestoreWithRunningLog, OldDiskWithLowSpaceKeepsItsLogs) {
+  exhaust_disk_reserve(*logs[0]);
+  start_nodes(get_other_nodes(running_nodes), 2s);
+  get_world().run_for(120s);
+  EXPECT_TRUE(has_bytes_in_directory(*logs[0], "logs", kValue));
+}
+
 TEST_F(RestoreWithRunningLog, ForcedRecoveryQuarantinesTheRestoredLogs) {
   logs[2]->restart();
   start_nodes(other_restored_nodes, 0s);
@@ -194,6 +214,19 @@ TEST_F(PartialRestore, SingleOldDiskDeletesItsRetiredLogOnceStorageHasPassedTheM
   const NodeReport report = cluster->inspect().reports.at(get_node_id(*logs[0]));
   EXPECT_EQ(std::ranges::count(report.roles, RoleKind::log, &RoleHealth::kind), 1);
   EXPECT_FALSE(has_quarantined_file(*logs[0]));
+}
+
+// The recovery needs the node, which has space for a new log only without the retired one.
+TEST_F(PartialRestore, SingleOldDiskWithoutSpaceDeletesItsRetiredLog) {
+  const DiskImage snapshot = logs[0]->snapshot_disk();
+  logs[0]->restart();
+  run_transactions(30s);
+  logs[0]->crash();
+  logs[0]->restore_disk(snapshot);
+  fill_disk_without_ballast(*logs[0]);
+  logs[0]->restart();
+  get_world().run_for(10s);
+  EXPECT_TRUE(fetch_status().is_available);
 }
 
 // The parameters are the index of the coordinator that keeps running while all other nodes are
@@ -278,14 +311,78 @@ TEST_F(PartialRestore, ForcedChangeKeepsTheLaterStateBesideAWipedLogIfOnlyLogsWe
   EXPECT_TRUE(has_problem("--without-logs"));
 }
 
+// Storage returns to snapshots that need a log which the cluster state calls retired.
+class RestoreAfterRetirement : public PartialRestore {
+ protected:
+  static constexpr BytesView kValue = "committed before the snapshots";
+
+  void SetUp() override {
+    PartialRestore::SetUp();
+    ASSERT_TRUE(cluster->set_value("key", Bytes(kValue)).is_ok());
+  }
+
+  bool has_value_on_any_node() {
+    return std::ranges::any_of(cluster->get_nodes(), [](Process* node) {
+      return has_bytes_in_directory(*node, "", kValue);
+    });
+  }
+};
+
 // The logs have moved since the snapshots, so no restored log node lacks a listed log.
-TEST_F(RestoreKnownIssue, ReplacedLogNodesDeleteTheirLogsIfALaterLogKeepsRunning) {
-  constexpr BytesView kValue = "committed before the snapshots";
-  ASSERT_TRUE(cluster->set_value("key", Bytes(kValue)).is_ok());
+TEST_F(RestoreAfterRetirement, ReplacedLogNodesKeepTheirLogsIfALaterLogKeepsRunning) {
   restore_after_log_replacement(get_other_nodes(coordinators), 1);
-  const bool has_copy = std::ranges::any_of(cluster->get_nodes(), [&](Process* node) {
-    return has_bytes_in_directory(*node, "", kValue);
-  });
+  EXPECT_TRUE(has_value_on_any_node());
+}
+
+// The snapshots of storage and of one log node precede the retirement, and the others follow it.
+TEST_F(RestoreAfterRetirement, LogThatStorageNeedsIsKeptAndThenQuarantined) {
+  ProcessList nodes = cluster->find_roles(RoleKind::storage);
+  nodes.push_back(logs[0]);
+  // A later commit keeps `kValue` out of the tail that the next generation copies.
+  ASSERT_TRUE(cluster->set_value("later key", "value").is_ok());
+  get_world().run_for(200ms);
+  logs[1]->restart();
+  get_world().run_for(1s);
+  ASSERT_EQ(cluster->inspect().view->state.generations.size(), 2U);
+  std::vector<DiskImage> snapshots;
+  for (Process* node : nodes) snapshots.push_back(node->snapshot_disk());
+  get_world().run_for(60s);
+  ASSERT_EQ(cluster->inspect().view->state.generations.size(), 1U);
+  for (Process* node : cluster->get_nodes()) node->crash();
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index]->restore_disk(snapshots[index]);
+  }
+  for (Process* node : cluster->get_nodes()) node->restart();
+  get_world().run_for(60s);
+  ASSERT_TRUE(has_bytes_in_directory(*logs[0], "logs", kValue));
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  get_world().run_for(60s);
+  EXPECT_TRUE(has_quarantined_bytes(*logs[0], kValue));
+}
+
+TEST_F(RestoreAfterRetirement, ReplacedLogNodeDeletesItsLogOnceAMemberOfEachTeamAnswers) {
+  const ProcessList members = cluster->find_roles(RoleKind::storage);
+  logs[0]->crash();
+  cluster->add_machine({kLogOnly});
+  run_transactions(30s);
+  for (Process* node : members) node->crash();
+  logs[0]->restart();
+  get_world().run_for(5s);
+  EXPECT_TRUE(has_bytes_in_directory(*logs[0], "logs", kValue));
+  members.back()->restart();
+  get_world().run_for(5s);
+  EXPECT_FALSE(has_bytes_in_directory(*logs[0], "", kValue));
+}
+
+using KnownIssueOfFullRestoredDisk = RestoreWithRunningLog;
+
+// The recovery waits for the space, so these nodes do not wait for storage.
+TEST_F(KnownIssueOfFullRestoredDisk, RecruitmentDeletesTheRestoredLogs) {
+  for (Process* node : restored_logs) fill_disk_without_ballast(*node);
+  start_nodes(get_other_nodes(running_nodes), 2s);
+  get_world().run_for(120s);
+  const bool has_copy = std::ranges::any_of(
+      restored_logs, [](Process* node) { return has_bytes_in_directory(*node, "", kValue); });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_copy), "has_copy");
 }
 

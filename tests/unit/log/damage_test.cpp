@@ -233,6 +233,8 @@ TEST_F(LogDamage, LogWithoutManifestServesItsFramesUntilItRetires) {
   get_image().remove(nodes_[0].list_files("manifest").at(0));
   EXPECT_TRUE(is_damaged_after_restart());
   expect_complete_stream(start_reader(kStream, 0), kStream);
+  // The fixture has no storage to confirm a retirement that the restarted process has missed.
+  publish_view();
   retire_generation();
   world_.run_for(1s);
   EXPECT_TRUE(nodes_[0].list_files("segment").empty());
