@@ -18,8 +18,13 @@ bool has_assigned_ranges(const Metadata& metadata, const CopyDescription& copy) 
   }
   for (const auto held : shards) {
     for (const auto assigned : metadata.get_shards().find_intersecting(held.begin, held.end)) {
+      // A swap sends no control to the former owner, whose copy keeps `is_owned`.
+      const Shard& shard = assigned.value;
+      if (shard.is_swapped && shard.destination == copy.team && held.value.owner == copy.team) {
+        continue;
+      }
       for (const auto field : {&Shard::owner, &Shard::destination}) {
-        if ((held.value.*field == copy.team) != (assigned.value.*field == copy.team)) return false;
+        if ((held.value.*field == copy.team) != (shard.*field == copy.team)) return false;
       }
     }
   }
@@ -229,7 +234,7 @@ std::set<NodeId> find_copies_to_strand(const SalvageSources& sources,
     if (copy.state != following || deferred_teams.contains(copy.team)) continue;
     const bool is_newest = sources.is_newest(sources.get_row_version(copy));
     const auto needs_salvage = [&](const HeldRange& held) {
-      if (held.is_owned) return !held.is_complete || !is_newest;
+      if (held.is_owned && (!held.is_complete || !is_newest)) return true;
       return held.is_complete &&
              has_value_in_range(metadata.get_shards(), held.range, is_abandoned);
     };

@@ -338,6 +338,55 @@ TEST_F(SalvageTest, AcceptingOneAbandonedCopyKeepsTheTenantsOfADeferredTeam) {
   EXPECT_NE(metadata.find_tenant(earlier_id), nullptr);
 }
 
+// Team 3 has swapped its keys with team 4 of node 7, which also owns `other_keys`. Both teams'
+// copies of `swapped_keys` have `is_owned` set. Only node 1 is running.
+class SwappedShardSalvage : public SalvageTest {
+ protected:
+  SwappedShardSalvage() {
+    apply_changes({PutTeam{{.id = 4, .members = {{.node = {7}}}}}, AssignShard{all_keys, {3, 4}},
+                   AssignShard{other_keys, {4}}, AssignShard{swapped_keys, swapped_shard}},
+                  30);
+    add_copy(1, following, 3, 1500, swapped_keys);
+  }
+
+  const KeyRange swapped_keys{"", "m1"};
+  const KeyRange other_keys{"m1", all_keys.end};
+  const Shard swapped_shard = Shard{3, 4}.swap_teams();
+};
+
+TEST_F(SwappedShardSalvage, KeepsTheFormerOwnerIfBothTeamsFollowTheirStreams) {
+  add_copy(7, following, 4, 1500, all_keys);
+  ASSERT_EQ(find_copies_to_strand(get_sources(), {}), std::set<NodeId>{});
+  EXPECT_TRUE(apply_salvage().empty());
+  EXPECT_EQ(metadata.get_shards().find("a").value, swapped_shard);
+}
+
+TEST_F(SwappedShardSalvage, KeepsTheFormerOwnerIfTheOwnerIsDeferred) {
+  ASSERT_EQ(find_copies_to_strand(get_sources(), {4}), std::set<NodeId>{});
+  EXPECT_EQ(apply_salvage(), std::vector<KeyRange>{other_keys});
+  EXPECT_EQ(metadata.get_shards().find("a").value, swapped_shard);
+}
+
+// Only a stranded copy can seed a team, so the range would otherwise become empty.
+TEST_F(SwappedShardSalvage, FormerOwnerSeedsTheRangeIfTheOwnerIsAbandoned) {
+  ASSERT_EQ(find_copies_to_strand(get_sources(), {}), std::set<NodeId>{1});
+  add_copy(1, stranded, 3, 100, swapped_keys);
+  EXPECT_EQ(apply_salvage({get_loss_id(4)}), std::vector<KeyRange>{other_keys});
+  EXPECT_EQ(get_first_holder("a"), 1);
+}
+
+TEST_F(SwappedShardSalvage, StrandsAnIncompleteOrOlderOrContradictingFormerOwner) {
+  survey[1].description.ranges[0].is_complete = false;
+  EXPECT_EQ(find_copies_to_strand(get_sources(), {4}), std::set<NodeId>{1});
+  add_copy(1, following, 3, 1500, all_keys);
+  EXPECT_EQ(find_copies_to_strand(get_sources(), {4}), std::set<NodeId>{1});
+  add_copy(1, following, 3, 1500, {"", "c1"});
+  EXPECT_EQ(find_copies_to_strand(get_sources(), {4}), std::set<NodeId>{1});
+  add_copy(1, following, 3, 1500, swapped_keys);
+  add_copy(7, stranded, 4, 150, all_keys);
+  EXPECT_EQ(find_copies_to_strand(get_sources(), {4}), std::set<NodeId>{1});
+}
+
 using KnownIssueOfSalvage = SalvageTest;
 
 // The copy's history has had a lossy recovery of its own, so its fork is unknown, and it has
