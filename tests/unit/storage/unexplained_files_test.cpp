@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulator/engines/engine_openers.h"
 #include "unit/quarantined_files.h"
 #include "unit/storage/storage_fixture.h"
@@ -67,6 +69,22 @@ TEST_F(UnexplainedFiles, DamagedEngineWithoutManifestsIsQuarantined) {
   }
   expect_value_after_restart();
   EXPECT_TRUE(has_quarantined_bytes(get_process(), kValue));
+}
+
+using UpgradeKnownIssue = UnexplainedFiles;
+
+// Release 0.2.0 deletes a copy without a disposable marker, and removes the manifests first. If it
+// stops after removing a part of the engine, the rest looks like a damaged copy.
+TEST_F(UpgradeKnownIssue, InterruptedDeletionOfThePreviousReleaseIsQuarantined) {
+  assign_members(kTeam, {1});
+  for (const char* path : kManifestPaths) get_image().remove(path);
+  for (const std::string& path : get_image().list_files()) {
+    if (path.ends_with("/head")) get_image().remove(path);
+  }
+  restart_node(0);
+  world_.run_for(2 * kPersistenceDelay);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_quarantined_file(get_process())),
+                          "has_quarantined_file");
 }
 
 using InterruptedReplacement = StorageFixture;
