@@ -7,7 +7,7 @@ otherwise. Paths are below `src/`.
 
 | Bug | State |
 |---|---|
-| A client whose view comes from a node of 0.2.0 misses a restore. A controller of 0.2.0 gives up logs before a listing, and its distributor absent copies. A restored node of 0.2.0 joins an abandoned history. | The simulator runs no code of 0.2.0. Sending `skipped_versions` with each read version would end the first. |
+| A client whose view comes from a node of 0.2.0 misses a restore. A controller of 0.2.0 gives up logs before a listing, and its distributor absent copies. A restored node of 0.2.0 joins an abandoned history. With a node or client of 0.2.0, reads of the tenant map add no conflict (seen). | The simulator runs no code of 0.2.0. Sending `skipped_versions` with each read version would end the first. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
 | An attempt of over about 4.8 s can starve on a hot key (seen with 4.9 s). | The client's backoff counts against the 5 s of its reservation. |
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
@@ -55,6 +55,8 @@ The limit of 4 s on the margin of read reservations, and the fix of `bug-running
 | | While a recovery waits for its last log, a restarted storage node gets no view and does not catch up. An obsolete copy may then also fill a disk that a log needs. |
 | | After a successful `force-coordinators`, `status` still showed the error that had recommended it (seen twice). |
 | | If all logs of a generation are lost, a tenant that it created comes back as `recovered-<id>` (seen). |
+| | One corrupt read of `coordinator`, or of the only log's `manifest`, left a cluster of one replica unavailable for the 4 s of the test; a restart ended it (seen). |
+| | A commit proxy that lacks the view with a team's suspension might accept a write after `recover` has listed that team. |
 | | If a log node drops its role across a restart of all nodes, `status` advises `recover` and omits that node's unopened files (seen once). |
 | | A dead node of 0.2.0 blocks every drain for up to 10 minutes. A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
