@@ -9,3 +9,4 @@
 - **Tests:** both `QueueStarvation` tests fail without the fix. On real processes the slow consumer commits in 8 attempts.
 - **Cost:** such a reservation also delays the queue's producers, for at most half of the time. If the bounds have no common prefix, it covers the tenant.
 - **Remaining:** a read of a single key that differs in each attempt has no protection.
+- **Regression:** the fix also widened reads without a limit, and [has been narrowed](bug-widened-reservation-blocks-awaited-write.md).

@@ -1,6 +1,7 @@
 #include "roles/sequencer/reservation_request.h"
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/key_space.h"
 #include "roles/commit_proxy/range_coarsener.h"
@@ -22,8 +23,11 @@ constexpr Duration kLongDuration = 4s;
 constexpr Duration kMaxDuration = 5s;
 
 // A range read with a limit ends at its last row, which differs in each attempt of a queue's
-// consumer. From this number of earlier conflicts, a request includes the rows beyond it.
+// consumer. From this number of earlier conflicts, a request can include the rows beyond it.
 constexpr uint32_t kMinWideningConflictCount = kMinConflictCount + 2;
+// A widened reservation can block a write that its holder awaits, so widened and exact requests
+// alternate in runs of this length. The interval after a reservation can outlast one request.
+constexpr uint32_t kWideningRunLength = 2;
 
 // Returns a key above all tenant-relative keys that have `prefix`.
 Bytes get_prefix_end(BytesView prefix) {
@@ -33,16 +37,28 @@ Bytes get_prefix_end(BytesView prefix) {
   return end;
 }
 
-// Replaces each range of several keys by all keys with the common prefix of its bounds.
-KeyRangeList widen_ranges(const EncodedRanges& ranges) {
+bool should_widen_reads(uint32_t conflict_count) {
+  return conflict_count >= kMinWideningConflictCount &&
+         (conflict_count - kMinWideningConflictCount) / kWideningRunLength % 2 == 0;
+}
+
+// Extends each bound that a limit may have set to the common prefix of its range's bounds. A
+// forward read then ends at the successor of a key. A reverse read begins at a key, which is
+// recognizable only if `transaction` writes it, as a queue's consumer does.
+KeyRangeList widen_reads(const ConflictRanges& transaction) {
+  std::set<BytesView> written_keys;
+  for (const KeyRangeView& range : transaction.writes) {
+    if (range.is_single_key()) written_keys.insert(range.begin);
+  }
   KeyRangeList widened_ranges;
-  for (const KeyRangeView& range : ranges) {
+  for (const KeyRangeView& range : transaction.reads) {
     if (range.is_single_key() || range.begin >= range.end) {
       widened_ranges.push_back(range);
       continue;
     }
     const BytesView prefix(range.begin.begin(), std::ranges::mismatch(range.begin, range.end).in1);
-    widened_ranges.push_back({prefix, get_prefix_end(prefix)});
+    const Bytes end = range.end.ends_with('\0') ? get_prefix_end(prefix) : Bytes(range.end);
+    widened_ranges.push_back({written_keys.contains(range.begin) ? prefix : range.begin, end});
   }
   return widened_ranges;
 }
@@ -99,10 +115,10 @@ std::optional<ReservationRequest> make_reservation_request(const ConflictRanges&
   const Version read_version =
       std::clamp(transaction.read_version, version - kMaxDuration / kVersionDuration, version);
   const Duration attempt_duration = kVersionDuration * (version - read_version);
-  const bool is_widened = transaction.conflict_count >= kMinWideningConflictCount;
   const CoveringRanges reads =
-      is_widened ? CoveringRanges(EncodedRanges{widen_ranges(transaction.reads).get_encoded()})
-                 : CoveringRanges(transaction.reads);
+      should_widen_reads(transaction.conflict_count)
+          ? CoveringRanges(EncodedRanges{widen_reads(transaction).get_encoded()})
+          : CoveringRanges(transaction.reads);
   return ReservationRequest{transaction.retry_id, transaction.conflict_count, reads,
                             CoveringRanges(transaction.writes),
                             compute_duration(attempt_duration, transaction.conflict_count)};

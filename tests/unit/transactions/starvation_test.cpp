@@ -187,18 +187,34 @@ TEST_F(StarvationKnownIssue, RetryWithoutOnErrorStarvesBesideOtherTransactions) 
 // Each consumer clears the first or the last row of a range.
 class QueueStarvation : public Starvation {
  protected:
-  void expect_slow_consumer_commits(bool is_reverse) {
+  void start_fast_consumer(bool is_reverse) {
     for (int index = 0; index < 5000; ++index) {
       transaction_.set(fmt::format("queue/{:08}", index), "item");
     }
     ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
     start_task(repeat_pop(is_reverse));
+  }
+
+  void expect_slow_consumer_commits(bool is_reverse) {
+    start_fast_consumer(is_reverse);
     start_load(1, {{}, 10ms, {"other"}});
     EXPECT_EQ(wait_for_outcome(start_task(pop_item(500ms, is_reverse)), 10s), "ok");
     EXPECT_LT(max_load_latency_, 200ms);
   }
 
   Task<Status> pop_item(Duration duration, bool is_reverse) {
+    return process_item(duration, is_reverse,
+                        [](Transaction& transaction, BytesView key) { transaction.clear(key); });
+  }
+
+  Task<Status> record_item(Duration duration, bool is_reverse) {
+    return process_item(duration, is_reverse, [](Transaction& transaction, BytesView key) {
+      transaction.set("next", key);
+    });
+  }
+
+  Task<Status> process_item(Duration duration, bool is_reverse,
+                            void (*write_result)(Transaction&, BytesView key)) {
     Transaction transaction(database_);
     const KeyRange range{"queue/", "queue0"};
     while (true) {
@@ -206,7 +222,7 @@ class QueueStarvation : public Starvation {
           co_await transaction.get_range(range, {.row_limit = 1, .is_reverse = is_reverse});
       CIRRUS_CO_RETURN_IF_ERROR(result);
       co_await sleep_for(duration);
-      for (const auto& row : result->rows) transaction.clear(row.key);
+      for (const auto& row : result->rows) write_result(transaction, row.key);
       const Status status = co_await transaction.commit();
       if (status.is_ok()) co_return status;
       const Status retry_status = co_await transaction.on_error(status.get_error());
@@ -225,6 +241,72 @@ class QueueStarvation : public Starvation {
 TEST_F(QueueStarvation, SlowConsumerOfTheFirstRowCommits) { expect_slow_consumer_commits(false); }
 
 TEST_F(QueueStarvation, SlowConsumerOfTheLastRowCommits) { expect_slow_consumer_commits(true); }
+
+TEST_F(QueueStarvation, SlowReaderOfTheFirstRowCommits) {
+  start_fast_consumer(false);
+  EXPECT_EQ(wait_for_outcome(start_task(record_item(500ms, false)), 10s), "ok");
+}
+
+// The sequencer cannot distinguish this read from one without a limit, so it does not widen it.
+class QueueStarvationKnownIssue : public QueueStarvation {};
+
+TEST_F(QueueStarvationKnownIssue, SlowReaderOfTheLastRowStarves) {
+  start_fast_consumer(true);
+  EXPECT_EQ(wait_for_outcome(start_task(record_item(500ms, true)), 30s), "pending");
+}
+
+// Each attempt reads a range with the hot key "job/1", and then awaits another transaction's write
+// of a key outside that range.
+class AwaitedWriteStarvation : public Starvation {
+ protected:
+  AwaitedWriteStarvation() { start_load(1, {{}, 20ms, {"job/1"}}); }
+
+  Task<Status> commit_after_awaited_write(KeyRange range, Bytes awaited_key, Bytes written_key) {
+    Transaction transaction(database_);
+    const AttemptPlan awaited_write{.written_keys = {std::move(awaited_key)}};
+    while (true) {
+      co_await sleep_for(1s);
+      const Result<RangeResult> result = co_await transaction.get_range(range, {});
+      CIRRUS_CO_RETURN_IF_ERROR(result);
+      const Duration start_time = world_.get_time();
+      const Status write_status = co_await commit_with_on_error(awaited_write);
+      CIRRUS_CO_RETURN_IF_ERROR(write_status);
+      max_write_latency_ = std::max(max_write_latency_, world_.get_time() - start_time);
+      co_await sleep_for(200ms);
+      transaction.set(written_key, "value");
+      const Status status = co_await transaction.commit();
+      if (status.is_ok()) co_return status;
+      const Status retry_status = co_await transaction.on_error(status.get_error());
+      CIRRUS_CO_RETURN_IF_ERROR(retry_status);
+    }
+  }
+
+  void expect_commit(KeyRange range, Bytes awaited_key, Bytes written_key) {
+    const Future<Status> outcome = start_task(commit_after_awaited_write(
+        std::move(range), std::move(awaited_key), std::move(written_key)));
+    EXPECT_EQ(wait_for_outcome(outcome, 40s), "ok");
+  }
+
+  Duration max_write_latency_{};
+};
+
+TEST_F(AwaitedWriteStarvation, PrefixScanDelaysNoWriteAboveItsRange) {
+  expect_commit({"job/", "job0"}, "job_log", "summary");
+  EXPECT_LT(max_write_latency_, 100ms);
+}
+
+TEST_F(AwaitedWriteStarvation, PrefixScanDelaysNoWriteBelowItsRange) {
+  expect_commit({"job/", "job0"}, "job-log", "summary");
+  EXPECT_LT(max_write_latency_, 100ms);
+}
+
+TEST_F(AwaitedWriteStarvation, ScanThatEndsAtAFixedRowCommits) {
+  expect_commit({"job/", Bytes("job/1") + '\0'}, "job/log", "summary");
+}
+
+TEST_F(AwaitedWriteStarvation, ScanThatWritesItsFixedFirstRowCommits) {
+  expect_commit({"job/1", "job0"}, "job-log", "job/1");
+}
 
 // Each attempt of a reader reads a new counter, so no reservation protects it.
 class FailingReaderStarvation : public Starvation {
