@@ -3,6 +3,7 @@
 #include "base/software_version.h"
 #include "cluster/cluster_health.h"
 #include "cluster/link_service.h"
+#include "cluster/unused_data.h"
 #include "node/address_check.h"
 #include "node/client_view_service.h"
 #include "node/cluster_membership.h"
@@ -274,8 +275,17 @@ class Node {
     report.software_version = get_software_version();
     report.lacks_metadata = metadata_.get_position() == 0;
     if (speed_.has_value()) report.probe_times = speed_->get_probe_times();
+    report.may_hold_lost_commits = poll_lost_commits(report.storage);
     resources_.fill_report(report);
     return report;
+  }
+
+  // Only a view of the controller can rule out lost commits in a log or copy.
+  bool poll_lost_commits(const std::optional<StorageProgress>& copy) const {
+    if (log_host_ != nullptr && log_host_->poll_lost_commits()) return true;
+    if (has_followed_controller_) return copy && is_unused_copy(*copy, views_.get()->state.history);
+    return (log_host_ != nullptr && !log_host_->get_roles().empty()) ||
+           (copy && (copy->team != kNoTeam || copy->is_damaged));
   }
 
   const NodeOptions& options_;

@@ -68,6 +68,10 @@ void ResourceMonitor::fill_report(NodeReport& report) const {
   // A stranded copy may end in quarantine, and a drain judges a dead node by its last report.
   const bool is_stranded = report.storage && report.storage->is_stranded;
   if (std::exchange(was_copy_stranded_, is_stranded) && !is_stranded) scan_requested_.notify_all();
+  had_lost_commits_ = report.may_hold_lost_commits;
+  if (had_lost_commits_) ++lost_commit_report_count_;
+  report.may_hold_lost_commits = scanned_report_count_ < lost_commit_report_count_;
+  if (report.may_hold_lost_commits && !had_lost_commits_) scan_requested_.notify_all();
 }
 
 Task<> ResourceMonitor::sample_periodically() {
@@ -101,6 +105,9 @@ Task<> ResourceMonitor::watch_data_directory() {
 
 Task<> ResourceMonitor::scan_data_directory() {
   Disk& disk = runtime_.get_disk();
+  // While the last report has lost commits, their quarantine may follow this scan.
+  const uint64_t report_count =
+      had_lost_commits_ ? scanned_report_count_ : lost_commit_report_count_;
   const auto listing =
       disk.run(DiskLane::control, [&file_system = disk.get_file_system(),
                                    capabilities = capabilities_, should_scan_roles = is_drained()] {
@@ -108,7 +115,10 @@ Task<> ResourceMonitor::scan_data_directory() {
       });
   const DirectoryScan& scan = co_await listing;
   const Result<uint32_t>& count = scan.quarantined_directory_count;
-  if (count.is_ok()) quarantined_directory_count_ = *count;
+  if (count.is_ok()) {
+    quarantined_directory_count_ = *count;
+    scanned_report_count_ = report_count;
+  }
   has_unopened_data_ = scan.has_unopened_data;
   is_disk_unused_ = count.is_ok() && *count == 0 && !scan.may_have_role_data;
 }

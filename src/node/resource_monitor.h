@@ -16,7 +16,8 @@ class ResourceMonitor {
 
   void sample_usage() { usage_ = runtime_.get_usage(); }
 
-  // Sets the fields of `report` that describe the process and its disk.
+  // Sets the fields of `report` that describe the process and its disk. Once
+  // `report.may_hold_lost_commits` is set, it stays set until a scan that began after its reset.
   void fill_report(NodeReport& report) const;
 
  private:
@@ -35,6 +36,9 @@ class ResourceMonitor {
   bool has_unopened_data_ = false;
   bool is_disk_unused_ = false;             // By a scan that began while the node was drained.
   mutable bool was_copy_stranded_ = false;  // In the last report.
+  mutable bool had_lost_commits_ = false;   // Before fill_report(), in the last report.
+  mutable uint64_t lost_commit_report_count_ = 0;
+  uint64_t scanned_report_count_ = 0;  // Those of them whose quarantines a scan has counted.
   mutable Condition scan_requested_;
   TaskGroup tasks_;
 };

@@ -125,6 +125,9 @@ struct NodeReport {
   bool may_hold_data = false;
   // Whether the disk has a log or a copy of a role that `capabilities` excludes.
   bool has_unopened_data = false;
+  // Set while a log or copy may hold lost commits, or no view lets the node rule that out, and then
+  // until `quarantined_directory_count` includes any resulting quarantine.
+  bool may_hold_lost_commits = false;
 
   // Of the register value on the disk; zero until the node has caught up after its start.
   WriteStamp register_stamp;
@@ -146,7 +149,8 @@ struct NodeReport {
                 (21, engine_call_stall), (22, software_version), (23, lacks_metadata),
                 (30, probe_times), (35, is_polling), (31, background_cpu_time), (41, may_hold_data),
                 (42, unique_credential_id), (50, metadata_position), (51, epoch),
-                (57, branch_version), (60, wall_time_seconds), (83, has_unopened_data));
+                (57, branch_version), (60, wall_time_seconds), (83, has_unopened_data),
+                (87, may_hold_lost_commits));
 };
 
 struct RoleMetrics {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/stop_conditions.h"
+#include "cluster/unused_data.h"
 #include "roles/controller/state_changes.h"
 
 namespace cirrus::controller {
@@ -11,18 +12,11 @@ namespace {
 // Every view carries the locations, and the older ones are those of wiped nodes.
 constexpr ptrdiff_t kMaxDrainedLocationCount = 1000;
 
-bool has_lost_versions(const StorageProgress& copy, const History& history) {
-  return !history.contains({copy.timeline, copy.committed_version}, copy.team);
-}
-
-// A member's stranded copy does not count if it is only outdated. A node may
-// stop before it detects that its copy has lost versions.
+// A node without a view cannot rule out lost commits, but a history without a branch does.
 bool has_unused_data(const NodeReport& report, const History& history) {
-  if (report.quarantined_directory_count > 0 || report.has_unopened_data) return true;
-  const std::optional<StorageProgress>& copy = report.storage;
-  return copy.has_value() &&
-         (copy->may_hold_lost_commits || (copy->is_stranded && copy->team == kNoTeam) ||
-          (copy->timeline != 0 && has_lost_versions(*copy, history)));
+  return report.quarantined_directory_count > 0 || report.has_unopened_data ||
+         (report.may_hold_lost_commits && history.branch_version != 0) ||
+         (report.storage && is_unused_copy(*report.storage, history));
 }
 
 // A node at the address of a dead one reports what is left in that data directory.

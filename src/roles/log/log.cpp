@@ -97,6 +97,16 @@ class DiskLogHost final : public LogHost {
     return roles;
   }
 
+  bool poll_lost_commits() override {
+    if (std::exchange(has_finished_quarantine_, false) || running_quarantine_count_ > 0)
+      return true;
+    const std::shared_ptr<const ClusterView>& view = context_.views.get();
+    return view != nullptr && std::ranges::any_of(logs_, [&](const auto& entry) {
+             return entry.first.generation < view->get_generation().id &&
+                    entry.second->may_have_lost_commits(view->state.history);
+           });
+  }
+
  private:
   using LogMap = std::map<LogId, std::unique_ptr<LogServer>>;
 
@@ -291,6 +301,7 @@ class DiskLogHost final : public LogHost {
     const std::shared_ptr<const ClusterView>& view = context_.views.get();
     const bool must_keep =
         view != nullptr && position->second->may_have_lost_commits(view->state.history);
+    if (must_keep) ++running_quarantine_count_;
     tasks_.spawn(must_keep ? quarantine_files(position->first) : remove_files(position->first));
     return logs_.erase(position);
   }
@@ -304,6 +315,8 @@ class DiskLogHost final : public LogHost {
         });
     const Status status = co_await std::move(job);
     if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
+    --running_quarantine_count_;
+    has_finished_quarantine_ = true;
     runtime_.log(Severity::error, "log_quarantined",
                  "log {:x} of generation {} may have lost commits", id.service, id.generation);
   }
@@ -325,6 +338,8 @@ class DiskLogHost final : public LogHost {
   std::set<LogId> unconfirmed_logs_;
   std::map<LogId, Future<Status>> recruitments_;  // Those running, and those that succeeded.
   std::map<LogId, Condition> cancellations_;      // Of the running recruitments.
+  size_t running_quarantine_count_ = 0;
+  bool has_finished_quarantine_ = false;  // Since the last poll_lost_commits().
   TaskGroup tasks_;
 };
 

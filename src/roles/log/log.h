@@ -17,6 +17,10 @@ class LogHost {
 
   // One role for each log, fenced or not. The pointers are valid until the next suspension.
   virtual std::vector<const Role*> get_roles() const = 0;
+
+  // Whether the view would quarantine a log of an earlier generation, or a quarantine has been
+  // running at any time since the previous call.
+  virtual bool poll_lost_commits() = 0;
 };
 
 // Reopens the logs on the node's disk, fenced. Fails with unsupported_format.

@@ -82,6 +82,7 @@ class StorageNode final : public StorageRole {
     progress.may_hold_lost_commits =
         (is_stranded() || is_copy_damaged_ || has_unconfirmed_damaged_copy_) &&
         context_.views.get() != nullptr && must_quarantine_copy();
+    progress.may_hold_lost_commits |= is_quarantining_copy_;
     progress.is_damaged = is_copy_damaged_;
     if (rebuild_.has_value())
       progress.rebuild_stall = rebuild_->get_stall(context_.runtime.get_time());
@@ -176,7 +177,10 @@ class StorageNode final : public StorageRole {
       if (find_membership() != membership_) co_return;
       if (should_quarantine) {
         closed_copy_ = {};
-        co_return co_await store_.quarantine_copy("the drained node's copy may hold lost commits");
+        is_quarantining_copy_ = true;
+        co_await store_.quarantine_copy("the drained node's copy may hold lost commits");
+        is_quarantining_copy_ = false;
+        co_return;
       }
       co_await sleep_for(kConfirmationInterval);
     }
@@ -699,6 +703,7 @@ class StorageNode final : public StorageRole {
   Version replaced_durable_version_ = 0;
   uint64_t rebuild_count_ = 0;
   std::optional<RebuildProgress> rebuild_;  // Of the running rebuild.
+  bool is_quarantining_copy_ = false;
   bool is_copy_damaged_ = false;
   // The ranges of a former membership's damaged copy are unknown, so it is kept, or quarantined
   // when it is replaced, until one member of every team has confirmed an intact copy.

@@ -64,6 +64,36 @@ class DrainAfterRestore : public ClusterFixture {
     }
   }
 
+  // Leaves `member` down with a commit that the restored cluster lacks in its role of `kind`.
+  void restore_without_newer_node(RoleKind kind) {
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(5, {kStatelessOnly, kLogOnly, kStorageOnly})});
+    member = &find_worker(kind);
+    member_id = get_node_id(*member);
+    take_other_snapshots(*member);
+    ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
+    if (kind == RoleKind::storage) get_world().run_for(60s);
+    restore_snapshots();
+    get_world().run_for(20s);
+    ASSERT_NO_FATAL_FAILURE(recover_as_advised());
+  }
+
+  // Checks that the register lists `member` at all times from its restart until its quarantine is
+  // reported, so that a crash at any of them would block its drain.
+  void restart_and_check_holder_entry() {
+    member->restart();
+    for (int step_count = 0;; ++step_count) {
+      ASSERT_LT(step_count, 3000);
+      const ClusterStatus status = fetch_status();
+      ASSERT_EQ(
+          std::ranges::count(status.view->state.unused_data_holders, member_id, &NodeInfo::id), 1)
+          << "step_count " << step_count;
+      const ObservedNode* observed = status.find_node(member_id);
+      if (observed != nullptr && observed->report.quarantined_directory_count > 0) return;
+      get_world().run_for(10ms);
+    }
+  }
+
   // Starts `process` as a stateless node, and crashes it after it has registered.
   void run_without_disk_roles(Process& process) {
     cluster->set_capabilities(process, kStatelessOnly);
@@ -178,17 +208,53 @@ TEST_F(DrainAfterRestore, MemberThatLastRanWithoutTheStorageRoleBlocksIt) {
 }
 
 TEST_F(DrainAfterRestore, NewerLogThatLastRanWithoutTheLogRoleBlocksIt) {
-  start_cluster(
-      {.machines = std::vector<MachineLayout>(5, {kStatelessOnly, kLogOnly, kStorageOnly})});
-  Process& log = find_worker(RoleKind::log);
+  ASSERT_NO_FATAL_FAILURE(restore_without_newer_node(RoleKind::log));
+  ASSERT_NO_FATAL_FAILURE(run_without_disk_roles(*member));
+  expect_blocked_drain(*member, member_id);
+}
+
+TEST_F(DrainAfterRestore, NewerLogRemainsADataHolderDuringItsQuarantine) {
+  ASSERT_NO_FATAL_FAILURE(restore_without_newer_node(RoleKind::log));
+  ASSERT_NO_FATAL_FAILURE(restart_and_check_holder_entry());
+}
+
+TEST_F(DrainAfterRestore, DrainedNewerCopyRemainsADataHolderDuringItsQuarantine) {
+  ASSERT_NO_FATAL_FAILURE(restore_without_newer_node(RoleKind::storage));
+  ASSERT_TRUE(configure({.nodes_to_drain = {member_id}}).is_ok());
+  get_world().run_for(90s);
+  ASSERT_NO_FATAL_FAILURE(restart_and_check_holder_entry());
+}
+
+TEST_F(DrainAfterRestore, NewerLogThatFailsJustAfterItsQuarantineBlocksIt) {
+  ASSERT_NO_FATAL_FAILURE(restore_without_newer_node(RoleKind::log));
+  bool has_quarantined_log = false;
+  call_on_event("log_quarantined", "", [&](Process& process) {
+    has_quarantined_log = has_quarantined_log || &process == member;
+  });
+  member->restart();
+  for (int step_count = 0; !has_quarantined_log; ++step_count) {
+    ASSERT_LT(step_count, 6000);
+    get_world().run_for(10ms);
+  }
+  get_world().run_for(300ms);
+  member->crash();
+  expect_blocked_drain(*member, member_id);
+}
+
+TEST_F(DrainAfterRestore, RestartedLogWithoutLostCommitsDoesNotBlockIt) {
+  ASSERT_NO_FATAL_FAILURE(restore_without_newer_node(RoleKind::log));
+  Process& log = *cluster->add_machine({kLogOnly}).nodes.front();
+  get_world().run_for(5s);
   const NodeId node = get_node_id(log);
-  take_other_snapshots(log);
-  ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
-  restore_snapshots();
-  get_world().run_for(20s);
-  ASSERT_NO_FATAL_FAILURE(recover_as_advised());
-  ASSERT_NO_FATAL_FAILURE(run_without_disk_roles(log));
-  expect_blocked_drain(log, node);
+  ASSERT_TRUE(configure({.nodes_to_drain = {get_node_id(find_worker(RoleKind::log))}}).is_ok());
+  get_world().run_for(60s);
+  ASSERT_TRUE(has_role(log, RoleKind::log));
+  log.restart();
+  get_world().run_for(1s);
+  log.crash();
+  ASSERT_TRUE(configure({.nodes_to_drain = {node}}).is_ok());
+  get_world().run_for(90s);
+  EXPECT_TRUE(fetch_status().view->state.configuration.is_retired(node));
 }
 
 // No restored disk has a record of `late_node`, so the drain of its zone does not select it.
