@@ -57,6 +57,8 @@ The limit of 4 s on the margin of read reservations, and the fix of `bug-running
 | | If all logs of a generation are lost, a tenant that it created comes back as `recovered-<id>` (seen). |
 | | One corrupt read of `coordinator`, or of the only log's `manifest`, left a cluster of one replica unavailable for the 4 s of the test; a restart ended it (seen). |
 | | A commit proxy that lacks the view with a team's suspension might accept a write after `recover` has listed that team. |
+| | A log node that registers, gets a view of the old history and dies before a lossy recovery may never block its drain: `record_unseen_logs_and_coordinators` skips nodes with a record. |
+| | The quarantine of a former copy that is only outdated reaches the node's report one scan late. |
 | | If a log node drops its role across a restart of all nodes, `status` advises `recover` and omits that node's unopened files (seen once). |
 | | A dead node of 0.2.0 blocks every drain for up to 10 minutes. A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
