@@ -44,12 +44,10 @@ bool should_widen_reads(uint32_t conflict_count) {
 
 // Extends each bound that a limit may have set to the common prefix of its range's bounds. A
 // forward read then ends at the successor of a key. A reverse read begins at a key, which is
-// recognizable only if `transaction` writes it, as a queue's consumer does.
+// recognizable only if a write of `transaction` begins there, as that of a queue's consumer does.
 KeyRangeList widen_reads(const ConflictRanges& transaction) {
   std::set<BytesView> written_keys;
-  for (const KeyRangeView& range : transaction.writes) {
-    if (range.is_single_key()) written_keys.insert(range.begin);
-  }
+  for (const KeyRangeView& range : transaction.writes) written_keys.insert(range.begin);
   KeyRangeList widened_ranges;
   for (const KeyRangeView& range : transaction.reads) {
     if (range.is_single_key() || range.begin >= range.end) {

@@ -242,6 +242,14 @@ TEST_F(QueueStarvation, SlowConsumerOfTheFirstRowCommits) { expect_slow_consumer
 
 TEST_F(QueueStarvation, SlowConsumerOfTheLastRowCommits) { expect_slow_consumer_commits(true); }
 
+TEST_F(QueueStarvation, SlowConsumerThatClearsARangeOfLastRowsCommits) {
+  start_fast_consumer(true);
+  const auto clear_last_rows = [](Transaction& transaction, BytesView key) {
+    transaction.clear_range(key, "queue0");
+  };
+  EXPECT_EQ(wait_for_outcome(start_task(process_item(500ms, true, clear_last_rows)), 10s), "ok");
+}
+
 TEST_F(QueueStarvation, SlowReaderOfTheFirstRowCommits) {
   start_fast_consumer(false);
   EXPECT_EQ(wait_for_outcome(start_task(record_item(500ms, false)), 10s), "ok");
