@@ -23,7 +23,7 @@ They replay at a790f43.
 
 ## Fixes that no independent model has tried to break
 
-The limit of 4 s on the margin of read reservations, and the fix of `bug-running-log-node-deletes-restored-logs.md`. A model had only 15 minutes for 593d8c4, 376c1f5 and ec4d5f8, and for the drain of a damaged newer copy.
+A model only read these branches, and did not reach them on real processes: the refusal of ac9e3710, the confirmation of a read version in d861f1fa, and the hung disk in c2ca5f2e.
 
 ## Tests
 
@@ -36,6 +36,7 @@ The limit of 4 s on the margin of read reservations, and the fix of `bug-running
 - `test_protocol` fails on a field that is not pinned, but not on a message that is not listed.
 - 14 of the 16 seeded bugs that only seeds catch have not run since 714633b. The final watch test of 603c298 was never seen failing.
 - The `calibration` scenario needs a fleet. Some process tests assume that no recovery happens.
+- The reproducer `many_conflict_ranges` counts any recovery as a failure. It failed 1 of 4 runs at 7616ffad. At 7defc95 it failed 3 of 3, by a planned recovery for a changed load.
 - Two commit gaps of 5.4 and 6.6 s in `independent-histories.md` stay unexplained; their records are gone.
 
 ## Leads

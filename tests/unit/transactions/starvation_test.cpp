@@ -255,9 +255,36 @@ TEST_F(QueueStarvation, SlowReaderOfTheFirstRowCommits) {
   EXPECT_EQ(wait_for_outcome(start_task(record_item(500ms, false)), 10s), "ok");
 }
 
-// The sequencer cannot distinguish this read from one without a limit, so it does not widen it.
-class QueueStarvationKnownIssue : public QueueStarvation {};
+class QueueStarvationKnownIssue : public QueueStarvation {
+ protected:
+  Task<Status> pop_item_with_snapshot_read(Duration duration) {
+    Transaction transaction(database_);
+    const KeyRange range{"queue/", "queue0"};
+    while (true) {
+      const Result<RangeResult> result =
+          co_await transaction.get_range(range, {.row_limit = 1, .isolation = Isolation::snapshot});
+      CIRRUS_CO_RETURN_IF_ERROR(result);
+      co_await sleep_for(duration);
+      for (const auto& row : result->rows) {
+        const Status status = transaction.add_read_conflict_range(row.key, Bytes(row.key) + '\0');
+        CIRRUS_CO_RETURN_IF_ERROR(status);
+        transaction.clear(row.key);
+      }
+      const Status status = co_await transaction.commit();
+      if (status.is_ok()) co_return status;
+      const Status retry_status = co_await transaction.on_error(status.get_error());
+      CIRRUS_CO_RETURN_IF_ERROR(retry_status);
+    }
+  }
+};
 
+// The sequencer receives only the single key, which the next attempt does not read.
+TEST_F(QueueStarvationKnownIssue, SlowConsumerWithASnapshotReadStarves) {
+  start_fast_consumer(false);
+  EXPECT_EQ(wait_for_outcome(start_task(pop_item_with_snapshot_read(500ms)), 30s), "pending");
+}
+
+// The sequencer cannot distinguish this read from one without a limit, so it does not widen it.
 TEST_F(QueueStarvationKnownIssue, SlowReaderOfTheLastRowStarves) {
   start_fast_consumer(true);
   EXPECT_EQ(wait_for_outcome(start_task(record_item(500ms, true)), 30s), "pending");
