@@ -10,4 +10,4 @@
   the survey, and the planner would again see no copy. Only the planner knows which copies a survey contains.
 - **Test:** `LastFormerCopy.DoesNotHideTheOpenCopyFromASurvey` fails without the fix. On real processes, `recover` now lists only the lost team,
   and keeps all 194 sampled rows of the serving one (one run).
-- **Cost:** The earlier bug is open again.
+- **Cost:** The earlier bug was open again, until the salvage itself chose between the copies.

@@ -1,11 +1,18 @@
-# `recover` cannot use the quarantined last copy of a former team (open)
+# `recover` could not use the quarantined last copy of a former team
 
 - **Found by:** a model that retested the fix of the [transferred member](bug-transferred-member-deletes-last-copy.md), in 2 of 2 runs.
 - **Symptom:** A node finishes a rebuild for its new team while its former team is lost and its sources restart. It quarantines the former
   copy, by then the last one. `recover` reports that no running node holds those rows, and empties them once that loss is accepted.
   The files stay in quarantine. It takes more lost zones than the cluster tolerates.
 - **Cause:** The node must choose one copy while both may be the last. The choice is final, although the sources return seconds later.
-- **Test:** `RebuildKnownIssue.RestartOfTheSourcesQuarantinesTheLastCopyOfTheFormerTeam` is the expected failure.
+- **Fix:** The node stores a description in the quarantined directory, and lists it in a separate message, so the description of its open copy is unchanged.
+  The salvage and its forecast [choose](../docs/design/storage.md#former-copies) a former copy only for ranges without any other source, and only if the same survey
+  shows that the node's open copy is redundant. The seeded team names the copy by its id, because both copies may have the same version.
+- **Tests:** The three cases of `QuarantinedLastCopy` run the salvage and its forecast on a simulated cluster, and fail without the choice. They replace the expected
+  failure, which asked for no quarantine. `FormerCopyChoice.*` covers the conditions, and `LastFormerCopy.*` the node. REALRESULT
+- **Cost:** Each survey takes one more round trip, and each node lists its data directory for it. There is one new file, one new message, and a field each in `Team` and `LossReport`.
+- **Limits:** While the node's open copy is the only one of its team, `recover` lists the former rows as empty, and names the node and the remedy. An older open copy
+  takes precedence over a newer former one. Copies that an older version has quarantined, or that were quarantined for another cause, have no description.
 
 ## A failed attempt
 
@@ -20,5 +27,3 @@ that had since left its new team, or whose open copy was stranded or unconfirmed
 
 - **Switch back as soon as the sources return.** That takes a counted replica from the new team without any command.
 - **Copy the former rows into the new engine as dropped rows.** That takes as long as a rebuild, during which the new team would stay unavailable.
-- **Describe both copies, and let the planner choose.** This looks sound, and has not been tried. `CopySurvey`, `RangeSource` and the seeds of a plan identify a copy
-  by its node, so they would all change. The planner would also have to keep a node from seeding a team while its open copy is the best source of another range.

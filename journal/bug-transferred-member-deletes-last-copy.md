@@ -16,4 +16,4 @@ received ranges only if it was as new as the former copy, and it trails by 5 s. 
 
 The checkpoint now counts whatever its version, since the logs continue it. If no other node confirms either copy, the node opens the new one and quarantines
 the former. Both cases of `LastCheckpoint.ServesAndDeletesNoRowThatOnlyTheFormerCopyHas` fail without that. A node that is isolated just as its
-rebuild ends also quarantines that copy. A salvage [cannot use it](bug-quarantined-former-copy-unusable.md).
+rebuild ends also quarantines that copy. A salvage [can use it](bug-quarantined-former-copy-unusable.md).

@@ -98,6 +98,14 @@ void print_losses(const std::vector<LossReport>& losses, std::string_view altern
           "accepted. If those logs are lost for good, pass --without-logs.\n",
           address.to_string());
     }
+    for (const Address& address : loss.unused_former_copies) {
+      fmt::print(
+          "  This ignores a quarantined copy on {}, because no other node can replace the copy "
+          "that this node serves. "
+          "To keep the quarantined rows, start its teammates or add storage nodes, and repeat the "
+          "command once its team has another replica.\n",
+          address.to_string());
+    }
     if (loss.team == kNoTeam) {
       fmt::print(
           "  The tenant map was lost with the logs, so this list may be incomplete. Accepting the "

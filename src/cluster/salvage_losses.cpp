@@ -69,6 +69,22 @@ bool is_team_down(const SalvageSources& sources, TeamId id) {
   });
 }
 
+bool has_former_copy_of_emptied_range(const SurveyedCopy& copy, const TeamLoss& loss) {
+  RangeMap<bool> held_ranges(kAbsoluteKeyEnd);
+  for (const FormerCopy& former : copy.former_copies) {
+    for (const HeldRange& held : former.description.ranges) {
+      if (held.is_complete) held_ranges.assign(held.range, true);
+    }
+  }
+  for (const auto& [range, source] : loss.ranges) {
+    if (source.node != 0) continue;
+    for (const auto held : held_ranges.find_intersecting(range.begin, range.end)) {
+      if (held.value) return true;
+    }
+  }
+  return false;
+}
+
 LostRows describe_rows(const SalvageSources& sources, const RangeSource& source,
                        std::vector<Bytes> names) {
   if (!std::ranges::is_sorted(names)) std::ranges::sort(names);
@@ -177,6 +193,9 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
       if (copy.description.team == team &&
           copy.description.state == CopyDescription::State::changing) {
         reports.back().waiting_copies.push_back(copy.holder.node.address);
+      }
+      if (has_former_copy_of_emptied_range(copy, loss)) {
+        reports.back().unused_former_copies.push_back(copy.holder.node.address);
       }
     }
     std::set<Bytes> added_tenants;

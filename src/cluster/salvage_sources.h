@@ -15,6 +15,9 @@ struct SurveyedCopy {
   TeamMember holder;
   CopyDescription description;
   bool is_drained = false;
+  std::vector<FormerCopy> former_copies;
+  // Set if choose_former_copies() has replaced `description` by that of this former copy.
+  std::optional<uint64_t> former_copy_id;
 };
 
 // The running storage nodes.

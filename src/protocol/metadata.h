@@ -91,8 +91,10 @@ struct Team {
   std::optional<Bytes> unannounced_name;
   // For these tenants, commit proxies treat the team as full.
   std::vector<GrowthRestriction> restrictions;
+  // Set with `seed_version` if that copy is the member's FormerCopy with this id.
+  std::optional<uint64_t> seed_copy_id;
   CIRRUS_STORED_FIELDS((1, id), (2, created_version), (3, members), (4, is_full), (5, seed_version),
-                       (6, unannounced_name), (10, restrictions));
+                       (6, unannounced_name), (10, restrictions), (11, seed_copy_id));
 
   const TeamMember* find_member(NodeId node) const;
 

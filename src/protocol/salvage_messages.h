@@ -57,6 +57,23 @@ struct DescribeCopyRequest {
   CIRRUS_FIELDS((1, should_strand), (2, forced_version), (3, should_list_former_tenants));
 };
 
+// An intact copy that its node has quarantined to serve another team. It may be the last one.
+struct FormerCopy {
+  uint64_t id = 0;              // Of its engine.
+  CopyDescription description;  // Its state is `stranded`.
+  CIRRUS_FIELDS((1, id), (2, description));
+};
+
+struct FormerCopies {
+  std::vector<FormerCopy> copies;
+  CIRRUS_FIELDS((1, copies));
+};
+
+struct ListFormerCopiesRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.list_former_copies"};
+  using Reply = FormerCopies;
+};
+
 struct KnownTenants {
   std::vector<TenantInfo> tenants;
   CIRRUS_FIELDS((1, tenants));
@@ -94,9 +111,11 @@ struct LossReport {
   std::vector<Bytes> removed_tenants;
   // Set with `last_kept_version` if a node knows that later versions were committed: the last one.
   std::optional<Version> last_committed_version;
+  // The nodes that have a FormerCopy of rows that would become empty, but must serve another copy.
+  std::vector<Address> unused_former_copies;
   CIRRUS_FIELDS((1, id), (2, team), (3, is_team_down), (4, parts), (5, waiting_copies),
                 (6, last_kept_version), (7, added_tenants), (8, removed_tenants),
-                (9, last_committed_version));
+                (9, last_committed_version), (10, unused_former_copies));
 };
 
 struct SalvageStatus {

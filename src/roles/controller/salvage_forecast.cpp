@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "cluster/kept_version.h"
+#include "cluster/salvage_former_copies.h"
 #include "cluster/salvage_losses.h"
 #include "cluster/stream_cursor.h"
 #include "protocol/metadata_snapshot.h"
@@ -88,6 +89,8 @@ class Forecaster {
     CIRRUS_CO_RETURN_IF_ERROR(metadata);
     const TenantsById former_tenants = co_await fetch_former_tenants(metadata->is_reset());
     co_await advance_copies();
+    co_await survey_former_copies(context_.transport, survey_, kSurveyTimeout);
+    choose_former_copies(*metadata, state_, survey_);
     SalvageForecast forecast = list_losses(*metadata, former_tenants, possible_version);
     writable_teams_ = find_writable_teams(*metadata, forecast.losses);
     co_return forecast;

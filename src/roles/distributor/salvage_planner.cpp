@@ -145,7 +145,8 @@ class SalvagePlanner {
                    .seed_version = copy.description.state == stranded
                                        ? std::optional(copy.description.point.version)
                                        : std::nullopt,
-                   .unannounced_name = Bytes()}});
+                   .unannounced_name = Bytes(),
+                   .seed_copy_id = copy.former_copy_id}});
     }
     return entry->second;
   }

@@ -1,5 +1,6 @@
 #include "roles/distributor/salvager.h"
 
+#include "cluster/salvage_former_copies.h"
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/salvage_planner.h"
 
@@ -68,6 +69,7 @@ Task<> Salvager::survey_copies() {
         reply->point.timeline < context_.views.get()->state.history.forced_timeline.start_version;
     if (!is_outdated) survey_.at(node).description = *std::move(reply);
   }
+  co_await survey_former_copies(context_.transport, survey_, kSurveyTimeout);
 }
 
 // Storage copies have no tenant names, but nodes that have not restarted remember them.
@@ -151,6 +153,7 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   const ClusterState& state = get_state();
   if (!metadata.is_salvage_pending(state.history)) return {};
   Runtime& runtime = context_.runtime;
+  choose_former_copies(metadata, state, survey_);
   const SalvageSources sources(metadata, state, survey_);
   const LossesByTeam losses = find_losses(sources);
   const std::set<TeamId> deferred_teams =

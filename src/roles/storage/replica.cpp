@@ -3,7 +3,7 @@
 namespace cirrus::storage {
 
 Replica::Replica(const RoleContext& context, const StorageOptions& options,
-                 const StoredReplica& stored)
+                 const StoredReplica& stored, FormerCopyService& former_copies)
     : state_(context, options, stored),
       persister_(state_, scrubber_, stored.stored_bytes),
       tasks_(context.runtime.get_scheduler()),
@@ -12,6 +12,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   shard_service_.add_handlers(service_);
   checkpoint_sender_.add_handlers(service_);
   scrubber_.add_handlers(service_);
+  former_copies.add_handlers(service_);
   service_.add_handler(this, &Replica::handle_describe_copy);
   service_.add_handler(this, &Replica::handle_persist_early);
   tasks_.spawn(applier_.follow_stream());

@@ -3,6 +3,7 @@
 #include "protocol/log_space_messages.h"
 #include "protocol/salvage_messages.h"
 #include "roles/storage/persistence/engine_maintenance.h"
+#include "roles/storage/persistence/former_copies.h"
 #include "roles/storage/persistence/persister.h"
 #include "roles/storage/reads/read_service.h"
 #include "roles/storage/transfer/checkpoint_sender.h"
@@ -15,7 +16,8 @@ namespace cirrus::storage {
 // endpoint until it is destroyed.
 class Replica {
  public:
-  Replica(const RoleContext& context, const StorageOptions& options, const StoredReplica& stored);
+  Replica(const RoleContext& context, const StorageOptions& options, const StoredReplica& stored,
+          FormerCopyService& former_copies);
 
   // Returns data_corrupt, the error of a failed write, or, once the copy is stranded,
   // stream_trimmed or history_diverged.

@@ -5,6 +5,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "cluster/quarantine.h"
 #include "cluster/stream_cursor.h"
 #include "protocol/proxy_messages.h"
 #include "roles/storage/persistence/readable_rows.h"
@@ -231,10 +232,15 @@ class StorageNode final : public StorageRole {
           co_await confirm_other_copies(context_, list_held_ranges(new_shards),
                                         replacement.marker.version, DeletionPurpose::replace_copy);
       has_unconfirmed_former_copy_ = !can_wait && find_membership() == membership_;
-      if (has_unconfirmed_former_copy_) co_return;
+      if (has_unconfirmed_former_copy_) co_return co_await record_former_copy();
       rebuild_->record_failure(context_.runtime.get_time());
       co_await sleep_for(kConfirmationInterval);
     }
+  }
+
+  // Keeps the copy available to a salvage after its quarantine.
+  Task<> record_former_copy() {
+    if (is_stranded()) co_await store_.record_former_copy(closed_copy_);
   }
 
   bool must_preserve_copy() const {
@@ -247,7 +253,7 @@ class StorageNode final : public StorageRole {
     if (!membership.has_value()) return false;
     return may_hold_lost_commits(membership->team) ||
            get_history().is_lost(membership->joined_version, kMetadataDeltaStream) ||
-           get_metadata().is_abandoned(membership->team) || is_seed();
+           get_metadata().is_abandoned(membership->team) || is_seed() || is_former_copy_seed();
   }
 
   bool may_hold_lost_commits(TeamId team) const {
@@ -282,7 +288,16 @@ class StorageNode final : public StorageRole {
   bool is_seed() const {
     const Team* team = get_metadata().find_team_of_node(context_.node.id);
     return team != nullptr && is_stranded() && team->seed_version == closed_copy_.point.version &&
+           !team->seed_copy_id.has_value() &&
            find_membership().joined_version == team->created_version;
+  }
+
+  // Whether a FormerCopy is the initial content of the node's team, and has yet to be converted.
+  bool is_former_copy_seed() const {
+    const Team* team = get_metadata().find_team_of_node(context_.node.id);
+    return team != nullptr && team->seed_copy_id.has_value() &&
+           find_membership().joined_version == team->created_version &&
+           store_.get_membership().value_or(Membership()).team != team->id;
   }
 
   Membership find_membership() const {
@@ -533,6 +548,8 @@ class StorageNode final : public StorageRole {
 
   Task<> try_rebuild() {
     const Team team = *get_metadata().find_team(membership_.team);
+    if (is_former_copy_seed()) co_await try_to_convert_former_copy(team);
+    if (replica_ != nullptr) co_return;
     if (is_seed()) {
       const Result<StoredReplica> stored =
           co_await store_.convert_copy(membership_, make_initial_marker(team));
@@ -552,6 +569,19 @@ class StorageNode final : public StorageRole {
     if (may_replay && is_team_new) co_await try_replay(team);
     if (replica_ == nullptr) co_await copy_from_teammate(team.members);
     if (replica_ == nullptr && may_replay && !is_team_new) co_await try_replay(team);
+  }
+
+  // The other copies of the stored copy's team may have been lost since the salvage surveyed them.
+  Task<> try_to_convert_former_copy(Team team) {
+    co_await record_former_copy();
+    const uint64_t id = team.seed_copy_id.value_or(0);
+    const Result<StoredReplica> stored = co_await store_.convert_former_copy(
+        id, team.seed_version.value_or(0), membership_, make_initial_marker(team));
+    if (stored.is_ok()) co_return open_replica(*stored);
+    if (!stored.has_error(ErrorCode::file_not_found)) former_copies_.mark_unreadable(id);
+    context_.runtime.log(Severity::error, "storage_seed_failed",
+                         "{}; restore {}, or run `cirruskv recover` again",
+                         stored.get_error().to_string(), get_quarantine_name(id));
   }
 
   // An empty copy that the logs cannot fill is no replacement for the rows of a former team.
@@ -661,7 +691,7 @@ class StorageNode final : public StorageRole {
     has_unconfirmed_former_copy_ = false;
     is_copy_trimmed_ = false;
     closed_copy_ = {};
-    replica_ = std::make_unique<Replica>(context_, options_, stored);
+    replica_ = std::make_unique<Replica>(context_, options_, stored, former_copies_);
     replica_->request_durability(replaced_durable_version_);
     request_recoverable_copy();
     context_.health_changed.notify_all();
@@ -673,7 +703,8 @@ class StorageNode final : public StorageRole {
     if (!refusing_service_) {
       refusing_service_.emplace(context_.transport, context_.node.id,
                                 std::bind_front(&StorageNode::describe_closed_copy, this),
-                                std::bind_front(&StorageNode::list_readable_ranges, this));
+                                std::bind_front(&StorageNode::list_readable_ranges, this),
+                                former_copies_);
     }
     context_.health_changed.notify_all();
   }
@@ -691,6 +722,7 @@ class StorageNode final : public StorageRole {
   RoleContext context_;
   StorageOptions options_;
   ReplicaStore store_;
+  FormerCopyService former_copies_{context_.runtime.get_disk()};
   Membership membership_;
   // Describes the stored copy while it is stranded.
   CopyDescription closed_copy_;

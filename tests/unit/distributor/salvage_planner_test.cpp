@@ -5,6 +5,7 @@
 
 #include <ctime>
 
+#include "cluster/salvage_former_copies.h"
 #include "cluster/salvage_losses.h"
 #include "protocol/metadata_snapshot.h"
 #include "roles/distributor/id_allocation.h"
@@ -469,6 +470,100 @@ TEST_F(SalvageTest, TeamIdsSkipOnlyAfterAPossibleLoss) {
   Random random(1);
   EXPECT_EQ(choose_next_team_id(metadata, {}, random), 4);
   EXPECT_GT(choose_next_team_id(metadata, history, random), 10'000);
+}
+
+// Team 3 is down. Team 4 of nodes 7 and 8 owns the keys from "m1" on, and follows its stream.
+class FormerCopyChoice : public SalvageTest {
+ protected:
+  FormerCopyChoice() {
+    const Team team{.id = 4, .members = {{.node = {7}}, {.node = {8}}}};
+    metadata.apply({metadata.get_version(), {PutTeam{team}, Salvage{.shards = {{high_keys, {4}}}}}},
+                   30);
+    for (const NodeId node : {7, 8}) add_copy(node, following, 4, 1500, high_keys);
+  }
+
+  // The id of the copy equals `version`.
+  void add_former_copy(NodeId node, Version version, const KeyRange& range) {
+    survey[node].former_copies.push_back(
+        {static_cast<uint64_t>(version), {stranded, 3, {10, version}, {{range, true, true}}}});
+  }
+
+  std::set<NodeId> choose_nodes() {
+    choose_former_copies(metadata, cluster_state, survey);
+    std::set<NodeId> nodes;
+    for (const auto& [node, copy] : survey) {
+      if (copy.former_copy_id.has_value()) nodes.insert(node);
+    }
+    return nodes;
+  }
+
+  const KeyRange low_keys{"", "m1"};
+  const KeyRange high_keys{"m1", all_keys.end};
+};
+
+TEST_F(FormerCopyChoice, SeedsATeamFromTheNewestOne) {
+  add_former_copy(7, 60, all_keys);
+  add_former_copy(8, 50, all_keys);
+  EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
+  EXPECT_EQ(apply_salvage({get_loss_id(3)}), std::vector{low_keys});
+  EXPECT_EQ(get_first_holder("a"), 7);
+  EXPECT_EQ(get_first_holder("z"), 8);
+  EXPECT_EQ(metadata.find_team_of_node(7)->seed_copy_id, 60);
+  EXPECT_FALSE(metadata.is_abandoned(4));
+}
+
+TEST_F(FormerCopyChoice, ChangesNoTeamUntilItsAgeIsAccepted) {
+  const LossId emptying_id = get_loss_id(3);
+  add_former_copy(7, 60, low_keys);
+  EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
+  apply_salvage({emptying_id});
+  EXPECT_EQ(get_first_holder("a"), 1);
+  EXPECT_EQ(metadata.find_team_of_node(7)->id, 4);
+}
+
+TEST_F(FormerCopyChoice, LeavesOneOpenCopyIfAllMembersHaveFormerCopies) {
+  add_former_copy(7, 60, {"", "g1"});
+  add_former_copy(8, 50, {"g1", "m1"});
+  EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
+  EXPECT_FALSE(find_losses(get_sources()).contains(4));
+}
+
+TEST_F(FormerCopyChoice, KeepsAnOpenCopyWhoseTeammateIsOlderChangingOrIncomplete) {
+  add_former_copy(7, 60, all_keys);
+  add_copy(8, stranded, 4, 90, high_keys);
+  EXPECT_TRUE(choose_nodes().empty());
+  add_copy(8, changing, 4, 100, high_keys);
+  EXPECT_TRUE(choose_nodes().empty());
+  add_copy(8, following, 4, 1500, {"m1", "t1"});
+  EXPECT_TRUE(choose_nodes().empty());
+}
+
+TEST_F(FormerCopyChoice, KeepsTheOnlyCopyThatFollowsATeam) {
+  add_former_copy(7, 60, low_keys);
+  add_copy(8, following, 5, 1500, high_keys);
+  EXPECT_TRUE(choose_nodes().empty());
+}
+
+TEST_F(FormerCopyChoice, SuppliesOnlyRangesThatNoOtherCopyHolds) {
+  add_former_copy(7, 60, low_keys);
+  add_copy(1, stranded, 3, 40, low_keys);
+  EXPECT_TRUE(choose_nodes().empty());
+  add_copy(1, stranded, 3, 40, {"", "g1"});
+  EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
+  apply_salvage({get_loss_id(3)});
+  EXPECT_EQ(get_first_holder("a"), 1);
+  EXPECT_EQ(get_first_holder("h"), 7);
+}
+
+TEST_F(FormerCopyChoice, RestoresNoDeletedTenant) {
+  const TenantId tenant = make_tenant_id(64);
+  apply_changes({PutTenant{{.id = tenant, .name = "deleted"}}}, 40);
+  apply_changes({RemoveTenant{tenant}}, 70);
+  add_former_copy(7, 60, low_keys);
+  survey[7].former_copies[0].description.tenants = {tenant};
+  EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
+  apply_salvage({get_loss_id(3)});
+  EXPECT_EQ(metadata.find_tenant(tenant), nullptr);
 }
 
 }  // namespace

@@ -124,6 +124,7 @@ Samples make_samples() {
       {"stored.metadata_snapshot", encode_sample<SnapshotPart>()},
       {"stored.team_control", encode_sample<TeamControl>()},
       {"stored.storage_manifest", encode_sample<storage::Manifest>()},
+      {"stored.former_copy", encode_sample<FormerCopy>()},
       {"stored.version_marker", encode_sample<storage::VersionMarker>()},
       {"stored.shard_map", encode_sample<storage::StoredShardMap>()},
   };
@@ -148,7 +149,7 @@ Samples make_samples() {
       RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest,
       LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, SalvageStatusRequest,
       ListKnownTenantsRequest, ForecastSalvageRequest, HistoryConflictMessage,
-      rpc::ReleaseMemoryMessage, storage::ReadableRangesRequest>(samples);
+      rpc::ReleaseMemoryMessage, storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
   return samples;
 }
 

@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "cluster/quarantine.h"
 #include "protocol/salvage_messages.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -188,6 +187,27 @@ class LastFormerCopy : public CheckpointFixture {
   }
 
   CopyDescription describe_copy() { return *call(0, DescribeCopyRequest{}); }
+  std::vector<FormerCopy> list_former_copies() {
+    return call(0, ListFormerCopiesRequest{})->copies;
+  }
+
+  // Appends what a salvage plans for `copy` of node 0.
+  void seed_team(const FormerCopy& copy) {
+    constexpr TeamId kSeededTeam = kOtherTeam + 1;
+    const KeyRange range{"", make_absolute_key(tenant_, "m")};
+    Team other_team = *log_.get_metadata().find_team(kOtherTeam);
+    std::erase_if(other_team.members,
+                  [&](const TeamMember& member) { return member.node.id == nodes_[0].info.id; });
+    log_.append_delta(
+        {PutTeam{other_team},
+         PutTeam{{.id = kSeededTeam,
+                  .members = {{nodes_[0].info}},
+                  .seed_version = copy.description.point.version,
+                  .seed_copy_id = copy.id}},
+         Salvage{.abandoned_teams = {kTeam},
+                 .shards = {{range, {kSeededTeam}}},
+                 .controls = {{kSeededTeam, {TeamControl::Kind::restore_range, range}}}}});
+  }
 };
 
 // The teammates may fail before they answer the same survey, so their copies are no substitute.
@@ -203,11 +223,62 @@ TEST_F(LastFormerCopy, DoesNotHideTheLastCopyOfTheCurrentTeam) {
   EXPECT_EQ(describe_copy().team, kOtherTeam);
 }
 
-using RebuildKnownIssue = LastFormerCopy;
+TEST_F(LastFormerCopy, SeedsATeamAndMakesTheOpenCopyAFormerOne) {
+  seed_team(list_former_copies().at(0));
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(get(0, "a"), "former");
+  EXPECT_EQ(get(2, "z"), "new");
+  const std::vector<FormerCopy> copies = list_former_copies();
+  ASSERT_EQ(copies.size(), 1);
+  EXPECT_EQ(copies[0].description.team, kOtherTeam);
+}
 
-// A salvage cannot use a quarantined copy.
-TEST_F(RebuildKnownIssue, RestartOfTheSourcesQuarantinesTheLastCopyOfTheFormerTeam) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_quarantine()), "has_quarantine");
+TEST_F(LastFormerCopy, SeedsATeamDespitePowerLosses) {
+  seed_team(list_former_copies().at(0));
+  for (Duration uptime = 1ms; uptime < 2s; uptime += uptime / 8) {
+    nodes_[0].process->lose_power();
+    restart_node(0);
+    world_.run_for(uptime);
+  }
+  // The client detects the loss of its connection with this call.
+  static_cast<void>(call(0, DescribeCopyRequest{}));
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(get(0, "a"), "former");
+}
+
+TEST_F(LastFormerCopy, SeedsATeamAfterTheNodeHasDeletedItsOpenCopy) {
+  assign_members(kOtherTeam, {2, 3});
+  world_.run_for(3 * kPersistenceDelay);
+  ASSERT_EQ(describe_copy().state, CopyDescription::State::absent);
+  seed_team(list_former_copies().at(0));
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(get(0, "a"), "former");
+}
+
+TEST_F(LastFormerCopy, IsUnusedWhileAnOperatorHasMovedIt) {
+  const FormerCopy copy = list_former_copies().at(0);
+  simulator::SimulatedFileSystem file_system(nodes_[0].process->get_device());
+  ASSERT_TRUE(file_system.rename(get_quarantine_name(copy.id), "moved").is_ok());
+  EXPECT_TRUE(list_former_copies().empty());
+  seed_team(copy);
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(describe_copy().team, kOtherTeam);
+
+  ASSERT_TRUE(file_system.rename("moved", get_quarantine_name(copy.id)).is_ok());
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(get(0, "a"), "former");
+}
+
+TEST_F(LastFormerCopy, IsNotListedAfterItHasFailedToOpen) {
+  const FormerCopy copy = list_former_copies().at(0);
+  simulator::DiskImage& image = nodes_[0].process->get_device().image;
+  for (const std::string& path : image.list_files()) {
+    if (path.starts_with(kQuarantinePrefix) && !path.ends_with("former-copy")) image.remove(path);
+  }
+  seed_team(copy);
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(describe_copy().team, kOtherTeam);
+  EXPECT_TRUE(list_former_copies().empty());
 }
 
 // The parameter tells whether the new team has received all ranges of the former one.

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "cluster/quarantine.h"
 #include "roles/storage/memory_budget.h"
+#include "roles/storage/persistence/former_copies.h"
 #include "roles/storage/persistence/readable_rows.h"
 #include "roles/storage/transfer/checkpoint_receiver.h"
 #include "roles/storage/transfer/transfer_messages.h"
@@ -85,6 +86,8 @@ Task<Result<StoredReplica>> ReplicaStore::open_directory(uint64_t engine_id, Tea
   auto job =
       run_job([open_engine = open_engine_, options = make_engine_options(options_, engine_id), team,
                should_verify](FileSystem& file_system) -> Result<StoredReplica> {
+        // An interrupted replacement may have left one.
+        CIRRUS_RETURN_IF_ERROR(remove_copy_description(file_system, options.directory));
         const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
         CIRRUS_RETURN_IF_ERROR(engine);
         if (should_verify) CIRRUS_RETURN_IF_ERROR((*engine)->verify());
@@ -150,9 +153,53 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
 
 Task<Result<StoredReplica>> ReplicaStore::convert_copy(Membership membership,
                                                        VersionMarker marker) {
+  return convert_engine(make_engine_options(options_, manifest_->engine_id), membership, marker);
+}
+
+Task<> ReplicaStore::record_former_copy(CopyDescription description) {
+  description.branch_version = get_branch_version();
+  return require_success(run_job(
+      [copy = FormerCopy{manifest_->engine_id, std::move(description)}](FileSystem& file_system) {
+        return write_copy_description(file_system, get_engine_directory(copy.id), copy);
+      }));
+}
+
+Task<Result<StoredReplica>> ReplicaStore::convert_former_copy(uint64_t id, Version version,
+                                                              Membership membership,
+                                                              VersionMarker marker) {
+  auto search = run_job([open_engine = open_engine_, storage_options = options_, id,
+                         version](FileSystem& file_system) -> Result<EngineOptions> {
+    const Result<std::string> directory = find_former_copy_directory(file_system, id, version);
+    CIRRUS_RETURN_IF_ERROR(directory);
+    EngineOptions options = make_engine_options(storage_options, id);
+    options.directory = *directory;
+    const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
+    CIRRUS_RETURN_IF_ERROR(engine);
+    const Result<Version> stored_version = read_stored_version(**engine, ReadMode::blocking);
+    CIRRUS_RETURN_IF_ERROR(stored_version);
+    if (*stored_version == version) return options;
+    return make_error(ErrorCode::data_corrupt, "{} has version {}, expected version {}", *directory,
+                      *stored_version, version);
+  });
+  const Result<EngineOptions> options = co_await std::move(search);
+  CIRRUS_CO_RETURN_IF_ERROR(options);
+  // A failed attempt may have left an engine.
+  co_await clean_directory();
+  Result<StoredReplica> stored = co_await convert_engine(*options, membership, marker);
+  CIRRUS_CO_RETURN_IF_ERROR(stored);
+  auto removal = run_job([directory = options->directory](FileSystem& file_system) {
+    return remove_copy_description(file_system, directory);
+  });
+  // It fails if an operator moves the directory meanwhile. A description that remains is accurate.
+  static_cast<void>(co_await std::move(removal));
+  co_return stored;
+}
+
+Task<Result<StoredReplica>> ReplicaStore::convert_engine(EngineOptions old_options,
+                                                         Membership membership,
+                                                         VersionMarker marker) {
   const Manifest manifest = co_await prepare_engine(membership);
-  auto job = run_job([open_engine = open_engine_,
-                      old_options = make_engine_options(options_, manifest_->engine_id),
+  auto job = run_job([open_engine = open_engine_, old_options = std::move(old_options),
                       options = make_engine_options(options_, manifest.engine_id),
                       marker](FileSystem& file_system) -> Result<StoredReplica> {
     CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(options.directory));

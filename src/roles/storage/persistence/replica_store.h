@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cluster/role.h"
+#include "protocol/salvage_messages.h"
 #include "roles/storage/persistence/disk_format.h"
 #include "roles/storage/transfer/rebuild_progress.h"
 #include "runtime/disk_space.h"
@@ -50,6 +51,14 @@ class ReplicaStore {
                                          RebuildProgress& progress);
   Task<Result<StoredReplica>> convert_copy(Membership membership, VersionMarker marker);
 
+  // Makes the copy a FormerCopy if a replacement quarantines it before it is opened again.
+  // Requires: the copy is closed, and `description` is that of its stranded state.
+  Task<> record_former_copy(CopyDescription description);
+  // Like convert_copy(), but takes the rows of the FormerCopy with `id` and `version`. Its files
+  // stay in quarantine, without their description.
+  Task<Result<StoredReplica>> convert_former_copy(uint64_t id, Version version,
+                                                  Membership membership, VersionMarker marker);
+
   // Both require a closed, damaged copy. The first returns its shards, with the unreadable ranges
   // as incomplete. The second replaces it by a copy of its readable rows and quarantines it, but
   // only if the other owned rows are complete in `fetchable_shards`.
@@ -83,6 +92,8 @@ class ReplicaStore {
   }
 
   Task<Result<StoredReplica>> open_directory(uint64_t engine_id, TeamId team, bool should_verify);
+  Task<Result<StoredReplica>> convert_engine(EngineOptions old_options, Membership membership,
+                                             VersionMarker marker);
   Task<Status> find_salvageable_copy();
   Task<Status> salvage_copy(bool is_manifest_damaged);
   Task<Manifest> prepare_engine(Membership membership);

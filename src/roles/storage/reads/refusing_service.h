@@ -5,6 +5,7 @@
 #include "protocol/salvage_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
+#include "roles/storage/persistence/former_copies.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "rpc/service.h"
 
@@ -17,12 +18,13 @@ class RefusingService {
   using RangesFunction = std::function<Result<ReadableRangesReply>(const ReadableRangesRequest&)>;
 
   RefusingService(rpc::Transport& transport, NodeId node, DescribeFunction describe_copy,
-                  RangesFunction list_readable_ranges)
+                  RangesFunction list_readable_ranges, FormerCopyService& former_copies)
       : describe_copy_(std::move(describe_copy)),
         list_readable_ranges_(std::move(list_readable_ranges)),
         service_(transport, node) {
     service_.add_handler(this, &RefusingService::handle_describe_copy);
     service_.add_handler(this, &RefusingService::handle_readable_ranges);
+    former_copies.add_handlers(service_);
     refuse_requests<GetValueRequest, GetRangeRequest, FindOutcomeRequest, EstimateSizeRequest,
                     WatchRequest, RangeDigestRequest>();
   }

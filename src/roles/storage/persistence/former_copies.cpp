@@ -1,0 +1,69 @@
+#include "roles/storage/persistence/former_copies.h"
+
+#include <map>
+
+#include "cluster/quarantine.h"
+#include "runtime/record_file.h"
+
+namespace cirrus::storage {
+namespace {
+
+using CopiesByDirectory = std::map<std::string, FormerCopy>;
+
+std::string get_description_path(const std::string& directory) {
+  return directory + "/former-copy";
+}
+
+Result<CopiesByDirectory> read_copy_descriptions(FileSystem& file_system) {
+  const Result<std::vector<std::string>> names = file_system.list_directory("");
+  CIRRUS_RETURN_IF_ERROR(names);
+  CopiesByDirectory copies;
+  for (const std::string& name : *names) {
+    if (!name.starts_with(kQuarantinePrefix)) continue;
+    Result<FormerCopy> copy = read_record_file<FormerCopy>(file_system, get_description_path(name));
+    if (copy.is_ok()) copies.emplace(name, *std::move(copy));
+  }
+  return copies;
+}
+
+}  // namespace
+
+Status write_copy_description(FileSystem& file_system, const std::string& directory,
+                              const FormerCopy& copy) {
+  return write_record_file(file_system, get_description_path(directory), copy);
+}
+
+Status remove_copy_description(FileSystem& file_system, const std::string& directory) {
+  const std::string path = get_description_path(directory);
+  if (!file_system.open_file(path, OpenMode::existing).is_ok()) return {};
+  CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(path));
+  return file_system.sync_directory(directory);
+}
+
+Result<std::string> find_former_copy_directory(FileSystem& file_system, uint64_t id,
+                                               Version version) {
+  const Result<CopiesByDirectory> copies = read_copy_descriptions(file_system);
+  CIRRUS_RETURN_IF_ERROR(copies);
+  for (const auto& [directory, copy] : *copies) {
+    // After a restore of the data directory, two states of an engine may have the same id.
+    if (copy.id == id && copy.description.point.version == version) return directory;
+  }
+  return make_error(ErrorCode::file_not_found, "{} has no description of a copy at version {}",
+                    get_quarantine_name(id), version);
+}
+
+Task<Result<FormerCopies>> FormerCopyService::handle_list_copies(
+    ListFormerCopiesRequest /*request*/) {
+  const auto job = disk_.run(DiskLane::control, [&file_system = disk_.get_file_system()] {
+    return read_copy_descriptions(file_system);
+  });
+  Result<CopiesByDirectory> copies = std::move(co_await job);
+  CIRRUS_CO_RETURN_IF_ERROR(copies);
+  FormerCopies reply;
+  for (auto& [directory, copy] : *copies) {
+    if (!unreadable_ids_.contains(copy.id)) reply.copies.push_back(std::move(copy));
+  }
+  co_return reply;
+}
+
+}  // namespace cirrus::storage
