@@ -276,6 +276,10 @@ class Node {
     report.lacks_metadata = metadata_.get_position() == 0;
     if (speed_.has_value()) report.probe_times = speed_->get_probe_times();
     report.may_hold_lost_commits = poll_lost_commits(report.storage);
+    if (log_host_ != nullptr) {
+      report.is_recruitment_awaiting_space = log_host_->is_recruitment_awaiting_space();
+      report.unconfirmed_team = log_host_->get_unconfirmed_team();
+    }
     resources_.fill_report(report);
     return report;
   }

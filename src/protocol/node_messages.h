@@ -128,6 +128,10 @@ struct NodeReport {
   // Set while a log or copy may hold lost commits, or no view lets the node rule that out, and then
   // until `quarantined_directory_count` includes any resulting quarantine.
   bool may_hold_lost_commits = false;
+  // A log recruitment has used up the ballast, and cannot finish until the disk has free space.
+  bool is_recruitment_awaiting_space = false;
+  // A team that may still need a retired log on this disk, or kNoTeam if none is known.
+  TeamId unconfirmed_team = kNoTeam;
 
   // Of the register value on the disk; zero until the node has caught up after its start.
   WriteStamp register_stamp;
@@ -150,7 +154,8 @@ struct NodeReport {
                 (30, probe_times), (35, is_polling), (31, background_cpu_time), (41, may_hold_data),
                 (42, unique_credential_id), (50, metadata_position), (51, epoch),
                 (57, branch_version), (60, wall_time_seconds), (83, has_unopened_data),
-                (87, may_hold_lost_commits));
+                (87, may_hold_lost_commits), (94, is_recruitment_awaiting_space),
+                (95, unconfirmed_team));
 };
 
 struct RoleMetrics {

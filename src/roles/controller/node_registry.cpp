@@ -227,6 +227,14 @@ void NodeRegistry::update_disk_space(NodeRecord& record) {
   const double hysteresis = record.is_space_low ? 1.5 : 1;
   record.is_space_low = static_cast<double>(space.available_bytes) < threshold * hysteresis ||
                         std::ranges::any_of(record.report.roles, &RoleHealth::is_space_low);
+  record.has_lacked_log_space = record.report.is_recruitment_awaiting_space ||
+                                (record.has_lacked_log_space && record.is_space_low);
+}
+
+void NodeRegistry::record_recruited_log(NodeId node) {
+  if (const auto entry = records_.find(node); entry != records_.end()) {
+    entry->second.has_lacked_log_space = false;
+  }
 }
 
 void NodeRegistry::update_cpu_usage(NodeRecord& record) const {

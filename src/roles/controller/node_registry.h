@@ -29,6 +29,9 @@ struct NodeRecord {
   DiskSpeed disk_speed;
   EngineSpeed engine_speed;
   bool is_space_low = false;
+  // A log recruitment has waited for space. Since then, space has stayed low and none has
+  // succeeded.
+  bool has_lacked_log_space = false;
   bool is_busy = false;  // In the last cpu_sample_period.
   Duration cpu_sample_time{};
   Duration sampled_cpu_time{};
@@ -90,6 +93,9 @@ class NodeRegistry {
   // Makes placement avoid `node` for a time.
   void record_fault(NodeId node);
   uint32_t get_penalty(const NodeRecord& record) const;
+
+  // Call it once `node` has created a log.
+  void record_recruited_log(NodeId node);
 
   // The same for a node whose link is cut or slow. The other nodes of its zone may share that link,
   // so for a shorter time the whole zone is the last resort of placement.

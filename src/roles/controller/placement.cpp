@@ -299,10 +299,14 @@ const Placement::Candidate* Placement::find_best_candidate(
     // The generation's first commit waits until each commit proxy's node has the metadata.
     const bool would_delay =
         kind == RoleKind::commit_proxy && candidate.record->report.lacks_metadata;
-    // An unfit node can run a role, and one with a hung disk or a cut link cannot.
-    const bool would_block = kind == RoleKind::log && candidate.has_hung_disk;
-    return std::tuple(would_block, candidate.link_faults, cost.unfitness, cost.penalty, would_delay,
-                      cost.contention, candidate.is_slow, *candidate.zone_load,
+    // An unfit node can run a role, and one with a hung or full disk or a cut link cannot.
+    const bool would_block =
+        kind == RoleKind::log &&
+        (candidate.has_hung_disk || candidate.record->report.is_recruitment_awaiting_space);
+    // Otherwise a log on a less fit node would start one recovery after another to move back.
+    const bool may_block = kind == RoleKind::log && candidate.record->has_lacked_log_space;
+    return std::tuple(would_block, candidate.link_faults, may_block, cost.unfitness, cost.penalty,
+                      would_delay, cost.contention, candidate.is_slow, *candidate.zone_load,
                       rank_client_connections(kind, candidate.record->report));
   };
   const Candidate* best = nullptr;

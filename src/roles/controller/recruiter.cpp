@@ -34,6 +34,38 @@ bool has_nodes_of_last_view(const ControllerContext& context) {
   });
 }
 
+// Returns the report of a node of `groups` on which a log recruitment waits for space, or null.
+const NodeReport* find_full_log_node(const NodeRegistry& registry,
+                                     const std::vector<LogGroup>& groups) {
+  for (const LogGroup& group : groups) {
+    for (const RoleInstance& log : group.replicas) {
+      const NodeRecord* record = registry.find_node(log.node.id);
+      if (record != nullptr && record->report.is_recruitment_awaiting_space) return &record->report;
+    }
+  }
+  return nullptr;
+}
+
+bool can_avoid_full_log_nodes(const ControllerContext& context) {
+  const Result<GenerationRoles> roles =
+      Placement(context.registry, context.store.get_state().configuration, context.node.id)
+          .place_generation(context.runtime.get_random());
+  return roles.is_ok() && find_full_log_node(context.registry, roles->log_groups) == nullptr;
+}
+
+std::string describe_space_wait(const NodeReport& report) {
+  std::string text =
+      fmt::format("disk space for the log on {}; free space there, or add a log node in zone {}",
+                  report.node.address.to_string(), report.node.zone);
+  if (report.unconfirmed_team != kNoTeam) {
+    text += fmt::format(
+        ". The node keeps a retired log that team {} may need, and deletes it once a member with "
+        "a current disk runs in each team; do not delete that log",
+        report.unconfirmed_team);
+  }
+  return text;
+}
+
 }  // namespace
 
 Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration configuration) {
@@ -151,13 +183,25 @@ Task<Status> Recruiter::start_roles(const GenerationLayout& layout,
       break;
     }
     if (elapsed >= timeout) break;
-    report_progress_(fmt::format("{} recruits, such as {}", recruits.size(),
-                                 describe_role(recruits.front().role)));
+    const NodeReport* full_node = find_full_log_node(registry, layout.generation.log_groups);
+    if (full_node == nullptr) {
+      report_progress_(fmt::format("{} recruits, such as {}", recruits.size(),
+                                   describe_role(recruits.front().role)));
+    } else if (can_avoid_full_log_nodes(context_)) {
+      CIRRUS_PROBE("another node replaces a recruit that waits for disk space");
+      registry.record_fault(full_node->node.id);
+      co_return make_error(ErrorCode::disk_full, "waiting for {}", describe_space_wait(*full_node));
+    } else {
+      report_progress_(describe_space_wait(*full_node));
+    }
     co_await context_.nodes_changed.wait();
   }
   CIRRUS_PROBE("a recruit does not answer before recruit_timeout");
   ++timeout_count_;
   for (const Recruit& recruit : recruits) registry.record_fault(recruit.role.instance.node.id);
+  if (const NodeReport* full_node = find_full_log_node(registry, layout.generation.log_groups)) {
+    co_return make_error(ErrorCode::timed_out, "waiting for {}", describe_space_wait(*full_node));
+  }
   co_return make_error(ErrorCode::timed_out, "{} recruits do not answer, such as {}",
                        recruits.size(), describe_role(recruits.front().role));
 }
@@ -205,6 +249,7 @@ Status Recruiter::remove_finished_recruits(std::vector<Recruit>& recruits) {
       return make_error(status.get_error().code, "cannot recruit {}: {}",
                         describe_role(recruit->role), status.get_error().message);
     }
+    if (recruit->role.kind == RoleKind::log) context_.registry.record_recruited_log(node);
     recruit = recruits.erase(recruit);
   }
   return {};

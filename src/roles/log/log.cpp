@@ -1,5 +1,7 @@
 #include "roles/log/log.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -107,8 +109,27 @@ class DiskLogHost final : public LogHost {
            });
   }
 
+  bool is_recruitment_awaiting_space() const override {
+    return std::ranges::any_of(pending_logs_, &PendingLog::is_awaiting_space);
+  }
+
+  TeamId get_unconfirmed_team() const override {
+    return unconfirmed_logs_.empty() ? kNoTeam : unconfirmed_team_;
+  }
+
  private:
   using LogMap = std::map<LogId, std::unique_ptr<LogServer>>;
+
+  // The writes of one running recruitment.
+  struct PendingLog {
+    std::optional<SpaceWaiter> waiter;  // Set during a write that bypasses `store`.
+    std::unique_ptr<LogStore> store;
+
+    bool is_awaiting_space() const {
+      return waiter.has_value() ? waiter->is_blocked()
+                                : store != nullptr && store->is_awaiting_space();
+    }
+  };
 
   LogDirectory get_directory(const LogId& id) const {
     return {runtime_.get_disk().get_file_system(), id};
@@ -175,10 +196,10 @@ class DiskLogHost final : public LogHost {
         co_await fetch_initial_records(context_.transport, options_, request);
     CIRRUS_CO_RETURN_IF_ERROR(records);
 
-    SpaceWaiter waiter(runtime_);
-    std::unique_ptr<LogStore> store;
-    TaskGroup space_monitor(runtime_.get_scheduler());
-    space_monitor.spawn(free_space_for_recruitment(waiter, store));
+    PendingLog pending_log;
+    pending_logs_.push_back(&pending_log);
+    const absl::Cleanup remove_pending_log = [&] { std::erase(pending_logs_, &pending_log); };
+    auto& [waiter, store] = pending_log;
 
     const LogDirectory directory = get_directory(id);
     const LogManifest manifest{.id = id,
@@ -192,8 +213,9 @@ class DiskLogHost final : public LogHost {
           CIRRUS_RETURN_IF_ERROR(directory.create(manifest.begin_version));
           return directory.create_segment(0);
         },
-        &waiter);
+        &waiter.emplace(runtime_));
     if (!first_segment.is_ok()) co_await runtime_.terminate_process(first_segment.get_error());
+    waiter.reset();
 
     store = std::make_unique<LogStore>(runtime_, options_, directory, manifest.begin_version,
                                        *first_segment);
@@ -201,7 +223,8 @@ class DiskLogHost final : public LogHost {
     co_await store->wait_until_durable(manifest.start_version);
     const Status status = co_await run_when_space_permits(
         runtime_, DiskLane::log_write,
-        [directory, manifest] { return directory.write_manifest(manifest); }, &waiter);
+        [directory, manifest] { return directory.write_manifest(manifest); },
+        &waiter.emplace(runtime_));
     if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
 
     runtime_.log(Severity::info, "log_recruited",
@@ -241,20 +264,9 @@ class DiskLogHost final : public LogHost {
         co_await context_.views.wait_for_change();
         continue;
       }
-      co_await wait_for_durable_copies(context_, view->state.generations.front().begin_version);
+      co_await wait_for_durable_copies(context_, view->state.generations.front().begin_version,
+                                       unconfirmed_team_);
       accept_retirements(*view);
-    }
-  }
-
-  // A recovery that waits for this disk may be what keeps storage from confirming a retirement.
-  // `waiter` and `store` belong to a recruitment, and must outlive the task.
-  Task<> free_space_for_recruitment(const SpaceWaiter& waiter,
-                                    const std::unique_ptr<LogStore>& store) {
-    while (!unconfirmed_logs_.empty()) {
-      co_await sleep_for(options_.health_check_interval);
-      const bool is_blocked =
-          waiter.is_blocked() || (store != nullptr && store->is_awaiting_space());
-      if (is_blocked && context_.views.get() != nullptr) accept_retirements(*context_.views.get());
     }
   }
 
@@ -336,6 +348,8 @@ class DiskLogHost final : public LogHost {
   LogMap logs_;
   // The reopened logs that no view has listed since, and that storage may still need.
   std::set<LogId> unconfirmed_logs_;
+  TeamId unconfirmed_team_ = kNoTeam;
+  std::vector<const PendingLog*> pending_logs_;
   std::map<LogId, Future<Status>> recruitments_;  // Those running, and those that succeeded.
   std::map<LogId, Condition> cancellations_;      // Of the running recruitments.
   size_t running_quarantine_count_ = 0;

@@ -21,6 +21,10 @@ class LogHost {
   // Whether the view would quarantine a log of an earlier generation, or a quarantine has been
   // running at any time since the previous call.
   virtual bool poll_lost_commits() = 0;
+
+  // See the fields of NodeReport.
+  virtual bool is_recruitment_awaiting_space() const = 0;
+  virtual TeamId get_unconfirmed_team() const = 0;
 };
 
 // Reopens the logs on the node's disk, fenced. Fails with unsupported_format.

@@ -23,23 +23,25 @@ Task<bool> has_durable_copy(rpc::Transport& transport, Team team, Version versio
   co_return false;
 }
 
-Task<bool> have_all_teams_passed(RoleContext context, Version version) {
+Task<TeamId> find_unconfirmed_team(RoleContext context, Version version) {
   // The metadata changes at any suspension.
   const auto teams = context.metadata.get_metadata().get_teams();
   for (const auto& [id, team] : teams) {
     const bool has_copy = co_await has_durable_copy(context.transport, team, version);
-    if (!has_copy) co_return false;
+    if (!has_copy) co_return id;
   }
-  co_return true;
+  co_return kNoTeam;
 }
 
 }  // namespace
 
-Task<> wait_for_durable_copies(RoleContext context, Version version) {
+Task<> wait_for_durable_copies(RoleContext context, Version version, TeamId& unconfirmed_team) {
   while (true) {
     co_await context.metadata.wait_for_position(version);
-    const bool has_passed = co_await have_all_teams_passed(context, version);
-    if (has_passed) co_return;
+    // Metadata that the follower has since discarded lists no team.
+    if (context.metadata.get_position() < version) continue;
+    unconfirmed_team = co_await find_unconfirmed_team(context, version);
+    if (unconfirmed_team == kNoTeam) co_return;
     co_await sleep_for(kRetryInterval);
   }
 }

@@ -1,6 +1,7 @@
 #include "runtime/disk_space.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
+#include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -156,13 +157,6 @@ TEST_F(RetiredLogOnFullDisk, IsDeletedForABlockedRecovery) {
   check_recovery(2s);
 }
 
-TEST_F(RetiredLogOnFullDisk, IsDeletedForARecoveryWhileStorageIsDown) {
-  for (Process* node : cluster->find_roles(RoleKind::storage)) node->crash();
-  full_node->restart();
-  get_world().run_for(5s);
-  EXPECT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
-}
-
 TEST_F(RetiredLogOnFullDisk, IsDeletedForAForcedRecovery) {
   for (Process* node : cluster->find_roles(RoleKind::log)) {
     if (node->is_running()) node->restart();
@@ -191,6 +185,87 @@ TEST_F(RetiredLogOnFullDisk, IsDeletedWhenTheLastLogsReturn) {
   get_world().run_for(3s);
   for (Process* node : logs) node->restart();
   check_recovery(5s);
+}
+
+// The members confirm the retirement from their disks, while no generation runs.
+TEST_F(RetiredLogOnFullDisk, IsDeletedAfterARestartOfStorage) {
+  for (Process* node : cluster->find_roles(RoleKind::storage)) node->restart();
+  full_node->restart();
+  check_recovery(5s);
+}
+
+// The node cannot tell storage that is down from storage that will return with restored disks.
+class UnconfirmedLogOnFullDisk : public RetiredLogOnFullDisk {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RetiredLogOnFullDisk::SetUp());
+    members = cluster->find_roles(RoleKind::storage);
+    for (Process* node : members) node->crash();
+    full_node->restart();
+    // The recruitment's timeout reaches its maximum in this time.
+    for (int step = 0; step < 50; ++step) {
+      get_world().run_for(3s);
+      ASSERT_TRUE(has_retired_log());
+      ASSERT_EQ(get_recovery_phase(), RecoveryPhase::recruit);
+      ASSERT_TRUE(has_problem(
+          fmt::format("disk space for the log on {}; free space there, or add a log node",
+                      full_node->get_address().to_string())));
+      ASSERT_TRUE(has_problem("keeps a retired log that team"));
+    }
+  }
+
+  bool has_retired_log() const { return has_bytes_in_directory(*full_node, "logs", "row/0"); }
+
+  RecoveryPhase get_recovery_phase() { return fetch_status().controller.value().recovery.phase; }
+
+  void check_recovery_without_storage() {
+    get_world().run_for(3s);
+    ASSERT_EQ(get_recovery_phase(), RecoveryPhase::complete);
+    const auto initial_recovery_count = recovery_count;
+    get_world().run_for(20s);
+    EXPECT_EQ(recovery_count, initial_recovery_count);
+    EXPECT_TRUE(has_retired_log());
+    for (Process* node : members) node->restart();
+    check_recovery(5s);
+    EXPECT_FALSE(has_retired_log());
+  }
+
+  ProcessList members;
+};
+
+TEST_F(UnconfirmedLogOnFullDisk, RecoveryEndsOnceAMemberStarts) {
+  members.back()->restart();
+  get_world().run_for(5s);
+  EXPECT_EQ(get_recovery_phase(), RecoveryPhase::complete);
+  EXPECT_FALSE(has_retired_log());
+  for (Process* node : members) node->restart();
+  check_recovery(5s);
+}
+
+TEST_F(UnconfirmedLogOnFullDisk, RecoveryEndsOnceSpaceIsFreed) {
+  full_node->get_device().capacity_bytes = DiskDevice::kDefaultCapacityBytes;
+  check_recovery_without_storage();
+}
+
+TEST_F(UnconfirmedLogOnFullDisk, RecoveryEndsOnceALogNodeIsAdded) {
+  cluster->add_machine({kLogOnly});
+  check_recovery_without_storage();
+}
+
+// A slow disk is less fit than one that is low on space.
+TEST_F(UnconfirmedLogOnFullDisk, LogOnASlowDiskDoesNotReturnToTheFullOne) {
+  Process& added_node = *cluster->add_machine({kLogOnly}).nodes[0];
+  get_world().run_for(3s);
+  ASSERT_EQ(get_recovery_phase(), RecoveryPhase::complete);
+  // The disk stays full after the deletion of the retired log.
+  full_node->get_device().capacity_bytes = 100;
+  for (Process* node : members) node->restart();
+  run_transactions(10s);
+  const size_t initial_recovery_count = recovery_count;
+  added_node.get_device().slowdown = 1000;
+  run_transactions(30s);
+  ASSERT_TRUE(has_problem("slow disk"));
+  EXPECT_EQ(recovery_count, initial_recovery_count);
 }
 
 // Each round lets the restart get further, so every directory sync of it fails at some point.

@@ -374,16 +374,31 @@ TEST_F(RestoreAfterRetirement, ReplacedLogNodeDeletesItsLogOnceAMemberOfEachTeam
   EXPECT_FALSE(has_bytes_in_directory(*logs[0], "", kValue));
 }
 
-using KnownIssueOfFullRestoredDisk = RestoreWithRunningLog;
+using FullRestoredDisk = RestoreWithRunningLog;
 
-// The recovery waits for the space, so these nodes do not wait for storage.
-TEST_F(KnownIssueOfFullRestoredDisk, RecruitmentDeletesTheRestoredLogs) {
+// The recovery waits for the space of the retired logs, which the restored storage needs.
+TEST_F(FullRestoredDisk, RecruitmentKeepsTheRestoredLogs) {
   for (Process* node : restored_logs) fill_disk_without_ballast(*node);
   start_nodes(get_other_nodes(running_nodes), 2s);
   get_world().run_for(120s);
-  const bool has_copy = std::ranges::any_of(
-      restored_logs, [](Process* node) { return has_bytes_in_directory(*node, "", kValue); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_copy), "has_copy");
+  for (Process* node : restored_logs) {
+    ASSERT_TRUE(has_bytes_in_directory(*node, "logs", kValue)) << node->get_name();
+  }
+
+  // All restored nodes have registered meanwhile, so the one running log no longer suffices.
+  ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{get_recovering_generation()}).is_ok());
+  get_world().run_for(10s);
+  EXPECT_TRUE(has_problem("free space there, or add a log node"));
+  EXPECT_TRUE(has_problem("keeps a retired log that team"));
+
+  for (Process* node : restored_logs) {
+    node->get_device().capacity_bytes = DiskDevice::kDefaultCapacityBytes;
+  }
+  get_world().run_for(30s);
+  EXPECT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+  for (Process* node : restored_logs) {
+    EXPECT_TRUE(has_quarantined_bytes(*node, kValue)) << node->get_name();
+  }
 }
 
 using RelayedView = PartialRestore;
