@@ -13,8 +13,16 @@
 - **Cost:** A returning log node asks at least one member of each team before it deletes a retired log. While a whole team is down, it keeps that log and asks every second.
   A salvage in that time quarantines the log.
 
-## Still open
+## A recruitment without space skipped the check
 
-A node whose recruitment waits for disk space, with its ballast used up, deletes its retired logs without the check, because
-[the recovery would otherwise not end](bug-full-disk-keeps-retired-log.md). The node cannot tell a restore from storage nodes that are down.
-`KnownIssueOfFullRestoredDisk.RecruitmentDeletesTheRestoredLogs` shows the loss, as an expected failure.
+- **Symptom:** Storage was restored, and a recovery needed a log node with a full disk and no ballast. That node deleted its retired log, after which no file
+  had an acknowledged commit (2 of 2 on real processes).
+- **Cause:** A recruitment that waited for space accepted all retirements, so that [the recovery would end](bug-full-disk-keeps-retired-log.md) while storage was down.
+- **Fix:** That exception is gone. Running members answer the check during a recovery, which then still ends by itself. The node reports a recruitment that waits
+  for space, and the first team that has not confirmed (fields 94 and 95 of `NodeReport`). The controller ends the attempt once another placement exists, and otherwise
+  names the node, the team and the remedies in `status`. It also remembers the lack of space, because a log on a slow disk would start recoveries to move back.
+- **Tests:** `FullRestoredDisk.RecruitmentKeepsTheRestoredLogs`, formerly an expected failure, and the four of `UnconfirmedLogOnFullDisk.*` fail without the fix.
+  The latter replace `RetiredLogOnFullDisk.IsDeletedForARecoveryWhileStorageIsDown`, which demanded the deletion. On real processes the log stayed, and the recovery
+  ended within 2 s of freed space, an added log node or the start of the team (5 of 5).
+- **Cost:** If the recovery needs such a node while a whole team is down or restored, all transactions wait for one of those remedies. The check needs the metadata,
+  so if no log serves that, only space or another node helps. A controller of 7defc95 waits too, but reports only a recruit that does not answer.
