@@ -64,9 +64,10 @@ class ProxyCaller {
     co_return reply;
   }
 
-  // Repeats an idempotent request until it succeeds or has a final error.
+  // Repeats an idempotent request until it succeeds or has an error that satisfies `is_final`.
   template <typename Request>
-  Task<Result<typename Request::Reply>> call_until_answered(Request request) {
+  Task<Result<typename Request::Reply>> call_until_answered(
+      Request request, bool (*is_final)(const Error&) = is_final_error) {
     for (uint32_t failure_count = 0;; ++failure_count) {
       if (follower_.get_view() == nullptr) {
         const Status status = co_await follower_.wait_for_view();
@@ -74,7 +75,7 @@ class ProxyCaller {
       }
       if (const std::optional<size_t> index = choose_instance()) {
         auto reply = co_await call_instance(*index, request);
-        if (reply.is_ok() || is_final_error(reply.get_error())) co_return reply;
+        if (reply.is_ok() || is_final(reply.get_error())) co_return reply;
       }
       co_await follower_.back_off(failure_count);
       CIRRUS_CO_RETURN_IF_ERROR(follower_.check_cluster());
