@@ -163,6 +163,8 @@ class StreamCursor::Implementation {
             ? group.last_readable_version
             : group.last_surviving_version;
     if (!last_version.has_value() || position_ < *last_version) return std::nullopt;
+    CIRRUS_ASSERT(next != view_->state.generations.end(),
+                  "the newest generation has lost versions");
     position_ = next->begin_version;
     return CursorBatch{std::nullopt, {{}, position_, known_committed_version_}};
   }

@@ -206,8 +206,10 @@ class Forecaster {
     const Version start_version = draw_start_version(version, state_.limits, RecoveryKind::forced,
                                                      context_.runtime.get_random());
     const Generation& last = state_.generations.back();
-    append_generation(state_, {last.id + 1, version, version, start_version, last.log_groups},
-                      RecoveryKind::forced);
+    Generation next{last.id + 1, version, version, start_version, {}};
+    // The other fields of a group describe the end of its generation.
+    for (const LogGroup& group : last.log_groups) next.log_groups.push_back({group.replicas});
+    append_generation(state_, std::move(next), RecoveryKind::forced);
     update_addresses(state_, context_.registry);
   }
 

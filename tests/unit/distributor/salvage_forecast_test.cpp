@@ -527,6 +527,21 @@ TEST_P(LossForecastOfTwoGroups, ListsVersionsAfterTheLastReportOfADeadTeam) {
   EXPECT_TRUE(losses.back().last_kept_version.has_value());
 }
 
+TEST_P(LossForecastOfTwoGroups, EndsIfTheLogsOfTheMetadataAreOlderThanTheOthers) {
+  ProcessList metadata_logs = cluster->find_roles(RoleKind::log);
+  std::erase_if(metadata_logs, [&](Process* node) { return std::ranges::count(logs, node) != 0; });
+  take_snapshots(metadata_logs);
+  run_for(2s);
+  for (Process* node : cluster->get_nodes()) node->lose_power();
+  replace_disks(metadata_logs);
+  for (Process* node : cluster->get_nodes()) {
+    if (!node->is_running()) node->restart();
+  }
+  recover_with_losses(forecast_losses(false), false);
+  EXPECT_EQ(read_values(), make_values("new"));
+  expect_full_service();
+}
+
 INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfTwoGroups, testing::Values(2));
 
 // The generation runs throughout. members[0] has an old copy, which needs logs that are replaced.
