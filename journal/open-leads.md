@@ -61,7 +61,7 @@ A model only read these branches, and did not reach them on real processes: the 
 | | A log node that registers, gets a view of the old history and dies before a lossy recovery may never block its drain: `record_unseen_logs_and_coordinators` skips nodes with a record. |
 | | The quarantine of a former copy that is only outdated reaches the node's report one scan late. |
 | | If a log node drops its role across a restart of all nodes, `status` advises `recover` and omits that node's unopened files (seen once). |
-| | A dead node of 0.2.0 blocks every drain for up to 10 minutes. A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
+| | A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
 | | A removal of stored tombstones that runs out of space keeps what it has written: free space fell from 650 to 153 MiB (seen once). It was measured only up to 250 MB. |

@@ -129,7 +129,8 @@ std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId
     const NodeInfo& info = other.report.node;
     const bool has_left = !other.is_alive && status.view->state.configuration.is_drained(info.id);
     if (has_left || other.report.software_version != "0.2.0") continue;
-    blockers.insert(fmt::format("{} runs version 0.2.0; upgrade it", info.address.to_string()));
+    blockers.insert(fmt::format("{} runs version 0.2.0; upgrade it{}", info.address.to_string(),
+                                other.is_alive ? "" : ", or drain it if it will not return"));
     break;
   }
   if (!blockers.empty()) return {blockers.begin(), blockers.end()};
