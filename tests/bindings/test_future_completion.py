@@ -32,7 +32,11 @@ def get_error_codes():
 """
 
 STOP_NETWORK = """
+read_only_transaction = database.create_transaction()
+read_only_transaction[b"key"].wait()
 fdb.impl._capi.fdb_stop_network()
+fdb.impl._network_thread.join()
+assert get_error_code(read_only_transaction.commit().wait) == 10310
 callback_event.wait()
 assert get_error_codes() == {10310}
 """

@@ -3,10 +3,12 @@
 import platform
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 from harness import BUILD_DIRECTORY, REPOSITORY, find_free_ports
+from test_future_completion import PROLOGUE
 
 TIMEOUT_SECONDS = 600
 SANITIZERS_BY_PRESET = {"sanitize": "address,undefined", "thread": "thread"}
@@ -92,6 +94,46 @@ def test_second_callback_may_destroy_its_future(run_without_cluster):
 
 def test_cancellation_ends_a_concurrent_read(run_without_cluster):
     assert run_without_cluster("cancel_race.c") == "1025\n"
+
+
+def test_futures_fail_after_stop_and_fork(run_in_project, client_environment):
+    flags = [client_environment[name] for name in ("CGO_CFLAGS", "CGO_LDFLAGS")]
+    run_in_project("c", "clang-19", "calls_after_close.c", *flags, "-lfdb_c", "-pthread")
+    assert "all checks passed" in run_in_project("c", "./a.out")
+
+
+@pytest.fixture
+def run_python_with_library(run_in_project, client_environment):
+    """Returns a function that runs a Python program in which `library` is a compiled C file."""
+
+    def build_and_run(source_name, program):
+        flags = [client_environment[name] for name in ("CGO_CFLAGS", "CGO_LDFLAGS")]
+        run_in_project("c", "clang-19", "-shared", "-fPIC", source_name, *flags, "-lfdb_c")
+        program = f"import ctypes\nlibrary = ctypes.CDLL('./a.out')\n{program}"
+        return run_in_project("c", sys.executable, "-c", program)
+
+    return build_and_run
+
+
+def test_interpreter_does_not_delay_the_stop_of_a_native_client(run_python_with_library):
+    assert "all checks passed" in run_python_with_library("calls_after_close.c", "library.main()")
+
+
+WAIT_AFTER_FINALIZATION = """
+watch.on_ready(lambda _, exit_process=os._exit: exit_process(1))
+library.wait_for_callback_at_exit(ctypes.c_void_p(watch.fpointer))
+"""
+
+INITIALIZE_AFTER_FINALIZATION = """
+ctypes.CDLL(None)["__cxa_atexit"](ctypes.pythonapi.Py_Initialize, None, None)
+"""
+
+
+@pytest.mark.parametrize(
+    "epilogue", ["", INITIALIZE_AFTER_FINALIZATION], ids=["finalized", "reinitialized"]
+)
+def test_only_native_callbacks_run_after_python_finalization(run_python_with_library, epilogue):
+    run_python_with_library("wait_at_exit.c", PROLOGUE + WAIT_AFTER_FINALIZATION + epilogue)
 
 
 def test_go_binding(run_in_project):

@@ -46,6 +46,7 @@ void FDB_future::store(const std::vector<Address>& addresses) {
 
 bool FDB_future::mark_ready() {
   const int flags = flags_.fetch_or(kReady, std::memory_order_acq_rel);
+  CIRRUS_ASSERT((flags & kReady) == 0);
   if ((flags & kHasWaiter) != 0) syscall(SYS_futex, &flags_, FUTEX_WAKE_PRIVATE, INT_MAX);
   for (Callback* callback = callbacks_.exchange(get_closed_list()); callback != nullptr;) {
     Callback* older_callback = std::exchange(callback->next, due_callbacks_);
@@ -63,12 +64,13 @@ void FDB_future::publish() {
   if (mark_ready()) run_callbacks();
 }
 
-void FDB_future::run_callbacks() {
+void FDB_future::run_callbacks(bool (*is_callable)(FDBCallback)) {
   // A callback may release this future, but the network thread destroys it only later.
   while (due_callbacks_ != nullptr) {
     const Callback callback = *due_callbacks_;
     if (due_callbacks_ != &first_callback_) delete due_callbacks_;
     due_callbacks_ = callback.next;
+    if (is_callable != nullptr && !is_callable(callback.function)) continue;
     callback.function(this, callback.parameter);
     thread_->exit_thread_if_forked();
   }

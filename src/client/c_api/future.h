@@ -65,7 +65,8 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   // Fails this future if it is pending, for an operation that will never run again. Returns whether
   // a callback is due, which is left to run_callbacks().
   bool abandon(cirrus::ErrorCode code);
-  void run_callbacks();
+  // Discards each callback for which `is_callable`, if given, returns false.
+  void run_callbacks(bool (*is_callable)(FDBCallback) = nullptr);
 
   // The coroutine that a cancellation destroys.
   void set_operation(std::coroutine_handle<> operation) { operation_ = operation; }

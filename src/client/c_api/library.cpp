@@ -26,6 +26,7 @@ struct Library {
   std::atomic<bool> has_network_run = false;
   std::atomic<bool> is_stop_requested = false;
   std::atomic<bool> has_tls_database = false;
+  PythonHost python_host;
 
   std::mutex mutex;
   NetworkSettings settings;
@@ -115,6 +116,8 @@ size_t get_network_thread_index() {
 }
 
 NetworkThread& get_network_thread() { return get_network_threads()[get_network_thread_index()]; }
+
+const PythonHost& get_python_host() { return get_library().python_host; }
 
 int get_api_version() { return get_library().api_version; }
 
@@ -208,6 +211,7 @@ fdb_error_t fdb_run_network() {
   if (const Status status = get_network_threads()[0].check_open(); !status.is_ok()) {
     return to_number(status);
   }
+  library.python_host.detect_interpreter([] { get_library().python_host.record_finalization(); });
   return to_number(can_callback_block_the_stop() ? run_network_threads_detached()
                                                  : run_network_threads());
 }

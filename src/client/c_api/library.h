@@ -3,6 +3,7 @@
 #include <span>
 
 #include "client/c_api/conversions.h"
+#include "client/c_api/host_process.h"
 #include "client/c_api/network_thread.h"
 #include "client/options.h"
 
@@ -15,6 +16,8 @@ std::span<NetworkThread> get_network_threads();
 // Application threads are assigned round-robin.
 size_t get_network_thread_index();
 NetworkThread& get_network_thread();
+
+const PythonHost& get_python_host();
 
 // The version passed to fdb_select_api_version(), or 0.
 int get_api_version();

@@ -19,12 +19,16 @@ void run_detached(const std::function<void()>& function) {
   thread.is_ok() ? thread->detach() : function();
 }
 
+bool is_callback_callable(FDBCallback callback) {
+  return !get_python_host().is_callback_finalized(callback);
+}
+
 // A callback may wait for the thread that is joining the network thread: the Node.js binding passes
 // results to its main thread through a bounded queue. So these run on a thread of their own.
 void run_final_callbacks(std::vector<FDBFuture*> futures) {
   if (futures.empty()) return;
   const auto task = std::make_shared<std::packaged_task<void()>>([futures = std::move(futures)] {
-    for (FDBFuture* future : futures) future->run_callbacks();
+    for (FDBFuture* future : futures) future->run_callbacks(is_callback_callable);
   });
   const std::future<void> completion = task->get_future();
   run_detached([task] { (*task)(); });
@@ -45,11 +49,12 @@ void NetworkThread::run() {
   runtime_.run(run_commands());
   lock.lock();
   thread_id_ = std::thread::id();
+  has_loop_ended_ = true;
   loop_ended_.notify_all();
   if (is_process_exiting_) return;
   lock.unlock();
 
-  const Duration delay = get_failure_delay_after_stop();
+  const Duration delay = get_python_host().get_failure_delay_after_stop();
   if (delay == Duration::zero()) return close_after_stop();
   run_detached([this, delay] {
     std::this_thread::sleep_for(delay);
@@ -102,6 +107,7 @@ void NetworkThread::unlock_after_fork(ForkSide side) {
   const std::lock_guard lock(mutex_, std::adopt_lock);
   if (side == ForkSide::parent) return;
   is_fork_child_ = true;
+  futures_with_deferred_callbacks_.clear();
   close_queue(ErrorCode::used_after_fork);
 }
 

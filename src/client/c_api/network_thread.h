@@ -43,8 +43,19 @@ class NetworkThread {
     finish_post(urgency, lock);
   }
 
+  // As post(), but returns false and posts nothing if the loop has ended or the queue is closed.
+  template <typename Command>
+  bool try_post(Urgency urgency, const Command& command) {
+    std::unique_lock lock(mutex_);
+    if (has_loop_ended_ || close_reason_.has_value()) return false;
+    queued_.add_command(command, nullptr, {}, {});
+    finish_post(urgency, lock);
+    return true;
+  }
+
   // As post(), but runs `command(object, first, second)` on a new future or transaction, and
-  // returns that. It ends with recycle_object().
+  // returns that. It ends with recycle_object(). Only `command` may complete the future, because
+  // the closing of the queue fails it at any other time.
   template <typename Object, typename Command>
   Object* post_creation(Urgency urgency, const Command& command, BytesView first = {},
                         BytesView second = {}) {
@@ -135,6 +146,7 @@ class NetworkThread {
   alignas(kCacheLineBytes) std::mutex mutex_;
   CommandBuffer queued_;
   std::optional<ErrorCode> close_reason_;
+  bool has_loop_ended_ = false;
   std::atomic<bool> is_process_exiting_ = false;
   std::vector<FDBFuture*> futures_with_deferred_callbacks_;
   std::condition_variable loop_ended_;

@@ -259,13 +259,12 @@ FDBFuture* fdb_transaction_get_approximate_size(FDBTransaction* transaction) {
 }
 
 FDBFuture* fdb_transaction_commit(FDBTransaction* transaction) {
-  if (transaction->claim_local_commit()) {
-    auto* future = transaction->get_thread().post_creation<FDBFuture>(
-        Urgency::deferred, [=](FDBFuture&, BytesView, BytesView) {
-          transaction->get_transaction().try_commit_locally();
-        });
-    future->publish();
-    return future;
+  const auto commit_locally = [=](BytesView, BytesView) {
+    transaction->get_transaction().try_commit_locally();
+  };
+  if (transaction->claim_local_commit() &&
+      transaction->get_thread().try_post(Urgency::deferred, commit_locally)) {
+    return FDBFuture::make_ready(Status());
   }
   transaction->record_commit();
   return transaction->start_operation([=](BytesView, BytesView) { return transaction->commit(); });

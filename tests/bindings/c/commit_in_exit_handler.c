@@ -8,6 +8,8 @@
 #include <semaphore.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #define LOAD_FUNCTION(name) ((__typeof__(name)*)dlsym(library, #name))
 
@@ -39,7 +41,18 @@ static void start_watch(void) {
   if (LOAD_FUNCTION(fdb_future_set_callback)(watch, signal_completion, NULL) != 0) abort();
 }
 
+static void check_child_runs_no_callback(void) {
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    LOAD_FUNCTION(fdb_future_cancel)(watch);
+    _exit(sem_trywait(&watch_completion) == 0);
+  }
+  int child_status = 0;
+  if (waitpid(child_id, &child_status, 0) != child_id || child_status != 0) abort();
+}
+
 static void close_database(void) {
+  check_child_runs_no_callback();
   LOAD_FUNCTION(fdb_future_cancel)(watch);
   sem_wait(&watch_completion);
   commit_key("exit");

@@ -1,0 +1,30 @@
+#include "client/c_api/host_process.h"
+
+namespace cirrus::c_api {
+namespace {
+
+// Calls a function of CPython's stable ABI. Returns zero if the process has no symbol `name`.
+template <typename Return, typename... Arguments>
+Return call_python_function(const char* name, Arguments... arguments) {
+  const auto function = reinterpret_cast<Return (*)(Arguments...)>(dlsym(RTLD_DEFAULT, name));
+  return function == nullptr ? Return{} : function(arguments...);
+}
+
+}  // namespace
+
+void PythonHost::detect_interpreter(void (*on_finalized)()) {
+  if (call_python_function<void*>("PyGILState_GetThisThreadState") == nullptr) return;
+  has_interpreter_ = true;
+  call_python_function<int>("Py_AtExit", on_finalized);
+}
+
+bool PythonHost::is_callback_finalized(FDBCallback callback) const {
+  if (!has_interpreter_) return false;
+  // ctypes generates the code of a callback at run time, so no loaded object contains it.
+  Dl_info object;
+  if (dladdr(reinterpret_cast<void*>(callback), &object) != 0) return false;
+  // The functions of Py_AtExit() run only at the end of the finalization.
+  return call_python_function<int>("Py_IsInitialized") == 0 || is_finalized_;
+}
+
+}  // namespace cirrus::c_api
