@@ -10,6 +10,7 @@
 - **Rejected:** Keeping such logs while a team is suspended. A recovery from a running log suspends no team until storage reports, which can follow the deletion.
 - **Tests:** The three of `RestoreAfterRetirement.*` fail without the fix. One of them replaces the expected failure `ReplacedLogNodesDeleteTheirLogs*`.
   `LogDamage.LogWithoutManifestServesItsFramesUntilItRetires` now sends the restarted node a view before the retirement, because its fixture has no storage.
+  A recovery now [reads such logs](bug-staggered-restore-drops-logged-commits.md) if their nodes run.
 - **Cost:** A returning log node asks at least one member of each team before it deletes a retired log. While a whole team is down, it keeps that log and asks every second.
   A salvage in that time quarantines the log.
 

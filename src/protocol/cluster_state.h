@@ -121,8 +121,8 @@ struct LogGroup {
   // Set once an operator has forced the recovery of the generation: the version that the replicas
   // could supply at that time. Ending below it needs the operator's consent again.
   std::optional<Version> forced_version;
-  // Set if an operator has given up the logs with the later versions. To readers, these are
-  // trimmed.
+  // Set if an operator has given up the logs with the later versions, or if a retired generation
+  // was reinstated without them. To readers, these are trimmed.
   std::optional<Version> last_readable_version;
   CIRRUS_STORED_FIELDS((1, replicas), (2, last_surviving_version), (3, forced_version),
                        (4, last_readable_version));

@@ -320,6 +320,11 @@ void GenerationSupervisor::trim_logs() {
     const Version end_version = std::exchange(next_begin_version, generation.begin_version);
     // A salvage may not have used these logs, so they retire whole, into quarantine.
     if (generation.start_version < view_.state.history.forced_timeline.start_version) continue;
+    // Copies end at the gap of a reinstated generation, so a salvage is yet to come.
+    const auto has_gap = [](const LogGroup& group) {
+      return group.last_readable_version.has_value();
+    };
+    if (std::ranges::any_of(generation.log_groups, has_gap)) continue;
     const std::vector<Version> versions = plan.get_trim_versions(generation);
     for (size_t index = 0; index < versions.size(); ++index) {
       const Version version = std::min(versions[index], end_version);

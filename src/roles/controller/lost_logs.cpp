@@ -2,14 +2,19 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
+#include "cluster/call_set.h"
 #include "cluster/stream_cursor.h"
+#include "protocol/identity_messages.h"
 #include "protocol/metadata_snapshot.h"
 #include "roles/controller/log_fence.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::controller {
 namespace {
+
+constexpr Duration kStoredStateTimeout = 1s;
 
 // Requires: a group with the metadata streams has a `last_readable_version`.
 Version find_metadata_gap_end(const std::vector<Generation>& generations) {
@@ -20,6 +25,68 @@ Version find_metadata_gap_end(const std::vector<Generation>& generations) {
     if (group.last_readable_version.has_value()) version = generations[index + 1].begin_version;
   }
   return version;
+}
+
+// Returns the last version of `generation` that `history` has kept; its logs may hold later ones.
+// Returns nothing unless `history` lists the timelines of that generation and of its successor.
+std::optional<Version> find_fork_version(const History& history, const Generation& generation) {
+  const std::vector<Timeline>& timelines = history.timelines;
+  const auto own = std::ranges::find(timelines, generation.start_version, &Timeline::start_version);
+  if (own == timelines.end() || std::next(own) == timelines.end()) return std::nullopt;
+  return std::next(own)->fork_version;
+}
+
+Result<RecoveryPoint> choose_readable_point(const LogFence& fence) {
+  return fence.choose_point(
+      {.has_restart_wait_ended = true, .may_use_minority = true, .may_omit_groups = true});
+}
+
+// Returns the oldest position of the teams that have no complete, registered copy at
+// `begin_version`, and at most `begin_version`.
+Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_version) {
+  std::set<TeamId> current_teams = {kNoTeam};
+  for (const auto& [id, record] : registry.get_records()) {
+    const std::optional<StorageProgress>& copy = record.report.storage;
+    if (copy && copy->has_complete_copy && copy->durable_version >= begin_version) {
+      current_teams.insert(copy->team);
+    }
+  }
+  Version version = begin_version;
+  for (const auto& [id, record] : registry.get_records()) {
+    const std::optional<StorageProgress>& copy = record.report.storage;
+    if (!copy || current_teams.contains(copy->team)) continue;
+    version = std::min(version, copy->retained_version);
+  }
+  return version;
+}
+
+// Returns, newest first, the retired generations of the history of `state` that have versions after
+// `position`. Omits those before a forced recovery, because an operator has decided on their logs.
+Task<std::vector<Generation>> fetch_retired_generations(const ControllerContext& context,
+                                                        const ClusterState& state,
+                                                        Version position) {
+  CallSet<NodeId, ReadPublishedValueReply> calls(context.runtime, kStoredStateTimeout);
+  for (const auto& [id, record] : context.registry.get_records()) {
+    if (!context.registry.is_alive(record) && !context.registry.is_relayed(record)) continue;
+    calls.add(id, context.transport.call({record.report.node.address, kNodeService},
+                                         ReadPublishedValueRequest{}));
+  }
+  std::vector<Generation> generations;
+  while (const auto completion = co_await calls.read_next()) {
+    if (!completion->result.is_ok()) continue;
+    const std::optional<RegisterValue>& value = completion->result->value;
+    if (!value.has_value() || value->state.instance_id != state.instance_id) continue;
+    for (const Generation& generation : value->state.generations) {
+      if (generation.id < state.generations.front().id &&
+          generation.start_version >= state.history.forced_timeline.start_version &&
+          find_fork_version(state.history, generation).value_or(position) > position &&
+          std::ranges::count(generations, generation.id, &Generation::id) == 0) {
+        generations.push_back(generation);
+      }
+    }
+  }
+  std::ranges::sort(generations, std::greater(), &Generation::id);
+  co_return generations;
 }
 
 }  // namespace
@@ -45,22 +112,56 @@ void record_lost_versions(const RecoveryPoint& point, Generation& generation) {
   }
 }
 
-Task<Status> record_lost_earlier_logs(const ControllerContext& context,
-                                      std::vector<Generation>& generations, bool may_omit_logs) {
+Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state) {
+  std::vector<Generation>& generations = state.generations;
+  const Version position =
+      find_oldest_needed_version(context.registry, generations.front().begin_version);
+  if (position == generations.front().begin_version) co_return Status();
+  std::vector<Generation> retired = co_await fetch_retired_generations(context, state, position);
+  std::deque<LogFence> fences;
+  for (const Generation& generation : retired) fences.emplace_back(context, generation);
+  if (!fences.empty()) co_await sleep_for(context.options.restarted_log_wait);
+  for (size_t index = 0; index < retired.size(); ++index) {
+    const Version end_version = generations.front().begin_version;
+    if (end_version <= position) break;
+    const Result<RecoveryPoint> point = choose_readable_point(fences[index]);
+    CIRRUS_CO_RETURN_IF_ERROR(point);
+    if (std::ranges::max(point->group_versions) <= position) continue;
+    Generation& generation = retired[index];
+    const Version fork_version = find_fork_version(state.history, generation).value_or(0);
+    for (size_t group_index = 0; group_index < generation.log_groups.size(); ++group_index) {
+      const Version version = std::max(std::min(point->group_versions[group_index], fork_version),
+                                       generation.begin_version);
+      if (version < end_version) generation.log_groups[group_index].last_readable_version = version;
+    }
+    // The successor's logs may have trimmed their copy of the tail, so readers take it from these.
+    generations.front().begin_version =
+        std::max(end_version, std::min(std::ranges::min(point->group_versions), fork_version));
+    generations.insert(generations.begin(), std::move(generation));
+  }
+  co_return Status();
+}
+
+Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterState& state,
+                                      bool may_omit_logs) {
+  std::vector<Generation>& generations = state.generations;
   std::deque<LogFence> fences;
   while (fences.size() + 1 < generations.size())
     fences.emplace_back(context, generations[fences.size()]);
   if (!fences.empty()) co_await sleep_for(context.options.restarted_log_wait);
   for (size_t index = 0; index < fences.size(); ++index) {
-    const Result<RecoveryPoint> point = fences[index].choose_point(
-        {.has_restart_wait_ended = true, .may_use_minority = true, .may_omit_groups = true});
+    const Result<RecoveryPoint> point = choose_readable_point(fences[index]);
     CIRRUS_CO_RETURN_IF_ERROR(point);
+    const Version end_version = generations[index + 1].begin_version;
+    // It is below `end_version` if the successor of a reinstated generation is not listed.
+    const Version fork_version =
+        find_fork_version(state.history, generations[index]).value_or(end_version);
     for (size_t group_index = 0; group_index < point->group_versions.size(); ++group_index) {
       if (!may_omit_logs && std::ranges::count(point->complete_groups, group_index) == 0) continue;
       LogGroup& group = generations[index].log_groups[group_index];
-      const Version version =
-          std::max(point->group_versions[group_index], generations[index].begin_version);
-      if (version < group.last_surviving_version.value_or(generations[index + 1].begin_version)) {
+      const Version version = std::max(std::min(point->group_versions[group_index], fork_version),
+                                       generations[index].begin_version);
+      if (version < group.last_surviving_version.value_or(end_version)) {
         group.last_readable_version = version;
       }
     }

@@ -68,6 +68,11 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   CIRRUS_CO_RETURN_IF_ERROR(status);
 
   ClusterState state = context_.store.get_state();
+  // A forced recovery has done this before its forecast.
+  if (!point->is_continuous && !is_forced()) {
+    status = co_await reinstate_retired_generations(context_, state);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
   const Result<GenerationRoles> roles = co_await recruiter_.select_roles(state.configuration);
   CIRRUS_CO_RETURN_IF_ERROR(roles);
   if (fence.has_value()) point = include_late_replies(*fence, *point);
@@ -165,8 +170,8 @@ Task<Status> Recovery::write_force_requests(const LogFence& fence, const Recover
   ClusterState state = context_.store.get_state();
   state.accepted_losses = request.accepted_losses;
   state.must_check_forecast = request.must_check_forecast;
-  const Status recorded =
-      co_await record_lost_earlier_logs(context_, state.generations, request.may_omit_log_groups);
+  Status recorded = co_await record_lost_earlier_logs(context_, state, request.may_omit_log_groups);
+  if (recorded.is_ok()) recorded = co_await reinstate_retired_generations(context_, state);
   CIRRUS_CO_RETURN_IF_ERROR(recorded);
   const Status accepted = co_await check_forecast(state, fence, point);
   CIRRUS_CO_RETURN_IF_ERROR(accepted);

@@ -68,15 +68,17 @@ std::string describe_replica(const FencedReplica& replica) {
   return lacks_log(replica) ? "does not have the log" : "does not answer";
 }
 
-// `missing_logs` completes the phrase "waiting for".
-Error make_wait_error(std::string_view missing_logs, const FencedGroup& group) {
+// `missing_logs` completes the phrase "waiting for". `has_any_log` says whether a log of any group
+// has answered, in which case `force-coordinators` would keep the generation.
+Error make_wait_error(std::string_view missing_logs, const FencedGroup& group,
+                      bool has_any_log = true) {
   std::string text;
   for (const FencedReplica& replica : group) {
     text += fmt::format("{}{} {}", text.empty() ? "" : ", ",
                         replica.instance.node.address.to_string(), describe_replica(replica));
   }
   const std::string_view restore_advice =
-      std::ranges::all_of(group, lacks_log)
+      !has_any_log && std::ranges::all_of(group, lacks_log)
           ? "if these nodes were restored from snapshots, run `cirruskv force-coordinators "
             "--accept-data-loss` with all coordinators' addresses, which returns to the logs that "
             "the snapshots hold; otherwise "
@@ -128,13 +130,17 @@ Status check_opening_replicas(const FencedGroup& group) {
                     replica->instance.node.address.to_string());
 }
 
-Status check_replies(const FencedGroup& group, size_t index, const RecoveryConditions& conditions) {
+Status check_replies(const std::vector<FencedGroup>& groups, size_t index,
+                     const RecoveryConditions& conditions) {
+  const FencedGroup& group = groups[index];
   if (!has_enough_replies(group, conditions)) {
+    const bool has_any_log = std::ranges::any_of(
+        groups, [](const FencedGroup& other) { return std::ranges::any_of(other, has_answered); });
     return make_wait_error(
         fmt::format("one log of group {} that has not restarted, or else all of them with an "
                     "undamaged majority",
                     index),
-        group);
+        group, has_any_log);
   }
   const auto forced = conditions.forced_versions.find(index);
   if (forced == conditions.forced_versions.end() || std::ranges::any_of(group, is_continuous) ||
@@ -155,7 +161,7 @@ Status check_unreadable_groups(const std::vector<FencedGroup>& groups,
   for (size_t index = 0; index < groups.size(); ++index) {
     const FencedGroup& group = groups[index];
     if (std::ranges::any_of(group, is_intact) || is_omitted(group, index, conditions)) continue;
-    CIRRUS_RETURN_IF_ERROR(check_replies(group, index, conditions));
+    CIRRUS_RETURN_IF_ERROR(check_replies(groups, index, conditions));
   }
   return {};
 }
@@ -245,7 +251,7 @@ Result<RecoveryPoint> choose_recovery_point(std::vector<FencedGroup> groups,
       point.may_lack_commits = true;
       continue;
     }
-    CIRRUS_RETURN_IF_ERROR(check_replies(group, index, conditions));
+    CIRRUS_RETURN_IF_ERROR(check_replies(groups, index, conditions));
     point.is_continuous &= std::ranges::any_of(group, is_continuous);
     if (std::ranges::all_of(group, is_intact)) point.complete_groups.push_back(index);
     const Version group_version = get_group_version(group);

@@ -44,8 +44,8 @@ class Forecaster {
   }
 
   Task<Status> record_lost_logs(bool has_generation_ended, bool may_omit_log_groups) {
-    const Status status =
-        co_await record_lost_earlier_logs(context_, state_.generations, may_omit_log_groups);
+    Status status = co_await record_lost_earlier_logs(context_, state_, may_omit_log_groups);
+    if (status.is_ok()) status = co_await reinstate_retired_generations(context_, state_);
     if (!status.is_ok() || !has_generation_ended) co_return status;
     const Generation& generation = state_.generations.back();
     const LogFence fence(context_, generation);
@@ -158,12 +158,13 @@ class Forecaster {
 
   // Whether the recovery would give up further logs of `stream`, or of any stream.
   bool gives_up_logs(std::optional<StreamId> stream) const {
-    for (size_t index = 0; index < stored_generations_.size(); ++index) {
-      const Generation& stored = stored_generations_[index];
-      for (size_t group_index = 0; group_index < stored.log_groups.size(); ++group_index) {
-        if (stream.has_value() && stored.get_group_index(*stream) != group_index) continue;
-        if (stored.log_groups[group_index].last_readable_version !=
-            state_.generations[index].log_groups[group_index].last_readable_version) {
+    for (const Generation& generation : state_.generations) {
+      const auto stored = std::ranges::find(stored_generations_, generation.id, &Generation::id);
+      const bool is_stored = stored != stored_generations_.end();
+      for (size_t index = 0; index < generation.log_groups.size(); ++index) {
+        if (stream.has_value() && generation.get_group_index(*stream) != index) continue;
+        if (generation.log_groups[index].last_readable_version !=
+            (is_stored ? stored->log_groups[index].last_readable_version : std::nullopt)) {
           return true;
         }
       }

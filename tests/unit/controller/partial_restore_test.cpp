@@ -97,6 +97,17 @@ class PartialRestore : public ClusterFixture {
     get_world().run_for(30s);
   }
 
+  // Forces a recovery, accepts its losses, and reads `key` as a new client.
+  std::optional<Bytes> recover_and_read_value(const Bytes& key) {
+    EXPECT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+    get_world().run_for(60s);
+    accept_reported_losses(*cluster);
+    get_world().run_for(60s);
+    cluster->reopen_database();
+    const Result<std::optional<Bytes>> value = cluster->get_value(key);
+    return value.is_ok() ? *value : std::nullopt;
+  }
+
   ProcessList coordinators;
   ProcessList logs;
 };
@@ -172,20 +183,18 @@ TEST_F(RestoreWithRunningLog, BlockedRecoveryGivesStaggeredLogNodesNoView) {
 }
 
 // The running log lets the recovery end, but the restored storage copies cannot follow it.
-TEST_F(RestoreWithRunningLog, CompletedRecoveryDeletesNoRestoredLog) {
+TEST_F(RestoreWithRunningLog, CompletedRecoveryKeepsTheCommitsOfTheRestoredLogs) {
   start_nodes(get_other_nodes(running_nodes), 2s);
   get_world().run_for(120s);
   ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
-  for (Process* node : restored_logs) {
-    EXPECT_TRUE(has_bytes_in_directory(*node, "logs", kValue)) << node->get_name();
-  }
+  EXPECT_EQ(recover_and_read_value("key"), kValue);
 }
 
-TEST_F(RestoreWithRunningLog, OldDiskWithLowSpaceKeepsItsLogs) {
+TEST_F(RestoreWithRunningLog, OldDiskWithLowSpaceKeepsItsCommits) {
   exhaust_disk_reserve(*logs[0]);
   start_nodes(get_other_nodes(running_nodes), 2s);
   get_world().run_for(120s);
-  EXPECT_TRUE(has_bytes_in_directory(*logs[0], "logs", kValue));
+  EXPECT_EQ(recover_and_read_value("key"), kValue);
 }
 
 TEST_F(RestoreWithRunningLog, ForcedRecoveryQuarantinesTheRestoredLogs) {
@@ -335,7 +344,7 @@ TEST_F(RestoreAfterRetirement, ReplacedLogNodesKeepTheirLogsIfALaterLogKeepsRunn
 }
 
 // The snapshots of storage and of one log node precede the retirement, and the others follow it.
-TEST_F(RestoreAfterRetirement, LogThatStorageNeedsIsKeptAndThenQuarantined) {
+TEST_F(RestoreAfterRetirement, LogThatStorageNeedsIsKeptUntilStorageHasReadIt) {
   ProcessList nodes = cluster->find_roles(RoleKind::storage);
   nodes.push_back(logs[0]);
   // A later commit keeps `kValue` out of the tail that the next generation copies.
@@ -354,10 +363,7 @@ TEST_F(RestoreAfterRetirement, LogThatStorageNeedsIsKeptAndThenQuarantined) {
   }
   for (Process* node : cluster->get_nodes()) node->restart();
   get_world().run_for(60s);
-  ASSERT_TRUE(has_bytes_in_directory(*logs[0], "logs", kValue));
-  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
-  get_world().run_for(60s);
-  EXPECT_TRUE(has_quarantined_bytes(*logs[0], kValue));
+  EXPECT_EQ(recover_and_read_value("key"), kValue);
 }
 
 TEST_F(RestoreAfterRetirement, ReplacedLogNodeDeletesItsLogOnceAMemberOfEachTeamAnswers) {

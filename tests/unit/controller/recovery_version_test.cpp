@@ -46,6 +46,17 @@ TEST(RecoveryVersion, AdvisesAnEarlierStateFirstIfAllNodesLackTheirLogs) {
   EXPECT_EQ(get_advice().find("force-coordinators"), std::string::npos);
 }
 
+// `force-coordinators` keeps a state of which any log exists.
+TEST(RecoveryVersion, AdvisesNoEarlierStateIfAnotherGroupHasALog) {
+  const FencedGroup denied_group(3, {.error = Error{ErrorCode::unknown_service, {}}});
+  FencedGroup other_group = denied_group;
+  other_group.back() = make_restarted(50);
+  const std::string advice =
+      choose_recovery_point({denied_group, other_group}, {}).get_error().message;
+  EXPECT_EQ(advice.find("force-coordinators"), std::string::npos);
+  EXPECT_NE(advice.find("--without-logs"), std::string::npos);
+}
+
 TEST(RecoveryVersion, OldDiskCannotLowerTheVersion) {
   EXPECT_EQ(choose_version({{make_restarted(10), make_restarted(50), make_restarted(52)}}), 52);
   EXPECT_EQ(choose_version({{make_restarted(10), make_continuous(50), make_silent()}}), 50);

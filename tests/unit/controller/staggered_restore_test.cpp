@@ -1,0 +1,148 @@
+// All nodes are restored from snapshots of two instants. The later ones hold a cluster state that
+// has retired the generation whose logs the earlier ones hold.
+
+#include "simulator/faults/recovery_commands.h"
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class StaggeredRestore : public ClusterFixture {
+ protected:
+  static constexpr BytesView kValue = "committed before the snapshots";
+
+  void SetUp() override {
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+         .coordinator_count = 3});
+    for (const Machine& machine : cluster->get_machines()) {
+      stateless_nodes.push_back(machine.nodes[0]);
+      logs.push_back(machine.nodes[1]);
+    }
+    run_transactions(2s);
+    ASSERT_TRUE(cluster->set_value("key", Bytes(kValue)).is_ok());
+    get_world().run_for(500ms);
+  }
+
+  // The stateless nodes are the coordinators, and always keep their later disks.
+  void take_early_snapshots(ProcessList late_nodes) {
+    std::ranges::copy(stateless_nodes, std::back_inserter(late_nodes));
+    for (Process* node : get_other_nodes(late_nodes)) {
+      snapshots.emplace_back(node, node->snapshot_disk());
+    }
+    get_world().run_for(500ms);
+  }
+
+  void retire_generation() {
+    logs[0]->restart();
+    get_world().run_for(60s);
+  }
+
+  void replace_log_nodes() {
+    for (Process* node : logs) {
+      cluster->add_machine({kLogOnly});
+      node->crash();
+      get_world().run_for(60s);
+    }
+  }
+
+  void restore_snapshots() {
+    EXPECT_EQ(cluster->inspect().view->state.generations.size(), 1U);
+    for (Process* node : cluster->get_nodes()) node->crash();
+    for (const auto& [node, snapshot] : snapshots) node->restore_disk(snapshot);
+    for (Process* node : cluster->get_nodes()) node->restart();
+    get_world().run_for(10s);
+  }
+
+  // Lists the losses as `cirruskv recover` does, and accepts them. Returns their count.
+  size_t recover_with_forecast(bool may_omit_log_groups = false) {
+    const GenerationId generation = fetch_status().controller.value().recovery.previous_generation;
+    const Result<SalvageForecast> forecast =
+        call_controller(ForecastSalvageRequest{generation, may_omit_log_groups});
+    EXPECT_TRUE(forecast.is_ok()) << forecast.get_error().message;
+    if (!forecast.is_ok()) return 0;
+    RecoverFromFewerLogsRequest request{.generation = generation,
+                                        .may_omit_log_groups = !forecast->losses.empty(),
+                                        .must_check_forecast = true};
+    for (const LossReport& loss : forecast->losses) request.accepted_losses.push_back(loss.id);
+    EXPECT_TRUE(call_controller(request).is_ok());
+    get_world().run_for(60s);
+    return forecast->losses.size();
+  }
+
+  Bytes read_value(BytesView key) {
+    cluster->reopen_database();
+    const Result<std::optional<Bytes>> value = cluster->get_value(Bytes(key));
+    return value.is_ok() ? value->value_or("absent") : value.get_error().to_string();
+  }
+
+  void check_restored_cluster() {
+    get_world().run_for(60s);
+    EXPECT_EQ(read_value("key"), kValue);
+    ASSERT_TRUE(fetch_status().is_fully_replicated);
+    EXPECT_EQ(cluster->inspect().view->state.generations.size(), 1U);
+    check_acknowledged_commits();
+  }
+
+  ProcessList stateless_nodes;
+  ProcessList logs;
+  std::vector<std::pair<Process*, DiskImage>> snapshots;
+};
+
+TEST_F(StaggeredRestore, ForcedRecoveryReadsTheRetiredGeneration) {
+  take_early_snapshots({logs[2]});
+  retire_generation();
+  restore_snapshots();
+  EXPECT_EQ(recover_with_forecast(), 1U);
+  EXPECT_TRUE(accept_reported_losses(*cluster).empty());
+  check_restored_cluster();
+}
+
+TEST_F(StaggeredRestore, CopiesEndBeforeAGenerationThatNoSnapshotHolds) {
+  take_early_snapshots({logs[2]});
+  retire_generation();
+  ASSERT_TRUE(cluster->set_value("second key", "value").is_ok());
+  retire_generation();
+  ASSERT_TRUE(cluster->set_value("third key", "value").is_ok());
+  restore_snapshots();
+  EXPECT_EQ(recover_with_forecast(), 1U);
+  EXPECT_TRUE(accept_reported_losses(*cluster).empty());
+  check_restored_cluster();
+  EXPECT_EQ(read_value("third key"), "absent");
+}
+
+TEST_F(StaggeredRestore, RecoveryWithoutTheLastLogsReadsTheRetiredGeneration) {
+  take_early_snapshots({});
+  retire_generation();
+  restore_snapshots();
+  EXPECT_GT(recover_with_forecast(true), 0U);
+  EXPECT_TRUE(accept_reported_losses(*cluster).empty());
+  check_restored_cluster();
+}
+
+// The last generation has all its logs, so its recovery needs no operator. The view of that
+// recovery replaces the stored states that describe the retired generation.
+TEST_F(StaggeredRestore, UnforcedRecoveryReadsTheRetiredGeneration) {
+  take_early_snapshots({});
+  replace_log_nodes();
+  restore_snapshots();
+  EXPECT_FALSE(fetch_status().is_available);
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  get_world().run_for(60s);
+  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  check_restored_cluster();
+}
+
+// A return to the earlier cluster state would abandon the later commit.
+TEST_F(StaggeredRestore, LateStorageCopyKeepsTheLaterCommits) {
+  take_early_snapshots({logs[2], cluster->find_roles(RoleKind::storage).back()});
+  retire_generation();
+  ASSERT_TRUE(cluster->set_value("later key", "value").is_ok());
+  restore_snapshots();
+  EXPECT_EQ(recover_with_forecast(), 0U);
+  check_restored_cluster();
+  EXPECT_EQ(read_value("later key"), "value");
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
