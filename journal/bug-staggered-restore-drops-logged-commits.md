@@ -6,16 +6,17 @@
 - **Cause:** The late snapshot's cluster state had retired the earlier generation, on reports from storage that the restore had undone. No reader knew its logs,
   so the copies ended at their last flush.
 - **Fix:** A recovery [reinstates](../docs/design/recovery.md#reinstated-generations) the retired generations that a team needs. Unforced recoveries from restarted logs do so too,
-  because their view replaces the stored states that describe those generations. If the logs leave a gap, the forecast lists it before the forced recovery changes anything.
-  No format changes.
+  because their view replaces the stored states that describe those generations. If a reinstated generation ends early, the forecast lists the loss before the forced recovery changes anything.
+  After an unforced recovery, or if only the successor has trimmed versions, the salvage lists it. No format changes.
 - **Also fixed:** `status` advised `force-coordinators` if one group lacked all its logs, although the command keeps a state of which any group has a log.
 - **Rejected, by reading:** Letting `force-coordinators` return to the earlier state. It would abandon the later commits without a loss id, as in
   `bug-returned-zones-replace-newer-state.md`.
 - **Failed first version:** Readers left the reinstated generation at the successor's `begin_version`, where the successor had trimmed the copied tail. The earlier logs then retired
-  with the last copy of that tail. `RestoreWithRunningLog.*` showed it. The successor's `begin_version` now rises past the tail.
-- **Tests:** Four of `StaggeredRestore.*` and `RecoveryVersion.AdvisesNoEarlierStateIfAnotherGroupHasALog` fail without the fix.
+  with the last copy of that tail. The successor's `begin_version` now rises past the tail (`StaggeredRestore.CopiesReadTheTailFromTheRetiredGeneration`).
+- **Tests:** Four other tests of `StaggeredRestore.*` and `RecoveryVersion.AdvisesNoEarlierStateIfAnotherGroupHasALog` fail without the fix.
   `StaggeredRestore.LateStorageCopyKeepsTheLaterCommits` guards the later history. Three tests of `partial_restore_test.cpp` required that a commit stays in a log file.
   Storage now reads those logs, which may then retire, so the tests require that a client reads the commit after `recover`.
+  The script on five processes passes 2 of 2, and once with a second log group.
 - **Cost:** Such a recovery, and each forecast for it, waits up to 1 s for the stored views and 1 s for the logs.
 - **Limits:** A retired log stays unread, and the loss is listed as before, in these cases:
   - Its node, or every node whose stored view describes it, starts after the first recovery has completed.

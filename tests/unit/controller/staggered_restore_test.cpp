@@ -133,6 +133,22 @@ TEST_F(StaggeredRestore, UnforcedRecoveryReadsTheRetiredGeneration) {
   check_restored_cluster();
 }
 
+// The power loss precedes the record that marks the commit as committed, so the next generation
+// copies that commit, and later trims it.
+TEST_F(StaggeredRestore, CopiesReadTheTailFromTheRetiredGeneration) {
+  ASSERT_TRUE(cluster->set_value("tail key", "value").is_ok());
+  for (Process* node : logs) node->lose_power();
+  take_early_snapshots({logs[2]});
+  for (Process* node : logs) node->restart();
+  get_world().run_for(60s);
+  restore_snapshots();
+  // The recovery gives up no log, so the salvage lists the trimmed versions.
+  recover_with_forecast();
+  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  check_restored_cluster();
+  EXPECT_EQ(read_value("tail key"), "value");
+}
+
 // A return to the earlier cluster state would abandon the later commit.
 TEST_F(StaggeredRestore, LateStorageCopyKeepsTheLaterCommits) {
   take_early_snapshots({logs[2], cluster->find_roles(RoleKind::storage).back()});
