@@ -117,6 +117,12 @@ Task<Status> reinstate_retired_generations(const ControllerContext& context, Clu
   const Version position =
       find_oldest_needed_version(context.registry, generations.front().begin_version);
   if (position == generations.front().begin_version) co_return Status();
+  // Release 0.2.0 ignores `last_readable_version`, so its copies would wait there without limit.
+  const auto has_old_storage_role = [](const auto& entry) {
+    return entry.second.report.storage.has_value() &&
+           !entry.second.report.branch_version.has_value();
+  };
+  if (std::ranges::any_of(context.registry.get_records(), has_old_storage_role)) co_return Status();
   std::vector<Generation> retired = co_await fetch_retired_generations(context, state, position);
   std::deque<LogFence> fences;
   for (const Generation& generation : retired) fences.emplace_back(context, generation);
