@@ -19,7 +19,7 @@
   The script on five processes passes 2 of 2, and once with a second log group.
 - **Cost:** Such a recovery, and each forecast for it, waits up to 1 s for the stored views and 1 s for the logs.
 - **Limits:** A retired log stays unread, and the loss is listed as before, in these cases:
-  - Its node, or every node whose stored view describes it, starts after the first recovery has completed.
+  - Its node, or every node whose stored view describes it, starts after the first recovery has completed (`RetiredLogThatStartsLateStaysUnread`).
   - A controller that ran during the restore has replaced those views, or every group has a continuous log.
   - A storage node runs 0.2.0, whose copies would wait at the gap without limit.
   - A forced recovery lies between the snapshots, or so many recoveries that the history no longer lists its timeline (it keeps 16 retired ones).

@@ -46,11 +46,11 @@ class StaggeredRestore : public ClusterFixture {
     }
   }
 
-  void restore_snapshots() {
+  void restore_snapshots(const ProcessList& stopped_nodes = {}) {
     EXPECT_EQ(cluster->inspect().view->state.generations.size(), 1U);
     for (Process* node : cluster->get_nodes()) node->crash();
     for (const auto& [node, snapshot] : snapshots) node->restore_disk(snapshot);
-    for (Process* node : cluster->get_nodes()) node->restart();
+    for (Process* node : get_other_nodes(stopped_nodes)) node->restart();
     get_world().run_for(10s);
   }
 
@@ -158,6 +158,21 @@ TEST_F(StaggeredRestore, LateStorageCopyKeepsTheLaterCommits) {
   EXPECT_EQ(recover_with_forecast(), 0U);
   check_restored_cluster();
   EXPECT_EQ(read_value("later key"), "value");
+}
+
+using StaggeredRestoreKnownIssue = StaggeredRestore;
+
+TEST_F(StaggeredRestoreKnownIssue, RetiredLogThatStartsLateStaysUnread) {
+  take_early_snapshots({});
+  replace_log_nodes();
+  restore_snapshots(logs);
+  for (Process* node : logs) node->restart();
+  get_world().run_for(10s);
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  get_world().run_for(60s);
+  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  get_world().run_for(60s);
+  EXPECT_EQ(read_value("key"), "absent");
 }
 
 }  // namespace
