@@ -15,11 +15,10 @@ otherwise. Paths are below `src/`.
 
 ## Failing seeds
 
-They replay at a790f43.
-
 | Seed | Failure | Cause |
 |---|---|---|
-| 920015695 | A commit waits over 5 s after one of four machines is isolated. | Another machine was still starting after 36 s. A node serves no role, not even its log, until its engine has removed excess range tombstones, and the simulated engine without a cache removes all. The check took that node for a lost coordinator, so two machines were down. |
+| 920015695 at a790f43 | A commit waits over 5 s after one of four machines is isolated. | Another machine was still starting after 36 s. A node serves no role, not even its log, until its engine has removed excess range tombstones, and the simulated engine without a cache removes all. The check took that node for a lost coordinator, so two machines were down. |
+| 930001396 at bcf4efca | Nothing commits after an emptied log disk and a power loss of all nodes. | The cluster waits for `recover`, as documented, and `status` says so. The simulated operator does not run it: `fetch_newest_register_value` takes an uncommitted generation without that log from its writer, which is no coordinator. |
 
 ## Fixes that no independent model has tried to break
 
@@ -36,6 +35,7 @@ A model only read these branches, and did not reach them on real processes: the 
 - `test_protocol` fails on a field that is not pinned, but not on a message that is not listed.
 - 14 of the 16 seeded bugs that only seeds catch have not run since 714633b. The final watch test of 603c298 was never seen failing.
 - The `calibration` scenario needs a fleet. Some process tests assume that no recovery happens.
+- Exhausted file descriptors and failures of the kernel's writeback are missing from the latest recorded histories.
 - The reproducer `many_conflict_ranges` counts any recovery as a failure. It failed 1 of 4 runs at 7616ffad. At 7defc95 it failed 3 of 3, by a planned recovery for a changed load.
 - Two commit gaps of 5.4 and 6.6 s in `independent-histories.md` stay unexplained; their records are gone.
 
@@ -54,13 +54,17 @@ A model only read these branches, and did not reach them on real processes: the 
 | | The forecast's trim check covers one generation, and assumes no trim after 1 s of silence. |
 | | Coordinators that ran during a restore refuse the new generation until they restart, and `status` then shows only `history_diverged`. |
 | | While a recovery waits for its last log, a restarted storage node gets no view and does not catch up. An obsolete copy may then also fill a disk that a log needs. |
-| | After a successful `force-coordinators`, `status` still showed the error that had recommended it (seen twice). |
+| | After a successful `force-coordinators`, `status` still showed the error that had recommended it (seen often; repeating it lost nothing). |
 | | If all logs of a generation are lost, a tenant that it created comes back as `recovered-<id>` (seen). |
 | | One corrupt read of `coordinator`, or of the only log's `manifest`, left a cluster of one replica unavailable for the 4 s of the test; a restart ended it (seen). |
 | | A commit proxy that lacks the view with a team's suspension might accept a write after `recover` has listed that team. |
 | | A log node that registers, gets a view of the old history and dies before a lossy recovery may never block its drain: `record_unseen_logs_and_coordinators` skips nodes with a record. |
 | | The quarantine of a former copy that is only outdated reaches the node's report one scan late. |
 | | If a log node drops its role across a restart of all nodes, `status` advises `recover` and omits that node's unopened files (seen once). |
+| | If no log serves the metadata, only space or another node ends a recovery's wait for a full log node. A log node that runs, cut off, through both a retirement and a restore deletes its log without a check. |
+| | After staggered restores, `force-coordinators` refused a retired node (seen five times), whose machine `status` had asked for at least twice. Without it, one recovery stayed blocked. |
+| | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
+| | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |
 | | A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
@@ -73,3 +77,5 @@ A model only read these branches, and did not reach them on real processes: the 
 | | Attempts that set a read version or begin with a watch bypass the admission of reads. A queue benchmark with 16,000 clients timed out, also before the read reservations. |
 | | Discarded conflict counts have no age limit, so a job with one attempt every 4.5 s gains a reservation, and blind writes of its key waited up to 4 s (seen once). |
 | | Under a saturated rate quota, a transaction of 0.2 s on a hot key took up to 54 s (seen). A client with `history_diverged` still gets size estimates until another operation reveals the loss. |
+| | `verify` takes 30 s to refuse a tenant's credential (seen). A full stderr pipe could block the network thread. One of 32 concurrent `tenant quota` commands took 32 s on saturated cores (seen). |
+| | 10 s after the stop, a compiled callback that calls a finalized Python interpreter can still crash the process. Callbacks of a second interpreter, or of another runtime's generated code, are discarded then. |
