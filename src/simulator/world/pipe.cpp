@@ -112,6 +112,10 @@ void Pipe::deliver_segments() {
   }
   while (!in_flight_.empty() && in_flight_.front().arrival_time <= world.get_time()) {
     Bytes& bytes = in_flight_.front().bytes;
+    if (world.get_network().is_segment_too_large(sender_.process, receiver_.process,
+                                                 bytes.size())) {
+      return;
+    }
     has_ended_ |= bytes.empty();
     if (received_.empty()) {
       received_ = std::move(bytes);

@@ -113,6 +113,7 @@ void SimulatedNetwork::heal() {
   route_delays_.clear();
   lookup_delays_.clear();
   bandwidth_limits_.clear();
+  segment_limits_.clear();
   retransmit_all();
 }
 
@@ -138,6 +139,16 @@ int64_t SimulatedNetwork::get_bytes_per_second(const Process& process) const {
   const auto limit = bandwidth_limits_.find(process.get_index());
   return limit == bandwidth_limits_.end() ? world_.get_options().network.bytes_per_second
                                           : limit->second;
+}
+
+void SimulatedNetwork::limit_segment_size(const Process& sender, size_t max_bytes) {
+  segment_limits_[sender.get_index()] = max_bytes;
+}
+
+bool SimulatedNetwork::is_segment_too_large(const Process& sender, const Process& receiver,
+                                            size_t size) const {
+  const auto limit = segment_limits_.find(sender.get_index());
+  return limit != segment_limits_.end() && size > limit->second && &sender != &receiver;
 }
 
 void SimulatedNetwork::delay_name_lookups(const Process& process, Duration delay) {

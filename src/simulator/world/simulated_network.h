@@ -42,6 +42,9 @@ class SimulatedNetwork {
   // Limits each connection of `process` in both directions, until heal().
   void limit_bandwidth(const Process& process, int64_t bytes_per_second);
 
+  // An MTU black hole: a write of `sender` above `max_bytes` stalls its connection, until heal().
+  void limit_segment_size(const Process& sender, size_t max_bytes);
+
   // Makes the host name of `previous_owner` resolve to `owner`, for good.
   void reassign_host_name(const Process& previous_owner, const Process& owner);
 
@@ -53,6 +56,7 @@ class SimulatedNetwork {
 
   bool can_reach(const Process& sender, const Process& receiver) const;
   bool are_connections_blocked(const Process& client, const Process& server) const;
+  bool is_segment_too_large(const Process& sender, const Process& receiver, size_t size) const;
   Duration draw_latency(const Process& sender, const Process& receiver);
   int64_t get_bytes_per_second(const Process& process) const;
 
@@ -98,6 +102,7 @@ class SimulatedNetwork {
   HashMap<uint64_t, Duration> route_delays_;
   HashMap<size_t, Duration> lookup_delays_;    // By process index.
   HashMap<size_t, int64_t> bandwidth_limits_;  // By process index.
+  HashMap<size_t, size_t> segment_limits_;     // By process index.
 };
 
 }  // namespace cirrus::simulator
