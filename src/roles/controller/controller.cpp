@@ -6,6 +6,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "cluster/link_service.h"
 #include "roles/controller/coordinator_plan.h"
 #include "roles/controller/generation_supervisor.h"
 #include "roles/controller/node_sessions.h"
@@ -20,6 +21,7 @@ namespace {
 
 constexpr Duration kRepeatedStallDelay = 20ms;
 constexpr Duration kForceTimeout = 3s;
+constexpr Duration kRecoveryPingInterval = 200ms;
 constexpr int kPartitionSpeedup = 15;
 
 std::vector<TeamStatus> summarize_teams(const Metadata& metadata) {
@@ -98,6 +100,42 @@ class Controller final : public Role {
                       recovery_status_.waiting_for);
   }
 
+  // Applies the supervisor's rule during a recovery: if nodes in two zones do not answer, the
+  // controller's own link is the likelier fault. A ping shares its connection with the recovery's
+  // requests, so it stalls behind a lost one, but waits for no disk and no tail.
+  Task<> resign_if_zones_are_unreachable() {
+    for (;;) {
+      co_await sleep_for(kRecoveryPingInterval);
+      std::vector<NodeInfo> nodes;
+      for (const auto& [id, record] : registry_.get_records()) {
+        const NodeInfo& node = record.report.node;
+        const bool is_connected = context_.transport.count_transferred_bytes(node.address) > 0;
+        if (is_connected && registry_.is_alive(record)) nodes.push_back(node);
+      }
+      const PingPeersReply pings =
+          co_await ping_peers(context_.transport, nodes, options_.link_check_timeout);
+      if (!pings.is_link_busy && count_reporting_zones(pings.unreachable_peers) > 1) break;
+    }
+    CIRRUS_PROBE("a recovering controller suspects its own link");
+    resignation_ = make_error(ErrorCode::unavailable,
+                              "nodes in several zones send heartbeats, but answer no ping");
+    context_.health_changed.notify_all();
+  }
+
+  // Omits the nodes without a heartbeat in the second half of the ping timeout, which may have
+  // failed.
+  size_t count_reporting_zones(const std::vector<NodeId>& nodes) const {
+    std::set<std::string_view> zones;
+    for (const NodeId node : nodes) {
+      const NodeRecord* record = registry_.find_node(node);
+      if (record != nullptr && registry_.is_alive(*record) &&
+          registry_.get_clock() - record->last_report_time < options_.link_check_timeout / 2) {
+        zones.insert(record->report.node.zone);
+      }
+    }
+    return zones.size();
+  }
+
   Task<> run_generations() {
     Fault fault{"a new controller was elected"};
     while (!fault.is_controller_suspect) {
@@ -107,8 +145,8 @@ class Controller final : public Role {
           apply_backoff(options_.commit_stall_timeout, stalled_generation_count_ / 2));
       co_await race(wait_for_fault(fault), wait_for_forced_recovery(fault),
                     wait_for_history_conflict(fault));
-      const bool has_stalled =
-          !fault.is_cause_certain && !supervisor_->get_detector().has_committed();
+      has_last_generation_committed_ = supervisor_->get_detector().has_committed();
+      const bool has_stalled = !fault.is_cause_certain && !has_last_generation_committed_;
       stalled_generation_count_ = has_stalled ? stalled_generation_count_ + 1 : 0;
       for (const NodeId node : fault.blamed_nodes) registry_.record_fault(node);
       supervisor_.reset();
@@ -140,6 +178,9 @@ class Controller final : public Role {
       co_await sleep_for(apply_backoff(kRepeatedStallDelay, stalled_generation_count_ - 2));
     }
     recovery_.emplace(context_, recovery_status_, force_requests_, conflicts_);
+    // A commit precedes each such resignation, or a slow network would end every term in turn.
+    TaskGroup pings(context_.runtime.get_scheduler());
+    if (has_last_generation_committed_) pings.spawn(resign_if_zones_are_unreachable());
     RecoveredGeneration recovered = co_await recovery_->run();
     recovery_.reset();
     recovery_status_.duration = context_.runtime.get_time() - recovery_start_time_;
@@ -316,7 +357,8 @@ class Controller final : public Role {
   Instant recovery_start_time_;
   std::optional<Error> resignation_;
   uint64_t recovery_count_ = 0;
-  uint32_t stalled_generation_count_ = 0;  // Consecutive ones that committed nothing.
+  uint32_t stalled_generation_count_ = 0;       // Consecutive ones that committed nothing.
+  bool has_last_generation_committed_ = false;  // Of this term.
 
   rpc::Service service_;
   TaskGroup tasks_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -8,19 +6,47 @@ namespace {
 // Pings, heartbeats and election messages are smaller.
 constexpr size_t kMaxSegmentBytes = 1000;
 
-using MtuBlackHole = ClusterFixture;
+class MtuBlackHole : public ClusterFixture {
+ protected:
+  void start_machines(size_t machine_count, uint64_t seed) {
+    start_cluster(
+        {.machines = std::vector(machine_count, MachineLayout{kAnyRole}), .coordinator_count = 3},
+        seed);
+    resignation_count_ = 0;
+    get_world().get_trace().add_observer([this](const TraceEvent& event) {
+      if (event.name == "controller_resigned" && event.message.ends_with("answer no ping")) {
+        ++resignation_count_;
+      }
+    });
+  }
+
+  size_t resignation_count_ = 0;  // For unanswered pings during a recovery.
+};
 
 TEST_F(MtuBlackHole, OnTheControllerStopsCommitsForLessThanFiveSeconds) {
-  Duration max_gap{};
-  for (uint64_t seed = 1; seed <= 24; ++seed) {
-    SCOPED_TRACE(seed);
-    start_cluster({.machines = std::vector(4, MachineLayout{kAnyRole}), .coordinator_count = 3},
-                  seed);
-    get_network().limit_segment_size(cluster->find_role(RoleKind::controller), kMaxSegmentBytes);
-    max_gap = std::max(max_gap, run_transactions(10s));
-    check_acknowledged_commits();
+  for (const size_t machine_count : {4, 5}) {
+    for (uint64_t seed = 1; seed <= 24; ++seed) {
+      SCOPED_TRACE(fmt::format("machine_count {}, seed {}", machine_count, seed));
+      start_machines(machine_count, seed);
+      get_network().limit_segment_size(cluster->find_role(RoleKind::controller), kMaxSegmentBytes);
+      EXPECT_LT(run_transactions(10s), 5s);
+      check_acknowledged_commits();
+    }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_gap, 5s), "max_gap");
+}
+
+TEST_F(MtuBlackHole, SlowNetworkCausesOnlyOneResignation) {
+  start_machines(5, 1);
+  find_worker(RoleKind::log).crash();
+  for (const Process* node : cluster->get_nodes()) {
+    for (const Process* peer : cluster->get_nodes()) {
+      if (node != peer) get_network().delay_traffic(*node, *peer, 220ms);
+    }
+  }
+  get_world().run_for(30s);
+  run_transactions(1s);
+  EXPECT_GT(recovery_count, 0);
+  EXPECT_EQ(resignation_count_, 1);
 }
 
 }  // namespace
