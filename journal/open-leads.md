@@ -64,6 +64,7 @@ A model only read these branches, and did not reach them on real processes: the 
 | | If no log serves the metadata, only space or another node ends a recovery's wait for a full log node. A log node that runs, cut off, through both a retirement and a restore deletes its log without a check. |
 | | After staggered restores, `force-coordinators` refused a retired node (seen five times), whose machine `status` had asked for at least twice. Without it, one recovery stayed blocked. |
 | | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
+| | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |
 | | A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
