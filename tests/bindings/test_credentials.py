@@ -107,6 +107,16 @@ def test_process_that_used_openssl_first_exits_during_handshakes(secure_cluster,
         run_host(str(delay_microseconds))
 
 
+def test_process_that_used_openssl_first_exits_during_an_open(secure_cluster, tmp_path):
+    run_host = build_plugin_host("exit_during_open.c", secure_cluster, tmp_path)
+    for delay_microseconds in range(0, 4000, 50):
+        assert run_host(str(delay_microseconds)) == "10310\n"
+
+
+def test_exit_handler_opens_a_database_without_tls(shared_cluster, tmp_path):
+    assert build_plugin_host("exit_during_open.c", shared_cluster, tmp_path)("0") == "0\n"
+
+
 def test_commit_in_an_exit_handler_completes(secure_cluster, shared_cluster, tmp_path):
     for cluster, expected_code in ((shared_cluster, 0), (secure_cluster, 10310)):
         run_host = build_plugin_host("commit_in_exit_handler.c", cluster, tmp_path)

@@ -74,6 +74,44 @@ EXIT_WITH_WAITING_THREAD = """
 watch.on_ready(lambda _: os._exit(1))
 """
 
+# The class has globals of its own, so its instance is in no reference cycle, and the binding
+# destroys the handles only after __del__ has returned.
+SESSION_MODULE = """
+class Session:
+    def __init__(self, database):
+        transaction = database.create_transaction()
+        transaction[b"key"].wait()
+        self.operations = [
+            lambda: database.clear(b"key"),
+            lambda: transaction.commit().wait(),
+            database.get_and_watch(b"key")[1].wait,
+        ]
+
+    def __del__(self):
+        for operation in self.operations:
+            try:
+                operation()
+            except Exception as error:
+                print(error.code, flush=True)
+"""
+
+WAIT_IN_FINALIZER = """
+import fdb, sessions
+fdb.api_version(730)
+session = sessions.Session(fdb.open())
+"""
+
+# The handler runs after the binding's. Its last wait must not run the watch's earlier callbacks.
+WAIT_IN_EXIT_HANDLER = f"""
+import atexit, sessions
+open_sessions = []
+atexit.register(open_sessions.clear)
+{PROLOGUE}
+{EXIT_WITH_WAITING_THREAD}
+open_sessions.append(sessions.Session(database))
+open_sessions[0].operations[-1] = watch.wait
+"""
+
 DESCRIPTOR_LIMIT = """
 import ctypes, resource
 library = ctypes.CDLL("libfdb_c.so")
@@ -134,6 +172,18 @@ def test_application_is_unharmed(client_environment, program):
     command = [sys.executable, "-c", program]
     result = subprocess.run(command, env=client_environment, capture_output=True, timeout=60)
     assert result.returncode == 0, result.stderr.decode()
+
+
+@pytest.mark.parametrize(
+    "program", [WAIT_IN_FINALIZER, WAIT_IN_EXIT_HANDLER], ids=["finalizer", "exit-handler"]
+)
+@pytest.mark.parametrize("thread_count", ["1", "3"])
+def test_waits_of_the_exiting_thread_fail(client_environment, tmp_path, program, thread_count):
+    client_environment["FDB_NETWORK_OPTION_CLIENT_THREADS_PER_VERSION"] = thread_count
+    (tmp_path / "sessions.py").write_text(SESSION_MODULE)
+    command = [sys.executable, "-c", program]
+    output = subprocess.check_output(command, env=client_environment, cwd=tmp_path, timeout=60)
+    assert output.split() == [b"10310"] * 3
 
 
 def test_failed_tenant_change_fails_the_versionstamp(database, tenant, tenant_name):

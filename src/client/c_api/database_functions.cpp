@@ -60,9 +60,8 @@ void open_handle(DatabaseHandle* handle, ClusterFile cluster_file, std::string p
 
 fdb_error_t open_database(Result<ClusterFile> cluster_file, std::string path,
                           FDBDatabase** result) {
-  Result<DatabaseOptions> options = make_database_options();
+  Result<DatabaseOptions> options = make_database_options(cluster_file.to_status());
   if (!options.is_ok()) return to_number(options.get_error().code);
-  if (!cluster_file.is_ok()) return to_number(cluster_file.get_error().code);
 
   options->seen_versions = std::make_shared<client::SeenVersions>();
   *result = new FDBDatabase;

@@ -82,6 +82,11 @@ bool FDB_future::abandon(ErrorCode code) {
   return mark_ready();
 }
 
+bool FDB_future::poll_readiness() {
+  if (!is_ready() && has_current_thread_requested_stop()) thread_->fail_future_if_stopped(*this);
+  return is_ready();
+}
+
 // std::atomic::wait yields the processor several times before it sleeps, which costs more CPU
 // than a whole read.
 void FDB_future::block_until_ready() {
@@ -92,6 +97,7 @@ void FDB_future::block_until_ready() {
 }
 
 fdb_error_t FDB_future::set_callback(FDBCallback callback, void* parameter) {
+  poll_readiness();
   const int flags = flags_.fetch_or(kIsCallbackClaimed, std::memory_order_acquire);
   if ((flags & kReady) == 0) {
     Callback* entry = (flags & kIsCallbackClaimed) == 0 ? &first_callback_ : new Callback;
@@ -164,7 +170,7 @@ void fdb_future_release_memory(FDBFuture* future) { future->release_memory(); }
 void fdb_future_destroy(FDBFuture* future) { future->release(); }
 
 fdb_error_t fdb_future_block_until_ready(FDBFuture* future) {
-  if (future->is_ready()) return 0;
+  if (future->poll_readiness()) return 0;
   if (get_network_thread().is_current_thread()) {
     return to_number(ErrorCode::blocked_from_network_thread);
   }
@@ -172,7 +178,7 @@ fdb_error_t fdb_future_block_until_ready(FDBFuture* future) {
   return 0;
 }
 
-fdb_bool_t fdb_future_is_ready(FDBFuture* future) { return future->is_ready(); }
+fdb_bool_t fdb_future_is_ready(FDBFuture* future) { return future->poll_readiness(); }
 
 fdb_error_t fdb_future_set_callback(FDBFuture* future, FDBCallback callback, void* parameter) {
   return future->set_callback(callback, parameter);

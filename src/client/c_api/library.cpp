@@ -26,9 +26,11 @@ struct Library {
   std::atomic<bool> has_network_run = false;
   std::atomic<bool> is_stop_requested = false;
   std::atomic<bool> has_tls_database = false;
+  std::atomic<bool> is_openssl_usable = true;  // Until the exit handler runs.
   PythonHost python_host;
 
-  std::mutex mutex;
+  // Application threads use OpenSSL only under this mutex.
+  std::timed_mutex mutex;
   NetworkSettings settings;
   std::vector<std::pair<void (*)(void*), void*>> completion_hooks;
 };
@@ -40,6 +42,7 @@ Library& get_library() {
 }
 
 constinit thread_local std::optional<size_t> network_thread_index;
+constinit thread_local bool has_requested_stop = false;
 
 // The mutexes are held across fork(), so that the child inherits consistent state.
 void lock_before_fork() {
@@ -97,7 +100,10 @@ Status run_network_threads_detached() {
 [[gnu::constructor]] void register_exit_handler() {
   if (rpc::disable_openssl_cleanup()) return;
   std::atexit([] {
-    const Library& library = get_library();
+    Library& library = get_library();
+    library.is_openssl_usable = false;
+    // Waits for a thread that is loading a credential.
+    if (library.mutex.try_lock_for(kExitTimeout)) library.mutex.unlock();
     const bool may_be_blocked = library.is_stop_requested && can_callback_block_the_stop();
     if (!library.has_tls_database || may_be_blocked) return;
     for (NetworkThread& thread : get_network_threads()) thread.stop_for_exit();
@@ -119,16 +125,19 @@ NetworkThread& get_network_thread() { return get_network_threads()[get_network_t
 
 const PythonHost& get_python_host() { return get_library().python_host; }
 
+bool has_current_thread_requested_stop() { return has_requested_stop; }
+
 int get_api_version() { return get_library().api_version; }
 
-Result<DatabaseOptions> make_database_options() {
+Result<DatabaseOptions> make_database_options(const Status& cluster_file_status) {
   Library& library = get_library();
   if (!library.is_network_set_up) return Error{ErrorCode::network_not_setup, {}};
   for (NetworkThread& thread : get_network_threads()) CIRRUS_RETURN_IF_ERROR(thread.check_open());
-  DatabaseOptions options;
 
   const std::lock_guard lock(library.mutex);
-  CIRRUS_RETURN_IF_ERROR(library.settings.apply_to(options));
+  DatabaseOptions options;
+  CIRRUS_RETURN_IF_ERROR(library.settings.apply_to(options, library.is_openssl_usable));
+  CIRRUS_RETURN_IF_ERROR(cluster_file_status);
   if (options.transport.tls != nullptr) library.has_tls_database = true;
   return options;
 }
@@ -218,6 +227,7 @@ fdb_error_t fdb_run_network() {
 
 fdb_error_t fdb_stop_network() {
   if (!get_library().is_network_set_up) return to_number(ErrorCode::network_not_setup);
+  has_requested_stop = true;
   for (NetworkThread& thread : get_network_threads()) thread.stop();
   get_library().is_stop_requested = true;
   get_library().is_stop_requested.notify_all();

@@ -19,10 +19,15 @@ NetworkThread& get_network_thread();
 
 const PythonHost& get_python_host();
 
+// Whether the calling thread has called fdb_stop_network().
+bool has_current_thread_requested_stop();
+
 // The version passed to fdb_select_api_version(), or 0.
 int get_api_version();
 
 // Combines the network options and the environment. Fails if the network is not set up, or closed.
-Result<DatabaseOptions> make_database_options();
+// After its own checks it fails with `cluster_file_status`, so that it frees an unused TLS context
+// while the exit handler still waits.
+Result<DatabaseOptions> make_database_options(const Status& cluster_file_status);
 
 }  // namespace cirrus::c_api

@@ -63,8 +63,6 @@ void NetworkThread::run() {
 }
 
 void NetworkThread::stop_for_exit() {
-  // It elapses only if a callback blocks.
-  constexpr Duration kExitTimeout = 10s;
   std::unique_lock lock(mutex_);
   if (close_reason_.has_value() || is_current_thread()) return;
   is_process_exiting_ = true;
@@ -85,10 +83,18 @@ void NetworkThread::run_deferred_callbacks() {
   run_final_callbacks(std::move(futures));
 }
 
+void NetworkThread::fail_future_if_stopped(FDBFuture& future) {
+  const std::lock_guard lock(mutex_);
+  if (has_loop_ended_ && future.abandon(ErrorCode::network_stopped)) {
+    futures_with_deferred_callbacks_.push_back(&future);
+  }
+}
+
 // Returns the futures whose callbacks are due. Requires: the caller holds mutex_.
 std::vector<FDBFuture*> NetworkThread::close_queue(ErrorCode reason) {
   close_reason_ = reason;
-  std::vector<FDBFuture*> futures_with_callbacks;
+  std::vector<FDBFuture*> futures_with_callbacks =
+      std::exchange(futures_with_deferred_callbacks_, {});
   for (FDBFuture* future : std::get<ObjectPool<FDBFuture>>(pools_).get_all_objects()) {
     if (future->abandon(reason)) futures_with_callbacks.push_back(future);
   }

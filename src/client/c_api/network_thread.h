@@ -23,6 +23,10 @@ enum class Urgency : uint8_t {
 // How long fdb_run_network() waits for callbacks after the stop.
 inline constexpr Duration kCallbackTimeout = 1s;
 
+// How long the exit handler waits for another thread. It elapses only if that thread is blocked, in
+// a callback or in the read of a credential.
+inline constexpr Duration kExitTimeout = 10s;
+
 enum class ForkSide : uint8_t { parent, child };
 
 // An event loop behind the C ABI, and its queue of commands from application threads.
@@ -93,6 +97,10 @@ class NetworkThread {
   // state the exit may have destroyed. A cancellation or stop() shows that it is still in use.
   void stop_for_exit();
   void run_deferred_callbacks();
+
+  // Fails `future` alone if the loop has ended. The callbacks that it already has run only when the
+  // queue closes, because they may wake other threads.
+  void fail_future_if_stopped(FDBFuture& future);
 
   // Fails with network_stopped or used_after_fork once the queue is closed.
   Status check_open();
