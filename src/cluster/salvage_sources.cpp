@@ -47,6 +47,21 @@ SalvageSources::SalvageSources(const Metadata& metadata, const ClusterState& sta
 }
 
 RowVersion SalvageSources::get_row_version(const CopyDescription& copy) const {
+  const RowVersion position = get_position_version(copy);
+  if (!copy.uncorrected_seed.has_value()) return position;
+  const Version entry_version = copy.uncorrected_seed->first_entry_version;
+  const RowVersion rows = copy.uncorrected_seed->row_version;
+  // A forecast advances `point` over the entries that the logs can supply.
+  if (copy.point.version >= entry_version && !history_.is_lost(entry_version, copy.team)) {
+    return position;
+  }
+  if (position.is_exact || rows.shared_version <= position.shared_version) return rows;
+  // A later recovery has abandoned the history to which `rows` refers.
+  return {position.shared_version, false, rows.is_exact ? rows.shared_version : rows.own_version};
+}
+
+// Returns the version of rows that reflect the stream of `copy` through its `point`.
+RowVersion SalvageSources::get_position_version(const CopyDescription& copy) const {
   const HistoryPoint& point = copy.point;
   if (history_.contains(point, copy.team)) {
     return {std::min(point.version, forced_timeline_.get_fork_version(copy.team)), true};
@@ -76,6 +91,8 @@ bool SalvageSources::extends_logs(const CopyDescription& copy) const {
 }
 
 uint64_t SalvageSources::find_fork_tenant_number(const CopyDescription& copy) const {
+  const std::optional<UncorrectedSeed>& seed = copy.uncorrected_seed;
+  if (seed.has_value() && !seed->row_version.is_exact) return seed->fork_tenant_number;
   const Version timeline = copy.point.timeline;
   const bool is_listed =
       std::ranges::count(history_.timelines, timeline, &Timeline::start_version) > 0;

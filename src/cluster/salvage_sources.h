@@ -23,18 +23,6 @@ struct SurveyedCopy {
 // The running storage nodes.
 using CopySurvey = std::map<NodeId, SurveyedCopy>;
 
-// Which commits some rows reflect. The greater value is the better source.
-struct RowVersion {
-  // The rows reflect every commit of the current history through this version.
-  Version shared_version = 0;
-  // Whether they reflect no other commit. Otherwise they are dropped rows of unknown age, or belong
-  // to a history that an earlier recovery has abandoned.
-  bool is_exact = false;
-  Version own_version = 0;  // 0 if `is_exact`.
-
-  friend auto operator<=>(const RowVersion&, const RowVersion&) = default;
-};
-
 // The best copy of a range; `node` is 0 if there is none.
 struct RangeSource {
   RowVersion version;
@@ -96,6 +84,7 @@ class SalvageSources {
   uint64_t find_fork_tenant_number(const CopyDescription& copy) const;
 
  private:
+  RowVersion get_position_version(const CopyDescription& copy) const;
   bool extends_logs(const CopyDescription& copy) const;
 
   const Metadata& metadata_;

@@ -3,7 +3,9 @@
 // A recovery from old disks loses committed versions that some nodes still hold. The register
 // records where each recovery continued, so that such a node can tell.
 
+#include <compare>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "protocol/identifiers.h"
@@ -51,6 +53,34 @@ struct HistoryPoint {
   Version timeline = 0;
   Version version = 0;
   CIRRUS_FIELDS((1, timeline), (2, version));
+};
+
+// Which commits some rows reflect. The greater value is the better source.
+struct RowVersion {
+  // The rows reflect every commit of the current history through this version.
+  Version shared_version = 0;
+  // Whether they reflect no other commit. Otherwise they are dropped rows of unknown age, or belong
+  // to a history that an earlier recovery has abandoned.
+  bool is_exact = false;
+  Version own_version = 0;  // 0 if `is_exact`.
+  CIRRUS_STORED_FIELDS((1, shared_version), (2, is_exact), (3, own_version));
+
+  friend std::strong_ordering operator<=>(const RowVersion& left, const RowVersion& right) {
+    return std::tie(left.shared_version, left.is_exact, left.own_version) <=>
+           std::tie(right.shared_version, right.is_exact, right.own_version);
+  }
+  friend bool operator==(const RowVersion& left, const RowVersion& right) {
+    return std::is_eq(left <=> right);
+  }
+};
+
+// A seed that lacks the first entry of its new team's stream. Its position is in that stream, but
+// its rows, ranges and tenants are still those of the copy that the salvage chose.
+struct UncorrectedSeed {
+  Version first_entry_version = 0;
+  RowVersion row_version;
+  uint64_t fork_tenant_number = 0;  // See SalvageSources::find_fork_tenant_number().
+  CIRRUS_FIELDS((1, first_entry_version), (2, row_version), (3, fork_tenant_number));
 };
 
 struct History {

@@ -93,8 +93,12 @@ struct Team {
   std::vector<GrowthRestriction> restrictions;
   // Set with `seed_version` if that copy is the member's FormerCopy with this id.
   std::optional<uint64_t> seed_copy_id;
+  // Set with `seed_version`, except by older distributors. See UncorrectedSeed.
+  std::optional<RowVersion> seed_row_version;
+  uint64_t seed_fork_tenant_number = 0;
   CIRRUS_STORED_FIELDS((1, id), (2, created_version), (3, members), (4, is_full), (5, seed_version),
-                       (6, unannounced_name), (10, restrictions), (11, seed_copy_id));
+                       (6, unannounced_name), (10, restrictions), (11, seed_copy_id),
+                       (12, seed_row_version), (13, seed_fork_tenant_number));
 
   const TeamMember* find_member(NodeId node) const;
 

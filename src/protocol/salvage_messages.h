@@ -40,8 +40,9 @@ struct CopyDescription {
   Version branch_version = 0;            // Of a History that contains `point`.
   Version former_metadata_position = 0;  // See MetadataFollower::get_former_metadata().
   std::vector<TenantInfo> former_tenants;
+  std::optional<UncorrectedSeed> uncorrected_seed;
   CIRRUS_FIELDS((1, state), (2, team), (3, point), (4, ranges), (5, tenants), (6, branch_version),
-                (7, former_metadata_position), (8, former_tenants));
+                (7, former_metadata_position), (8, former_tenants), (9, uncorrected_seed));
 };
 
 struct DescribeCopyRequest {

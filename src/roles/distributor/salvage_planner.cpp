@@ -139,14 +139,16 @@ class SalvagePlanner {
     const auto [entry, is_new] = seeded_teams_.emplace(node, next_team_id_);
     if (is_new) {
       const SurveyedCopy& copy = survey_.at(node);
-      changes_.emplace_back(
-          PutTeam{{.id = next_team_id_++,
-                   .members = {copy.holder},
-                   .seed_version = copy.description.state == stranded
-                                       ? std::optional(copy.description.point.version)
-                                       : std::nullopt,
-                   .unannounced_name = Bytes(),
-                   .seed_copy_id = copy.former_copy_id}});
+      Team team{.id = next_team_id_++,
+                .members = {copy.holder},
+                .unannounced_name = Bytes(),
+                .seed_copy_id = copy.former_copy_id};
+      if (copy.description.state == stranded) {
+        team.seed_version = copy.description.point.version;
+        team.seed_row_version = sources_.get_row_version(copy.description);
+        team.seed_fork_tenant_number = sources_.find_fork_tenant_number(copy.description);
+      }
+      changes_.emplace_back(PutTeam{std::move(team)});
     }
     return entry->second;
   }

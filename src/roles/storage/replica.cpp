@@ -39,6 +39,7 @@ CopyDescription Replica::describe_copy() const {
       copy.ranges.push_back({range, false, true, state.dropped_version});
   }
   copy.tenants = state_.tenants.list_tenants(version);
+  copy.uncorrected_seed = state_.versions.get_uncorrected_seed(version);
   return copy;
 }
 

@@ -596,7 +596,14 @@ class StorageNode final : public StorageRole {
 
   VersionMarker make_initial_marker(const Team& team) const {
     const Version version = team.created_version - 1;
-    return {team.id, version, get_history().locate_version(version, team.id).timeline};
+    VersionMarker marker{team.id, version, get_history().locate_version(version, team.id).timeline};
+    if (team.seed_version.has_value()) {
+      marker.uncorrected_seed = {
+          team.created_version,
+          team.seed_row_version.value_or(RowVersion{*team.seed_version, true}),
+          team.seed_fork_tenant_number};
+    }
+    return marker;
   }
 
   Task<> delete_abandoned_transfers() {

@@ -80,6 +80,43 @@ class SalvageTest : public testing::Test {
   size_t max_streamed_id_count = 0;  // In one version.
 };
 
+TEST_F(SalvageTest, PrefersNewerRowsToThePositionOfAnUncorrectedSeed) {
+  add_copy(1, stranded, 4, 99, all_keys);
+  survey[1].description.uncorrected_seed = {100, {40, true}};
+  add_copy(2, stranded, 3, 50, all_keys);
+  apply_salvage({get_loss_id(3)});
+  EXPECT_EQ(get_first_holder(""), 2);
+}
+
+TEST_F(SalvageTest, KeepsTheRowVersionOfAnUncorrectedSeedInItsNextTeam) {
+  const RowVersion row_version{30, false, 40};
+  add_copy(1, stranded, 3, 99, all_keys);
+  survey[1].description.uncorrected_seed = {100, row_version, 7};
+  apply_salvage({get_loss_id(3)});
+  EXPECT_EQ(metadata.find_team(kNextTeam)->seed_version, 99);
+  EXPECT_EQ(metadata.find_team(kNextTeam)->seed_row_version, row_version);
+  EXPECT_EQ(metadata.find_team(kNextTeam)->seed_fork_tenant_number, 7);
+}
+
+TEST_F(SalvageTest, CountsASeedBeyondItsFirstEntryAsCurrentUnlessThatEntryIsLost) {
+  add_copy(1, following, 3, 1500, all_keys);
+  CopyDescription& copy = survey[1].description;
+  copy.uncorrected_seed = {100, {40, true}};
+  EXPECT_EQ(get_sources().get_row_version(copy), (RowVersion{100, true}));
+  copy.uncorrected_seed = {101, {40, true}};
+  EXPECT_EQ(get_sources().get_row_version(copy), (RowVersion{40, true}));
+}
+
+TEST_F(SalvageTest, CountsAnUncorrectedSeedOfAnAbandonedHistoryOnlyUpToTheFork) {
+  history.timelines = {{10, 0}, {90, 30}, {1000, 100}};
+  add_copy(1, stranded, 3, 59, all_keys);
+  CopyDescription& copy = survey[1].description;
+  copy.uncorrected_seed = {60, {40, true}};
+  EXPECT_EQ(get_sources().get_row_version(copy), (RowVersion{30, false, 40}));
+  copy.uncorrected_seed = {60, {25, true}};
+  EXPECT_EQ(get_sources().get_row_version(copy), (RowVersion{25, true}));
+}
+
 TEST_F(SalvageTest, KeepsATeamThatFollowsItsStream) {
   add_copy(1, following, 3, 1500, all_keys);
   add_copy(2, stranded, 3, 50, all_keys);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/history.h"
 #include "roles/storage/persistence/engine.h"
 #include "roles/storage/persistence/engine_batch.h"
 #include "roles/storage/storage_options.h"
@@ -44,7 +45,8 @@ struct VersionMarker {
   TeamId team = kNoTeam;
   Version version = 0;
   Version timeline = 0;  // See HistoryPoint.
-  CIRRUS_FIELDS((1, team), (2, version), (3, timeline));
+  std::optional<UncorrectedSeed> uncorrected_seed;
+  CIRRUS_FIELDS((1, team), (2, version), (3, timeline), (4, uncorrected_seed));
 };
 
 // An open engine, and the state that it stores under private keys.

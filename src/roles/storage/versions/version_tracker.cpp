@@ -15,6 +15,16 @@ HistoryPoint VersionTracker::locate_version(Version version) const {
   return get_followed_history().locate_version(version, initial_marker_.team);
 }
 
+std::optional<UncorrectedSeed> VersionTracker::get_uncorrected_seed(Version version) const {
+  return version < seed_correction_version_ ? initial_marker_.uncorrected_seed : std::nullopt;
+}
+
+void VersionTracker::start_version(Version version) {
+  started_version_ = version;
+  const std::optional<UncorrectedSeed>& seed = initial_marker_.uncorrected_seed;
+  if (seed.has_value() && version == seed->first_entry_version) seed_correction_version_ = version;
+}
+
 void VersionTracker::mark_committed(Version log_committed_version, const ClusterState& cluster) {
   advance_committed(log_committed_version);
   const Version window_start =
@@ -31,6 +41,7 @@ void VersionTracker::roll_back(Version version) {
   CIRRUS_ASSERT(version >= get_committed(), "rollback to {} is below committed version {}", version,
                 get_committed());
   applied_.roll_back_to(std::min(version, get_applied()));
+  if (version < seed_correction_version_) seed_correction_version_ = kNever;
 }
 
 void VersionTracker::stop_following() {

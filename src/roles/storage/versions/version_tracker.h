@@ -57,6 +57,9 @@ class VersionTracker {
 
   // Requires: durable <= version <= committed.
   HistoryPoint locate_version(Version version) const;
+  // Unset unless the copy is a seed that lacks its team's first entry at `version`. A recovery may
+  // skip that entry. Requires: durable <= version <= committed.
+  std::optional<UncorrectedSeed> get_uncorrected_seed(Version version) const;
   // The history under which the stream was last read. Requires: a call of set_followed_view().
   const History& get_followed_history() const { return followed_view_->state.history; }
 
@@ -65,7 +68,7 @@ class VersionTracker {
   void set_followed_view(const std::shared_ptr<const ClusterView>& view) {
     if (followed_view_ != view) followed_view_ = view;
   }
-  void start_version(Version version) { started_version_ = version; }
+  void start_version(Version version);
   void mark_applied(Version version) { applied_.advance_to(version); }
   // Unlike mark_committed(), it changes neither the read window nor the lag.
   void advance_committed(Version log_committed_version) {
@@ -98,6 +101,7 @@ class VersionTracker {
   MonotonicValue committed_;
   MonotonicValue durable_;
   Version started_version_ = 0;
+  Version seed_correction_version_ = kNever;  // Of a seed's first entry, once that has started.
   Version window_start_;
   bool is_following_stream_ = false;
   bool is_lagging_ = false;

@@ -1,0 +1,99 @@
+// The logs are lost before the seed of a salvage has persisted the first entry of its new team.
+
+#include "unit/distributor/forced_recovery_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// `seed` has the only copy of its team. Tenants were created and deleted after that copy.
+class LogLossAfterSalvage : public ForcedRecovery {
+ protected:
+  void SetUp() override {
+    start_cluster(6);
+    ASSERT_EQ(describe(cluster->run(get_database().create_tenant("deleted"))), "ok");
+    run_for(kPersistenceDelay);
+    const ProcessList members = list_members();
+    seed = members[0];
+    take_snapshots({seed});
+    ASSERT_EQ(describe(cluster->run(get_database().delete_tenant("deleted"))), "ok");
+    for (int index = 0; index < kTenantCount; ++index) {
+      names.push_back(fmt::format("later{}", index));
+      ASSERT_EQ(describe(cluster->run(get_database().create_tenant(names.back()))), "ok");
+    }
+    write_values("new");
+    trim_logs();
+    replace_disks(members);
+    ASSERT_EQ(describe(run_recover()), "ok");
+    const Metadata metadata = get_metadata();
+    for (const Bytes& name : names) {
+      const Bytes seed_value = name.starts_with("later") ? "absent" : "old";
+      expected_values[metadata.find_tenant_by_name(name)->id] =
+          get_owner(name) == get_owner("default") ? seed_value : "new";
+    }
+    cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
+      if (event.name == "storage_opened") ++opened_copy_count;
+    });
+  }
+
+  void accept_loss_and_wait_for_copies(int copy_count) {
+    ASSERT_EQ(accept_reported_losses(*cluster).size(), 1);
+    ASSERT_TRUE(
+        cluster->get_world().run_until([&] { return opened_copy_count >= copy_count; }, 60s));
+  }
+
+  void lose_logs_and_restart_storage() {
+    const ProcessList nodes = cluster->find_roles(RoleKind::storage);
+    const ProcessList logs = cluster->find_roles(RoleKind::log);
+    for (Process* node : nodes) node->crash();
+    replace_disks(logs);
+    for (Process* node : nodes) node->restart();
+  }
+
+  // Compares by tenant id, because the names may be lost with the logs.
+  void expect_recovery_of_all_tenants() {
+    ASSERT_EQ(describe(run_recover(true)), "ok");
+    accept_losses();
+    const Metadata metadata = get_metadata();
+    names.clear();
+    for (const auto& [name, id] : metadata.get_tenant_names()) names.push_back(name);
+    std::map<TenantId, Bytes> values;
+    for (const auto& [name, value] : read_values()) {
+      values[metadata.find_tenant_by_name(name)->id] = value;
+    }
+    EXPECT_EQ(values, expected_values);
+    expect_full_service();
+  }
+
+  Process* seed = nullptr;
+  std::map<TenantId, Bytes> expected_values;
+  int opened_copy_count = 0;
+};
+
+TEST_F(LogLossAfterSalvage, DoesNotDecideTheTenantsOfTheNextSalvage) {
+  accept_loss_and_wait_for_copies(1);
+  lose_logs_and_restart_storage();
+  expect_recovery_of_all_tenants();
+}
+
+TEST_F(LogLossAfterSalvage, PassesItsRowVersionToTeammates) {
+  accept_loss_and_wait_for_copies(3);
+  lose_logs_and_restart_storage();
+  snapshots.clear();
+  replace_disks({seed});
+  expect_recovery_of_all_tenants();
+}
+
+TEST_F(LogLossAfterSalvage, IsCurrentAfterItsFirstEntry) {
+  accept_loss_and_wait_for_copies(1);
+  run_for(kPersistenceDelay);
+  for (Process* node : list_members()) {
+    node->crash();
+    node->restart();
+  }
+  ASSERT_EQ(describe(run_recover()), "ok");
+  EXPECT_TRUE(fetch_reported_losses(*cluster).empty());
+  expect_full_service();
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
