@@ -13,7 +13,7 @@
   On real processes, `recover` leaves 30,000 of 30,000 rows, against 18,250 before. It also leaves all rows with `--without-logs`, with teammates of 7defc95, and after
   the repair of a team whose only copy was on that node (one run each).
 - **Cost:** Each survey takes one more round trip, and each node lists its data directory for it. There is one new file, one new message, and a field each in `Team` and `LossReport`.
-- **Limits:** While the node's open copy is the only one of its team, `recover` lists the former rows as empty, and names the node and the remedy. An older open copy
+- **Limits:** While the team of the node's open copy needs that replica, `recover` lists the former rows as empty, and names the node and the remedy. An older open copy
   takes precedence over a newer former one. Copies that an older version has quarantined, or that were quarantined for another cause, have no description.
 
 ## A failed attempt

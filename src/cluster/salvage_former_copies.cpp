@@ -25,18 +25,21 @@ std::vector<HeldRange> exclude_ranges_with_source(const std::vector<HeldRange>& 
 }
 
 // Whether the plan needs the own copy of `node` for more than its rows: a team without a following
-// copy is abandoned, and a copy that is ahead of the metadata decides which tenants exist.
-bool is_only_representative_of_team(const SalvageSources& sources, NodeId node) {
+// copy is abandoned, and a copy that is ahead of the metadata decides which tenants exist. The
+// team of a following copy must keep `min_following_count` other copies.
+bool is_needed_by_team(const SalvageSources& sources, NodeId node, int64_t min_following_count) {
   const CopyDescription& copy = sources.get_survey().at(node).description;
   if (copy.state == absent) return false;
   const RowVersion version = sources.get_row_version(copy);
   if (copy.state == stranded && !sources.is_ahead_of_metadata(version)) return false;
-  return std::ranges::none_of(sources.get_survey(), [&](const auto& entry) {
-    const CopyDescription& other = entry.second.description;
-    return entry.first != node && !entry.second.former_copy_id.has_value() &&
-           other.team == copy.team && (other.state == following || other.state == stranded) &&
-           sources.get_row_version(other) >= version;
-  });
+  const int64_t teammate_count =
+      std::ranges::count_if(sources.get_survey(), [&](const auto& entry) {
+        const CopyDescription& other = entry.second.description;
+        return entry.first != node && !entry.second.former_copy_id.has_value() &&
+               other.team == copy.team && (other.state == following || other.state == stranded) &&
+               sources.get_row_version(other) >= version;
+      });
+  return teammate_count < (copy.state == following ? min_following_count : 1);
 }
 
 // Whether `after` gives a source to a further range, and keeps the version of all others.
@@ -71,8 +74,11 @@ Task<> survey_former_copies(rpc::Transport& transport, CopySurvey& survey, Durat
 }
 
 void choose_former_copies(const Metadata& metadata, const ClusterState& state, CopySurvey& survey) {
-  // It refers to `survey`. The calls below do not use its newest version, which becomes outdated.
+  // It refers to `survey`. The loops below do not use its newest version, which becomes outdated.
   const SalvageSources sources(metadata, state, survey);
+  // Only with current logs can a team gain replicas before the loss is accepted.
+  const int64_t min_following_count =
+      sources.are_logs_current() ? std::max<int64_t>(state.configuration.replica_count, 2) - 1 : 1;
   std::set<std::tuple<RowVersion, NodeId, size_t>, std::greater<>> candidates;
   for (const auto& [node, copy] : survey) {
     for (size_t index = 0; index < copy.former_copies.size(); ++index) {
@@ -82,7 +88,8 @@ void choose_former_copies(const Metadata& metadata, const ClusterState& state, C
   }
   for (const auto& [version, node, index] : candidates) {
     SurveyedCopy& copy = survey.at(node);
-    if (copy.former_copy_id.has_value() || is_only_representative_of_team(sources, node)) continue;
+    if (copy.former_copy_id.has_value() || is_needed_by_team(sources, node, min_following_count))
+      continue;
     const RangeMap<RangeSource> best_sources = sources.find_sources(true);
     const FormerCopy& former = copy.former_copies[index];
     CopyDescription own_description = std::exchange(copy.description, former.description);

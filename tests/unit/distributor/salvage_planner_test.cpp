@@ -575,6 +575,23 @@ TEST_F(FormerCopyChoice, KeepsAnOpenCopyWhoseTeammateIsOlderChangingOrIncomplete
   EXPECT_TRUE(choose_nodes().empty());
 }
 
+TEST_F(FormerCopyChoice, LeavesAServingTeamAtMostOneReplicaShort) {
+  cluster_state.configuration.replica_count = 3;
+  add_former_copy(7, 60, low_keys);
+  EXPECT_TRUE(choose_nodes().empty());
+  add_copy(9, following, 4, 1500, high_keys);
+  EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
+}
+
+using FormerCopyKnownIssue = FormerCopyChoice;
+
+// Node 8 cannot catch up before the salvage, which then empties `low_keys`.
+TEST_F(FormerCopyKnownIssue, IsUnusedIfItsNodeHasTheOnlyCopyBeyondTheLogs) {
+  add_copy(7, stranded, 4, 150, high_keys);
+  add_former_copy(7, 60, low_keys);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(choose_nodes().empty()), "choose_nodes");
+}
+
 TEST_F(FormerCopyChoice, KeepsTheOnlyCopyThatFollowsATeam) {
   add_former_copy(7, 60, low_keys);
   add_copy(8, following, 5, 1500, high_keys);

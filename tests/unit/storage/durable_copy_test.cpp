@@ -1,5 +1,6 @@
 #include "cluster/quarantine.h"
 #include "protocol/salvage_messages.h"
+#include "simulator/engines/engine_openers.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace cirrus::storage {
@@ -151,6 +152,7 @@ class CheckpointFixture : public StorageFixture {
     start_cluster();
     set("a", "former");
     set("z", "new");
+    for (const auto& [key, value] : additional_rows_) set(key, value);
     const KeyRange moved_range{
         does_new_team_have_all_ranges ? Bytes() : make_absolute_key(tenant_, "m"),
         Bytes(kAbsoluteKeyEnd)};
@@ -173,6 +175,7 @@ class CheckpointFixture : public StorageFixture {
         [](const std::string& path) { return path.starts_with("quarantine-"); });
   }
 
+  std::map<Bytes, Bytes> additional_rows_;
   bool has_copy_arrived_ = false;
 };
 
@@ -276,6 +279,35 @@ TEST_F(LastFormerCopy, IsNotListedAfterItHasFailedToOpen) {
     if (path.starts_with(kQuarantinePrefix) && !path.ends_with("former-copy")) image.remove(path);
   }
   seed_team(copy);
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(describe_copy().team, kOtherTeam);
+  EXPECT_TRUE(list_former_copies().empty());
+}
+
+class DamagedLastFormerCopy : public LastFormerCopy {
+ protected:
+  DamagedLastFormerCopy() {
+    open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+    for (size_t index = 0; index < 100; ++index) {
+      additional_rows_[fmt::format("b{:02}", index)] = Random(index).draw_bytes(4000);
+    }
+  }
+};
+
+TEST_F(DamagedLastFormerCopy, SeedsNoTeam) {
+  const Bytes pattern = additional_rows_.at("b50").substr(2000, 16);
+  simulator::SimulatedFileSystem file_system(nodes_[0].process->get_device());
+  size_t damaged_file_count = 0;
+  for (const std::string& path : nodes_[0].process->get_device().image.list_files()) {
+    if (!path.starts_with(kQuarantinePrefix)) continue;
+    const auto file = *file_system.open_file(path, OpenMode::existing);
+    const size_t offset = file->read(0, kMebibyte)->find(pattern);
+    if (offset == Bytes::npos) continue;
+    ASSERT_TRUE(file->write(offset, Bytes(pattern.size(), 'x')).is_ok());
+    ++damaged_file_count;
+  }
+  ASSERT_GT(damaged_file_count, 0);
+  seed_team(list_former_copies().at(0));
   world_.run_for(kPersistenceDelay);
   EXPECT_EQ(describe_copy().team, kOtherTeam);
   EXPECT_TRUE(list_former_copies().empty());

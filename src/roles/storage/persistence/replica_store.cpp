@@ -175,6 +175,8 @@ Task<Result<StoredReplica>> ReplicaStore::convert_former_copy(uint64_t id, Versi
     options.directory = *directory;
     const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
     CIRRUS_RETURN_IF_ERROR(engine);
+    // No scrubber reads a quarantined copy, and it becomes the only replica of its team.
+    CIRRUS_RETURN_IF_ERROR((*engine)->verify());
     const Result<Version> stored_version = read_stored_version(**engine, ReadMode::blocking);
     CIRRUS_RETURN_IF_ERROR(stored_version);
     if (*stored_version == version) return options;
