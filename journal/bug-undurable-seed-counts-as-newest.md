@@ -9,7 +9,7 @@
   checkpoint, keeps them until the entry is durable, even if a recovery skips the entry. The next salvage and its forecast use them.
   The source's own position would not do: a copy that was ahead of the logs would count as abandoned in the next salvage.
 - **Tests:** `LogLossAfterSalvage.DoesNotDecideTheTenantsOfTheNextSalvage` and `PassesItsRowVersionToTeammates` fail without the fix. `SeedVersions.*` and four cases of
-  `SalvageTest` cover a skipped entry, a second seeding and an abandoned history. On real processes, all 17 tenants remain and no deleted one returns (two runs with a stranded seed, one with a former copy).
+  `SalvageTest` cover a skipped entry, a second seeding and an abandoned history. On real processes, all 17 tenants remain and no deleted one returns (three runs with a stranded seed, one with a former copy).
 - **Cost:** Two fields in `Team`, and one each in the marker and in `CopyDescription`.
 - **Limits:** An older storage node, or an older distributor in the second salvage, ignores the fields. If an older distributor planned the first salvage, the rows count as exact at `seed_version`.
   From reading: a seed with no version in common with the current history ranks below rows that another seed has durably dropped. That range is listed as a loss.

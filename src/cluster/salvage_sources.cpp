@@ -47,10 +47,10 @@ SalvageSources::SalvageSources(const Metadata& metadata, const ClusterState& sta
 }
 
 RowVersion SalvageSources::get_row_version(const CopyDescription& copy) const {
-  const RowVersion position = get_position_version(copy);
+  RowVersion position = get_position_version(copy);
   if (!copy.uncorrected_seed.has_value()) return position;
   const Version entry_version = copy.uncorrected_seed->first_entry_version;
-  const RowVersion rows = copy.uncorrected_seed->row_version;
+  const RowVersion& rows = copy.uncorrected_seed->row_version;
   // A forecast advances `point` over the entries that the logs can supply.
   if (copy.point.version >= entry_version && !history_.is_lost(entry_version, copy.team)) {
     return position;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/quarantine.h"
 #include "protocol/salvage_messages.h"
 #include "simulator/engines/engine_openers.h"
@@ -292,21 +294,32 @@ class DamagedLastFormerCopy : public LastFormerCopy {
       additional_rows_[fmt::format("b{:02}", index)] = Random(index).draw_bytes(4000);
     }
   }
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(LastFormerCopy::SetUp());
+    const Bytes pattern = additional_rows_.at("b50").substr(2000, 16);
+    simulator::SimulatedFileSystem file_system(nodes_[0].process->get_device());
+    size_t damaged_file_count = 0;
+    for (const std::string& path : nodes_[0].process->get_device().image.list_files()) {
+      if (!path.starts_with(kQuarantinePrefix)) continue;
+      const auto file = *file_system.open_file(path, OpenMode::existing);
+      const size_t offset = file->read(0, kMebibyte)->find(pattern);
+      if (offset == Bytes::npos) continue;
+      ASSERT_TRUE(file->write(offset, Bytes(pattern.size(), 'x')).is_ok());
+      ++damaged_file_count;
+    }
+    ASSERT_GT(damaged_file_count, 0);
+  }
 };
 
+using DamagedFormerCopyKnownIssue = DamagedLastFormerCopy;
+
+// The team that a salvage plans for the copy takes blind writes before the verification fails.
+TEST_F(DamagedFormerCopyKnownIssue, IsOfferedToASalvage) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(list_former_copies().empty()), "list_former_copies");
+}
+
 TEST_F(DamagedLastFormerCopy, SeedsNoTeam) {
-  const Bytes pattern = additional_rows_.at("b50").substr(2000, 16);
-  simulator::SimulatedFileSystem file_system(nodes_[0].process->get_device());
-  size_t damaged_file_count = 0;
-  for (const std::string& path : nodes_[0].process->get_device().image.list_files()) {
-    if (!path.starts_with(kQuarantinePrefix)) continue;
-    const auto file = *file_system.open_file(path, OpenMode::existing);
-    const size_t offset = file->read(0, kMebibyte)->find(pattern);
-    if (offset == Bytes::npos) continue;
-    ASSERT_TRUE(file->write(offset, Bytes(pattern.size(), 'x')).is_ok());
-    ++damaged_file_count;
-  }
-  ASSERT_GT(damaged_file_count, 0);
   seed_team(list_former_copies().at(0));
   world_.run_for(kPersistenceDelay);
   EXPECT_EQ(describe_copy().team, kOtherTeam);
