@@ -24,7 +24,8 @@ Salvager::Salvager(RoleContext context, MetadataEditor& editor, const NodeCensus
       editor_(editor),
       census_(census),
       timeout_(timeout),
-      deadline_(context.runtime.get_time() + timeout) {}
+      deadline_(context.runtime.get_time() + timeout),
+      close_deadline_(deadline_) {}
 
 void Salvager::add_handlers(rpc::Service& service) {
   service.add_handler(this, &Salvager::handle_get_status);
@@ -163,7 +164,8 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   const bool may_wait = runtime.get_time() < deadline_;
   const std::string changing_copies = describe_changing_copies();
   if (!changing_copies.empty() &&
-      (may_wait || !sources.are_logs_current() || has_changing_copy_beyond_logs())) {
+      (runtime.get_time() < close_deadline_ || !sources.are_logs_current() ||
+       has_changing_copy_beyond_logs())) {
     return report_wait(
         fmt::format("the copies on {} to read the logs or to close; stop a node that hangs, or "
                     "pass --without-logs if the logs of an earlier generation are lost",
@@ -182,7 +184,7 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   if (status_.needs_operator) return report_wait("newer copies, or the acceptance of all losses");
   if (!nodes.empty()) {
     nodes_to_strand_ = std::move(nodes);
-    deadline_ = runtime.get_time() + timeout_;
+    close_deadline_ = runtime.get_time() + timeout_;
     return report_wait("copies to close");
   }
 

@@ -39,6 +39,7 @@ class Salvager {
   const NodeCensus& census_;
   Duration timeout_;
   Instant deadline_;
+  Instant close_deadline_;  // Of the wait for changing copies. Stranding copies extends it.
   CopySurvey survey_;
   std::set<NodeId> nodes_to_strand_;
   // Of the newest metadata that any node has discarded, and its position.

@@ -513,7 +513,15 @@ TEST_P(LossForecastOfOneGroup, ListsTheWholeLossOfCopiesBelowTheTrimmedVersion) 
 
 INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfOneGroup, testing::Values(1));
 
-using LossForecastOfTwoGroups = LossForecast;
+class LossForecastOfTwoGroups : public LossForecast {
+ protected:
+  ProcessList list_metadata_logs() {
+    ProcessList metadata_logs = cluster->find_roles(RoleKind::log);
+    std::erase_if(metadata_logs,
+                  [&](Process* node) { return std::ranges::count(logs, node) != 0; });
+    return metadata_logs;
+  }
+};
 
 // The dead team's last report decides the recovery version, although it may be outdated.
 TEST_P(LossForecastOfTwoGroups, ListsVersionsAfterTheLastReportOfADeadTeam) {
@@ -528,8 +536,7 @@ TEST_P(LossForecastOfTwoGroups, ListsVersionsAfterTheLastReportOfADeadTeam) {
 }
 
 TEST_P(LossForecastOfTwoGroups, EndsIfTheLogsOfTheMetadataAreOlderThanTheOthers) {
-  ProcessList metadata_logs = cluster->find_roles(RoleKind::log);
-  std::erase_if(metadata_logs, [&](Process* node) { return std::ranges::count(logs, node) != 0; });
+  const ProcessList metadata_logs = list_metadata_logs();
   take_snapshots(metadata_logs);
   run_for(2s);
   for (Process* node : cluster->get_nodes()) node->lose_power();
@@ -540,6 +547,15 @@ TEST_P(LossForecastOfTwoGroups, EndsIfTheLogsOfTheMetadataAreOlderThanTheOthers)
   recover_with_losses(forecast_losses(false), false);
   EXPECT_EQ(read_values(), make_values("new"));
   expect_full_service();
+}
+
+TEST_P(LossForecastOfTwoGroups, SalvageWaitsOnceForStorageNodesAfterTheLossOfTheMetadata) {
+  replace_disks(list_metadata_logs());
+  ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
+  run_for(45s);
+  EXPECT_FALSE(get_metadata().is_salvage_pending(cluster->inspect().view->state.history));
+  cluster->reopen_database();
+  EXPECT_EQ(read_values(), make_values("new"));
 }
 
 INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfTwoGroups, testing::Values(2));
