@@ -87,6 +87,13 @@ struct TailSource {
   CIRRUS_FIELDS((1, replicas));
 };
 
+// The controller of a recovery that has passed its fence, and the register state that it recovers.
+struct RecoveryOrigin {
+  Address controller;
+  ClusterState state;
+  CIRRUS_FIELDS((1, controller), (2, state));
+};
+
 // To kNodeService. Starts a log, which copies (begin_version, recovery_version] of its streams
 // from `tail_sources`, appends the empty start record, and replies once all that is durable.
 struct RecruitLogRequest {
@@ -104,8 +111,11 @@ struct RecruitLogRequest {
   // Set if the register does not list the node as drained. A blocked recovery publishes no view, so
   // only this tells a retired node of an undo. Release 0.2.0 never sets it.
   bool is_node_undrained = false;
+  // Lets a node without space confirm its retired logs, although a blocked recovery publishes no
+  // view. Earlier builds omit it.
+  std::optional<RecoveryOrigin> recovery;
   CIRRUS_FIELDS((1, instance), (2, generation), (3, group_index), (4, sequencer), (5, tail_sources),
-                (6, abandoned_generations), (7, is_node_undrained));
+                (6, abandoned_generations), (7, is_node_undrained), (8, recovery));
 };
 
 // One-way, from the controller: no reader of this log's streams needs versions up to `version`.

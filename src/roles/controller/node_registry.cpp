@@ -221,14 +221,17 @@ ProbeTimes NodeRegistry::get_comparable_probe_times(const NodeRecord& record) co
   return times;
 }
 
-void NodeRegistry::update_disk_space(NodeRecord& record) {
+void NodeRegistry::update_disk_space(NodeRecord& record) const {
   const DiskSpace& space = record.report.disk_space;
   const auto threshold = static_cast<double>(compute_disk_reserve(space.total_bytes));
   const double hysteresis = record.is_space_low ? 1.5 : 1;
   record.is_space_low = static_cast<double>(space.available_bytes) < threshold * hysteresis ||
                         std::ranges::any_of(record.report.roles, &RoleHealth::is_space_low);
+  // Free bytes do not rule out a lack of inodes or a quota. Only another recruitment does, and the
+  // penalty is the backoff between those.
+  const bool may_lack_space = record.is_space_low || clock_ < record.penalty_expiry;
   record.has_lacked_log_space = record.report.is_recruitment_awaiting_space ||
-                                (record.has_lacked_log_space && record.is_space_low);
+                                (record.has_lacked_log_space && may_lack_space);
 }
 
 void NodeRegistry::record_recruited_log(NodeId node) {

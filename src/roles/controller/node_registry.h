@@ -29,8 +29,8 @@ struct NodeRecord {
   DiskSpeed disk_speed;
   EngineSpeed engine_speed;
   bool is_space_low = false;
-  // A log recruitment has waited for space. Since then, space has stayed low and none has
-  // succeeded.
+  // A log recruitment has waited for space. Since then, none has succeeded, and the node has had
+  // low space or a fault penalty without interruption.
   bool has_lacked_log_space = false;
   bool is_busy = false;  // In the last cpu_sample_period.
   Duration cpu_sample_time{};
@@ -170,7 +170,7 @@ class NodeRegistry {
   Duration find_log_peer_stall(NodeId node) const;
   ProbeTimes get_comparable_probe_times(const NodeRecord& record) const;
   void update_engine_speed(NodeRecord& record, Duration interval);
-  static void update_disk_space(NodeRecord& record);
+  void update_disk_space(NodeRecord& record) const;
   void update_cpu_usage(NodeRecord& record) const;
   void count_commit_cpu_time(const NodeRecord& record, const NodeReport& report);
   void count_proxy_packets(const NodeRecord& record, const NodeReport& report);

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "cluster/cluster_health.h"
 #include "roles/controller/link_check.h"
+#include "roles/controller/state_changes.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::controller {
@@ -217,9 +218,11 @@ std::vector<Recruiter::Recruit> Recruiter::send_requests(
   for (const PlacedRole& role : list_roles({}, layout.roles)) {
     send_request(role, RecruitRoleRequest{role.kind, role.instance, layout});
   }
+  ClusterState state = context_.store.get_state();
+  update_addresses(state, context_.registry);
   for (uint32_t index = 0; index < layout.generation.log_groups.size(); ++index) {
     for (const RoleInstance& log : layout.generation.log_groups[index].replicas) {
-      const bool is_drained = context_.store.get_state().configuration.is_drained(log.node.id);
+      const bool is_drained = state.configuration.is_drained(log.node.id);
       send_request({RoleKind::log, log},
                    RecruitLogRequest{.instance = log,
                                      .generation = layout.generation,
@@ -227,7 +230,8 @@ std::vector<Recruiter::Recruit> Recruiter::send_requests(
                                      .sequencer = layout.roles.sequencer.get_endpoint(),
                                      .tail_sources = tail_sources,
                                      .abandoned_generations = abandoned_generations_,
-                                     .is_node_undrained = !is_drained});
+                                     .is_node_undrained = !is_drained,
+                                     .recovery = RecoveryOrigin{context_.node.address, state}});
     }
   }
   return recruits;

@@ -83,6 +83,7 @@ class DiskLogHost final : public LogHost {
       co_return make_error(ErrorCode::generation_ended, "generation {} precedes generation {}",
                            id.generation, view->get_generation().id);
     }
+    if (request.recovery.has_value()) retirement_check_.controller = request.recovery->controller;
     remove_abandoned_logs(request.abandoned_generations);
     cancel_recruitments_before(id.generation);
     // A repeated request shares the outcome of the first.
@@ -114,7 +115,7 @@ class DiskLogHost final : public LogHost {
   }
 
   TeamId get_unconfirmed_team() const override {
-    return unconfirmed_logs_.empty() ? kNoTeam : unconfirmed_team_;
+    return unconfirmed_logs_.empty() ? kNoTeam : retirement_check_.unconfirmed_team;
   }
 
  private:
@@ -200,6 +201,10 @@ class DiskLogHost final : public LogHost {
     pending_logs_.push_back(&pending_log);
     const absl::Cleanup remove_pending_log = [&] { std::erase(pending_logs_, &pending_log); };
     auto& [waiter, store] = pending_log;
+    TaskGroup retirement_tasks(runtime_.get_scheduler());
+    if (request.recovery.has_value() && !unconfirmed_logs_.empty()) {
+      retirement_tasks.spawn(confirm_retirements_for_recruitment(request.recovery->state));
+    }
 
     const LogDirectory directory = get_directory(id);
     const LogManifest manifest{.id = id,
@@ -265,8 +270,36 @@ class DiskLogHost final : public LogHost {
         continue;
       }
       co_await wait_for_durable_copies(context_, view->state.generations.front().begin_version,
-                                       unconfirmed_team_);
+                                       retirement_check_);
       accept_retirements(*view);
+    }
+  }
+
+  // The same check for a recruitment that waits for space. After a restart of all nodes none has a
+  // view or the metadata, so it reads the teams from the logs of the register's `state`. That state
+  // is unpublished: it stays private to this task, and retires only logs older than all of its own.
+  Task<> confirm_retirements_for_recruitment(ClusterState state) {
+    if (state.generations.empty()) co_return;
+    const Generation& oldest_generation = state.generations.front();
+    const auto is_deletable = [&](const LogId& id) {
+      return id.generation < oldest_generation.id &&
+             !logs_.at(id)->may_have_lost_commits(state.history);
+    };
+    while (!is_recruitment_awaiting_space()) co_await sleep_for(options_.health_check_interval);
+    if (std::ranges::none_of(unconfirmed_logs_, is_deletable)) co_return;
+
+    ViewHolder views;
+    views.update({.state = state});
+    MetadataFollower metadata(context_.transport, views);
+    const RoleContext context{
+        runtime_, context_.transport, context_.node,          context_.boot_id,
+        views,    metadata,           context_.health_changed};
+    co_await wait_for_durable_copies(context, oldest_generation.begin_version, retirement_check_);
+    CIRRUS_PROBE("storage confirms a retirement for a blocked recruitment");
+    for (auto position = logs_.begin(); position != logs_.end();) {
+      const bool is_confirmed =
+          unconfirmed_logs_.contains(position->first) && is_deletable(position->first);
+      position = is_confirmed ? remove_log(position) : std::next(position);
     }
   }
 
@@ -348,7 +381,7 @@ class DiskLogHost final : public LogHost {
   LogMap logs_;
   // The reopened logs that no view has listed since, and that storage may still need.
   std::set<LogId> unconfirmed_logs_;
-  TeamId unconfirmed_team_ = kNoTeam;
+  RetirementCheckState retirement_check_;
   std::vector<const PendingLog*> pending_logs_;
   std::map<LogId, Future<Status>> recruitments_;  // Those running, and those that succeeded.
   std::map<LogId, Condition> cancellations_;      // Of the running recruitments.

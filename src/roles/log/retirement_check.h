@@ -6,9 +6,16 @@
 
 namespace cirrus::log_role {
 
+struct RetirementCheckState {
+  // Input: the controller that knows the addresses of moved members. Only a running generation
+  // updates those in the metadata.
+  std::optional<Address> controller;
+  // Output of each round of requests: the first team without a durable copy, or kNoTeam.
+  TeamId unconfirmed_team = kNoTeam;
+};
+
 // Returns once each team has a running member with a complete copy that is durable at `version`. No
-// log of the earlier versions then has the last copy of a commit. After each round of requests,
-// `unconfirmed_team`, which must outlive the task, is the first team without one, or kNoTeam.
-Task<> wait_for_durable_copies(RoleContext context, Version version, TeamId& unconfirmed_team);
+// log of the earlier versions then has the last copy of a commit. `state` must outlive the task.
+Task<> wait_for_durable_copies(RoleContext context, Version version, RetirementCheckState& state);
 
 }  // namespace cirrus::log_role

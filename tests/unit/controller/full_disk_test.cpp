@@ -121,6 +121,22 @@ TEST_F(FullDisk, NodesWithoutBallastWaitForSpace) {
   }
 }
 
+// As without free inodes, the creation of a log fails although the disk reports free bytes.
+TEST_F(FullDisk, DrainRetriesANodeThatCannotCreateALogWithBackoff) {
+  Process& drained_node = find_worker(RoleKind::log);
+  Process& added_node = *cluster->add_machine({kLogOnly}).nodes[0];
+  run_transactions(20s);
+  ASSERT_FALSE(has_role(added_node, RoleKind::log));
+  added_node.get_device().is_full_at_directory_sync = [] { return true; };
+  const size_t initial_recovery_count = recovery_count;
+  ASSERT_TRUE(configure({.nodes_to_drain = {get_node_id(drained_node)}}).is_ok());
+  run_transactions(60s);
+  EXPECT_GT(blocked_write_count, 0);
+  EXPECT_LE(recovery_count - initial_recovery_count, 2);
+  added_node.get_device().is_full_at_directory_sync = {};
+  EXPECT_TRUE(run_transactions_until([&] { return has_role(added_node, RoleKind::log); }, 60s));
+}
+
 // Without its ballast, a stopped log node has space for a new log only after it has deleted the
 // retired one. The recovery needs that node.
 class RetiredLogOnFullDisk : public FullDisk {
@@ -149,6 +165,17 @@ class RetiredLogOnFullDisk : public FullDisk {
     check_growth_resumes();
   }
 
+  // No node has a view afterwards. The failed log node stays down, so the recovery needs force.
+  void restart_nodes_and_force_recovery() {
+    ProcessList nodes = cluster->get_nodes();
+    std::erase_if(nodes, [&](Process* node) { return node != full_node && !node->is_running(); });
+    for (Process* node : nodes) node->crash();
+    for (Process* node : nodes) node->restart();
+    get_world().run_for(10s);
+    ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::fence);
+    ASSERT_TRUE(cluster->run(force_recovery(*cluster, false)).is_ok());
+  }
+
   Process* full_node = nullptr;
 };
 
@@ -167,6 +194,23 @@ TEST_F(RetiredLogOnFullDisk, IsDeletedForAForcedRecovery) {
   ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::fence);
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, false)).is_ok());
   check_recovery(30s);
+}
+
+// The recruitment request of a controller of an earlier build has no register state.
+TEST_F(RetiredLogOnFullDisk, NodeGetsAViewFromAPeerDuringAForcedRecovery) {
+  const ProcessList members = cluster->find_roles(RoleKind::storage);
+  for (Process* node : cluster->find_roles(RoleKind::log)) {
+    if (node->is_running()) node->restart();
+  }
+  get_world().run_for(10s);
+  get_network().partition(members, {full_node});
+  full_node->restart();
+  get_world().run_for(5s);
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, false)).is_ok());
+  get_world().run_for(3s);
+  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::recruit);
+  const NodeId id = get_node_id(*full_node);
+  EXPECT_FALSE(fetch_status().find_node(id)->report.lacks_metadata);
 }
 
 // The first controller resigns after 3 s.
@@ -192,6 +236,23 @@ TEST_F(RetiredLogOnFullDisk, IsDeletedAfterARestartOfStorage) {
   for (Process* node : cluster->find_roles(RoleKind::storage)) node->restart();
   full_node->restart();
   check_recovery(5s);
+}
+
+TEST_F(RetiredLogOnFullDisk, IsDeletedAfterARestartOfAllNodes) {
+  ASSERT_NO_FATAL_FAILURE(restart_nodes_and_force_recovery());
+  check_recovery(30s);
+}
+
+TEST_F(RetiredLogOnFullDisk, IsKeptAfterARestartOfAllNodesWhileStorageIsUnreachable) {
+  const ProcessList members = cluster->find_roles(RoleKind::storage);
+  call_on_event("recovery_forced", "",
+                [&](Process& /*controller*/) { get_network().partition(members, {full_node}); });
+  ASSERT_NO_FATAL_FAILURE(restart_nodes_and_force_recovery());
+  get_world().run_for(30s);
+  EXPECT_TRUE(has_bytes_in_directory(*full_node, "logs", "row/0"));
+  EXPECT_TRUE(has_problem("keeps a retired log that team"));
+  get_network().heal();
+  check_recovery(30s);
 }
 
 // The node cannot tell storage that is down from storage that will return with restored disks.
@@ -240,6 +301,13 @@ TEST_F(UnconfirmedLogOnFullDisk, RecoveryEndsOnceAMemberStarts) {
   EXPECT_FALSE(has_retired_log());
   for (Process* node : members) node->restart();
   check_recovery(5s);
+}
+
+TEST_F(UnconfirmedLogOnFullDisk, RecoveryEndsOnceAMemberStartsAtAnotherAddress) {
+  cluster->copy_node(*members.back(), CopyKind::moved).restart();
+  get_world().run_for(10s);
+  EXPECT_EQ(get_recovery_phase(), RecoveryPhase::complete);
+  EXPECT_FALSE(has_retired_log());
 }
 
 TEST_F(UnconfirmedLogOnFullDisk, RecoveryEndsOnceSpaceIsFreed) {

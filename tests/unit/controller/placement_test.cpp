@@ -401,5 +401,50 @@ TEST_F(PlacementTest, StallBlamesTheNodeInMostAccusations) {
   EXPECT_EQ(detector->find_fault()->blamed_nodes, std::set<NodeId>{2});
 }
 
+// Node 1 has reported a recruitment without space. The only alternative is the drained node 2.
+class PlacementAfterLackOfSpace : public PlacementTest {
+ protected:
+  void SetUp() override {
+    add_nodes(4, kLog);
+    add_node(kStateless);
+    view.state.configuration.drained_nodes = {2};
+    reports[1].is_recruitment_awaiting_space = true;
+    run_for(1s);
+    registry.record_fault(1);
+    reports[1].is_recruitment_awaiting_space = false;
+    run_for(1s);
+    ASSERT_FALSE(is_log_placed_on(1));
+  }
+
+  bool is_log_placed_on(NodeId node) {
+    view.state.generations = {{.log_groups = place_generation()->log_groups}};
+    return get_log_nodes().contains(node);
+  }
+};
+
+TEST_F(PlacementAfterLackOfSpace, NodeIsAvoidedUntilItHasFreeSpace) {
+  const DiskSpace initial_space = reports[1].disk_space;
+  reports[1].disk_space.available_bytes = 0;
+  run_for(2 * options.fault_penalty_duration);
+  EXPECT_TRUE(registry.find_node(1)->has_lacked_log_space);
+  reports[1].disk_space = initial_space;
+  run_for(1s);
+  EXPECT_TRUE(is_log_placed_on(1));
+}
+
+TEST_F(PlacementAfterLackOfSpace, NodeIsAvoidedUntilItCreatesALog) {
+  registry.record_recruited_log(1);
+  run_for(1s);
+  EXPECT_TRUE(is_log_placed_on(1));
+}
+
+TEST_F(PlacementAfterLackOfSpace, BlockedRecruitmentOutweighsALinkFault) {
+  registry.record_link_fault(2);
+  EXPECT_TRUE(is_log_placed_on(1));
+  reports[1].is_recruitment_awaiting_space = true;
+  run_for(1s);
+  EXPECT_FALSE(is_log_placed_on(1));
+}
+
 }  // namespace
 }  // namespace cirrus::controller
