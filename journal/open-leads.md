@@ -35,6 +35,7 @@ A model only read these branches, and did not reach them on real processes: the 
 - `test_protocol` fails on a field that is not pinned, but not on a message that is not listed.
 - 14 of the 16 seeded bugs that only seeds catch have not run since 714633b. The final watch test of 603c298 was never seen failing.
 - The `calibration` scenario needs a fleet. Some process tests assume that no recovery happens.
+- No test covers the retirement check's refusal of discarded metadata, or the recruiter's call of `record_recruited_log`.
 - Exhausted file descriptors and failures of the kernel's writeback are missing from the latest recorded histories.
 - The reproducer `many_conflict_ranges` counts any recovery as a failure. It failed 1 of 4 runs at 7616ffad. At 7defc95 it failed 3 of 3, by a planned recovery for a changed load.
 - Two commit gaps of 5.4 and 6.6 s in `independent-histories.md` stay unexplained; their records are gone.
@@ -64,6 +65,8 @@ A model only read these branches, and did not reach them on real processes: the 
 | | If no log serves the metadata, only space or another node ends a recovery's wait for a full log node. A log node that runs, cut off, through both a retirement and a restore deletes its log without a check. |
 | | After staggered restores, `force-coordinators` refused a retired node (seen five times), whose machine `status` had asked for at least twice. Without it, one recovery stayed blocked. |
 | | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
+| | With old metadata logs, `recover` renames later tenants to `recovered-<id>` without printing that (seen). A recorded gap of a reinstated generation stays if a longer log returns. |
+| | After a log node without inodes gets some, a drain can wait up to 16 minutes for its penalty. Between attempts, `status` does not name the inodes. |
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |
 | | A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
