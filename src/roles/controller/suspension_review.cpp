@@ -36,6 +36,9 @@ void review_team_suspension(const Metadata& metadata, Version position,
                             const NodeRegistry& registry, Random& random, ClusterState& state) {
   const TeamSuspension previous = state.team_suspension.value_or(TeamSuspension());
   if (position < previous.version) return;
+  // The suspension must cover the teams that the salvage creates, because their seeds may fail to
+  // open. No team takes commits before the salvage.
+  if (previous.includes_all_teams && metadata.is_salvage_pending(state.history)) return;
   TeamSuspension next{.generation = state.generations.back().id, .version = previous.version};
   std::set<TeamId> teams_to_suspend;
   for (const auto& [id, team] : metadata.get_teams()) {

@@ -119,5 +119,56 @@ TEST_F(QuarantinedLastCopy, ForecastListsTheLossesOfTheSalvage) {
   expect_all_rows_and_repair();
 }
 
+// The description of the former copy is intact, so a salvage chooses it.
+class UnreadableLastCopy : public QuarantinedLastCopy {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(QuarantinedLastCopy::SetUp());
+    restart_teammates();
+    DiskImage& image = holder->get_device().image;
+    for (const std::string& path : image.list_files()) {
+      if (path.starts_with(kQuarantinePrefix) && !path.ends_with("former-copy")) image.remove(path);
+    }
+  }
+
+  // The first write reaches a commit proxy before the controller has reviewed the seeded team.
+  void accept_losses_and_expect_suspension() {
+    cluster->get_world().get_trace().add_observer(
+        [this](const TraceEvent& event) { is_salvage_planned |= event.name == "salvage_planned"; });
+    accept_reported_losses(*cluster);
+    ASSERT_TRUE(cluster->get_world().run_until([&] { return is_salvage_planned; }, 60s));
+    cluster->reopen_database();
+    for (const Bytes& name : names) {
+      const auto status = cluster->get_world().try_run(
+          cluster->get_client(), write_key(get_database(), name, "key", "blind"), 5s);
+      const bool is_acknowledged = status.has_value() && status->is_ok();
+      EXPECT_EQ(is_acknowledged, get_owner(name) != get_owner("default")) << name;
+    }
+    EXPECT_TRUE(get_metadata().find_team(get_owner("default"))->seed_copy_id.has_value());
+  }
+
+  void expect_service_after_second_salvage() {
+    ASSERT_EQ(describe(run_recover()), "ok");
+    accept_losses();
+    for (int count = 0; count < 3; ++count) cluster->add_machine({kStorageOnly});
+    expect_full_service();
+  }
+
+  bool is_salvage_planned = false;
+};
+
+TEST_F(UnreadableLastCopy, KeepsItsSeededTeamSuspended) {
+  ASSERT_EQ(describe(run_recover()), "ok");
+  accept_losses_and_expect_suspension();
+  expect_service_after_second_salvage();
+}
+
+TEST_F(UnreadableLastCopy, KeepsItsSeededTeamSuspendedAfterALossOfLogs) {
+  replace_disks(cluster->find_roles(RoleKind::log));
+  ASSERT_EQ(describe(run_recover(true)), "ok");
+  accept_losses_and_expect_suspension();
+  expect_service_after_second_salvage();
+}
+
 }  // namespace
 }  // namespace cirrus::simulator

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "cluster/quarantine.h"
 #include "protocol/salvage_messages.h"
 #include "simulator/engines/engine_openers.h"
@@ -311,13 +309,6 @@ class DamagedLastFormerCopy : public LastFormerCopy {
     ASSERT_GT(damaged_file_count, 0);
   }
 };
-
-using DamagedFormerCopyKnownIssue = DamagedLastFormerCopy;
-
-// The team that a salvage plans for the copy takes blind writes before the verification fails.
-TEST_F(DamagedFormerCopyKnownIssue, IsOfferedToASalvage) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(list_former_copies().empty()), "list_former_copies");
-}
 
 TEST_F(DamagedLastFormerCopy, SeedsNoTeam) {
   seed_team(list_former_copies().at(0));
