@@ -103,7 +103,9 @@ void print_losses(const std::vector<LossReport>& losses, std::string_view altern
           "  This ignores a quarantined copy on {}, because no other node can replace the copy "
           "that this node serves. "
           "To keep the quarantined rows, start its teammates or add storage nodes, and repeat the "
-          "command once its team has another replica.\n",
+          "command once its team is fully replicated. After a loss of logs, no team gains a "
+          "replica before the loss is accepted, so only a teammate with an equally new copy can "
+          "replace it.\n",
           address.to_string());
     }
     if (loss.team == kNoTeam) {
