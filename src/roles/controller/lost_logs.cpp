@@ -42,8 +42,11 @@ Result<RecoveryPoint> choose_readable_point(const LogFence& fence) {
 }
 
 // Returns the oldest position of the teams that have no complete, registered copy at
-// `begin_version`, and at most `begin_version`.
-Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_version) {
+// `begin_version`, and at most `begin_version`. The copy of a node with a finished drain needs no
+// log.
+Version find_oldest_needed_version(const NodeRegistry& registry,
+                                   const ClusterConfiguration& configuration,
+                                   Version begin_version) {
   std::set<TeamId> current_teams = {kNoTeam};
   for (const auto& [id, record] : registry.get_records()) {
     const std::optional<StorageProgress>& copy = record.report.storage;
@@ -54,7 +57,7 @@ Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_v
   Version version = begin_version;
   for (const auto& [id, record] : registry.get_records()) {
     const std::optional<StorageProgress>& copy = record.report.storage;
-    if (!copy || current_teams.contains(copy->team)) continue;
+    if (!copy || current_teams.contains(copy->team) || configuration.is_retired(id)) continue;
     version = std::min(version, copy->retained_version);
   }
   return version;
@@ -114,10 +117,10 @@ void record_lost_versions(const RecoveryPoint& point, Generation& generation) {
 
 Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state) {
   std::vector<Generation>& generations = state.generations;
-  const Version position =
-      find_oldest_needed_version(context.registry, generations.front().begin_version);
+  const Version position = find_oldest_needed_version(context.registry, state.configuration,
+                                                      generations.front().begin_version);
   if (position == generations.front().begin_version) co_return Status();
-  // Release 0.2.0 ignores `last_readable_version`, so its copies would wait there without limit.
+  // Release 0.2.0 ignores `last_readable_version`, and so may the logs that its copies read.
   const auto has_old_storage_role = [](const auto& entry) {
     return entry.second.report.storage.has_value() &&
            !entry.second.report.branch_version.has_value();

@@ -70,7 +70,7 @@ class Forecaster {
 
   Task<Result<SalvageForecast>> forecast_losses() {
     const Version possible_version = find_last_possible_commit();
-    if (!gives_up_logs(std::nullopt) &&
+    if (!gives_up_logs(std::nullopt, /*includes_reinstated=*/true) &&
         (!point_.has_value() || std::ranges::min(point_->group_versions) >= possible_version)) {
       SalvageForecast forecast =
           make_forecast({}, point_.has_value() ? point_->recovery_version : 0);
@@ -106,9 +106,11 @@ class Forecaster {
     const SalvageSources sources(metadata, state_, survey_);
     const SalvageSources committed_sources(metadata, state_, survey_, committed_version_);
     LossesByTeam losses = find_losses(sources);
-    // Such a team is only deferred, and its logs remain.
+    // Such a team is only deferred, and its logs remain. An absent member may have passed the gap
+    // of a reinstated generation, which the outdated copy of a former member also causes.
     std::erase_if(losses, [&](const auto& entry) {
-      return committed_sources.are_logs_current() && !gives_up_logs(entry.first);
+      return committed_sources.are_logs_current() &&
+             !gives_up_logs(entry.first, are_all_members_surveyed(metadata, entry.first));
     });
     std::vector<LossReport> reports = describe_losses(committed_sources, losses, former_tenants);
     if (committed_version_ > sources.get_newest_version()) {
@@ -156,11 +158,20 @@ class Forecaster {
     return std::max(version, committed_version_);
   }
 
-  // Whether the recovery would give up further logs of `stream`, or of any stream.
-  bool gives_up_logs(std::optional<StreamId> stream) const {
+  bool are_all_members_surveyed(const Metadata& metadata, TeamId id) const {
+    const Team* team = metadata.find_team(id);
+    return team != nullptr && std::ranges::all_of(team->members, [this](const TeamMember& member) {
+             return survey_.contains(member.node.id);
+           });
+  }
+
+  // Whether the recovery would give up further logs of `stream`, or of any stream. The gap of a
+  // generation that this recovery reinstates counts only with `includes_reinstated`.
+  bool gives_up_logs(std::optional<StreamId> stream, bool includes_reinstated) const {
     for (const Generation& generation : state_.generations) {
       const auto stored = std::ranges::find(stored_generations_, generation.id, &Generation::id);
       const bool is_stored = stored != stored_generations_.end();
+      if (!is_stored && !includes_reinstated) continue;
       for (size_t index = 0; index < generation.log_groups.size(); ++index) {
         if (stream.has_value() && generation.get_group_index(*stream) != index) continue;
         if (generation.log_groups[index].last_readable_version !=

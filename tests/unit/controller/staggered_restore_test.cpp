@@ -1,6 +1,8 @@
 // All nodes are restored from snapshots of two instants. The later ones hold a cluster state that
 // has retired the generation whose logs the earlier ones hold.
 
+#include "cluster/stream_cursor.h"
+#include "runtime/combinators.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 
@@ -111,6 +113,40 @@ TEST_F(StaggeredRestore, CopiesEndBeforeAGenerationThatNoSnapshotHolds) {
   EXPECT_EQ(read_value("third key"), "absent");
 }
 
+// Reads the first generation of `view` as release 0.2.0 does, which ignores
+// `last_readable_version`.
+Task<Status> read_across_gap(rpc::Transport& transport, ClusterView view,
+                             bool skips_trimmed_versions) {
+  LogGroup& group = view.state.generations[0].log_groups[0];
+  Version position = std::exchange(group.last_readable_version, std::nullopt).value() - 1;
+  const Version end_version = view.state.generations[1].begin_version;
+  ViewHolder views;
+  views.update(std::move(view));
+  StreamCursor cursor(
+      transport, views, kMetadataSnapshotStream, position,
+      {.is_committed_only = true, .skips_trimmed_versions = skips_trimmed_versions});
+  while (position < end_version) {
+    const std::optional<Result<CursorBatch>> next =
+        co_await run_with_timeout(cursor.read_next(), 10s);
+    if (!next.has_value())
+      co_return make_error(ErrorCode::timed_out, "no batch follows position {}", position);
+    CIRRUS_CO_RETURN_IF_ERROR(*next);
+    position = (*next)->batch.end_version;
+  }
+  co_return Status();
+}
+
+TEST_F(StaggeredRestore, ReaderOfThePreviousReleaseDoesNotWaitAtTheGap) {
+  take_early_snapshots({});
+  replace_log_nodes();
+  restore_snapshots();
+  const ClusterView view = *cluster->inspect().view;
+  ASSERT_TRUE(view.state.generations[0].log_groups[0].last_readable_version.has_value());
+  EXPECT_TRUE(cluster->run(read_across_gap(cluster->get_transport(), view, false))
+                  .has_error(ErrorCode::stream_trimmed));
+  EXPECT_TRUE(cluster->run(read_across_gap(cluster->get_transport(), view, true)).is_ok());
+}
+
 TEST_F(StaggeredRestore, RecoveryWithoutTheLastLogsReadsTheRetiredGeneration) {
   take_early_snapshots({});
   retire_generation();
@@ -159,6 +195,54 @@ TEST_F(StaggeredRestore, LateStorageCopyKeepsTheLaterCommits) {
   check_restored_cluster();
   EXPECT_EQ(read_value("later key"), "value");
 }
+
+// A replaced machine has an outdated copy and a retired log without any restore. The parameter says
+// whether an operator has drained it.
+class ReturnedMachine : public ClusterFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(ReturnedMachine, ForcedRecoveryNeedsNoLossIdForATeamThatIsDown) {
+  const bool is_drained = GetParam();
+  const MachineLayout layout = {kStatelessOnly, kLogOnly, kStorageOnly};
+  start_cluster({.machines = std::vector<MachineLayout>(3, layout), .coordinator_count = 3});
+  run_transactions(2s);
+  const ProcessList replaced_nodes = cluster->get_machines()[2].nodes;
+  ConfigureRequest drain;
+  for (Process* node : replaced_nodes) drain.nodes_to_drain.push_back(get_node_id(*node));
+  for (Process* node : replaced_nodes) node->crash();
+  cluster->add_machine(layout);
+  run_transactions(10s);
+  if (is_drained) ASSERT_TRUE(configure(drain).is_ok());
+  run_transactions(60s);
+  ASSERT_TRUE(run_transactions_until([this] { return fetch_status().is_fully_replicated; }, 20min));
+  const auto& machines = cluster->get_machines();
+  Process& log = *machines[0].nodes[1];
+  log.restart();
+  run_transactions(60s);
+  ASSERT_EQ(cluster->inspect().view->state.generations.size(), 1U);
+
+  const ProcessList members = {machines[0].nodes[2], machines[1].nodes[2], machines[3].nodes[2]};
+  for (Process* node : get_other_nodes(replaced_nodes)) node->crash();
+  log.wipe_disk();
+  for (Process* node : get_other_nodes(members)) node->restart();
+  get_world().run_for(10s);
+  const GenerationId generation = fetch_status().controller.value().recovery.previous_generation;
+  const Result<SalvageForecast> forecast = call_controller(ForecastSalvageRequest{generation});
+  ASSERT_TRUE(forecast.is_ok()) << forecast.get_error().message;
+  EXPECT_TRUE(forecast->losses.empty());
+  const RecoverFromFewerLogsRequest request{.generation = generation, .must_check_forecast = true};
+  ASSERT_TRUE(call_controller(request).is_ok());
+  get_world().run_for(60s);
+  EXPECT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+  const bool is_reinstated = cluster->inspect().view->state.generations.front().id < generation;
+  EXPECT_EQ(is_reinstated, !is_drained);
+
+  for (Process* node : members) node->restart();
+  get_world().run_for(60s);
+  ASSERT_TRUE(fetch_status().is_fully_replicated);
+  check_acknowledged_commits();
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutDrain, ReturnedMachine, testing::Bool());
 
 using StaggeredRestoreKnownIssue = StaggeredRestore;
 
