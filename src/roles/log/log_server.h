@@ -42,7 +42,9 @@ class LogServer final : public Role {
   Task<Result<FenceReply>> handle_fence(FenceRequest request);
   void handle_trim(const TrimMessage& message);
   Task<Result<EntryPage>> handle_read_tail(ReadTailRequest request);
+  Task<> handle_subscribe(SubscribeRequest request, rpc::StreamWriter<StreamBatch> writer);
 
+  std::optional<Version> find_ignored_gap(const SubscribeRequest& request) const;
   Error make_fenced_error() const;
   void set_failure(std::optional<Error>& slot, std::optional<Error> failure);
 
