@@ -165,6 +165,17 @@ class RestoreWithRunningLog : public PartialRestore {
     }
   }
 
+  // New log nodes let the recovery complete first, so it reinstates no generation.
+  void start_restored_logs_after_recovery() {
+    for (size_t index = 0; index < restored_logs.size(); ++index) cluster->add_machine({kLogOnly});
+    start_nodes(other_restored_nodes, 2s);
+    get_world().run_for(30s);
+    ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+    start_nodes(restored_logs, 2s);
+    get_world().run_for(120s);
+    ASSERT_GT(cluster->inspect().view->state.generations.front().id, snapshot_generation);
+  }
+
   GenerationId snapshot_generation = 0;
   ProcessList running_nodes;
   ProcessList restored_logs;
@@ -195,6 +206,20 @@ TEST_F(RestoreWithRunningLog, OldDiskWithLowSpaceKeepsItsCommits) {
   start_nodes(get_other_nodes(running_nodes), 2s);
   get_world().run_for(120s);
   EXPECT_EQ(recover_and_read_value("key"), kValue);
+}
+
+TEST_F(RestoreWithRunningLog, CompletedRecoveryDeletesNoRestoredLog) {
+  ASSERT_NO_FATAL_FAILURE(start_restored_logs_after_recovery());
+  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+  for (Process* node : restored_logs) {
+    EXPECT_TRUE(has_bytes_in_directory(*node, "logs", kValue)) << node->get_name();
+  }
+}
+
+TEST_F(RestoreWithRunningLog, OldDiskWithLowSpaceKeepsItsLogs) {
+  exhaust_disk_reserve(*logs[0]);
+  ASSERT_NO_FATAL_FAILURE(start_restored_logs_after_recovery());
+  EXPECT_TRUE(has_bytes_in_directory(*logs[0], "logs", kValue));
 }
 
 TEST_F(RestoreWithRunningLog, ForcedRecoveryQuarantinesTheRestoredLogs) {
@@ -330,6 +355,31 @@ class RestoreAfterRetirement : public PartialRestore {
     ASSERT_TRUE(cluster->set_value("key", Bytes(kValue)).is_ok());
   }
 
+  // The snapshots of storage and of one log node precede the retirement, and the others follow it.
+  // Leaves all nodes stopped.
+  void restore_storage_and_first_log(bool should_replace_log = false) {
+    ProcessList nodes = cluster->find_roles(RoleKind::storage);
+    nodes.push_back(logs[0]);
+    // A later commit keeps `kValue` out of the tail that the next generation copies.
+    ASSERT_TRUE(cluster->set_value("later key", "value").is_ok());
+    get_world().run_for(200ms);
+    logs[1]->restart();
+    get_world().run_for(1s);
+    ASSERT_EQ(cluster->inspect().view->state.generations.size(), 2U);
+    std::vector<DiskImage> snapshots;
+    for (Process* node : nodes) snapshots.push_back(node->snapshot_disk());
+    if (should_replace_log) {
+      cluster->add_machine({kLogOnly});
+      logs[0]->crash();
+    }
+    get_world().run_for(60s);
+    ASSERT_EQ(cluster->inspect().view->state.generations.size(), 1U);
+    for (Process* node : cluster->get_nodes()) node->crash();
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      nodes[index]->restore_disk(snapshots[index]);
+    }
+  }
+
   bool has_value_on_any_node() {
     return std::ranges::any_of(cluster->get_nodes(), [](Process* node) {
       return has_bytes_in_directory(*node, "", kValue);
@@ -343,27 +393,25 @@ TEST_F(RestoreAfterRetirement, ReplacedLogNodesKeepTheirLogsIfALaterLogKeepsRunn
   EXPECT_TRUE(has_value_on_any_node());
 }
 
-// The snapshots of storage and of one log node precede the retirement, and the others follow it.
 TEST_F(RestoreAfterRetirement, LogThatStorageNeedsIsKeptUntilStorageHasReadIt) {
-  ProcessList nodes = cluster->find_roles(RoleKind::storage);
-  nodes.push_back(logs[0]);
-  // A later commit keeps `kValue` out of the tail that the next generation copies.
-  ASSERT_TRUE(cluster->set_value("later key", "value").is_ok());
-  get_world().run_for(200ms);
-  logs[1]->restart();
-  get_world().run_for(1s);
-  ASSERT_EQ(cluster->inspect().view->state.generations.size(), 2U);
-  std::vector<DiskImage> snapshots;
-  for (Process* node : nodes) snapshots.push_back(node->snapshot_disk());
-  get_world().run_for(60s);
-  ASSERT_EQ(cluster->inspect().view->state.generations.size(), 1U);
-  for (Process* node : cluster->get_nodes()) node->crash();
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    nodes[index]->restore_disk(snapshots[index]);
-  }
+  ASSERT_NO_FATAL_FAILURE(restore_storage_and_first_log());
   for (Process* node : cluster->get_nodes()) node->restart();
   get_world().run_for(60s);
   EXPECT_EQ(recover_and_read_value("key"), kValue);
+}
+
+// The restored log node starts after the first recovery, which therefore reinstates no generation.
+TEST_F(RestoreAfterRetirement, LogThatStorageNeedsIsKeptAndThenQuarantined) {
+  ASSERT_NO_FATAL_FAILURE(restore_storage_and_first_log(/*should_replace_log=*/true));
+  for (Process* node : get_other_nodes({logs[0]})) node->restart();
+  get_world().run_for(60s);
+  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+  logs[0]->restart();
+  get_world().run_for(60s);
+  ASSERT_TRUE(has_bytes_in_directory(*logs[0], "logs", kValue));
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  get_world().run_for(60s);
+  EXPECT_TRUE(has_quarantined_bytes(*logs[0], kValue));
 }
 
 TEST_F(RestoreAfterRetirement, ReplacedLogNodeDeletesItsLogOnceAMemberOfEachTeamAnswers) {
