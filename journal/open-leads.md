@@ -7,7 +7,7 @@ otherwise. Paths are below `src/`.
 
 | Bug | State |
 |---|---|
-| A client whose view comes from a node of 0.2.0 misses a restore. A controller of 0.2.0 gives up logs before a listing, and its distributor absent copies. A restored node of 0.2.0 joins an abandoned history. With a node or client of 0.2.0, reads of the tenant map add no conflict (seen). | The simulator runs no code of 0.2.0. Sending `skipped_versions` with each read version would end the first. |
+| A client whose view comes from a node of 0.2.0 misses a restore. A controller of 0.2.0 gives up logs before a listing, and its distributor absent copies. A restored node of 0.2.0 joins an abandoned history, waits at the gap of a reinstated generation whose logs also run 0.2.0, and counts an uncorrected seed as the newest copy. With a node or client of 0.2.0, reads of the tenant map add no conflict (seen). | The simulator runs no code of 0.2.0. Sending `skipped_versions` with each read version would end the first. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
 | An attempt of over about 4.8 s can starve on a hot key (seen with 4.9 s). | The client's backoff counts against the 5 s of its reservation. |
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
@@ -65,6 +65,7 @@ A model only read these branches, and did not reach them on real processes: the 
 | | If no log serves the metadata, only space or another node ends a recovery's wait for a full log node. A log node that runs, cut off, through both a retirement and a restore deletes its log without a check. |
 | | After staggered restores, `force-coordinators` refused a retired node (seen five times), whose machine `status` had asked for at least twice. Without it, one recovery stayed blocked. |
 | | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
+| | If a long-absent machine returns while its team is down, `recover` offers its outdated copy as a loss (seen). If it stops again, `status` can advise `--without-logs`. `status` calls a failed seed "copying". |
 | | With old metadata logs, `recover` renames later tenants to `recovered-<id>` without printing that (seen). A recorded gap of a reinstated generation stays if a longer log returns. |
 | | After a log node without inodes gets some, a drain can wait up to 16 minutes for its penalty. Between attempts, `status` does not name the inodes. |
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
@@ -83,4 +84,4 @@ A model only read these branches, and did not reach them on real processes: the 
 | | Under a saturated rate quota, a transaction of 0.2 s on a hot key took up to 54 s (seen). A client with `history_diverged` still gets size estimates until another operation reveals the loss. |
 | | `verify` takes 30 s to refuse a tenant's credential (seen). A full stderr pipe could block the network thread. One of 32 concurrent `tenant quota` commands took 32 s on saturated cores (seen). |
 | | 10 s after the stop, a compiled callback that calls a finalized Python interpreter can still crash the process. Callbacks of a second interpreter, or of another runtime's generated code, are discarded then. |
-| | A `__del__` that waits at exit for the effect of an earlier Python callback hangs. |
+| | A `__del__` that waits at exit for the effect of an earlier Python callback hangs. If a host used OpenSSL first, GCC 12's ThreadSanitizer wrongly reports the exit handler's timed lock, and `exit()` in a signal handler during a credential load waits 10 s (both seen). |
