@@ -114,6 +114,7 @@ class Controller final : public Role {
       }
       const PingPeersReply pings =
           co_await ping_peers(context_.transport, nodes, options_.link_check_timeout);
+      if (recovery_->has_wait_state()) continue;
       if (!pings.is_link_busy && count_reporting_zones(pings.unreachable_peers) > 1) break;
     }
     CIRRUS_PROBE("a recovering controller suspects its own link");

@@ -386,6 +386,10 @@ Duration Recovery::get_blocked_duration() const {
   return is_starting_roles_ ? Duration() : context_.registry.get_clock() - last_progress_time_;
 }
 
+bool Recovery::has_wait_state() const {
+  return conflicts_.get_conflicting_controller().has_value() || team_wait_.has_value();
+}
+
 void Recovery::report_progress(RecoveryPhase phase, std::string waiting_for) {
   if (phase == status_.phase && waiting_for == status_.waiting_for) return;
   const Severity severity = phase == status_.phase ? Severity::debug : Severity::info;

@@ -33,6 +33,10 @@ class Recovery {
   // How long the recovery has lacked the coordinators, the old logs or the nodes to recruit.
   Duration get_blocked_duration() const;
 
+  // Whether a successor would skip the wait for a forked history, or repeat the wait for the teams.
+  // It would repeat the latter even after absent_team_wait has passed.
+  bool has_wait_state() const;
+
  private:
   Task<Result<RecoveredGeneration>> run_attempt();
   Task<Status> claim_register();

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -47,6 +49,23 @@ TEST_F(MtuBlackHole, SlowNetworkCausesOnlyOneResignation) {
   run_transactions(1s);
   EXPECT_GT(recovery_count, 0);
   EXPECT_EQ(resignation_count_, 1);
+}
+
+using MtuBlackHoleKnownIssue = MtuBlackHole;
+
+TEST_F(MtuBlackHoleKnownIssue, InTwoOfFiveZonesStopsCommitsForOverFiveSeconds) {
+  Duration max_gap{};
+  for (uint64_t seed = 1; seed <= 48 && max_gap < 5s; ++seed) {
+    SCOPED_TRACE(seed);
+    start_machines(5, seed);
+    const ProcessList nodes = get_other_nodes({&cluster->find_role(RoleKind::controller)});
+    for (const uint64_t index : {seed, seed + 1}) {
+      get_network().limit_segment_size(*nodes[index % nodes.size()], kMaxSegmentBytes);
+    }
+    max_gap = std::max(max_gap, run_transactions(10s));
+    check_acknowledged_commits();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_gap, 5s), "max_gap");
 }
 
 }  // namespace

@@ -234,6 +234,19 @@ TEST_F(RestartedLogs, AbsentTeamDelaysTheRecoveryByThirtySeconds) {
   check_acknowledged_commits();
 }
 
+TEST_F(RestartedLogs, UnansweredPingsDoNotRestartTheWaitForAnAbsentTeam) {
+  Process& controller = cluster->find_role(RoleKind::controller);
+  for (Process* node : get_other_nodes(stateless_nodes)) node->crash();
+  restart_nodes(logs);
+  expect_blocked_recovery("a member of team", 24s);
+  get_network().block_connections({&controller}, logs);
+  get_world().run_for(650ms);
+  get_network().heal();
+  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 9s));
+  restart_nodes(storage_nodes);
+  check_acknowledged_commits();
+}
+
 TEST_F(RestartedLogs, ForcedRecoveryKeepsTheVersionsOfAStalledLog) {
   cut_cluster_power();
   restore_old_disks({logs[0]});

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/register_client.h"
 #include "cluster/register_quorum.h"
 #include "protocol/history_fork.h"
@@ -521,11 +523,11 @@ class AbandonedMajority : public SingleHistory {
     take_snapshots(coordinators);
   }
 
-  void restore_after_forced_change(bool is_first_node_drained) {
+  void restore_after_forced_change(bool is_first_node_drained, int added_machine_count = 3) {
     coordinators[1]->crash();
     coordinators[2]->crash();
     ASSERT_TRUE(force_change({coordinators[0]}).is_ok());
-    for (int index = 0; index < 3; ++index) {
+    for (int index = 0; index < added_machine_count; ++index) {
       abandoned_nodes.push_back(cluster->add_machine({NodeCapabilities()}).nodes[0]);
     }
     get_world().run_for(30s);
@@ -607,6 +609,45 @@ TEST_F(AbandonedMajority, BothHistoriesWaitWithoutACommonCoordinator) {
   get_world().run_for(10s);
   EXPECT_TRUE(fetch_status_at(coordinators).is_fully_replicated);
   expect_restored_history();
+}
+
+// Both histories wait. `controller` is that of the abandoned one.
+class ForkWait : public AbandonedMajority {
+ protected:
+  void SetUp() override {
+    AbandonedMajority::SetUp();
+    ASSERT_NO_FATAL_FAILURE(restore_after_forced_change(true, /*added_machine_count=*/5));
+    resume_abandoned_nodes();
+    for (const ProcessList& nodes : {coordinators, abandoned_nodes}) expect_remedy_at(nodes);
+    const Address address = fetch_status_at(abandoned_nodes).controller.value().address;
+    for (Process* node : abandoned_nodes) {
+      if (node->get_address() == address) controller = node;
+    }
+    ASSERT_NE(controller, nullptr);
+    recovery_count = 0;
+  }
+
+  Process* controller = nullptr;
+};
+
+TEST_F(ForkWait, ContinuesAfterUnansweredPings) {
+  ProcessList peers = abandoned_nodes;
+  std::erase(peers, controller);
+  get_network().block_connections({controller}, {peers[0], peers[1]});
+  get_world().run_for(650ms);
+  get_network().heal();
+  get_world().run_for(15s);
+  EXPECT_EQ(recovery_count, 0);
+  expect_remedy_at(abandoned_nodes);
+}
+
+using ForkWaitKnownIssue = ForkWait;
+
+// Only the controller's memory holds the conflict, so its successor publishes a generation.
+TEST_F(ForkWaitKnownIssue, ChangeOfControllerEndsTheWait) {
+  controller->restart();
+  get_world().run_for(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recovery_count, 0), "recovery_count");
 }
 
 TEST_F(AbandonedMajority, ContinuesOnceTheRestoredNodesAreStopped) {

@@ -64,5 +64,24 @@ TEST_F(ElectionKnownIssue, BlockOfConnectionsStopsCommitsLongerWithManyNodesOnAM
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_gap, 5s), "max_gap");
 }
 
+// A candidate needs only outgoing connections, but no node can register with this one.
+TEST_F(ElectionKnownIssue, NodeWithABlockedPortBecomesTheController) {
+  Duration max_gap{};
+  for (size_t index = 0; index < 4; ++index) {
+    SCOPED_TRACE(index);
+    start_cluster({.machines = std::vector(5, MachineLayout{kAnyRole}), .coordinator_count = 5});
+    Process& controller = cluster->find_role(RoleKind::controller);
+    Process* blocked_node = get_other_nodes({&controller})[index];
+    ProcessList clients = get_other_nodes({blocked_node});
+    clients.push_back(&cluster->get_client());
+    get_network().block_connections(clients, {blocked_node});
+    get_world().run_for(4s);
+    controller.crash();
+    max_gap = std::max(max_gap, run_transactions(1s));
+    check_acknowledged_commits();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_gap, 5s), "max_gap");
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
