@@ -15,6 +15,7 @@
   `MtuBlackHole.SlowNetworkCausesOnlyOneResignation`.
 - **Cost:** A ping to each connected node every 200 ms of a recovery. If round trips exceed 400 ms, a recovery may restart once under another controller.
 - **Limit:** A node that is elected while it has the fault has committed nothing, so only the earlier rules end its term.
+  The same holds in [two waits of the recovery](bug-ping-resignation-ignores-recovery-waits.md).
 
 The commit gap on real processes, with four nodes and a load average of 36 to 123 on 32 cores:
 
