@@ -224,12 +224,19 @@ ProbeTimes NodeRegistry::get_comparable_probe_times(const NodeRecord& record) co
 void NodeRegistry::update_disk_space(NodeRecord& record) const {
   const DiskSpace& space = record.report.disk_space;
   const auto threshold = static_cast<double>(compute_disk_reserve(space.total_bytes));
-  const double hysteresis = record.is_space_low ? 1.5 : 1;
+  const bool was_space_low = record.is_space_low;
+  const double hysteresis = was_space_low ? 1.5 : 1;
   record.is_space_low = static_cast<double>(space.available_bytes) < threshold * hysteresis ||
                         std::ranges::any_of(record.report.roles, &RoleHealth::is_space_low);
-  // Free bytes do not rule out a lack of inodes or a quota. Only another recruitment does, and the
-  // penalty is the backoff between those.
-  const bool may_lack_space = record.is_space_low || clock_ < record.penalty_expiry;
+
+  LogSpaceBackoff& backoff = record.log_space_backoff;
+  if (was_space_low && !record.is_space_low) backoff = {};
+  if (record.report.is_recruitment_awaiting_space) {
+    // The attempts of a recovery that has no other candidate do not count as retries.
+    if (backoff.expiry.has_value() && !record.has_lacked_log_space) ++backoff.retry_count;
+    backoff.expiry = clock_ + apply_backoff(options_.fault_penalty_duration, backoff.retry_count);
+  }
+  const bool may_lack_space = record.is_space_low || clock_ < backoff.expiry.value_or(clock_);
   record.has_lacked_log_space = record.report.is_recruitment_awaiting_space ||
                                 (record.has_lacked_log_space && may_lack_space);
 }
@@ -237,6 +244,7 @@ void NodeRegistry::update_disk_space(NodeRecord& record) const {
 void NodeRegistry::record_recruited_log(NodeId node) {
   if (const auto entry = records_.find(node); entry != records_.end()) {
     entry->second.has_lacked_log_space = false;
+    entry->second.log_space_backoff = {};
   }
 }
 

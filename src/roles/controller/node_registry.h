@@ -17,6 +17,13 @@ namespace cirrus::controller {
 
 using SessionId = uint64_t;
 
+// Free bytes do not rule out a lack of inodes or a quota. Only another log recruitment does, and
+// this is the backoff between those.
+struct LogSpaceBackoff {
+  uint32_t retry_count = 0;  // Recruitments that lacked space again after an expiry.
+  std::optional<Duration> expiry;
+};
+
 // Times are readings of NodeRegistry::get_clock().
 struct NodeRecord {
   NodeReport report;
@@ -29,9 +36,10 @@ struct NodeRecord {
   DiskSpeed disk_speed;
   EngineSpeed engine_speed;
   bool is_space_low = false;
-  // A log recruitment has waited for space. Since then, none has succeeded, and the node has had
-  // low space or a fault penalty without interruption.
+  // A log recruitment has waited for space. Since then, none has succeeded, and either space is
+  // still low, or it has never been low and `log_space_backoff` has not expired.
   bool has_lacked_log_space = false;
+  LogSpaceBackoff log_space_backoff;
   bool is_busy = false;  // In the last cpu_sample_period.
   Duration cpu_sample_time{};
   Duration sampled_cpu_time{};

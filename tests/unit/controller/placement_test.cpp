@@ -408,12 +408,18 @@ class PlacementAfterLackOfSpace : public PlacementTest {
     add_nodes(4, kLog);
     add_node(kStateless);
     view.state.configuration.drained_nodes = {2};
-    reports[1].is_recruitment_awaiting_space = true;
-    run_for(1s);
-    registry.record_fault(1);
-    reports[1].is_recruitment_awaiting_space = false;
-    run_for(1s);
+    fail_recruitments(1);
     ASSERT_FALSE(is_log_placed_on(1));
+  }
+
+  void fail_recruitments(int attempt_count) {
+    for (int attempt = 0; attempt < attempt_count; ++attempt) {
+      reports[1].is_recruitment_awaiting_space = true;
+      run_for(1s);
+      registry.record_fault(1);
+      reports[1].is_recruitment_awaiting_space = false;
+      run_for(1s);
+    }
   }
 
   bool is_log_placed_on(NodeId node) {
@@ -429,6 +435,31 @@ TEST_F(PlacementAfterLackOfSpace, NodeIsAvoidedUntilItHasFreeSpace) {
   EXPECT_TRUE(registry.find_node(1)->has_lacked_log_space);
   reports[1].disk_space = initial_space;
   run_for(1s);
+  EXPECT_TRUE(is_log_placed_on(1));
+}
+
+TEST_F(PlacementAfterLackOfSpace, FreedSpaceEndsTheBackoff) {
+  const DiskSpace initial_space = reports[1].disk_space;
+  reports[1].disk_space.available_bytes = 0;
+  fail_recruitments(6);
+  ASSERT_FALSE(is_log_placed_on(1));
+  reports[1].disk_space = initial_space;
+  run_for(1s);
+  EXPECT_TRUE(is_log_placed_on(1));
+  // The node may lack inodes too.
+  fail_recruitments(1);
+  EXPECT_FALSE(is_log_placed_on(1));
+}
+
+TEST_F(PlacementAfterLackOfSpace, OnlyARetryAfterTheBackoffDoublesIt) {
+  fail_recruitments(6);
+  ASSERT_FALSE(is_log_placed_on(1));
+  run_for(options.fault_penalty_duration);
+  ASSERT_TRUE(is_log_placed_on(1));
+  fail_recruitments(1);
+  run_for(options.fault_penalty_duration);
+  EXPECT_FALSE(is_log_placed_on(1));
+  run_for(options.fault_penalty_duration);
   EXPECT_TRUE(is_log_placed_on(1));
 }
 
