@@ -11,5 +11,5 @@
   to the seeded team time out, and every write that was acknowledged after the acceptance survives the next `recover` (two runs).
 - **Cost:** The team is unavailable while the node reads the whole copy. After each salvage, all writes wait for the next register update, which starts every 250 ms.
   The controller also records unseen members for `drain` until then.
-- **Limits:** A stranded seed is not verified; it was scrubbed only while it was open. An older controller does not keep the suspension. `recover` exits before the verification
+- **Limits:** A stranded seed had [the same bug](bug-damaged-stranded-copy-seeds-team.md). An older controller does not keep the suspension. `recover` exits before the verification
   ends, and `status` reports a failed one as copying, with the suspension and the advice to run `recover`.

@@ -505,7 +505,12 @@ class StorageNode final : public StorageRole {
       if (repair.is_ok()) co_return;
       runtime.log(Severity::warning, "storage_repair_failed", "{}", repair.get_error().to_string());
     }
-    const Instant now = runtime.get_time();
+    schedule_recheck(start_time);
+  }
+
+  // `start_time` is that of the verification that has just failed.
+  void schedule_recheck(Instant start_time) {
+    const Instant now = context_.runtime.get_time();
     const Duration delay =
         apply_backoff(kMaxRebuildDelay, recheck_.failure_count++, kMaxRecheckDelay);
     recheck_.due_time = now + std::max<Duration>(delay, now - start_time);
@@ -550,13 +555,8 @@ class StorageNode final : public StorageRole {
     const Team team = *get_metadata().find_team(membership_.team);
     if (is_former_copy_seed()) co_await try_to_convert_former_copy(team);
     if (replica_ != nullptr) co_return;
-    if (is_seed()) {
-      const Result<StoredReplica> stored =
-          co_await store_.convert_copy(membership_, make_initial_marker(team));
-      if (stored.is_ok()) co_return open_replica(*stored);
-      closed_copy_ = {};
-      co_await handle_failure(stored.get_error());
-    }
+    if (is_seed() || is_seed_retry_due()) co_await try_to_convert_copy(team);
+    if (replica_ != nullptr) co_return;
     const bool is_team_new =
         context_.metadata.get_position() - team.created_version <= options_.max_replay_versions;
     const std::optional<Membership> stored = store_.get_membership();
@@ -569,6 +569,26 @@ class StorageNode final : public StorageRole {
     if (may_replay && is_team_new) co_await try_replay(team);
     if (replica_ == nullptr) co_await copy_from_teammate(team.members);
     if (replica_ == nullptr && may_replay && !is_team_new) co_await try_replay(team);
+  }
+
+  bool is_seed_retry_due() const {
+    return failed_seed_membership_ == membership_ &&
+           context_.runtime.get_time() >= recheck_.due_time;
+  }
+
+  // After a failure, surveys find no copy here, so the next salvage chooses another one.
+  Task<> try_to_convert_copy(Team team) {
+    const Instant start_time = context_.runtime.get_time();
+    const Result<StoredReplica> stored =
+        co_await store_.convert_copy(membership_, make_initial_marker(team));
+    if (stored.is_ok()) co_return open_replica(*stored);
+    context_.runtime.log(Severity::error, "storage_seed_failed", "{}; run `cirruskv recover` again",
+                         stored.get_error().to_string());
+    if (std::exchange(failed_seed_membership_, membership_) != membership_) {
+      closed_copy_ = {};
+      co_await handle_failure(stored.get_error());
+    }
+    schedule_recheck(start_time);
   }
 
   // The other copies of the stored copy's team may have been lost since the salvage surveyed them.
@@ -692,6 +712,7 @@ class StorageNode final : public StorageRole {
     context_.runtime.log(Severity::info, "storage_opened", "team {} at version {}",
                          stored.marker.team, stored.marker.version);
     refusing_service_.reset();
+    failed_seed_membership_.reset();
     rebuild_.reset();
     is_copy_damaged_ = false;
     has_unconfirmed_damaged_copy_ = false;
@@ -757,6 +778,8 @@ class StorageNode final : public StorageRole {
   // verifies its own copy: repeatedly if it is damaged, and otherwise once.
   bool should_recheck_copy_ = false;
   RecheckState recheck_;
+  // The membership for which the conversion of the stored copy has failed.
+  std::optional<Membership> failed_seed_membership_;
   bool has_reached_read_version_ = false;
 
   // Exactly one of the two serves the node's storage endpoint.

@@ -317,6 +317,69 @@ TEST_F(DamagedLastFormerCopy, SeedsNoTeam) {
   EXPECT_TRUE(list_former_copies().empty());
 }
 
+// A salvage has chosen the stranded copy of node 0, which has a damaged table.
+class DamagedStrandedSeed : public StorageFixture {
+ protected:
+  static constexpr TeamId kSeededTeam = kOtherTeam + 1;
+
+  void SetUp() override {
+    open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+    start_cluster();
+    set("a", "0");
+    for (size_t index = 0; index < 100; ++index) {
+      set(fmt::format("b{:02}", index), Random(index).draw_bytes(4000));
+    }
+    world_.run_for(2 * kPersistenceDelay);
+    nodes_[1].process->crash();
+    ASSERT_TRUE(call(0, DescribeCopyRequest{.should_strand = true}).is_ok());
+    world_.run_for(1s);
+    const CopyDescription copy = *call(0, DescribeCopyRequest{});
+    ASSERT_EQ(copy.state, CopyDescription::State::stranded);
+    ASSERT_GT(replace_bytes(intact_bytes_, damaged_bytes_), 0);
+    const KeyRange all_keys{"", Bytes(kAbsoluteKeyEnd)};
+    log_.append_delta(
+        {PutTeam{{.id = kSeededTeam,
+                  .members = {{nodes_[0].info}},
+                  .seed_version = copy.point.version}},
+         Salvage{.abandoned_teams = {kTeam},
+                 .shards = {{all_keys, {kSeededTeam}}},
+                 .controls = {{kSeededTeam, {TeamControl::Kind::restore_range, all_keys}}}}});
+  }
+
+  // Returns the number of files of node 0 in which it has replaced `pattern`.
+  size_t replace_bytes(const Bytes& pattern, const Bytes& replacement) {
+    simulator::SimulatedFileSystem file_system(nodes_[0].process->get_device());
+    size_t file_count = 0;
+    for (const std::string& path : nodes_[0].process->get_device().image.list_files()) {
+      const auto file = *file_system.open_file(path, OpenMode::existing);
+      const size_t offset = file->read(0, kMebibyte)->find(pattern);
+      if (offset != Bytes::npos && file->write(offset, replacement).is_ok()) ++file_count;
+    }
+    return file_count;
+  }
+
+  Bytes intact_bytes_ = Random(50).draw_bytes(4000).substr(2000, 16);
+  Bytes damaged_bytes_ = Bytes(16, 'x');
+};
+
+TEST_F(DamagedStrandedSeed, NeverOpensAndIsNotOfferedAgain) {
+  const auto open_count = std::make_shared<size_t>(0);
+  world_.get_trace().add_observer([open_count](const simulator::TraceEvent& event) {
+    if (event.name == "storage_opened") ++*open_count;
+  });
+  world_.run_for(kPersistenceDelay);
+  EXPECT_EQ(*open_count, 0);
+  EXPECT_EQ(call(0, DescribeCopyRequest{})->state, CopyDescription::State::absent);
+}
+
+TEST_F(DamagedStrandedSeed, SeedsItsTeamAfterATransientReadError) {
+  world_.run_for(kPersistenceDelay);
+  ASSERT_GT(replace_bytes(damaged_bytes_, intact_bytes_), 0);
+  world_.run_for(3 * kPersistenceDelay);
+  EXPECT_EQ(call(0, DescribeCopyRequest{})->team, kSeededTeam);
+  EXPECT_EQ(get(0, "a"), "0");
+}
+
 // The parameter tells whether the new team has received all ranges of the former one.
 class LastCheckpoint : public CheckpointFixture, public testing::WithParamInterface<bool> {};
 

@@ -175,8 +175,6 @@ Task<Result<StoredReplica>> ReplicaStore::convert_former_copy(uint64_t id, Versi
     options.directory = *directory;
     const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
     CIRRUS_RETURN_IF_ERROR(engine);
-    // No scrubber reads a quarantined copy, and it becomes the only replica of its team.
-    CIRRUS_RETURN_IF_ERROR((*engine)->verify());
     const Result<Version> stored_version = read_stored_version(**engine, ReadMode::blocking);
     CIRRUS_RETURN_IF_ERROR(stored_version);
     if (*stored_version == version) return options;
@@ -185,8 +183,6 @@ Task<Result<StoredReplica>> ReplicaStore::convert_former_copy(uint64_t id, Versi
   });
   const Result<EngineOptions> options = co_await std::move(search);
   CIRRUS_CO_RETURN_IF_ERROR(options);
-  // A failed attempt may have left an engine.
-  co_await clean_directory();
   Result<StoredReplica> stored = co_await convert_engine(*options, membership, marker);
   CIRRUS_CO_RETURN_IF_ERROR(stored);
   auto removal = run_job([directory = options->directory](FileSystem& file_system) {
@@ -200,6 +196,8 @@ Task<Result<StoredReplica>> ReplicaStore::convert_former_copy(uint64_t id, Versi
 Task<Result<StoredReplica>> ReplicaStore::convert_engine(EngineOptions old_options,
                                                          Membership membership,
                                                          VersionMarker marker) {
+  // A failed attempt may have left an engine.
+  co_await clean_directory();
   const Manifest manifest = co_await prepare_engine(membership);
   auto job = run_job([open_engine = open_engine_, old_options = std::move(old_options),
                       options = make_engine_options(options_, manifest.engine_id),
@@ -207,6 +205,8 @@ Task<Result<StoredReplica>> ReplicaStore::convert_engine(EngineOptions old_optio
     CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(options.directory));
     const Result<std::shared_ptr<Engine>> old_engine = open_engine(file_system, old_options);
     CIRRUS_RETURN_IF_ERROR(old_engine);
+    // The copy becomes the only replica of its team, whose commits no other copy can apply.
+    CIRRUS_RETURN_IF_ERROR((*old_engine)->verify());
     CIRRUS_RETURN_IF_ERROR((*old_engine)->create_checkpoint(options.directory));
     const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
     CIRRUS_RETURN_IF_ERROR(engine);
