@@ -67,7 +67,7 @@ A model only read these branches, and did not reach them on real processes: the 
 | | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
 | | If a long-absent machine returns while its team is down, `recover` offers its outdated copy as a loss (seen). If it stops again, `status` can advise `--without-logs`. `status` calls a failed seed "copying". |
 | | With old metadata logs, `recover` renames later tenants to `recovered-<id>` without printing that (seen). A recorded gap of a reinstated generation stays if a longer log returns. |
-| | After a log node without inodes gets some, a drain can wait up to 16 minutes for its penalty. Between attempts, `status` does not name the inodes. |
+| | Freed inodes or quota of a log node count only after a backoff of 30 s, which each failed retry doubles up to 16 minutes. `status` does not name the cause meanwhile. |
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |
 | | A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
