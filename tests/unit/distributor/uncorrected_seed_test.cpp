@@ -1,5 +1,7 @@
 // The logs are lost before the seed of a salvage has persisted the first entry of its new team.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/distributor/forced_recovery_fixture.h"
 
 namespace cirrus::simulator {
@@ -93,6 +95,56 @@ TEST_F(LogLossAfterSalvage, IsCurrentAfterItsFirstEntry) {
   ASSERT_EQ(describe(run_recover()), "ok");
   EXPECT_TRUE(fetch_reported_losses(*cluster).empty());
   expect_full_service();
+}
+
+using RepeatedSalvageKnownIssue = ForcedRecovery;
+
+// The restored copies follow the first forced recovery, so their positions exceed their row
+// versions. The copies of the other team have all commits, and keep their disks throughout.
+TEST_F(RepeatedSalvageKnownIssue, StaleFollowerDecidesTheTenantsOfTheNextSalvage) {
+  start_cluster(6);
+  ASSERT_EQ(describe(cluster->run(get_database().create_tenant("deleted"))), "ok");
+  const TenantId deleted_id = get_metadata().find_tenant_by_name("deleted")->id;
+  run_for(kPersistenceDelay);
+  const ProcessList storage_nodes = cluster->find_roles(RoleKind::storage);
+  ProcessList restored_nodes = cluster->find_roles(RoleKind::log);
+  for (Process* node : list_members()) restored_nodes.push_back(node);
+  take_snapshots(restored_nodes);
+  ASSERT_EQ(describe(cluster->run(get_database().delete_tenant("deleted"))), "ok");
+  std::vector<TenantId> later_ids;
+  for (int index = 0; index < kTenantCount; ++index) {
+    names.push_back(fmt::format("later{}", index));
+    ASSERT_EQ(describe(cluster->run(get_database().create_tenant(names.back()))), "ok");
+    if (get_owner(names.back()) != get_owner("default")) {
+      later_ids.push_back(get_metadata().find_tenant_by_name(names.back())->id);
+    }
+  }
+  ASSERT_FALSE(later_ids.empty());
+  const TenantId later_id = later_ids.front();
+  write_values("new");
+  run_for(kPersistenceDelay);
+  replace_disks(restored_nodes);
+  ASSERT_EQ(describe(run_recover(true)), "ok");
+
+  const auto opened_copy_count = std::make_shared<int>(0);
+  cluster->get_world().get_trace().add_observer([opened_copy_count](const TraceEvent& event) {
+    if (event.name == "storage_opened") ++*opened_copy_count;
+  });
+  ASSERT_FALSE(accept_reported_losses(*cluster).empty());
+  // Each of the two teams opens its seed.
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return *opened_copy_count >= 2; }, 60s));
+  const ProcessList log_nodes = cluster->find_roles(RoleKind::log);
+  for (Process* node : storage_nodes) node->crash();
+  snapshots.clear();
+  replace_disks(log_nodes);
+  for (Process* node : storage_nodes) node->restart();
+  ASSERT_EQ(describe(run_recover(true)), "ok");
+  accept_losses();
+  ASSERT_EQ(describe(cluster->wait_until_fully_replicated(180s)), "ok");
+
+  const Metadata metadata = get_metadata();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(metadata.find_tenant(later_id), nullptr), "later_id");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(metadata.find_tenant(deleted_id), nullptr), "deleted_id");
 }
 
 }  // namespace
