@@ -592,6 +592,27 @@ TEST_F(FormerCopyKnownIssue, IsUnusedIfItsNodeHasTheOnlyCopyBeyondTheLogs) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(choose_nodes().empty()), "choose_nodes");
 }
 
+// The first salvage removes node 7 from team 4 before that node has verified its former copy.
+TEST_F(FormerCopyKnownIssue, SecondCopyIsUnusedAfterTheFirstFailsItsVerification) {
+  cluster_state.configuration.replica_count = 3;
+  apply_changes({PutTeam{{.id = 4, .members = {{.node = {7}}, {.node = {8}}, {.node = {9}}}}}}, 40);
+  add_copy(9, following, 4, 1500, high_keys);
+  add_former_copy(8, 50, low_keys);
+  const CopySurvey survey_without_damaged_copy = survey;
+  ASSERT_EQ(choose_nodes(), std::set<NodeId>{8});
+
+  survey = survey_without_damaged_copy;
+  add_former_copy(7, 60, low_keys);
+  ASSERT_EQ(choose_nodes(), std::set<NodeId>{7});
+  apply_salvage({get_loss_id(3)});
+
+  // After the failed verification, node 7 offers no former copy. If it has left team 4, its own
+  // copy is stranded, and older than those of the members.
+  survey = survey_without_damaged_copy;
+  if (metadata.find_team_of_node(7)->id != 4) add_copy(7, stranded, 4, 90, high_keys);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(choose_nodes(), std::set<NodeId>{8}), "choose_nodes");
+}
+
 TEST_F(FormerCopyChoice, KeepsTheOnlyCopyThatFollowsATeam) {
   add_former_copy(7, 60, low_keys);
   add_copy(8, following, 5, 1500, high_keys);
