@@ -6,6 +6,6 @@
   loaded on the application's thread, so OpenSSL freed its state during the load.
 - **Fix:** the handler waits for a running load, and later opens with a credential fail with 10310. An open that fails for its
   cluster file frees its TLS context under the same mutex.
-- **Test:** `test_process_that_used_openssl_first_exits_during_an_open` fails without the fix. The tester's program crashed in 200
+- **Test:** `test_process_that_used_openssl_first_exits_during_an_open` fails without the fix. That model's program crashed in 200
   of 500 runs before, and in 0 of 500 after.
 - **Cost:** the exit waits for the load, at most 10 s.

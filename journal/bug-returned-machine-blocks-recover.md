@@ -6,9 +6,9 @@
   With the proposed `--accept-loss`, the outdated copy replaced the team, and 268 tenants lacked acknowledged commits (1 run).
 - **Cause:** The outdated copy was the team's only registered one, so the recovery reinstated its generation, with a gap. The forecast counted that gap as logs
   that the recovery gives up, although the absent members had passed it.
-- **Fix:** The copy of a node with a finished drain reinstates nothing. A machine can also be replaced without a drain, so the gap counts as a team's loss only if
-  all its members have described their copies. Otherwise the recovery proceeds, and the salvage defers the team.
+- **Fix:** The gap counts as a team's loss only if a ready member has described its copy. Otherwise the recovery proceeds, and the salvage defers the team.
+  A first version [required all members](bug-absent-member-skips-loss-forecast.md) and [ignored drained nodes](bug-drained-copies-lose-logged-commits.md), which lost commits.
 - **Tests:** `ReturnedMachine.ForcedRecoveryNeedsNoLossIdForATeamThatIsDown`, with and without a drain.
-- **Cost:** If a member is absent after a restore from snapshots, the salvage lists the loss instead of the forecast.
+- **Cost:** If a whole team is absent after a restore from snapshots, the salvage lists the loss instead of the forecast.
 - **Limits:** The salvage still offers the outdated copy for the deferred team, with its age, as it does without a reinstatement.
-  A machine that was replaced without a drain still reinstates its generation, which `status` calls needed until the team returns.
+  The returned machine still reinstates its generation, which `status` calls needed until the team returns.

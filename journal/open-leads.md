@@ -23,6 +23,7 @@ otherwise. Paths are below `src/`.
 ## Fixes that no independent model has tried to break
 
 A model only read these branches, and did not reach them on real processes: the refusal of ac9e3710, the confirmation of a read version in d861f1fa, and the hung disk in c2ca5f2e.
+Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast.md` and `bug-drained-copies-lose-logged-commits.md` on real processes. A model had 20 minutes for 46896d04, 5402fa63 and 31cb4985.
 
 ## Tests
 
@@ -65,8 +66,9 @@ A model only read these branches, and did not reach them on real processes: the 
 | | If no log serves the metadata, only space or another node ends a recovery's wait for a full log node. A log node that runs, cut off, through both a retirement and a restore deletes its log without a check. |
 | | After staggered restores, `force-coordinators` refused a retired node (seen five times), whose machine `status` had asked for at least twice. Without it, one recovery stayed blocked. |
 | | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
+| | A restore of two teams stranded copies at a gap that apparently held no commit (seen in 3 of 8). A controller that dies during a salvage blocks its own drain, with a printed remedy (seen). |
 | | If a long-absent machine returns while its team is down, `recover` offers its outdated copy as a loss (seen). If it stops again, `status` can advise `--without-logs`. `status` calls a failed seed "copying". |
-| | With old metadata logs, `recover` renames later tenants to `recovered-<id>` without printing that (seen). A recorded gap of a reinstated generation stays if a longer log returns. |
+| | With old metadata logs, `recover` renames later tenants to `recovered-<id>` without printing that (seen). After `--without-logs`, `default` was once not found, probably for that reason; its rows were not read back. A recorded gap of a reinstated generation stays if a longer log returns. |
 | | Freed inodes or quota of a log node count only after a backoff of 30 s, which each failed retry doubles up to 16 minutes. `status` does not name the cause meanwhile. |
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |

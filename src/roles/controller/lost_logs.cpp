@@ -42,11 +42,8 @@ Result<RecoveryPoint> choose_readable_point(const LogFence& fence) {
 }
 
 // Returns the oldest position of the teams that have no complete, registered copy at
-// `begin_version`, and at most `begin_version`. The copy of a node with a finished drain needs no
-// log.
-Version find_oldest_needed_version(const NodeRegistry& registry,
-                                   const ClusterConfiguration& configuration,
-                                   Version begin_version) {
+// `begin_version`, and at most `begin_version`.
+Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_version) {
   std::set<TeamId> current_teams = {kNoTeam};
   for (const auto& [id, record] : registry.get_records()) {
     const std::optional<StorageProgress>& copy = record.report.storage;
@@ -57,7 +54,7 @@ Version find_oldest_needed_version(const NodeRegistry& registry,
   Version version = begin_version;
   for (const auto& [id, record] : registry.get_records()) {
     const std::optional<StorageProgress>& copy = record.report.storage;
-    if (!copy || current_teams.contains(copy->team) || configuration.is_retired(id)) continue;
+    if (!copy || current_teams.contains(copy->team)) continue;
     version = std::min(version, copy->retained_version);
   }
   return version;
@@ -117,8 +114,8 @@ void record_lost_versions(const RecoveryPoint& point, Generation& generation) {
 
 Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state) {
   std::vector<Generation>& generations = state.generations;
-  const Version position = find_oldest_needed_version(context.registry, state.configuration,
-                                                      generations.front().begin_version);
+  const Version position =
+      find_oldest_needed_version(context.registry, generations.front().begin_version);
   if (position == generations.front().begin_version) co_return Status();
   // Release 0.2.0 ignores `last_readable_version`, and so may the logs that its copies read.
   const auto has_old_storage_role = [](const auto& entry) {

@@ -106,11 +106,11 @@ class Forecaster {
     const SalvageSources sources(metadata, state_, survey_);
     const SalvageSources committed_sources(metadata, state_, survey_, committed_version_);
     LossesByTeam losses = find_losses(sources);
-    // Such a team is only deferred, and its logs remain. An absent member may have passed the gap
+    // Such a team is only deferred, and its logs remain. An absent team may have passed the gap
     // of a reinstated generation, which the outdated copy of a former member also causes.
     std::erase_if(losses, [&](const auto& entry) {
       return committed_sources.are_logs_current() &&
-             !gives_up_logs(entry.first, are_all_members_surveyed(metadata, entry.first));
+             !gives_up_logs(entry.first, has_surveyed_member_copy(metadata, entry.first));
     });
     std::vector<LossReport> reports = describe_losses(committed_sources, losses, former_tenants);
     if (committed_version_ > sources.get_newest_version()) {
@@ -158,10 +158,11 @@ class Forecaster {
     return std::max(version, committed_version_);
   }
 
-  bool are_all_members_surveyed(const Metadata& metadata, TeamId id) const {
+  bool has_surveyed_member_copy(const Metadata& metadata, TeamId id) const {
     const Team* team = metadata.find_team(id);
-    return team != nullptr && std::ranges::all_of(team->members, [this](const TeamMember& member) {
-             return survey_.contains(member.node.id);
+    return team != nullptr && std::ranges::any_of(team->members, [&](const TeamMember& member) {
+             const auto copy = survey_.find(member.node.id);
+             return member.is_ready && copy != survey_.end() && copy->second.description.team == id;
            });
   }
 

@@ -234,7 +234,7 @@ TEST_P(ReturnedMachine, ForcedRecoveryNeedsNoLossIdForATeamThatIsDown) {
   get_world().run_for(60s);
   EXPECT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
   const bool is_reinstated = cluster->inspect().view->state.generations.front().id < generation;
-  EXPECT_EQ(is_reinstated, !is_drained);
+  EXPECT_TRUE(is_reinstated);
 
   for (Process* node : members) node->restart();
   get_world().run_for(60s);
@@ -257,6 +257,66 @@ TEST_F(StaggeredRestoreKnownIssue, RetiredLogThatStartsLateStaysUnread) {
   EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
   get_world().run_for(60s);
   EXPECT_EQ(read_value("key"), "absent");
+}
+
+// Only the log of machine 1 holds "later key". That machine's log and storage nodes start late.
+TEST_F(StaggeredRestore, RecoveryWithAnAbsentMemberOmitsNoLogWithoutALossId) {
+  take_early_snapshots({logs[1], logs[2]});
+  ASSERT_TRUE(cluster->set_value("later key", "value").is_ok());
+  get_world().run_for(500ms);
+  snapshots.emplace_back(logs[1], logs[1]->snapshot_disk());
+  get_world().run_for(500ms);
+  retire_generation();
+  retire_generation();
+  const ProcessList stopped_nodes = {logs[1], cluster->get_machines()[1].nodes[2]};
+  restore_snapshots(stopped_nodes);
+
+  // The request accepts no loss, so it must either fail or keep the absent log readable.
+  const GenerationId generation = fetch_status().controller.value().recovery.previous_generation;
+  std::ignore = call_controller(
+      RecoverFromFewerLogsRequest{.generation = generation, .must_check_forecast = true});
+  get_world().run_for(60s);
+  for (Process* node : stopped_nodes) node->restart();
+  get_world().run_for(10s);
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  get_world().run_for(60s);
+  accept_reported_losses(*cluster);
+  check_restored_cluster();
+  EXPECT_EQ(read_value("later key"), "value");
+}
+
+// The storage nodes are drained after their snapshots, and their replacements have no snapshots.
+TEST_F(StaggeredRestore, CopiesOfDrainedNodesReadTheLoggedCommits) {
+  // With five coordinators beforehand, no replacement becomes one.
+  for (size_t index = 0; index < 2; ++index) {
+    stateless_nodes.push_back(cluster->add_machine({kStatelessOnly}).nodes[0]);
+  }
+  get_world().run_for(60s);
+  ASSERT_TRUE(cluster->set_value("logged key", "value").is_ok());
+  get_world().run_for(500ms);
+  take_early_snapshots({logs[2]});
+  ConfigureRequest drain;
+  ProcessList replacements;
+  for (Process* node : cluster->find_roles(RoleKind::storage)) {
+    drain.nodes_to_drain.push_back(get_node_id(*node));
+    replacements.push_back(cluster->add_machine({kStorageOnly}).nodes[0]);
+  }
+  get_world().run_for(10s);
+  ASSERT_TRUE(configure(drain).is_ok());
+  get_world().run_for(120s);
+  for (const NodeId id : drain.nodes_to_drain) {
+    ASSERT_TRUE(cluster->inspect().view->state.configuration.is_retired(id));
+  }
+  retire_generation();
+  for (Process* node : replacements) {
+    node->crash();
+    node->wipe_disk();
+  }
+  restore_snapshots();
+  recover_with_forecast();
+  accept_reported_losses(*cluster);
+  get_world().run_for(60s);
+  EXPECT_EQ(read_value("logged key"), "value");
 }
 
 }  // namespace
