@@ -38,7 +38,11 @@ std::optional<RegisterValue> fetch_newest_register_value(SimulatedCluster& clust
   for (const auto& [id, report] : snapshot.reports) {
     const Result<ReadRegisterReply> reply = cluster.run(
         send_request(cluster, {report.node.address, kCoordinatorService}, ReadRegisterRequest{}));
-    if (reply.is_ok()) newest.merge(reply->state);
+    if (!reply.is_ok() || !reply->state.value.has_value()) continue;
+    // A writer that is no voter may hold a value that no claim will ever read.
+    for (const VoterSet& voters : reply->state.value->get_voter_sets()) {
+      if (std::ranges::count(voters, id, &NodeInfo::id) != 0) newest.merge(reply->state);
+    }
   }
   return newest.value;
 }
