@@ -4,7 +4,11 @@
 
 #include "cli/command.h"
 #include "cli/controller_call.h"
+#include "cli/shell/data_commands.h"
+#include "client/database.h"
+#include "cluster/salvage_tenants.h"
 #include "protocol/salvage_messages.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::cli {
 namespace {
@@ -178,6 +182,24 @@ Task<std::optional<SalvageStatus>> fetch_salvage_status(ClusterSession& session,
   co_return reply.is_ok() ? std::optional(*reply) : std::nullopt;
 }
 
+// Applications no longer find these tenants under their names.
+Task<> print_recovered_tenants(ClusterSession& session) {
+  Database database(session.runtime, session.settings.cluster_file,
+                    {.transport = session.settings.transport});
+  const std::optional<Result<std::vector<TenantInfo>>> tenants = co_await run_with_timeout(
+      database.list_tenants(make_prefix_range(kRecoveredNamePrefix)), kSalvageStatusTimeout);
+  if (!tenants.has_value() || !tenants->is_ok()) {
+    fmt::print(
+        "The tenants cannot be listed now. Any whose name is lost appear as {}<id> in "
+        "`cirruskv tenant list`.\n",
+        kRecoveredNamePrefix);
+    co_return;
+  }
+  for (const TenantInfo& tenant : **tenants) {
+    fmt::print("A tenant whose name is lost is now named {}.\n", escape_bytes(tenant.name));
+  }
+}
+
 // A team whose members are all down is no failure, unless `accepted_losses` were meant to end that.
 Status report_salvage(const SalvageStatus& salvage, const std::vector<LossId>& accepted_losses) {
   if (!salvage.is_pending) fmt::print("The salvage is committed.\n");
@@ -230,8 +252,10 @@ Task<Status> wait_for_salvage(ClusterSession& session, RecoverFromFewerLogsReque
                                : salvage->are_losses_known || !has_team_without_replica(*status);
     if (has_ended) {
       const std::vector<LossId> listed_ids = select_listed_ids(passed_ids, salvage->losses);
-      if (listed_ids == select_listed_ids(request.accepted_losses, salvage->losses))
+      if (listed_ids == select_listed_ids(request.accepted_losses, salvage->losses)) {
+        if (!salvage->is_pending) co_await print_recovered_tenants(session);
         co_return report_salvage(*salvage, passed_ids);
+      }
       co_return co_await request_recovery(session, {status->view->get_generation().id, listed_ids},
                                           listed_ids);
     }

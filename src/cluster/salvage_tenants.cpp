@@ -113,7 +113,9 @@ TenantDifference select_tenants(const SalvageSources& sources,
   return difference;
 }
 
-Bytes make_recovered_name(TenantId id) { return fmt::format("recovered-{:016x}", id); }
+Bytes make_recovered_name(TenantId id) {
+  return fmt::format("{}{:016x}", kRecoveredNamePrefix, id);
+}
 
 std::vector<MetadataChange> plan_tenant_step(const Metadata& metadata,
                                              const TenantDifference& difference,

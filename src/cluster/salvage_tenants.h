@@ -23,6 +23,8 @@ struct TenantDifference {
 TenantDifference select_tenants(const SalvageSources& sources,
                                 const std::set<TeamId>& deferred_teams);
 
+inline constexpr BytesView kRecoveredNamePrefix = "recovered-";
+
 // The name of an added tenant whose former name is unknown or taken.
 Bytes make_recovered_name(TenantId id);
 

@@ -32,7 +32,7 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_
             lambda: sum(node["alive"] for node in cluster.get_status()["nodes"]) == 11, "11 nodes"
         )
         assert not cluster.get_status()["available"]
-        cluster.run("recover", "--accept-data-loss")
+        output = cluster.run("recover", "--accept-data-loss").stdout
         cluster.wait_until_healthy()
     finally:
         restart.communicate(timeout=120)
@@ -40,6 +40,7 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_
     assert "before-the-copy" in run_shell(cluster, "default", "get early")
     (recovered,) = set(cluster.run("tenant", "list").stdout.split()) - {"default"}
     assert recovered.startswith("recovered-")
+    assert f"is now named {recovered}." in output
     assert "after-the-copy" in run_shell(cluster, recovered, "get key")
     cluster.run("tenant", "create", "new")
     assert "after-the-copy" not in run_shell(cluster, "new", "get key")
