@@ -39,6 +39,7 @@ Task<RecoveredGeneration> Recovery::run() {
       co_return *std::move(recovered);
     }
     status_.last_error = recovered.get_error().to_string();
+    failed_phase_ = status_.phase;
     context_.runtime.log(Severity::warning, "recovery_attempt_failed", "phase {}: {}",
                          get_phase_name(status_.phase), status_.last_error);
     // The jitter separates two controllers that supersede each other's ballots.
@@ -393,6 +394,8 @@ bool Recovery::has_wait_state() const {
 void Recovery::report_progress(RecoveryPhase phase, std::string waiting_for) {
   if (phase == status_.phase && waiting_for == status_.waiting_for) return;
   const Severity severity = phase == status_.phase ? Severity::debug : Severity::info;
+  // The error may advise a command that is no longer needed.
+  if (phase > failed_phase_) status_.last_error.clear();
   status_.phase = phase;
   status_.waiting_for = std::move(waiting_for);
   context_.runtime.log(severity, "recovery_progress", "phase {}: waiting for {}",

@@ -76,6 +76,7 @@ class Recovery {
   std::optional<Version> forecast_version_;  // Of the last check_forecast(); see Timeline.
   bool is_starting_roles_ = false;
   bool has_recruitment_failed_ = false;
+  RecoveryPhase failed_phase_ = RecoveryPhase::complete;  // Of `status_.last_error`.
 };
 
 }  // namespace cirrus::controller

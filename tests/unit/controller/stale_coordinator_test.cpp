@@ -71,6 +71,20 @@ TEST_F(StaleCoordinator, SecondForcedChangeCorrectsTheFirst) {
   check_acknowledged_commits();
 }
 
+TEST_F(StaleCoordinator, StatusStopsAdvisingAForcedChangeThatHasSucceeded) {
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  roll_back_register();
+  for (Process* log : logs) log->crash();
+  ASSERT_TRUE(force_same_addresses().is_ok());
+  logs.front()->restart();
+  get_world().run_for(2s);
+  ASSERT_TRUE(has_problem("but the register ends at generation"));
+  ASSERT_TRUE(force_same_addresses().is_ok());
+  get_world().run_for(2s);
+  ASSERT_TRUE(has_problem("Phase fence"));
+  EXPECT_FALSE(has_problem("force-coordinators"));
+}
+
 TEST_F(StaleCoordinator, ForcedChangeNeedsNoSurvivingCoordinator) {
   for (Process* node : coordinators) node->crash();
   for (Process* node : coordinators) {
