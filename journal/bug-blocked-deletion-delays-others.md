@@ -1,8 +1,9 @@
-# A deletion on an unavailable team delays other deletions
+# A deletion on an unavailable team delayed other deletions
 
 - **Found by:** a model that tested the clients.
 - **Symptom:** With all members of one team paused and two deletions of its tenant running, a deletion on a healthy team took 7 to 39 s.
-- **Cause:** One mutex covers the lock, the emptiness check and the removal of every deletion. A check of an unreachable tenant holds it for 15 s.
-- **State:** Open; no fix was tried. Ending the check at the request's expiry would still let the resent deletions take turns. A fix needs exclusion
-  per tenant, also for the shared record of empty tenants, which keeps a deletion from removing an acknowledged write.
-- **Test:** `DeletionKnownIssue.DeletionOnAnUnavailableTeamDelaysThoseOnOtherTeams`, an expected failure.
+- **Cause:** One mutex covered the lock, the emptiness check and the removal of every deletion. A check of an unreachable tenant held it for 15 s.
+- **Fix:** Only deletions that share a tenant exclude each other (`TenantMutex`). Each deletion keeps its own count of foreign deltas. With the shared count, a second
+  deletion would hide from the first that a deposed distributor had unlocked its tenant, and the first would remove an acknowledged write.
+- **Tests:** `BlockedDeletion.DoesNotDelayDeletionsOnOtherTeams` failed before the fix. `RepeatsItsCheckAfterAForeignUnlock*` fails with the seeded bug `emptiness_check_outlives_foreign_unlock`.
+- **Cost:** Concurrent deletions queue their deltas together, so each tenant stays locked for longer. That delays the writes of one that proves not to be empty.

@@ -18,7 +18,6 @@ otherwise. Paths are below `src/`.
 | Seed | Failure | Cause |
 |---|---|---|
 | 920015695 at a790f43 | A commit waits over 5 s after one of four machines is isolated. | Another machine was still starting after 36 s. A node serves no role, not even its log, until its engine has removed excess range tombstones, and the simulated engine without a cache removes all. The check took that node for a lost coordinator, so two machines were down. |
-| 930001396 at bcf4efca | Nothing commits after an emptied log disk and a power loss of all nodes. | The cluster waits for `recover`, as documented, and `status` says so. The simulated operator does not run it: `fetch_newest_register_value` takes an uncommitted generation without that log from its writer, which is no coordinator. |
 
 ## Fixes that no independent model has tried to break
 
@@ -56,7 +55,6 @@ Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast
 | | The forecast's trim check covers one generation, and assumes no trim after 1 s of silence. |
 | | Coordinators that ran during a restore refuse the new generation until they restart, and `status` then shows only `history_diverged`. |
 | | While a recovery waits for its last log, a restarted storage node gets no view and does not catch up. An obsolete copy may then also fill a disk that a log needs. |
-| | After a successful `force-coordinators`, `status` still showed the error that had recommended it (seen often; repeating it lost nothing). |
 | | If all logs of a generation are lost, a tenant that it created comes back as `recovered-<id>` (seen). |
 | | One corrupt read of `coordinator`, or of the only log's `manifest`, left a cluster of one replica unavailable for the 4 s of the test; a restart ended it (seen). |
 | | A commit proxy that lacks the view with a team's suspension might accept a write after `recover` has listed that team. |
@@ -68,7 +66,7 @@ Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast
 | | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
 | | A restore of two teams stranded copies at a gap that apparently held no commit (seen in 3 of 8). A controller that dies during a salvage blocks its own drain, with a printed remedy (seen). |
 | | If a long-absent machine returns while its team is down, `recover` offers its outdated copy as a loss (seen). If it stops again, `status` can advise `--without-logs`. `status` calls a failed seed "copying". |
-| | With old metadata logs, `recover` renames later tenants to `recovered-<id>` without printing that (seen). After `--without-logs`, `default` was once not found, probably for that reason; its rows were not read back. A recorded gap of a reinstated generation stays if a longer log returns. |
+| | After `--without-logs`, `default` was once not found, probably because it was named `recovered-<id>`; its rows were not read back. A recorded gap of a reinstated generation stays if a longer log returns. |
 | | Freed inodes or quota of a log node count only after a backoff of 30 s, which each failed retry doubles up to 16 minutes. `status` does not name the cause meanwhile. |
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |
