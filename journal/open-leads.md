@@ -33,7 +33,7 @@ Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast
   The exemption stays open if every metadata follower loads a snapshot instead of the delta that ends it.
 - `RegisterInvariants` does not see the register requests that the operator sends.
 - `test_protocol` fails on a field that is not pinned, but not on a message that is not listed.
-- 14 of the 16 seeded bugs that only seeds catch have not run since 714633b. The final watch test of 603c298 was never seen failing.
+- The final watch test of 603c298 was never seen failing.
 - The `calibration` scenario needs a fleet. Some process tests assume that no recovery happens.
 - No test covers the retirement check's refusal of discarded metadata, or the recruiter's call of `record_recruited_log`.
 - Exhausted file descriptors and failures of the kernel's writeback are missing from the latest recorded histories.
