@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/read_options.h"
 #include "client/seen_versions.h"
 #include "protocol/cluster_file.h"
 #include "protocol/key_space.h"
@@ -28,6 +29,11 @@ struct TransactionOptions {
   bool can_read_versionstamp_placeholders = false;
   // A read or write during the commit fails with used_during_commit. If true, so does the commit.
   bool is_commit_protected = true;
+
+  bool are_writes_visible(Isolation isolation) const {
+    return is_read_your_writes &&
+           (isolation == Isolation::serializable || is_snapshot_read_your_writes);
+  }
 };
 
 struct DatabaseOptions {

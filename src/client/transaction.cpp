@@ -106,9 +106,7 @@ Duration Transaction::get_remaining_time() const {
 }
 
 std::shared_ptr<const client::WriteIndex> Transaction::get_visible_writes(Isolation isolation) {
-  const bool are_visible = options_.is_read_your_writes && (isolation == Isolation::serializable ||
-                                                            options_.is_snapshot_read_your_writes);
-  return are_visible ? attempt_->get_write_index() : nullptr;
+  return options_.are_writes_visible(isolation) ? attempt_->get_write_index() : nullptr;
 }
 
 template <typename Value, typename Start>

@@ -73,22 +73,27 @@ Task<Result<std::optional<Bytes>>> SpecialKeys::get(DatabaseHandle& database,
                                                     Transaction& transaction, BytesView key,
                                                     Isolation isolation) {
   const bool is_tenant_key = key.starts_with(kTenantMapPrefix);
-  return read_key(is_tenant_key ? copy_for_read(isolation) : SpecialKeys(), database, transaction,
-                  Bytes(key));
+  return read_key(
+      is_tenant_key ? copy_for_read(transaction.get_options(), isolation) : SpecialKeys(), database,
+      transaction, Bytes(key));
 }
 
 Task<Result<RangeResult>> SpecialKeys::get_range(Transaction& transaction, SelectedRange range) {
-  SpecialKeys copy = copy_for_read(range.options.isolation);
+  SpecialKeys copy = copy_for_read(transaction.get_options(), range.options.isolation);
   return read_range(std::move(copy), transaction, std::move(range));
 }
 
-SpecialKeys SpecialKeys::copy_for_read(Isolation isolation) {
+SpecialKeys SpecialKeys::copy_for_read(const TransactionOptions& options, Isolation isolation) {
   if (reads_ == nullptr && isolation == Isolation::serializable) {
     reads_ = std::make_shared<std::vector<TenantRead>>();
   }
   expected_existence_.clear();
   SpecialKeys copy = *this;
   if (isolation == Isolation::snapshot) copy.reads_ = nullptr;
+  if (!options.are_writes_visible(isolation)) {
+    copy.created_names_.clear();
+    copy.cleared_names_ = {};
+  }
   return copy;
 }
 
@@ -129,6 +134,7 @@ Status SpecialKeys::add_mutation(const MutationView& mutation) {
   const BytesView name = key.substr(kTenantMapPrefix.size());
   if (type == MutationType::set) {
     created_names_.emplace(name);
+    is_default_deleted_ &= name != kDefaultTenantName;
     return {};
   }
   const bool is_single = type == MutationType::clear;

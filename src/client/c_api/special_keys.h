@@ -49,7 +49,7 @@ class SpecialKeys {
 
  private:
   // Returns a copy that records its reads in this object, unless they are snapshot reads.
-  SpecialKeys copy_for_read(Isolation isolation);
+  SpecialKeys copy_for_read(const TransactionOptions& options, Isolation isolation);
   Task<Result<std::vector<TenantInfo>>> list_tenants(Transaction& transaction,
                                                      KeyRange names) const;
 
