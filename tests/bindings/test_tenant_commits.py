@@ -12,6 +12,7 @@ from test_python import NOT_COMMITTED, TENANT_MAP_PREFIX, TENANT_NOT_FOUND, expe
 USED_DURING_COMMIT = 2017
 UNSUPPORTED_OPERATION = 2108
 TENANT_ALREADY_EXISTS = 2132
+TENANT_NOT_EMPTY = 2133
 
 
 @pytest.fixture(scope="module")
@@ -85,3 +86,51 @@ def test_retry_without_a_read_repeats_the_existence_check(database, does_retry_r
             change(tr, name)
             with expect_error(code):
                 tr.commit().wait()
+
+
+@pytest.mark.parametrize(
+    ("written_key", "expected_code"), [(b"read", NOT_COMMITTED), (b"unread", TENANT_NOT_EMPTY)]
+)
+def test_outdated_read_precedes_tenant_not_empty(database, tenant_name, written_key, expected_code):
+    tenant = database.open_tenant(tenant_name.encode())
+    tr = tenant.create_transaction()
+    assert not tr[b"read"].present()
+    tenant[written_key] = b"value"
+    fdb.tenant_management.delete_tenant(tr, tenant_name.encode())
+    with expect_error(expected_code):
+        tr.commit().wait()
+    assert tenant[written_key] == b"value"
+    del tenant[written_key]
+
+
+def test_outdated_map_read_precedes_tenant_not_found(database, tenant_name):
+    tr = database.open_tenant(tenant_name.encode()).create_transaction()
+    assert not tr[b"key"].present()
+    assert tr[TENANT_MAP_PREFIX + tenant_name.encode()].present()
+    fdb.tenant_management.delete_tenant(database, tenant_name.encode())
+    tr[b"key"] = b"value"
+    with expect_error(NOT_COMMITTED):
+        tr.commit().wait()
+
+
+@pytest.mark.parametrize("option", ["read_your_writes_disable", "snapshot_ryw_disable"])
+def test_tenant_map_reads_can_ignore_own_writes(database, tenant_name, option):
+    key = TENANT_MAP_PREFIX + tenant_name.encode()
+    tr = database.create_transaction()
+    getattr(tr.options, f"set_{option}")()
+    tr.options.set_special_key_space_enable_writes()
+    del tr[key]
+    tr[key + b"-new"] = b""
+    assert tr.snapshot[key].present()
+    assert [row.key for row in tr.snapshot.get_range(key, key + b".")] == [key]
+    assert tr[key].present() == (option == "read_your_writes_disable")
+
+
+def test_range_clear_omits_default_after_its_deletion_was_overwritten(database):
+    key = TENANT_MAP_PREFIX + b"default"
+    tr = database.create_transaction()
+    tr.options.set_special_key_space_enable_writes()
+    del tr[key]
+    tr[key] = b""
+    tr.clear_range_startswith(key)
+    assert tr[key].present()

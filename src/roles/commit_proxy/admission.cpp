@@ -28,6 +28,12 @@ Status Admission::check_permission(const CommitRequest& request,
                       "read_version {} precedes the salvage at version {}", request.read_version,
                       metadata_.get_salvage_version());
   }
+  if (request.tenant_map_read_version.has_value() &&
+      metadata_.get_tenant_map_history().may_have_changed_after(request.tenant_map_read_names,
+                                                                *request.tenant_map_read_version)) {
+    return make_error(ErrorCode::not_committed, "the tenant map has changed after read version {}",
+                      *request.tenant_map_read_version);
+  }
   const TenantInfo* tenant = metadata_.find_tenant(request.tenant);
   if (tenant == nullptr) {
     return make_error(ErrorCode::tenant_not_found, "no tenant has id {:x}", request.tenant);
@@ -36,12 +42,6 @@ Status Admission::check_permission(const CommitRequest& request,
     CIRRUS_PROBE("a commit meets a locked tenant");
     return make_error(ErrorCode::tenant_locked, "tenant \"{}\" is being deleted",
                       escape_bytes(tenant->name));
-  }
-  if (request.tenant_map_read_version.has_value() &&
-      metadata_.get_tenant_map_history().may_have_changed_after(request.tenant_map_read_names,
-                                                                *request.tenant_map_read_version)) {
-    return make_error(ErrorCode::not_committed, "the tenant map has changed after read version {}",
-                      *request.tenant_map_read_version);
   }
   CIRRUS_RETURN_IF_ERROR(check_suspension(request));
   if (summary.can_grow) CIRRUS_RETURN_IF_ERROR(check_growth(request, *tenant));

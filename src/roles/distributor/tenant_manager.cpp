@@ -72,9 +72,9 @@ std::optional<Status> TenantManager::find_recorded_status(const Request& request
 
 template <typename Request>
 Task<Status> TenantManager::commit_once(const Request& request, Edit edit,
-                                        std::optional<KeyReads> key_reads) {
+                                        std::optional<KeyReads> key_reads, bool is_applied) {
   ProposeDeltaRequest proposal{{}, request.expiry_version, std::move(key_reads)};
-  if (request.request_id != 0) proposal.delta.request_outcome = {request.request_id, true};
+  if (request.request_id != 0) proposal.delta.request_outcome = {request.request_id, is_applied};
   std::optional<Status> recorded_status;
   const auto edit_once = [&](const Metadata& metadata) -> Result<Changes> {
     recorded_status = find_recorded_status(request);
@@ -128,6 +128,13 @@ Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest reque
   }
   Status status = Error{ErrorCode::stale_metadata, {}};
   while (status.has_error(ErrorCode::stale_metadata)) status = co_await apply_request(request);
+  if (status.has_error(ErrorCode::tenant_not_empty) && request.key_reads.has_value()) {
+    // The refusal is serializable only if the reads that led to the request are still true.
+    const auto change_nothing = [](const Metadata&) -> Result<Changes> { return Changes{}; };
+    const Status checked =
+        co_await commit_once(request, change_nothing, request.key_reads, /*is_applied=*/false);
+    if (!checked.is_ok()) status = checked;
+  }
   if (!status.has_error(ErrorCode::commit_expired)) {
     for (const TenantId id : request.deleted_tenants) empty_tenants_.erase(id);
   }

@@ -28,7 +28,8 @@ class TenantManager {
   std::optional<Status> find_recorded_status(const Request& request) const;
   // Commits the changes of `edit` along with the outcome of `request`, unless that has one.
   template <typename Request>
-  Task<Status> commit_once(const Request& request, Edit edit, std::optional<KeyReads> key_reads);
+  Task<Status> commit_once(const Request& request, Edit edit, std::optional<KeyReads> key_reads,
+                           bool is_applied = true);
   Result<Changes> plan_quota_change(const Metadata& metadata, const SetTenantQuotaRequest& request);
   Task<Status> apply_request(const ChangeTenantsRequest& request);
   // `foreign_delta_count` is the count at which `tenants` were locked.
