@@ -19,6 +19,7 @@ class ValueMigration : public testing::Test {
   std::unique_ptr<rocksdb::DB> open_database() {
     rocksdb::Options options = rocksdb_engine::make_batch_file_options(*rocksdb::Env::Default());
     options.create_if_missing = true;
+    options.disable_auto_compactions = true;
     rocksdb_engine::enable_merges(options);
     rocksdb::DB* database = nullptr;
     EXPECT_TRUE(rocksdb::DB::Open(options, directory_.get_path() + "/engine", &database).ok());
@@ -75,6 +76,35 @@ TEST_F(ValueMigration, KeepsValuesWithTheAbsentPrefixInTablesOfBothFormats) {
   ASSERT_TRUE(write_list(*open_engine(), batch).is_ok());
   EXPECT_TRUE(*read_all_rows(*open_engine()) == expected);
 
+  const rocksdb::CompactRangeOptions compaction{.bottommost_level_compaction =
+                                                    rocksdb::BottommostLevelCompaction::kForce};
+  ASSERT_TRUE(open_database()->CompactRange(compaction, nullptr, nullptr).ok());
+  EXPECT_TRUE(*read_all_rows(*open_engine()) == expected);
+}
+
+TEST_F(ValueMigration, DoesNotWaitForTheCompactionThatItPrecedes) {
+  Rows expected;
+  for (int index = 0; index < 80; ++index) {
+    const Rows rows{{"a", Bytes(kAbsentValue)}, {fmt::format("b{}", index), Bytes(kAbsentValue)}};
+    add_format_1_table(rows);
+    expected.insert(rows.begin(), rows.end());
+  }
+  MutationList batch;
+  batch.push_back({MutationType::set, "c", "value"});
+  expected.emplace("c", "value");
+  ASSERT_TRUE(write_list(*open_engine(), batch).is_ok());
+  EXPECT_TRUE(*read_all_rows(*open_engine()) == expected);
+}
+
+TEST_F(ValueMigration, RewritesATableThatExceedsOneBatch) {
+  Rows expected;
+  for (int index = 0; index < 600; ++index) {
+    expected.emplace(fmt::format("a{}", index), concatenate(kAbsentValue, Bytes(60'000, 'v')));
+  }
+  add_format_1_table(expected);
+  MutationList batch;
+  batch.push_back({MutationType::clear, "c", {}});
+  ASSERT_TRUE(write_list(*open_engine(), batch).is_ok());
   const rocksdb::CompactRangeOptions compaction{.bottommost_level_compaction =
                                                     rocksdb::BottommostLevelCompaction::kForce};
   ASSERT_TRUE(open_database()->CompactRange(compaction, nullptr, nullptr).ok());

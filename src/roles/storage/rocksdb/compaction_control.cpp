@@ -78,6 +78,7 @@ void CompactionControl::adapt_rate_limit(uint64_t batch_file_bytes) {
 // exception is a lack of space: RocksDB then accepts the ingestion and repeats the compaction, but
 // never resets its error count.
 void CompactionControl::wait_for_level0() {
+  if (!is_started_) return;
   while (count_level0_files(database_) >= kMaxLevel0FileCount && !is_stopped_) {
     observed_error_count_ = read_background_error_count();
     if (observed_error_count_ > tolerated_error_count_) return;

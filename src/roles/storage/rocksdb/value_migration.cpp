@@ -8,38 +8,58 @@
 namespace cirrus::rocksdb_engine {
 namespace {
 
-// At most 28 MB of keys and values.
-constexpr size_t kMaxBatchRowCount = 256;
+constexpr size_t kMaxScannedKeyCount = 256;
+// Each batch adds a table, and no compaction merges them until the migration has ended.
+constexpr size_t kMaxBatchBytes = 16 * kMebibyte;
+constexpr size_t kRowOverheadBytes = 160;
 
-Status rewrite_rows(const TableSet& tables, std::vector<Bytes> keys, BatchWriter write) {
-  storage::EngineBatch batch;
-  for (Bytes& key : keys) {
-    const Result<std::optional<Bytes>> value = tables.read_value(key, ReadMode::blocking);
+// Writes the current values of keys, which must be added in ascending order.
+class RowRewriter {
+ public:
+  RowRewriter(const TableSet& tables, BatchWriter write) : tables_(tables), write_(write) {}
+
+  Status add_key(Bytes key) {
+    const Result<std::optional<Bytes>> value = tables_.read_value(key, ReadMode::blocking);
     CIRRUS_RETURN_IF_ERROR(value);
-    batch.add_copied_row(value->has_value() ? MutationType::set : MutationType::clear,
-                         std::move(key), value->value_or(""));
+    batch_.add_copied_row(value->has_value() ? MutationType::set : MutationType::clear,
+                          std::move(key), value->value_or(""));
+    byte_count_ +=
+        kRowOverheadBytes + batch_.rows.back().key.size() + batch_.rows.back().value.size();
+    return byte_count_ < kMaxBatchBytes ? Status() : flush_batch();
   }
-  return write(batch.rows);
-}
+
+  Status flush_batch() {
+    byte_count_ = 0;
+    const storage::EngineBatch batch = std::exchange(batch_, {});
+    return batch.rows.empty() ? Status() : write_(batch.rows);
+  }
+
+ private:
+  const TableSet& tables_;
+  BatchWriter write_;
+  storage::EngineBatch batch_;
+  size_t byte_count_ = 0;
+};
 
 Status escape_table_values(const TableSet& tables, const FilteredTable& table, BatchWriter write) {
   const TableSet single_table{.runs = {{.tables = {table}}}};
+  RowRewriter rewriter(tables, write);
   for (KeyRange range{{}, Bytes(kEngineKeyEnd)}; !range.is_empty();) {
     std::vector<Bytes> keys;
     Result<KeyRange> unread_range =
         scan_tables(single_table, {{range.begin, range.end}}, [&](BytesView key, BytesView value) {
           if (value.starts_with(kAbsentValue)) keys.emplace_back(key);
-          return keys.size() < kMaxBatchRowCount;
+          return keys.size() < kMaxScannedKeyCount;
         });
     CIRRUS_RETURN_IF_ERROR(unread_range);
-    if (keys.size() == kMaxBatchRowCount) {
+    if (keys.size() == kMaxScannedKeyCount) {
       range.begin = get_key_after(keys.back());
     } else {
       range = *std::move(unread_range);
     }
-    if (!keys.empty()) CIRRUS_RETURN_IF_ERROR(rewrite_rows(tables, std::move(keys), write));
+    for (Bytes& key : keys) CIRRUS_RETURN_IF_ERROR(rewriter.add_key(std::move(key)));
   }
-  return {};
+  return rewriter.flush_batch();
 }
 
 }  // namespace
