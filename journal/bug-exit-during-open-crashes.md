@@ -8,4 +8,5 @@
   cluster file frees its TLS context under the same mutex.
 - **Test:** `test_process_that_used_openssl_first_exits_during_an_open` fails without the fix. That model's program crashed in 200
   of 500 runs before, and in 0 of 500 after.
-- **Cost:** the exit waits for the load, at most 10 s.
+- **Cost:** the exit waits for the load, at most 10 s. The deadline is on the system clock, because GCC 12's ThreadSanitizer
+  otherwise reports the unlock (5 of 5 runs, against 0 of 5).

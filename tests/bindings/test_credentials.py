@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -111,6 +112,17 @@ def test_process_that_used_openssl_first_exits_during_an_open(secure_cluster, tm
     run_host = build_plugin_host("exit_during_open.c", secure_cluster, tmp_path)
     for delay_microseconds in range(0, 4000, 50):
         assert run_host(str(delay_microseconds)) == "10310\n"
+
+
+def test_child_of_a_fork_during_handshakes_exits(secure_cluster, tmp_path):
+    run_host = build_plugin_host("fork_child_hangs_in_exit.c", secure_cluster, tmp_path)
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        run_host()
+
+
+def test_fork_interrupts_no_openssl_call(secure_cluster, tmp_path):
+    build_plugin_host("fork_during_openssl_call.c", secure_cluster, tmp_path)()
 
 
 def test_exit_handler_opens_a_database_without_tls(shared_cluster, tmp_path):

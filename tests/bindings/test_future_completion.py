@@ -112,6 +112,58 @@ open_sessions.append(sessions.Session(database))
 open_sessions[0].operations[-1] = watch.wait
 """
 
+# The instance is in a reference cycle through its class's globals, so the garbage collector first
+# runs the binding's Database.__del__, which destroys the handle and keeps the pointer.
+USE_DATABASE_IN_FINALIZER = """
+import fdb
+fdb.api_version(730)
+database = fdb.open()
+class Lease:
+    def __init__(self, database):
+        self.database = database
+        database[b"lease"] = b"1"
+    def __del__(self):
+        try:
+            del self.database[b"lease"]
+        except Exception as error:
+            print(error.code, flush=True)
+lease = Lease(database)
+"""
+
+# Explicit calls make the order independent of the garbage collector's.
+DESTROY_HANDLES_AFTER_STOP = """
+tenant = database.open_tenant(os.environ["CIRRUSKV_TENANT"].encode())
+transaction = tenant.create_transaction()
+value = transaction[b"key"]
+fdb.impl._stop_on_exit()
+for handle in (database, tenant, transaction.snapshot, value, watch):
+    handle.__del__()
+"""
+
+# The handler runs after the binding's.
+POLL_IN_EXIT_HANDLER = f"""
+import atexit
+
+@atexit.register
+def poll_on_both_threads():
+    print(watch.is_ready(), get_error_code(watch.wait))
+    poll_event.set()
+    thread.join()
+{PROLOGUE}
+def poll_watch():
+    poll_event.wait()
+    print(watch.is_ready())
+
+poll_event = threading.Event()
+thread = threading.Thread(target=poll_watch, daemon=True)
+thread.start()
+"""
+
+OPEN_TENANTS_AFTER_STOP = """
+fdb.impl._stop_on_exit()
+assert len({database.open_tenant(b"%d" % index).tpointer for index in range(100)}) == 1
+"""
+
 DESCRIPTOR_LIMIT = """
 import ctypes, resource
 library = ctypes.CDLL("libfdb_c.so")
@@ -184,6 +236,44 @@ def test_waits_of_the_exiting_thread_fail(client_environment, tmp_path, program,
     command = [sys.executable, "-c", program]
     output = subprocess.check_output(command, env=client_environment, cwd=tmp_path, timeout=60)
     assert output.split() == [b"10310"] * 3
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected_code"),
+    [
+        pytest.param("database.clear(b'key')", 10310, id="database"),
+        pytest.param("tenant.clear(b'key')", 10310, id="tenant"),
+        pytest.param("database.open_tenant(b'other').clear(b'key')", 10310, id="new-tenant"),
+        pytest.param("transaction.commit().wait()", 10310, id="transaction"),
+        pytest.param("value.wait()", 2000, id="value"),
+        pytest.param("watch.cancel(), watch.wait_for_any(watch), watch.wait()", 2000, id="watch"),
+    ],
+)
+@pytest.mark.parametrize("thread_count", ["1", "3"])
+def test_use_of_a_destroyed_handle_fails_after_the_stop(
+    client_environment, expression, expected_code, thread_count
+):
+    client_environment["FDB_NETWORK_OPTION_CLIENT_THREADS_PER_VERSION"] = thread_count
+    epilogue = f"print(get_error_code(lambda: ({expression})))"
+    command = [sys.executable, "-c", PROLOGUE + DESTROY_HANDLES_AFTER_STOP + epilogue]
+    output = subprocess.check_output(command, env=client_environment, timeout=60)
+    assert int(output) == expected_code
+
+
+def test_finalizer_uses_a_destroyed_handle(client_environment):
+    command = [sys.executable, "-c", USE_DATABASE_IN_FINALIZER]
+    assert subprocess.check_output(command, env=client_environment, timeout=60) == b"10310\n"
+
+
+def test_tenants_opened_after_the_stop_share_one_handle(client_environment):
+    command = [sys.executable, "-c", PROLOGUE + OPEN_TENANTS_AFTER_STOP]
+    subprocess.run(command, env=client_environment, check=True, timeout=60)
+
+
+def test_poll_of_the_exiting_thread_wakes_no_other_thread(client_environment):
+    command = [sys.executable, "-c", POLL_IN_EXIT_HANDLER]
+    output = subprocess.check_output(command, env=client_environment, text=True, timeout=60)
+    assert output.split() == ["True", "10310", "False"]
 
 
 def test_failed_tenant_change_fails_the_versionstamp(database, tenant, tenant_name):

@@ -87,6 +87,13 @@ Task<Result<uint64_t>> find_tenant_number(TenantHandle& handle) {
   co_return make_tenant_id(*id);
 }
 
+// At the exit, the Python binding uses handles that it has destroyed. So a handle that outlives the
+// network stays valid, like its transactions and its state on the network threads.
+void destroy_handle(auto* handle) {
+  if (handle != nullptr && has_network_ended()) return retain_handle(handle);
+  delete handle;
+}
+
 }  // namespace
 
 fdb_error_t fdb_create_database(const char* cluster_file_path, FDBDatabase** database) {
@@ -101,7 +108,7 @@ fdb_error_t fdb_create_database_from_connection_string(const char* connection_st
                        {}, database);
 }
 
-void fdb_database_destroy(FDBDatabase* database) { delete database; }
+void fdb_database_destroy(FDBDatabase* database) { destroy_handle(database); }
 
 fdb_error_t fdb_database_set_option(FDBDatabase* database, FDBDatabaseOption option,
                                     const uint8_t* value, int value_length) {
@@ -124,6 +131,12 @@ fdb_error_t fdb_database_set_option(FDBDatabase* database, FDBDatabaseOption opt
 
 fdb_error_t fdb_database_open_tenant(FDBDatabase* database, const uint8_t* name, int name_length,
                                      FDBTenant** tenant) {
+  if (has_network_ended()) {
+    // Every operation fails and destroy_handle() frees nothing, so all names share one handle.
+    static FDBTenant& closed_tenant = *new FDBTenant;
+    *tenant = &closed_tenant;
+    return 0;
+  }
   *tenant = new FDBTenant;
   for (size_t index = 0; DatabaseHandle * parent : database->get_handles()) {
     TenantHandle* handle = (*tenant)->get_handles()[index++];
@@ -154,7 +167,7 @@ FDBFuture* fdb_tenant_get_id(FDBTenant* tenant) {
       [handle](BytesView, BytesView) { return find_tenant_number(*handle); });
 }
 
-void fdb_tenant_destroy(FDBTenant* tenant) { delete tenant; }
+void fdb_tenant_destroy(FDBTenant* tenant) { destroy_handle(tenant); }
 
 // The futures of the cluster functions hold the path, and their getters create the objects.
 

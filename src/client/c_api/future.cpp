@@ -82,9 +82,8 @@ bool FDB_future::abandon(ErrorCode code) {
   return mark_ready();
 }
 
-bool FDB_future::poll_readiness() {
-  if (!is_ready() && has_current_thread_requested_stop()) thread_->fail_future_if_stopped(*this);
-  return is_ready();
+bool FDB_future::poll_readiness() const {
+  return is_ready() || (has_current_thread_requested_stop() && thread_->has_ended());
 }
 
 // std::atomic::wait yields the processor several times before it sleeps, which costs more CPU
@@ -97,9 +96,8 @@ void FDB_future::block_until_ready() {
 }
 
 fdb_error_t FDB_future::set_callback(FDBCallback callback, void* parameter) {
-  poll_readiness();
-  const int flags = flags_.fetch_or(kIsCallbackClaimed, std::memory_order_acquire);
-  if ((flags & kReady) == 0) {
+  if (!poll_readiness()) {
+    const int flags = flags_.fetch_or(kIsCallbackClaimed, std::memory_order_acquire);
     Callback* entry = (flags & kIsCallbackClaimed) == 0 ? &first_callback_ : new Callback;
     *entry = {callback, parameter, callbacks_.load()};
     for (Callback* head = entry->next; head != get_closed_list(); entry->next = head) {
@@ -159,35 +157,56 @@ void FDB_future::release_memory() {
 fdb_error_t FDB_future::get_error() const {
   // A getter follows, which writes to the cache line that the network thread has just written.
   prefetch_object(this);
-  if (!is_ready()) return to_number(ErrorCode::future_not_set);
+  if (!is_ready() && !thread_->has_ended()) return to_number(ErrorCode::future_not_set);
+  // poll_readiness() may have reported this failure, which the closing of the queue will store.
+  if (!is_ready()) return to_number(ErrorCode::network_stopped);
   return value_use_count_ == kReleased ? to_number(ErrorCode::future_released) : error_;
 }
 
-void fdb_future_cancel(FDBFuture* future) { future->cancel(); }
+namespace {
 
-void fdb_future_release_memory(FDBFuture* future) { future->release_memory(); }
+// The Python binding passes null for a future that it has destroyed, which another finalizer of the
+// same garbage collection can still use. The error implies no outcome of the operation.
+FDBFuture& resolve_future(FDBFuture* future) {
+  if (future != nullptr) return *future;
+  static FDBFuture& failed_future =
+      *FDBFuture::make_ready(Error{ErrorCode::client_invalid_operation, {}});
+  return failed_future;
+}
 
-void fdb_future_destroy(FDBFuture* future) { future->release(); }
+}  // namespace
+
+void fdb_future_cancel(FDBFuture* future) { resolve_future(future).cancel(); }
+
+void fdb_future_release_memory(FDBFuture* future) { resolve_future(future).release_memory(); }
+
+void fdb_future_destroy(FDBFuture* future) {
+  if (future != nullptr) future->release();
+}
 
 fdb_error_t fdb_future_block_until_ready(FDBFuture* future) {
-  if (future->poll_readiness()) return 0;
+  if (resolve_future(future).poll_readiness()) return 0;
   if (get_network_thread().is_current_thread()) {
     return to_number(ErrorCode::blocked_from_network_thread);
   }
-  future->block_until_ready();
+  resolve_future(future).block_until_ready();
   return 0;
 }
 
-fdb_bool_t fdb_future_is_ready(FDBFuture* future) { return future->poll_readiness(); }
-
-fdb_error_t fdb_future_set_callback(FDBFuture* future, FDBCallback callback, void* parameter) {
-  return future->set_callback(callback, parameter);
+fdb_bool_t fdb_future_is_ready(FDBFuture* future) {
+  return resolve_future(future).poll_readiness();
 }
 
-fdb_error_t fdb_future_get_error(FDBFuture* future) { return future->get_error(); }
+fdb_error_t fdb_future_set_callback(FDBFuture* future, FDBCallback callback, void* parameter) {
+  if (future != nullptr) return future->set_callback(callback, parameter);
+  callback(nullptr, parameter);
+  return 0;
+}
+
+fdb_error_t fdb_future_get_error(FDBFuture* future) { return resolve_future(future).get_error(); }
 
 fdb_error_t fdb_future_get_int64(FDBFuture* future, int64_t* result) {
-  return future->read_value<int64_t>([&](int64_t number) { *result = number; });
+  return resolve_future(future).read_value<int64_t>([&](int64_t number) { *result = number; });
 }
 
 fdb_error_t fdb_future_get_version(FDBFuture* future, int64_t* version) {
@@ -195,20 +214,20 @@ fdb_error_t fdb_future_get_version(FDBFuture* future, int64_t* version) {
 }
 
 fdb_error_t fdb_future_get_uint64(FDBFuture* future, uint64_t* result) {
-  return future->read_value<int64_t>([&](int64_t number) { *result = number; });
+  return resolve_future(future).read_value<int64_t>([&](int64_t number) { *result = number; });
 }
 
 fdb_error_t fdb_future_get_bool(FDBFuture* future, fdb_bool_t* result) {
-  return future->read_value<int64_t>([&](int64_t number) { *result = number != 0; });
+  return resolve_future(future).read_value<int64_t>([&](int64_t number) { *result = number != 0; });
 }
 
 fdb_error_t fdb_future_get_double(FDBFuture* future, double* result) {
-  return future->read_value<int64_t>(
+  return resolve_future(future).read_value<int64_t>(
       [&](int64_t number) { *result = static_cast<double>(number); });
 }
 
 fdb_error_t fdb_future_get_key(FDBFuture* future, const uint8_t** key, int* key_length) {
-  return future->read_value<Bytes>([&](const Bytes& bytes) {
+  return resolve_future(future).read_value<Bytes>([&](const Bytes& bytes) {
     *key = to_pointer(bytes);
     *key_length = static_cast<int>(bytes.size());
   });
@@ -217,21 +236,22 @@ fdb_error_t fdb_future_get_key(FDBFuture* future, const uint8_t** key, int* key_
 fdb_error_t fdb_future_get_value(FDBFuture* future, fdb_bool_t* is_present, const uint8_t** value,
                                  int* value_length) {
   // The Go binding reads the client status with this function, and the others read it as a key.
-  if (future->has_value_type<Bytes>()) {
+  if (resolve_future(future).has_value_type<Bytes>()) {
     *is_present = true;
     return fdb_future_get_key(future, value, value_length);
   }
-  return future->read_value<std::optional<Bytes>>([&](const std::optional<Bytes>& bytes) {
-    *is_present = bytes.has_value();
-    if (!bytes.has_value()) return;
-    *value = to_pointer(*bytes);
-    *value_length = static_cast<int>(bytes->size());
-  });
+  return resolve_future(future).read_value<std::optional<Bytes>>(
+      [&](const std::optional<Bytes>& bytes) {
+        *is_present = bytes.has_value();
+        if (!bytes.has_value()) return;
+        *value = to_pointer(*bytes);
+        *value_length = static_cast<int>(bytes->size());
+      });
 }
 
 fdb_error_t fdb_future_get_keyvalue_array(FDBFuture* future, const FDBKeyValue** rows, int* count,
                                           fdb_bool_t* has_more) {
-  return future->read_value<RowArray>([&](const RowArray& array) {
+  return resolve_future(future).read_value<RowArray>([&](const RowArray& array) {
     *rows = array.rows.data();
     *count = static_cast<int>(array.rows.size());
     *has_more = array.result.has_more;
@@ -239,14 +259,14 @@ fdb_error_t fdb_future_get_keyvalue_array(FDBFuture* future, const FDBKeyValue**
 }
 
 fdb_error_t fdb_future_get_key_array(FDBFuture* future, const FDBKey** keys, int* count) {
-  return future->read_value<KeyArray>([&](const KeyArray& array) {
+  return resolve_future(future).read_value<KeyArray>([&](const KeyArray& array) {
     *keys = array.keys.data();
     *count = static_cast<int>(array.keys.size());
   });
 }
 
 fdb_error_t fdb_future_get_string_array(FDBFuture* future, const char*** strings, int* count) {
-  return future->read_value<StringArray>([&](StringArray& array) {
+  return resolve_future(future).read_value<StringArray>([&](StringArray& array) {
     *strings = array.strings.data();
     *count = static_cast<int>(array.strings.size());
   });

@@ -80,7 +80,8 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   bool is_ready() const { return (flags_.load(std::memory_order_acquire) & kReady) != 0; }
   // As is_ready(), but a thread that has stopped the network is exempt from the delay of
   // PythonHost::get_failure_delay_after_stop(): it runs the exit, which must end within that delay.
-  bool poll_readiness();
+  // The future stays pending for other threads, which would otherwise wake during the exit.
+  bool poll_readiness() const;
   void block_until_ready();
   fdb_error_t set_callback(FDBCallback callback, void* parameter);
   void cancel();

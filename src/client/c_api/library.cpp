@@ -4,12 +4,15 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <future>
+#include <unordered_set>
 
 #include "base/software_version.h"
 #include "client/c_api/host_process.h"
 #include "client/c_api/option_values.h"
 #include "rpc/tls/library_context.h"
+#include "rpc/tls/openssl_guard.h"
 #include "runtime/real/thread_start.h"
 
 namespace cirrus::c_api {
@@ -17,7 +20,7 @@ namespace {
 
 constexpr int kMinApiVersion = 510;
 
-// The C ABI has no handle for this state, so it is the project's only mutable global.
+// The C ABI has no handle for this state, so it is a global.
 struct Library {
   std::atomic<int> api_version = 0;
   std::vector<NetworkThread> network_threads;  // Constant once is_network_set_up.
@@ -33,6 +36,7 @@ struct Library {
   std::timed_mutex mutex;
   NetworkSettings settings;
   std::vector<std::pair<void (*)(void*), void*>> completion_hooks;
+  std::unordered_set<const void*> retained_handles;
 };
 
 // Never destroyed, because the network thread may still run while the process exits.
@@ -47,12 +51,14 @@ constinit thread_local bool has_requested_stop = false;
 // The mutexes are held across fork(), so that the child inherits consistent state.
 void lock_before_fork() {
   get_library().mutex.lock();
+  rpc::lock_openssl_before_fork();
   for (NetworkThread& thread : get_network_threads()) thread.lock_before_fork();
 }
 
 template <ForkSide kSide>
 void unlock_after_fork() {
   for (NetworkThread& thread : get_network_threads()) thread.unlock_after_fork(kSide);
+  rpc::unlock_openssl_after_fork();
   get_library().mutex.unlock();
 }
 
@@ -102,8 +108,10 @@ Status run_network_threads_detached() {
   std::atexit([] {
     Library& library = get_library();
     library.is_openssl_usable = false;
-    // Waits for a thread that is loading a credential.
-    if (library.mutex.try_lock_for(kExitTimeout)) library.mutex.unlock();
+    // Waits for a thread that is loading a credential. GCC 12's ThreadSanitizer does not intercept
+    // a lock with a deadline on the steady clock, and would report the unlock.
+    const auto deadline = std::chrono::system_clock::now() + kExitTimeout;
+    if (library.mutex.try_lock_until(deadline)) library.mutex.unlock();
     const bool may_be_blocked = library.is_stop_requested && can_callback_block_the_stop();
     if (!library.has_tls_database || may_be_blocked) return;
     for (NetworkThread& thread : get_network_threads()) thread.stop_for_exit();
@@ -122,6 +130,15 @@ size_t get_network_thread_index() {
 }
 
 NetworkThread& get_network_thread() { return get_network_threads()[get_network_thread_index()]; }
+
+bool has_network_ended() {
+  return std::ranges::all_of(get_network_threads(), &NetworkThread::has_ended);
+}
+
+void retain_handle(const void* handle) {
+  const std::lock_guard lock(get_library().mutex);
+  get_library().retained_handles.insert(handle);
+}
 
 const PythonHost& get_python_host() { return get_library().python_host; }
 

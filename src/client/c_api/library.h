@@ -17,6 +17,12 @@ std::span<NetworkThread> get_network_threads();
 size_t get_network_thread_index();
 NetworkThread& get_network_thread();
 
+// Whether no network thread will run another command.
+bool has_network_ended();
+
+// Keeps `handle` reachable, so that the application's leak checker does not report it.
+void retain_handle(const void* handle);
+
 const PythonHost& get_python_host();
 
 // Whether the calling thread has called fdb_stop_network().

@@ -8,6 +8,7 @@
 
 #include "client/c_api/host_process.h"
 #include "client/c_api/transaction_handle.h"
+#include "rpc/tls/openssl_guard.h"
 #include "runtime/real/thread_start.h"
 
 namespace cirrus::c_api {
@@ -47,18 +48,19 @@ void NetworkThread::run() {
   cpu_sample_.time = std::chrono::steady_clock::now();
   lock.unlock();
   runtime_.run(run_commands());
+  rpc::release_openssl_thread_state();
   lock.lock();
   thread_id_ = std::thread::id();
   has_loop_ended_ = true;
   loop_ended_.notify_all();
   if (is_process_exiting_) return;
-  lock.unlock();
 
   const Duration delay = get_python_host().get_failure_delay_after_stop();
-  if (delay == Duration::zero()) return close_after_stop();
+  if (delay == Duration::zero()) return close_after_stop(std::move(lock));
+  lock.unlock();
   run_detached([this, delay] {
     std::this_thread::sleep_for(delay);
-    close_after_stop();
+    close_after_stop(std::unique_lock(mutex_));
   });
 }
 
@@ -83,11 +85,9 @@ void NetworkThread::run_deferred_callbacks() {
   run_final_callbacks(std::move(futures));
 }
 
-void NetworkThread::fail_future_if_stopped(FDBFuture& future) {
+bool NetworkThread::has_ended() {
   const std::lock_guard lock(mutex_);
-  if (has_loop_ended_ && future.abandon(ErrorCode::network_stopped)) {
-    futures_with_deferred_callbacks_.push_back(&future);
-  }
+  return has_loop_ended_ || close_reason_.has_value();
 }
 
 // Returns the futures whose callbacks are due. Requires: the caller holds mutex_.
@@ -101,8 +101,7 @@ std::vector<FDBFuture*> NetworkThread::close_queue(ErrorCode reason) {
   return futures_with_callbacks;
 }
 
-void NetworkThread::close_after_stop() {
-  std::unique_lock lock(mutex_);
+void NetworkThread::close_after_stop(std::unique_lock<std::mutex> lock) {
   std::vector<FDBFuture*> futures_with_callbacks = close_queue(ErrorCode::network_stopped);
   lock.unlock();
   run_final_callbacks(std::move(futures_with_callbacks));

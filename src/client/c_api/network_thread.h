@@ -98,9 +98,8 @@ class NetworkThread {
   void stop_for_exit();
   void run_deferred_callbacks();
 
-  // Fails `future` alone if the loop has ended. The callbacks that it already has run only when the
-  // queue closes, because they may wake other threads.
-  void fail_future_if_stopped(FDBFuture& future);
+  // Whether the loop has ended or the queue is closed, so that a pending future can only fail.
+  bool has_ended();
 
   // Fails with network_stopped or used_after_fork once the queue is closed.
   Status check_open();
@@ -137,7 +136,7 @@ class NetworkThread {
   };
 
   void finish_post(Urgency urgency, std::unique_lock<std::mutex>& lock);
-  void close_after_stop();
+  void close_after_stop(std::unique_lock<std::mutex> lock);
   std::vector<FDBFuture*> close_queue(ErrorCode reason);
   void wake_loop();
   Duration compute_batch_interval() const;
