@@ -15,13 +15,14 @@
 #define FIND_FUNCTION(name) ((__typeof__(&name))dlsym(library, #name))
 
 static void* library;
+static atomic_int call_count;
 static atomic_int running_call_count;
 static atomic_bool is_client_running;
 static pthread_barrier_t exit_barrier;
 
 static void delay_call(void) {
   ++running_call_count;
-  if (is_client_running) usleep(20);
+  if (is_client_running && ++call_count % 31 == 0) usleep(20);
   --running_call_count;
 }
 
