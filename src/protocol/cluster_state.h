@@ -200,11 +200,13 @@ struct ClusterState {
   // lost any earlier commit.
   Version accepted_loss_version = 0;
   bool must_check_forecast = false;  // Of the last RecoverFromFewerLogsRequest.
+  // The coordinators of a forked history for which the last generation has been stopped.
+  std::vector<Address> conflicting_coordinators;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
                        (13, unused_data_holders), (37, drained_node_locations),
                        (17, team_suspension), (24, accepted_losses), (31, accepted_loss_version),
-                       (47, must_check_forecast));
+                       (47, must_check_forecast), (53, conflicting_coordinators));
 
   // Returns null if every team takes commits. Requires: a generation.
   const TeamSuspension* find_team_suspension() const {

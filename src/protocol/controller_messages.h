@@ -34,8 +34,9 @@ struct HeartbeatMessage {
 struct HistoryConflictMessage {
   static constexpr rpc::MessageSpec kSpec{"controller.history_conflict"};
 
-  Address controller;  // The sender.
-  CIRRUS_FIELDS((1, controller));
+  Address controller;                 // The sender.
+  std::vector<Address> coordinators;  // Of the sender, which may have published no view.
+  CIRRUS_FIELDS((1, controller), (2, coordinators));
 };
 
 // Why a storage member makes no durable progress, although a teammate does.

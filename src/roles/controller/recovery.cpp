@@ -57,7 +57,8 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   Result<RecoveryPoint> point = RecoveryPoint{};
   if (status_.previous_generation != 0) {
     fence.emplace(context_, context_.store.get_state().generations.back());
-    co_await wait_for_end_of_conflict();
+    status = co_await wait_for_end_of_conflict();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
     point = co_await wait_for_fence(*fence);
   }
   CIRRUS_CO_RETURN_IF_ERROR(point);
@@ -268,16 +269,32 @@ Result<RecoveryPoint> Recovery::include_late_replies(const LogFence& fence,
 }
 
 // The caller's fence stops the last generation meanwhile.
-Task<> Recovery::wait_for_end_of_conflict() {
-  while (const std::optional<Address>& controller = conflicts_.get_conflicting_controller()) {
+Task<Status> Recovery::wait_for_end_of_conflict() {
+  while (const std::optional<Address> node = conflicts_.get_conflicting_controller()) {
     report_progress(RecoveryPhase::fence,
-                    fmt::format("the end of a forked history that controller {} runs, as after a "
+                    fmt::format("the end of a forked history that node {} runs, as after a "
                                 "restore from snapshots; stop the nodes of the history to abandon",
-                                controller->to_string()));
-    // A successor would serve until it finds the conflict, so this is no reason to resign.
+                                node->to_string()));
+    const Status status = co_await write_conflict();
     last_progress_time_ = context_.registry.get_clock();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
     co_await context_.nodes_changed.wait();
   }
+  co_return Status();
+}
+
+// A successor only updates the record. It first gives the nodes the time to register, as in
+// write_waiting_requests().
+Task<Status> Recovery::write_conflict() {
+  const std::optional<HistoryConflict>& conflict = conflicts_.get_confirmed_conflict();
+  const std::vector<Address>& recorded = context_.store.get_state().conflicting_coordinators;
+  if (!conflict.has_value() || conflict->coordinators == recorded) co_return Status();
+  const Duration elapsed = context_.registry.get_clock() - start_time_;
+  if (!recorded.empty() && elapsed < context_.options.max_registration_wait) co_return Status();
+  CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
+  ClusterState state = context_.store.get_state();
+  state.conflicting_coordinators = conflict->coordinators;
+  co_return co_await context_.store.write(std::move(state));
 }
 
 Task<Result<RecoveryPoint>> Recovery::wait_for_fence(const LogFence& fence) {
@@ -366,7 +383,11 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
     state.history.forced_timeline.forecast_version = forecast_version_;
   }
   update_addresses(state, context_.registry);
-  const Status status = co_await avoid_metadata_reset(context_, state);
+  state.conflicting_coordinators.clear();
+  Status status = co_await avoid_metadata_reset(context_, state);
+  if (const std::optional<Address> node = conflicts_.get_conflicting_controller()) {
+    status = make_error(ErrorCode::unavailable, "node {} runs a forked history", node->to_string());
+  }
   if (!status.is_ok()) {
     recruiter_.abandon_generation(state.generations.back().id);
     co_return status;
@@ -384,7 +405,9 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
 }
 
 Duration Recovery::get_blocked_duration() const {
-  return is_starting_roles_ ? Duration() : context_.registry.get_clock() - last_progress_time_;
+  // A successor would wait for the forked history too, and the register may lack the conflict yet.
+  if (is_starting_roles_ || conflicts_.get_conflicting_controller().has_value()) return {};
+  return context_.registry.get_clock() - last_progress_time_;
 }
 
 bool Recovery::has_wait_state() const {

@@ -33,15 +33,16 @@ class Recovery {
   // How long the recovery has lacked the coordinators, the old logs or the nodes to recruit.
   Duration get_blocked_duration() const;
 
-  // Whether a successor would skip the wait for a forked history, or repeat the wait for the teams.
-  // It would repeat the latter even after absent_team_wait has passed.
+  // Whether the recovery waits for a forked history, which the register may lack yet, or has begun
+  // the wait for the teams. A successor would repeat the latter even after absent_team_wait.
   bool has_wait_state() const;
 
  private:
   Task<Result<RecoveredGeneration>> run_attempt();
   Task<Status> claim_register();
   Task<Status> write_waiting_requests();
-  Task<> wait_for_end_of_conflict();
+  Task<Status> wait_for_end_of_conflict();
+  Task<Status> write_conflict();
   Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
   Task<Status> write_force_requests(const LogFence& fence, const RecoveryPoint& point);
   Task<Status> check_forecast(const ClusterState& state, const LogFence& fence,

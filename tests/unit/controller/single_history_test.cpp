@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "cluster/register_client.h"
 #include "cluster/register_quorum.h"
 #include "protocol/history_fork.h"
@@ -555,6 +553,12 @@ class AbandonedMajority : public SingleHistory {
     return cluster->run(fetch_cluster_status(cluster->get_transport(), file));
   }
 
+  Process* find_controller(const ProcessList& nodes) {
+    const Address address = fetch_status_at(nodes).controller.value().address;
+    const auto node = std::ranges::find(nodes, address, &Process::get_address);
+    return node == nodes.end() ? nullptr : *node;
+  }
+
   void expect_remedy_at(const ProcessList& nodes) {
     const std::string problems = fmt::to_string(fmt::join(fetch_status_at(nodes).problems, "; "));
     EXPECT_NE(problems.find("stop the nodes of the history to abandon"), std::string::npos)
@@ -619,12 +623,22 @@ class ForkWait : public AbandonedMajority {
     ASSERT_NO_FATAL_FAILURE(restore_after_forced_change(true, /*added_machine_count=*/5));
     resume_abandoned_nodes();
     for (const ProcessList& nodes : {coordinators, abandoned_nodes}) expect_remedy_at(nodes);
-    const Address address = fetch_status_at(abandoned_nodes).controller.value().address;
-    for (Process* node : abandoned_nodes) {
-      if (node->get_address() == address) controller = node;
-    }
+    controller = find_controller(abandoned_nodes);
     ASSERT_NE(controller, nullptr);
     recovery_count = 0;
+  }
+
+  void expect_both_histories_to_wait() {
+    get_world().run_for(30s);
+    EXPECT_EQ(recovery_count, 0);
+    for (const ProcessList& nodes : {coordinators, abandoned_nodes}) expect_remedy_at(nodes);
+  }
+
+  void restart_both_controllers() {
+    for (Process* node : {find_controller(coordinators), find_controller(abandoned_nodes)}) {
+      node->restart();
+    }
+    expect_both_histories_to_wait();
   }
 
   Process* controller = nullptr;
@@ -641,13 +655,83 @@ TEST_F(ForkWait, ContinuesAfterUnansweredPings) {
   expect_remedy_at(abandoned_nodes);
 }
 
-using ForkWaitKnownIssue = ForkWait;
-
-// Only the controller's memory holds the conflict, so its successor publishes a generation.
-TEST_F(ForkWaitKnownIssue, ChangeOfControllerEndsTheWait) {
+TEST_F(ForkWait, ContinuesAfterAChangeOfController) {
   controller->restart();
-  get_world().run_for(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recovery_count, 0), "recovery_count");
+  expect_both_histories_to_wait();
+}
+
+TEST_F(ForkWait, ContinuesWhileEitherControllerIsPaused) {
+  for (const ProcessList& nodes : {coordinators, abandoned_nodes}) {
+    Process* paused_node = find_controller(nodes);
+    paused_node->pause();
+    expect_both_histories_to_wait();
+    paused_node->resume();
+    expect_both_histories_to_wait();
+  }
+}
+
+TEST_F(ForkWait, ContinuesAfterARestartOfAllNodes) {
+  for (Process* node : cluster->get_nodes()) node->restart();
+  expect_both_histories_to_wait();
+}
+
+TEST_F(ForkWait, SuccessorResumesOnceTheLastAbandonedCoordinatorIsStopped) {
+  restart_both_controllers();
+  ASSERT_TRUE(has_role(*controller, RoleKind::coordinator));
+  for (Process* node : abandoned_nodes) {
+    if (node != controller) node->crash();
+  }
+  get_world().run_for(30s);
+  EXPECT_EQ(recovery_count, 0);
+  const RecoveryStatus recovery = fetch_status_at(coordinators).controller.value().recovery;
+  EXPECT_NE(recovery.waiting_for.find(controller->get_address().to_string()), std::string::npos);
+
+  controller->crash();
+  get_world().run_for(10s);
+  EXPECT_TRUE(fetch_status_at(coordinators).is_fully_replicated);
+  expect_restored_history();
+}
+
+TEST_F(ForkWait, SuccessorResumesOnceTheRestoredNodesAreStopped) {
+  restart_both_controllers();
+  for (Process* node : coordinators) node->pause();
+  get_world().run_for(10s);
+  EXPECT_TRUE(fetch_status_at(abandoned_nodes).is_available);
+}
+
+TEST_F(ForkWait, EndedConflictDelaysNoLaterRecovery) {
+  for (Process* node : coordinators) node->crash();
+  get_world().run_for(20s);
+  find_controller(abandoned_nodes)->restart();
+  recovery_count = 0;
+  get_world().run_for(2s);
+  EXPECT_GT(recovery_count, 0);
+}
+
+// The controller of the restarted history has no view by which the other could verify the conflict.
+TEST_F(ForkWait, RestartedHistoryPublishesNothingAndStopsTheOtherAgain) {
+  for (Process* node : abandoned_nodes) node->crash();
+  get_world().run_for(20s);
+  ASSERT_TRUE(fetch_status_at(coordinators).is_available);
+  recovery_count = 0;
+  for (Process* node : abandoned_nodes) node->restart();
+  expect_both_histories_to_wait();
+}
+
+TEST_F(AbandonedMajority, SuccessorWaitsWhileTheRestoredHistoryServes) {
+  ASSERT_NO_FATAL_FAILURE(restore_after_forced_change(false, /*added_machine_count=*/5));
+  resume_abandoned_nodes();
+  Process* controller = find_controller(abandoned_nodes);
+  ASSERT_NE(controller, nullptr);
+  recovery_count = 0;
+  controller->pause();
+  get_world().run_for(3s);
+  controller->resume();
+  get_world().run_for(30s);
+  EXPECT_EQ(recovery_count, 0);
+  EXPECT_TRUE(fetch_status_at(coordinators).is_available);
+  expect_remedy_at(abandoned_nodes);
+  expect_restored_history();
 }
 
 TEST_F(AbandonedMajority, ContinuesOnceTheRestoredNodesAreStopped) {
