@@ -166,7 +166,7 @@ class Controller final : public Role {
   }
 
   Task<> wait_for_history_conflict(Fault& fault) {
-    while (!conflicts_.get_conflicting_controller()) co_await nodes_changed_.wait();
+    while (!conflicts_.get_conflicting_node()) co_await nodes_changed_.wait();
     fault = {"a second controller runs a forked history"};
   }
 

@@ -27,7 +27,7 @@ void HistoryConflictMonitor::handle_conflict(HistoryConflictMessage message) {
   suspect_coordinators_.insert(message.coordinators.begin(), message.coordinators.end());
 }
 
-std::optional<Address> HistoryConflictMonitor::get_conflicting_controller() const {
+std::optional<Address> HistoryConflictMonitor::get_conflicting_node() const {
   if (conflict_.has_value()) return conflict_->node;
   const std::vector<Address>& recorded = context_.store.get_state().conflicting_coordinators;
   if (recorded.empty() || recorded == stopped_coordinators_) return std::nullopt;
@@ -54,7 +54,7 @@ Task<> HistoryConflictMonitor::run_checks() {
       conflict_ = conflict;
       silence_start_time.reset();
       if (conflict->controller) co_await notify_conflicting_controller(*conflict->controller);
-    } else if (get_conflicting_controller().has_value()) {
+    } else if (get_conflicting_node().has_value()) {
       // A call fails before its timeout if the connection breaks or the node restarts.
       silence_start_time = silence_start_time.value_or(start_time);
       if (context_.registry.get_clock() - *silence_start_time < kAnswerTimeout) continue;

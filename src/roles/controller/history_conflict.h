@@ -30,7 +30,7 @@ class HistoryConflictMonitor {
 
   // Returns a node of the other history, or nothing while no conflict is known. A conflict in the
   // register counts from the claim until the checks have shown its end.
-  std::optional<Address> get_conflicting_controller() const;
+  std::optional<Address> get_conflicting_node() const;
 
   // Empty unless a check of this term has confirmed the conflict.
   const std::optional<HistoryConflict>& get_confirmed_conflict() const { return conflict_; }

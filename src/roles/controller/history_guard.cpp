@@ -220,7 +220,7 @@ Task<> HistoryGuard::inform_superseded_coordinators() {
   std::set<NodeInfo> informed_nodes;
   while (true) {
     co_await sleep_for(kInformInterval);
-    if (!context_.store.is_claimed() || conflicts_.get_conflicting_controller()) continue;
+    if (!context_.store.is_claimed() || conflicts_.get_conflicting_node()) continue;
     const RegisterValue& value = context_.store.get_value();
     VoterSet nodes = value.superseded_coordinators;
     // A member on a disk from its time as the sole coordinator asks no peer, and never registers.

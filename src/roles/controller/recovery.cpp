@@ -270,7 +270,7 @@ Result<RecoveryPoint> Recovery::include_late_replies(const LogFence& fence,
 
 // The caller's fence stops the last generation meanwhile.
 Task<Status> Recovery::wait_for_end_of_conflict() {
-  while (const std::optional<Address> node = conflicts_.get_conflicting_controller()) {
+  while (const std::optional<Address> node = conflicts_.get_conflicting_node()) {
     report_progress(RecoveryPhase::fence,
                     fmt::format("the end of a forked history that node {} runs, as after a "
                                 "restore from snapshots; stop the nodes of the history to abandon",
@@ -385,7 +385,7 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
   update_addresses(state, context_.registry);
   state.conflicting_coordinators.clear();
   Status status = co_await avoid_metadata_reset(context_, state);
-  if (const std::optional<Address> node = conflicts_.get_conflicting_controller()) {
+  if (const std::optional<Address> node = conflicts_.get_conflicting_node()) {
     status = make_error(ErrorCode::unavailable, "node {} runs a forked history", node->to_string());
   }
   if (!status.is_ok()) {
@@ -406,12 +406,12 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
 
 Duration Recovery::get_blocked_duration() const {
   // A successor would wait for the forked history too, and the register may lack the conflict yet.
-  if (is_starting_roles_ || conflicts_.get_conflicting_controller().has_value()) return {};
+  if (is_starting_roles_ || conflicts_.get_conflicting_node().has_value()) return {};
   return context_.registry.get_clock() - last_progress_time_;
 }
 
 bool Recovery::has_wait_state() const {
-  return conflicts_.get_conflicting_controller().has_value() || team_wait_.has_value();
+  return conflicts_.get_conflicting_node().has_value() || team_wait_.has_value();
 }
 
 void Recovery::report_progress(RecoveryPhase phase, std::string waiting_for) {
