@@ -8,4 +8,4 @@
 - **Tests:** `ForkWait.ContinuesAfterUnansweredPings` and `RestartedLogs.UnansweredPingsDoNotRestartTheWaitForAnAbsentTeam`. On real processes, neither history
   committed in 4 runs, and the recovery took 30.2 s in 3 runs. A fifth run of the fork failed in its setup, before the fault.
 - **Cost:** After all logs of a group have restarted, only the earlier, slower rules end the term of a controller with an MTU black hole.
-- **Limit:** [Any other change of controller](bug-controller-change-ends-fork-wait.md) still ends the wait for a forked history.
+- **Related:** [Any other change of controller](bug-controller-change-ends-fork-wait.md) also ended the wait for a forked history.
