@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kFitnessCheckInterval = 100ms;
 constexpr Duration kViewTimeout = 1s;  // After a change of the coordinators.
+// About that of a resignation 30 s ago, so the node still gets a term if the others keep resigning.
+constexpr uint32_t kBlockedPortPenalty = 500;
 constexpr uint32_t kWrongClockPenalty = 500'000;
 constexpr uint32_t kDrainedPenalty = 1'000'000;
 constexpr uint32_t kSlowLinkPenalty = 2'000'000;
@@ -70,7 +72,8 @@ Task<> ControllerHost::serve_terms() {
     const std::set<Address>& contacts = elector_.get_tally().get_contacts();
     context_.runtime.log(Severity::info, "controller_elected", "term {:x}", term_id);
     controller_ =
-        start_controller(context_, options_.roles.controller, {contacts.begin(), contacts.end()});
+        start_controller(context_, options_.roles.controller, {contacts.begin(), contacts.end()},
+                         [this] { return links_.is_port_blocked(); });
     co_await race(wait_until_term_ends(term_id), resign_on_failure());
     controller_.reset();
     context_.runtime.log(Severity::info, "controller_stopped", "term {:x}", term_id);
@@ -120,7 +123,7 @@ Task<> ControllerHost::follow_fitness() {
                        (links_.was_link_recently_slow() ? kSlowLinkPenalty : 0) +
                        (links_.is_link_slow() ? kSlowLinkPenalty : 0));
     const uint32_t new_penalty =
-        unfitness +
+        unfitness + (links_.is_port_blocked() ? kBlockedPortPenalty : 0) +
         get_penalty(options_.capabilities, view != nullptr && has_proxy(*view, context_.node.id));
     if (std::exchange(penalty, new_penalty) != new_penalty) elector_.set_penalty(penalty);
     if (unfitness > previous) elector_.resign();

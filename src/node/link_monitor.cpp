@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "cluster/call_set.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::node {
@@ -23,9 +24,15 @@ constexpr int kMaxPaddedRoundTripCount = 4;
 constexpr Duration kMaxFastTransferTime = 10ms;
 constexpr Duration kMinSlowTransferTime = 60ms;
 
+constexpr Duration kPortProbeInterval = 1s;
+constexpr Duration kMinPortProbeTimeout = 500ms;
+// For TCP, TLS, the hello and the ping.
+constexpr int kPortProbeRoundTripCount = 4;
+
 }  // namespace
 
-LinkMonitor::LinkMonitor(RoleContext context, const Elector& elector, NodeCapabilities capabilities)
+LinkMonitor::LinkMonitor(RoleContext context, const Elector& elector, NodeCapabilities capabilities,
+                         std::function<bool()> is_awaiting_view)
     : context_(context),
       elector_(elector),
       service_(context.transport, kLinkMonitorService),
@@ -34,6 +41,7 @@ LinkMonitor::LinkMonitor(RoleContext context, const Elector& elector, NodeCapabi
   tasks_.spawn(probe_controller());
   tasks_.spawn(probe_coordinators());
   if (capabilities.log || capabilities.stateless) tasks_.spawn(probe_bandwidth());
+  if (capabilities.stateless) tasks_.spawn(probe_own_port(std::move(is_awaiting_view)));
 }
 
 Result<LinkProbeReply> LinkMonitor::handle_probe(const LinkProbeRequest& request) {
@@ -93,6 +101,45 @@ Task<> LinkMonitor::probe_bandwidth() {
                          kPaddingBytes, to_seconds(kMinSlowTransferTime));
     context_.health_changed.notify_all();
   }
+}
+
+// A candidate needs only its own connections, but a controller needs those of other nodes. Most
+// elections lead to a view before the first check, and so cost the coordinators no connections.
+Task<> LinkMonitor::probe_own_port(std::function<bool()> is_awaiting_view) {
+  for (bool was_awaiting_view = false;;) {
+    co_await sleep_until_tick(context_.runtime, kCoordinatorProbeInterval);
+    const bool is_view_late = was_awaiting_view && is_awaiting_view();
+    was_awaiting_view = is_awaiting_view();
+    if (!is_view_late && !is_port_blocked_) continue;
+    is_port_blocked_ = co_await detect_blocked_port();
+    co_await sleep_for(kPortProbeInterval - kCoordinatorProbeInterval);
+  }
+}
+
+// A machine's firewall need not apply within the machine, so only other zones count.
+Task<bool> LinkMonitor::detect_blocked_port() {
+  std::vector<Address> peers;
+  if (const std::optional<Membership>& membership = elector_.get_tally().get_membership()) {
+    for (const NodeInfo& coordinator : membership->coordinators) {
+      if (coordinator.zone != context_.node.zone) peers.push_back(coordinator.address);
+    }
+  }
+  const auto nearest = co_await measure_round_trip(peers, kNoTimeout);
+  if (!nearest.has_value()) co_return false;
+  const PingPeersRequest request{
+      {context_.node}, kMinPortProbeTimeout + kPortProbeRoundTripCount * nearest->round_trip};
+  CallSet<Address, PingPeersReply> calls(context_.runtime, request.timeout * 5 / 4);
+  for (const Address& peer : peers) {
+    calls.add(peer, context_.transport.call({peer, kLinkService}, request));
+  }
+  bool has_ping_failed = false;
+  while (const auto completion = co_await calls.read_next()) {
+    if (!completion->result.is_ok()) continue;
+    if (completion->result->unreachable_peers.empty()) co_return false;
+    has_ping_failed |= !completion->result->is_link_busy;
+  }
+  if (has_ping_failed) CIRRUS_PROBE("a node detects that its port is blocked");
+  co_return has_ping_failed;
 }
 
 // Requires slow transfers to two peers, one of which has measured a fast transfer itself.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "cluster/role.h"
 #include "node/elector.h"
 #include "node/link_speed.h"
@@ -13,7 +15,9 @@ namespace cirrus::node {
 // nodes also send padded probes, because an idle link with low bandwidth has short round trips.
 class LinkMonitor {
  public:
-  LinkMonitor(RoleContext context, const Elector& elector, NodeCapabilities capabilities);
+  // `is_awaiting_view` returns whether the node is a candidate that lacks the controller's view.
+  LinkMonitor(RoleContext context, const Elector& elector, NodeCapabilities capabilities,
+              std::function<bool()> is_awaiting_view);
 
   // The elected controller, if it answered the last probe in time.
   const std::optional<Address>& get_reachable_controller() const { return reachable_controller_; }
@@ -23,6 +27,10 @@ class LinkMonitor {
   bool was_link_recently_slow() const {
     return speed_.was_recently_slow(context_.runtime.get_time());
   }
+
+  // Whether, in the last check, coordinators of other zones answered this node, but none of them
+  // could connect to it.
+  bool is_port_blocked() const { return is_port_blocked_; }
 
  private:
   struct Measurement {
@@ -34,6 +42,8 @@ class LinkMonitor {
   Task<> probe_controller();
   Task<> probe_coordinators();
   Task<> probe_bandwidth();
+  Task<> probe_own_port(std::function<bool()> is_awaiting_view);
+  Task<bool> detect_blocked_port();
   // Returns whether the bandwidth of this node's own link is low.
   Task<bool> check_bandwidth(std::vector<Address> peers);
   std::vector<Address> list_remote_coordinators() const;
@@ -47,6 +57,7 @@ class LinkMonitor {
   const Elector& elector_;
   std::optional<Address> reachable_controller_;
   bool should_probe_coordinators_ = false;
+  bool is_port_blocked_ = false;
   bool has_high_bandwidth_ = false;
   Instant next_bandwidth_probe_time_;
   Instant last_granted_padding_time_;  // The end of the latest `padding_delay` given to a peer.

@@ -41,8 +41,9 @@ std::vector<TeamStatus> summarize_teams(const Metadata& metadata) {
 class Controller final : public Role {
  public:
   Controller(RoleContext context, const ControllerOptions& options,
-             std::vector<Address> coordinators)
+             std::vector<Address> coordinators, std::function<bool()> is_port_blocked)
       : options_(options),
+        is_port_blocked_(std::move(is_port_blocked)),
         registry_(options_),
         store_(context.transport, std::move(coordinators),
                [this] { return *handle_get_status({}); }),
@@ -91,13 +92,25 @@ class Controller final : public Role {
     if (!recovery_) return std::nullopt;
     Duration timeout =
         recovery_count_ > 0 ? options_.resignation_timeout : options_.successor_resignation_timeout;
-    // Either proves that another candidate may have a link that this controller lacks.
-    if (registry_.has_relayed_node() || registry_.is_controller_cut_off()) {
+    // Each proves that another candidate may have a link that this controller lacks.
+    const bool is_unreachable = is_unreachable_from_other_zones();
+    if (registry_.has_relayed_node() || registry_.is_controller_cut_off() || is_unreachable) {
       timeout /= kPartitionSpeedup;
     }
     if (recovery_->get_blocked_duration() < timeout) return std::nullopt;
-    return make_error(ErrorCode::unavailable, "the recovery is waiting for {}",
-                      recovery_status_.waiting_for);
+    return make_error(ErrorCode::unavailable, "the recovery is waiting for {}{}",
+                      recovery_status_.waiting_for,
+                      is_unreachable ? "; other zones cannot connect to this node" : "");
+  }
+
+  // A successor would repeat a wait of the recovery, so a block that began after other zones had
+  // registered does not count during one.
+  bool is_unreachable_from_other_zones() const {
+    const auto is_reached_by = [this](const auto& entry) {
+      return entry.second.report.node.zone != context_.node.zone &&
+             (registry_.is_alive(entry.second) || recovery_->has_wait_state());
+    };
+    return is_port_blocked_() && std::ranges::none_of(registry_.get_records(), is_reached_by);
   }
 
   // Applies the supervisor's rule during a recovery: if nodes in two zones do not answer, the
@@ -340,6 +353,7 @@ class Controller final : public Role {
   }
 
   ControllerOptions options_;
+  std::function<bool()> is_port_blocked_;
   NodeRegistry registry_;
   StateStore store_;
   Condition nodes_changed_;
@@ -369,8 +383,10 @@ class Controller final : public Role {
 }  // namespace controller
 
 std::unique_ptr<Role> start_controller(RoleContext context, const ControllerOptions& options,
-                                       std::vector<Address> coordinators) {
-  return std::make_unique<controller::Controller>(context, options, std::move(coordinators));
+                                       std::vector<Address> coordinators,
+                                       std::function<bool()> is_port_blocked) {
+  return std::make_unique<controller::Controller>(context, options, std::move(coordinators),
+                                                  std::move(is_port_blocked));
 }
 
 }  // namespace cirrus

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "cluster/role.h"
@@ -82,7 +83,9 @@ struct ControllerOptions {
 };
 
 // Recovers the cluster and publishes views. The node runs it while it holds the election.
+// `is_port_blocked` returns whether the coordinators of other zones cannot connect to the node.
 std::unique_ptr<Role> start_controller(RoleContext context, const ControllerOptions& options,
-                                       std::vector<Address> coordinators);
+                                       std::vector<Address> coordinators,
+                                       std::function<bool()> is_port_blocked);
 
 }  // namespace cirrus

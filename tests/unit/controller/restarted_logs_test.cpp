@@ -247,6 +247,24 @@ TEST_F(RestartedLogs, UnansweredPingsDoNotRestartTheWaitForAnAbsentTeam) {
   check_acknowledged_commits();
 }
 
+// The block begins during absent_team_wait, and ends 5 s after it.
+TEST_F(RestartedLogs, BlockedPortDoesNotRestartTheWaitForAnAbsentTeam) {
+  Process& predecessor = cluster->find_role(RoleKind::controller);
+  for (Process* node : get_other_nodes(stateless_nodes)) node->crash();
+  predecessor.crash();
+  predecessor.restart();
+  restart_nodes(logs);
+  expect_blocked_recovery("a member of team", 15s);
+  Process& controller = cluster->find_role(RoleKind::controller);
+  get_network().block_connections(get_other_nodes({&controller}), {&controller});
+  get_world().run_for(20s);
+  get_network().heal();
+  ASSERT_EQ(recovery_count, 0);
+  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 7s));
+  restart_nodes(storage_nodes);
+  check_acknowledged_commits();
+}
+
 TEST_F(RestartedLogs, ForcedRecoveryKeepsTheVersionsOfAStalledLog) {
   cut_cluster_power();
   restore_old_disks({logs[0]});

@@ -64,8 +64,23 @@ TEST_F(ElectionKnownIssue, BlockOfConnectionsStopsCommitsLongerWithManyNodesOnAM
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_gap, 5s), "max_gap");
 }
 
+class BlockedPort : public ClusterFixture {
+ protected:
+  void start_machines(const MachineLayout& layout, uint64_t seed) {
+    start_cluster({.machines = std::vector(5, layout), .coordinator_count = 5}, seed);
+  }
+
+  // Blocks the connections from all other machines.
+  void block_machine(size_t index) {
+    const ProcessList& nodes = cluster->get_machines()[index].nodes;
+    ProcessList clients = get_other_nodes(nodes);
+    clients.push_back(&cluster->get_client());
+    get_network().block_connections(clients, nodes);
+  }
+};
+
 // A candidate needs only outgoing connections, but no node can register with this one.
-TEST_F(ElectionKnownIssue, NodeWithABlockedPortBecomesTheController) {
+TEST_F(BlockedPort, OnASuccessorStopsCommitsForLessThanFiveSeconds) {
   Duration max_gap{};
   for (size_t index = 0; index < 4; ++index) {
     SCOPED_TRACE(index);
@@ -80,7 +95,62 @@ TEST_F(ElectionKnownIssue, NodeWithABlockedPortBecomesTheController) {
     max_gap = std::max(max_gap, run_transactions(1s));
     check_acknowledged_commits();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_gap, 5s), "max_gap");
+  EXPECT_LT(max_gap, 5s);
+}
+
+TEST_F(BlockedPort, InTwoOfFiveZonesStopsCommitsForLessThanFiveSeconds) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    start_machines({kAnyRole}, seed);
+    block_machine(seed % 5);
+    block_machine((seed + 1 + seed % 2) % 5);
+    EXPECT_LT(run_transactions(8s), 5s);
+    check_acknowledged_commits();
+  }
+}
+
+// The nodes of the machine reach each other, and a term for each of them would take over 5 s.
+TEST_F(BlockedPort, OnAMachineWithManyCandidatesStopsCommitsForLessThanFiveSeconds) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    start_machines({kAnyRole, kStatelessOnly, kStatelessOnly, kStatelessOnly, kStatelessOnly},
+                   seed);
+    Process& controller = cluster->find_role(RoleKind::controller);
+    block_machine(seed % 5);
+    controller.crash();
+    EXPECT_LT(run_transactions(3s), 5s);
+    check_acknowledged_commits();
+  }
+}
+
+TEST_F(BlockedPort, IsNotSuspectedInASlowNetwork) {
+  for (const Duration delay : {100ms, 220ms, 350ms}) {
+    SCOPED_TRACE(delay / 1ms);
+    start_machines({kAnyRole}, 1);
+    get_world().get_trace().add_observer([](const TraceEvent& event) {
+      EXPECT_FALSE(event.message.ends_with("cannot connect to this node")) << event.message;
+    });
+    cluster->find_role(RoleKind::controller).crash();
+    for (const Process* node : cluster->get_nodes()) {
+      for (const Process* peer : cluster->get_nodes()) {
+        if (node != peer) get_network().delay_traffic(*node, *peer, delay);
+      }
+    }
+    EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 60s));
+  }
+}
+
+TEST_F(BlockedPort, OnTheOnlyCandidateStopsCommitsOnlyUntilItOpens) {
+  std::vector machines(5, MachineLayout{kLogOnly, kStorageOnly});
+  machines[0] = machines[1] = {kStatelessOnly};
+  start_cluster({.machines = machines, .coordinator_count = 5});
+  Process& controller = cluster->find_role(RoleKind::controller);
+  block_machine(cluster->get_machines()[0].nodes[0] == &controller ? 1 : 0);
+  controller.crash();
+  get_world().run_for(30s);
+  get_network().heal();
+  EXPECT_LT(run_transactions(1s), 5s);
+  check_acknowledged_commits();
 }
 
 }  // namespace
