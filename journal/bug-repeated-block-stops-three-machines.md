@@ -10,4 +10,5 @@
   all 20 pass. On real processes, a second model measured at most 2.9 s with one node on each machine.
 - **Cost:** Three more requests, with their pings, in each link check.
 - **Still open:** The turns go by node, and a candidacy names no zone. That model measured 6.1 s with two stateless nodes on each machine, and 8.4 s with four.
-  `ElectionKnownIssue.*` shows it, as an expected failure.
+  `ElectionKnownIssue.*` shows it, as an expected failure. The [check for a blocked port](bug-unreachable-node-becomes-controller.md) does not apply, because
+  the third machine reaches every candidate.

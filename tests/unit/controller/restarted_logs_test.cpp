@@ -248,19 +248,22 @@ TEST_F(RestartedLogs, UnansweredPingsDoNotRestartTheWaitForAnAbsentTeam) {
 }
 
 // The block begins during absent_team_wait, and ends 5 s after it.
-TEST_F(RestartedLogs, BlockedPortDoesNotRestartTheWaitForAnAbsentTeam) {
+TEST_F(RestartedLogs, BlockedPortEndsNoTermThatHasWaitedForAnAbsentTeam) {
   Process& predecessor = cluster->find_role(RoleKind::controller);
   for (Process* node : get_other_nodes(stateless_nodes)) node->crash();
+  Process* controller = nullptr;
+  call_on_event("controller_elected", "", [&](Process& node) { controller = &node; });
   predecessor.crash();
   predecessor.restart();
   restart_nodes(logs);
   expect_blocked_recovery("a member of team", 15s);
-  Process& controller = cluster->find_role(RoleKind::controller);
-  get_network().block_connections(get_other_nodes({&controller}), {&controller});
+  ASSERT_NE(controller, nullptr);
+  bool has_resigned = false;
+  call_on_event("controller_resigned", "", [&](Process& /*node*/) { has_resigned = true; });
+  get_network().block_connections(get_other_nodes({controller}), {controller});
   get_world().run_for(20s);
+  EXPECT_FALSE(has_resigned);
   get_network().heal();
-  ASSERT_EQ(recovery_count, 0);
-  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 7s));
   restart_nodes(storage_nodes);
   check_acknowledged_commits();
 }

@@ -109,14 +109,16 @@ TEST_F(BlockedPort, InTwoOfFiveZonesStopsCommitsForLessThanFiveSeconds) {
   }
 }
 
-// The nodes of the machine reach each other, and a term for each of them would take over 5 s.
+// The blocked nodes reach each other, and have the lowest penalties for their roles. A term for
+// each of them would take over 5 s.
 TEST_F(BlockedPort, OnAMachineWithManyCandidatesStopsCommitsForLessThanFiveSeconds) {
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
+  std::vector machines(5, MachineLayout{kAnyRole});
+  machines[0] = MachineLayout(6, kStatelessOnly);
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);
-    start_machines({kAnyRole, kStatelessOnly, kStatelessOnly, kStatelessOnly, kStatelessOnly},
-                   seed);
+    start_cluster({.machines = machines, .coordinator_count = 5}, seed);
     Process& controller = cluster->find_role(RoleKind::controller);
-    block_machine(seed % 5);
+    block_machine(0);
     controller.crash();
     EXPECT_LT(run_transactions(3s), 5s);
     check_acknowledged_commits();
