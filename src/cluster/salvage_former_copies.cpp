@@ -36,7 +36,8 @@ bool is_needed_by_team(const SalvageSources& sources, NodeId node, int64_t min_f
       std::ranges::count_if(sources.get_survey(), [&](const auto& entry) {
         const CopyDescription& other = entry.second.description;
         return entry.first != node && !entry.second.former_copy_id.has_value() &&
-               other.team == copy.team && (other.state == following || other.state == stranded) &&
+               !other.is_damaged && other.team == copy.team &&
+               (other.state == following || other.state == stranded) &&
                sources.get_row_version(other) >= version;
       });
   return teammate_count < (copy.state == following ? min_following_count : 1);

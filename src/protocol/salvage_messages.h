@@ -28,7 +28,7 @@ struct CopyDescription {
     absent,     // The node has no readable copy.
     changing,   // The copy has yet to reach its stream, or is being stranded.
     following,  // It follows its stream.
-    stranded,   // It is intact, durable and closed, and the logs cannot continue it.
+    stranded,   // It is durable and closed, and the logs cannot continue it.
   };
 
   State state = State::absent;
@@ -41,8 +41,10 @@ struct CopyDescription {
   Version former_metadata_position = 0;  // See MetadataFollower::get_former_metadata().
   std::vector<TenantInfo> former_tenants;
   std::optional<UncorrectedSeed> uncorrected_seed;
+  bool is_damaged = false;  // Set only with `stranded`. The unreadable ranges are incomplete.
   CIRRUS_FIELDS((1, state), (2, team), (3, point), (4, ranges), (5, tenants), (6, branch_version),
-                (7, former_metadata_position), (8, former_tenants), (9, uncorrected_seed));
+                (7, former_metadata_position), (8, former_tenants), (9, uncorrected_seed),
+                (11, is_damaged));
 };
 
 struct DescribeCopyRequest {

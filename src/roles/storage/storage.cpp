@@ -12,6 +12,7 @@
 #include "roles/storage/persistence/replica_store.h"
 #include "roles/storage/reads/refusing_service.h"
 #include "roles/storage/replica.h"
+#include "roles/storage/seed_ranges.h"
 #include "roles/storage/transfer/copy_confirmation.h"
 #include "runtime/combinators.h"
 
@@ -33,6 +34,7 @@ constexpr Version kMaxCheckpointAge = 60 * kVersionsPerSecond;
 struct RecheckState {
   uint32_t failure_count = 0;
   Instant due_time;
+  Instant scan_due_time;  // For the retry of a failed scan.
   std::vector<KeyRange> readable_ranges;
 };
 
@@ -284,10 +286,11 @@ class StorageNode final : public StorageRole {
     }
   }
 
-  // Whether the stranded copy is the initial content of the node's team.
+  // Whether the stranded or damaged copy is the initial content of the node's team.
   bool is_seed() const {
     const Team* team = get_metadata().find_team_of_node(context_.node.id);
-    return team != nullptr && is_stranded() && team->seed_version == closed_copy_.point.version &&
+    const CopyDescription* copy = is_stranded() ? &closed_copy_ : store_.find_scanned_copy();
+    return team != nullptr && copy != nullptr && team->seed_version == copy->point.version &&
            !team->seed_copy_id.has_value() &&
            find_membership().joined_version == team->created_version;
   }
@@ -424,6 +427,8 @@ class StorageNode final : public StorageRole {
     rebuild_.emplace(context_.runtime.get_time());
     for (uint32_t failure_count = 0;; ++failure_count) {
       const Duration delay = apply_backoff(kMinRebuildDelay, failure_count, kMaxRebuildDelay);
+      if (has_unscanned_damaged_copy())
+        co_await scan_unless_interrupted(wait_for_current_metadata(), kMaxRebuildDelay);
       co_await retry_logs_until_metadata_is_current();
       if (replica_ != nullptr) co_return;
       const bool is_replaceable = co_await check_replaceability(closed_copy_);
@@ -492,6 +497,43 @@ class StorageNode final : public StorageRole {
         std::exchange(should_recheck_copy_, is_copy_damaged_)) {
       co_await verify_stored_copy();
     }
+    if (has_unscanned_damaged_copy()) {
+      co_await scan_unless_interrupted(wait_for_following_teammate(context_, membership_.team), {});
+    }
+  }
+
+  bool has_unscanned_damaged_copy() const {
+    return (is_copy_damaged_ || has_unconfirmed_damaged_copy_) &&
+           store_.get_membership().has_value() && store_.find_scanned_copy() == nullptr &&
+           context_.runtime.get_time() >= recheck_.scan_due_time;
+  }
+
+  // A scan reads all rows, so it must not delay a rebuild that `interruption` makes possible.
+  Task<> scan_unless_interrupted(Task<> interruption, Duration delay) {
+    std::optional<Result<std::vector<ShardRecord>>> shards;
+    co_await race(std::move(interruption), store_result(scan_for_salvage(delay), shards));
+    if (!shards.has_value()) co_await store_.close_copy();
+  }
+
+  // Makes surveys find the readable ranges of the damaged copy.
+  Task<Result<std::vector<ShardRecord>>> scan_for_salvage(Duration delay) {
+    co_await sleep_for(delay);
+    Runtime& runtime = context_.runtime;
+    const Instant start_time = runtime.get_time();
+    const Result<std::vector<ShardRecord>> shards = co_await store_.scan_for_salvage();
+    const Instant now = runtime.get_time();
+    recheck_.scan_due_time = now + std::max<Duration>(kMaxRecheckDelay, now - start_time);
+    if (!shards.is_ok()) {
+      runtime.log(Severity::warning, "storage_scan_failed", "{}", shards.get_error().to_string());
+      co_return shards;
+    }
+    const auto is_incomplete = [](const ShardRecord& shard) {
+      return shard.state.copy == CopyState::incomplete;
+    };
+    runtime.log(Severity::warning, "storage_scanned",
+                "a salvage can use the damaged copy, except for {} incomplete ranges",
+                std::ranges::count_if(*shards, is_incomplete));
+    co_return shards;
   }
 
   Task<> verify_stored_copy() {
@@ -555,7 +597,7 @@ class StorageNode final : public StorageRole {
     const Team team = *get_metadata().find_team(membership_.team);
     if (is_former_copy_seed()) co_await try_to_convert_former_copy(team);
     if (replica_ != nullptr) co_return;
-    if (is_seed() || is_seed_retry_due()) co_await try_to_convert_copy(team);
+    if (is_conversion_due()) co_await try_to_convert_copy(team);
     if (replica_ != nullptr) co_return;
     const bool is_team_new =
         context_.metadata.get_position() - team.created_version <= options_.max_replay_versions;
@@ -571,24 +613,52 @@ class StorageNode final : public StorageRole {
     if (replica_ == nullptr && may_replay && !is_team_new) co_await try_replay(team);
   }
 
-  bool is_seed_retry_due() const {
-    return failed_seed_membership_ == membership_ &&
-           context_.runtime.get_time() >= recheck_.due_time;
+  bool is_conversion_due() const {
+    if (failed_seed_membership_ != membership_) return is_seed();
+    return context_.runtime.get_time() >= recheck_.due_time;
   }
 
-  // After a failure, surveys find no copy here, so the next salvage chooses another one.
+  // After a failure, surveys find only the readable ranges here. The next salvage then chooses
+  // another copy, or lists the other ranges as a loss.
   Task<> try_to_convert_copy(Team team) {
     const Instant start_time = context_.runtime.get_time();
     const Result<StoredReplica> stored =
         co_await store_.convert_copy(membership_, make_initial_marker(team));
     if (stored.is_ok()) co_return open_replica(*stored);
+    std::string reason = stored.get_error().to_string();
+    if (stored.has_error(ErrorCode::data_corrupt)) {
+      const Result<StoredReplica> readable = co_await convert_readable_rows(team);
+      if (readable.is_ok()) co_return open_replica(*readable);
+      reason += "; " + readable.get_error().message;
+    }
     context_.runtime.log(Severity::error, "storage_seed_failed", "{}; run `cirruskv recover` again",
-                         stored.get_error().to_string());
+                         reason);
     if (std::exchange(failed_seed_membership_, membership_) != membership_) {
       closed_copy_ = {};
       co_await handle_failure(stored.get_error());
     }
     schedule_recheck(start_time);
+  }
+
+  // The salvage may have surveyed the copy before some of its damage was known. Only the first
+  // entry of the stream tells which ranges it expects; the loss of any of those has not been
+  // accepted.
+  Task<Result<StoredReplica>> convert_readable_rows(Team team) {
+    const VersionMarker marker = make_initial_marker(team);
+    const Result<std::vector<ShardRecord>> shards = co_await scan_for_salvage({});
+    CIRRUS_CO_RETURN_IF_ERROR(shards);
+    const std::optional<Result<std::vector<KeyRange>>> ranges = co_await run_with_timeout(
+        read_seed_ranges(context_, team.id, {marker.timeline, marker.version}), kLogRetryTimeout);
+    if (!ranges.has_value()) {
+      co_return make_error(ErrorCode::timed_out, "no log has sent the first entry of team {}",
+                           team.id);
+    }
+    CIRRUS_CO_RETURN_IF_ERROR(*ranges);
+    if (!can_restore_ranges(*shards, **ranges)) {
+      co_return make_error(ErrorCode::data_corrupt, "team {} needs unreadable rows", team.id);
+    }
+    CIRRUS_PROBE("the readable rows of a damaged copy seed a team");
+    co_return co_await store_.convert_readable_rows(membership_, marker, **ranges);
   }
 
   // The other copies of the stored copy's team may have been lost since the salvage surveyed them.
@@ -738,7 +808,8 @@ class StorageNode final : public StorageRole {
   }
 
   CopyDescription describe_closed_copy(const DescribeCopyRequest& request) const {
-    CopyDescription copy = closed_copy_;
+    const CopyDescription* scanned_copy = store_.find_scanned_copy();
+    CopyDescription copy = scanned_copy != nullptr ? *scanned_copy : closed_copy_;
     if (is_log_retry_due(request.forced_version)) copy.state = CopyDescription::State::changing;
     if (is_stranded()) copy.branch_version = store_.get_branch_version();
     const FormerMetadata& former = context_.metadata.get_former_metadata();

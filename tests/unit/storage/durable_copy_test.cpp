@@ -1,7 +1,6 @@
-#include <gtest/gtest-spi.h>
-
 #include "cluster/quarantine.h"
 #include "protocol/salvage_messages.h"
+#include "roles/storage/persistence/readable_rows.h"
 #include "simulator/engines/engine_openers.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -364,14 +363,23 @@ class DamagedStrandedSeed : public StorageFixture {
   Bytes damaged_bytes_ = Bytes(16, 'x');
 };
 
-TEST_F(DamagedStrandedSeed, NeverOpensAndIsNotOfferedAgain) {
+TEST_F(DamagedStrandedSeed, NeverOpensAndOffersOnlyItsReadableRanges) {
   const auto open_count = std::make_shared<size_t>(0);
   world_.get_trace().add_observer([open_count](const simulator::TraceEvent& event) {
     if (event.name == "storage_opened") ++*open_count;
   });
   world_.run_for(kPersistenceDelay);
   EXPECT_EQ(*open_count, 0);
-  EXPECT_EQ(call(0, DescribeCopyRequest{})->state, CopyDescription::State::absent);
+  const CopyDescription copy = *call(0, DescribeCopyRequest{});
+  EXPECT_TRUE(copy.is_damaged);
+  const auto is_offered = [&](BytesView key) {
+    return std::ranges::any_of(copy.ranges, [&](const HeldRange& held) {
+      return held.is_complete && held.range.contains(make_absolute_key(tenant_, key));
+    });
+  };
+  EXPECT_TRUE(is_offered("b40"));
+  EXPECT_FALSE(is_offered("b50"));
+  EXPECT_TRUE(is_offered("b60"));
 }
 
 TEST_F(DamagedStrandedSeed, SeedsItsTeamAfterATransientReadError) {
@@ -382,11 +390,18 @@ TEST_F(DamagedStrandedSeed, SeedsItsTeamAfterATransientReadError) {
   EXPECT_EQ(get(0, "a"), "0");
 }
 
-using DamagedSeedKnownIssue = DamagedStrandedSeed;
-
-TEST_F(DamagedSeedKnownIssue, SoleDamagedCopyServesNoIntactRow) {
-  world_.run_for(3 * kPersistenceDelay);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get(0, "a"), "0"), "get(0");
+TEST(UnreadableRange, ExtendsToShardBoundaries) {
+  const TenantId bucket = make_tenant_id(1);
+  const TenantId tenant = make_tenant_id(kOutcomeBucketCount);
+  const KeyRange rows = make_absolute_range(tenant, "a", "b");
+  EXPECT_EQ(extend_to_shard_boundaries(rows), rows);
+  EXPECT_EQ(extend_to_shard_boundaries(make_absolute_range(bucket, "a", "b")),
+            (KeyRange{make_absolute_key(bucket, {}), make_absolute_key(bucket + 1, {})}));
+  EXPECT_EQ(extend_to_shard_boundaries(get_tenant_range(tenant)).end,
+            make_absolute_key(tenant + 1, {}));
+  EXPECT_EQ(extend_to_shard_boundaries({"", "a"}).end,
+            Bytes("a\0\0\0\0\0\0\0", kTenantPrefixBytes));
+  EXPECT_EQ(extend_to_shard_boundaries({"", Bytes(kAbsoluteKeyEnd)}).end, kAbsoluteKeyEnd);
 }
 
 // The parameter tells whether the new team has received all ranges of the former one.

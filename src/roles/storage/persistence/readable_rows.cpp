@@ -63,8 +63,26 @@ Bytes find_unreadable_range_end(Engine& engine, const Bytes& begin) {
 
 }  // namespace
 
-ReadableRowScan::ReadableRowScan(StoredReplica source, std::shared_ptr<Engine> destination)
-    : source_(std::move(source)), destination_(std::move(destination)), shards_(source_.shards) {}
+KeyRange extend_to_shard_boundaries(KeyRange range) {
+  if (range.begin.size() > kTenantPrefixBytes &&
+      is_outcome_bucket(get_tenant_of_key(range.begin))) {
+    range.begin.resize(kTenantPrefixBytes);
+  }
+  range.end.resize(std::max(range.end.size(), kTenantPrefixBytes));
+  const TenantId tenant = get_tenant_of_key(range.end);
+  if (range.end < kAbsoluteKeyEnd &&
+      (is_outcome_bucket(tenant) || get_relative_key(range.end) >= kRelativeKeyEnd)) {
+    range.end = make_absolute_key(tenant + 1, {});
+  }
+  return range;
+}
+
+ReadableRowScan::ReadableRowScan(StoredReplica source, std::shared_ptr<Engine> destination,
+                                 bool should_align_ranges)
+    : source_(std::move(source)),
+      destination_(std::move(destination)),
+      should_align_ranges_(should_align_ranges),
+      shards_(source_.shards) {}
 
 Status ReadableRowScan::run_step(size_t max_bytes) {
   EngineBatch batch;
@@ -90,7 +108,11 @@ Status ReadableRowScan::skip_unreadable_range() {
     return make_error(ErrorCode::data_corrupt, "the copy has over {} unreadable ranges",
                       kMaxUnreadableRangeCount);
   }
-  const KeyRange range{position_, find_unreadable_range_end(*source_.engine, position_)};
+  KeyRange range{position_, find_unreadable_range_end(*source_.engine, position_)};
+  if (should_align_ranges_) {
+    range = extend_to_shard_boundaries(std::move(range));
+    last_batch_.cleared_ranges.push_back({range.begin, range.end});
+  }
   for (auto [part, state] : shards_.list_intersecting(range)) {
     if (state.copy == CopyState::complete) state.copy = CopyState::incomplete;
     state.dropped_version = 0;
@@ -101,7 +123,7 @@ Status ReadableRowScan::skip_unreadable_range() {
 }
 
 Status ReadableRowScan::copy_private_keys() {
-  EngineBatch batch;
+  EngineBatch batch = std::move(last_batch_);
   add_shard_map(batch, shards_);
   add_version_marker(batch, source_.marker);
   for (const TenantId tenant : source_.tenants) add_tenant_change(batch, tenant, false);
@@ -112,6 +134,17 @@ bool can_complete_shards(const std::vector<ShardRecord>& shards, const ShardMap&
   return std::ranges::all_of(shards, [&](const ShardRecord& shard) {
     return !shard.state.is_owned || shard.state.copy != CopyState::incomplete ||
            fetchable_shards.has_copy_state(shard.range.begin, shard.range.end, CopyState::complete);
+  });
+}
+
+bool can_restore_ranges(const std::vector<ShardRecord>& shards,
+                        const std::vector<KeyRange>& ranges) {
+  ShardMap restorable_shards(shards);
+  for (const auto& [range, state] : shards) {
+    if (state.dropped_version != 0) restorable_shards.assign(range, {CopyState::complete});
+  }
+  return std::ranges::all_of(ranges, [&](const KeyRange& range) {
+    return restorable_shards.has_copy_state(range.begin, range.end, CopyState::complete);
   });
 }
 

@@ -4,12 +4,17 @@
 
 namespace cirrus::storage {
 
+// Returns a range that contains `range`, and whose bounds are valid shard boundaries.
+KeyRange extend_to_shard_boundaries(KeyRange range);
+
 // Reads a damaged copy in key order, and records the ranges in which reads fail. It changes nothing
 // in that copy. All members that use an engine block.
 class ReadableRowScan {
  public:
-  // The rows are written to the empty engine `destination`, unless it is null.
-  ReadableRowScan(StoredReplica source, std::shared_ptr<Engine> destination);
+  // The rows are written to the empty engine `destination`, unless it is null. With
+  // `should_align_ranges`, each unreadable range extends to keys at which a shard may begin.
+  ReadableRowScan(StoredReplica source, std::shared_ptr<Engine> destination,
+                  bool should_align_ranges = false);
 
   bool is_finished() const { return position_ == kAbsoluteKeyEnd; }
 
@@ -18,6 +23,7 @@ class ReadableRowScan {
   Status run_step(size_t max_bytes);
 
   const VersionMarker& get_marker() const { return source_.marker; }
+  const std::vector<TenantId>& get_tenants() const { return source_.tenants; }
   const std::shared_ptr<Engine>& get_destination() const { return destination_; }
 
   // The shards of the source, with each unreadable range that the scan has passed as incomplete.
@@ -29,12 +35,18 @@ class ReadableRowScan {
 
   StoredReplica source_;
   std::shared_ptr<Engine> destination_;
+  bool should_align_ranges_;
   ShardMap shards_;
   Bytes position_;
   size_t unreadable_range_count_ = 0;
+  EngineBatch last_batch_;  // Clears the copied rows of aligned ranges.
 };
 
 // Whether each owned range that is incomplete in `shards` is complete in `fetchable_shards`.
 bool can_complete_shards(const std::vector<ShardRecord>& shards, const ShardMap& fetchable_shards);
+
+// Whether each key of `ranges` is complete in `shards`, or has dropped rows there.
+bool can_restore_ranges(const std::vector<ShardRecord>& shards,
+                        const std::vector<KeyRange>& ranges);
 
 }  // namespace cirrus::storage

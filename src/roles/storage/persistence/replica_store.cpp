@@ -4,7 +4,6 @@
 #include "cluster/quarantine.h"
 #include "roles/storage/memory_budget.h"
 #include "roles/storage/persistence/former_copies.h"
-#include "roles/storage/persistence/readable_rows.h"
 #include "roles/storage/transfer/checkpoint_receiver.h"
 #include "roles/storage/transfer/transfer_messages.h"
 
@@ -16,6 +15,25 @@ Status write_first_batch(Engine& engine, const EngineBatch& batch) {
   Status status = write_batch(engine, batch);
   if (!status.has_error(kEngineStopped)) return status;
   return Error{ErrorCode::disk_full, status.get_error().message};
+}
+
+CopyDescription describe_damaged_copy(const StoredReplica& scanned, Version branch_version) {
+  const VersionMarker& marker = scanned.marker;
+  CopyDescription copy{.state = CopyDescription::State::stranded,
+                       .team = marker.team,
+                       .point = {marker.timeline, marker.version},
+                       .tenants = scanned.tenants,
+                       .branch_version = branch_version,
+                       .uncorrected_seed = marker.uncorrected_seed,
+                       .is_damaged = true};
+  for (const auto& [range, state] : scanned.shards) {
+    if (state.copy != CopyState::absent) {
+      copy.ranges.push_back({range, state.is_owned, state.copy == CopyState::complete});
+    }
+    if (state.dropped_version != 0)
+      copy.ranges.push_back({range, false, true, state.dropped_version});
+  }
+  return copy;
 }
 
 }  // namespace
@@ -95,6 +113,7 @@ Task<Result<StoredReplica>> ReplicaStore::open_directory(uint64_t engine_id, Tea
       });
   Result<StoredReplica> stored = co_await std::move(job);
   if (stored.is_ok()) engine_ = stored->engine;
+  if (stored.is_ok() && engine_id == scanned_engine_id_) scanned_copy_.reset();
   co_return stored;
 }
 
@@ -231,9 +250,40 @@ Task<Result<std::vector<ShardRecord>>> ReplicaStore::find_readable_shards() {
 Task<Result<StoredReplica>> ReplicaStore::copy_readable_rows(ShardMap fetchable_shards) {
   const Manifest manifest = co_await prepare_engine(manifest_->membership);
   Result<StoredReplica> stored = co_await scan_damaged_copy(manifest.engine_id);
+  const bool has_required_rows =
+      stored.is_ok() && can_complete_shards(stored->shards, fetchable_shards);
+  co_return co_await switch_to_readable_rows(manifest, std::move(stored), has_required_rows);
+}
+
+Task<Result<std::vector<ShardRecord>>> ReplicaStore::scan_for_salvage() {
+  Result<StoredReplica> scanned = co_await scan_damaged_copy(std::nullopt, true);
+  scanned_copy_.reset();
+  CIRRUS_CO_RETURN_IF_ERROR(scanned);
+  scanned_engine_id_ = manifest_->engine_id;
+  scanned_copy_ = describe_damaged_copy(*scanned, get_branch_version());
+  co_return std::move(scanned->shards);
+}
+
+const CopyDescription* ReplicaStore::find_scanned_copy() const {
+  const bool is_stored = manifest_.has_value() && manifest_->engine_id == scanned_engine_id_;
+  return is_stored && scanned_copy_.has_value() ? &*scanned_copy_ : nullptr;
+}
+
+Task<Result<StoredReplica>> ReplicaStore::convert_readable_rows(
+    Membership membership, VersionMarker marker, std::vector<KeyRange> required_ranges) {
+  const Manifest manifest = co_await prepare_engine(membership);
+  Result<StoredReplica> stored = co_await scan_damaged_copy(manifest.engine_id, true, marker);
+  const bool has_required_rows =
+      stored.is_ok() && can_restore_ranges(stored->shards, required_ranges);
+  co_return co_await switch_to_readable_rows(manifest, std::move(stored), has_required_rows);
+}
+
+Task<Result<StoredReplica>> ReplicaStore::switch_to_readable_rows(Manifest manifest,
+                                                                  Result<StoredReplica> stored,
+                                                                  bool has_required_rows) {
   if (stored.is_ok()) {
     engine_ = stored->engine;
-    if (can_complete_shards(stored->shards, fetchable_shards)) {
+    if (has_required_rows) {
       co_await switch_to(manifest, true);
       co_return stored;
     }
@@ -244,14 +294,17 @@ Task<Result<StoredReplica>> ReplicaStore::copy_readable_rows(ShardMap fetchable_
   co_return stored;
 }
 
-// Without `destination_id`, the result has only its shards. No step waits for disk space, so that
+// Without `destination_id`, the result has no engine. No step waits for disk space, so that
 // the node keeps asking its teammates for a checkpoint.
 Task<Result<StoredReplica>> ReplicaStore::scan_damaged_copy(
-    std::optional<uint64_t> destination_id) {
+    std::optional<uint64_t> destination_id, bool should_align_ranges,
+    std::optional<VersionMarker> new_marker) {
   Disk& disk = context_.runtime.get_disk();
   const auto scan = std::make_shared<std::optional<ReadableRowScan>>();
+  scan_ = scan;
   auto open_engines = [scan, &file_system = disk.get_file_system(), open_engine = open_engine_,
-                       options = options_, manifest = *manifest_, destination_id]() -> Status {
+                       options = options_, manifest = *manifest_, destination_id,
+                       should_align_ranges, new_marker]() -> Status {
     const auto engine = open_engine(file_system, make_engine_options(options, manifest.engine_id));
     CIRRUS_RETURN_IF_ERROR(engine);
     Result<StoredReplica> source = load_replica(*engine, manifest.membership.team);
@@ -263,7 +316,8 @@ Task<Result<StoredReplica>> ReplicaStore::scan_damaged_copy(
       destination = open_engine(file_system, engine_options);
       CIRRUS_RETURN_IF_ERROR(destination);
     }
-    scan->emplace(*std::move(source), *destination);
+    if (new_marker.has_value()) source->marker = *new_marker;
+    scan->emplace(*std::move(source), *destination, should_align_ranges);
     return {};
   };
   Status status = co_await disk.run(DiskLane::storage_background, std::move(open_engines));
@@ -275,8 +329,10 @@ Task<Result<StoredReplica>> ReplicaStore::scan_damaged_copy(
   auto close_engines = [scan, status]() -> Result<StoredReplica> {
     const std::optional<ReadableRowScan> ended = std::exchange(*scan, std::nullopt);
     CIRRUS_RETURN_IF_ERROR(status);
-    if (!ended->get_destination())
-      return StoredReplica{.shards = ended->get_shards().list_records()};
+    if (!ended->get_destination()) {
+      return StoredReplica{nullptr, ended->get_marker(), ended->get_shards().list_records(),
+                           ended->get_tenants()};
+    }
     return load_replica(ended->get_destination(), ended->get_marker().team);
   };
   const auto job = disk.run(DiskLane::storage_background, std::move(close_engines));
@@ -336,8 +392,10 @@ Task<> ReplicaStore::record_branch_version(Version branch_version) {
 // Disk jobs of a destroyed Replica may still hold the engine, and closing it blocks.
 Task<> ReplicaStore::close_copy() {
   while (engine_.use_count() > 1) co_await sleep_for(10ms);
-  auto job =
-      run_job([engine = std::move(engine_)](FileSystem& /*file_system*/) { return Status(); });
+  auto job = run_job([engine = std::move(engine_), scan = scan_](FileSystem& /*file_system*/) {
+    if (scan) scan->reset();
+    return Status();
+  });
   co_await require_success(std::move(job));
 }
 

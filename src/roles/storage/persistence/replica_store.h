@@ -5,6 +5,7 @@
 #include "cluster/role.h"
 #include "protocol/salvage_messages.h"
 #include "roles/storage/persistence/disk_format.h"
+#include "roles/storage/persistence/readable_rows.h"
 #include "roles/storage/transfer/rebuild_progress.h"
 #include "runtime/disk_space.h"
 
@@ -65,11 +66,22 @@ class ReplicaStore {
   Task<Result<std::vector<ShardRecord>>> find_readable_shards();
   Task<Result<StoredReplica>> copy_readable_rows(ShardMap fetchable_shards);
 
+  // Like find_readable_shards(), but the unreadable ranges extend to valid shard boundaries.
+  Task<Result<std::vector<ShardRecord>>> scan_for_salvage();
+  // Returns what the last scan_for_salvage() has found. Returns null if that has failed, or if the
+  // copy has since been opened or replaced.
+  const CopyDescription* find_scanned_copy() const;
+  // Like convert_copy(), but takes only the readable rows, and quarantines the damaged copy. Fails
+  // unless they include all of `required_ranges`.
+  Task<Result<StoredReplica>> convert_readable_rows(Membership membership, VersionMarker marker,
+                                                    std::vector<KeyRange> required_ranges);
+
   // See Manifest::branch_version. Both require a copy, which may be open.
   Version get_branch_version() const { return manifest_->branch_version; }
   Task<> record_branch_version(Version branch_version);
 
-  // Returns once the engine that was last returned has no other user and is closed.
+  // Returns once the engine that was last returned has no other user and is closed. It also
+  // closes the engines of a cancelled scan.
   Task<> close_copy();
   Task<> delete_copy();
   // Leaves the store empty, and its files in a quarantine directory. `reason` is for the log.
@@ -98,7 +110,12 @@ class ReplicaStore {
   Task<Status> salvage_copy(bool is_manifest_damaged);
   Task<Manifest> prepare_engine(Membership membership);
   Task<> mark_disposable(uint64_t engine_id);
-  Task<Result<StoredReplica>> scan_damaged_copy(std::optional<uint64_t> destination_id);
+  Task<Result<StoredReplica>> scan_damaged_copy(std::optional<uint64_t> destination_id,
+                                                bool should_align_ranges = false,
+                                                std::optional<VersionMarker> new_marker = {});
+  Task<Result<StoredReplica>> switch_to_readable_rows(Manifest manifest,
+                                                      Result<StoredReplica> stored,
+                                                      bool has_required_rows);
   Task<> replace_copy(Manifest manifest, const StoredReplica& replacement);
   Task<> switch_to(Manifest manifest, bool lacks_rows = false);
   Task<> store_manifest(Manifest manifest);
@@ -113,6 +130,10 @@ class ReplicaStore {
   std::optional<Manifest> manifest_;
   bool is_copy_salvaged_ = false;
   std::shared_ptr<Engine> engine_;
+  // Only disk jobs access its value.
+  std::shared_ptr<std::optional<ReadableRowScan>> scan_;
+  uint64_t scanned_engine_id_ = 0;
+  std::optional<CopyDescription> scanned_copy_;
 };
 
 }  // namespace cirrus::storage

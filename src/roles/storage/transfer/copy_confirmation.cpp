@@ -110,4 +110,20 @@ Task<std::optional<ShardMap>> query_readable_ranges(RoleContext context, Team te
   co_return readable;
 }
 
+Task<> wait_for_following_teammate(RoleContext context, TeamId team_id) {
+  while (true) {
+    const Team* team = context.metadata.get_metadata().find_team(team_id);
+    const std::vector<TeamMember> members =
+        team != nullptr ? team->members : std::vector<TeamMember>();
+    for (const TeamMember& member : members) {
+      if (member.node.id == context.node.id) continue;
+      auto call = context.transport.call(member.node.get_storage_endpoint(), DescribeCopyRequest{});
+      const Result<CopyDescription> copy = co_await call.get_result(kConfirmationTimeout);
+      if (copy.is_ok() && copy->team == team_id && copy->state == CopyDescription::State::following)
+        co_return;
+    }
+    co_await sleep_for(kConfirmationInterval);
+  }
+}
+
 }  // namespace cirrus::storage

@@ -35,4 +35,7 @@ std::vector<HeldRange> subtract_complete_ranges(const std::vector<HeldRange>& ra
 // members of `team` can read. Returns nothing if no member reports such a copy.
 Task<std::optional<ShardMap>> query_readable_ranges(RoleContext context, Team team);
 
+// Returns once another member of `team_id` has a copy that follows the team's stream.
+Task<> wait_for_following_teammate(RoleContext context, TeamId team_id);
+
 }  // namespace cirrus::storage
