@@ -156,7 +156,7 @@ Version SalvageSources::count_missing_versions(Version version) const {
 
 // Dropped rows are the last resort, because a seed also drops rows that are outdated.
 RangeMap<RangeSource> SalvageSources::find_sources(bool includes_following) const {
-  std::set<std::tuple<RowVersion, bool, NodeId, KeyRange>> candidates;
+  std::set<std::tuple<RowVersion, bool, bool, NodeId, KeyRange>> candidates;
   for (const auto& [node, surveyed] : survey_) {
     const CopyDescription& copy = surveyed.description;
     if (copy.state != stranded && (copy.state != following || !includes_following)) continue;
@@ -165,11 +165,11 @@ RangeMap<RangeSource> SalvageSources::find_sources(bool includes_following) cons
       if (!held.is_complete) continue;
       candidates.emplace(
           held.dropped_version == 0 ? version : RowVersion{0, false, held.dropped_version},
-          held.is_owned, node, round_to_shard(held.range));
+          !copy.is_damaged, held.is_owned, node, round_to_shard(held.range));
     }
   }
   RangeMap<RangeSource> sources(kAbsoluteKeyEnd);
-  for (const auto& [version, is_owned, node, range] : candidates) {
+  for (const auto& [version, is_intact, is_owned, node, range] : candidates) {
     sources.assign(range, {version, node});
   }
   return sources;
