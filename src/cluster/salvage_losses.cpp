@@ -69,6 +69,12 @@ bool is_team_down(const SalvageSources& sources, TeamId id) {
   });
 }
 
+// No salvage takes a part of an outcome bucket.
+bool is_within_outcome_bucket(const KeyRange& range) {
+  const TenantId tenant = get_tenant_of_boundary(range.begin);
+  return is_outcome_bucket(tenant) && get_tenant_of_boundary(range.end) == tenant;
+}
+
 bool has_former_copy_of_emptied_range(const SurveyedCopy& copy, const TeamLoss& loss) {
   RangeMap<bool> held_ranges(kAbsoluteKeyEnd);
   for (const FormerCopy& former : copy.former_copies) {
@@ -79,7 +85,7 @@ bool has_former_copy_of_emptied_range(const SurveyedCopy& copy, const TeamLoss& 
   for (const auto& [range, source] : loss.ranges) {
     if (source.node != 0) continue;
     for (const auto held : held_ranges.find_intersecting(range.begin, range.end)) {
-      if (held.value) return true;
+      if (held.value && !is_within_outcome_bucket(held.get_range().intersect(range))) return true;
     }
   }
   return false;
@@ -136,6 +142,10 @@ std::set<TeamId> find_deferred_teams(const SalvageSources& sources, const Losses
     const TeamId team = copy.description.team;
     if (copy.description.state == CopyDescription::State::changing && losses.contains(team))
       teams.insert(team);
+    if (copy.former_copies.empty()) continue;
+    for (const auto& [owner, loss] : losses) {
+      if (has_former_copy_of_emptied_range(copy, loss)) teams.insert(owner);
+    }
   }
   const RangeMap<RangeSource> best_sources = sources.find_sources(true);
   for (size_t previous_count = 0; previous_count != teams.size();) {

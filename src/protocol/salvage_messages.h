@@ -115,6 +115,7 @@ struct LossReport {
   // Set with `last_kept_version` if a node knows that later versions were committed: the last one.
   std::optional<Version> last_committed_version;
   // The nodes that have a FormerCopy of rows that would become empty, but must serve another copy.
+  // While there is one, the team stays deferred although `id` is accepted.
   std::vector<Address> unused_former_copies;
   CIRRUS_FIELDS((1, id), (2, team), (3, is_team_down), (4, parts), (5, waiting_copies),
                 (6, last_kept_version), (7, added_tenants), (8, removed_tenants),

@@ -96,6 +96,28 @@ TEST_F(QuarantinedLastCopy, IsUsedOnlyAfterTheOpenCopyHasAnotherReplica) {
   expect_salvage_from_holder();
 }
 
+TEST_F(QuarantinedLastCopy, KeepsItsRangesDeferredAlthoughTheirLossIsAccepted) {
+  ASSERT_EQ(describe(run_recover()), "ok");
+  accept_losses();
+  run_for(kPersistenceDelay);
+  ASSERT_EQ(get_owner("default"), former_team);
+
+  for (int count = 0; count < 2; ++count) cluster->add_machine({kStorageOnly});
+  run_for(kPersistenceDelay);
+  expect_salvage_from_holder();
+}
+
+TEST_F(QuarantinedLastCopy, RangesBecomeEmptyOnceAnOperatorHasRemovedIt) {
+  ASSERT_EQ(describe(run_recover()), "ok");
+  const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
+  DiskImage& image = holder->get_device().image;
+  for (const std::string& path : image.list_files()) {
+    if (path.starts_with(kQuarantinePrefix)) image.remove(path);
+  }
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("old", losses, "absent"));
+}
+
 TEST_F(QuarantinedLastCopy, ForecastListsTheLossesOfTheSalvage) {
   restart_teammates();
   const GenerationId generation = cluster->inspect().view->get_generation().id;

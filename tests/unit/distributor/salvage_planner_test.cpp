@@ -534,6 +534,11 @@ class FormerCopyChoice : public SalvageTest {
     return nodes;
   }
 
+  bool is_deferred_despite_acceptance(TeamId team) const {
+    const SalvageSources sources = get_sources();
+    return find_deferred_teams(sources, find_losses(sources), {get_loss_id(team)}).contains(team);
+  }
+
   const KeyRange low_keys{"", "m1"};
   const KeyRange high_keys{"m1", all_keys.end};
 };
@@ -583,17 +588,27 @@ TEST_F(FormerCopyChoice, LeavesAServingTeamAtMostOneReplicaShort) {
   EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
 }
 
-using FormerCopyKnownIssue = FormerCopyChoice;
-
-// Node 8 cannot catch up before the salvage, which then empties `low_keys`.
-TEST_F(FormerCopyKnownIssue, IsUnusedIfItsNodeHasTheOnlyCopyBeyondTheLogs) {
+// Node 8 cannot catch up before the salvage.
+TEST_F(FormerCopyChoice, WaitsForASpareIfItsNodeHasTheOnlyCopyBeyondTheLogs) {
   add_copy(7, stranded, 4, 150, high_keys);
   add_former_copy(7, 60, low_keys);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(choose_nodes().empty()), "choose_nodes");
+  EXPECT_TRUE(choose_nodes().empty());
+  EXPECT_TRUE(is_deferred_despite_acceptance(3));
+
+  survey[9] = {{.node = {9}}};
+  add_former_copy(9, 60, low_keys);
+  EXPECT_EQ(choose_nodes(), std::set<NodeId>{9});
+  EXPECT_FALSE(is_deferred_despite_acceptance(3));
+}
+
+TEST_F(FormerCopyChoice, PartOfAnOutcomeBucketDefersNoTeam) {
+  add_former_copy(7, 60, {"", make_absolute_key(make_tenant_id(2), "a")});
+  EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
+  EXPECT_FALSE(is_deferred_despite_acceptance(3));
 }
 
 // The first salvage removes node 7 from team 4 before that node has verified its former copy.
-TEST_F(FormerCopyKnownIssue, SecondCopyIsUnusedAfterTheFirstFailsItsVerification) {
+TEST_F(FormerCopyChoice, SecondCopyWaitsForAReplicaAfterTheFirstFailsItsVerification) {
   cluster_state.configuration.replica_count = 3;
   apply_changes({PutTeam{{.id = 4, .members = {{.node = {7}}, {.node = {8}}, {.node = {9}}}}}}, 40);
   add_copy(9, following, 4, 1500, high_keys);
@@ -610,7 +625,12 @@ TEST_F(FormerCopyKnownIssue, SecondCopyIsUnusedAfterTheFirstFailsItsVerification
   // copy is stranded, and older than those of the members.
   survey = survey_without_damaged_copy;
   if (metadata.find_team_of_node(7)->id != 4) add_copy(7, stranded, 4, 90, high_keys);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(choose_nodes(), std::set<NodeId>{8}), "choose_nodes");
+  EXPECT_TRUE(choose_nodes().empty());
+  EXPECT_TRUE(is_deferred_despite_acceptance(kNextTeam));
+
+  add_copy(10, following, 4, 1500, high_keys);
+  EXPECT_EQ(choose_nodes(), std::set<NodeId>{8});
+  EXPECT_FALSE(is_deferred_despite_acceptance(kNextTeam));
 }
 
 TEST_F(FormerCopyChoice, KeepsTheOnlyCopyThatFollowsATeam) {
