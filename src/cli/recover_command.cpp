@@ -105,11 +105,12 @@ void print_losses(const std::vector<LossReport>& losses, std::string_view altern
     for (const Address& address : loss.unused_former_copies) {
       fmt::print(
           "  This ignores a quarantined copy on {}, because no other node can replace the copy "
-          "that this node serves. "
-          "To keep the quarantined rows, start its teammates or add storage nodes, and repeat the "
-          "command once its team is fully replicated. After a loss of logs, no team gains a "
-          "replica before the loss is accepted, so only a teammate with an equally new copy can "
-          "replace it.\n",
+          "that this node serves. The loss takes no effect while that quarantined copy exists. "
+          "To keep its rows, copy each quarantine directory that has a `former-copy` file to the "
+          "data directory of a running storage node that is in no team, and repeat the command. "
+          "With current logs, you can instead start or add storage nodes until the team of that "
+          "node is fully replicated. To give up the rows, move those directories out of the data "
+          "directory.\n",
           address.to_string());
     }
     if (loss.team == kNoTeam) {
