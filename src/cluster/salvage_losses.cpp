@@ -97,8 +97,10 @@ LostRows describe_rows(const SalvageSources& sources, const RangeSource& source,
   names.erase(std::ranges::unique(names).begin(), names.end());
   LostRows rows{.tenants = std::move(names)};
   if (source.node == 0) return rows;
-  rows.best_copy = sources.get_survey().at(source.node).holder.node.address;
-  if (source.version.is_exact && !sources.is_newest(source.version)) {
+  const SurveyedCopy& copy = sources.get_survey().at(source.node);
+  rows.best_copy = copy.holder.node.address;
+  if (source.version.is_exact && !sources.is_newest(source.version) &&
+      !sources.may_be_abandoned(copy.description)) {
     rows.missing_version_count = sources.count_missing_versions(source.version.shared_version);
   }
   return rows;

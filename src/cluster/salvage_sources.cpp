@@ -9,12 +9,11 @@ namespace {
 
 using enum CopyDescription::State;
 
-const Timeline& find_first_unsalvaged_timeline(const Metadata& metadata, const History& history) {
-  const auto timeline = std::ranges::find_if(history.timelines, [&](const Timeline& candidate) {
-    const bool is_forced = !candidate.group_fork_versions.empty();
-    return is_forced && candidate.start_version > metadata.get_salvage_version();
-  });
-  return timeline == history.timelines.end() ? history.forced_timeline : *timeline;
+// Returns the version of a copy that records `rows`, although its position implies `position`.
+RowVersion limit_to_shared_history(const RowVersion& rows, const RowVersion& position) {
+  if (position.is_exact || rows.shared_version <= position.shared_version) return rows;
+  // A later recovery has abandoned the history to which `rows` refers.
+  return {position.shared_version, false, rows.is_exact ? rows.shared_version : rows.own_version};
 }
 
 // An interrupted fetch may end inside an outcome bucket, where no shard may end.
@@ -33,8 +32,10 @@ SalvageSources::SalvageSources(const Metadata& metadata, const ClusterState& sta
       state_(state),
       history_(state.history),
       survey_(survey),
-      forced_timeline_(find_first_unsalvaged_timeline(metadata, history_)),
+      forced_timeline_(history_.find_forced_timeline_after(metadata.get_salvage_version())),
+      first_unsalvaged_version_(forced_timeline_.start_version),
       newest_version_(std::max(forced_timeline_.fork_version, committed_version)) {
+  if (metadata.is_reset()) include_unsalvaged_forks();
   newest_version_ = std::max(newest_version_, forced_timeline_.forecast_version.value_or(0));
   for (const Timeline& timeline : history_.timelines) {
     if (timeline.start_version <= forced_timeline_.start_version) continue;
@@ -46,18 +47,38 @@ SalvageSources::SalvageSources(const Metadata& metadata, const ClusterState& sta
   }
 }
 
+// Reset metadata does not tell whether an earlier forced recovery had its salvage. Unless a copy
+// has rows of a later version, the copies that this recovery cut off continue the history of all
+// others.
+void SalvageSources::include_unsalvaged_forks() {
+  Version max_row_version = 0;
+  for (const auto& [node, copy] : survey_) {
+    max_row_version = std::max(max_row_version, get_row_version(copy.description).shared_version);
+  }
+  first_unsalvaged_version_ =
+      std::min(first_unsalvaged_version_,
+               history_.find_forced_timeline_after(max_row_version).start_version);
+}
+
+bool SalvageSources::may_be_abandoned(const CopyDescription& copy) const {
+  return first_unsalvaged_version_ < forced_timeline_.start_version &&
+         !history_.contains(copy.point, copy.team);
+}
+
 RowVersion SalvageSources::get_row_version(const CopyDescription& copy) const {
   RowVersion position = get_position_version(copy);
-  if (!copy.uncorrected_seed.has_value()) return position;
-  const Version entry_version = copy.uncorrected_seed->first_entry_version;
-  const RowVersion& rows = copy.uncorrected_seed->row_version;
-  // A forecast advances `point` over the entries that the logs can supply.
-  if (copy.point.version >= entry_version && !history_.is_lost(entry_version, copy.team)) {
-    return position;
+  // A forecast advances `point` over the entries that the logs can supply, which may include the
+  // correction of a seed, or a salvage.
+  const std::optional<UncorrectedSeed>& seed = copy.uncorrected_seed;
+  if (seed.has_value() && (copy.point.version < seed->first_entry_version ||
+                           history_.is_lost(seed->first_entry_version, copy.team))) {
+    return limit_to_shared_history(seed->row_version, position);
   }
-  if (position.is_exact || rows.shared_version <= position.shared_version) return rows;
-  // A later recovery has abandoned the history to which `rows` refers.
-  return {position.shared_version, false, rows.is_exact ? rows.shared_version : rows.own_version};
+  const std::optional<UnsalvagedFork>& fork = copy.unsalvaged_fork;
+  if (fork.has_value() && !metadata_.has_salvaged_team(copy.team, *fork, copy.point.version)) {
+    return std::min(position, limit_to_shared_history({fork->fork_version, true}, position));
+  }
+  return position;
 }
 
 // Returns the version of rows that reflect the stream of `copy` through its `point`.
@@ -73,7 +94,7 @@ RowVersion SalvageSources::get_position_version(const CopyDescription& copy) con
                               : RowVersion{0, false, point.version};
   }
   const Timeline& next = *std::next(own);
-  if (next.start_version < forced_timeline_.start_version) {
+  if (next.start_version < first_unsalvaged_version_) {
     return {next.get_fork_version(copy.team), false, point.version};
   }
   const bool is_after_forced_recovery = own->start_version >= forced_timeline_.start_version;
@@ -149,9 +170,24 @@ Version SalvageSources::count_missing_versions(Version version) const {
     // The jump of the forced recovery covers the commits that only storage copies hold.
     if (timeline.start_version >= forced_timeline_.start_version) break;
     count -= std::clamp(timeline.start_version, version, newest_version_) -
-             std::clamp(timeline.fork_version, version, newest_version_);
+             std::clamp(find_last_version_before(timeline), version, newest_version_);
   }
   return count;
+}
+
+// Copies may hold commits of the current history above the `fork_version` of a forced recovery.
+Version SalvageSources::find_last_version_before(const Timeline& timeline) const {
+  Version version = timeline.fork_version;
+  if (!timeline.is_branch()) return version;
+  for (const auto& [node, copy] : survey_) {
+    const RowVersion rows = get_row_version(copy.description);
+    if (rows.is_exact && rows.shared_version < timeline.start_version &&
+        (copy.description.uncorrected_seed.has_value() ||
+         copy.description.point.timeline < timeline.start_version)) {
+      version = std::max(version, rows.shared_version);
+    }
+  }
+  return version;
 }
 
 // Dropped rows are the last resort, because a seed also drops rows that are outdated.

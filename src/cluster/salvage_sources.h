@@ -45,6 +45,9 @@ class SalvageSources {
 
   RowVersion get_row_version(const CopyDescription& copy) const;
 
+  // Whether an earlier salvage may have abandoned `copy`, even if its row version is exact.
+  bool may_be_abandoned(const CopyDescription& copy) const;
+
   // Whether no log and no copy has a later commit.
   bool is_newest(const RowVersion& version) const {
     return version.is_exact && version.shared_version == newest_version_;
@@ -84,6 +87,8 @@ class SalvageSources {
   uint64_t find_fork_tenant_number(const CopyDescription& copy) const;
 
  private:
+  void include_unsalvaged_forks();
+  Version find_last_version_before(const Timeline& timeline) const;
   RowVersion get_position_version(const CopyDescription& copy) const;
   bool extends_logs(const CopyDescription& copy) const;
 
@@ -93,6 +98,8 @@ class SalvageSources {
   const CopySurvey& survey_;
   // Of the first forced recovery that awaits the salvage. No transaction has committed since.
   Timeline forced_timeline_;
+  // A recovery with a lower start version has abandoned the copies that it cut off.
+  Version first_unsalvaged_version_;
   Version newest_version_;
 };
 

@@ -57,4 +57,12 @@ Version History::find_branch_before(Version start_version) const {
   return std::max(version, unlisted_branch_version);
 }
 
+const Timeline& History::find_forced_timeline_after(Version version) const {
+  const auto timeline = std::ranges::find_if(timelines, [&](const Timeline& candidate) {
+    const bool is_forced = !candidate.group_fork_versions.empty();
+    return is_forced && candidate.start_version > version;
+  });
+  return timeline == timelines.end() ? forced_timeline : *timeline;
+}
+
 }  // namespace cirrus

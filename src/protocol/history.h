@@ -83,6 +83,14 @@ struct UncorrectedSeed {
   CIRRUS_FIELDS((1, first_entry_version), (2, row_version), (3, fork_tenant_number));
 };
 
+// A forced recovery that a copy has followed without reaching the salvage. The copy's position is
+// after that recovery, but it lacks the commits after `fork_version` that other copies may hold.
+struct UnsalvagedFork {
+  Version start_version = 0;  // Of the recovery's timeline.
+  Version fork_version = 0;   // In the copy's stream.
+  CIRRUS_FIELDS((1, start_version), (2, fork_version));
+};
+
 struct History {
   std::vector<Timeline> timelines;  // Oldest first.
   // The start version of the last recovery that could not rule out lost commits.
@@ -110,6 +118,10 @@ struct History {
 
   // Returns the `branch_version` that preceded the timeline with `start_version`.
   Version find_branch_before(Version start_version) const;
+
+  // Returns the first timeline of a forced recovery that starts after `version`, or else
+  // `forced_timeline`.
+  const Timeline& find_forced_timeline_after(Version version) const;
 
   friend bool operator==(const History&, const History&) = default;
 };

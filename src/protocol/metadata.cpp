@@ -99,6 +99,10 @@ class Metadata::Update {
       team.unannounced_name.reset();
     }
     for (const AddressedControl& entry : change.controls) add_control(entry.team, entry.control);
+    // An empty removal marks the salvage in each remaining stream; see UnsalvagedFork.
+    for (const auto& [id, team] : metadata_.teams_) {
+      add_control(id, {TeamControl::Kind::remove_tenants});
+    }
   }
 
   void operator()(const AssignShard& change) {

@@ -265,6 +265,11 @@ class Metadata {
   }
 
   Version get_salvage_version() const { return salvage_version_; }
+  // Whether the last salvage is between `fork` and `version`, and has kept `team`.
+  bool has_salvaged_team(TeamId team, const UnsalvagedFork& fork, Version version) const {
+    return fork.start_version <= salvage_version_ && salvage_version_ <= version &&
+           find_team(team) != nullptr;
+  }
 
   // Whether a generation has begun with empty metadata, and no salvage has restored the teams yet.
   bool is_reset() const { return teams_.empty() && version_ >= kUnprovenJump; }

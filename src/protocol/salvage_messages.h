@@ -41,10 +41,11 @@ struct CopyDescription {
   Version former_metadata_position = 0;  // See MetadataFollower::get_former_metadata().
   std::vector<TenantInfo> former_tenants;
   std::optional<UncorrectedSeed> uncorrected_seed;
+  std::optional<UnsalvagedFork> unsalvaged_fork;
   bool is_damaged = false;  // Set only with `stranded`. The unreadable ranges are incomplete.
   CIRRUS_FIELDS((1, state), (2, team), (3, point), (4, ranges), (5, tenants), (6, branch_version),
                 (7, former_metadata_position), (8, former_tenants), (9, uncorrected_seed),
-                (11, is_damaged));
+                (10, unsalvaged_fork), (11, is_damaged));
 };
 
 struct DescribeCopyRequest {

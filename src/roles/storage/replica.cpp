@@ -40,6 +40,7 @@ CopyDescription Replica::describe_copy() const {
   }
   copy.tenants = state_.tenants.list_tenants(version);
   copy.uncorrected_seed = state_.versions.get_uncorrected_seed(version);
+  copy.unsalvaged_fork = state_.versions.find_unsalvaged_fork(version);
   return copy;
 }
 

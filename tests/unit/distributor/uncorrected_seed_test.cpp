@@ -1,7 +1,5 @@
 // The logs are lost before the seed of a salvage has persisted the first entry of its new team.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/distributor/forced_recovery_fixture.h"
 
 namespace cirrus::simulator {
@@ -97,54 +95,99 @@ TEST_F(LogLossAfterSalvage, IsCurrentAfterItsFirstEntry) {
   expect_full_service();
 }
 
-using RepeatedSalvageKnownIssue = ForcedRecovery;
-
 // The restored copies follow the first forced recovery, so their positions exceed their row
 // versions. The copies of the other team have all commits, and keep their disks throughout.
-TEST_F(RepeatedSalvageKnownIssue, StaleFollowerDecidesTheTenantsOfTheNextSalvage) {
-  start_cluster(6);
-  ASSERT_EQ(describe(cluster->run(get_database().create_tenant("deleted"))), "ok");
-  const TenantId deleted_id = get_metadata().find_tenant_by_name("deleted")->id;
-  run_for(kPersistenceDelay);
-  const ProcessList storage_nodes = cluster->find_roles(RoleKind::storage);
-  ProcessList restored_nodes = cluster->find_roles(RoleKind::log);
-  for (Process* node : list_members()) restored_nodes.push_back(node);
-  take_snapshots(restored_nodes);
-  ASSERT_EQ(describe(cluster->run(get_database().delete_tenant("deleted"))), "ok");
-  std::vector<TenantId> later_ids;
-  for (int index = 0; index < kTenantCount; ++index) {
-    names.push_back(fmt::format("later{}", index));
-    ASSERT_EQ(describe(cluster->run(get_database().create_tenant(names.back()))), "ok");
-    if (get_owner(names.back()) != get_owner("default")) {
-      later_ids.push_back(get_metadata().find_tenant_by_name(names.back())->id);
+class StaleFollower : public ForcedRecovery {
+ protected:
+  void SetUp() override {
+    start_cluster(6);
+    ASSERT_EQ(describe(cluster->run(get_database().create_tenant("deleted"))), "ok");
+    deleted_id = get_metadata().find_tenant_by_name("deleted")->id;
+    run_for(kPersistenceDelay);
+    storage_nodes = cluster->find_roles(RoleKind::storage);
+    restored_nodes = cluster->find_roles(RoleKind::log);
+    for (Process* node : list_members()) restored_nodes.push_back(node);
+    take_snapshots(restored_nodes);
+    ASSERT_EQ(describe(cluster->run(get_database().delete_tenant("deleted"))), "ok");
+    for (int index = 0; index < kTenantCount; ++index) {
+      names.push_back(fmt::format("later{}", index));
+      ASSERT_EQ(describe(cluster->run(get_database().create_tenant(names.back()))), "ok");
+      const TenantId id = get_metadata().find_tenant_by_name(names.back())->id;
+      later_values[id] = get_owner(names.back()) == get_owner("default") ? "absent" : "new";
     }
+    ASSERT_TRUE(
+        std::ranges::any_of(later_values, [](const auto& entry) { return entry.second == "new"; }));
+    write_values("new");
+    run_for(kPersistenceDelay);
   }
-  ASSERT_FALSE(later_ids.empty());
-  const TenantId later_id = later_ids.front();
-  write_values("new");
-  run_for(kPersistenceDelay);
-  replace_disks(restored_nodes);
-  ASSERT_EQ(describe(run_recover(true)), "ok");
 
-  const auto opened_copy_count = std::make_shared<int>(0);
-  cluster->get_world().get_trace().add_observer([opened_copy_count](const TraceEvent& event) {
-    if (event.name == "storage_opened") ++*opened_copy_count;
-  });
+  void restore_snapshots_and_recover() {
+    replace_disks(restored_nodes);
+    ASSERT_EQ(describe(run_recover(true)), "ok");
+    cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
+      if (event.name == "storage_opened") ++opened_copy_count;
+    });
+  }
+
+  void lose_logs_and_restart_storage() {
+    const ProcessList log_nodes = cluster->find_roles(RoleKind::log);
+    for (Process* node : storage_nodes) node->crash();
+    snapshots.clear();
+    replace_disks(log_nodes);
+    for (Process* node : storage_nodes) node->restart();
+  }
+
+  void expect_recovery_of_newest_tenants() {
+    ASSERT_EQ(describe(run_recover(true)), "ok");
+    accept_losses();
+    ASSERT_EQ(describe(cluster->wait_until_fully_replicated(180s)), "ok");
+    const Metadata metadata = get_metadata();
+    EXPECT_EQ(metadata.find_tenant(deleted_id), nullptr);
+    names.clear();
+    Values expected_values;
+    for (const auto& [id, value] : later_values) {
+      const TenantInfo* tenant = metadata.find_tenant(id);
+      ASSERT_NE(tenant, nullptr);
+      names.push_back(tenant->name);
+      expected_values[tenant->name] = value;
+    }
+    EXPECT_EQ(read_values(), expected_values);
+  }
+
+  ProcessList storage_nodes;
+  ProcessList restored_nodes;
+  TenantId deleted_id = 0;
+  std::map<TenantId, Bytes> later_values;
+  int opened_copy_count = 0;
+};
+
+TEST_F(StaleFollower, DoesNotOutrankAnUncorrectedSeed) {
+  restore_snapshots_and_recover();
   ASSERT_FALSE(accept_reported_losses(*cluster).empty());
   // Each of the two teams opens its seed.
-  ASSERT_TRUE(cluster->get_world().run_until([&] { return *opened_copy_count >= 2; }, 60s));
-  const ProcessList log_nodes = cluster->find_roles(RoleKind::log);
-  for (Process* node : storage_nodes) node->crash();
-  snapshots.clear();
-  replace_disks(log_nodes);
-  for (Process* node : storage_nodes) node->restart();
-  ASSERT_EQ(describe(run_recover(true)), "ok");
-  accept_losses();
-  ASSERT_EQ(describe(cluster->wait_until_fully_replicated(180s)), "ok");
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return opened_copy_count >= 2; }, 60s));
+  lose_logs_and_restart_storage();
+  expect_recovery_of_newest_tenants();
+}
 
-  const Metadata metadata = get_metadata();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(metadata.find_tenant(later_id), nullptr), "later_id");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(metadata.find_tenant(deleted_id), nullptr), "deleted_id");
+TEST_F(StaleFollower, DoesNotOutrankACopyThatAwaitsTheSalvage) {
+  restore_snapshots_and_recover();
+  lose_logs_and_restart_storage();
+  expect_recovery_of_newest_tenants();
+}
+
+TEST_F(StaleFollower, StaysStaleWhileOutcomeRecordsAreTrimmed) {
+  restore_snapshots_and_recover();
+  run_for(2s * (cluster->inspect().view->state.limits.outcome_retention / kVersionsPerSecond));
+  lose_logs_and_restart_storage();
+  expect_recovery_of_newest_tenants();
+}
+
+TEST_F(StaleFollower, DoesNotDecideTheTenantsAfterTwoMetadataResets) {
+  for (Process* node : cluster->find_roles(RoleKind::log)) snapshots.erase(node);
+  restore_snapshots_and_recover();
+  lose_logs_and_restart_storage();
+  expect_recovery_of_newest_tenants();
 }
 
 }  // namespace

@@ -46,7 +46,9 @@ struct VersionMarker {
   Version version = 0;
   Version timeline = 0;  // See HistoryPoint.
   std::optional<UncorrectedSeed> uncorrected_seed;
-  CIRRUS_FIELDS((1, team), (2, version), (3, timeline), (4, uncorrected_seed));
+  std::optional<UnsalvagedFork> unsalvaged_fork;
+  CIRRUS_FIELDS((1, team), (2, version), (3, timeline), (4, uncorrected_seed),
+                (5, unsalvaged_fork));
 };
 
 // An open engine, and the state that it stores under private keys.

@@ -177,7 +177,8 @@ Task<> Persister::remove_deleted_rows() {
 Task<EngineBatch> Persister::collect_batch(Version version) {
   EngineBatch batch;
   add_version_marker(batch, {state_.team, version, state_.versions.locate_version(version).timeline,
-                             state_.versions.get_uncorrected_seed(version)});
+                             state_.versions.get_uncorrected_seed(version),
+                             state_.versions.find_unsalvaged_fork(version)});
   scrubber_.add_position(batch);
   if (state_.shards.get_change_version(version) > state_.versions.get_durable()) {
     add_shard_map(batch, state_.shards.get_at(version));

@@ -25,6 +25,7 @@ CopyDescription describe_damaged_copy(const StoredReplica& scanned, Version bran
                        .tenants = scanned.tenants,
                        .branch_version = branch_version,
                        .uncorrected_seed = marker.uncorrected_seed,
+                       .unsalvaged_fork = marker.unsalvaged_fork,
                        .is_damaged = true};
   for (const auto& [range, state] : scanned.shards) {
     if (state.copy != CopyState::absent) {

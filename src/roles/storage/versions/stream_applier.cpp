@@ -106,12 +106,14 @@ Task<> StreamApplier::apply_batch(const CursorBatch& batch) {
   log_committed_version_ = batch.batch.known_committed_version;
   for (const StreamEntry& entry : batch.batch.entries) {
     state_.versions.start_version(entry.version);
+    state_.versions.detect_salvage(entry.version, entry.payload);
     is_replaying_ = entry.version + kMaxTrafficAge < batch.batch.known_committed_version;
     co_await apply_mutations(entry.payload, entry.version);
     if (state_.termination.is_stranded()) co_return;
     state_.versions.mark_applied(entry.version);
   }
   advance_versions(batch.batch.end_version, batch.batch.known_committed_version);
+  state_.versions.detect_salvage(state_.context.metadata.get_metadata());
 }
 
 void StreamApplier::roll_back(Version version) {

@@ -60,6 +60,9 @@ class VersionTracker {
   // Unset unless the copy is a seed that lacks its team's first entry at `version`. A recovery may
   // skip that entry. Requires: durable <= version <= committed.
   std::optional<UncorrectedSeed> get_uncorrected_seed(Version version) const;
+  // Returns the first forced recovery before `version` that no salvage through `version` is known
+  // to follow. Requires: durable <= version.
+  std::optional<UnsalvagedFork> find_unsalvaged_fork(Version version) const;
   // The history under which the stream was last read. Requires: a call of set_followed_view().
   const History& get_followed_history() const { return followed_view_->state.history; }
 
@@ -69,6 +72,10 @@ class VersionTracker {
     if (followed_view_ != view) followed_view_ = view;
   }
   void start_version(Version version);
+  // They end the UnsalvagedFork if an entry, or the metadata, shows that a salvage has kept the
+  // team. A commit proxy of an older version writes no entry for that.
+  void detect_salvage(Version version, BytesView mutations);
+  void detect_salvage(const Metadata& metadata);
   void mark_applied(Version version) { applied_.advance_to(version); }
   // Unlike mark_committed(), it changes neither the read window nor the lag.
   void advance_committed(Version log_committed_version) {
@@ -102,6 +109,7 @@ class VersionTracker {
   MonotonicValue durable_;
   Version started_version_ = 0;
   Version seed_correction_version_ = kNever;  // Of a seed's first entry, once that has started.
+  std::set<Version> salvaged_versions_;       // At most one for each forced recovery.
   Version window_start_;
   bool is_following_stream_ = false;
   bool is_lagging_ = false;
