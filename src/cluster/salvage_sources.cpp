@@ -62,6 +62,7 @@ void SalvageSources::include_unsalvaged_forks() {
 
 bool SalvageSources::may_be_abandoned(const CopyDescription& copy) const {
   return first_unsalvaged_version_ < forced_timeline_.start_version &&
+         copy.point.version < first_unsalvaged_version_ &&
          !history_.contains(copy.point, copy.team);
 }
 

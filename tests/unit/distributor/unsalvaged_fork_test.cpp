@@ -37,6 +37,7 @@ class UnsalvagedForkTest : public testing::Test {
 TEST_F(UnsalvagedForkTest, PrefersTheRowsThatTheFollowerLacks) {
   EXPECT_EQ(find_source(), (RangeSource{{170, true}, 2}));
   EXPECT_EQ(get_sources().count_missing_versions(100), 70);
+  EXPECT_FALSE(get_sources().may_be_abandoned(survey[1].description));
   EXPECT_TRUE(get_sources().may_be_abandoned(survey[2].description));
 }
 
