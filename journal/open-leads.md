@@ -71,6 +71,9 @@ Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |
 | | A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
+| | A term that ends between finding a forked history and recording it leaves no record, and a controller of 0.2.0 ignores the record. A blocked node of 0.2.0 keeps its term for 20 s (seen). |
+| | One log reply without a witness starts `team_wait_`, which then keeps a controller from resigning for unanswered pings or a blocked port. |
+| | Storage nodes of 0.2.0 record no `UnsalvagedFork`. If one team's seed is durable at a second loss of the logs and another's is not, the latter is listed as abandoned, and deleted tenants can return. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
 | | A removal of stored tombstones that runs out of space keeps what it has written: free space fell from 650 to 153 MiB (seen once). It was measured only up to 250 MB. |
@@ -84,4 +87,4 @@ Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast
 | | Under a saturated rate quota, a transaction of 0.2 s on a hot key took up to 54 s (seen). A client with `history_diverged` still gets size estimates until another operation reveals the loss. |
 | | `verify` takes 30 s to refuse a tenant's credential (seen). A full stderr pipe could block the network thread. One of 32 concurrent `tenant quota` commands took 32 s on saturated cores (seen). |
 | | 10 s after the stop, a compiled callback that calls a finalized Python interpreter can still crash the process. Callbacks of a second interpreter, or of another runtime's generated code, are discarded then. |
-| | A `__del__` that waits at exit for the effect of an earlier Python callback hangs. If a host used OpenSSL first, GCC 12's ThreadSanitizer wrongly reports the exit handler's timed lock, and `exit()` in a signal handler during a credential load waits 10 s (both seen). |
+| | A `__del__` that waits at exit for the effect of an earlier Python callback hangs. If a host used OpenSSL first, `exit()` in a signal handler during a credential load waits 10 s (seen). LeakSanitizer reports leaks when opens race the stop (seen). |
