@@ -51,5 +51,35 @@ TEST(DamagedFormerCopy, IsKeptUntilTheOwnersConfirmTheirs) {
   EXPECT_FALSE(has_quarantined_file(node));
 }
 
+TEST(FormerCopyWithACutLink, IsDeletedOnceEveryOwnerConfirmsItsCopy) {
+  SimulatedCluster cluster(1, make_cluster_options(3));
+  World& world = cluster.get_world();
+  ASSERT_EQ(describe(cluster.set_value("key", "value")), "ok");
+  world.run_for(40s);
+  const std::vector<TeamMember> members =
+      cluster.inspect_with_metadata().metadata->find_team(kFirstTeamId)->members;
+  Process& node = cluster.get_process(members[0].node.address);
+  Process& teammate = cluster.get_process(members[1].node.address);
+  Process& other_teammate = cluster.get_process(members[2].node.address);
+  Process& spare = *cluster.add_machine({kStorageOnly}).nodes.front();
+  world.get_network().partition({&teammate}, {&node, &other_teammate, &spare});
+  auto drain =
+      cluster.get_transport().call({cluster.inspect().view->controller, kControllerService},
+                                   ConfigureRequest{.nodes_to_drain = {members[0].node.id}});
+  ASSERT_TRUE(cluster.run(make_task<Result<ConfigureRequest::Reply>>(std::move(drain))).is_ok());
+  world.run_for(120s);
+  ASSERT_EQ(cluster.inspect_with_metadata()
+                .metadata->find_team(kFirstTeamId)
+                ->find_member(members[0].node.id),
+            nullptr);
+  EXPECT_FALSE(list_engine_files(node).empty());
+
+  world.get_network().heal();
+  world.get_network().partition({&teammate}, {&node});
+  world.run_for(60s);
+  EXPECT_TRUE(list_engine_files(node).empty());
+  EXPECT_FALSE(has_quarantined_file(node));
+}
+
 }  // namespace
 }  // namespace cirrus::simulator

@@ -141,14 +141,14 @@ Samples make_samples() {
       DescribeLoadRequest, ResolveRequest, AwaitRetryRequest, ResolverLoadRequest,
       DescribeCopyRequest, OpenProxySessionRequest, SubmitBatchMessage, DurableVersionMessage,
       ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest, AwaitRangeDurableRequest,
-      ConfirmCopyRequest, RangeDigestRequest, VerifyFileRequest, GetValueRequest, GetRangeRequest,
-      FindOutcomeRequest, WatchRequest, EstimateSizeRequest, ListTenantsRequest,
-      ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest, FindLargestTenantsRequest,
-      TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest, storage::FetchPageRequest,
-      storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
-      RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest,
-      LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, SalvageStatusRequest,
-      ListKnownTenantsRequest, ForecastSalvageRequest, HistoryConflictMessage,
+      ConfirmCopyRequest, storage::RelayConfirmationRequest, RangeDigestRequest, VerifyFileRequest,
+      GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
+      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest,
+      FindLargestTenantsRequest, TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest,
+      storage::FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
+      rpc::ReserveMemoryRequest, RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest,
+      RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest,
+      SalvageStatusRequest, ListKnownTenantsRequest, ForecastSalvageRequest, HistoryConflictMessage,
       rpc::ReleaseMemoryMessage, storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
   return samples;
 }

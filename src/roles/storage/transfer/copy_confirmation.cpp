@@ -10,12 +10,19 @@
 namespace cirrus::storage {
 namespace {
 
-constexpr Duration kConfirmationTimeout = 1s;
+// The answers of one team's members.
+struct Confirmations {
+  std::set<std::string> zones;
+  std::vector<rpc::Endpoint> confirming_members;
+  std::set<NodeId> refusing_nodes;
+};
 
-Task<> query_member(rpc::Call<rpc::Empty> call, std::string zone,
-                    std::set<std::string>& confirmed_zones) {
+Task<> query_member(rpc::Call<rpc::Empty> call, NodeInfo node, Confirmations& confirmations) {
   const Result<rpc::Empty> reply = co_await call.get_result(kConfirmationTimeout);
-  if (reply.is_ok()) confirmed_zones.insert(std::move(zone));
+  if (reply.has_error(ErrorCode::unavailable)) confirmations.refusing_nodes.insert(node.id);
+  if (!reply.is_ok()) co_return;
+  confirmations.zones.insert(node.zone);
+  confirmations.confirming_members.push_back(node.get_storage_endpoint());
 }
 
 // Returns as soon as it has enough confirmations, so that a further dead member costs no timeout.
@@ -25,24 +32,39 @@ Task<bool> query_team(RoleContext context, TeamId team_id, ConfirmCopyRequest re
   if (team == nullptr) co_return false;
   const bool is_final = purpose == DeletionPurpose::free_space;
   std::set<std::string> zones;
-  std::set<std::string> confirmed_zones;
+  Confirmations confirmations;
+  std::vector<std::pair<NodeInfo, Version>> min_durable_versions;
   TaskGroup queries(context.runtime.get_scheduler());
   size_t pending_count = 0;
+  const auto start_query = [&](rpc::Call<rpc::Empty> call, const NodeInfo& node) {
+    queries.spawn(query_member(std::move(call), node, confirmations));
+    ++pending_count;
+  };
   for (const TeamMember& member : team->members) {
     if (member.node.id == context.node.id || (is_final && member.is_released())) continue;
     if (is_final) request.min_durable_version = member.retention_version - 1;
     zones.insert(member.node.zone);
-    const rpc::Endpoint endpoint = member.node.get_storage_endpoint();
-    queries.spawn(
-        query_member(context.transport.call(endpoint, request), member.node.zone, confirmed_zones));
-    ++pending_count;
+    min_durable_versions.emplace_back(member.node, request.min_durable_version);
+    start_query(context.transport.call(member.node.get_storage_endpoint(), request), member.node);
   }
   const size_t max_count = is_final ? context.views.get()->state.configuration.replica_count : 1;
   const size_t required_count = std::clamp<size_t>(zones.size(), 1, max_count);
-  while (pending_count > 0 && confirmed_zones.size() < required_count) {
-    co_await queries.wait_until_at_most(--pending_count);
+  const auto is_confirmed = [&] { return confirmations.zones.size() >= required_count; };
+  while (pending_count > 0 && !is_confirmed()) co_await queries.wait_until_at_most(--pending_count);
+  if (is_confirmed()) co_return true;
+
+  // Only the link to a silent member may have failed.
+  const std::vector<rpc::Endpoint> relays = confirmations.confirming_members;
+  for (const auto& [node, version] : min_durable_versions) {
+    if (confirmations.zones.contains(node.zone) || confirmations.refusing_nodes.contains(node.id))
+      continue;
+    request.min_durable_version = version;
+    const RelayConfirmationRequest relayed_request{node.get_storage_endpoint(), request};
+    for (const rpc::Endpoint& relay : relays)
+      start_query(context.transport.call(relay, relayed_request), node);
   }
-  co_return confirmed_zones.size() >= required_count;
+  while (pending_count > 0 && !is_confirmed()) co_await queries.wait_until_at_most(--pending_count);
+  co_return is_confirmed();
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 namespace cirrus::storage {
 
 inline constexpr Duration kConfirmationInterval = 200ms;
+inline constexpr Duration kConfirmationTimeout = 1s;
 
 enum class DeletionPurpose : uint8_t {
   // Needs `replica_count` zones, or all in which the owner has a member that is not released.

@@ -1,6 +1,7 @@
 #include "roles/storage/transfer/shard_service.h"
 
 #include "base/probe.h"
+#include "roles/storage/transfer/copy_confirmation.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::storage {
@@ -38,6 +39,7 @@ void ShardService::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ShardService::handle_range_sizes);
   service.add_handler(this, &ShardService::handle_await_range_durable);
   service.add_handler(this, &ShardService::handle_confirm_copy);
+  service.add_handler(this, &ShardService::handle_relay_confirmation);
   service.add_handler(this, &ShardService::handle_await_applied);
   service.add_handler(this, &ShardService::handle_range_digest);
   service.add_handler(this, &ShardService::handle_fetch_page);
@@ -110,6 +112,11 @@ Result<rpc::Empty> ShardService::handle_confirm_copy(const ConfirmCopyRequest& r
   if (has_copy) return rpc::Empty{};
   return make_error(ErrorCode::unavailable, "the node has no copy of the ranges at version {}",
                     request.version);
+}
+
+Task<Result<rpc::Empty>> ShardService::handle_relay_confirmation(RelayConfirmationRequest request) {
+  auto call = state_.context.transport.call(request.owner, request.request);
+  co_return co_await call.get_result(kConfirmationTimeout);
 }
 
 Task<Result<rpc::Empty>> ShardService::handle_await_applied(AwaitAppliedRequest request) {

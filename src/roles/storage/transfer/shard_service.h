@@ -25,6 +25,7 @@ class ShardService {
   Task<Result<RangeSizesReply>> handle_range_sizes(RangeSizesRequest request);
   Task<Result<rpc::Empty>> handle_await_range_durable(AwaitRangeDurableRequest request);
   Result<rpc::Empty> handle_confirm_copy(const ConfirmCopyRequest& request);
+  Task<Result<rpc::Empty>> handle_relay_confirmation(RelayConfirmationRequest request);
   Task<Result<rpc::Empty>> handle_await_applied(AwaitAppliedRequest request);
   Task<Result<RangeDigestReply>> handle_range_digest(RangeDigestRequest request);
   Task<Result<FetchPageReply>> handle_fetch_page(FetchPageRequest request);

@@ -7,6 +7,7 @@
 #include "base/key_range.h"
 #include "base/packed_list.h"
 #include "protocol/identifiers.h"
+#include "protocol/shard_messages.h"
 #include "roles/storage/transfer/file_fingerprint.h"
 
 namespace cirrus::storage {
@@ -72,6 +73,16 @@ struct ReadableRangesRequest {
 // One-way: a copy of the node's checkpoint was damaged, so the node verifies its own engine.
 struct SuspectDamageMessage {
   static constexpr rpc::MessageSpec kSpec{"storage.suspect_damage"};
+};
+
+// Returns the reply of `owner` to `request`, for a sender that cannot reach `owner`.
+struct RelayConfirmationRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.relay_confirmation"};
+  using Reply = rpc::Empty;
+
+  rpc::Endpoint owner;
+  ConfirmCopyRequest request;
+  CIRRUS_FIELDS((1, owner), (2, request));
 };
 
 }  // namespace cirrus::storage
