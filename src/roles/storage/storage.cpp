@@ -119,6 +119,8 @@ class StorageNode final : public StorageRole {
         co_await leave_team();
       }
       co_await delete_unused_copy();
+      has_left_before_log_gap_ = false;
+      if (membership_.team != kNoTeam) continue;
       if (!store_.get_membership().has_value()) closed_point_.reset();
       co_await wait_for_membership_change();
       membership_ = find_membership();
@@ -135,6 +137,7 @@ class StorageNode final : public StorageRole {
     }
     close_replica();
     membership_ = {};
+    has_left_before_log_gap_ = is_stranded() && precedes_log_gap();
     has_unconfirmed_damaged_copy_ |= is_copy_damaged_ && store_.get_membership().has_value();
     has_unconfirmed_former_copy_ = false;
     is_copy_damaged_ = false;
@@ -167,9 +170,11 @@ class StorageNode final : public StorageRole {
     }
   }
 
-  // Returns early if the node joins a team, whose copy then replaces this one.
+  // Returns early if the node joins a team, whose copy then replaces this one, or reopens the copy.
   Task<> delete_unused_copy() {
     while (store_.get_membership().has_value()) {
+      co_await retry_logs_as_former_member();
+      if (membership_.team != kNoTeam) co_return;
       const bool is_redundant =
           co_await check_redundancy(closed_copy_, DeletionPurpose::free_space);
       if (is_redundant) {
@@ -440,7 +445,37 @@ class StorageNode final : public StorageRole {
   }
 
   bool is_log_retry_due(Version forced_version) const {
-    return is_copy_trimmed_ && retried_forced_version_ < forced_version;
+    return retried_forced_version_ < forced_version &&
+           (is_copy_trimmed_ || has_left_before_log_gap_);
+  }
+
+  // Whether the closed copy precedes a gap that a forced recovery can shorten.
+  bool precedes_log_gap() const {
+    const std::vector<Generation>& generations = context_.views.get()->state.generations;
+    for (size_t index = 0; index + 1 < generations.size(); ++index) {
+      if (generations[index + 1].begin_version <= closed_copy_.point.version) continue;
+      const Generation& generation = generations[index];
+      const LogGroup& group = generation.log_groups[generation.get_group_index(closed_copy_.team)];
+      if (group.last_readable_version.has_value() && !group.forced_version.has_value()) return true;
+    }
+    return false;
+  }
+
+  // A salvage may choose the copy of a former member. As after a restart, the node follows its
+  // stored membership until that salvage has ended.
+  Task<> retry_logs_as_former_member() {
+    if (!has_left_before_log_gap_) co_return;
+    const Version forced_version = get_history().forced_timeline.start_version;
+    if (!is_log_retry_due(forced_version)) co_return;
+    if (get_metadata().is_salvage_pending(get_history()) && !must_quarantine_copy()) {
+      const bool can_continue = co_await check_logs(closed_copy_.team, closed_copy_.point);
+      if (can_continue) {
+        membership_ = store_.get_membership().value_or(Membership());
+        const Status status = co_await open_stored_copy();
+        if (!status.is_ok()) co_await handle_failure(status.get_error());
+      }
+    }
+    retried_forced_version_ = forced_version;
   }
 
   Task<> wait_until_log_retry_is_due() {
@@ -843,6 +878,8 @@ class StorageNode final : public StorageRole {
   bool has_unconfirmed_former_copy_ = false;
   // Whether the copy is stranded because a log has trimmed its position.
   bool is_copy_trimmed_ = false;
+  // Whether precedes_log_gap() held at the end of a membership. Reset after delete_unused_copy().
+  bool has_left_before_log_gap_ = false;
   // The start version of the last forced recovery after which the node has retried the logs.
   Version retried_forced_version_ = 0;
   // A read error may have been transient, and a view outdated. If no teammate helps, the node
