@@ -44,6 +44,23 @@ Result<RecoveryPoint> choose_readable_point(const LogFence& fence) {
       {.has_restart_wait_ended = true, .may_use_minority = true, .may_omit_groups = true});
 }
 
+// Shortens or removes the recorded gaps of `generation` if a longer log has answered since.
+void extend_readable_versions(const RecoveryPoint& point, Version fork_version,
+                              Generation& generation, Generation& successor) {
+  const Version common_version = std::min(fork_version, std::ranges::min(point.group_versions));
+  for (size_t index = 0; index < generation.log_groups.size(); ++index) {
+    LogGroup& group = generation.log_groups[index];
+    // A forced recovery has chosen the successor's versions without the logs that it gave up.
+    if (group.forced_version.has_value()) continue;
+    const Version version = std::min(point.group_versions[index], fork_version);
+    if (version <= group.last_readable_version.value_or(version)) continue;
+    // The successor's logs may have trimmed their copy of the tail.
+    successor.begin_version = std::max(successor.begin_version, common_version);
+    group.last_readable_version =
+        version < successor.begin_version ? std::optional(version) : std::nullopt;
+  }
+}
+
 // Returns the oldest position of the teams that have no complete, registered copy at
 // `begin_version`, and at most `begin_version`.
 Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_version) {
@@ -233,6 +250,7 @@ Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterS
         group.last_readable_version = version;
       }
     }
+    extend_readable_versions(*point, fork_version, generations[index], generations[index + 1]);
   }
   co_return Status();
 }

@@ -21,6 +21,7 @@ Task<Status> reinstate_retired_generations(const ControllerContext& context, Clu
 
 // Gives up the versions of all generations but the last that no running log supplies. A reader
 // would wait for them without limit. A group with an absent or damaged log needs `may_omit_logs`.
+// A log that has returned makes its versions readable again.
 Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterState& state,
                                       bool may_omit_logs);
 

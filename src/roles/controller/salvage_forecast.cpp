@@ -175,8 +175,10 @@ class Forecaster {
       if (!is_stored && !includes_reinstated) continue;
       for (size_t index = 0; index < generation.log_groups.size(); ++index) {
         if (stream.has_value() && generation.get_group_index(*stream) != index) continue;
-        if (generation.log_groups[index].last_readable_version !=
-            (is_stored ? stored->log_groups[index].last_readable_version : std::nullopt)) {
+        const std::optional<Version> stored_version =
+            is_stored ? stored->log_groups[index].last_readable_version : std::nullopt;
+        const std::optional<Version> version = generation.log_groups[index].last_readable_version;
+        if (version.has_value() && (!stored_version.has_value() || *version < *stored_version)) {
           return true;
         }
       }

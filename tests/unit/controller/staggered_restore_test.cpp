@@ -251,6 +251,28 @@ TEST_F(StaggeredRestore, CopiesReadTheTailFromTheRetiredGeneration) {
   EXPECT_EQ(read_value("tail key"), "value");
 }
 
+// Only the log that starts late reaches the end of the retired generation.
+TEST_F(StaggeredRestore, CopiesReadTheTailFromALateLog) {
+  take_early_snapshots({logs[1], logs[2]});
+  ASSERT_TRUE(cluster->set_value("tail key", "value").is_ok());
+  for (Process* node : logs) node->lose_power();
+  snapshots.emplace_back(logs[1], logs[1]->snapshot_disk());
+  for (Process* node : logs) node->restart();
+  get_world().run_for(60s);
+  restore_snapshots({logs[1]});
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  cluster->add_machine({kLogOnly});
+  get_world().run_for(60s);
+  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+  logs[1]->restart();
+  get_world().run_for(10s);
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  get_world().run_for(60s);
+  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  check_restored_cluster();
+  EXPECT_EQ(read_value("tail key"), "value");
+}
+
 // A return to the earlier cluster state would abandon the later commit.
 TEST_F(StaggeredRestore, LateStorageCopyKeepsTheLaterCommits) {
   take_early_snapshots({logs[2], cluster->find_roles(RoleKind::storage).back()});
@@ -384,6 +406,74 @@ TEST_F(StaggeredRestore, CopiesOfDrainedNodesReadTheLoggedCommits) {
   get_world().run_for(60s);
   EXPECT_EQ(read_value("logged key"), "value");
 }
+
+// The parameter says whether the storage nodes are drained after their snapshots.
+class RestoreWithLateNodes : public StaggeredRestore, public testing::WithParamInterface<bool> {
+ protected:
+  // Only the snapshot of `logs[1]` holds "later key".
+  void SetUp() override {
+    StaggeredRestore::SetUp();
+    for (size_t index = 0; index < 2; ++index) {
+      stateless_nodes.push_back(cluster->add_machine({kStatelessOnly}).nodes[0]);
+    }
+    get_world().run_for(60s);
+    storage_nodes = cluster->find_roles(RoleKind::storage);
+    take_early_snapshots({logs[1], logs[2]});
+    ASSERT_TRUE(cluster->set_value("later key", "value").is_ok());
+    get_world().run_for(500ms);
+    snapshots.emplace_back(logs[1], logs[1]->snapshot_disk());
+    get_world().run_for(500ms);
+    ProcessList replacements;
+    if (GetParam()) {
+      ConfigureRequest drain;
+      for (Process* node : storage_nodes) {
+        drain.nodes_to_drain.push_back(get_node_id(*node));
+        replacements.push_back(cluster->add_machine({kStorageOnly}).nodes[0]);
+      }
+      get_world().run_for(10s);
+      ASSERT_TRUE(configure(drain).is_ok());
+      get_world().run_for(120s);
+    }
+    retire_generation();
+    retire_generation();
+    for (Process* node : replacements) {
+      node->crash();
+      node->wipe_disk();
+    }
+  }
+
+  // The first forced recovery precedes the start of `late_nodes`, and accepts no loss.
+  void check_late_start(const ProcessList& late_nodes) {
+    restore_snapshots(late_nodes);
+    const GenerationId generation = fetch_status().controller.value().recovery.previous_generation;
+    ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{generation}).is_ok());
+    // The recovery needs a third log zone.
+    cluster->add_machine({kLogOnly});
+    get_world().run_for(60s);
+    ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+    for (Process* node : late_nodes) node->restart();
+    get_world().run_for(10s);
+    ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+    get_world().run_for(60s);
+    EXPECT_FALSE(accept_reported_losses(*cluster).empty());
+    get_world().run_for(60s);
+    EXPECT_EQ(read_value("later key"), "value");
+  }
+
+  ProcessList storage_nodes;
+};
+
+TEST_P(RestoreWithLateNodes, NextForcedRecoveryReadsTheLongerLog) { check_late_start({logs[1]}); }
+
+TEST_P(RestoreWithLateNodes, LateCopiesReadTheRetiredLogs) { check_late_start(storage_nodes); }
+
+TEST_P(RestoreWithLateNodes, LateCopiesReadALateLog) {
+  ProcessList late_nodes = storage_nodes;
+  late_nodes.push_back(logs[1]);
+  check_late_start(late_nodes);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutDrain, RestoreWithLateNodes, testing::Bool());
 
 }  // namespace
 }  // namespace cirrus::simulator
