@@ -1,9 +1,10 @@
-# A deletion on an unavailable team delayed other deletions
+# A deletion on an unavailable team delays other deletions
 
 - **Found by:** a model that tested the clients.
 - **Symptom:** With all members of one team paused and two deletions of its tenant running, a deletion on a healthy team took 7 to 39 s.
-- **Cause:** One mutex covered the lock, the emptiness check and the removal of every deletion. A check of an unreachable tenant held it for 15 s.
-- **Fix:** Only deletions that share a tenant exclude each other (`TenantMutex`). Each deletion keeps its own count of foreign deltas. With the shared count, a second
-  deletion would hide from the first that a deposed distributor had unlocked its tenant, and the first would remove an acknowledged write.
-- **Tests:** `BlockedDeletion.DoesNotDelayDeletionsOnOtherTeams` failed before the fix. `RepeatsItsCheckAfterAForeignUnlock*` fails with the seeded bug `emptiness_check_outlives_foreign_unlock`.
-- **Cost:** Concurrent deletions queue their deltas together, so each tenant stays locked for longer. That delays the writes of one that proves not to be empty.
+- **Cause:** One mutex covers the lock, the emptiness check and the removal of every deletion. A check of an unreachable tenant holds it for 15 s.
+- **State:** Open. Ending the check at the request's expiry would still let the resent deletions take turns.
+- **Failed attempt:** c76ce034 excluded only deletions that share a tenant. All deletions of a burst then queued their deltas together, and each removal expired behind the others' locks.
+  A model that retested it added 10 ms to each sync: 25 of 600 deletions finished in 45 s instead of 415, and a creation took 21.7 s instead of 0.13 s.
+  That needs only plain use, so the commit was reverted. A fix must also keep a removal ahead of later locks, and give each deletion its own count of foreign deltas.
+- **Test:** `DeletionKnownIssue.DeletionOnAnUnavailableTeamDelaysThoseOnOtherTeams`, an expected failure.

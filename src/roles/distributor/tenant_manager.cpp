@@ -121,8 +121,8 @@ Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest reque
   };
   co_await synchronize();
 
-  TenantMutex::Guard guard(deletion_mutex_, request.deleted_tenants);
-  co_await guard.wait_for_lock();
+  Mutex::Guard guard;
+  if (!request.deleted_tenants.empty()) guard = co_await deletion_mutex_.lock();
   if (const std::optional<Status> recorded_status = find_recorded_status(request)) {
     co_return to_empty_reply(*recorded_status);
   }
@@ -145,15 +145,15 @@ Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest reque
 // Deltas bypass the resolvers, so a removal must follow a lock, and a check for emptiness at or
 // after the lock's version.
 Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
-  int64_t count = 0;  // Of foreign deltas, when this request locked its tenants.
   const auto lock_tenants = [&](const Metadata& metadata) -> Result<Changes> {
     CIRRUS_RETURN_IF_ERROR(plan_changes(metadata, request));
-    count = editor_.get_foreign_delta_count();
+    const int64_t count = editor_.get_foreign_delta_count();
     if (std::exchange(lock_foreign_delta_count_, count) != count) empty_tenants_.clear();
     return plan_tenant_locks(metadata, request.deleted_tenants, true);
   };
   const auto change_tenants = [&](const Metadata& metadata) -> Result<Changes> {
-    if (!request.deleted_tenants.empty() && count != editor_.get_foreign_delta_count()) {
+    if (!request.deleted_tenants.empty() &&
+        lock_foreign_delta_count_ != editor_.get_foreign_delta_count()) {
       CIRRUS_PROBE("another distributor may have unlocked a tenant during its deletion");
       return Error{ErrorCode::stale_metadata, {}};
     }
@@ -163,14 +163,13 @@ Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
     const ProposeDeltaRequest proposal{.expiry_version = request.expiry_version};
     const Status locked = co_await editor_.commit(lock_tenants, proposal);
     CIRRUS_CO_RETURN_IF_ERROR(locked);
-    const Status emptiness = co_await check_tenants_are_empty(request.deleted_tenants, count);
+    const Status emptiness = co_await check_tenants_are_empty(request.deleted_tenants);
     CIRRUS_CO_RETURN_IF_ERROR(emptiness);
   }
   co_return co_await commit_once(request, change_tenants, request.key_reads);
 }
 
-Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>& tenants,
-                                                    int64_t foreign_delta_count) {
+Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>& tenants) {
   Version version = co_await editor_.synchronize();
   int failure_count = 0;
   for (size_t index = 0; index < tenants.size();) {
@@ -191,9 +190,6 @@ Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>&
       co_await sleep_for(kEmptinessCheckRetryDelay);
       version = co_await editor_.synchronize();
     } else if (*is_empty) {
-      if (foreign_delta_count != lock_foreign_delta_count_) {
-        co_return Error{ErrorCode::stale_metadata, {}};
-      }
       empty_tenants_.emplace(tenants[index++], Instant::max());
       failure_count = 0;
     } else {
@@ -273,15 +269,14 @@ Task<> TenantManager::remove_stale_locks(Duration interval) {
   const Metadata& metadata = context_.metadata.get_metadata();
   for (MetadataVersion scanned_version = -1;; co_await sleep_for(interval)) {
     if (scanned_version == metadata.get_version()) continue;
+    // With the mutex held, every lock is left over from an interrupted deletion.
+    const Mutex::Guard guard = co_await deletion_mutex_.lock();
     scanned_version = metadata.get_version();
     std::vector<TenantId> locked_tenants;
     for (const auto& [name, id] : metadata.get_restricted_tenants()) {
       if (metadata.find_tenant(id)->is_locked) locked_tenants.push_back(id);
     }
     if (!locked_tenants.empty()) scanned_version = -1;
-    // A lock without a guard is left over from an interrupted deletion.
-    std::erase_if(locked_tenants, [this](TenantId id) { return deletion_mutex_.has_guard(id); });
-    const TenantMutex::Guard guard(deletion_mutex_, locked_tenants);
     co_await unlock_tenants(std::move(locked_tenants));
   }
 }

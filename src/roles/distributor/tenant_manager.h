@@ -2,7 +2,6 @@
 
 #include "protocol/tenant_messages.h"
 #include "roles/distributor/metadata_editor.h"
-#include "roles/distributor/tenant_mutex.h"
 #include "rpc/service.h"
 
 namespace cirrus::distributor {
@@ -32,9 +31,7 @@ class TenantManager {
                            bool is_applied = true);
   Result<Changes> plan_quota_change(const Metadata& metadata, const SetTenantQuotaRequest& request);
   Task<Status> apply_request(const ChangeTenantsRequest& request);
-  // `foreign_delta_count` is the count at which `tenants` were locked.
-  Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants,
-                                       int64_t foreign_delta_count);
+  Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants);
   // Ignores the tenants that are not in `empty_tenants_`.
   void set_unlock_deadline(const std::vector<TenantId>& tenants, Instant deadline);
   // Leaves out the tenants that stay locked for the next transmission of an expired deletion.
@@ -44,14 +41,13 @@ class TenantManager {
 
   RoleContext context_;
   MetadataEditor& editor_;
-  // Held for a tenant while this manager locks, checks, removes or unlocks it.
-  TenantMutex deletion_mutex_;
+  Mutex deletion_mutex_;  // Held while this manager locks, checks, removes or unlocks tenants.
   // Tenants that were found empty and have been locked since, unless the count of foreign deltas
   // has changed. The check of many tenants can outlast every expiry, so each stays locked until its
   // deadline here, and the next transmission does not check it again. The deadline is
   // Instant::max() while a request to delete the tenant is queued or running.
   HashMap<TenantId, Instant> empty_tenants_;
-  int64_t lock_foreign_delta_count_ = 0;  // The count at which all `empty_tenants_` were locked.
+  int64_t lock_foreign_delta_count_ = 0;
   size_t pending_change_count_ = 0;
   // No quota has changed after this version, unless the count of foreign deltas has.
   MetadataVersion last_quota_version_ = 0;
