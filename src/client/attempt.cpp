@@ -196,7 +196,9 @@ Task<Status> Attempt::commit(size_t size_limit_bytes, Duration conflict_delay,
   is_commit_started_ = true;
   while (running_read_count_ > 0) co_await progressed_.wait();
   Status status = read_status_;
-  if (status.is_ok() && tenant_commit) status = co_await run_tenant_commit(tenant_commit);
+  if (status.is_ok() && tenant_commit) {
+    status = co_await run_tenant_commit(tenant_commit, size_limit_bytes);
+  }
   if (status.is_ok() && !writes_.is_read_only()) status = co_await send_commit(size_limit_bytes);
   if (conflict_delay > Duration::zero() && status.has_error(ErrorCode::not_committed)) {
     co_await sleep_for(conflict_delay);
@@ -205,7 +207,8 @@ Task<Status> Attempt::commit(size_t size_limit_bytes, Duration conflict_delay,
   co_return status;
 }
 
-Task<Status> Attempt::run_tenant_commit(const TenantCommit& tenant_commit) {
+Task<Status> Attempt::run_tenant_commit(const TenantCommit& tenant_commit,
+                                        size_t size_limit_bytes) {
   // Tenant changes bypass the commit proxies, so they cannot be atomic with other writes.
   if (!writes_.is_read_only()) {
     co_return make_error(ErrorCode::unsupported_operation,
@@ -219,12 +222,18 @@ Task<Status> Attempt::run_tenant_commit(const TenantCommit& tenant_commit) {
     CIRRUS_CO_RETURN_IF_ERROR(status);
     key_reads = {tenant_->id, *read_version_, ranges, writes_.get_request().conflict_count};
   }
-  const Status status = co_await tenant_commit(std::move(key_reads));
+  if (is_version_required_ && !read_version_.has_value()) {
+    // The read version must precede the commit version. It exists without the tenant.
+    const Status status = co_await prepare_reads();
+    if (!read_version_.has_value()) co_return status;
+  }
+  const Result<Version> version = co_await tenant_commit(std::move(key_reads), size_limit_bytes);
   // The conflict may be the deletion of `tenant_`, which a retry without reads would not detect.
-  if (status.has_error(ErrorCode::not_committed) && tenant_ != nullptr) {
+  if (version.has_error(ErrorCode::not_committed) && tenant_ != nullptr) {
     context_.locations.forget_tenant(tenant_entry_->name);
   }
-  co_return status;
+  if (version.is_ok() && *version != 0) commit_reply_ = CommitReply{*version};
+  co_return version.to_status();
 }
 
 Task<Status> Attempt::send_commit(size_t size_limit_bytes) {

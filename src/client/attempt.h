@@ -189,7 +189,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   void request_read_version();
   Task<> wait_for_quota(uint32_t refusal_count, std::optional<QuotaQueue::QueuedRead>& queued_read);
   Task<Status> send_commit(size_t size_limit_bytes);
-  Task<Status> run_tenant_commit(const TenantCommit& tenant_commit);
+  Task<Status> run_tenant_commit(const TenantCommit& tenant_commit, size_t size_limit_bytes);
 
   DatabaseContext& context_;
   boost::local_shared_ptr<TenantEntry> tenant_entry_;

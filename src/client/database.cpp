@@ -70,6 +70,12 @@ Task<Status> Database::delete_tenant(Bytes name) {
 }
 
 Task<Status> Database::change_tenants(TenantChanges changes) {
+  const Result<Version> version = co_await commit_tenant_changes(std::move(changes));
+  co_return version.to_status();
+}
+
+Task<Result<Version>> Database::commit_tenant_changes(TenantChanges changes,
+                                                      size_t size_limit_bytes) {
   Result<std::vector<TenantId>> deleted_ids = std::move(changes.deleted_ids);
   if (deleted_ids->empty()) {
     deleted_ids = co_await find_tenant_ids(*this, changes.deleted_names, changes.is_strict);
@@ -82,17 +88,18 @@ Task<Status> Database::change_tenants(TenantChanges changes) {
                                .are_deletions_strict = changes.is_strict,
                                .tenant_reads = std::move(changes.tenant_reads),
                                .key_reads = std::move(changes.key_reads)};
-  CIRRUS_CO_RETURN_IF_ERROR(validate_tenant_changes(request));
+  CIRRUS_CO_RETURN_IF_ERROR(validate_tenant_changes(request, size_limit_bytes));
   const auto prepare = [&request](const ListTenantsReply& listing) {
     request.removed_tenant_count = listing.removed_tenant_count;
     return Status();
   };
   const bool has_reads = !request.tenant_reads.empty() || request.key_reads.has_value();
   while (true) {
-    const Status status = co_await client::commit_tenant_request(*context_, request, {}, prepare);
-    if (status.has_error(ErrorCode::not_committed) && !has_reads) continue;
+    const Result<Version> version =
+        co_await client::commit_tenant_request(*context_, request, {}, prepare);
+    if (version.has_error(ErrorCode::not_committed) && !has_reads) continue;
     for (const Bytes& name : changes.deleted_names) context_->locations.forget_tenant(name);
-    co_return status;
+    co_return version;
   }
 }
 
@@ -149,10 +156,10 @@ Task<Result<TenantQuota>> Database::update_quota(std::optional<Bytes> name,
   };
   const KeyRange names = make_single_key_range(request.name);
   while (true) {
-    const Status status =
+    const Result<Version> version =
         co_await client::commit_tenant_request(*context_, request, names, prepare);
-    if (status.is_ok()) co_return request.quota;
-    if (!status.has_error(ErrorCode::not_committed)) co_return status.get_error();
+    if (version.is_ok()) co_return request.quota;
+    if (!version.has_error(ErrorCode::not_committed)) co_return version.get_error();
   }
 }
 

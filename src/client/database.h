@@ -45,8 +45,10 @@ struct TenantChanges {
   std::optional<KeyReads> key_reads;
 };
 
-// Applies the tenant changes of a transaction that has read `key_reads`.
-using TenantCommit = std::function<Task<Status>(std::optional<KeyReads> key_reads)>;
+// Applies the tenant changes of a transaction that has read `key_reads`, with the result of
+// Database::commit_tenant_changes().
+using TenantCommit = std::function<Task<Result<Version>>(std::optional<KeyReads> key_reads,
+                                                         size_t size_limit_bytes)>;
 
 // One client's connections and caches, shared by all of its transactions. Use it on the event
 // loop of `runtime` only. It must outlive its transactions, watches and tasks.
@@ -78,6 +80,12 @@ class Database {
   Task<Status> delete_tenant(Bytes name);
   Task<Status> change_tenants(TenantChanges changes);
   Task<Status> set_tenant_quota(Bytes name, TenantQuota quota);
+
+  // As change_tenants(), but returns the commit version, or 0 if a node of release 0.2.0 has not
+  // recorded it. Fails with transaction_too_large if the encoded request exceeds
+  // `size_limit_bytes`.
+  Task<Result<Version>> commit_tenant_changes(TenantChanges changes,
+                                              size_t size_limit_bytes = kMaxTransactionBytes);
 
   // The quota that each tenant gets when it is created.
   Task<Result<TenantQuota>> get_default_quota();

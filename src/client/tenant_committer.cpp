@@ -36,20 +36,22 @@ Task<Result<RequestOutcome>> cancel_change(ProxyCaller& distributor,
 }
 
 // Succeeds if the change has applied, and fails with commit_expired if it never will.
-Task<Status> resolve_outcome(ProxyCaller& distributor, CancelTenantChangeRequest request,
-                             const ListTenantsRequest& list_request) {
+Task<Result<TenantChangeReply>> resolve_outcome(ProxyCaller& distributor,
+                                                CancelTenantChangeRequest request,
+                                                const ListTenantsRequest& list_request) {
   const Result<RequestOutcome> outcome = co_await cancel_change(distributor, request, list_request);
   if (!outcome.is_ok()) co_return make_unknown_outcome_error(outcome.get_error());
   if (!outcome->is_applied) co_return Error{ErrorCode::commit_expired, {}};
   CIRRUS_PROBE("client finds that a tenant change with a lost reply applied");
-  co_return Status();
+  co_return TenantChangeReply{outcome->commit_version};
 }
 
 }  // namespace
 
 template <typename Request>
-Task<Status> commit_tenant_request(DatabaseContext& context, Request& request, KeyRange names,
-                                   std::function<Status(const ListTenantsReply&)> prepare) {
+Task<Result<Version>> commit_tenant_request(
+    DatabaseContext& context, Request& request, KeyRange names,
+    std::function<Status(const ListTenantsReply&)> prepare) {
   const Status connected = co_await context.follower.wait_for_view();
   CIRRUS_CO_RETURN_IF_ERROR(connected);
   const ListTenantsRequest list_request{std::move(names), 1};
@@ -68,16 +70,15 @@ Task<Status> commit_tenant_request(DatabaseContext& context, Request& request, K
     request.expiry_version =
         listing->committed_version + context.follower.get_view()->limits.max_commit_expiry;
     CIRRUS_CO_RETURN_IF_ERROR(prepare(*listing));
-    const Result<rpc::Empty> reply = co_await context.distributor.call_instance(*index, request);
-    Status status = reply.to_status();
+    Result<TenantChangeReply> reply = co_await context.distributor.call_instance(*index, request);
     const bool is_reply_lost =
-        !status.is_ok() && status.get_error().get_class() == ErrorClass::unknown_outcome;
+        !reply.is_ok() && reply.get_error().get_class() == ErrorClass::unknown_outcome;
     if (is_reply_lost) {
-      if (!has_outcome_records(*listing)) co_return make_unknown_outcome_error(status.get_error());
-      status = co_await resolve_outcome(
+      if (!has_outcome_records(*listing)) co_return make_unknown_outcome_error(reply.get_error());
+      reply = co_await resolve_outcome(
           context.distributor, {request.request_id, request.metadata_version}, list_request);
     }
-    if (status.is_ok() || is_reply_lost) {
+    if (reply.is_ok() || is_reply_lost) {
       // A restored cluster has no record of a change that applied before the restore. The new read
       // version also lets the client detect a later loss of the change.
       const Status history = co_await context.read_versions.confirm_history();
@@ -85,14 +86,17 @@ Task<Status> commit_tenant_request(DatabaseContext& context, Request& request, K
         co_return make_unknown_outcome_error(history.get_error());
       }
     }
-    if (status.is_ok() || is_final_error(status.get_error())) co_return status;
+    if (reply.is_ok()) co_return reply->commit_version;
+    if (is_final_error(reply.get_error())) co_return reply.get_error();
     co_await context.follower.back_off(failure_count++);
   }
 }
 
-template Task<Status> commit_tenant_request(DatabaseContext&, ChangeTenantsRequest&, KeyRange,
-                                            std::function<Status(const ListTenantsReply&)>);
-template Task<Status> commit_tenant_request(DatabaseContext&, SetTenantQuotaRequest&, KeyRange,
-                                            std::function<Status(const ListTenantsReply&)>);
+template Task<Result<Version>> commit_tenant_request(
+    DatabaseContext&, ChangeTenantsRequest&, KeyRange,
+    std::function<Status(const ListTenantsReply&)>);
+template Task<Result<Version>> commit_tenant_request(
+    DatabaseContext&, SetTenantQuotaRequest&, KeyRange,
+    std::function<Status(const ListTenantsReply&)>);
 
 }  // namespace cirrus::client

@@ -166,7 +166,7 @@ void Metadata::apply(const MetadataDelta& delta, Version commit_version,
   Update update(*this, commit_version, controls);
   for (const MetadataChange& change : delta.changes) std::visit(update, change);
   update.add_tenant_controls();
-  request_outcomes_.get_mutable().record_delta(delta.request_outcome);
+  request_outcomes_.get_mutable().record_delta(delta.request_outcome, commit_version);
   ++version_;
 }
 

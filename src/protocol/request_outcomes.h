@@ -13,9 +13,10 @@ namespace cirrus {
 struct RequestOutcome {
   uint64_t request_id = 0;
   bool is_applied = false;  // If false, the request is cancelled and never applies.
-  // The base version of the delta with this outcome. Metadata::apply() sets it.
+  // Both are those of the delta with this outcome. Metadata::apply() sets them.
   MetadataVersion base_version = 0;
-  CIRRUS_STORED_FIELDS((1, request_id), (2, is_applied), (3, base_version));
+  Version commit_version = 0;
+  CIRRUS_STORED_FIELDS((1, request_id), (2, is_applied), (3, base_version), (4, commit_version));
 };
 
 // The newest outcomes, oldest first. They include those of all deltas with a base version in
@@ -34,8 +35,12 @@ struct RequestOutcomes {
   }
 
   // Records the delta whose base version is `end_version`.
-  void record_delta(const std::optional<RequestOutcome>& outcome) {
-    if (outcome.has_value()) outcomes.emplace_back(*outcome).base_version = end_version;
+  void record_delta(const std::optional<RequestOutcome>& outcome, Version commit_version) {
+    if (outcome.has_value()) {
+      RequestOutcome& recorded = outcomes.emplace_back(*outcome);
+      recorded.base_version = end_version;
+      recorded.commit_version = commit_version;
+    }
     ++end_version;
     if (outcomes.size() <= kMaxCount) return;
     begin_version = std::max(begin_version, outcomes.front().base_version + 1);

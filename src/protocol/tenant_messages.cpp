@@ -15,7 +15,7 @@ Status check_limit(std::string_view unit, size_t count, size_t max_count) {
 
 }  // namespace
 
-Status validate_tenant_changes(const ChangeTenantsRequest& request) {
+Status validate_tenant_changes(const ChangeTenantsRequest& request, size_t size_limit_bytes) {
   for (const Bytes& name : request.created_names) CIRRUS_RETURN_IF_ERROR(check_tenant_name(name));
   const size_t tenant_count = request.deleted_tenants.size() + request.created_names.size();
   CIRRUS_RETURN_IF_ERROR(check_limit("tenants", tenant_count, kMaxTenantsPerRequest));
@@ -26,7 +26,8 @@ Status validate_tenant_changes(const ChangeTenantsRequest& request) {
       CIRRUS_RETURN_IF_ERROR(check_range(range.begin, range.end));
     }
   }
-  return check_limit("bytes", serialize(request).size(), kMaxTransactionBytes);
+  return check_limit("bytes", serialize(request).size(),
+                     std::min(size_limit_bytes, kMaxTransactionBytes));
 }
 
 }  // namespace cirrus

@@ -55,6 +55,11 @@ struct KeyReads {
   CIRRUS_FIELDS((1, tenant), (2, read_version), (3, ranges), (4, conflict_count));
 };
 
+struct TenantChangeReply {
+  Version commit_version = 0;  // 0 if the distributor has no record of the outcome.
+  CIRRUS_FIELDS((1, commit_version));
+};
+
 // Deletes and creates tenants atomically.
 //
 // Fails with tenant_not_empty; with tenant_already_exists if `is_exclusive` and a name was created
@@ -63,7 +68,7 @@ struct KeyReads {
 // `removed_tenant_count`, so that a delayed duplicate cannot create a deleted tenant again.
 struct ChangeTenantsRequest {
   static constexpr rpc::MessageSpec kSpec{"distributor.change_tenants", rpc::Access::administrator};
-  using Reply = rpc::Empty;
+  using Reply = TenantChangeReply;
 
   uint64_t request_id = 0;
   uint64_t removed_tenant_count = 0;
@@ -80,15 +85,17 @@ struct ChangeTenantsRequest {
                 (7, metadata_version), (8, expiry_version), (9, tenant_reads), (10, key_reads));
 };
 
-// Checks the names, the key ranges and the size limits.
-Status validate_tenant_changes(const ChangeTenantsRequest& request);
+// Checks the names, the key ranges and the size limits. `size_limit_bytes` can only lower the limit
+// on the encoded request.
+Status validate_tenant_changes(const ChangeTenantsRequest& request,
+                               size_t size_limit_bytes = kMaxTransactionBytes);
 
 // Fails with not_committed if some quota may have changed since the caller read `metadata_version`,
 // or if the name no longer has the id `tenant`.
 struct SetTenantQuotaRequest {
   static constexpr rpc::MessageSpec kSpec{"distributor.set_tenant_quota",
                                           rpc::Access::administrator};
-  using Reply = rpc::Empty;
+  using Reply = TenantChangeReply;
 
   Bytes name;
   TenantQuota quota;

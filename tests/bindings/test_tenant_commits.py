@@ -10,6 +10,7 @@ from harness import LocalCluster
 from test_python import NOT_COMMITTED, TENANT_MAP_PREFIX, TENANT_NOT_FOUND, expect_error
 
 USED_DURING_COMMIT = 2017
+TRANSACTION_TOO_LARGE = 2101
 UNSUPPORTED_OPERATION = 2108
 TENANT_ALREADY_EXISTS = 2132
 TENANT_NOT_EMPTY = 2133
@@ -55,6 +56,35 @@ def test_write_conflict_range_refuses_a_tenant_change(database, tenant_name):
     with expect_error(UNSUPPORTED_OPERATION):
         tr.commit().wait()
     assert database[TENANT_MAP_PREFIX + tenant_name.encode()] is not None
+
+
+def test_deletion_is_first_visible_at_its_committed_version(database, tenant_name):
+    tr = database.create_transaction()
+    fdb.tenant_management.delete_tenant(tr, tenant_name.encode())
+    versionstamp = tr.get_versionstamp()
+    watch = tr.watch(b"watched during a deletion")
+    tr.commit().wait()
+    version = tr.get_committed_version()
+    assert versionstamp.wait() == version.to_bytes(8, "big") + bytes(2)
+    for read_version in (version - 1, version):
+        reader = database.create_transaction()
+        reader.set_read_version(read_version)
+        is_present = reader[TENANT_MAP_PREFIX + tenant_name.encode()].present()
+        assert is_present == (read_version < version)
+    assert not watch.is_ready()
+    database[b"watched during a deletion"] = b"value"
+    watch.wait()
+    del database[b"watched during a deletion"]
+
+
+def test_size_limit_applies_to_a_tenant_change(database):
+    name = b"n" * 200
+    tr = database.create_transaction()
+    tr.options.set_size_limit(100)
+    fdb.tenant_management.create_tenant(tr, name)
+    with expect_error(TRANSACTION_TOO_LARGE):
+        tr.commit().wait()
+    assert database[TENANT_MAP_PREFIX + name] is None
 
 
 def test_tenant_map_is_read_at_the_read_version(database, tenant_name):

@@ -244,8 +244,9 @@ Result<TenantChanges> SpecialKeys::plan_changes(const std::vector<TenantInfo>& t
   return changes;
 }
 
-Task<Status> SpecialKeys::change_tenants(Database& database,
-                                         std::optional<KeyReads> key_reads) const {
+Task<Result<Version>> SpecialKeys::change_tenants(Database& database,
+                                                  std::optional<KeyReads> key_reads,
+                                                  size_t size_limit_bytes) const {
   while (true) {
     const Result<std::vector<TenantInfo>> tenants =
         co_await database.list_tenants(get_checked_names());
@@ -253,14 +254,15 @@ Task<Status> SpecialKeys::change_tenants(Database& database,
     Result<TenantChanges> changes = plan_changes(*tenants);
     CIRRUS_CO_RETURN_IF_ERROR(changes);
     changes->key_reads = key_reads;
-    const Status status = co_await database.change_tenants(*std::move(changes));
-    const bool has_conflicted = status.has_error(ErrorCode::not_committed) ||
-                                status.has_error(ErrorCode::tenant_already_exists) ||
-                                status.has_error(ErrorCode::tenant_not_found);
-    if (!has_conflicted) co_return status;
+    const Result<Version> version =
+        co_await database.commit_tenant_changes(*std::move(changes), size_limit_bytes);
+    const bool has_conflicted = version.has_error(ErrorCode::not_committed) ||
+                                version.has_error(ErrorCode::tenant_already_exists) ||
+                                version.has_error(ErrorCode::tenant_not_found);
+    if (!has_conflicted) co_return version;
     // Otherwise the next listing shows whether the conflict is on one of the transaction's reads.
     if (key_reads.has_value()) {
-      co_return Error{ErrorCode::not_committed, status.get_error().message};
+      co_return Error{ErrorCode::not_committed, version.get_error().message};
     }
   }
 }

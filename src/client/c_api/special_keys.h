@@ -63,7 +63,8 @@ class SpecialKeys {
                                                      Transaction& transaction, Bytes key);
   static Task<Result<RangeResult>> read_range(SpecialKeys keys, Transaction& transaction,
                                               SelectedRange range);
-  Task<Status> change_tenants(Database& database, std::optional<KeyReads> key_reads) const;
+  Task<Result<Version>> change_tenants(Database& database, std::optional<KeyReads> key_reads,
+                                       size_t size_limit_bytes) const;
   bool is_deleted(BytesView name) const;
 
   bool are_writes_enabled_ = false;

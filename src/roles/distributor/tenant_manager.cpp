@@ -15,11 +15,6 @@ constexpr int kMaxEmptinessCheckAttempts = 5;
 constexpr Duration kEmptinessCheckRetryDelay = 100ms;
 constexpr Duration kResendTimeout = 2s;
 
-Result<rpc::Empty> to_empty_reply(const Status& status) {
-  CIRRUS_RETURN_IF_ERROR(status);
-  return rpc::Empty{};
-}
-
 }  // namespace
 
 TenantManager::TenantManager(RoleContext context, MetadataEditor& editor,
@@ -70,6 +65,14 @@ std::optional<Status> TenantManager::find_recorded_status(const Request& request
                            request.request_id));
 }
 
+Result<TenantChangeReply> TenantManager::make_reply(uint64_t request_id,
+                                                    const Status& status) const {
+  CIRRUS_RETURN_IF_ERROR(status);
+  const RequestOutcomes& outcomes = context_.metadata.get_metadata().get_request_outcomes();
+  const RequestOutcome* outcome = outcomes.find_outcome(request_id);
+  return TenantChangeReply{outcome == nullptr ? 0 : outcome->commit_version};
+}
+
 template <typename Request>
 Task<Status> TenantManager::commit_once(const Request& request, Edit edit,
                                         std::optional<KeyReads> key_reads, bool is_applied) {
@@ -107,7 +110,7 @@ Task<Result<RequestOutcome>> TenantManager::handle_cancel(CancelTenantChangeRequ
   co_return outcome;
 }
 
-Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest request) {
+Task<Result<TenantChangeReply>> TenantManager::handle_change(ChangeTenantsRequest request) {
   CIRRUS_CO_RETURN_IF_ERROR(validate_tenant_changes(request));
   if (pending_change_count_ == kMaxPendingChanges) {
     co_return make_error(ErrorCode::server_overloaded, "{} tenant changes are pending",
@@ -124,7 +127,7 @@ Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest reque
   Mutex::Guard guard;
   if (!request.deleted_tenants.empty()) guard = co_await deletion_mutex_.lock();
   if (const std::optional<Status> recorded_status = find_recorded_status(request)) {
-    co_return to_empty_reply(*recorded_status);
+    co_return make_reply(request.request_id, *recorded_status);
   }
   Status status = Error{ErrorCode::stale_metadata, {}};
   while (status.has_error(ErrorCode::stale_metadata)) status = co_await apply_request(request);
@@ -139,7 +142,7 @@ Task<Result<rpc::Empty>> TenantManager::handle_change(ChangeTenantsRequest reque
     for (const TenantId id : request.deleted_tenants) empty_tenants_.erase(id);
   }
   if (!status.is_ok()) co_await unlock_tenants(request.deleted_tenants);
-  co_return to_empty_reply(status);
+  co_return make_reply(request.request_id, status);
 }
 
 // Deltas bypass the resolvers, so a removal must follow a lock, and a check for emptiness at or
@@ -219,7 +222,7 @@ Task<> TenantManager::unlock_tenants(std::vector<TenantId> tenants) {
       [&](const Metadata& metadata) { return plan_tenant_locks(metadata, tenants, false); }));
 }
 
-Task<Result<rpc::Empty>> TenantManager::handle_set_quota(SetTenantQuotaRequest request) {
+Task<Result<TenantChangeReply>> TenantManager::handle_set_quota(SetTenantQuotaRequest request) {
   co_await synchronize();
   const Status status = co_await commit_once(
       request, [&](const Metadata& metadata) { return plan_quota_change(metadata, request); }, {});
@@ -228,7 +231,7 @@ Task<Result<rpc::Empty>> TenantManager::handle_set_quota(SetTenantQuotaRequest r
         Severity::info, "tenant_quota_set", "{}",
         request.is_default ? "the default for new tenants" : escape_bytes(request.name));
   }
-  co_return to_empty_reply(status);
+  co_return make_reply(request.request_id, status);
 }
 
 Result<Changes> TenantManager::plan_quota_change(const Metadata& metadata,

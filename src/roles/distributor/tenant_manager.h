@@ -16,8 +16,8 @@ class TenantManager {
 
  private:
   Task<Result<ListTenantsReply>> handle_list(ListTenantsRequest request);
-  Task<Result<rpc::Empty>> handle_change(ChangeTenantsRequest request);
-  Task<Result<rpc::Empty>> handle_set_quota(SetTenantQuotaRequest request);
+  Task<Result<TenantChangeReply>> handle_change(ChangeTenantsRequest request);
+  Task<Result<TenantChangeReply>> handle_set_quota(SetTenantQuotaRequest request);
   Task<Result<RequestOutcome>> handle_cancel(CancelTenantChangeRequest request);
 
   // Returns a read version.
@@ -25,6 +25,7 @@ class TenantManager {
   // Returns the final result of `request`, if the recorded outcomes determine it.
   template <typename Request>
   std::optional<Status> find_recorded_status(const Request& request) const;
+  Result<TenantChangeReply> make_reply(uint64_t request_id, const Status& status) const;
   // Commits the changes of `edit` along with the outcome of `request`, unless that has one.
   template <typename Request>
   Task<Status> commit_once(const Request& request, Edit edit, std::optional<KeyReads> key_reads,

@@ -99,7 +99,7 @@ TEST(TenantQuota, DelayedDuplicateDoesNotUndoALaterChange) {
   const auto send_duplicate = [&] {
     auto call = cluster.get_transport().call(cluster.inspect().view->distributor->get_endpoint(),
                                              duplicate);
-    return describe(cluster.run(make_task<Result<rpc::Empty>>(std::move(call))).to_status());
+    return describe(cluster.run(make_task<Result<TenantChangeReply>>(std::move(call))).to_status());
   };
   ASSERT_EQ(send_duplicate(), "ok");
   ASSERT_EQ(describe(cluster.run(database.set_tenant_quota("default", {}))), "ok");

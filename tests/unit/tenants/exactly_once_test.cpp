@@ -32,11 +32,11 @@ class TenantChangeOnce : protected MessageTap, public TransactionFixture {
     });
   }
 
-  template <typename Request>
-  Future<Status> start_without_reply(Task<Status> change) {
+  template <typename Request, typename Outcome>
+  Future<Outcome> start_without_reply(Task<Outcome> change) {
     run_at_next_message<Request>(TapPoint::request_received,
                                  [this] { network_.isolate({&client_}); });
-    const Future<Status> result = world_.start(client_, std::move(change));
+    const Future<Outcome> result = world_.start(client_, std::move(change));
     world_.run_for(1s);
     EXPECT_FALSE(result.is_ready());
     return result;
@@ -71,6 +71,26 @@ TEST_F(TenantChangeOnce, CreationWithALostReplyDoesNotUndoADeletion) {
   reconnect_client();
   EXPECT_EQ(wait_for_outcome(creation), "ok");
   EXPECT_TRUE(list_tenant("a").empty());
+}
+
+TEST_F(TenantChangeOnce, CreationWithALostReplyReturnsItsCommitVersionAfterAPowerLoss) {
+  Version proposal_version = 0;
+  subscribe<ProposeDeltaRequest>(TapPoint::reply_sent, [&](const auto& call) {
+    if (!call.decode_request().delta.request_outcome.has_value()) return;
+    proposal_version = call.decode_reply()->commit_version;
+  });
+  const auto creation = start_without_reply<ChangeTenantsRequest>(
+      administrator_.commit_tenant_changes({.created_names = {"a"}}));
+  const Version expected_version = proposal_version;
+  ASSERT_GT(expected_version, 0);
+  ASSERT_EQ(run_to_outcome(database_.delete_tenant("a")), "ok");
+  // The outcome is then only in a snapshot of the metadata.
+  world_.run_for(60s);
+  for (Process* node : cluster_.get_nodes()) node->lose_power();
+  for (Process* node : cluster_.get_nodes()) node->restart();
+  reconnect_client();
+  ASSERT_EQ(wait_for_outcome(creation), "ok");
+  EXPECT_EQ(*creation.get_value(), expected_version);
 }
 
 TEST_F(TenantChangeOnce, QuotaWithALostReplyDoesNotUndoALaterOneAfterAPowerLoss) {

@@ -1,3 +1,4 @@
+#include "runtime/combinators.h"
 #include "unit/distributor/cluster_fixture.h"
 #include "unit/transactions/transaction_fixture.h"
 
@@ -10,9 +11,11 @@ class TenantMap : public TransactionFixture {
   TenantMap() : TransactionFixture({.configuration = {.resolver_count = 3}}) {}
 
   Task<Status> commit_creation(Transaction& transaction, const Bytes& name) {
-    return transaction.commit([this, name](std::optional<KeyReads> key_reads) {
-      return database_.change_tenants({.created_names = {name}, .key_reads = std::move(key_reads)});
-    });
+    return transaction.commit(
+        [this, name](std::optional<KeyReads> key_reads, size_t size_limit_bytes) {
+          return database_.commit_tenant_changes(
+              {.created_names = {name}, .key_reads = std::move(key_reads)}, size_limit_bytes);
+        });
   }
 
   // Deletes by id, so `database_` keeps its cached id of `name`, as any other client would.
@@ -38,8 +41,10 @@ class TenantMap : public TransactionFixture {
 
   // Fails with not_committed after the attempts that have no backoff.
   Task<Status> read_hot_key_and_delete(Bytes name) {
-    const TenantCommit delete_tenant = [this, name](std::optional<KeyReads> key_reads) {
-      return database_.change_tenants({.deleted_names = {name}, .key_reads = std::move(key_reads)});
+    const TenantCommit delete_tenant = [this, name](std::optional<KeyReads> key_reads,
+                                                    size_t size_limit_bytes) {
+      return database_.commit_tenant_changes(
+          {.deleted_names = {name}, .key_reads = std::move(key_reads)}, size_limit_bytes);
     };
     Transaction transaction(database_);
     for (int conflict_count = 0;; ++conflict_count) {
@@ -195,6 +200,33 @@ TEST_F(TenantMap, HotKeyDoesNotStarveDeletionsThatReadIt) {
   is_stopped = true;
   for (const auto& writer : writers) EXPECT_EQ(wait_for_outcome(writer), "ok");
   EXPECT_TRUE(read_names(transaction_).empty());
+}
+
+TEST_F(TenantMap, CreationIsFirstVisibleAtItsCommitVersion) {
+  const auto versionstamp = start_task(transaction_.get_versionstamp());
+  ASSERT_EQ(run_to_outcome(commit_creation(transaction_, "a")), "ok");
+  ASSERT_EQ(wait_for_outcome(versionstamp), "ok");
+  const Version version = transaction_.get_commit_position()->version;
+  EXPECT_EQ(*versionstamp.get_value(), make_versionstamp(version, 0));
+  EXPECT_LT(*cluster_.run(transaction_.get_read_version()), version);
+  EXPECT_EQ(cluster_.run(database_.list_tenants({"a", "b"}, 0, version - 1))->size(), 0);
+  EXPECT_EQ(cluster_.run(database_.list_tenants({"a", "b"}, 0, version))->size(), 1);
+}
+
+TEST_F(TenantMap, ReadVersionPrecedesTheChangeAfterACancelledRequest) {
+  // The request is cancelled during the lookup of the tenant, which the commit then creates.
+  Transaction transaction(database_, database_.open_tenant("a"));
+  ASSERT_FALSE(cluster_.run(run_with_timeout(transaction.get_read_version(), 1us)).has_value());
+  ASSERT_EQ(run_to_outcome(commit_creation(transaction, "a")), "ok");
+  EXPECT_LT(*cluster_.run(transaction.get_read_version()),
+            transaction.get_commit_position()->version);
+}
+
+TEST_F(TenantMap, ChangeAboveTheSizeLimitIsRefused) {
+  const Bytes name(200, 'a');
+  transaction_.get_options().size_limit_bytes = 100;
+  EXPECT_EQ(run_to_outcome(commit_creation(transaction_, name)), "transaction_too_large");
+  EXPECT_EQ(run_to_outcome(database_.find_tenant_id(name)), "tenant_not_found");
 }
 
 TEST_F(TenantMap, FailedCommitChangesNoTenant) {
