@@ -197,6 +197,7 @@ Task<> print_recovered_tenants(ClusterSession& session) {
     co_return;
   }
   for (const TenantInfo& tenant : **tenants) {
+    if (!tenant.name.starts_with(make_recovered_name(tenant.id))) continue;
     fmt::print("A tenant whose name is lost is now named {}.\n", escape_bytes(tenant.name));
   }
 }

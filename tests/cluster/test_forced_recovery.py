@@ -16,6 +16,7 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_
     cluster = make_cluster("--stateless-nodes", 5, "--log-nodes", 3, "--storage-nodes", 3)
     cluster.wait_until_healthy()
     run_shell(cluster, "default", "set early before-the-copy")
+    cluster.run("tenant", "create", "recovered-files")
     logs = cluster.find_nodes("log")
     shutil.copytree(cluster.directory / logs[0], tmp_path / "old-log")
     cluster.run("tenant", "create", "late")
@@ -38,6 +39,8 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_
         restart.communicate(timeout=120)
 
     assert "before-the-copy" in run_shell(cluster, "default", "get early")
+    assert "recovered-files" not in output
+    cluster.run("tenant", "delete", "recovered-files")
     (recovered,) = set(cluster.run("tenant", "list").stdout.split()) - {"default"}
     assert recovered.startswith("recovered-")
     assert f"is now named {recovered}." in output
