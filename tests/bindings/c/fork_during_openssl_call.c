@@ -18,9 +18,11 @@ static void* library;
 static atomic_int call_count;
 static atomic_int running_call_count;
 static atomic_bool is_client_running;
+static _Thread_local int is_thread_ending;
 static pthread_barrier_t exit_barrier;
 
 static void delay_call(void) {
+  assert(!is_thread_ending);
   ++running_call_count;
   if (is_client_running && ++call_count % 31 == 0) usleep(20);
   --running_call_count;
@@ -56,11 +58,20 @@ static void fetch_read_version(FDBDatabase* database) {
   FIND_FUNCTION(fdb_transaction_destroy)(transaction);
 }
 
+/* OpenSSL frees a thread's remaining state at its end, outside any call of the library. */
+static void* open_database(void* database) {
+  assert(FIND_FUNCTION(fdb_create_database)(NULL, database) == 0);
+  is_thread_ending = 1;
+  return NULL;
+}
+
 static void* run_client(void* unused) {
   pthread_t network_thread;
   assert(pthread_create(&network_thread, NULL, run_network, NULL) == 0);
   FDBDatabase* database;
-  assert(FIND_FUNCTION(fdb_create_database)(NULL, &database) == 0);
+  pthread_t opening_thread;
+  assert(pthread_create(&opening_thread, NULL, open_database, &database) == 0);
+  pthread_join(opening_thread, NULL);
   for (int index = 0; index < 100; ++index) fetch_read_version(database);
   FIND_FUNCTION(fdb_database_destroy)(database);
   assert(FIND_FUNCTION(fdb_stop_network)() == 0);
