@@ -40,7 +40,11 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
     space.unpersisted_bytes += progress.unpersisted_bytes;
     space.compaction_bytes = std::max(space.compaction_bytes, progress.compaction_bytes);
     space.total_compaction_bytes += progress.compaction_bytes;
-    for (const RoleHealth& role : status.report.roles) space.log_bytes += role.reclaimable_bytes;
+    for (const RoleHealth& role : status.report.roles) {
+      space.log_bytes += role.reclaimable_bytes;
+      // A closed log always reports a failure.
+      space.has_open_log |= role.reclaimable_bytes > 0 && !role.failure.has_value();
+    }
     have_logs_room_ &= space.log_bytes <= status.report.disk_space.available_bytes;
   }
   for (auto& [id, entry] : nodes_) {
@@ -202,7 +206,8 @@ int64_t NodeCensus::get_usable_bytes(const NodeReport& report) const {
 
 int64_t NodeCensus::get_growth_bytes(const NodeReport& report) const {
   const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
-  return get_usable_bytes(report) + static_cast<int64_t>(space.log_bytes);
+  // If the trim never comes, only an open log refuses growth before the reserve is used up.
+  return get_usable_bytes(report) + static_cast<int64_t>(space.has_open_log ? space.log_bytes : 0);
 }
 
 // The end of running compactions returns their space, which must not end the condition.

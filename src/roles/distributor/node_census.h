@@ -128,6 +128,7 @@ class NodeCensus {
     uint64_t compaction_bytes = 0;
     uint64_t total_compaction_bytes = 0;
     uint64_t log_bytes = 0;
+    bool has_open_log = false;
   };
   using DiskId = std::pair<std::string, uint64_t>;
 

@@ -280,10 +280,31 @@ void LogServer::set_failure(std::optional<Error>& slot, std::optional<Error> fai
                        id_.generation, id_.service, slot->message);
 }
 
+// Whether this log's space is freed once no team member needs its versions. That excludes a retired
+// log that awaits confirmation, a log that a salvage may need, and one that will be quarantined.
+bool LogServer::is_reclaimable() const {
+  if (!store_->is_closed()) return true;
+  const std::shared_ptr<const ClusterView>& view = context_.views.get();
+  if (view == nullptr) return false;
+  const std::vector<Generation>& generations = view->state.generations;
+  const auto own = std::ranges::find(generations, id_.generation, &Generation::id);
+  if (own == generations.end()) return false;
+  bool is_listed = false;
+  for (const LogGroup& group : own->log_groups) {
+    if (group.last_readable_version.has_value()) return false;
+    is_listed |= std::ranges::count(group.replicas, id_.service, &RoleInstance::service) > 0;
+  }
+  const History& history = view->state.history;
+  return is_listed && own->start_version >= history.forced_timeline.start_version &&
+         !may_have_lost_commits(history);
+}
+
 RoleHealth LogServer::get_health() const {
   RoleHealth health{.kind = RoleKind::log, .service = id_.service, .has_restarted = has_restarted_};
-  if (!store_->is_closed()) {
+  if (is_reclaimable()) {
     health.reclaimable_bytes = store_->get_disk_byte_count() + store_->get_spare_byte_count();
+  }
+  if (!store_->is_closed()) {
     health.is_awaiting_space = store_->is_awaiting_space();
     health.is_space_low =
         health.is_awaiting_space ||

@@ -45,6 +45,7 @@ class LogServer final : public Role {
   Task<> handle_subscribe(SubscribeRequest request, rpc::StreamWriter<StreamBatch> writer);
 
   std::optional<Version> find_ignored_gap(const SubscribeRequest& request) const;
+  bool is_reclaimable() const;
   Error make_fenced_error() const;
   void set_failure(std::optional<Error>& slot, std::optional<Error> failure);
 

@@ -431,6 +431,33 @@ TEST_F(PlannerTest, NeitherLogsNorTheEndOfCompactionsChangeWhetherADiskIsFull) {
   EXPECT_FALSE(is_full(7, 0, true));
 }
 
+TEST_F(PlannerTest, ClosedLogsCountAsFreeSpaceOnlyOnADiskWithAnOpenLog) {
+  add_nodes(3);
+  for (NodeStatus& node : nodes) node.report.disk_space.available_bytes = 5 * kGibibyte;
+  nodes[0].report.storage = {.compaction_bytes = 4 * kGibibyte};
+  nodes[2].report.roles = {
+      {.failure = Error{ErrorCode::generation_ended, {}}, .reclaimable_bytes = 2 * kGibibyte}};
+  census.update(nodes, configuration, now);
+  EXPECT_TRUE(census.is_disk_full(nodes[0].report, false));
+  nodes[1].report.roles = {{.reclaimable_bytes = kMebibyte}};
+  census.update(nodes, configuration, now);
+  EXPECT_FALSE(census.is_disk_full(nodes[0].report, false));
+}
+
+TEST_F(PlannerTest, ClosedLogsShortenTheHoldTimeoutButAReleaseNeedsAMajority) {
+  add_nodes(3);
+  const RoleHealth closed_log{.failure = Error{ErrorCode::generation_ended, {}},
+                              .reclaimable_bytes = 501 * kGibibyte};
+  run_rounds(3);
+  get_member(2).report.roles = {closed_log, closed_log};
+  get_member(0).is_alive = get_member(1).is_alive = false;
+  run_rounds(100);
+  EXPECT_EQ(count_released_members(), 0);
+  get_member(1).is_alive = true;
+  run_rounds(1);
+  EXPECT_EQ(count_released_members(), 1);
+}
+
 TEST_F(PlannerTest, NodesOnOneDiskReserveAllUnpersistedBytesButOneCompaction) {
   add_nodes(3);
   for (NodeStatus& node : nodes) {

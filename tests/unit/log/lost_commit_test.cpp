@@ -30,6 +30,39 @@ TEST_F(LogWithCommits, IsQuarantinedIfItsLostTimelineHasHigherVersions) {
   EXPECT_EQ(count_quarantined_logs(), 1);
 }
 
+TEST_F(LogWithCommits, IsReclaimableAfterARecoveryAndARestart) {
+  const uint64_t byte_count = nodes_[0].get_metric("disk_bytes");
+  ASSERT_GT(byte_count, 0);
+  publish_generation(recruit_generation({{3}}, last_version_, last_version_));
+  world_.run_for(1s);
+  EXPECT_EQ(nodes_[0].get_health().reclaimable_bytes, byte_count);
+  nodes_[0].restart();
+  EXPECT_EQ(nodes_[0].get_health().reclaimable_bytes, 0);
+  publish_view();
+  EXPECT_EQ(nodes_[0].get_health().reclaimable_bytes, byte_count);
+}
+
+TEST_F(LogWithCommits, IsNotReclaimableIfNoReleaseWouldDeleteIt) {
+  publish_generation(recruit_generation({{3}}, last_version_, last_version_));
+  const ClusterState original_state = view_.state;
+  const auto get_bytes_after_restart = [&] {
+    nodes_[0].restart();
+    publish_view();
+    world_.run_for(1s);
+    view_.state = original_state;
+    return nodes_[0].get_health().reclaimable_bytes;
+  };
+  EXPECT_GT(get_bytes_after_restart(), 0);
+  view_.state.history.forced_timeline.start_version = get_generation().start_version;
+  EXPECT_EQ(get_bytes_after_restart(), 0) << "the log precedes a salvage";
+  view_.state.history.timelines = {{.start_version = view_.state.generations[0].start_version - 1}};
+  EXPECT_EQ(get_bytes_after_restart(), 0) << "the log has lost commits";
+  view_.state.generations[0].log_groups[0].last_readable_version = 1;
+  EXPECT_EQ(get_bytes_after_restart(), 0) << "the generation has a gap";
+  view_.state.generations = {get_generation()};
+  EXPECT_EQ(get_bytes_after_restart(), 0) << "storage has not confirmed the retirement";
+}
+
 TEST_F(LogWithCommits, IsQuarantinedBesideAnEarlierCopy) {
   SimulatedFileSystem file_system(nodes_[0].process.get_device());
   const std::string directory = fmt::format("quarantine-{:x}", get_replica(0).service);
