@@ -73,9 +73,12 @@ Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast
 | | A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
 | | A term that ends between finding a forked history and recording it leaves no record, and a controller of 0.2.0 ignores the record. A blocked node of 0.2.0 keeps its term for 20 s (seen). |
 | | One log reply without a witness starts `team_wait_`, which then keeps a controller from resigning for unanswered pings or a blocked port. |
+| | Against stateless nodes of 0.2.0, the new `recover` times out while it waits for the distributor (seen). A restart of a former copy's node during a deferred salvage lost all tenant names (seen once). |
 | | Storage nodes of 0.2.0 record no `UnsalvagedFork`. If one team's seed is durable at a second loss of the logs and another's is not, the latter is listed as abandoned, and deleted tenants can return. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
+| | With a dead member and a recovery every few seconds, writes get `disk_full` for about 1 s (4 of 4): the hold timeout restarts with each distributor. Closed logs on a disk without an open log can block a nearly full team. |
+| | A drain waits while `rename` fails with `ENOSPC` (3 of 3 with a shim, 0 of 7 on real full disks). Each interrupted migration of 0.1.0 values adds tables until one completes (seen). |
 | | A removal of stored tombstones that runs out of space keeps what it has written: free space fell from 650 to 153 MiB (seen once). It was measured only up to 250 MB. |
 | | A team that was evacuated for a slow disk forms again from the same nodes (seen twice). With over three zones, the planner misses a transfer that avoids its wait. |
 | | A node that was paused through 182 restarts still reported a stranded copy after 15 s (seen once). Damage in sparse tables may overlap across members. |

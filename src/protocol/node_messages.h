@@ -32,9 +32,9 @@ struct RoleHealth {
   std::vector<NodeId> suspected_nodes;
   // Set for a log that was found at a restart, and so may be on an older disk.
   bool has_restarted = false;
-  // Of an open log: the disk space that trimming can free, and whether it has failed to free
-  // enough.
+  // Of a log: the disk space that trimming or retirement can free.
   uint64_t reclaimable_bytes = 0;
+  // Of an open log: whether trimming has failed to free enough.
   bool is_space_low = false;
   uint64_t packet_count = 0;       // From clients, since the role started.
   bool is_awaiting_space = false;  // An open log cannot write until its disk has free space.
