@@ -21,7 +21,7 @@ void AddressCheck::add_handlers(rpc::Service& service) {
 }
 
 Result<IdentifyReply> AddressCheck::handle_identify(const IdentifyRequest& /*request*/) {
-  return IdentifyReply{context_.node.id, context_.boot_id};
+  return IdentifyReply{context_.node.id, context_.boot_id, context_.node.address};
 }
 
 Task<Result<IdentifyReply>> AddressCheck::handle_identify_peer(IdentifyPeerRequest request) {
@@ -43,6 +43,12 @@ Task<Error> AddressCheck::wait_for_address_loss(std::function<bool()> is_registe
     if (is_registered()) continue;
     const Result<IdentifyReply> owner = co_await ask_nodes(elector_.get_tally().get_contacts());
     if (!owner.is_ok() || owner->boot_id == context_.boot_id) continue;
+    // A stale IP address can lead the coordinator to a node that does not claim this address.
+    const Address& address = context_.node.address;
+    if (owner->node != context_.node.id && owner->public_address.value_or(address) != address) {
+      CIRRUS_PROBE("a public address leads to a node that has another one");
+      continue;
+    }
     co_return make_error(ErrorCode::duplicate_node,
                          "{} now leads to another process, which is node {:x}; to keep node {:x}, "
                          "give it an address of this machine with `cirruskv move-node`",

@@ -25,7 +25,8 @@ class AddressCheck {
 
   // Returns duplicate_node once a coordinator reaches another process at this node's public
   // address, as after its host name has passed to a replacement. The controller gives an address
-  // only one session, so this asks only while `is_registered` returns false.
+  // only one session, so this asks only while `is_registered` returns false. A process with
+  // another node id and another public address does not count.
   Task<Error> wait_for_address_loss(std::function<bool()> is_registered);
 
  private:

@@ -9,7 +9,8 @@ namespace cirrus {
 struct IdentifyReply {
   NodeId node = 0;
   BootId boot_id = 0;
-  CIRRUS_FIELDS((1, node), (2, boot_id));
+  std::optional<Address> public_address;  // Release 0.2.0 neither sets nor forwards it.
+  CIRRUS_FIELDS((1, node), (2, boot_id), (3, public_address));
 };
 
 struct IdentifyRequest {

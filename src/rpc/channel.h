@@ -114,7 +114,8 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
 
  protected:
   // Returns the peer's hello. On success the channel is open for transfer().
-  Task<Result<Hello>> exchange_hellos(Connection& connection, bool is_node);
+  Task<Result<Hello>> exchange_hellos(Connection& connection, bool is_node,
+                                      std::optional<uint64_t> public_address_hash);
 
   // Reads and writes frames until the connection fails or the peer's credential becomes invalid.
   Task<> transfer(const PeerConnection& peer, Authenticator& authenticator);

@@ -80,10 +80,23 @@ Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer
   was_handshake_aborted_ = authenticated.has_error(ErrorCode::connection_failed);
   if (!authenticated.is_ok()) co_return close(authenticated.get_error());
   server_credential_ = peer.credential;
-  const Result<Hello> hello = co_await exchange_hellos(peer.get(), is_node_);
+  const Result<Hello> hello = co_await exchange_hellos(peer.get(), is_node_, std::nullopt);
   if (!hello.is_ok()) co_return close(hello.get_error());
   state_ = ConnectionState::established;
-  co_await transfer(peer, authenticator);
+  if (hello->public_address_hash == address.compute_hash()) {
+    co_return co_await transfer(peer, authenticator);
+  }
+  co_await race(transfer(peer, authenticator),
+                close_on_address_change(address, peer.socket->resolved_address));
+}
+
+// The server has not announced `address` as its own. Either `address` is an alias, or a stale
+// `resolved_address` now belongs to another node. Only the name server can tell which.
+Task<> ClientChannel::close_on_address_change(Address address, Address resolved_address) {
+  co_await runtime_.get_network().wait_for_address_change(address, resolved_address);
+  CIRRUS_PROBE("a connection closes because its host name has another address");
+  close(make_error(ErrorCode::connection_failed, "{} no longer resolves to {}", address.to_string(),
+                   resolved_address.to_string()));
 }
 
 // Counts silent checks rather than elapsed time, so that a pause of this process does not look

@@ -74,6 +74,7 @@ class ClientChannel final : public Channel {
     return FrameKind::pong;
   }
   Task<> close_when_idle();
+  Task<> close_on_address_change(Address address, Address resolved_address);
   bool has_open_calls() const override { return !calls_.empty(); }
   Status handle_frame(const Frame& frame) override;
   void handle_close(const Error& error) override;

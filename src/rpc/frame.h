@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/pfr/core.hpp>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -48,12 +47,24 @@ struct Hello {
   std::string cluster_id;
   // Set by a node that opens the connection. It counts only together with node access.
   bool is_node = false;
+  // Address::compute_hash() of a server's public address. Clients and release 0.2.0 omit it.
+  std::optional<uint64_t> public_address_hash;
 
   void serialize(Writer& writer) const {
-    boost::pfr::for_each_field(*this, [&](const auto& field) { writer.write(field); });
+    writer.write(oldest_wire_version);
+    writer.write(newest_wire_version);
+    writer.write(cluster_id);
+    writer.write(is_node);
+    if (public_address_hash.has_value()) writer.write_fixed(*public_address_hash);
   }
   void deserialize(Reader& reader) {
-    boost::pfr::for_each_field(*this, [&](auto& field) { reader.read(field); });
+    reader.read(oldest_wire_version);
+    reader.read(newest_wire_version);
+    reader.read(cluster_id);
+    reader.read(is_node);
+    if (reader.get_remaining().size() >= sizeof(uint64_t)) {
+      public_address_hash = reader.read_fixed<uint64_t>();
+    }
   }
 };
 

@@ -138,7 +138,8 @@ Task<Status> ServerChannel::admit_peer(PeerConnection& peer, Authenticator& auth
   if (authenticated.has_error(ErrorCode::server_overloaded)) co_return authenticated;
   if (!authenticated.is_ok()) co_return co_await refuse_peer(peer, authenticated.get_error());
   if (peer.credential.has_value()) principal_ = peer.credential->principal;
-  const Result<Hello> hello = co_await exchange_hellos(peer.get(), false);
+  const Result<Hello> hello =
+      co_await exchange_hellos(peer.get(), false, services_.public_address_hash);
   CIRRUS_CO_RETURN_IF_ERROR(hello);
   if (eviction_.is_ready()) co_return eviction_.get_value();
   if (hello->is_node && principal_.access == Access::node) {

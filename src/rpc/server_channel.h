@@ -27,7 +27,8 @@ using HandlerTable = HashMap<uint32_t, Handler>;
 
 struct ServiceTable {
   HashMap<ServiceId, const HandlerTable*> handlers;
-  uint64_t instance_id = 0;                   // See Transport::bind_to_instance().
+  uint64_t instance_id = 0;  // See Transport::bind_to_instance().
+  uint64_t public_address_hash = 0;
   HashMap<ServiceId, Error> client_refusals;  // See Transport::set_client_admission().
 };
 

@@ -31,6 +31,7 @@ Status Transport::listen(const Address& address, const Address& public_address) 
   Result<std::unique_ptr<Listener>> listener = runtime_.get_network().listen(address);
   CIRRUS_RETURN_IF_ERROR(listener);
   local_address_ = public_address;
+  services_.public_address_hash = public_address.compute_hash();
   limiter_ = std::make_unique<ConnectionLimiter>(runtime_, options_.client_limits,
                                                  authenticator_.get_handshake_queue());
   reservations_ = std::make_unique<ReservationService>(*this, options_.client_limits);

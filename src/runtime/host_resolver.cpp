@@ -1,11 +1,14 @@
 #include "runtime/host_resolver.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace cirrus {
 namespace {
 
 constexpr Duration kRefreshTimeout = 50ms;
+constexpr Duration kRecheckInterval = 1s;
 
 }  // namespace
 
@@ -30,6 +33,15 @@ Task<HostResolver::Resolution> HostResolver::resolve_address(Address address) {
                 [&](const Address& failed) { return std::erase(addresses, failed) == 0; });
   addresses.insert(addresses.end(), entry.failed_addresses.begin(), entry.failed_addresses.end());
   co_return addresses;
+}
+
+Task<> HostResolver::wait_for_address_change(Address address, Address numeric_address) {
+  if (address == numeric_address) co_await sleep_forever();
+  while (true) {
+    co_await sleep_for(kRecheckInterval);
+    const Resolution resolution = co_await resolve_address(address);
+    if (resolution.is_ok() && std::ranges::count(*resolution, numeric_address) == 0) co_return;
+  }
 }
 
 Task<> HostResolver::refresh_entry(Address address, Entry& entry) {

@@ -43,6 +43,9 @@ class HostResolver {
   // Returns a fresh answer, or the previous one if the lookup fails or is slow.
   Task<Resolution> resolve_address(Address address);
 
+  // Repeats the lookup of `address` until a successful one does not list `numeric_address`.
+  Task<> wait_for_address_change(Address address, Address numeric_address);
+
  private:
   struct Entry {
     std::vector<Address> addresses;         // The last successful answer.

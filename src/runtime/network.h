@@ -31,6 +31,9 @@ class Connection {
   // Both are also notified when the connection fails, and may be notified spuriously.
   Condition readable;
   Condition writable;
+
+  // The numeric address that Network::connect() chose. Empty for an accepted connection.
+  Address resolved_address;
 };
 
 class Listener {
@@ -45,6 +48,9 @@ class Network {
 
   // Has no timeout of its own; cancel the task to give up.
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address) = 0;
+
+  // Returns once a successful lookup of `address` does not list `resolved_address`.
+  virtual Task<> wait_for_address_change(Address address, Address resolved_address) = 0;
 
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
 

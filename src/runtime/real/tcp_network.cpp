@@ -187,6 +187,7 @@ Task<Result<std::unique_ptr<Connection>>> TcpNetwork::connect(Address address) {
     status = co_await connection->wait_until_connected();
     if (!status.is_ok()) continue;
     attempt.record_success();
+    connection->resolved_address = numeric_address;
     co_return std::move(connection);
   }
   co_return status.get_error();

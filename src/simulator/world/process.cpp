@@ -60,7 +60,13 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
   Task<Result<std::unique_ptr<Connection>>> connect(Address address) override {
     const HostResolver::Resolution resolution = co_await resolver_.resolve_address(address);
     CIRRUS_CO_RETURN_IF_ERROR(resolution);
-    co_return co_await process_.world_.get_network().connect(process_, resolution->front());
+    auto connection = co_await process_.world_.get_network().connect(process_, resolution->front());
+    if (connection.is_ok()) (*connection)->resolved_address = resolution->front();
+    co_return connection;
+  }
+
+  Task<> wait_for_address_change(Address address, Address resolved_address) override {
+    return resolver_.wait_for_address_change(std::move(address), std::move(resolved_address));
   }
 
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
