@@ -113,5 +113,21 @@ TEST_F(DuplicateNode, ProcessWhoseHostNameHasPassedToANewNodeExits) {
   EXPECT_TRUE(replacement.is_running());
 }
 
+TEST_F(DuplicateNode, NodeWhoseFormerIpAddressHasPassedToAnotherNodeRejoins) {
+  start_cluster();
+  Process& node = find_worker(RoleKind::storage);
+  node.crash();
+  get_network().reassign_host_name(node, find_worker(RoleKind::log));
+  node.restart();
+  run_transactions(2s);
+  // Only a node without a session asks who has its address.
+  get_network().partition({&node}, {&cluster->find_role(RoleKind::controller)});
+  run_transactions(20s);
+  get_network().heal();
+  get_network().reassign_host_name(node, node);
+  ASSERT_TRUE(node.is_running());
+  EXPECT_TRUE(run_transactions_until([&] { return fetch_status().is_fully_replicated; }, 60s));
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
