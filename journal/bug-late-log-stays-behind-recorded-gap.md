@@ -13,5 +13,5 @@
   `StaggeredRestore.CopiesReadTheTailFromALateLog` covers a gap that is removed.
 - **Cost:** A salvage waits for the retry of such a former member, whose check of the logs takes at most 5 s. No format changes.
 - **Limits:**
-  - Only a [listed generation](bug-late-retired-logs-stay-unread.md) has a gap to shorten.
+  - If no running log supplies a needed version, the generation is not listed, so no gap exists to shorten (`RetiredLogThatStartsLateStaysUnread`).
   - By reading: a former member does not retry once it has joined another team, or if it left its team while no gap was recorded.

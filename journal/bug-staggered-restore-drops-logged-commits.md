@@ -22,7 +22,7 @@
 - **Regressions:** `bug-returned-machine-blocks-recover.md` and `bug-old-readers-wait-at-log-gap.md`.
 - **Cost:** Such a recovery, and each forecast for it, waits up to 1 s for the stored views and 1 s for the logs.
 - **Limits:** A retired log stays unread, and the loss is listed as before, in these cases:
-  - Every node with a log of its generation and every outdated copy, or every node whose stored view describes it, starts after the first recovery has completed (`RetiredLogThatStartsLateStaysUnread`).
+  - Every node with a log of its generation, or every node whose stored view describes it, starts after the first recovery has completed (`RetiredLogThatStartsLateStaysUnread`).
   - A controller that ran during the restore has replaced those views, or every group has a continuous log.
   - A storage node runs 0.2.0, which ignores the gap.
   - A forced recovery lies between the snapshots, or so many recoveries that the history no longer lists its timeline (it keeps 16 retired ones).

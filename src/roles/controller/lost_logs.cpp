@@ -133,13 +133,6 @@ size_t count_listed_logs(const std::vector<Generation>& generations,
   return count;
 }
 
-bool has_absent_log_node(const NodeRegistry& registry, const Generation& generation) {
-  return std::ranges::any_of(generation.log_groups, [&](const LogGroup& group) {
-    return std::ranges::any_of(
-        group.replicas, [&](const RoleInstance& log) { return !registry.is_alive(log.node.id); });
-  });
-}
-
 // Returns whether a team may lack a registered copy, so that its position is unknown.
 Task<bool> check_for_absent_team(const ControllerContext& context, ClusterState state) {
   std::set<TeamId> teams;
@@ -218,12 +211,8 @@ Task<Status> reinstate_retired_generations(const ControllerContext& context, Clu
     if (end_version <= position) break;
     const Result<RecoveryPoint> point = choose_readable_point(fences[index]);
     CIRRUS_CO_RETURN_IF_ERROR(point);
+    if (std::ranges::max(point->group_versions) <= position) continue;
     Generation& generation = retired[index];
-    // Only a listed generation lets a later recovery read a log that has yet to start.
-    if (std::ranges::max(point->group_versions) <= position &&
-        !has_absent_log_node(context.registry, generation)) {
-      continue;
-    }
     const Version fork_version = find_fork_version(state.history, generation).value_or(0);
     for (size_t group_index = 0; group_index < generation.log_groups.size(); ++group_index) {
       const Version version = std::max(std::min(point->group_versions[group_index], fork_version),

@@ -178,8 +178,6 @@ class Forecaster {
         const std::optional<Version> stored_version =
             is_stored ? stored->log_groups[index].last_readable_version : std::nullopt;
         const std::optional<Version> version = generation.log_groups[index].last_readable_version;
-        // Such a group supplies no version, as before its reinstatement.
-        if (!is_stored && version == generation.begin_version) continue;
         if (version.has_value() && (!stored_version.has_value() || *version < *stored_version)) {
           return true;
         }

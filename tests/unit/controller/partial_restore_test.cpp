@@ -165,15 +165,12 @@ class RestoreWithRunningLog : public PartialRestore {
     }
   }
 
-  // New log nodes let the recovery complete first. It sees neither an outdated copy nor a retired
-  // log, so it reinstates no generation.
+  // New log nodes let the recovery complete first, so it reinstates no generation.
   void start_restored_logs_after_recovery() {
     for (size_t index = 0; index < restored_logs.size(); ++index) cluster->add_machine({kLogOnly});
-    const auto& machines = cluster->get_machines();
-    start_nodes({machines[0].nodes[0], machines[1].nodes[0]}, 2s);
-    get_world().run_for(60s);
+    start_nodes(other_restored_nodes, 2s);
+    get_world().run_for(30s);
     ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
-    start_nodes({machines[0].nodes[2], machines[1].nodes[2], machines[2].nodes[2]}, 2s);
     start_nodes(restored_logs, 2s);
     get_world().run_for(120s);
     ASSERT_GT(cluster->inspect().view->state.generations.front().id, snapshot_generation);
@@ -403,15 +400,13 @@ TEST_F(RestoreAfterRetirement, LogThatStorageNeedsIsKeptUntilStorageHasReadIt) {
   EXPECT_EQ(recover_and_read_value("key"), kValue);
 }
 
-// The restored nodes start after the first recovery, which therefore reinstates no generation.
+// The restored log node starts after the first recovery, which therefore reinstates no generation.
 TEST_F(RestoreAfterRetirement, LogThatStorageNeedsIsKeptAndThenQuarantined) {
-  ProcessList restored_nodes = cluster->find_roles(RoleKind::storage);
-  restored_nodes.push_back(logs[0]);
   ASSERT_NO_FATAL_FAILURE(restore_storage_and_first_log(/*should_replace_log=*/true));
-  for (Process* node : get_other_nodes(restored_nodes)) node->restart();
+  for (Process* node : get_other_nodes({logs[0]})) node->restart();
   get_world().run_for(60s);
   ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
-  for (Process* node : restored_nodes) node->restart();
+  logs[0]->restart();
   get_world().run_for(60s);
   ASSERT_TRUE(has_bytes_in_directory(*logs[0], "logs", kValue));
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
