@@ -1,12 +1,12 @@
-# After a staggered restore, a team that started late lost commits from before every snapshot
+# After a staggered restore, a team that starts late loses commits from before every snapshot (open)
 
 - **Found by:** a model that tested the operator's tools (3 of 3 in each of two variants).
 - **Symptom:** A cluster was restored from snapshots of different instants. All members of a team started after the first recovery: either 40 s late, or after a
   `recover --accept-data-loss` that listed no loss. Their copies were stranded. The only remedy was a loss id, which dropped a commit that running logs held.
 - **Cause:** `find_oldest_needed_version` saw only registered copies, so nothing was reinstated. The new view then replaced the stored views that described the retired generation.
-- **Fix:** A team without a registered copy counts as needing every retired log that a running node still has (`check_for_absent_team`).
-- **Tests:** `StaggeredRestore.TeamThatStartsAfter*` fail without the fix. `RestoreOfTwoTeams.*` covers a second team, and shows that current copies return without
-  a command or a quarantine.
-- **Cost:** None unless a node reports a log that the register does not list. Then a recovery from restarted logs reads the stored views (at most 1 s). If one describes
-  that log, it reads the teams (at most 2 s), and if a team is absent, it fences the retired logs for 1 s. The generation stays listed until that team returns.
-- **Limit:** If another team has a copy and no log of the last metadata group runs, the teams are unknown, and nothing is reinstated for the absent one. That recovery needs a loss id.
+- **Failed attempt:** 647308ac reinstated every retired log that still existed if a team was absent, and f3e28dd2 also listed generations whose log nodes were absent. The scripts passed.
+  A model that retested them found a loss without any restore. After a power loss, a log node returns with a retired log while the team is down, and then fails. The reinstatement has raised
+  the successor's `begin_version` above current copies, which now wait for that log. Following the advice of `status` dropped 681 of 1,466 acknowledged commits. Both commits were reverted.
+- **Untried:** Readers at or above the original `begin_version` could try the successor's logs first. No reinstated generation should retire while a salvage defers a team:
+  with drained copies that started late, one did (2 of 3).
+- **Test:** `StaggeredRestoreKnownIssue.TeamThatStartsLateMissesTheRetiredLogs`, an expected failure.

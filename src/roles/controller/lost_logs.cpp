@@ -5,19 +5,16 @@
 #include <set>
 
 #include "cluster/call_set.h"
-#include "cluster/metadata_follower.h"
 #include "cluster/stream_cursor.h"
 #include "protocol/identity_messages.h"
 #include "protocol/metadata_snapshot.h"
 #include "roles/controller/log_fence.h"
-#include "roles/controller/state_changes.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::controller {
 namespace {
 
 constexpr Duration kStoredStateTimeout = 1s;
-constexpr Duration kTeamListTimeout = 2s;
 
 // Requires: a group with the metadata streams has a `last_readable_version`.
 Version find_metadata_gap_end(const std::vector<Generation>& generations) {
@@ -80,10 +77,11 @@ Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_v
   return version;
 }
 
-// Returns, newest first, the retired generations of the history of `state`. Omits those before a
-// forced recovery, because an operator has decided on their logs.
+// Returns, newest first, the retired generations of the history of `state` that have versions after
+// `position`. Omits those before a forced recovery, because an operator has decided on their logs.
 Task<std::vector<Generation>> fetch_retired_generations(const ControllerContext& context,
-                                                        const ClusterState& state) {
+                                                        const ClusterState& state,
+                                                        Version position) {
   CallSet<NodeId, ReadPublishedValueReply> calls(context.runtime, kStoredStateTimeout);
   for (const auto& [id, record] : context.registry.get_records()) {
     if (!context.registry.is_alive(record) && !context.registry.is_relayed(record)) continue;
@@ -98,7 +96,7 @@ Task<std::vector<Generation>> fetch_retired_generations(const ControllerContext&
     for (const Generation& generation : value->state.generations) {
       if (generation.id < state.generations.front().id &&
           generation.start_version >= state.history.forced_timeline.start_version &&
-          find_fork_version(state.history, generation).has_value() &&
+          find_fork_version(state.history, generation).value_or(position) > position &&
           std::ranges::count(generations, generation.id, &Generation::id) == 0) {
         generations.push_back(generation);
       }
@@ -106,55 +104,6 @@ Task<std::vector<Generation>> fetch_retired_generations(const ControllerContext&
   }
   std::ranges::sort(generations, std::greater(), &Generation::id);
   co_return generations;
-}
-
-std::set<rpc::ServiceId> list_reported_logs(const NodeRegistry& registry) {
-  std::set<rpc::ServiceId> logs;
-  for (const auto& [id, record] : registry.get_records()) {
-    if (!registry.is_alive(record) && !registry.is_relayed(record)) continue;
-    for (const RoleHealth& role : record.report.roles) {
-      if (role.kind == RoleKind::log) logs.insert(role.service);
-    }
-  }
-  return logs;
-}
-
-size_t count_listed_logs(const LogGroup& group, const std::set<rpc::ServiceId>& logs) {
-  return std::ranges::count_if(group.replicas,
-                               [&](const RoleInstance& log) { return logs.contains(log.service); });
-}
-
-size_t count_listed_logs(const std::vector<Generation>& generations,
-                         const std::set<rpc::ServiceId>& logs) {
-  size_t count = 0;
-  for (const Generation& generation : generations) {
-    for (const LogGroup& group : generation.log_groups) count += count_listed_logs(group, logs);
-  }
-  return count;
-}
-
-// Returns whether a team may lack a registered copy, so that its position is unknown.
-Task<bool> check_for_absent_team(const ControllerContext& context, ClusterState state) {
-  std::set<TeamId> teams;
-  for (const auto& [id, record] : context.registry.get_records()) {
-    const std::optional<StorageProgress>& copy = record.report.storage;
-    if (copy && (copy->has_complete_copy || copy->is_stranded)) teams.insert(copy->team);
-  }
-  teams.erase(kNoTeam);
-  if (teams.empty()) co_return true;
-  const Generation last = state.generations.back();
-  const LogGroup& metadata_group = last.log_groups[last.get_group_index(kMetadataDeltaStream)];
-  // The recovery then resets the metadata, and its forecast lists the ranges without a copy.
-  if (count_listed_logs(metadata_group, list_reported_logs(context.registry)) == 0) co_return false;
-  update_addresses(state, context.registry);
-  ViewHolder views;
-  views.update({.state = std::move(state)});
-  MetadataFollower follower(context.transport, views);
-  const bool has_metadata =
-      co_await follower.wait_for_position(last.start_version, kTeamListTimeout);
-  co_return !has_metadata ||
-      std::ranges::any_of(follower.get_metadata().get_teams(),
-                          [&](const auto& entry) { return !teams.contains(entry.first); });
 }
 
 }  // namespace
@@ -182,27 +131,16 @@ void record_lost_versions(const RecoveryPoint& point, Generation& generation) {
 
 Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state) {
   std::vector<Generation>& generations = state.generations;
-  const Version begin_version = generations.front().begin_version;
-  Version position = find_oldest_needed_version(context.registry, begin_version);
-  const std::set<rpc::ServiceId> logs = list_reported_logs(context.registry);
-  const bool has_unlisted_log = count_listed_logs(generations, logs) < logs.size();
-  if (position == begin_version && !has_unlisted_log) co_return Status();
+  const Version position =
+      find_oldest_needed_version(context.registry, generations.front().begin_version);
+  if (position == generations.front().begin_version) co_return Status();
   // Release 0.2.0 ignores `last_readable_version`, and so may the logs that its copies read.
   const auto has_old_storage_role = [](const auto& entry) {
     return entry.second.report.storage.has_value() &&
            !entry.second.report.branch_version.has_value();
   };
   if (std::ranges::any_of(context.registry.get_records(), has_old_storage_role)) co_return Status();
-  std::vector<Generation> retired = co_await fetch_retired_generations(context, state);
-  if (count_listed_logs(retired, logs) > 0) {
-    // The next view replaces the stored ones, so no later recovery could reinstate these logs.
-    const bool is_team_absent = co_await check_for_absent_team(context, state);
-    if (is_team_absent) position = 0;
-  }
-  if (position == begin_version) co_return Status();
-  std::erase_if(retired, [&](const Generation& generation) {
-    return find_fork_version(state.history, generation).value_or(position) <= position;
-  });
+  std::vector<Generation> retired = co_await fetch_retired_generations(context, state, position);
   std::deque<LogFence> fences;
   for (const Generation& generation : retired) fences.emplace_back(context, generation);
   if (!fences.empty()) co_await sleep_for(context.options.restarted_log_wait);

@@ -14,9 +14,9 @@ std::map<size_t, Version> find_applied_versions(const ControllerContext& context
 void record_lost_versions(const RecoveryPoint& point, Generation& generation);
 
 // A retirement rests on reports from storage, which a restore from snapshots may have undone. If
-// all registered copies of a team precede the generations of `state`, or it has none, prepends the
-// retired ones that a node's stored state describes and whose logs still exist, as far as those
-// logs are readable.
+// all registered copies of a team precede the generations of `state`, prepends the retired ones
+// that a node's stored state describes and whose logs still exist, as far as those logs are
+// readable.
 Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state);
 
 // Gives up the versions of all generations but the last that no running log supplies. A reader

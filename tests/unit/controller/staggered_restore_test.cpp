@@ -5,7 +5,6 @@
 #include "runtime/combinators.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
-#include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -170,71 +169,6 @@ TEST_F(StaggeredRestore, UnforcedRecoveryReadsTheRetiredGeneration) {
   check_restored_cluster();
 }
 
-TEST_F(StaggeredRestore, TeamThatStartsAfterTheTeamWaitReadsTheRetiredGeneration) {
-  const ProcessList members = cluster->find_roles(RoleKind::storage);
-  take_early_snapshots({});
-  replace_log_nodes();
-  restore_snapshots(members);
-  get_world().run_for(60s);
-  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
-  for (Process* node : members) node->restart();
-  get_world().run_for(10s);
-  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
-  get_world().run_for(60s);
-  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
-  check_restored_cluster();
-}
-
-TEST_F(StaggeredRestore, TeamThatStartsAfterAForcedRecoveryReadsTheRetiredGeneration) {
-  const ProcessList members = cluster->find_roles(RoleKind::storage);
-  take_early_snapshots({logs[2]});
-  retire_generation();
-  restore_snapshots(members);
-  EXPECT_EQ(recover_with_forecast(), 0U);
-  for (Process* node : members) node->restart();
-  get_world().run_for(10s);
-  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
-  get_world().run_for(60s);
-  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
-  check_restored_cluster();
-}
-
-// The parameter says whether the second team is down during the first recovery.
-class RestoreOfTwoTeams : public StaggeredRestore, public testing::WithParamInterface<bool> {};
-
-TEST_P(RestoreOfTwoTeams, CurrentCopiesReinstateOnlyForAnAbsentTeam) {
-  const bool is_team_absent = GetParam();
-  // With five coordinators beforehand, no storage node becomes one.
-  for (size_t index = 0; index < 2; ++index) cluster->add_machine({kStatelessOnly});
-  get_world().run_for(60s);
-  for (size_t index = 0; index < 3; ++index) cluster->add_machine({kStorageOnly});
-  run_transactions(60s);
-  std::map<TeamId, ProcessList> teams;
-  for (Process* node : cluster->find_roles(RoleKind::storage)) {
-    teams[cluster->inspect().reports.at(get_node_id(*node)).storage.value().team].push_back(node);
-  }
-  ASSERT_EQ(teams.size(), 2U);
-  ASSERT_FALSE(teams.contains(kNoTeam));
-  const GenerationId retired_generation = cluster->inspect().view->get_generation().id;
-  for (Process* node : logs) snapshots.emplace_back(node, node->snapshot_disk());
-  replace_log_nodes();
-  ProcessList stopped_nodes = teams.rbegin()->second;
-  // An absent member keeps a reinstated generation from retiring before the check.
-  if (!is_team_absent) stopped_nodes.resize(1);
-  restore_snapshots(stopped_nodes);
-  if (is_team_absent) get_world().run_for(30s);
-  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
-  EXPECT_EQ(cluster->inspect().view->state.generations.front().id == retired_generation,
-            is_team_absent);
-
-  // The copies have passed those logs, so they need no operator.
-  for (Process* node : stopped_nodes) node->restart();
-  check_restored_cluster();
-  for (Process* node : cluster->get_nodes()) EXPECT_FALSE(has_quarantined_file(*node));
-}
-
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutTheTeam, RestoreOfTwoTeams, testing::Bool());
-
 // The power loss precedes the record that marks the commit as committed, so the next generation
 // copies that commit, and later trims it.
 TEST_F(StaggeredRestore, CopiesReadTheTailFromTheRetiredGeneration) {
@@ -339,6 +273,21 @@ TEST_F(StaggeredRestoreKnownIssue, RetiredLogThatStartsLateStaysUnread) {
   replace_log_nodes();
   restore_snapshots(logs);
   for (Process* node : logs) node->restart();
+  get_world().run_for(10s);
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  get_world().run_for(60s);
+  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  get_world().run_for(60s);
+  EXPECT_EQ(read_value("key"), "absent");
+}
+
+TEST_F(StaggeredRestoreKnownIssue, TeamThatStartsLateMissesTheRetiredLogs) {
+  const ProcessList members = cluster->find_roles(RoleKind::storage);
+  take_early_snapshots({});
+  replace_log_nodes();
+  restore_snapshots(members);
+  get_world().run_for(60s);
+  for (Process* node : members) node->restart();
   get_world().run_for(10s);
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   get_world().run_for(60s);
