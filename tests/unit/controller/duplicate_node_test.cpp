@@ -116,10 +116,8 @@ TEST_F(DuplicateNode, ProcessWhoseHostNameHasPassedToANewNodeExits) {
 TEST_F(DuplicateNode, NodeWhoseFormerIpAddressHasPassedToAnotherNodeRejoins) {
   start_cluster();
   Process& node = find_worker(RoleKind::storage);
-  node.crash();
   get_network().reassign_host_name(node, find_worker(RoleKind::log));
-  node.restart();
-  run_transactions(2s);
+  get_network().reset_connections(node);
   // Only a node without a session asks who has its address.
   get_network().partition({&node}, {&cluster->find_role(RoleKind::controller)});
   run_transactions(20s);
