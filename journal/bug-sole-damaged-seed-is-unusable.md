@@ -11,5 +11,5 @@
   that are damaged at different offsets (one run each).
 - **Cost.** One field in `CopyDescription`. A damaged copy without a following teammate is scanned once, which delays its next verification. Each attempt to seed a team from it scans it again,
   and the conversion rewrites all rows, which needs space for a second copy.
-- **Limits.** Until the scan ends, `recover` lists the rows of a copy that is known to be damaged as lost. So it does if the engine does not open, if its private keys are unreadable, if it has
+- **Limits.** `recover` lists the rows of a damaged copy as lost if its [disk lacks space](bug-damaged-seed-without-space.md), if the engine does not open, if its private keys are unreadable, if it has
   over 1,000 unreadable ranges, or if its node is in no team. Each seed whose damage was unknown costs one more `recover`. An older distributor does not prefer the intact one of two equal copies.

@@ -113,6 +113,20 @@ void print_losses(const std::vector<LossReport>& losses, std::string_view altern
           "directory.\n",
           address.to_string());
     }
+    for (const Address& address : loss.unscanned_copies) {
+      fmt::print(
+          "  This ignores the damaged copy on {}, whose scan for readable rows has not ended. The "
+          "loss takes no effect until then. Repeat the command once that node has logged "
+          "`storage_scanned` or `storage_scan_failed`. To give up the copy, stop the node.\n",
+          address.to_string());
+    }
+    for (const Address& address : loss.copies_without_space) {
+      fmt::print(
+          "  This ignores the damaged copy on {}, whose disk has no space for a second copy. To "
+          "keep its readable rows, do not accept this loss: free more space than the node's "
+          "`storage` directory uses, restart the node, and repeat the command.\n",
+          address.to_string());
+    }
     if (loss.team == kNoTeam) {
       fmt::print(
           "  The tenant map was lost with the logs, so this list may be incomplete. Accepting the "

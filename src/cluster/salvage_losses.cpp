@@ -91,6 +91,12 @@ bool has_former_copy_of_emptied_range(const SurveyedCopy& copy, const TeamLoss& 
   return false;
 }
 
+bool is_unscanned_member(const SalvageSources& sources, NodeId node, TeamId team_id) {
+  if (!sources.get_survey().at(node).description.is_scan_pending) return false;
+  const Team* team = sources.get_metadata().find_team_of_node(node);
+  return team_id == kNoTeam || (team != nullptr && team->id == team_id);
+}
+
 LostRows describe_rows(const SalvageSources& sources, const RangeSource& source,
                        std::vector<Bytes> names) {
   if (!std::ranges::is_sorted(names)) std::ranges::sort(names);
@@ -144,9 +150,10 @@ std::set<TeamId> find_deferred_teams(const SalvageSources& sources, const Losses
     const TeamId team = copy.description.team;
     if (copy.description.state == CopyDescription::State::changing && losses.contains(team))
       teams.insert(team);
-    if (copy.former_copies.empty()) continue;
+    if (copy.former_copies.empty() && !copy.description.is_scan_pending) continue;
     for (const auto& [owner, loss] : losses) {
-      if (has_former_copy_of_emptied_range(copy, loss)) teams.insert(owner);
+      if (has_former_copy_of_emptied_range(copy, loss) || is_unscanned_member(sources, node, owner))
+        teams.insert(owner);
     }
   }
   const RangeMap<RangeSource> best_sources = sources.find_sources(true);
@@ -208,6 +215,12 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
       }
       if (has_former_copy_of_emptied_range(copy, loss)) {
         reports.back().unused_former_copies.push_back(copy.holder.node.address);
+      }
+      if (is_unscanned_member(sources, node, team)) {
+        reports.back().unscanned_copies.push_back(copy.holder.node.address);
+      }
+      if (copy.description.lacks_conversion_space) {
+        reports.back().copies_without_space.push_back(copy.holder.node.address);
       }
     }
     std::set<Bytes> added_tenants;

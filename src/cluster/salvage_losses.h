@@ -27,8 +27,8 @@ LossesByTeam find_losses(const SalvageSources& sources);
 LossesByTeam find_newest_ranges(const SalvageSources& sources);
 
 // Returns the teams that the salvage must leave unchanged: those whose loss is not accepted or
-// may yet be prevented by a changing copy or an unused former copy, and those that need a copy of
-// such a team.
+// may yet be prevented by a changing, an unscanned or an unused former copy, and those that need a
+// copy of such a team.
 std::set<TeamId> find_deferred_teams(const SalvageSources& sources, const LossesByTeam& losses,
                                      const std::vector<LossId>& accepted_losses);
 

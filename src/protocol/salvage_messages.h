@@ -43,9 +43,14 @@ struct CopyDescription {
   std::optional<UncorrectedSeed> uncorrected_seed;
   std::optional<UnsalvagedFork> unsalvaged_fork;
   bool is_damaged = false;  // Set only with `stranded`. The unreadable ranges are incomplete.
+  // Why a damaged copy is `absent`: its first scan has not ended, or its disk has no space for a
+  // copy of the readable rows.
+  bool is_scan_pending = false;
+  bool lacks_conversion_space = false;
   CIRRUS_FIELDS((1, state), (2, team), (3, point), (4, ranges), (5, tenants), (6, branch_version),
                 (7, former_metadata_position), (8, former_tenants), (9, uncorrected_seed),
-                (10, unsalvaged_fork), (11, is_damaged));
+                (10, unsalvaged_fork), (11, is_damaged), (12, is_scan_pending),
+                (13, lacks_conversion_space));
 };
 
 struct DescribeCopyRequest {
@@ -118,9 +123,14 @@ struct LossReport {
   // The nodes that have a FormerCopy of rows that would become empty, but must serve another copy.
   // While there is one, the team stays deferred although `id` is accepted.
   std::vector<Address> unused_former_copies;
+  // The members with CopyDescription::is_scan_pending. They keep the team deferred too.
+  std::vector<Address> unscanned_copies;
+  // The nodes of any team with CopyDescription::lacks_conversion_space. `parts` ignore them.
+  std::vector<Address> copies_without_space;
   CIRRUS_FIELDS((1, id), (2, team), (3, is_team_down), (4, parts), (5, waiting_copies),
                 (6, last_kept_version), (7, added_tenants), (8, removed_tenants),
-                (9, last_committed_version), (10, unused_former_copies));
+                (9, last_committed_version), (10, unused_former_copies), (11, unscanned_copies),
+                (12, copies_without_space));
 };
 
 struct SalvageStatus {

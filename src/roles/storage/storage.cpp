@@ -34,7 +34,7 @@ constexpr Version kMaxCheckpointAge = 60 * kVersionsPerSecond;
 struct RecheckState {
   uint32_t failure_count = 0;
   Instant due_time;
-  Instant scan_due_time;  // For the retry of a failed scan.
+  std::optional<Instant> scan_due_time;  // For the retry of a failed scan. Unset until one ends.
   std::vector<KeyRange> readable_ranges;
 };
 
@@ -432,8 +432,12 @@ class StorageNode final : public StorageRole {
     rebuild_.emplace(context_.runtime.get_time());
     for (uint32_t failure_count = 0;; ++failure_count) {
       const Duration delay = apply_backoff(kMinRebuildDelay, failure_count, kMaxRebuildDelay);
-      if (has_unscanned_damaged_copy())
+      while (has_unscanned_damaged_copy()) {
         co_await scan_unless_interrupted(wait_for_current_metadata(), kMaxRebuildDelay);
+        // A salvage that has begun since the interruption waits for the scan.
+        if (context_.views.get() == nullptr || !get_metadata().is_salvage_pending(get_history()))
+          break;
+      }
       co_await retry_logs_until_metadata_is_current();
       if (replica_ != nullptr) co_return;
       const bool is_replaceable = co_await check_replaceability(closed_copy_);
@@ -845,6 +849,11 @@ class StorageNode final : public StorageRole {
   CopyDescription describe_closed_copy(const DescribeCopyRequest& request) const {
     const CopyDescription* scanned_copy = store_.find_scanned_copy();
     CopyDescription copy = scanned_copy != nullptr ? *scanned_copy : closed_copy_;
+    if (scanned_copy != nullptr && store_.lacks_conversion_space())
+      copy = {.lacks_conversion_space = true};
+    // Only the rebuild of a member scans.
+    copy.is_scan_pending = membership_.team != kNoTeam && has_unscanned_damaged_copy() &&
+                           !recheck_.scan_due_time.has_value();
     if (is_log_retry_due(request.forced_version)) copy.state = CopyDescription::State::changing;
     if (is_stranded()) copy.branch_version = store_.get_branch_version();
     const FormerMetadata& former = context_.metadata.get_former_metadata();

@@ -1,5 +1,7 @@
 // A salvage keeps the readable rows of damaged copies.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/distributor/forced_recovery_fixture.h"
 #include "unit/quarantined_files.h"
 
@@ -27,6 +29,7 @@ class DamagedSeed : public ForcedRecovery {
     Team team = *get_metadata().find_team(get_owner("default"));
     std::ranges::sort(team.members, std::greater(),
                       [](const TeamMember& member) { return member.node.id; });
+    first_member = team.members[0].node;
     for (const TeamMember& member : team.members)
       members.push_back(&cluster->get_process(member.node.address));
   }
@@ -58,6 +61,57 @@ class DamagedSeed : public ForcedRecovery {
   void damage_sole_copy() {
     for (Process* node : {members[1], members[2]}) node->crash();
     damage_row(*members[0], 50);
+  }
+
+  // The restart empties the cache, so that the read reaches the damaged block.
+  void detect_damage() {
+    members[0]->crash();
+    members[0]->restart();
+    run_for(5s);
+    const auto value = cluster->get_world().try_run(
+        cluster->get_client(), read_key(get_database(), "default", make_key(50)), 1s);
+    ASSERT_FALSE(value.has_value() && value->is_ok());
+  }
+
+  // Sends the request as release 0.2.0 does.
+  CopyDescription describe_damaged_copy() {
+    auto call =
+        cluster->get_transport().call(first_member.get_storage_endpoint(), DescribeCopyRequest{});
+    return *cluster->run(make_task<Result<CopyDescription>>(std::move(call)));
+  }
+
+  // Leaves space for half of the rows.
+  void limit_free_space(bool is_capacity_hidden) {
+    DiskDevice& device = members[0]->get_device();
+    device.is_capacity_hidden = is_capacity_hidden;
+    device.capacity_bytes = kRowCount * make_value(0).size() / 2;
+    SimulatedFileSystem file_system(device);
+    for (const std::string& path : device.image.list_files()) {
+      if (path.find("ballast") != std::string::npos)
+        ASSERT_TRUE(file_system.remove_recursively(path).is_ok());
+    }
+    device.capacity_bytes += device.image.get_used_bytes();
+  }
+
+  void expect_report_of_missing_space() {
+    const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
+    ASSERT_EQ(losses.size(), 1);
+    EXPECT_EQ(losses[0].copies_without_space, std::vector{members[0]->get_address()});
+    for (const LostRows& rows : losses[0].parts)
+      EXPECT_NE(rows.best_copy, members[0]->get_address());
+  }
+
+  // The damaged copy is the newest one, and the two others are intact.
+  void lose_logs_with_older_copies(bool is_capacity_hidden) {
+    for (Process* node : {members[1], members[2]}) node->crash();
+    write_values("new");
+    run_for(kPersistenceDelay);
+    damage_row(*members[0], 50);
+    limit_free_space(is_capacity_hidden);
+    detect_damage();
+    replace_disks(cluster->find_roles(RoleKind::log));
+    for (Process* node : {members[1], members[2]}) node->restart();
+    ASSERT_EQ(describe(run_recover(true)), "ok");
   }
 
   void salvage_without_logs() {
@@ -93,6 +147,7 @@ class DamagedSeed : public ForcedRecovery {
     EXPECT_TRUE(has_quarantined_file(*members[0]));
   }
 
+  NodeInfo first_member;
   ProcessList members;  // In the order in which a salvage chooses among equal copies.
 };
 
@@ -155,6 +210,64 @@ TEST_F(DamagedSeed, CopiesWithDisjointDamageSupplyAllRows) {
   }
   EXPECT_EQ(find_missing_rows(), std::set<size_t>());
   expect_full_service();
+}
+
+TEST_F(DamagedSeed, OlderCopyReplacesACopyWithoutSpace) {
+  lose_logs_with_older_copies(false);
+  expect_report_of_missing_space();
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("old"));
+  EXPECT_EQ(find_missing_rows(), std::set<size_t>());
+}
+
+TEST_F(DamagedSeed, OlderCopyReplacesACopyWhoseConversionExceedsAUserQuota) {
+  lose_logs_with_older_copies(true);
+  accept_losses();
+  ASSERT_EQ(describe(run_recover()), "ok");
+  expect_report_of_missing_space();
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("old"));
+  EXPECT_EQ(find_missing_rows(), std::set<size_t>());
+}
+
+TEST_F(DamagedSeed, SoleCopyIsUsableOnceItHasSpace) {
+  damage_sole_copy();
+  limit_free_space(false);
+  detect_damage();
+  ASSERT_EQ(describe(run_recover()), "ok");
+  expect_report_of_missing_space();
+  members[0]->get_device().capacity_bytes = DiskDevice::kDefaultCapacityBytes;
+  detect_damage();
+  expect_loss_of_damaged_blocks({50});
+}
+
+TEST_F(DamagedSeed, NodeReportsItsPendingScan) {
+  damage_sole_copy();
+  detect_damage();
+  EXPECT_TRUE(describe_damaged_copy().is_scan_pending);
+  run_for(kPersistenceDelay);
+  EXPECT_FALSE(describe_damaged_copy().is_scan_pending);
+}
+
+using DamagedSeedKnownIssue = DamagedSeed;
+
+TEST_F(DamagedSeedKnownIssue, CopyIsOfferedToADistributorThatListsNoLoss) {
+  damage_sole_copy();
+  detect_damage();
+  run_for(kPersistenceDelay);
+  const CopyDescription copy = describe_damaged_copy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(copy.ranges.empty()), "ranges");
+}
+
+TEST_F(DamagedSeedKnownIssue, SalvageOmitsCommitsThatIntactLogsHold) {
+  write_values("new");
+  damage_sole_copy();
+  detect_damage();
+  ASSERT_EQ(describe(run_recover()), "ok");
+  accept_losses();
+  const Bytes value = read_values().at("other");
+  ASSERT_NE(value, "unavailable");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "new"), "old");
 }
 
 }  // namespace

@@ -88,6 +88,16 @@ TEST_F(SalvageTest, PrefersNewerRowsToThePositionOfAnUncorrectedSeed) {
   EXPECT_EQ(get_first_holder(""), 2);
 }
 
+TEST_F(SalvageTest, UnscannedMemberDefersAnAcceptedLoss) {
+  const auto find_deferred = [&] {
+    return find_deferred_teams(get_sources(), find_losses(get_sources()), {get_loss_id(3)});
+  };
+  survey[9] = {{.node = {9}}, {.is_scan_pending = true}};
+  EXPECT_TRUE(find_deferred().empty());
+  survey[1] = {{.node = {1}}, {.is_scan_pending = true}};
+  EXPECT_EQ(find_deferred(), std::set<TeamId>{3});
+}
+
 TEST_F(SalvageTest, KeepsTheRowVersionOfAnUncorrectedSeedInItsNextTeam) {
   const RowVersion row_version{30, false, 40};
   add_copy(1, stranded, 3, 99, all_keys);

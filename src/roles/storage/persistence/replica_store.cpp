@@ -17,6 +17,21 @@ Status write_first_batch(Engine& engine, const EngineBatch& batch) {
   return Error{ErrorCode::disk_full, status.get_error().message};
 }
 
+// Whether the files in `directory` are known to be larger than the free space.
+bool exceeds_free_space(FileSystem& file_system, const std::string& directory) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  const Result<DiskSpace> space = file_system.get_space();
+  if (!names.is_ok() || !space.is_ok()) return false;
+  uint64_t byte_count = 0;
+  for (const std::string& name : *names) {
+    const auto file =
+        file_system.open_file(fmt::format("{}/{}", directory, name), OpenMode::existing);
+    if (!file.is_ok()) continue;
+    if (const Result<uint64_t> size = (*file)->get_size(); size.is_ok()) byte_count += *size;
+  }
+  return byte_count > space->available_bytes;
+}
+
 CopyDescription describe_damaged_copy(const StoredReplica& scanned, Version branch_version) {
   const VersionMarker& marker = scanned.marker;
   CopyDescription copy{.state = CopyDescription::State::stranded,
@@ -258,6 +273,12 @@ Task<Result<StoredReplica>> ReplicaStore::copy_readable_rows(ShardMap fetchable_
 
 Task<Result<std::vector<ShardRecord>>> ReplicaStore::scan_for_salvage() {
   Result<StoredReplica> scanned = co_await scan_damaged_copy(std::nullopt, true);
+  Disk& disk = context_.runtime.get_disk();
+  auto check_space = [&file_system = disk.get_file_system(),
+                      directory = get_engine_directory(manifest_->engine_id)] {
+    return exceeds_free_space(file_system, directory);
+  };
+  is_free_space_low_ = co_await disk.run(DiskLane::storage_background, std::move(check_space));
   scanned_copy_.reset();
   CIRRUS_CO_RETURN_IF_ERROR(scanned);
   scanned_engine_id_ = manifest_->engine_id;
@@ -274,6 +295,10 @@ Task<Result<StoredReplica>> ReplicaStore::convert_readable_rows(
     Membership membership, VersionMarker marker, std::vector<KeyRange> required_ranges) {
   const Manifest manifest = co_await prepare_engine(membership);
   Result<StoredReplica> stored = co_await scan_damaged_copy(manifest.engine_id, true, marker);
+  // FileSystem::get_space() does not show a user quota.
+  const bool is_disk_full =
+      stored.has_error(ErrorCode::disk_full) || stored.has_error(kEngineStopped);
+  unconverted_engine_id_ = is_disk_full ? std::optional(manifest_->engine_id) : std::nullopt;
   const bool has_required_rows =
       stored.is_ok() && can_restore_ranges(stored->shards, required_ranges);
   co_return co_await switch_to_readable_rows(manifest, std::move(stored), has_required_rows);

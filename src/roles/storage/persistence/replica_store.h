@@ -71,6 +71,11 @@ class ReplicaStore {
   // Returns what the last scan_for_salvage() has found. Returns null if that has failed, or if the
   // copy has since been opened or replaced.
   const CopyDescription* find_scanned_copy() const;
+  // Whether the free space was below the size of the copy at the last scan_for_salvage(), or the
+  // last convert_readable_rows() of that copy could not write its rows.
+  bool lacks_conversion_space() const {
+    return is_free_space_low_ || unconverted_engine_id_ == scanned_engine_id_;
+  }
   // Like convert_copy(), but takes only the readable rows, and quarantines the damaged copy. Fails
   // unless they include all of `required_ranges`.
   Task<Result<StoredReplica>> convert_readable_rows(Membership membership, VersionMarker marker,
@@ -134,6 +139,8 @@ class ReplicaStore {
   std::shared_ptr<std::optional<ReadableRowScan>> scan_;
   uint64_t scanned_engine_id_ = 0;
   std::optional<CopyDescription> scanned_copy_;
+  bool is_free_space_low_ = false;
+  std::optional<uint64_t> unconverted_engine_id_;
 };
 
 }  // namespace cirrus::storage
