@@ -74,6 +74,7 @@ Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast
 | | A term that ends between finding a forked history and recording it leaves no record, and a controller of 0.2.0 ignores the record. A blocked node of 0.2.0 keeps its term for 20 s (seen). |
 | | One log reply without a witness starts `team_wait_`, which then keeps a controller from resigning for unanswered pings or a blocked port. |
 | | Against stateless nodes of 0.2.0, the new `recover` times out while it waits for the distributor (seen). A restart of a former copy's node during a deferred salvage lost all tenant names (seen once). |
+| | After 2 of 12 random restores at f3e28dd2, a spare still reported a stranded copy. A reinstatement for an outdated copy may raise `begin_version` above absent current ones. |
 | | Storage nodes of 0.2.0 record no `UnsalvagedFork`. If one team's seed is durable at a second loss of the logs and another's is not, the latter is listed as abandoned, and deleted tenants can return. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
