@@ -120,10 +120,9 @@ TEST_F(DuplicateNode, NodeWhoseFormerIpAddressHasPassedToAnotherNodeRejoins) {
   get_network().reset_connections(node);
   // Only a node without a session asks who has its address.
   get_network().partition({&node}, {&cluster->find_role(RoleKind::controller)});
-  run_transactions(20s);
+  EXPECT_FALSE(wait_for_refusal(node));
   get_network().heal();
   get_network().reassign_host_name(node, node);
-  ASSERT_TRUE(node.is_running());
   EXPECT_TRUE(run_transactions_until([&] { return fetch_status().is_fully_replicated; }, 60s));
 }
 
