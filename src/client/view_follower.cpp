@@ -133,9 +133,19 @@ Task<bool> ViewFollower::check_view(bool is_suspected) {
 }
 
 Task<Result<Address>> ViewFollower::query_coordinators() {
-  const Result<Address> controller = co_await discovery_.find_controller();
+  // The query may follow a single restored coordinator, so it must not rewrite the cluster file.
+  const ClusterFile cluster_file = discovery_.get_cluster_file();
+  ControllerDiscovery query(transport_, cluster_file);
+  const Result<Address> controller = co_await query.find_controller();
   connection_error_ = controller.is_ok() ? make_no_view_error() : controller.get_error();
   queried_refusal_count_ = transport_.get_refusal_count();
+  const std::vector<Address>& coordinators = query.get_cluster_file().coordinators;
+  if (coordinators != cluster_file.coordinators) {
+    const bool is_contradicted = co_await discovery_.is_contradicted_by_majority(coordinators);
+    const bool is_outdated =
+        discovery_.get_cluster_file().coordinators != cluster_file.coordinators;
+    if (!is_contradicted && !is_outdated) discovery_.update_coordinators(coordinators);
+  }
   co_return controller;
 }
 
@@ -193,8 +203,13 @@ void ViewFollower::open_stream(const Address& node) {
 Task<> ViewFollower::read_views(Address node) {
   rpc::Stream<ClientView> stream =
       transport_.open_stream({node, kClientViewService}, WatchClientViewRequest{});
-  while (true) {
+  for (bool is_first_view = true;; is_first_view = false) {
     Result<ClientView> view = co_await stream.read_next();
+    // A restore ends the node's streams, so later views continue the history of the first.
+    if (is_first_view && view.is_ok()) {
+      const bool is_contradicted = co_await is_view_contradicted(view->coordinators);
+      if (is_contradicted) view = make_no_view_error();
+    }
     pending_nodes_.erase(node);
     // A stream from before the first view may lead to another instance.
     if (!view.is_ok() || (view_.has_value() && view->instance_id != view_->instance_id)) break;
@@ -210,6 +225,13 @@ Task<> ViewFollower::read_views(Address node) {
     suspect_view();
   }
   if (!is_confirmed_) stream_changed_.notify_all();
+}
+
+// A restored coordinator streams the view of its own history, even if the other coordinators of the
+// cluster file still run theirs and have no view to send.
+Task<bool> ViewFollower::is_view_contradicted(std::vector<Address> coordinators) {
+  if (view_.has_value() && coordinators == view_->coordinators) co_return false;
+  co_return co_await discovery_.is_contradicted_by_majority(std::move(coordinators));
 }
 
 // View ids repeat after all data directories are restored from snapshots, so a suspected view

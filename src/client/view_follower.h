@@ -53,6 +53,7 @@ class ViewFollower {
   void open_stream(const Address& node);
   void open_stream_to_former_proxy();
   Task<> read_views(Address node);
+  Task<bool> is_view_contradicted(std::vector<Address> coordinators);
   bool should_adopt(const ClientView& view) const;
   void adopt_view(ClientView view);
 

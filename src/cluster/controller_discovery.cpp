@@ -13,6 +13,17 @@ constexpr Duration kAnswerTimeout = 1500ms;
 // How long to wait for the other coordinators when a majority has answered but disagrees.
 constexpr Duration kStragglerTimeout = 100ms;
 
+// Whether `node`, which has answered with `state`, is a coordinator of a set that neither equals
+// `coordinators` nor is changing to them.
+bool is_coordinator_of_other_set(const Address& node, const ElectionState& state,
+                                 const std::vector<Address>& coordinators) {
+  if (!state.membership.has_value()) return false;
+  const std::vector<Address> members = get_addresses(state.membership->coordinators);
+  return std::ranges::count(members, node) > 0 &&
+         !std::ranges::is_permutation(members, coordinators) &&
+         !std::ranges::is_permutation(state.next_coordinators, coordinators);
+}
+
 }  // namespace
 
 ControllerDiscovery::ControllerDiscovery(rpc::Transport& transport, ClusterFile cluster_file,
@@ -56,6 +67,50 @@ Task<Result<Address>> ControllerDiscovery::find_controller() {
   if (!nominee.has_value()) nominee = tally.find_likely_controller();
   if (!nominee.has_value()) co_return tally.describe_missing_controller();
   co_return nominee->address;
+}
+
+Task<bool> ControllerDiscovery::is_contradicted_by_majority(std::vector<Address> coordinators) {
+  if (std::ranges::is_permutation(coordinators, cluster_file_.coordinators)) co_return false;
+  CallSet<Address, ElectionState> calls(transport_.get_runtime(), kAnswerTimeout);
+  const auto send_request = [&](const Address& node) {
+    calls.add(node, transport_.call({node, kCoordinatorService}, GetElectionRequest{}));
+  };
+  std::ranges::for_each(cluster_file_.coordinators, send_request);
+  size_t pending_count = cluster_file_.coordinators.size();
+  const size_t required_count = get_majority_size(pending_count);
+  HashSet<Address> retried_addresses;
+  uint64_t epoch = 0;
+  for (size_t contradiction_count = 0; contradiction_count < required_count;) {
+    if (contradiction_count + pending_count < required_count) co_return false;
+    const auto completion = co_await calls.read_next();
+    if (!completion.has_value()) co_return false;
+    const auto& [node, state] = *completion;
+    if (state.has_error(ErrorCode::connection_failed) && retried_addresses.insert(node).second) {
+      send_request(node);
+      continue;
+    }
+    --pending_count;
+    if (!state.is_ok() || !is_coordinator_of_other_set(node, *state, coordinators)) continue;
+    ++contradiction_count;
+    epoch = std::max(epoch, state->membership->get_epoch());
+  }
+  const bool is_superseded = co_await has_later_epoch(std::move(coordinators), epoch);
+  co_return !is_superseded;
+}
+
+Task<bool> ControllerDiscovery::has_later_epoch(std::vector<Address> coordinators, uint64_t epoch) {
+  CallSet<Address, ElectionState> calls(transport_.get_runtime(), kAnswerTimeout);
+  for (const Address& node : coordinators) {
+    calls.add(node, transport_.call({node, kCoordinatorService}, GetElectionRequest{}));
+  }
+  while (const auto completion = co_await calls.read_next()) {
+    const Result<ElectionState>& state = completion->result;
+    if (!state.is_ok() || !state->membership.has_value()) continue;
+    if (std::ranges::is_permutation(get_addresses(state->membership->coordinators), coordinators)) {
+      co_return state->membership->get_epoch() > epoch;
+    }
+  }
+  co_return false;
 }
 
 Status ControllerDiscovery::check_instance(uint64_t confirmed_id) const {
