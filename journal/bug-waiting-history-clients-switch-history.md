@@ -12,8 +12,8 @@
   exception for a later epoch. On real processes, a new client lost 79 commits without the fix, and committed nothing in 2 of 2 runs with it. A client that had
   committed waited.
 - **Cost:** A client with an outdated cluster file sends one request to each of the file's addresses before it uses a view. If a majority of them is silent, it waits
-  1.5 s longer. A client with a current file sends no further request. No format changes.
-- **Limits:** If fewer than a majority of the file's addresses answer for the waiting history, the client cannot distinguish their outage from the remedy that abandons
+  0.6 s longer. A client with a current file sends no further request. No format changes.
+- **Limits:** If fewer than a majority of the file's addresses answer for the waiting history within 0.6 s, the client cannot distinguish their outage from the remedy that abandons
   it. With three coordinators, of which one is restored, one stopped coordinator suffices. A client that has seen no version then uses the restored history, and keeps
   it after the outage: a restart of all five later nodes lost 91 commits in one run. `ClientOfWaitingHistoryKnownIssue.*` shows the switch. The check also accepts a
   restored history with a later epoch than the waiting one, and clients of 0.2.0 lack it.

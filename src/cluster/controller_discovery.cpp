@@ -13,6 +13,9 @@ constexpr Duration kAnswerTimeout = 1500ms;
 // How long to wait for the other coordinators when a majority has answered but disagrees.
 constexpr Duration kStragglerTimeout = 100ms;
 
+// How long silent addresses in an outdated cluster file delay the use of other coordinators.
+constexpr Duration kContradictionTimeout = 600ms;
+
 // Whether `node`, which has answered with `state`, is a coordinator of a set that neither equals
 // `coordinators` nor is changing to them.
 bool is_coordinator_of_other_set(const Address& node, const ElectionState& state,
@@ -71,7 +74,7 @@ Task<Result<Address>> ControllerDiscovery::find_controller() {
 
 Task<bool> ControllerDiscovery::is_contradicted_by_majority(std::vector<Address> coordinators) {
   if (std::ranges::is_permutation(coordinators, cluster_file_.coordinators)) co_return false;
-  CallSet<Address, ElectionState> calls(transport_.get_runtime(), kAnswerTimeout);
+  CallSet<Address, ElectionState> calls(transport_.get_runtime(), kContradictionTimeout);
   const auto send_request = [&](const Address& node) {
     calls.add(node, transport_.call({node, kCoordinatorService}, GetElectionRequest{}));
   };
