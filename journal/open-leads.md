@@ -18,6 +18,7 @@ otherwise. Paths are below `src/`.
 | Seed | Failure | Cause |
 |---|---|---|
 | 920015695 at a790f43 | A commit waits over 5 s after one of four machines is isolated. | Another machine was still starting after 36 s. A node serves no role, not even its log, until its engine has removed excess range tombstones, and the simulated engine without a cache removes all. The check took that node for a lost coordinator, so two machines were down. |
+| 202 at 1ff6586a | Four zones stay short of `fully replicated`, with one dead coordinator of five. | A machine failed, and its replacement started 0.25 s later in a new zone, while the controller was stalled. The controller then grew the set to five, probably because it read a queued report of the dead node after the new registration. `can_resize_coordinators` would need a round trip. The documented remedy is to drain the lost node. |
 
 ## Fixes that no independent model has tried to break
 
