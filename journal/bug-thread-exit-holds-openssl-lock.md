@@ -1,8 +1,9 @@
-# A forked child inherited the OpenSSL lock of an ending thread
+# A forked child inherits the OpenSSL lock of an ending thread (open)
 
 - **Found by:** a model that retested the [lock around OpenSSL calls](bug-fork-child-hangs-in-exit.md) (24 of 669 runs).
 - **Symptom:** The child hung in OpenSSL if a thread that had opened a TLS database ended during the `fork()`.
 - **Cause:** Loading the credential left OpenSSL state on that thread. OpenSSL frees it at the thread's end, under a global lock.
-- **Fix:** The library frees that state directly after the load.
-- **Test:** `test_fork_interrupts_no_openssl_call` now opens the database on a thread that ends, and failed before the fix.
-- **Cost:** `fdb_create_database` with TLS resets the calling thread's OpenSSL error queue and random generators.
+- **Failed attempt:** 669650ea freed that state directly after the load, and no child hung in 489 runs. But it also freed the application's own state on that thread:
+  a host that kept the pointer of `RAND_get0_private` crashed in 5 of 5 runs. The commit was reverted.
+- **Untried:** Loading the credential on another thread. That might deadlock a plugin that opens a database while it holds the loader's lock.
+- **Test:** `test_ending_thread_has_no_openssl_state`, an expected failure.

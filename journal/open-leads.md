@@ -9,6 +9,8 @@ otherwise. Paths are below `src/`.
 |---|---|
 | A client whose view comes from a node of 0.2.0 misses a restore. A controller of 0.2.0 gives up logs before a listing, and its distributor absent copies. A restored node of 0.2.0 joins an abandoned history, waits at the gap of a reinstated generation whose logs also run 0.2.0, and counts an uncorrected seed as the newest copy. With a node or client of 0.2.0, reads of the tenant map add no conflict (seen). | The simulator runs no code of 0.2.0. Sending `skipped_versions` with each read version would end the first. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
+| If a host name resolves to changing subsets of its valid addresses, each change closes the connections to that node if it runs 0.2.0, which can cause a recovery (seen). | Such a node does not announce its address, so it looks like another one. It ends with the upgrade. |
+| A refused deletion whose reads are too old to check gets `tenant_not_empty`, even if they are outdated. | Retrying it made bursts collapse; see `bug-tenant-error-precedes-conflict.md`. |
 | An attempt of over about 4.8 s can starve on a hot key (seen with 4.9 s). | The client's backoff counts against the 5 s of its reservation. |
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
 | Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |
@@ -88,6 +90,7 @@ Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast
 | | Beside 64 throttled scans, a point read of the same tenant waited over 26 s, as in 0.2.0 (seen). On loaded cores, a clear took up to 19 s to count. |
 | Clients | `verify` applies `--timeout` to each phase and each group of shards, so it can take several times as long. |
 | | Attempts that set a read version or begin with a watch bypass the admission of reads. A queue benchmark with 16,000 clients timed out, also before the read reservations. |
+| | `get_approximate_size` omits changes of tenants (seen). |
 | | Discarded conflict counts have no age limit, so a job with one attempt every 4.5 s gains a reservation, and blind writes of its key waited up to 4 s (seen once). |
 | | Under a saturated rate quota, a transaction of 0.2 s on a hot key took up to 54 s (seen). A client with `history_diverged` still gets size estimates until another operation reveals the loss. |
 | | `verify` takes 30 s to refuse a tenant's credential (seen). A full stderr pipe could block the network thread. One of 32 concurrent `tenant quota` commands took 32 s on saturated cores (seen). |

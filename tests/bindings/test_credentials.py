@@ -125,6 +125,11 @@ def test_fork_interrupts_no_openssl_call(secure_cluster, tmp_path):
     build_plugin_host("fork_during_openssl_call.c", secure_cluster, tmp_path)()
 
 
+@pytest.mark.xfail(strict=True, reason="OpenSSL takes a global lock when such a thread ends")
+def test_ending_thread_has_no_openssl_state(secure_cluster, tmp_path):
+    build_plugin_host("fork_during_openssl_call.c", secure_cluster, tmp_path)("opening_thread")
+
+
 def test_exit_handler_opens_a_database_without_tls(shared_cluster, tmp_path):
     assert build_plugin_host("exit_during_open.c", shared_cluster, tmp_path)("0") == "0\n"
 

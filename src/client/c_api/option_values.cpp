@@ -8,7 +8,6 @@
 
 #include "base/serialization.h"
 #include "client/tenant_variable.h"
-#include "rpc/tls/openssl_guard.h"
 
 namespace cirrus::c_api {
 namespace {
@@ -118,7 +117,6 @@ Status NetworkSettings::apply_to(DatabaseOptions& options, bool is_openssl_usabl
   }
   if (!is_openssl_usable) return Error{ErrorCode::network_stopped, {}};
   Result<std::shared_ptr<rpc::TlsContext>> tls = rpc::TlsContext::load(std::move(source));
-  rpc::release_openssl_thread_state();
   if (tls.is_ok()) options.transport.tls = *tls;
   return tls.to_status();
 }

@@ -18,6 +18,7 @@ static void* library;
 static atomic_int call_count;
 static atomic_int running_call_count;
 static atomic_bool is_client_running;
+static int has_opening_thread;
 static _Thread_local int is_thread_ending;
 static pthread_barrier_t exit_barrier;
 
@@ -69,9 +70,13 @@ static void* run_client(void* unused) {
   pthread_t network_thread;
   assert(pthread_create(&network_thread, NULL, run_network, NULL) == 0);
   FDBDatabase* database;
-  pthread_t opening_thread;
-  assert(pthread_create(&opening_thread, NULL, open_database, &database) == 0);
-  pthread_join(opening_thread, NULL);
+  if (has_opening_thread) {
+    pthread_t opening_thread;
+    assert(pthread_create(&opening_thread, NULL, open_database, &database) == 0);
+    pthread_join(opening_thread, NULL);
+  } else {
+    assert(FIND_FUNCTION(fdb_create_database)(NULL, &database) == 0);
+  }
   for (int index = 0; index < 100; ++index) fetch_read_version(database);
   FIND_FUNCTION(fdb_database_destroy)(database);
   assert(FIND_FUNCTION(fdb_stop_network)() == 0);
@@ -82,7 +87,8 @@ static void* run_client(void* unused) {
   return NULL;
 }
 
-int main(void) {
+int main(int argument_count, char** arguments) {
+  has_opening_thread = argument_count > 1;
   assert(CRYPTO_set_mem_functions(allocate_memory, reallocate_memory, free_memory) == 1);
   SSL_CTX_free(SSL_CTX_new(TLS_method()));
   library = dlopen("libfdb_c.so", RTLD_NOW);
