@@ -5,5 +5,6 @@
 - **Cause:** The distributor checked the emptiness before the reads of keys. The commit proxy checked the tenant before the reads of the tenant map.
 - **Fix:** The distributor commits the refusal as the request's outcome, which the resolvers check like the change. The commit proxy checks the map's reads first.
 - **Tests:** Both `test_outdated_*` in `test_tenant_commits.py` failed before the fix.
-- **Cost:** One more delta for a refused deletion that has read keys. In a burst, it can also get `transaction_too_old`:
-  950 such retry loops took 26 s instead of 13 s (one run each, on loaded cores).
+- **Regression:** The first version also returned an expiry of that check. In a burst, the head of the queue is always nearly expired: a model that retested it got 212 of 950 answers in 200 s.
+  Only a conflict now replaces the refusal (`test_refusal_is_final_if_its_reads_are_too_old_to_check`).
+- **Cost:** One more delta for a refused deletion that has read keys.

@@ -164,3 +164,16 @@ def test_range_clear_omits_default_after_its_deletion_was_overwritten(database):
     tr[key] = b""
     tr.clear_range_startswith(key)
     assert tr[key].present()
+
+
+def test_refusal_is_final_if_its_reads_are_too_old_to_check(database, tenant_name):
+    tenant = database.open_tenant(tenant_name.encode())
+    tenant[b"key"] = b"value"
+    tr = tenant.create_transaction()
+    tr.set_read_version(1)
+    tr.add_read_conflict_key(b"unwritten")
+    tr.options.set_special_key_space_enable_writes()
+    del tr[TENANT_MAP_PREFIX + tenant_name.encode()]
+    with expect_error(TENANT_NOT_EMPTY):
+        tr.commit().wait()
+    del tenant[b"key"]

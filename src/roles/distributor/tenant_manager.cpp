@@ -136,7 +136,8 @@ Task<Result<TenantChangeReply>> TenantManager::handle_change(ChangeTenantsReques
     const auto change_nothing = [](const Metadata&) -> Result<Changes> { return Changes{}; };
     const Status checked =
         co_await commit_once(request, change_nothing, request.key_reads, /*is_applied=*/false);
-    if (!checked.is_ok()) status = checked;
+    // In a long queue every check expires, so retries after other errors would never end.
+    if (checked.has_error(ErrorCode::not_committed)) status = checked;
   }
   if (!status.has_error(ErrorCode::commit_expired)) {
     for (const TenantId id : request.deleted_tenants) empty_tenants_.erase(id);
