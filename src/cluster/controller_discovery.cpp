@@ -17,14 +17,13 @@ constexpr Duration kStragglerTimeout = 100ms;
 constexpr Duration kContradictionTimeout = 600ms;
 
 // Whether `node`, which has answered with `state`, is a coordinator of a set that neither equals
-// `coordinators` nor is changing to them.
+// `coordinators` nor is changing.
 bool is_coordinator_of_other_set(const Address& node, const ElectionState& state,
                                  const std::vector<Address>& coordinators) {
   if (!state.membership.has_value()) return false;
   const std::vector<Address> members = get_addresses(state.membership->coordinators);
   return std::ranges::count(members, node) > 0 &&
-         !std::ranges::is_permutation(members, coordinators) &&
-         !std::ranges::is_permutation(state.next_coordinators, coordinators);
+         !std::ranges::is_permutation(members, coordinators) && state.next_coordinators.empty();
 }
 
 }  // namespace
@@ -83,7 +82,8 @@ Task<bool> ControllerDiscovery::is_contradicted_by_majority(std::vector<Address>
   const size_t required_count = get_majority_size(pending_count);
   HashSet<Address> retried_addresses;
   uint64_t epoch = 0;
-  for (size_t contradiction_count = 0; contradiction_count < required_count;) {
+  HashMap<uint64_t, size_t> counts_by_membership;
+  for (size_t contradiction_count = 0;;) {
     if (contradiction_count + pending_count < required_count) co_return false;
     const auto completion = co_await calls.read_next();
     if (!completion.has_value()) co_return false;
@@ -95,7 +95,11 @@ Task<bool> ControllerDiscovery::is_contradicted_by_majority(std::vector<Address>
     --pending_count;
     if (!state.is_ok() || !is_coordinator_of_other_set(node, *state, coordinators)) continue;
     ++contradiction_count;
-    epoch = std::max(epoch, state->membership->get_epoch());
+    const Membership membership = state->membership.value_or(Membership());
+    epoch = membership.get_epoch();
+    // A minority of a set can have missed its replacement.
+    const size_t count = ++counts_by_membership[membership.number];
+    if (count >= std::max(required_count, get_majority_size(membership.coordinators.size()))) break;
   }
   const bool is_superseded = co_await has_later_epoch(std::move(coordinators), epoch);
   co_return !is_superseded;

@@ -112,6 +112,23 @@ TEST_F(SingleHistory, SupersededMajorityDoesNotContradictTheForcedCoordinators) 
   EXPECT_TRUE(is_contradicted(get_nodes_at(1)));
 }
 
+TEST_F(SingleHistory, ReplacedMinorityDoesNotContradictTheCurrentCoordinators) {
+  ControllerDiscovery discovery(cluster->get_transport(), cluster->get_cluster_file());
+  for (int count = 0; count < 2; ++count) cluster->add_machine({kStatelessOnly});
+  get_world().run_for(20s);
+  const ProcessList minority = {coordinators[0], coordinators[1]};
+  ProcessList other_nodes = cluster->get_nodes();
+  for (Process* node : minority) std::erase(other_nodes, node);
+  get_network().partition(minority, other_nodes);
+  get_world().run_for(60s);
+  auto call = cluster->get_transport().call({coordinators[2]->get_address(), kCoordinatorService},
+                                            GetElectionRequest{});
+  const auto state = cluster->run(make_task<Result<ElectionState>>(std::move(call)));
+  const std::vector<Address> addresses = get_addresses(state->membership.value().coordinators);
+  ASSERT_EQ(std::ranges::count(addresses, coordinators[0]->get_address()), 0);
+  EXPECT_FALSE(cluster->run(discovery.is_contradicted_by_majority(addresses)));
+}
+
 // The cluster files are outside the snapshots.
 TEST_F(SingleHistory, RestoredNodesFindTheCoordinatorsOfTheirSnapshots) {
   take_snapshots(cluster->get_nodes());
