@@ -12,7 +12,8 @@
   exception for a later epoch. On real processes, a new client lost 79 commits without the fix, and committed nothing in 2 of 2 runs with it. A client that had
   committed waited.
 - **Regression:** In the first version, two replaced coordinators of five that were cut off blocked new clients whose file listed three. A model that retested it got 0 of 10 commits.
-  The contradicting nodes must now be a majority of their own set too (`ReplacedMinorityDoesNotContradictTheCurrentCoordinators`).
+  A majority of the contradicting set must now confirm it (`ReplacedMinorityDoesNotContradictTheCurrentCoordinators`). The client asks all members of that set:
+  when it asked only the file's addresses, another model lost 18 of 18 commits with a file of three (`ClientWithThreeOfFiveAddresses*`).
 - **Cost:** A client with an outdated cluster file sends one request to each of the file's addresses before it uses a view. If a majority of them is silent, it waits
   0.6 s longer. A client with a current file sends no further request. No format changes.
 - **Limits:** If fewer than a majority of the file's addresses answer for the waiting history within 0.6 s, the client cannot distinguish their outage from the remedy that abandons

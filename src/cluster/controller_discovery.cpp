@@ -77,13 +77,18 @@ Task<bool> ControllerDiscovery::is_contradicted_by_majority(std::vector<Address>
   const auto send_request = [&](const Address& node) {
     calls.add(node, transport_.call({node, kCoordinatorService}, GetElectionRequest{}));
   };
-  std::ranges::for_each(cluster_file_.coordinators, send_request);
-  size_t pending_count = cluster_file_.coordinators.size();
-  const size_t required_count = get_majority_size(pending_count);
+  const std::vector<Address> listed_nodes = cluster_file_.coordinators;
+  std::ranges::for_each(listed_nodes, send_request);
+  const size_t required_count = get_majority_size(listed_nodes.size());
+  HashSet<Address> queried_addresses(listed_nodes.begin(), listed_nodes.end());
   HashSet<Address> retried_addresses;
-  uint64_t epoch = 0;
+  // Both count only `listed_nodes`.
+  size_t pending_count = listed_nodes.size();
+  size_t contradiction_count = 0;
   HashMap<uint64_t, size_t> counts_by_membership;
-  for (size_t contradiction_count = 0;;) {
+  // Of a set whose own majority confirms it. A minority can have missed its replacement.
+  std::optional<uint64_t> epoch;
+  while (contradiction_count < required_count || !epoch.has_value()) {
     if (contradiction_count + pending_count < required_count) co_return false;
     const auto completion = co_await calls.read_next();
     if (!completion.has_value()) co_return false;
@@ -92,16 +97,20 @@ Task<bool> ControllerDiscovery::is_contradicted_by_majority(std::vector<Address>
       send_request(node);
       continue;
     }
-    --pending_count;
+    const bool is_listed = std::ranges::count(listed_nodes, node) > 0;
+    if (is_listed) --pending_count;
     if (!state.is_ok() || !is_coordinator_of_other_set(node, *state, coordinators)) continue;
-    ++contradiction_count;
+    if (is_listed) ++contradiction_count;
     const Membership membership = state->membership.value_or(Membership());
-    epoch = membership.get_epoch();
-    // A minority of a set can have missed its replacement.
-    const size_t count = ++counts_by_membership[membership.number];
-    if (count >= std::max(required_count, get_majority_size(membership.coordinators.size()))) break;
+    if (++counts_by_membership[membership.number] >=
+        get_majority_size(membership.coordinators.size())) {
+      epoch = membership.get_epoch();
+    }
+    for (const NodeInfo& member : membership.coordinators) {
+      if (queried_addresses.insert(member.address).second) send_request(member.address);
+    }
   }
-  const bool is_superseded = co_await has_later_epoch(std::move(coordinators), epoch);
+  const bool is_superseded = co_await has_later_epoch(std::move(coordinators), epoch.value_or(0));
   co_return !is_superseded;
 }
 

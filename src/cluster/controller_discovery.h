@@ -23,9 +23,10 @@ class ControllerDiscovery {
   // that names the cause.
   Task<Result<Address>> find_controller();
 
-  // Whether a majority of the cluster file's addresses are a majority of another set than
-  // `coordinators`, and no forced change has superseded them. `coordinators` are then outdated, or
-  // belong to a forked history. Sends no request if they are those of the cluster file.
+  // Whether a majority of the cluster file's addresses are coordinators of another set than
+  // `coordinators`, a majority of that set confirms it, and no forced change has superseded them.
+  // `coordinators` are then outdated, or belong to a forked history. Sends no request if they are
+  // those of the cluster file.
   Task<bool> is_contradicted_by_majority(std::vector<Address> coordinators);
 
   // Adopts the coordinators of a view that is newer than all earlier ones.

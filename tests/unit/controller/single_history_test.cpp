@@ -820,6 +820,15 @@ class ClientOfWaitingHistory : public AbandonedMajority {
   int file_change_count = 0;
 };
 
+TEST_F(ClientOfWaitingHistory, ClientWithThreeOfFiveAddressesIgnoresTheRestoredCoordinator) {
+  ASSERT_EQ(cluster_file.coordinators.size(), 5);
+  std::erase(cluster_file.coordinators, coordinators[0]->get_address());
+  cluster_file.coordinators.resize(2);
+  cluster_file.coordinators.push_back(coordinators[0]->get_address());
+  restart_waiting_controller();
+  EXPECT_FALSE(try_commit(open_database()));
+}
+
 TEST_F(ClientOfWaitingHistory, RunningClientIgnoresTheRestoredCoordinator) {
   Database& database = open_database();
   ASSERT_TRUE(cluster->run(database.wait_until_connected()).is_ok());
