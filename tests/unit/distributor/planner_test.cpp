@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/distributor/retention_planner.h"
@@ -456,6 +457,72 @@ TEST_F(PlannerTest, ClosedLogsShortenTheHoldTimeoutButAReleaseNeedsAMajority) {
   get_member(1).is_alive = true;
   run_rounds(1);
   EXPECT_EQ(count_released_members(), 1);
+}
+
+// Member 0 shares a 1 GiB disk with closed logs, which are retained for the dead member 2.
+class RetainedClosedLogs : public PlannerTest {
+ protected:
+  static constexpr uint64_t kClosedLogBytes = 338 * kMebibyte;
+  static constexpr uint64_t kTemporaryFileBytes = 200 * kMebibyte;
+
+  void SetUp() override {
+    add_nodes(3);
+    run_rounds(3);
+    NodeReport& report = get_member(0).report;
+    // Prevents run_rounds from resetting compaction_bytes.
+    stalled_disks.insert(report.node.id);
+    report.storage->compaction_bytes = 200 * kMebibyte;
+    report.disk_space.device_id = 1;
+    report.disk_space.total_bytes = kGibibyte;
+    report.disk_space.available_bytes = 482 * kMebibyte;
+    report.roles = {
+        {.failure = Error{ErrorCode::generation_ended, {}}, .reclaimable_bytes = kClosedLogBytes}};
+    get_member(2).is_alive = false;
+    // After trim_hold_timeout, the temporary file itself would cause the release.
+    run_rounds_with_trimming(40);
+    ASSERT_FALSE(get_first_team().is_full);
+  }
+
+  // Deletes the closed logs once the dead member is released.
+  void run_rounds_with_trimming(int round_count) {
+    for (int round = 0; round < round_count; ++round) {
+      run_rounds(1);
+      NodeReport& report = get_member(0).report;
+      if (count_released_members() == 0 || report.roles.empty()) continue;
+      report.roles.clear();
+      report.disk_space.available_bytes += kClosedLogBytes;
+    }
+  }
+
+  void create_and_delete_temporary_file() {
+    get_member(0).report.disk_space.available_bytes -= kTemporaryFileBytes;
+    run_rounds_with_trimming(4);
+    get_member(0).report.disk_space.available_bytes += kTemporaryFileBytes;
+  }
+};
+
+TEST_F(RetainedClosedLogs, TeamIsNotFullAfterTheHoldTimeout) {
+  create_and_delete_temporary_file();
+  options.reboot_trim_hold_timeout = options.trim_hold_timeout;
+  run_rounds_with_trimming(70);
+  EXPECT_EQ(count_released_members(), 1);
+  EXPECT_FALSE(get_first_team().is_full);
+}
+
+TEST_F(RetainedClosedLogs, TeamIsNotFullAfterTheHysteresis) {
+  create_and_delete_temporary_file();
+  run_rounds_with_trimming(300);
+  EXPECT_FALSE(get_first_team().is_full);
+}
+
+using ClosedLogsKnownIssue = RetainedClosedLogs;
+
+// Without an open log on the disk, the closed logs do not count as space for growth. They are
+// smaller than available_bytes, so reboot_trim_hold_timeout applies and they are not trimmed.
+TEST_F(ClosedLogsKnownIssue, TeamStaysFullIfTheDiskHasNoOpenLog) {
+  create_and_delete_temporary_file();
+  run_rounds_with_trimming(70);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_first_team().is_full), "is_full");
 }
 
 TEST_F(PlannerTest, NodesOnOneDiskReserveAllUnpersistedBytesButOneCompaction) {
