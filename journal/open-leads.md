@@ -9,8 +9,7 @@ otherwise. Paths are below `src/`.
 |---|---|
 | A client whose view comes from a node of 0.2.0 misses a restore. A controller of 0.2.0 gives up logs before a listing, and its distributor absent copies. A restored node of 0.2.0 joins an abandoned history, waits at the gap of a reinstated generation whose logs also run 0.2.0, and counts an uncorrected seed as the newest copy. With a node or client of 0.2.0, reads of the tenant map add no conflict (seen). | The simulator runs no code of 0.2.0. Sending `skipped_versions` with each read version would end the first. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
-| If a host name resolves to changing subsets of its valid addresses, each change closes the connections to that node if it runs 0.2.0, which can cause a recovery (seen). | Such a node does not announce its address, so it looks like another one. It ends with the upgrade. |
-| A refused deletion whose reads are too old to check gets `tenant_not_empty`, even if they are outdated. | Retrying it made bursts collapse; see `bug-tenant-error-precedes-conflict.md`. |
+| If a host name resolves to changing subsets of its valid addresses, each change closes the connections to that node if it runs 0.2.0, which can cause a recovery (seen). A node of 0.2.0 also stays connected to a reassigned IP address (seen). | Such a node does not announce its address, so it looks like another one. It ends with the upgrade. |
 | An attempt of over about 4.8 s can starve on a hot key (seen with 4.9 s). | The client's backoff counts against the 5 s of its reservation. |
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
 | Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |
@@ -77,7 +76,8 @@ Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast
 | | A term that ends between finding a forked history and recording it leaves no record, and a controller of 0.2.0 ignores the record. A blocked node of 0.2.0 keeps its term for 20 s (seen). |
 | | One log reply without a witness starts `team_wait_`, which then keeps a controller from resigning for unanswered pings or a blocked port. |
 | | Against stateless nodes of 0.2.0, the new `recover` times out while it waits for the distributor (seen). A restart of a former copy's node during a deferred salvage lost all tenant names (seen once). |
-| | After 2 of 12 random restores at f3e28dd2, a spare still reported a stranded copy. A reinstatement for an outdated copy may raise `begin_version` above absent current ones. |
+| | After 2 of 12 random restores at f3e28dd2, a spare still reported a stranded copy, as it did at 49daae83. A reinstatement for an outdated copy may raise `begin_version` above absent current ones. |
+| | A restarted node of a waiting history can find the restored controller and exit with `history_diverged` (seen twice). A client of that history can get this error although its history is kept (seen twice). |
 | | Storage nodes of 0.2.0 record no `UnsalvagedFork`. If one team's seed is durable at a second loss of the logs and another's is not, the latter is listed as abandoned, and deleted tenants can return. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |

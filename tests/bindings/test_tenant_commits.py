@@ -9,6 +9,7 @@ import pytest
 from harness import LocalCluster
 from test_python import NOT_COMMITTED, TENANT_MAP_PREFIX, TENANT_NOT_FOUND, expect_error
 
+TRANSACTION_TOO_OLD = 1007
 USED_DURING_COMMIT = 2017
 TRANSACTION_TOO_LARGE = 2101
 UNSUPPORTED_OPERATION = 2108
@@ -177,3 +178,18 @@ def test_refusal_is_final_if_its_reads_are_too_old_to_check(database, tenant_nam
     with expect_error(TENANT_NOT_EMPTY):
         tr.commit().wait()
     del tenant[b"key"]
+
+
+@pytest.mark.xfail(strict=True, reason="the refusal is final unless the resolvers find a conflict")
+def test_old_outdated_read_precedes_tenant_not_empty(database, tenant_name):
+    tenant = database.open_tenant(tenant_name.encode())
+    tr = tenant.create_transaction()
+    tr.set_read_version(1)
+    tr.add_read_conflict_key(b"key")
+    tenant[b"key"] = b"value"
+    tr.options.set_special_key_space_enable_writes()
+    del tr[TENANT_MAP_PREFIX + tenant_name.encode()]
+    with pytest.raises(fdb.FDBError) as failure:
+        tr.commit().wait()
+    del tenant[b"key"]
+    assert failure.value.code in (NOT_COMMITTED, TRANSACTION_TOO_OLD)
