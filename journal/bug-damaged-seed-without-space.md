@@ -9,5 +9,5 @@
 - **Tests.** `DamagedSeed.OlderCopyReplaces*`, `DamagedSeed.SoleCopyIsUsableOnceItHasSpace`, `DamagedSeed.NodeReportsItsPendingScan` and `SalvageTest.UnscannedMemberDefersAnAcceptedLoss`.
   On real processes, one acceptance serves all rows with one or two older copies (one run each).
 - **Cost.** Two fields each in `CopyDescription` and `LossReport`. An accepted loss waits for one scan, unless the operator stops that node.
-- **Limits.** Only a scan measures the free space, so the remedy includes a restart. The size of the files may exceed what the conversion needs.
+- **Limits.** The size of the files may exceed what the conversion needs.
   A user quota, or damage that only the seed's verification finds, costs one more acceptance. An older distributor neither waits for a scan nor names these nodes.

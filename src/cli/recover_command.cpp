@@ -123,8 +123,9 @@ void print_losses(const std::vector<LossReport>& losses, std::string_view altern
     for (const Address& address : loss.copies_without_space) {
       fmt::print(
           "  This ignores the damaged copy on {}, whose disk has no space for a second copy. To "
-          "keep its readable rows, do not accept this loss: free more space than the node's "
-          "`storage` directory uses, restart the node, and repeat the command.\n",
+          "keep its readable rows, do not accept this loss: free twice the size of the node's "
+          "`storage` directory, wait 10 seconds, and repeat the command. Do not restart the node: "
+          "it may be the last one that knows the tenant names.\n",
           address.to_string());
     }
     if (loss.team == kNoTeam) {

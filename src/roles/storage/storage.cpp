@@ -572,7 +572,17 @@ class StorageNode final : public StorageRole {
     runtime.log(Severity::warning, "storage_scanned",
                 "a salvage can use the damaged copy, except for {} incomplete ranges",
                 std::ranges::count_if(*shards, is_incomplete));
+    if (!std::exchange(is_monitoring_space_, true)) tasks_.spawn(monitor_conversion_space());
     co_return shards;
+  }
+
+  // Runs separately from rebuild_replica(), which is suspended while a salvage is pending.
+  Task<> monitor_conversion_space() {
+    while (store_.find_scanned_copy() != nullptr) {
+      co_await sleep_for(kMaxRebuildDelay);
+      co_await store_.recheck_conversion_space();
+    }
+    is_monitoring_space_ = false;
   }
 
   Task<> verify_stored_copy() {
@@ -895,6 +905,7 @@ class StorageNode final : public StorageRole {
   // verifies its own copy: repeatedly if it is damaged, and otherwise once.
   bool should_recheck_copy_ = false;
   RecheckState recheck_;
+  bool is_monitoring_space_ = false;
   // The membership for which the conversion of the stored copy has failed.
   std::optional<Membership> failed_seed_membership_;
   bool has_reached_read_version_ = false;

@@ -241,6 +241,36 @@ TEST_F(DamagedSeed, SoleCopyIsUsableOnceItHasSpace) {
   expect_loss_of_damaged_blocks({50});
 }
 
+TEST_F(DamagedSeed, FreedSpaceIsDetectedDuringAPendingSalvage) {
+  damage_sole_copy();
+  limit_free_space(false);
+  detect_damage();
+  replace_disks(cluster->find_roles(RoleKind::log));
+  ASSERT_EQ(describe(run_recover(true)), "ok");
+  ASSERT_TRUE(describe_damaged_copy().lacks_conversion_space);
+  members[0]->get_device().capacity_bytes = DiskDevice::kDefaultCapacityBytes;
+  run_for(10s);
+  ASSERT_FALSE(describe_damaged_copy().lacks_conversion_space);
+  accept_losses();
+  EXPECT_EQ(read_values().at("other"), "old");
+  for (Process* node : {members[1], members[2]}) node->restart();
+  expect_full_service();
+}
+
+TEST_F(DamagedSeed, FreedSpaceIsDetectedAfterAFailedConversion) {
+  damage_sole_copy();
+  detect_damage();
+  ASSERT_EQ(describe(run_recover()), "ok");
+  limit_free_space(false);
+  accept_losses();
+  replace_disks(cluster->find_roles(RoleKind::log));
+  ASSERT_EQ(describe(run_recover(true)), "ok");
+  ASSERT_TRUE(describe_damaged_copy().lacks_conversion_space);
+  members[0]->get_device().capacity_bytes = DiskDevice::kDefaultCapacityBytes;
+  run_for(3s);
+  EXPECT_FALSE(describe_damaged_copy().lacks_conversion_space);
+}
+
 TEST_F(DamagedSeed, NodeReportsItsPendingScan) {
   damage_sole_copy();
   detect_damage();

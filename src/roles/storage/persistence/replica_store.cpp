@@ -17,11 +17,12 @@ Status write_first_batch(Engine& engine, const EngineBatch& batch) {
   return Error{ErrorCode::disk_full, status.get_error().message};
 }
 
-// Whether the files in `directory` are known to be larger than the free space.
-bool exceeds_free_space(FileSystem& file_system, const std::string& directory) {
+Result<ConversionSpace> read_conversion_space(FileSystem& file_system,
+                                              const std::string& directory) {
   const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  CIRRUS_RETURN_IF_ERROR(names);
   const Result<DiskSpace> space = file_system.get_space();
-  if (!names.is_ok() || !space.is_ok()) return false;
+  CIRRUS_RETURN_IF_ERROR(space);
   uint64_t byte_count = 0;
   for (const std::string& name : *names) {
     const auto file =
@@ -29,7 +30,15 @@ bool exceeds_free_space(FileSystem& file_system, const std::string& directory) {
     if (!file.is_ok()) continue;
     if (const Result<uint64_t> size = (*file)->get_size(); size.is_ok()) byte_count += *size;
   }
-  return byte_count > space->available_bytes;
+  return ConversionSpace{.copy_bytes = byte_count, .free_bytes = space->available_bytes};
+}
+
+// Returns the free space at which a copy is offered again after its conversion has failed with
+// `space`. If twice its size was free, a user quota applies, so files must have been deleted since.
+uint64_t get_retry_free_bytes(const ConversionSpace& space) {
+  const uint64_t sufficient_bytes = 2 * space.copy_bytes;
+  return space.free_bytes < sufficient_bytes ? sufficient_bytes
+                                             : space.free_bytes + space.copy_bytes;
 }
 
 CopyDescription describe_damaged_copy(const StoredReplica& scanned, Version branch_version) {
@@ -273,17 +282,31 @@ Task<Result<StoredReplica>> ReplicaStore::copy_readable_rows(ShardMap fetchable_
 
 Task<Result<std::vector<ShardRecord>>> ReplicaStore::scan_for_salvage() {
   Result<StoredReplica> scanned = co_await scan_damaged_copy(std::nullopt, true);
-  Disk& disk = context_.runtime.get_disk();
-  auto check_space = [&file_system = disk.get_file_system(),
-                      directory = get_engine_directory(manifest_->engine_id)] {
-    return exceeds_free_space(file_system, directory);
-  };
-  is_free_space_low_ = co_await disk.run(DiskLane::storage_background, std::move(check_space));
+  const Result<ConversionSpace> space = co_await measure_conversion_space();
+  is_free_space_low_ = space.is_ok() && space->free_bytes < space->copy_bytes;
   scanned_copy_.reset();
   CIRRUS_CO_RETURN_IF_ERROR(scanned);
   scanned_engine_id_ = manifest_->engine_id;
   scanned_copy_ = describe_damaged_copy(*scanned, get_branch_version());
   co_return std::move(scanned->shards);
+}
+
+Task<Result<ConversionSpace>> ReplicaStore::measure_conversion_space() {
+  Disk& disk = context_.runtime.get_disk();
+  auto read_space = [&file_system = disk.get_file_system(),
+                     directory = get_engine_directory(manifest_->engine_id)] {
+    return read_conversion_space(file_system, directory);
+  };
+  const auto job = disk.run(DiskLane::storage_background, std::move(read_space));
+  co_return co_await job;
+}
+
+Task<> ReplicaStore::recheck_conversion_space() {
+  if (find_scanned_copy() == nullptr || !lacks_conversion_space()) co_return;
+  const Result<ConversionSpace> space = co_await measure_conversion_space();
+  if (!space.is_ok()) co_return;
+  if (space->free_bytes >= space->copy_bytes) is_free_space_low_ = false;
+  if (space->free_bytes >= retry_free_bytes_) unconverted_engine_id_.reset();
 }
 
 const CopyDescription* ReplicaStore::find_scanned_copy() const {
@@ -294,14 +317,24 @@ const CopyDescription* ReplicaStore::find_scanned_copy() const {
 Task<Result<StoredReplica>> ReplicaStore::convert_readable_rows(
     Membership membership, VersionMarker marker, std::vector<KeyRange> required_ranges) {
   const Manifest manifest = co_await prepare_engine(membership);
+  const Result<ConversionSpace> initial_space = co_await measure_conversion_space();
   Result<StoredReplica> stored = co_await scan_damaged_copy(manifest.engine_id, true, marker);
   // FileSystem::get_space() does not show a user quota.
   const bool is_disk_full =
       stored.has_error(ErrorCode::disk_full) || stored.has_error(kEngineStopped);
   unconverted_engine_id_ = is_disk_full ? std::optional(manifest_->engine_id) : std::nullopt;
+  retry_free_bytes_ = initial_space.is_ok() ? get_retry_free_bytes(*initial_space) : UINT64_MAX;
   const bool has_required_rows =
       stored.is_ok() && can_restore_ranges(stored->shards, required_ranges);
-  co_return co_await switch_to_readable_rows(manifest, std::move(stored), has_required_rows);
+  Result<StoredReplica> converted =
+      co_await switch_to_readable_rows(manifest, std::move(stored), has_required_rows);
+  if (is_disk_full) {
+    // Other files may have filled the disk during the conversion.
+    const Result<ConversionSpace> space = co_await measure_conversion_space();
+    if (space.is_ok())
+      retry_free_bytes_ = std::min(retry_free_bytes_, get_retry_free_bytes(*space));
+  }
+  co_return converted;
 }
 
 Task<Result<StoredReplica>> ReplicaStore::switch_to_readable_rows(Manifest manifest,

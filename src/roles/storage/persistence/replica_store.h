@@ -11,6 +11,12 @@
 
 namespace cirrus::storage {
 
+// The size of a stored copy, and the free space of its disk.
+struct ConversionSpace {
+  uint64_t copy_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+
 // The storage directory of a node. It holds at most one complete copy, which the manifest names.
 // A write waits for disk space; any other failure ends the process. One operation may run at a
 // time.
@@ -76,6 +82,8 @@ class ReplicaStore {
   bool lacks_conversion_space() const {
     return is_free_space_low_ || unconverted_engine_id_ == scanned_engine_id_;
   }
+  // Clears lacks_conversion_space() if enough space has been freed.
+  Task<> recheck_conversion_space();
   // Like convert_copy(), but takes only the readable rows, and quarantines the damaged copy. Fails
   // unless they include all of `required_ranges`.
   Task<Result<StoredReplica>> convert_readable_rows(Membership membership, VersionMarker marker,
@@ -113,6 +121,7 @@ class ReplicaStore {
                                              VersionMarker marker);
   Task<Status> find_salvageable_copy();
   Task<Status> salvage_copy(bool is_manifest_damaged);
+  Task<Result<ConversionSpace>> measure_conversion_space();
   Task<Manifest> prepare_engine(Membership membership);
   Task<> mark_disposable(uint64_t engine_id);
   Task<Result<StoredReplica>> scan_damaged_copy(std::optional<uint64_t> destination_id,
@@ -141,6 +150,7 @@ class ReplicaStore {
   std::optional<CopyDescription> scanned_copy_;
   bool is_free_space_low_ = false;
   std::optional<uint64_t> unconverted_engine_id_;
+  uint64_t retry_free_bytes_ = 0;  // The free space that resets `unconverted_engine_id_`.
 };
 
 }  // namespace cirrus::storage
