@@ -300,5 +300,27 @@ TEST_F(DamagedSeedKnownIssue, SalvageOmitsCommitsThatIntactLogsHold) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "new"), "old");
 }
 
+TEST_F(DamagedSeedKnownIssue, AcceptanceAppliesAfterAScanThatEndsWithoutSpace) {
+  damage_sole_copy();
+  limit_free_space(false);
+  detect_damage();
+  DiskDevice& device = members[0]->get_device();
+  device.is_control_lane_exempt_from_stalls = true;
+  device.stalled_until = cluster->get_world().get_time() + 200s;
+  replace_disks({members[1], members[2]});
+  replace_disks(cluster->find_roles(RoleKind::log));
+  ASSERT_EQ(describe(run_recover(true)), "ok");
+  accept_losses();
+  run_for(30s);
+  const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
+  ASSERT_EQ(losses.size(), 1);
+  ASSERT_EQ(losses[0].unscanned_copies, std::vector{members[0]->get_address()});
+  run_for(120s);
+  const std::vector<LossReport> remaining_losses = fetch_reported_losses(*cluster);
+  const bool is_tenant_removed =
+      remaining_losses.empty() && get_metadata().find_tenant_by_name("other") == nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_tenant_removed), "is_tenant_removed");
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
