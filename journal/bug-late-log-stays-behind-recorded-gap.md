@@ -9,7 +9,7 @@
   Accepting a loss takes a forced recovery, so the log is read first. A node that left its team before such a gap retries the logs once per forced recovery (`retry_logs_as_former_member`).
 - **Rejected, by reading:** Listing the loss if a replica has not answered. A returned machine beside a dead log node and a team that is down looks the same, so that would
   bring back `bug-returned-machine-blocks-recover.md`.
-- **Tests:** `RestoreWithLateNodes.NextForcedRecoveryReadsTheLongerLog` and `.LateCopiesReadALateLog` fail without the controller's change, and their drained variants without that of storage.
+- **Tests:** `RestoreWithLateNodes.NextForcedRecoveryReadsTheLongerLog` fails without the controller's change, and its drained variant without that of storage.
   `StaggeredRestore.CopiesReadTheTailFromALateLog` covers a gap that is removed.
 - **Cost:** A salvage waits for the retry of such a former member, whose check of the logs takes at most 5 s. No format changes.
 - **Limits:**

@@ -9,4 +9,4 @@
   the successor's `begin_version` above current copies, which now wait for that log. Following the advice of `status` dropped 681 of 1,466 acknowledged commits. Both commits were reverted.
 - **Untried:** Readers at or above the original `begin_version` could try the successor's logs first. No reinstated generation should retire while a salvage defers a team:
   with drained copies that started late, one did (2 of 3).
-- **Test:** `StaggeredRestoreKnownIssue.TeamThatStartsLateMissesTheRetiredLogs`, an expected failure.
+- **Tests:** `StaggeredRestoreKnownIssue.TeamThatStartsLateMissesTheRetiredLogs` and `LateTeamKnownIssue.*` are expected failures. Their scenarios kept the commits before the revert.

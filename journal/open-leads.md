@@ -24,7 +24,7 @@ otherwise. Paths are below `src/`.
 ## Fixes that no independent model has tried to break
 
 A model only read these branches, and did not reach them on real processes: the refusal of ac9e3710, the confirmation of a read version in d861f1fa, and the hung disk in c2ca5f2e.
-Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast.md` and `bug-drained-copies-lose-logged-commits.md` on real processes. A model had 20 minutes for 46896d04, 5402fa63 and 31cb4985.
+No independent model has tested the periodic check of a damaged copy's free space. A model had 20 minutes for 46896d04, 5402fa63 and 31cb4985, and 6 for d4b6bbe7.
 
 ## Tests
 
@@ -77,7 +77,7 @@ Only their finder has tested the fixes of `bug-absent-member-skips-loss-forecast
 | | One log reply without a witness starts `team_wait_`, which then keeps a controller from resigning for unanswered pings or a blocked port. |
 | | Against stateless nodes of 0.2.0, the new `recover` times out while it waits for the distributor (seen). A restart of a former copy's node during a deferred salvage lost all tenant names (seen once). |
 | | After 2 of 12 random restores at f3e28dd2, a spare still reported a stranded copy, as it did at 49daae83. A reinstatement for an outdated copy may raise `begin_version` above absent current ones. |
-| | A restarted node of a waiting history can find the restored controller and exit with `history_diverged` (seen twice). A client of that history can get this error although its history is kept (seen twice). |
+| | A restarted node of a waiting history can find the restored controller and exit with `history_diverged` (seen repeatedly). A client of that history can get this error although its history is kept (seen twice). |
 | | Storage nodes of 0.2.0 record no `UnsalvagedFork`. If one team's seed is durable at a second loss of the logs and another's is not, the latter is listed as abandoned, and deleted tenants can return. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
