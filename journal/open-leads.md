@@ -40,6 +40,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 - No test covers the retirement check's refusal of discarded metadata, or the recruiter's call of `record_recruited_log`.
 - Exhausted file descriptors and failures of the kernel's writeback are missing from the latest recorded histories.
 - The reproducer `many_conflict_ranges` counts any recovery as a failure. It failed 1 of 4 runs at 7616ffad. At 7defc95 it failed 3 of 3, by a planned recovery for a changed load.
+- A random run of power losses at 2f2c4277 ended as a hang, without its final audit. It wiped a coordinator and restarted all nodes within 6 s, which needs `force-coordinators`, as `status` said.
 - Two commit gaps of 5.4 and 6.6 s in `independent-histories.md` stay unexplained; their records are gone.
 
 ## Leads
