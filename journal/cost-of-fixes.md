@@ -15,5 +15,7 @@ benchmarks/recovery_time.py --directory DIRECTORY --load-fraction 0 --trials 2 -
 
 The median throughput is 5.1% lower, and the ranges do not overlap. Nothing was tuned, and the cost was not attributed to single fixes. The gaps do not differ.
 
+The gaps were measured again in the same way for 95c8b50a: 27 to 37 ms and 156 to 176 ms, against 28 to 38 ms and 152 to 178 ms for 7defc95. That run did not record the throughput.
+
 An earlier comparison with 29696f4 was inconclusive: 235,031, 234,681 and 286,935 against 221,762, 297,784 and 271,186, on a host that became faster
 after the third run. The costs in availability are in each `bug-*.md`.

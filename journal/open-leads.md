@@ -9,6 +9,7 @@ otherwise. Paths are below `src/`.
 |---|---|
 | A client whose view comes from a node of 0.2.0 misses a restore. A controller of 0.2.0 gives up logs before a listing, and its distributor absent copies. A restored node of 0.2.0 joins an abandoned history, waits at the gap of a reinstated generation whose logs also run 0.2.0, and counts an uncorrected seed as the newest copy. With a node or client of 0.2.0, reads of the tenant map add no conflict (seen). | The simulator runs no code of 0.2.0. Sending `skipped_versions` with each read version would end the first. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
+| A power loss zeroed a cluster file on ext4 with `data=writeback` (seen once). | See `bug-replaced-file-is-zeroed-on-ext4-writeback.md`. |
 | If a host name resolves to changing subsets of its valid addresses, each change closes the connections to that node if it runs 0.2.0, which can cause a recovery (seen). A node of 0.2.0 also stays connected to a reassigned IP address (seen). | Such a node does not announce its address, so it looks like another one. It ends with the upgrade. |
 | An attempt of over about 4.8 s can starve on a hot key (seen with 4.9 s). | The client's backoff counts against the 5 s of its reservation. |
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
@@ -20,6 +21,9 @@ otherwise. Paths are below `src/`.
 |---|---|---|
 | 920015695 at a790f43 | A commit waits over 5 s after one of four machines is isolated. | Another machine was still starting after 36 s. A node serves no role, not even its log, until its engine has removed excess range tombstones, and the simulated engine without a cache removes all. The check took that node for a lost coordinator, so two machines were down. |
 | 202 at 1ff6586a | Four zones stay short of `fully replicated`, with one dead coordinator of five. | A machine failed, and its replacement started 0.25 s later in a new zone, while the controller was stalled. The controller then grew the set to five, probably because it read a queued report of the dead node after the new registration. `can_resize_coordinators` would need a round trip. The documented remedy is to drain the lost node. |
+| 940005835 at 2f2c4277 | A transaction takes 1.016 s during another tenant's flood; the limit is 1 s. | Not examined. This and the next two are the failures among 20,000 new seeds. |
+| 940013129 at 2f2c4277 | Over 5 s after one machine's disk has hung, its coordinator still lacks the published value. Probe commits took at most 2.1 s. | Not examined. |
+| 940016551 at 2f2c4277 | A commit gets `commit_unknown_result_fatal` after 3.9 s. | Probably its two recoveries, whose version jumps count against the retention of outcomes. |
 
 ## Fixes that no independent model has tried to break
 
@@ -40,7 +44,8 @@ No independent model has tested the periodic check of a damaged copy's free spac
 - No test covers the retirement check's refusal of discarded metadata, or the recruiter's call of `record_recruited_log`.
 - Exhausted file descriptors and failures of the kernel's writeback are missing from the latest recorded histories.
 - The reproducer `many_conflict_ranges` counts any recovery as a failure. It failed 1 of 4 runs at 7616ffad. At 7defc95 it failed 3 of 3, by a planned recovery for a changed load.
-- A random run of power losses at 2f2c4277 ended as a hang, without its final audit. It wiped a coordinator and restarted all nodes within 6 s, which needs `force-coordinators`, as `status` said.
+- Two random runs at 2f2c4277 ended as hangs, without their final audits. Each wiped a coordinator and restarted all nodes within 6 s, which needs `force-coordinators`, as `status` said.
+  Without wipes, a history of 1,050,774 attempts at 95c8b50a had only 184 reports of aborted blind writes. That checker ignores the read conflict of a watch; the 184 were not examined singly.
 - Two commit gaps of 5.4 and 6.6 s in `independent-histories.md` stay unexplained; their records are gone.
 
 ## Leads
