@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/literal_arguments.h"
-#include "client/revocation_follower.h"
+#include "client/connection/revocation_follower.h"
 #include "runtime/real/real_runtime.h"
 
 namespace cirrus::cli {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <string>
 
-#include "cluster/controller_discovery.h"
+#include "cluster/register/controller_discovery.h"
 #include "protocol/cluster_file.h"
 #include "rpc/transport.h"
 

@@ -1,6 +1,6 @@
 #include "cli/cluster_creation.h"
 #include "cli/command.h"
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 #include "protocol/coordinator_messages.h"
 
 namespace cirrus::cli {

@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/controller_call.h"
-#include "cluster/stop_conditions.h"
+#include "cluster/status/stop_conditions.h"
 
 namespace cirrus::cli {
 namespace {

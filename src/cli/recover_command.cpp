@@ -6,7 +6,7 @@
 #include "cli/controller_call.h"
 #include "cli/shell/data_commands.h"
 #include "client/database.h"
-#include "cluster/salvage_tenants.h"
+#include "cluster/disaster_recovery/salvage_tenants.h"
 #include "protocol/salvage_messages.h"
 #include "runtime/combinators.h"
 

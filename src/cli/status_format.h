@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 
 namespace cirrus::cli {
 

@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/connection.h"
-#include "cluster/replica_verifier.h"
+#include "cluster/status/replica_verifier.h"
 
 namespace cirrus::cli {
 namespace {

@@ -8,7 +8,7 @@
 #include "client/database.h"
 #include "client/database_context.h"
 #include "client/read_options.h"
-#include "client/write_buffer.h"
+#include "client/writes/write_buffer.h"
 #include "runtime/block_cache.h"
 
 namespace cirrus::client {

@@ -1,7 +1,7 @@
 #include "client/database.h"
 
 #include "client/database_context.h"
-#include "client/tenant_committer.h"
+#include "client/writes/tenant_committer.h"
 #include "protocol/tenant_messages.h"
 #include "rpc/tls/tls_context.h"
 #include "runtime/combinators.h"

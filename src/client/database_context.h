@@ -1,8 +1,8 @@
 #pragma once
 
-#include "client/committer.h"
-#include "client/hot_value_cache.h"
+#include "client/reads/hot_value_cache.h"
 #include "client/retry_identity.h"
+#include "client/writes/committer.h"
 
 namespace cirrus::client {
 

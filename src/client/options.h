@@ -5,8 +5,8 @@
 #include <memory>
 #include <optional>
 
+#include "client/connection/seen_versions.h"
 #include "client/read_options.h"
-#include "client/seen_versions.h"
 #include "protocol/cluster_file.h"
 #include "protocol/key_space.h"
 #include "rpc/channel.h"

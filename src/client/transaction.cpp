@@ -2,7 +2,7 @@
 
 #include "base/backoff.h"
 #include "base/checksum.h"
-#include "client/reads.h"
+#include "client/reads/reads.h"
 #include "client/watch_state.h"
 
 namespace cirrus {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/backoff.h"
-#include "client/reads.h"
+#include "client/reads/reads.h"
 #include "client/watch_state.h"
 
 namespace cirrus {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/health_reporter.h"
+#include "cluster/status/health_reporter.h"
 
 namespace cirrus {
 namespace {

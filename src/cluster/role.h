@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/metadata_follower.h"
+#include "cluster/streams/metadata_follower.h"
 #include "cluster/view_holder.h"
 #include "protocol/node_messages.h"
 #include "rpc/transport.h"

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/random.h"
-#include "cluster/election_tally.h"
+#include "cluster/register/election_tally.h"
 
 namespace cirrus::node {
 

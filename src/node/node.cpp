@@ -1,9 +1,9 @@
 #include "node/node.h"
 
 #include "base/software_version.h"
-#include "cluster/cluster_health.h"
+#include "cluster/disaster_recovery/unused_data.h"
 #include "cluster/link_service.h"
-#include "cluster/unused_data.h"
+#include "cluster/status/cluster_health.h"
 #include "node/address_check.h"
 #include "node/client_view_service.h"
 #include "node/cluster_membership.h"

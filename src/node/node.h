@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "cluster/controller_discovery.h"
+#include "cluster/register/controller_discovery.h"
 #include "node/session_options.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/controller/controller.h"

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 #include "protocol/node_messages.h"
 
 namespace cirrus::node {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "cluster/quarantine.h"
+#include "cluster/disaster_recovery/quarantine.h"
 #include "node/node_identity.h"
 #include "runtime/disk_space.h"
 #include "runtime/ticks.h"

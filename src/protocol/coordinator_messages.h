@@ -140,8 +140,8 @@ struct ConfirmBootRequest {
   CIRRUS_FIELDS((1, boot_id));
 };
 
-// Each has the receiving node run the operation of cluster/register_client.h, because only a node
-// may send votes.
+// Each has the receiving node run the operation of cluster/register/register_client.h, because only
+// a node may send votes.
 struct CreateClusterRequest {
   static constexpr rpc::MessageSpec kSpec{"coordinator.create_cluster", rpc::Access::administrator};
   using Reply = rpc::Empty;

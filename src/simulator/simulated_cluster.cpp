@@ -1,6 +1,6 @@
 #include "simulator/simulated_cluster.h"
 
-#include "cluster/register_client.h"
+#include "cluster/register/register_client.h"
 #include "node/node_identity.h"
 #include "simulator/cluster/message_tap.h"
 #include "simulator/engines/engine_openers.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/quarantine.h"
+#include "cluster/disaster_recovery/quarantine.h"
 #include "simulator/world.h"
 
 namespace cirrus::simulator {

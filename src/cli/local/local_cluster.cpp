@@ -9,7 +9,7 @@
 #include "cli/local/node_process.h"
 #include "cli/secret_files.h"
 #include "client/transaction.h"
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 #include "runtime/combinators.h"
 #include "runtime/real/posix_file_system.h"
 

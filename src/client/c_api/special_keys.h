@@ -4,8 +4,8 @@
 #include <set>
 
 #include "client/c_api/database_handle.h"
-#include "client/range_set.h"
 #include "client/transaction.h"
+#include "client/writes/range_set.h"
 
 namespace cirrus::c_api {
 

@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "cluster/health_reporter.h"
+#include "cluster/status/health_reporter.h"
 #include "roles/commit_proxy/commit_queue.h"
 #include "roles/commit_proxy/proxy_state.h"
 #include "roles/commit_proxy/request_reducer.h"

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/tenant_meter.h"
+#include "cluster/quotas/tenant_meter.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/commit_proxy/queue_policy.h"
 #include "roles/commit_proxy/transaction.h"

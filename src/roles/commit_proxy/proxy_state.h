@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cluster/duration_histogram.h"
+#include "cluster/status/duration_histogram.h"
 #include "roles/commit_proxy/held_conflicts.h"
 #include "roles/commit_proxy/system_writer.h"
 

@@ -2,10 +2,10 @@
 
 #include <set>
 
-#include "roles/controller/fault_detector.h"
-#include "roles/controller/placement_review.h"
-#include "roles/controller/recovery.h"
-#include "roles/controller/stall_monitor.h"
+#include "roles/controller/failure_detection/fault_detector.h"
+#include "roles/controller/failure_detection/stall_monitor.h"
+#include "roles/controller/placement/placement_review.h"
+#include "roles/controller/recovery/recovery.h"
 #include "roles/controller/trim_plan.h"
 #include "roles/controller/view_publisher.h"
 

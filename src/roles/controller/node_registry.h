@@ -8,10 +8,10 @@
 
 #include "protocol/controller_messages.h"
 #include "roles/controller/controller.h"
-#include "roles/controller/disk_speed.h"
-#include "roles/controller/progress_monitor.h"
-#include "roles/controller/proxy_demand.h"
-#include "roles/controller/speed_comparison.h"
+#include "roles/controller/failure_detection/disk_speed.h"
+#include "roles/controller/failure_detection/progress_monitor.h"
+#include "roles/controller/failure_detection/speed_comparison.h"
+#include "roles/controller/placement/proxy_demand.h"
 
 namespace cirrus::controller {
 

@@ -2,7 +2,7 @@
 
 #include "protocol/view_messages.h"
 #include "roles/controller/controller_context.h"
-#include "roles/controller/history_guard.h"
+#include "roles/controller/disaster_recovery/history_guard.h"
 #include "roles/controller/view_publisher.h"
 #include "rpc/service.h"
 

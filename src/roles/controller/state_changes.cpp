@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "cluster/stop_conditions.h"
+#include "cluster/status/stop_conditions.h"
 
 namespace cirrus::controller {
 namespace {

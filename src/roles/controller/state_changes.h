@@ -2,7 +2,7 @@
 
 // The changes that the controller makes to the value of the register.
 
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 #include "protocol/controller_messages.h"
 #include "roles/controller/node_registry.h"
 

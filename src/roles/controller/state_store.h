@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
-#include "cluster/cluster_status.h"
-#include "cluster/register_client.h"
+#include "cluster/register/register_client.h"
+#include "cluster/status/cluster_status.h"
 #include "protocol/controller_messages.h"
 #include "runtime/monotonic_value.h"
 

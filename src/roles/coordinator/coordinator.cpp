@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "cluster/register_client.h"
+#include "cluster/register/register_client.h"
 #include "protocol/revocation_messages.h"
 #include "roles/coordinator/election_server.h"
 #include "roles/coordinator/register_server.h"

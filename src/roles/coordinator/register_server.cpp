@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/call_set.h"
-#include "cluster/register_quorum.h"
+#include "cluster/register/register_quorum.h"
 #include "protocol/disk_format_1.h"
 #include "protocol/node_messages.h"
 #include "runtime/disk_space.h"

@@ -1,8 +1,8 @@
 #include "roles/distributor/distributor.h"
 
+#include "roles/distributor/disaster_recovery/salvager.h"
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/retention_planner.h"
-#include "roles/distributor/salvager.h"
 #include "roles/distributor/shard_mover.h"
 #include "roles/distributor/shard_planner.h"
 #include "roles/distributor/storage_queries.h"

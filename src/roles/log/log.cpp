@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/probe.h"
-#include "cluster/quarantine.h"
+#include "cluster/disaster_recovery/quarantine.h"
 #include "roles/log/log_server.h"
 #include "roles/log/retirement_check.h"
 #include "roles/log/tail_copy.h"

@@ -4,7 +4,7 @@
 #include <deque>
 #include <optional>
 
-#include "cluster/duration_histogram.h"
+#include "cluster/status/duration_histogram.h"
 #include "roles/log/log_scan.h"
 #include "roles/log/segment_pool.h"
 #include "roles/log/space_gauge.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/rate_quota.h"
+#include "cluster/quotas/rate_quota.h"
 
 namespace cirrus::rate_limiter {
 

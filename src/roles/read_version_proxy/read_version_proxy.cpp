@@ -1,7 +1,7 @@
 #include "roles/read_version_proxy/read_version_proxy.h"
 
 #include "base/probe.h"
-#include "cluster/rate_quota.h"
+#include "cluster/quotas/rate_quota.h"
 #include "roles/read_version_proxy/shard_locator.h"
 #include "roles/read_version_proxy/version_batcher.h"
 #include "rpc/service.h"

@@ -3,9 +3,9 @@
 #include <map>
 #include <vector>
 
-#include "cluster/duration_histogram.h"
-#include "cluster/health_reporter.h"
-#include "cluster/tenant_slots.h"
+#include "cluster/quotas/tenant_slots.h"
+#include "cluster/status/duration_histogram.h"
+#include "cluster/status/health_reporter.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/read_version_proxy/client_balancer.h"

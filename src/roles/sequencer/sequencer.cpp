@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/health_reporter.h"
+#include "cluster/status/health_reporter.h"
 #include "roles/sequencer/resolver_boundaries.h"
 #include "roles/sequencer/sequencer_state.h"
 #include "rpc/service.h"

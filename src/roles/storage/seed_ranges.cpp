@@ -1,6 +1,6 @@
 #include "roles/storage/seed_ranges.h"
 
-#include "cluster/stream_cursor.h"
+#include "cluster/streams/stream_cursor.h"
 #include "protocol/mutation.h"
 
 namespace cirrus::storage {

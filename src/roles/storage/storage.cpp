@@ -5,8 +5,8 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
-#include "cluster/quarantine.h"
-#include "cluster/stream_cursor.h"
+#include "cluster/disaster_recovery/quarantine.h"
+#include "cluster/streams/stream_cursor.h"
 #include "protocol/proxy_messages.h"
 #include "roles/storage/persistence/readable_rows.h"
 #include "roles/storage/persistence/replica_store.h"

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster/cluster_health.h"
+#include "cluster/status/cluster_health.h"
 #include "roles/coordinator/register_server.h"
 
 namespace cirrus::simulator {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/metadata_follower.h"
+#include "cluster/streams/metadata_follower.h"
 #include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "runtime/combinators.h"

@@ -1,5 +1,5 @@
 #include "base/probe.h"
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 #include "node/node_identity.h"
 #include "runtime/combinators.h"
 #include "runtime/record_file.h"

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <optional>
 
-#include "cluster/cluster_status.h"
-#include "cluster/controller_discovery.h"
-#include "cluster/register_client.h"
+#include "cluster/register/controller_discovery.h"
+#include "cluster/register/register_client.h"
+#include "cluster/status/cluster_status.h"
 #include "protocol/controller_messages.h"
 
 namespace cirrus::simulator {

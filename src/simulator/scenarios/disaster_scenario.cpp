@@ -1,4 +1,4 @@
-#include "cluster/register_client.h"
+#include "cluster/register/register_client.h"
 #include "protocol/controller_messages.h"
 #include "simulator/checks/copy_invariants.h"
 #include "simulator/checks/replica_comparison.h"

@@ -1,6 +1,6 @@
 #include <ranges>
 
-#include "cluster/register_client.h"
+#include "cluster/register/register_client.h"
 #include "simulator/scenarios/random_options.h"
 #include "simulator/scenarios/scenario.h"
 #include "workloads/violations.h"

@@ -1,7 +1,7 @@
 // Scripts for rules that only save time. Each counts the wasted steps, because a limit on the time
 // itself would depend on the seed's options.
 
-#include "cluster/metadata_follower.h"
+#include "cluster/streams/metadata_follower.h"
 #include "protocol/log_messages.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"

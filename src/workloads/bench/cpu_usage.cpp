@@ -3,7 +3,7 @@
 #include <ctime>
 #include <fstream>
 
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 
 namespace cirrus::bench {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "cluster/cluster_health.h"
+#include "cluster/status/cluster_health.h"
 
 namespace cirrus {
 namespace {

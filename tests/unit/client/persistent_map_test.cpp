@@ -1,4 +1,4 @@
-#include "client/persistent_map.h"
+#include "client/writes/persistent_map.h"
 
 #include <gtest/gtest.h>
 

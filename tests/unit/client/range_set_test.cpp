@@ -1,4 +1,4 @@
-#include "client/range_set.h"
+#include "client/writes/range_set.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/read_admission.h"
+#include "client/reads/read_admission.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "client/range_scan.h"
-#include "client/write_buffer.h"
+#include "client/reads/range_scan.h"
+#include "client/writes/write_buffer.h"
 
 namespace cirrus::client {
 namespace {

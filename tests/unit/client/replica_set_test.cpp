@@ -1,4 +1,4 @@
-#include "client/replica_set.h"
+#include "client/reads/replica_set.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/write_buffer.h"
+#include "client/writes/write_buffer.h"
 
 #include <gtest/gtest.h>
 

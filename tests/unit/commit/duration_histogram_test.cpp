@@ -1,4 +1,4 @@
-#include "cluster/duration_histogram.h"
+#include "cluster/status/duration_histogram.h"
 
 #include <gtest/gtest.h>
 

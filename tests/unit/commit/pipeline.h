@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/stream_cursor.h"
+#include "cluster/streams/stream_cursor.h"
 #include "node/node.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 #include "protocol/controller_messages.h"
 #include "simulator/simulated_cluster.h"
 

@@ -1,4 +1,4 @@
-#include "roles/controller/coordinator_plan.h"
+#include "roles/controller/placement/coordinator_plan.h"
 
 #include "unit/controller/registry_fixture.h"
 

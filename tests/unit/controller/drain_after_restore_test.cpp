@@ -1,7 +1,7 @@
 // The drain of dead nodes that may hold the only copy of commits after a restore.
 
-#include "cluster/stop_conditions.h"
-#include "roles/controller/drain_review.h"
+#include "cluster/status/stop_conditions.h"
+#include "roles/controller/placement/drain_review.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 #include "unit/controller/registry_fixture.h"

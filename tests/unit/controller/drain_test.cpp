@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 
-#include "cluster/register_client.h"
-#include "cluster/stop_conditions.h"
+#include "cluster/register/register_client.h"
+#include "cluster/status/stop_conditions.h"
 #include "protocol/log_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "runtime/combinators.h"

@@ -1,6 +1,6 @@
 // How soon a silent role is replaced, and which delays must cause no recovery.
 
-#include "roles/controller/failure_timeout.h"
+#include "roles/controller/failure_detection/failure_timeout.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {

@@ -1,5 +1,5 @@
-#include "cluster/replica_verifier.h"
-#include "cluster/stop_conditions.h"
+#include "cluster/status/replica_verifier.h"
+#include "cluster/status/stop_conditions.h"
 #include "runtime/disk_space.h"
 #include "unit/controller/cluster_fixture.h"
 

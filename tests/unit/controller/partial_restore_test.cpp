@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "cluster/register_client.h"
+#include "cluster/register/register_client.h"
 #include "runtime/disk_space.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"

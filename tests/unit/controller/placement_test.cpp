@@ -1,4 +1,4 @@
-#include "roles/controller/placement_review.h"
+#include "roles/controller/placement/placement_review.h"
 #include "unit/controller/registry_fixture.h"
 
 namespace cirrus::controller {

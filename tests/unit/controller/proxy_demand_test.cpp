@@ -1,4 +1,4 @@
-#include "roles/controller/placement.h"
+#include "roles/controller/placement/placement.h"
 #include "unit/controller/cluster_fixture.h"
 #include "unit/controller/registry_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "roles/controller/recovery_version.h"
+#include "roles/controller/recovery/recovery_version.h"
 
 #include <gtest/gtest.h>
 

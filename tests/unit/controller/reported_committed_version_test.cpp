@@ -1,4 +1,4 @@
-#include "roles/controller/log_fence.h"
+#include "roles/controller/recovery/log_fence.h"
 #include "unit/controller/registry_fixture.h"
 
 namespace cirrus::controller {

@@ -1,6 +1,6 @@
 #include <ranges>
 
-#include "roles/controller/recovery_version.h"
+#include "roles/controller/recovery/recovery_version.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {

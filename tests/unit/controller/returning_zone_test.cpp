@@ -1,6 +1,6 @@
 // Zones that missed a generation return with their current disks. No snapshot is restored.
 
-#include "cluster/register_client.h"
+#include "cluster/register/register_client.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {

@@ -1,8 +1,8 @@
 #include <gtest/gtest-spi.h>
 
-#include "cluster/controller_discovery.h"
-#include "cluster/register_client.h"
-#include "cluster/register_quorum.h"
+#include "cluster/register/controller_discovery.h"
+#include "cluster/register/register_client.h"
+#include "cluster/register/register_quorum.h"
 #include "protocol/history_fork.h"
 #include "protocol/link_messages.h"
 #include "protocol/view_messages.h"

@@ -1,7 +1,7 @@
 // All nodes are restored from snapshots of two instants. The later ones hold a cluster state that
 // has retired the generation whose logs the earlier ones hold.
 
-#include "cluster/stream_cursor.h"
+#include "cluster/streams/stream_cursor.h"
 #include "runtime/combinators.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"

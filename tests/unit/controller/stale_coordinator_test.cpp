@@ -1,4 +1,4 @@
-#include "cluster/register_client.h"
+#include "cluster/register/register_client.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/register_client.h"
+#include "cluster/register/register_client.h"
 #include "node/node.h"
 #include "simulator/world.h"
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/register_quorum.h"
+#include "cluster/register/register_quorum.h"
 #include "unit/coordination/coordinator_world.h"
 
 namespace cirrus::simulator {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "cluster/register_quorum.h"
+#include "cluster/register/register_quorum.h"
 #include "roles/coordinator/register_replica.h"
 
 namespace cirrus {

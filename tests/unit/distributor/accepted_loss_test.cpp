@@ -1,4 +1,4 @@
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 #include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "runtime/combinators.h"

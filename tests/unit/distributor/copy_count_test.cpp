@@ -1,4 +1,4 @@
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "simulator/checks/copy_invariants.h"
 #include "simulator/scripts/fault_script.h"

@@ -1,6 +1,6 @@
 // A salvage uses the last copy of a team, which a former member has quarantined.
 
-#include "cluster/controller_discovery.h"
+#include "cluster/register/controller_discovery.h"
 #include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "runtime/combinators.h"

@@ -1,6 +1,6 @@
 // Quotas must hold for uneven traffic, and while the roles that compute them do not answer.
 
-#include "cluster/rate_quota.h"
+#include "cluster/quotas/rate_quota.h"
 #include "protocol/rate_limiter_messages.h"
 #include "unit/distributor/cluster_fixture.h"
 

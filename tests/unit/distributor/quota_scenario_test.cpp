@@ -1,4 +1,4 @@
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 #include "runtime/disk_space.h"
 #include "unit/distributor/cluster_fixture.h"
 

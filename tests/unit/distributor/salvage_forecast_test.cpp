@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "cluster/controller_discovery.h"
+#include "cluster/register/controller_discovery.h"
 #include "protocol/controller_messages.h"
 #include "runtime/combinators.h"
 #include "unit/distributor/forced_recovery_fixture.h"

@@ -1,12 +1,12 @@
-#include "roles/distributor/salvage_planner.h"
+#include "roles/distributor/disaster_recovery/salvage_planner.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
 
-#include "cluster/salvage_former_copies.h"
-#include "cluster/salvage_losses.h"
+#include "cluster/disaster_recovery/salvage_former_copies.h"
+#include "cluster/disaster_recovery/salvage_losses.h"
 #include "protocol/metadata_snapshot.h"
 #include "roles/distributor/id_allocation.h"
 

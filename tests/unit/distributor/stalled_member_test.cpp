@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "cluster/cluster_status.h"
+#include "cluster/status/cluster_status.h"
 #include "runtime/disk_space.h"
 #include "simulator/checks/copy_invariants.h"
 #include "simulator/engines/forwarding_engine.h"

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "cluster/salvage_losses.h"
+#include "cluster/disaster_recovery/salvage_losses.h"
 #include "protocol/metadata_snapshot.h"
 
 namespace cirrus {

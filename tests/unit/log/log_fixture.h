@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "cluster/stream_cursor.h"
+#include "cluster/streams/stream_cursor.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/log/log.h"
 #include "rpc/service.h"

@@ -1,4 +1,4 @@
-#include "cluster/quarantine.h"
+#include "cluster/disaster_recovery/quarantine.h"
 #include "protocol/salvage_messages.h"
 #include "roles/storage/persistence/readable_rows.h"
 #include "simulator/engines/engine_openers.h"

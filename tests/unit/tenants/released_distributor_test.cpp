@@ -1,4 +1,4 @@
-#include "client/tenant_committer.h"
+#include "client/writes/tenant_committer.h"
 #include "rpc/service.h"
 #include "unit/transactions/transaction_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "client/reads.h"
+#include "client/reads/reads.h"
 #include "simulator/cluster/message_tap.h"
 #include "unit/transactions/hop_count_fixture.h"
 

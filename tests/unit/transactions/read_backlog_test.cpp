@@ -1,4 +1,4 @@
-#include "client/read_admission.h"
+#include "client/reads/read_admission.h"
 #include "simulator/scenarios/fleet_layout.h"
 #include "unit/transactions/transaction_fixture.h"
 

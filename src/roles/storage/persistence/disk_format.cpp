@@ -4,7 +4,7 @@
 #include <array>
 #include <charconv>
 
-#include "cluster/quarantine.h"
+#include "cluster/disaster_recovery/quarantine.h"
 #include "protocol/disk_format_1.h"
 #include "roles/storage/memory_budget.h"
 #include "runtime/record_file.h"

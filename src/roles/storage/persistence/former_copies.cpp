@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/quarantine.h"
+#include "cluster/disaster_recovery/quarantine.h"
 #include "runtime/record_file.h"
 
 namespace cirrus::storage {

@@ -1,7 +1,7 @@
 #include "roles/storage/persistence/replica_store.h"
 
 #include "base/probe.h"
-#include "cluster/quarantine.h"
+#include "cluster/disaster_recovery/quarantine.h"
 #include "roles/storage/memory_budget.h"
 #include "roles/storage/persistence/former_copies.h"
 #include "roles/storage/transfer/checkpoint_receiver.h"

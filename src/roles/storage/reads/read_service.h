@@ -1,8 +1,8 @@
 #pragma once
 
-#include "cluster/duration_histogram.h"
-#include "cluster/tenant_meter.h"
-#include "cluster/tenant_slots.h"
+#include "cluster/quotas/tenant_meter.h"
+#include "cluster/quotas/tenant_slots.h"
+#include "cluster/status/duration_histogram.h"
 #include "protocol/storage_messages.h"
 #include "roles/storage/reads/size_estimator.h"
 #include "rpc/service.h"

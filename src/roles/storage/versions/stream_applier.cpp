@@ -1,7 +1,7 @@
 #include "roles/storage/versions/stream_applier.h"
 
 #include "base/probe.h"
-#include "cluster/quarantine.h"
+#include "cluster/disaster_recovery/quarantine.h"
 #include "roles/storage/transfer/copy_confirmation.h"
 #include "runtime/disk_space.h"
 #include "runtime/ticks.h"

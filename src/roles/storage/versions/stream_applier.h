@@ -5,7 +5,7 @@
 #include <span>
 #include <utility>
 
-#include "cluster/stream_cursor.h"
+#include "cluster/streams/stream_cursor.h"
 #include "protocol/salvage_messages.h"
 #include "roles/storage/reads/row_reader.h"
 

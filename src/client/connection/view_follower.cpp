@@ -1,0 +1,254 @@
+#include "client/connection/view_follower.h"
+
+#include "base/backoff.h"
+#include "base/probe.h"
+#include "client/connection/revocation_follower.h"
+
+namespace cirrus::client {
+namespace {
+
+constexpr size_t kMaxConnectedNodesPerCheck = 3;
+constexpr size_t kMaxConnectingStreamCount = 2;
+// How long the open streams may stay silent before the follower opens another connection.
+constexpr Duration kConnectDelay = 600ms;
+
+Error make_no_view_error() {
+  return {ErrorCode::unavailable, "no node has sent a current view; see `cirruskv status`"};
+}
+
+}  // namespace
+
+ViewFollower::ViewFollower(rpc::Transport& transport, ClusterFile cluster_file,
+                           const DatabaseOptions& options)
+    : transport_(transport),
+      runtime_(transport.get_runtime()),
+      options_(options),
+      discovery_(transport, std::move(cluster_file), options.on_cluster_file_change),
+      connection_error_(make_no_view_error()),
+      tasks_(runtime_.get_scheduler()) {
+  tasks_.spawn(run_checks());
+}
+
+Task<Status> ViewFollower::wait_for_view(Duration timeout) {
+  const Instant start_time = runtime_.get_time();
+  while (!view_.has_value()) {
+    const Duration elapsed = runtime_.get_time() - start_time;
+    const bool is_refused = connection_error_.get_class() == ErrorClass::permanent;
+    if (is_refused || elapsed >= timeout) co_return connection_error_;
+    co_await view_changed_.wait(timeout == kNoTimeout ? timeout : timeout - elapsed);
+  }
+  co_return Status();
+}
+
+Status ViewFollower::check_cluster() const {
+  // A node that sends the view proves that the cluster exists, but not that the credential is
+  // valid.
+  if (connection_error_.code == ErrorCode::wrong_cluster && is_confirmed_) return {};
+  return rpc::is_refusal(connection_error_) ? connection_error_ : Status();
+}
+
+void ViewFollower::suspect_view() {
+  is_view_suspected_ = true;
+  view_suspected_.notify_all();
+}
+
+Suspension ViewFollower::back_off(uint32_t failure_count) {
+  suspect_view();
+  return view_changed_.wait(draw_backoff(runtime_.get_random(), failure_count, options_.min_backoff,
+                                         options_.max_backoff));
+}
+
+Task<> ViewFollower::run_checks() {
+  if (const auto& tls = options_.transport.tls) {
+    RevocationTally revocations =
+        co_await fetch_initial_revocations(transport_, discovery_.get_cluster_file().coordinators);
+    tasks_.spawn(follow_revocations(transport_, *this, *tls, discovery_.get_cluster_file(),
+                                    std::move(revocations)));
+  }
+  // Checks slow down while they fail, to spare the coordinators in a long outage.
+  constexpr uint32_t kFailuresPerDoubling = 16;
+  constexpr int kMaxSlowdown = 4;
+  Random& random = runtime_.get_random();
+  const Duration max_delay = kMaxSlowdown * options_.stall_timeout;
+  for (uint32_t failure_count = 0;;) {
+    if (!co_await check_view(std::exchange(is_view_suspected_, false))) {
+      co_await sleep_for(draw_backoff(random, failure_count++ / kFailuresPerDoubling,
+                                      options_.stall_timeout, max_delay));
+      if (!is_confirmed_) continue;
+    }
+    failure_count = 0;
+    // The source of the view may be the only node that accepts the credential.
+    if (transport_.get_refusal_count() != queried_refusal_count_ ||
+        rpc::is_refusal(connection_error_)) {
+      static_cast<void>(co_await query_coordinators());
+      if (!check_cluster().is_ok()) {
+        co_await sleep_for(random.draw_duration(max_delay / 2, max_delay));
+        continue;
+      }
+    }
+    // Such a check prefers a source other than a proxy, so slow proxies are no reason to repeat it.
+    if (is_checking_suspicion_) {
+      co_await sleep_for(random.draw_duration(options_.stall_timeout / 2, options_.stall_timeout));
+      if (is_confirmed_) co_await stream_changed_.wait(max_delay);
+    }
+    if (!is_view_suspected_) {
+      const Duration interval = options_.idle_view_check_interval;
+      co_await view_suspected_.wait(random.draw_duration(interval / 2, interval));
+    }
+  }
+}
+
+Task<bool> ViewFollower::check_view(bool is_suspected) {
+  is_checking_suspicion_ = is_suspected;
+  is_confirmed_ = false;
+  pending_nodes_.clear();
+  std::erase_if(streams_, [this](const auto& entry) { return entry.first != source_; });
+  for (const Address& node : choose_connected_nodes(is_suspected)) {
+    open_stream(node);
+    if (co_await wait_for_confirmation(options_.stall_timeout)) co_return true;
+  }
+
+  std::vector<Address> coordinators = discovery_.get_cluster_file().coordinators;
+  runtime_.get_random().shuffle(coordinators);
+  // A slow TLS handshake is usually a queued one, and a second would double a connection storm.
+  const size_t max_connecting_count =
+      options_.transport.tls != nullptr ? 1 : kMaxConnectingStreamCount;
+  for (const Address& coordinator : coordinators) {
+    if (pending_nodes_.contains(coordinator)) continue;
+    // The last wait begins after the connection is established, so that its view has time to
+    // arrive.
+    for (bool is_connecting = true; is_connecting;) {
+      is_connecting = count_connecting_streams() >= max_connecting_count;
+      if (co_await wait_for_confirmation(kConnectDelay)) co_return true;
+    }
+    open_stream(coordinator);
+  }
+  if (co_await wait_for_confirmation(kConnectDelay)) co_return true;
+
+  const Result<Address> controller = co_await query_coordinators();
+  if (!view_.has_value()) view_changed_.notify_all();
+  if (controller.is_ok() && !is_confirmed_) open_stream(*controller);
+  if (!controller.is_ok() && !is_confirmed_) open_stream_to_former_proxy();
+  co_return co_await wait_for_confirmation(kConnectDelay);
+}
+
+Task<Result<Address>> ViewFollower::query_coordinators() {
+  // The query may follow a single restored coordinator, so it must not rewrite the cluster file.
+  const ClusterFile cluster_file = discovery_.get_cluster_file();
+  ControllerDiscovery query(transport_, cluster_file);
+  const Result<Address> controller = co_await query.find_controller();
+  connection_error_ = controller.is_ok() ? make_no_view_error() : controller.get_error();
+  queried_refusal_count_ = transport_.get_refusal_count();
+  const std::vector<Address>& coordinators = query.get_cluster_file().coordinators;
+  if (coordinators != cluster_file.coordinators) {
+    const bool is_contradicted = co_await discovery_.is_contradicted_by_majority(coordinators);
+    const bool is_outdated =
+        discovery_.get_cluster_file().coordinators != cluster_file.coordinators;
+    if (!is_contradicted && !is_outdated) discovery_.update_coordinators(coordinators);
+  }
+  co_return controller;
+}
+
+// All coordinators may have been replaced while the view's source was silent.
+void ViewFollower::open_stream_to_former_proxy() {
+  if (!view_.has_value()) return;
+  std::vector<rpc::Endpoint> proxies = view_->read_version_proxies;
+  proxies.insert(proxies.end(), view_->commit_proxies.begin(), view_->commit_proxies.end());
+  if (proxies.empty()) return;
+  const Address& node = proxies[runtime_.get_random().draw_below(proxies.size())].address;
+  if (!pending_nodes_.contains(node)) open_stream(node);
+}
+
+// An idle check moves the stream to a read version proxy, whose connection is needed anyway. After
+// a stall, those and the previous source are the likeliest to have failed.
+std::vector<Address> ViewFollower::choose_connected_nodes(bool is_suspected) const {
+  std::vector<Address> nodes = transport_.list_connected_peers();
+  runtime_.get_random().shuffle(nodes);
+  std::ranges::stable_sort(nodes, {}, [&](const Address& node) {
+    const auto has_proxy = [&](std::vector<rpc::Endpoint> ClientView::* proxies) {
+      return view_.has_value() &&
+             std::ranges::count((*view_).*proxies, node, &rpc::Endpoint::address) > 0;
+    };
+    const bool is_proxy = has_proxy(&ClientView::read_version_proxies) ||
+                          (is_suspected && has_proxy(&ClientView::commit_proxies));
+    const bool is_source = node == source_;
+    return is_suspected ? std::pair(is_proxy, is_source) : std::pair(!is_proxy, !is_source);
+  });
+  nodes.resize(std::min(nodes.size(), kMaxConnectedNodesPerCheck));
+  return nodes;
+}
+
+Task<bool> ViewFollower::wait_for_confirmation(Duration timeout) {
+  const Instant deadline = runtime_.get_time() + timeout;
+  while (!is_confirmed_ && !pending_nodes_.empty() && runtime_.get_time() < deadline) {
+    co_await stream_changed_.wait(deadline - runtime_.get_time());
+  }
+  co_return is_confirmed_;
+}
+
+size_t ViewFollower::count_connecting_streams() const {
+  const std::vector<Address> connected_nodes = transport_.list_connected_peers();
+  return std::ranges::count_if(pending_nodes_, [&](const Address& node) {
+    return !std::ranges::binary_search(connected_nodes, node);
+  });
+}
+
+void ViewFollower::open_stream(const Address& node) {
+  pending_nodes_.insert(node);
+  TaskGroup& stream = streams_.try_emplace(node, runtime_.get_scheduler()).first->second;
+  stream.cancel_all();
+  stream.spawn(read_views(node));
+}
+
+Task<> ViewFollower::read_views(Address node) {
+  rpc::Stream<ClientView> stream =
+      transport_.open_stream({node, kClientViewService}, WatchClientViewRequest{});
+  for (bool is_first_view = true;; is_first_view = false) {
+    Result<ClientView> view = co_await stream.read_next();
+    // A restore ends the node's streams, so later views continue the history of the first.
+    if (is_first_view && view.is_ok()) {
+      const bool is_contradicted = co_await is_view_contradicted(view->coordinators);
+      if (is_contradicted) view = make_no_view_error();
+    }
+    pending_nodes_.erase(node);
+    // A stream from before the first view may lead to another instance.
+    if (!view.is_ok() || (view_.has_value() && view->instance_id != view_->instance_id)) break;
+    if (should_adopt(*view)) adopt_view(*std::move(view));
+    if (is_confirmed_) continue;
+    is_confirmed_ = true;
+    source_ = node;
+    stream_changed_.notify_all();
+  }
+  if (node == source_) {
+    CIRRUS_PROBE("client loses the view stream");
+    is_confirmed_ = false;
+    suspect_view();
+  }
+  if (!is_confirmed_) stream_changed_.notify_all();
+}
+
+// A restored coordinator streams the view of its own history, even if the other coordinators of the
+// cluster file still run theirs and have no view to send.
+Task<bool> ViewFollower::is_view_contradicted(std::vector<Address> coordinators) {
+  if (view_.has_value() && coordinators == view_->coordinators) co_return false;
+  co_return co_await discovery_.is_contradicted_by_majority(std::move(coordinators));
+}
+
+// View ids repeat after all data directories are restored from snapshots, so a suspected view
+// yields to the one that its check finds. An outdated view is safe: its roles refuse every request.
+bool ViewFollower::should_adopt(const ClientView& view) const {
+  if (!view_.has_value() || view.id > view_->id) return true;
+  return is_checking_suspicion_ && !is_confirmed_ && serialize(view) != serialize(*view_);
+}
+
+void ViewFollower::adopt_view(ClientView view) {
+  runtime_.log(Severity::debug, "client_view_changed", "generation {}, view {}.{}", view.generation,
+               view.id.ballot, view.id.sequence);
+  transport_.bind_to_instance(view.instance_id);
+  transport_.mask_refusals();
+  if (!view_.has_value() || view.id > view_->id) discovery_.update_coordinators(view.coordinators);
+  view_ = std::move(view);
+  view_changed_.notify_all();
+}
+
+}  // namespace cirrus::client

@@ -1,0 +1,210 @@
+#include "cluster/quotas/tenant_meter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "base/keep_largest.h"
+#include "base/probe.h"
+
+namespace cirrus {
+
+namespace {
+
+constexpr Duration kReportInterval = 200ms;
+constexpr Duration kReplyTimeout = 2 * kReportInterval;
+// A distributor that is merely slow must delay growth, not end it.
+constexpr Duration kRetriedReplyTimeout = 2s;
+constexpr size_t kReportedTenantCount = 16;
+
+// A tenant whose commits are all shed must be reported too.
+double compute_weight(const TenantUsage& usage) {
+  return std::max(usage.bytes_per_second, usage.served_work_per_second);
+}
+
+}  // namespace
+
+TenantMeter::TenantMeter(RoleContext context, OperationKind kind)
+    : context_(context), kind_(kind), tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(report_usage());
+  if (kind == OperationKind::commit) tasks_.spawn(confirm_writes());
+}
+
+void TenantMeter::start_meter(TenantId tenant, Meter& meter) {
+  set_allowance(tenant, meter, {});
+  has_traffic_.notify_all();
+}
+
+void TenantMeter::set_allowance(TenantId tenant, Meter& meter, const TenantAllowance& share) const {
+  const TenantAllowance quota = get_quota(tenant);
+  if (!quota.is_limited()) return meter.share.reset();
+  if (meter.share == nullptr) meter.share = std::make_unique<RateQuotaShare>();
+  meter.share->set_allowance(quota, is_rate_limiter_missing_ ? compute_equal_share(quota) : share,
+                             context_.runtime.get_time());
+}
+
+TenantAllowance TenantMeter::compute_equal_share(const TenantAllowance& quota) const {
+  CIRRUS_PROBE("a role divides a rate quota without the rate limiter");
+  const auto role_count =
+      static_cast<double>(std::max<size_t>(count_serving_roles(quota.tenant), 1));
+  return {quota.tenant, quota.operations_per_second / role_count,
+          std::ceil(quota.bytes_per_second / role_count)};
+}
+
+size_t TenantMeter::count_serving_roles(TenantId tenant) const {
+  if (kind_ == OperationKind::commit) {
+    const std::shared_ptr<const ClusterView> view = context_.views.get();
+    return view == nullptr ? 0 : view->transaction_roles.commit_proxies.size();
+  }
+  const Metadata& metadata = context_.metadata.get_metadata();
+  const KeyRange range = get_tenant_range(tenant);
+  std::set<TeamId> teams;
+  size_t replica_count = 0;
+  for (const auto shard : metadata.get_shards().find_intersecting(range.begin, range.end)) {
+    const TeamId team = shard.value.owner;
+    if (teams.insert(team).second) replica_count += metadata.get_ready_replicas(team).size();
+    if (teams.size() == metadata.get_teams().size()) break;
+  }
+  return replica_count;
+}
+
+TenantAllowance TenantMeter::get_quota(TenantId tenant) const {
+  return find_rate_quota(context_.metadata.get_metadata(), tenant, kind_);
+}
+
+Status TenantMeter::charge_quota(TenantId tenant, Meter& meter, size_t byte_count) {
+  const Instant now = context_.runtime.get_time();
+  if (!meter.share->try_admit(now)) {
+    CIRRUS_PROBE("a tenant exceeds its rate quota");
+    ++meter.counts.throttled_count;
+    const TenantAllowance quota = get_quota(tenant);
+    if (!quota.is_limited()) return Error{ErrorCode::tenant_throttled, {}};
+    return make_error(ErrorCode::tenant_throttled, "the tenant exceeds its quota of {}",
+                      describe_rate_quota(quota, kind_));
+  }
+  if (kind_ == OperationKind::commit) meter.share->charge_bytes(byte_count, now);
+  return {};
+}
+
+Task<> TenantMeter::report_usage() {
+  Instant start_time = context_.runtime.get_time();
+  while (true) {
+    // A lag outlasts the traffic, because the writes that it delays are not counted again.
+    while (meters_.empty() && lagging_teams_.empty()) {
+      co_await has_traffic_.wait();
+      start_time = context_.runtime.get_time();
+    }
+    co_await sleep_for(kReportInterval);
+    const Instant now = context_.runtime.get_time();
+    if (kind_ == OperationKind::commit) report_writes();
+    const ReportUsageRequest request = take_report(now - std::exchange(start_time, now));
+    const std::shared_ptr<const ClusterView> view = context_.views.get();
+    if (view == nullptr || !view->rate_limiter.has_value()) {
+      is_rate_limiter_missing_ = true;
+      apply_limits({});
+      continue;
+    }
+    auto call = context_.transport.call(view->rate_limiter->get_endpoint(), request);
+    Result<ReportUsageReply> reply = co_await call.get_result(kReplyTimeout);
+    is_rate_limiter_missing_ = !reply.is_ok();
+    apply_limits(reply.is_ok() ? *std::move(reply) : ReportUsageReply{});
+  }
+}
+
+void TenantMeter::report_writes() {
+  for (const auto& [id, meter] : meters_) {
+    if (meter.counts.requested_bytes == 0) continue;
+    const TenantInfo* tenant = context_.metadata.get_metadata().find_tenant(id);
+    if (tenant != nullptr) writes_.add_writes(*tenant, meter.counts.requested_bytes);
+  }
+  if (writes_.needs_confirmation()) needs_confirmation_.notify_all();
+  const std::shared_ptr<const ClusterView> view = context_.views.get();
+  if (view == nullptr || !view->distributor.has_value()) return;
+  if (const auto message = writes_.take_message(context_.runtime.get_time())) {
+    context_.transport.send(view->distributor->get_endpoint(), *message);
+  }
+}
+
+// The distributor answers even an empty measurement only while it can record a verdict.
+Task<> TenantMeter::confirm_writes() {
+  while (true) {
+    while (!writes_.needs_confirmation()) co_await needs_confirmation_.wait();
+    const std::shared_ptr<const ClusterView> view = context_.views.get();
+    bool has_answered = false;
+    if (view != nullptr && view->distributor.has_value()) {
+      auto call =
+          context_.transport.call(view->distributor->get_endpoint(), MeasureTenantsRequest{});
+      const Result<TenantSizesReply> reply =
+          co_await call.get_result(is_distributor_missing_ ? kRetriedReplyTimeout : kReplyTimeout);
+      has_answered = reply.is_ok();
+    }
+    is_distributor_missing_ = !has_answered;
+    if (has_answered) {
+      writes_.confirm_writes();
+    } else {
+      co_await sleep_for(kReportInterval);
+    }
+  }
+}
+
+Status TenantMeter::check_growth(TenantId tenant) const {
+  if (!is_distributor_missing_) return {};
+  const TenantInfo* info = context_.metadata.get_metadata().find_tenant(tenant);
+  if (info == nullptr || info->is_over_storage_quota || !writes_.exceeds_unconfirmed_limit(*info))
+    return {};
+  CIRRUS_PROBE("growth waits for the distributor");
+  return make_error(
+      ErrorCode::server_overloaded,
+      "tenant \"{}\" cannot grow until the distributor, which checks its storage quota, answers",
+      escape_bytes(info->name));
+}
+
+// Resets the counts, and removes the meters of idle tenants.
+ReportUsageRequest TenantMeter::take_report(Duration duration) {
+  const Instant now = context_.runtime.get_time();
+  boost::unordered::erase_if(meters_, [now](const auto& entry) {
+    const auto& [counts, share] = entry.second;
+    return counts.operation_count == 0 && counts.served_count == 0 &&
+           (share == nullptr || share->is_unused(now));
+  });
+  const auto to_rate = [frequency = 1 / to_seconds(duration)](auto count) {
+    return static_cast<double>(count) * frequency;
+  };
+  ReportUsageRequest report{.node = context_.node.id, .kind = kind_, .duration = duration};
+  std::vector<TenantUsage> unlimited;
+  unlimited.reserve(meters_.size());
+  for (auto& [tenant, meter] : meters_) {
+    const Counts counts = std::exchange(meter.counts, {});
+    const bool is_limited = meter.share != nullptr;
+    const double requested_bytes = is_limited ? meter.share->take_requested_bytes(now)
+                                              : static_cast<double>(counts.requested_bytes);
+    (is_limited ? report.tenants : unlimited)
+        .push_back({.tenant = tenant,
+                    .operations_per_second = to_rate(counts.operation_count),
+                    .bytes_per_second = to_rate(requested_bytes),
+                    .throttled_per_second = to_rate(counts.throttled_count),
+                    .shed_per_second = to_rate(counts.shed_count),
+                    .served_per_second = to_rate(counts.served_count),
+                    .served_work_per_second = to_rate(counts.served_work),
+                    .served_bytes_per_second = to_rate(counts.served_bytes)});
+    if (is_limited) meter.share->take_granted_tokens(now, report.tenants.back());
+    report.total_work_per_second += to_rate(counts.served_work);
+  }
+  keep_largest(unlimited, kReportedTenantCount, compute_weight);
+  report.tenants.insert(report.tenants.end(), unlimited.begin(), unlimited.end());
+  return report;
+}
+
+void TenantMeter::apply_limits(ReportUsageReply reply) {
+  const MetadataVersion metadata_version = context_.metadata.get_metadata().get_version();
+  const bool has_changed = std::exchange(metadata_version_, metadata_version) != metadata_version;
+  HashMap<TenantId, TenantAllowance> shares;
+  for (const TenantAllowance& allowance : reply.allowances) shares[allowance.tenant] = allowance;
+  for (auto& [tenant, meter] : meters_) {
+    if (!has_changed && meter.share == nullptr) continue;
+    set_allowance(tenant, meter, shares[tenant]);
+  }
+  lagging_teams_ = std::move(reply.lagging_teams);
+}
+
+}  // namespace cirrus

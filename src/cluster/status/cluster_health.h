@@ -1,0 +1,22 @@
+#pragma once
+
+// Conclusions from a ClusterStatus.
+
+#include "cluster/status/cluster_status.h"
+
+namespace cirrus {
+
+// Something that a view asks of a node.
+struct NodeDuty {
+  NodeInfo node;
+  RoleKind kind = RoleKind::log;
+  bool is_current = true;  // False for the log of an earlier generation.
+};
+
+std::vector<NodeDuty> list_duties(const ClusterView& view);
+
+// Sets `is_available` and `is_fully_replicated`, and appends to `problems`. `probe_status` is the
+// outcome of a request for a read version.
+void assess_health(ClusterStatus& status, const Status& probe_status);
+
+}  // namespace cirrus

@@ -1,0 +1,229 @@
+#include "roles/controller/disaster_recovery/lost_logs.h"
+
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include "cluster/call_set.h"
+#include "cluster/streams/stream_cursor.h"
+#include "protocol/identity_messages.h"
+#include "protocol/metadata_snapshot.h"
+#include "roles/controller/recovery/log_fence.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::controller {
+namespace {
+
+constexpr Duration kStoredStateTimeout = 1s;
+
+// Requires: a group with the metadata streams has a `last_readable_version`.
+Version find_metadata_gap_end(const std::vector<Generation>& generations) {
+  Version version = 0;
+  for (size_t index = 0; index + 1 < generations.size(); ++index) {
+    const Generation& generation = generations[index];
+    const LogGroup& group = generation.log_groups[generation.get_group_index(kMetadataDeltaStream)];
+    if (group.last_readable_version.has_value()) version = generations[index + 1].begin_version;
+  }
+  return version;
+}
+
+// Returns the last version of `generation` that `history` has kept; its logs may hold later ones.
+// Returns nothing unless `history` lists the timelines of that generation and of its successor.
+std::optional<Version> find_fork_version(const History& history, const Generation& generation) {
+  const std::vector<Timeline>& timelines = history.timelines;
+  const auto own = std::ranges::find(timelines, generation.start_version, &Timeline::start_version);
+  if (own == timelines.end() || std::next(own) == timelines.end()) return std::nullopt;
+  return std::next(own)->fork_version;
+}
+
+Result<RecoveryPoint> choose_readable_point(const LogFence& fence) {
+  return fence.choose_point(
+      {.has_restart_wait_ended = true, .may_use_minority = true, .may_omit_groups = true});
+}
+
+// Shortens or removes the recorded gaps of `generation` if a longer log has answered since.
+void extend_readable_versions(const RecoveryPoint& point, Version fork_version,
+                              Generation& generation, Generation& successor) {
+  const Version common_version = std::min(fork_version, std::ranges::min(point.group_versions));
+  for (size_t index = 0; index < generation.log_groups.size(); ++index) {
+    LogGroup& group = generation.log_groups[index];
+    // A forced recovery has chosen the successor's versions without the logs that it gave up.
+    if (group.forced_version.has_value()) continue;
+    const Version version = std::min(point.group_versions[index], fork_version);
+    if (version <= group.last_readable_version.value_or(version)) continue;
+    // The successor's logs may have trimmed their copy of the tail.
+    successor.begin_version = std::max(successor.begin_version, common_version);
+    group.last_readable_version =
+        version < successor.begin_version ? std::optional(version) : std::nullopt;
+  }
+}
+
+// Returns the oldest position of the teams that have no complete, registered copy at
+// `begin_version`, and at most `begin_version`.
+Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_version) {
+  std::set<TeamId> current_teams = {kNoTeam};
+  for (const auto& [id, record] : registry.get_records()) {
+    const std::optional<StorageProgress>& copy = record.report.storage;
+    if (copy && copy->has_complete_copy && copy->durable_version >= begin_version) {
+      current_teams.insert(copy->team);
+    }
+  }
+  Version version = begin_version;
+  for (const auto& [id, record] : registry.get_records()) {
+    const std::optional<StorageProgress>& copy = record.report.storage;
+    if (!copy || current_teams.contains(copy->team)) continue;
+    version = std::min(version, copy->retained_version);
+  }
+  return version;
+}
+
+// Returns, newest first, the retired generations of the history of `state` that have versions after
+// `position`. Omits those before a forced recovery, because an operator has decided on their logs.
+Task<std::vector<Generation>> fetch_retired_generations(const ControllerContext& context,
+                                                        const ClusterState& state,
+                                                        Version position) {
+  CallSet<NodeId, ReadPublishedValueReply> calls(context.runtime, kStoredStateTimeout);
+  for (const auto& [id, record] : context.registry.get_records()) {
+    if (!context.registry.is_alive(record) && !context.registry.is_relayed(record)) continue;
+    calls.add(id, context.transport.call({record.report.node.address, kNodeService},
+                                         ReadPublishedValueRequest{}));
+  }
+  std::vector<Generation> generations;
+  while (const auto completion = co_await calls.read_next()) {
+    if (!completion->result.is_ok()) continue;
+    const std::optional<RegisterValue>& value = completion->result->value;
+    if (!value.has_value() || value->state.instance_id != state.instance_id) continue;
+    for (const Generation& generation : value->state.generations) {
+      if (generation.id < state.generations.front().id &&
+          generation.start_version >= state.history.forced_timeline.start_version &&
+          find_fork_version(state.history, generation).value_or(position) > position &&
+          std::ranges::count(generations, generation.id, &Generation::id) == 0) {
+        generations.push_back(generation);
+      }
+    }
+  }
+  std::ranges::sort(generations, std::greater(), &Generation::id);
+  co_return generations;
+}
+
+}  // namespace
+
+std::map<size_t, Version> find_applied_versions(const ControllerContext& context) {
+  const Generation& generation = context.store.get_state().generations.back();
+  std::map<size_t, Version> versions;
+  for (const auto& [id, record] : context.registry.get_records()) {
+    const std::optional<StorageProgress>& copy = record.report.storage;
+    if (!copy || copy->timeline != generation.start_version) continue;
+    Version& version = versions[generation.get_group_index(copy->team)];
+    version = std::max(version, copy->applied_version);
+  }
+  return versions;
+}
+
+void record_lost_versions(const RecoveryPoint& point, Generation& generation) {
+  for (const size_t index : point.omitted_groups) {
+    generation.log_groups[index].last_readable_version = generation.begin_version;
+  }
+  for (const auto& [index, version] : point.last_surviving_versions) {
+    generation.log_groups[index].last_surviving_version = version;
+  }
+}
+
+Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state) {
+  std::vector<Generation>& generations = state.generations;
+  const Version position =
+      find_oldest_needed_version(context.registry, generations.front().begin_version);
+  if (position == generations.front().begin_version) co_return Status();
+  // Release 0.2.0 ignores `last_readable_version`, and so may the logs that its copies read.
+  const auto has_old_storage_role = [](const auto& entry) {
+    return entry.second.report.storage.has_value() &&
+           !entry.second.report.branch_version.has_value();
+  };
+  if (std::ranges::any_of(context.registry.get_records(), has_old_storage_role)) co_return Status();
+  std::vector<Generation> retired = co_await fetch_retired_generations(context, state, position);
+  std::deque<LogFence> fences;
+  for (const Generation& generation : retired) fences.emplace_back(context, generation);
+  if (!fences.empty()) co_await sleep_for(context.options.restarted_log_wait);
+  for (size_t index = 0; index < retired.size(); ++index) {
+    const Version end_version = generations.front().begin_version;
+    if (end_version <= position) break;
+    const Result<RecoveryPoint> point = choose_readable_point(fences[index]);
+    CIRRUS_CO_RETURN_IF_ERROR(point);
+    if (std::ranges::max(point->group_versions) <= position) continue;
+    Generation& generation = retired[index];
+    const Version fork_version = find_fork_version(state.history, generation).value_or(0);
+    for (size_t group_index = 0; group_index < generation.log_groups.size(); ++group_index) {
+      const Version version = std::max(std::min(point->group_versions[group_index], fork_version),
+                                       generation.begin_version);
+      if (version < end_version) generation.log_groups[group_index].last_readable_version = version;
+    }
+    // The successor's logs may have trimmed their copy of the tail, so readers take it from these.
+    generations.front().begin_version =
+        std::max(end_version, std::min(std::ranges::min(point->group_versions), fork_version));
+    generations.insert(generations.begin(), std::move(generation));
+  }
+  co_return Status();
+}
+
+Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterState& state,
+                                      bool may_omit_logs) {
+  std::vector<Generation>& generations = state.generations;
+  std::deque<LogFence> fences;
+  while (fences.size() + 1 < generations.size())
+    fences.emplace_back(context, generations[fences.size()]);
+  if (!fences.empty()) co_await sleep_for(context.options.restarted_log_wait);
+  for (size_t index = 0; index < fences.size(); ++index) {
+    const Result<RecoveryPoint> point = choose_readable_point(fences[index]);
+    CIRRUS_CO_RETURN_IF_ERROR(point);
+    const Version end_version = generations[index + 1].begin_version;
+    // It is below `end_version` if the successor of a reinstated generation is not listed.
+    const Version fork_version =
+        find_fork_version(state.history, generations[index]).value_or(end_version);
+    for (size_t group_index = 0; group_index < point->group_versions.size(); ++group_index) {
+      if (!may_omit_logs && std::ranges::count(point->complete_groups, group_index) == 0) continue;
+      LogGroup& group = generations[index].log_groups[group_index];
+      const Version version = std::max(std::min(point->group_versions[group_index], fork_version),
+                                       generations[index].begin_version);
+      if (version < group.last_surviving_version.value_or(end_version)) {
+        group.last_readable_version = version;
+      }
+    }
+    extend_readable_versions(*point, fork_version, generations[index], generations[index + 1]);
+  }
+  co_return Status();
+}
+
+Task<Status> avoid_metadata_reset(const ControllerContext& context, ClusterState& state) {
+  Generation& generation = state.generations.back();
+  if (!generation.resets_metadata) co_return Status();
+  ViewHolder views;
+  views.update({.state = state});
+  Version position = find_metadata_gap_end(state.generations);
+  StreamCursor cursor(context.transport, views, kMetadataSnapshotStream, position,
+                      {.is_committed_only = true, .skips_trimmed_versions = true});
+  SnapshotAssembler assembler;
+  while (position < generation.begin_version) {
+    const std::optional<Result<CursorBatch>> next =
+        co_await run_with_timeout(cursor.read_next(), context.options.phase_timeout);
+    if (!next.has_value()) {
+      co_return make_error(ErrorCode::timed_out,
+                           "no log supplies the metadata after version {}; start its node, or run "
+                           "`cirruskv recover --accept-data-loss --without-logs`",
+                           position);
+    }
+    CIRRUS_CO_RETURN_IF_ERROR(*next);
+    for (const StreamEntry& entry : (*next)->batch.entries) {
+      const Result<std::optional<Snapshot>> snapshot =
+          assembler.add_entry(entry.version, entry.payload);
+      if (snapshot.is_ok() && snapshot->has_value()) {
+        generation.resets_metadata = false;
+        co_return Status();
+      }
+      co_await wait_for_phase(TurnPhase::next_turn);
+    }
+    position = (*next)->batch.end_version;
+  }
+  co_return Status();
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,32 @@
+#pragma once
+
+// What a forced recovery records about logs that are absent or old.
+
+#include "roles/controller/controller_context.h"
+#include "roles/controller/recovery/recovery_version.h"
+
+namespace cirrus::controller {
+
+// See RecoveryConditions::applied_versions. Requires: the register has a generation.
+std::map<size_t, Version> find_applied_versions(const ControllerContext& context);
+
+// Records where the log groups of `generation` end, if they do not reach `point`.
+void record_lost_versions(const RecoveryPoint& point, Generation& generation);
+
+// A retirement rests on reports from storage, which a restore from snapshots may have undone. If
+// all registered copies of a team precede the generations of `state`, prepends the retired ones
+// that a node's stored state describes and whose logs still exist, as far as those logs are
+// readable.
+Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state);
+
+// Gives up the versions of all generations but the last that no running log supplies. A reader
+// would wait for them without limit. A group with an absent or damaged log needs `may_omit_logs`.
+// A log that has returned makes its versions readable again.
+Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterState& state,
+                                      bool may_omit_logs);
+
+// Clears `resets_metadata` of the last generation of `state` if the logs hold a complete snapshot
+// after their last gap.
+Task<Status> avoid_metadata_reset(const ControllerContext& context, ClusterState& state);
+
+}  // namespace cirrus::controller

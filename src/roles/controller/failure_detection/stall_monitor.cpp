@@ -1,0 +1,133 @@
+#include "roles/controller/failure_detection/stall_monitor.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "runtime/ticks.h"
+
+namespace cirrus::controller {
+namespace {
+
+// A stall of one part of the timeout starts a link check, whose pings get the other parts.
+constexpr int kTimeoutPartCount = 4;
+// Probes of all nodes share a wake-up while the timeout varies by less than this.
+constexpr Duration kProbeIntervalStep = 5ms;
+// The queue of a slow link grows gradually. If each late probe raised the timeout at once, the
+// timeout would stay above the growing round trip and never expire.
+constexpr Duration kLateProbeDeferral = 2s;
+
+template <typename Value>
+Value find_maximum(const std::map<NodeId, ProgressReply>& progress, Value ProgressReply::* field) {
+  Value maximum{};
+  for (const auto& [node, reply] : progress) maximum = std::max(maximum, reply.*field);
+  return maximum;
+}
+
+}  // namespace
+
+StallMonitor::StallMonitor(const ControllerContext& context)
+    : context_(context),
+      timeout_(context.options),
+      deferral_start_time_(context.runtime.get_time() + kLateProbeDeferral),
+      tasks_(context.runtime.get_scheduler()) {
+  const std::shared_ptr<const ClusterView>& view = context.views.get();
+  if (view == nullptr) return;
+  timeout_.adopt_timeout(view->failure_timeout, context.registry.get_clock());
+  // The lease of such a controller follows the timeout, so its expiry was a verdict too.
+  if (view->colocated_node.has_value()) {
+    tasks_.spawn(review_verdict({{NodeInfo{.address = view->controller}, {}}}));
+  }
+}
+
+Task<LinkCheck> StallMonitor::wait_for_failure(NeededLinks links) {
+  ProgressByNode progress;
+  const auto get_stall = [&] { return find_maximum(progress, &ProgressReply::batch_wait); };
+  TaskGroup probes(context_.runtime.get_scheduler());
+  for (const auto& [node, peers] : links) probes.spawn(probe_node(node, progress[node.id]));
+
+  bool has_check_passed = false;
+  // The first check needs no stall. It opens the connections of new read version proxies.
+  for (Duration min_timeout = context_.options.link_check_timeout;; min_timeout = {}) {
+    const Duration ping_timeout = std::max(min_timeout, get_ping_timeout(progress));
+    LinkCheck check = co_await check_links(context_.transport, links, ping_timeout);
+    const bool has_stall_lasted = get_stall() >= get_ping_timeout(progress);
+    // If the whole network is slow, each controller would otherwise suspect itself in turn.
+    has_check_passed |= check.blamed_nodes.empty();
+    const bool is_conclusive = !check.broken_links.empty() && !check.may_be_overloaded &&
+                               (has_check_passed || !check.is_caller_suspect);
+    if (has_stall_lasted && is_conclusive) {
+      CIRRUS_PROBE("a link check explains a stall");
+      deferral_start_time_ = context_.runtime.get_time() + kLateProbeDeferral;
+      verdict_reached_.notify_all();
+      tasks_.spawn(review_verdict(std::move(links)));
+      co_return check;
+    }
+    do {
+      co_await stall_seen_.wait();
+    } while (get_stall() < get_probe_interval());
+  }
+}
+
+// Counts timeouts rather than elapsed time, so that a pause of the controller is no stall.
+Task<> StallMonitor::probe_node(NodeInfo node, ProgressReply& progress) {
+  for (;;) {
+    const Duration interval = get_probe_interval();
+    co_await sleep_until_tick(context_.runtime, interval);
+    const Instant send_time = context_.runtime.get_time();
+    auto call = context_.transport.call({node.address, kLinkService}, ProgressRequest{});
+    Duration silence{};
+    while (!co_await call.wait(interval)) {
+      silence += interval;
+      progress.batch_wait = std::max(progress.batch_wait, silence);
+      stall_seen_.notify_all();
+    }
+    const Result<ProgressReply> reply = call.take_result();
+    if (!reply.is_ok()) continue;
+    record_round_trip(node, std::min(context_.runtime.get_time() - send_time, silence + interval));
+    progress = *reply;
+    if (progress.batch_wait >= interval) stall_seen_.notify_all();
+  }
+}
+
+void StallMonitor::record_round_trip(const NodeInfo& node, Duration round_trip) {
+  if (round_trip < get_probe_interval()) {
+    return timeout_.record_round_trip(round_trip, context_.registry.get_clock());
+  }
+  context_.runtime.log(Severity::info, "probe_delayed",
+                       "{} answered after {} ms; the failure timeout is {} ms",
+                       node.address.to_string(), round_trip / 1ms, get_timeout() / 1ms);
+  tasks_.spawn(record_late_round_trip(round_trip));
+}
+
+Task<> StallMonitor::record_late_round_trip(Duration round_trip) {
+  if (context_.runtime.get_time() >= deferral_start_time_) {
+    co_await verdict_reached_.wait(kLateProbeDeferral);
+  }
+  timeout_.record_round_trip(round_trip, context_.registry.get_clock());
+}
+
+// Without this backoff, a stall that a request causes would end every generation that retries it.
+Task<> StallMonitor::review_verdict(NeededLinks links) {
+  const Duration remaining_time = context_.options.max_failure_timeout - get_timeout();
+  const LinkCheck check = co_await check_links(context_.transport, links, remaining_time);
+  if (!check.blamed_nodes.empty()) co_return;
+  CIRRUS_PROBE("a node answers soon after it was declared failed");
+  ++false_alarm_count_;
+  timeout_.record_false_alarm(context_.registry.get_clock());
+  context_.runtime.log(Severity::warning, "failure_was_brief",
+                       "every link works again; the failure timeout is now {} ms",
+                       get_timeout() / 1ms);
+}
+
+Duration StallMonitor::get_probe_interval() const {
+  const Duration interval = get_timeout() / kTimeoutPartCount;
+  return std::max(kProbeIntervalStep, interval - interval % kProbeIntervalStep);
+}
+
+Duration StallMonitor::get_ping_timeout(const ProgressByNode& progress) const {
+  const uint64_t outstanding_bytes = find_maximum(progress, &ProgressReply::reserved_bytes);
+  return timeout_.get_timeout(context_.registry.get_clock(), outstanding_bytes) -
+         get_probe_interval();
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,149 @@
+#include "roles/controller/placement/drain_review.h"
+
+#include <algorithm>
+
+#include "cluster/disaster_recovery/unused_data.h"
+#include "cluster/status/stop_conditions.h"
+#include "roles/controller/state_changes.h"
+
+namespace cirrus::controller {
+namespace {
+
+// Every view carries the locations, and the older ones are those of wiped nodes.
+constexpr ptrdiff_t kMaxDrainedLocationCount = 1000;
+
+// A node without a view cannot rule out lost commits, but a history without a branch does.
+bool has_unused_data(const NodeReport& report, const History& history) {
+  return report.quarantined_directory_count > 0 || report.has_unopened_data ||
+         (report.may_hold_lost_commits && history.branch_version != 0) ||
+         (report.storage && is_unused_copy(*report.storage, history));
+}
+
+// A node at the address of a dead one reports what is left in that data directory.
+bool is_replaced(const NodeInfo& node, const NodeRegistry& registry) {
+  return std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
+    return entry.first != node.id && entry.second.report.node.address == node.address &&
+           registry.is_alive(entry.second);
+  });
+}
+
+void add_holder(const NodeInfo& node, ClusterState& state) {
+  std::vector<NodeInfo>& holders = state.unused_data_holders;
+  if (std::ranges::count(holders, node.id, &NodeInfo::id) == 0) holders.push_back(node);
+}
+
+// Whether the node's last report to this controller names only versions that `history` has kept.
+bool has_reported_kept_copy(NodeId node, const NodeRegistry& registry, const History& history) {
+  const NodeRecord* record = registry.find_node(node);
+  return record != nullptr && record->report.storage &&
+         !has_lost_versions(*record->report.storage, history);
+}
+
+// These nodes may have joined a team in the lost history. Any other node outside the teams is
+// unknown to the cluster, so no drain can name it.
+void record_unseen_logs_and_coordinators(const NodeRegistry& registry, ClusterState& state) {
+  std::vector<NodeInfo> nodes = state.coordinators;
+  for (const Generation& generation : state.generations) {
+    for (const LogGroup& group : generation.log_groups) {
+      for (const RoleInstance& log : group.replicas) nodes.push_back(log.node);
+    }
+  }
+  for (const NodeInfo& node : nodes) {
+    if (registry.find_node(node.id) == nullptr) add_holder(node, state);
+  }
+}
+
+std::vector<NodeId> list_unretired_nodes(const ClusterConfiguration& configuration) {
+  std::vector<NodeId> nodes;
+  for (const NodeId node : configuration.drained_nodes) {
+    if (!std::ranges::binary_search(configuration.retired_nodes, node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+}  // namespace
+
+void record_unused_data(const NodeRegistry& registry, ClusterState& state) {
+  std::vector<NodeInfo>& holders = state.unused_data_holders;
+  std::erase_if(holders, [&](const NodeInfo& node) { return registry.is_alive(node.id); });
+  for (const auto& [id, record] : registry.get_records()) {
+    if (has_unused_data(record.report, state.history)) add_holder(record.report.node, state);
+  }
+  std::erase_if(holders, [&](const NodeInfo& node) { return is_replaced(node, registry); });
+  std::ranges::sort(holders, {}, &NodeInfo::id);
+}
+
+void record_absent_teams(const Metadata& metadata, const NodeRegistry& registry,
+                         ClusterState& state) {
+  if (!metadata.is_salvage_pending(state.history)) return;
+  const auto has_live_copy = [&](const TeamMember& member) {
+    return member.is_ready && registry.is_alive(member.node.id);
+  };
+  for (const auto& [id, team] : metadata.get_teams()) {
+    if (std::ranges::any_of(team.members, has_live_copy)) continue;
+    for (const TeamMember& member : team.members) {
+      if (member.is_ready) add_holder(member.node, state);
+    }
+  }
+}
+
+void record_unseen_members(const Metadata& metadata, Version position, const NodeRegistry& registry,
+                           ClusterState& state) {
+  // Such a recovery suspends all teams until the controller has read them.
+  const std::optional<TeamSuspension>& suspension = state.team_suspension;
+  if (!suspension || !suspension->includes_all_teams) return;
+  record_unseen_logs_and_coordinators(registry, state);
+  if (position < suspension->version) return;
+  for (const auto& [id, team] : metadata.get_teams()) {
+    for (const TeamMember& member : team.members) {
+      const NodeId node = member.node.id;
+      if (!registry.is_alive(node) && !has_reported_kept_copy(node, registry, state.history)) {
+        add_holder(member.node, state);
+      }
+    }
+  }
+}
+
+void record_drained_nodes(const std::vector<ObservedNode>& nodes, ClusterState& state) {
+  std::vector<NodeInfo>& locations = state.drained_node_locations;
+  const std::vector<NodeId>& ids = state.configuration.drained_nodes;
+  const HashSet<NodeId> drained_ids(ids.begin(), ids.end());
+  std::erase_if(locations, [&](const NodeInfo& node) { return !drained_ids.contains(node.id); });
+  for (const ObservedNode& observed : nodes) {
+    const NodeInfo& node = observed.report.node;
+    if (!drained_ids.contains(node.id)) continue;
+    const auto location = std::ranges::find(locations, node.id, &NodeInfo::id);
+    (location == locations.end() ? locations.emplace_back() : *location) = node;
+  }
+  if (std::ssize(locations) > kMaxDrainedLocationCount) {
+    locations.erase(locations.begin(), locations.end() - kMaxDrainedLocationCount);
+  }
+}
+
+bool has_unfinished_drain(const ClusterConfiguration& configuration) {
+  return !configuration.drain_targets.empty() || !list_unretired_nodes(configuration).empty();
+}
+
+void extend_drains(const ClusterStatus& status, ClusterConfiguration& configuration) {
+  std::vector<NodeId> nodes;
+  for (const NodeInfo& node : select_nodes(status, configuration.drain_targets)) {
+    if (!configuration.is_drained(node.id)) nodes.push_back(node.id);
+  }
+  if (!nodes.empty()) mark_nodes_drained(nodes, configuration);
+}
+
+void finish_drains(const ClusterStatus& status, ClusterConfiguration& configuration) {
+  std::vector<NodeId>& retired = configuration.retired_nodes;
+  for (const NodeId node : list_unretired_nodes(configuration)) {
+    if (find_drain_blockers(status, node).empty()) {
+      retired.insert(std::ranges::lower_bound(retired, node), node);
+    }
+  }
+  std::erase_if(configuration.drain_targets, [&](const DrainTarget& target) {
+    return std::ranges::all_of(select_nodes(status, {target}), [&](const NodeInfo& node) {
+      return configuration.is_retired(node.id);
+    });
+  });
+}
+
+}  // namespace cirrus::controller

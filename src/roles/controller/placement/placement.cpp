@@ -1,0 +1,342 @@
+#include "roles/controller/placement/placement.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "cluster/status/clock_comparison.h"
+
+namespace cirrus::controller {
+namespace {
+
+// Each further instance of a role splits its batches, so a cluster has one until it is large or
+// busy.
+constexpr uint32_t kStorageNodesPerCommitProxy = 100;
+constexpr uint32_t kStorageNodesPerReadVersionProxy = 50;
+constexpr uint32_t kStorageNodesPerResolver = 400;
+constexpr uint32_t kStorageNodesPerLogGroup = 60;
+
+// The sequencer has half the packets of a commit proxy with this many, and more with each further
+// one.
+constexpr uint32_t kMaxCommitProxiesBesideSequencer = 2;
+
+// Relative demands on a node's event loop.
+constexpr uint32_t kStorageLoad = 8;
+constexpr uint32_t kBusyRoleLoad = 4;
+constexpr uint32_t kControllerLoad = 2;
+constexpr uint32_t kLightRoleLoad = 1;
+// A role is better off on a slow node than beside another busy role.
+constexpr uint32_t kSlowNodeLoad = 3;
+
+// If only unfit nodes are left, the least unfit one gets the role.
+constexpr uint32_t kDrainedUnfitness = 1;
+constexpr uint32_t kLowSpaceUnfitness = 2;
+constexpr uint32_t kSlowDiskUnfitness = 4;
+constexpr uint32_t kSlowLinkUnfitness = 64;
+constexpr uint32_t kWrongClockUnfitness = 64;
+constexpr uint32_t kStoppingUnfitness = 128;
+
+// Above that of any history of faults.
+constexpr uint32_t kHungDiskPenalty = 1'000'000;
+
+uint32_t get_role_load(RoleKind kind) {
+  const bool is_light = kind == RoleKind::distributor || kind == RoleKind::rate_limiter;
+  return is_light ? kLightRoleLoad : kBusyRoleLoad;
+}
+
+bool accepts_role(const NodeReport& report, RoleKind kind) {
+  return kind == RoleKind::log ? report.capabilities.log : report.capabilities.stateless;
+}
+
+uint32_t choose_count(uint32_t configured_count, uint32_t storage_node_count,
+                      uint32_t storage_nodes_per_instance, uint32_t max_count) {
+  if (configured_count != 0) return configured_count;
+  const uint32_t needed_count =
+      (storage_node_count + storage_nodes_per_instance - 1) / storage_nodes_per_instance;
+  return std::max(1U, std::min(needed_count, max_count));
+}
+
+// Lower is better. Each client of a proxy that moves to another node needs a new connection.
+int rank_client_connections(RoleKind kind, const NodeReport& report) {
+  int rank = 0;
+  for (const RoleHealth& role : report.roles) {
+    if (role.kind != RoleKind::commit_proxy && role.kind != RoleKind::read_version_proxy) continue;
+    if (role.kind == kind) return -1;
+    rank = 1;
+  }
+  return rank;
+}
+
+}  // namespace
+
+std::string describe_role(const PlacedRole& role) {
+  return fmt::format("the {} on {}", get_role_name(role.kind),
+                     role.instance.node.address.to_string());
+}
+
+std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
+                                   const TransactionRoles& transaction_roles) {
+  std::vector<PlacedRole> roles;
+  const auto append_roles = [&](RoleKind kind, const std::vector<RoleInstance>& instances) {
+    for (const RoleInstance& instance : instances) roles.push_back({kind, instance});
+  };
+  for (const LogGroup& group : log_groups) append_roles(RoleKind::log, group.replicas);
+  append_roles(RoleKind::commit_proxy, transaction_roles.commit_proxies);
+  append_roles(RoleKind::resolver, transaction_roles.resolvers);
+  roles.push_back({RoleKind::sequencer, transaction_roles.sequencer});
+  return roles;
+}
+
+Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& configuration,
+                     NodeId controller)
+    : registry_(registry), configuration_(configuration) {
+  std::vector<const NodeReport*> live_reports;
+  for (const auto& [id, record] : registry.get_records()) {
+    if (registry.is_alive(record)) live_reports.push_back(&record.report);
+  }
+  const ClockComparison clocks(live_reports);
+  for (const auto& [id, record] : registry.get_records()) {
+    if (!registry.is_alive(record)) continue;
+    candidates_[id] = {.record = &record,
+                       .has_hung_disk = registry.has_hung_disk(id),
+                       .has_wrong_clock = clocks.has_wrong_clock(record.report),
+                       .is_slow = registry.get_speeds().is_slow(id),
+                       .is_avoided = registry.get_speeds().is_avoided(id),
+                       .link_faults = registry.get_link_faults(record),
+                       .penalty = registry.get_penalty(record),
+                       .load = (record.report.capabilities.storage ? kStorageLoad : 0) +
+                               (id == controller ? kControllerLoad : 0),
+                       .zone_load = &zone_loads_[record.report.node.zone]};
+  }
+  for (const NodeId node : configuration.drained_nodes) {
+    if (const auto entry = candidates_.find(node); entry != candidates_.end()) {
+      entry->second.is_drained = true;
+      entry->second.is_retired = configuration.is_retired(node);
+    }
+  }
+}
+
+std::vector<NodeId> Placement::list_wrong_clock_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, candidate] : candidates_) {
+    if (candidate.has_wrong_clock) nodes.push_back(id);
+  }
+  return nodes;
+}
+
+RoleCounts Placement::get_role_counts() const {
+  uint32_t storage_count = 0;
+  uint32_t log_count = 0;
+  uint32_t stateless_count = 0;
+  std::set<std::string_view> stateless_hosts;
+  for (const auto& [id, candidate] : candidates_) {
+    if (candidate.is_drained) continue;
+    const NodeCapabilities& capabilities = candidate.record->report.capabilities;
+    storage_count += capabilities.storage ? 1 : 0;
+    log_count += capabilities.log ? 1 : 0;
+    stateless_count += capabilities.stateless ? 1 : 0;
+    if (capabilities.stateless) stateless_hosts.insert(candidate.record->report.node.address.host);
+  }
+  RoleCounts counts{
+      .commit_proxies = choose_count(configuration_.commit_proxy_count, storage_count,
+                                     kStorageNodesPerCommitProxy, stateless_count / 2),
+      .read_version_proxies = choose_count(configuration_.read_version_proxy_count, storage_count,
+                                           kStorageNodesPerReadVersionProxy, stateless_count / 3),
+      .resolvers = choose_count(configuration_.resolver_count, storage_count,
+                                kStorageNodesPerResolver, stateless_count / 6),
+      .log_groups =
+          choose_count(configuration_.log_group_count, storage_count, kStorageNodesPerLogGroup,
+                       log_count / configuration_.replica_count)};
+  add_proxies_for_load(stateless_hosts.size(), stateless_count, counts);
+  return counts;
+}
+
+// Packets limit a machine, so only a proxy on a further machine helps. CPU time limits each node.
+void Placement::add_proxies_for_load(uint32_t machine_count, uint32_t node_count,
+                                     RoleCounts& counts) const {
+  const auto raise_count = [this](RoleKind kind, uint32_t max_count, uint32_t& count) {
+    count = std::max(count, std::min(registry_.get_proxy_demand(kind).get_node_count(), max_count));
+  };
+  const uint32_t busy_node_count = registry_.get_commit_node_demand();
+  if (configuration_.commit_proxy_count == 0) {
+    // If the loss of a machine removed a proxy, its return would cost a second recovery.
+    const uint32_t kept_count = std::min(registry_.get_commit_proxy_count(), machine_count / 2);
+    raise_count(RoleKind::commit_proxy, std::max(machine_count / 3, kept_count),
+                counts.commit_proxies);
+    counts.commit_proxies =
+        std::max(counts.commit_proxies, std::min(busy_node_count - 1, node_count / 2));
+  }
+  counts.has_sequencer_node = counts.commit_proxies > kMaxCommitProxiesBesideSequencer ||
+                              counts.commit_proxies < busy_node_count;
+  const uint32_t used_count = counts.commit_proxies + (counts.has_sequencer_node ? 1 : 0);
+  if (configuration_.read_version_proxy_count == 0 && machine_count > used_count) {
+    raise_count(RoleKind::read_version_proxy, machine_count - used_count,
+                counts.read_version_proxies);
+  }
+}
+
+Result<GenerationRoles> Placement::place_generation(Random& random) {
+  const RoleCounts counts = get_role_counts();
+  GenerationRoles roles;
+  while (roles.log_groups.size() < counts.log_groups) {
+    Result<LogGroup> group = place_log_group(random);
+    CIRRUS_RETURN_IF_ERROR(group);
+    roles.log_groups.push_back(*std::move(group));
+  }
+  TransactionRoles& stateless = roles.transaction_roles;
+  CIRRUS_RETURN_IF_ERROR(place_stateless_roles(RoleKind::commit_proxy, counts.commit_proxies,
+                                               random, stateless.commit_proxies));
+  // Each of these roles would add two hops to a commit on a node of its own.
+  const Candidate& sequencer_node = counts.has_sequencer_node
+                                        ? *find_best_candidate(RoleKind::sequencer, {})
+                                        : candidates_.at(stateless.commit_proxies.front().node.id);
+  stateless.sequencer = assign_role(RoleKind::sequencer, sequencer_node, random);
+  stateless.resolvers.push_back(assign_role(RoleKind::resolver, sequencer_node, random));
+  CIRRUS_RETURN_IF_ERROR(
+      place_stateless_roles(RoleKind::resolver, counts.resolvers, random, stateless.resolvers));
+  return roles;
+}
+
+Result<RoleInstance> Placement::place_stateless_role(RoleKind kind, Random& random) {
+  const Candidate* candidate = find_best_candidate(kind, {});
+  if (candidate == nullptr) {
+    return make_error(ErrorCode::unavailable, "a live node that accepts stateless roles{}",
+                      describe_retired_nodes(kind));
+  }
+  return assign_role(kind, *candidate, random);
+}
+
+Status Placement::place_stateless_roles(RoleKind kind, uint32_t count, Random& random,
+                                        std::vector<RoleInstance>& instances) {
+  while (instances.size() < count) {
+    Result<RoleInstance> instance = place_stateless_role(kind, random);
+    CIRRUS_RETURN_IF_ERROR(instance);
+    instances.push_back(*std::move(instance));
+  }
+  return {};
+}
+
+Result<LogGroup> Placement::place_log_group(Random& random) {
+  LogGroup group;
+  while (group.replicas.size() < configuration_.replica_count) {
+    const Candidate* candidate = find_best_candidate(RoleKind::log, group.replicas);
+    if (candidate == nullptr) {
+      return make_error(ErrorCode::unavailable,
+                        "live nodes that accept logs in {} zones (found in {}){}",
+                        configuration_.replica_count, group.replicas.size(),
+                        describe_retired_nodes(RoleKind::log));
+    }
+    group.replicas.push_back(assign_role(RoleKind::log, *candidate, random));
+  }
+  return group;
+}
+
+void Placement::raise_penalties(const std::map<Address, uint32_t>& penalties) {
+  for (auto& [id, candidate] : candidates_) {
+    const auto entry = penalties.find(candidate.record->report.node.address);
+    if (entry != penalties.end()) candidate.penalty = std::max(candidate.penalty, entry->second);
+  }
+}
+
+bool Placement::is_shared(NodeId node) const {
+  const auto entry = candidates_.find(node);
+  return entry != candidates_.end() && entry->second.load > kBusyRoleLoad;
+}
+
+void Placement::add_role(const PlacedRole& role) {
+  const auto entry = candidates_.find(role.instance.node.id);
+  if (entry == candidates_.end()) return;
+  Candidate& candidate = entry->second;
+  const PlacementCost cost = compute_cost(role.kind, candidate);
+  cost_.unfitness += cost.unfitness;
+  cost_.penalty += cost.penalty;
+  cost_.contention += cost.contention;
+  ++role_count_;
+  candidate.load += get_role_load(role.kind);
+  *candidate.zone_load += get_role_load(role.kind);
+}
+
+RoleInstance Placement::add_movable_role(const PlacedRole& role, Random& random) {
+  const Candidate& current = candidates_.at(role.instance.node.id);
+  const PlacementCost cost = compute_cost(role.kind, current);
+  const Candidate* best =
+      cost.unfitness > 0 || current.is_avoided ? find_best_candidate(role.kind, {}) : nullptr;
+  if (best != nullptr) {
+    const PlacementCost best_cost = compute_cost(role.kind, *best);
+    if (best_cost.unfitness < cost.unfitness ||
+        (current.is_avoided && !best->is_avoided && best_cost < cost)) {
+      return assign_role(role.kind, *best, random);
+    }
+  }
+  add_role(role);
+  return role.instance;
+}
+
+PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate) {
+  const NodeRecord& record = *candidate.record;
+  PlacementCost cost{.penalty = candidate.penalty, .contention = candidate.load};
+  if (candidate.is_avoided) cost.contention += kSlowNodeLoad;
+  if (candidate.is_drained) cost.unfitness += kDrainedUnfitness;
+  if (record.report.is_link_slow) cost.unfitness += kSlowLinkUnfitness;
+  if (record.report.is_stopping) cost.unfitness += kStoppingUnfitness;
+  if (kind == RoleKind::log) {
+    if (record.is_space_low) cost.unfitness += kLowSpaceUnfitness;
+    if (record.disk_speed.is_slower_than_peers()) cost.unfitness += kSlowDiskUnfitness;
+    if (candidate.has_hung_disk) cost.penalty += kHungDiskPenalty;
+  } else {
+    if (candidate.has_wrong_clock) cost.unfitness += kWrongClockUnfitness;
+    if (record.disk_speed.is_slow()) ++cost.penalty;
+    // A node that could hold a log is kept free for one.
+    if (record.report.capabilities.log) cost.contention += kLightRoleLoad;
+  }
+  return cost;
+}
+
+const Placement::Candidate* Placement::find_best_candidate(
+    RoleKind kind, const std::vector<RoleInstance>& group) const {
+  const auto get_rank = [&](const Candidate& candidate) {
+    const PlacementCost cost = compute_cost(kind, candidate);
+    // The generation's first commit waits until each commit proxy's node has the metadata.
+    const bool would_delay =
+        kind == RoleKind::commit_proxy && candidate.record->report.lacks_metadata;
+    // An unfit node can run a role, and one with a hung or full disk or a cut link cannot.
+    const bool would_block =
+        kind == RoleKind::log &&
+        (candidate.has_hung_disk || candidate.record->report.is_recruitment_awaiting_space);
+    // Otherwise a log on a less fit node would start one recovery after another to move back.
+    const bool may_block = kind == RoleKind::log && candidate.record->has_lacked_log_space;
+    return std::tuple(would_block, candidate.link_faults, may_block, cost.unfitness, cost.penalty,
+                      would_delay, cost.contention, candidate.is_slow, *candidate.zone_load,
+                      rank_client_connections(kind, candidate.record->report));
+  };
+  const Candidate* best = nullptr;
+  for (const auto& [id, candidate] : candidates_) {
+    const NodeReport& report = candidate.record->report;
+    const bool is_zone_used = std::ranges::any_of(
+        group, [&](const RoleInstance& member) { return member.node.zone == report.node.zone; });
+    if (candidate.is_retired || !accepts_role(report, kind) || is_zone_used) continue;
+    if (best == nullptr || get_rank(candidate) < get_rank(*best)) best = &candidate;
+  }
+  return best;
+}
+
+// Returns a suffix for the description of missing nodes.
+std::string Placement::describe_retired_nodes(RoleKind kind) const {
+  std::string addresses;
+  for (const auto& [id, candidate] : candidates_) {
+    const NodeReport& report = candidate.record->report;
+    if (candidate.is_retired && accepts_role(report, kind)) {
+      addresses += " " + report.node.address.to_string();
+    }
+  }
+  if (addresses.empty()) return {};
+  return ", or for `cirruskv drain --undo` of drained nodes that will not be wiped:" + addresses;
+}
+
+RoleInstance Placement::assign_role(RoleKind kind, const Candidate& candidate, Random& random) {
+  PlacedRole role{kind, {candidate.record->report.node, draw_identifier(random)}};
+  add_role(role);
+  return role.instance;
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,246 @@
+#include "roles/controller/placement/placement_review.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "cluster/status/cluster_health.h"
+
+namespace cirrus::controller {
+namespace {
+
+// Above that of any history of faults.
+constexpr uint32_t kDeadNodePenalty = 1'000'000;
+
+std::vector<RoleInstance> list_replaceable_roles(const ClusterView& view) {
+  std::vector<RoleInstance> instances = view.read_version_proxies;
+  if (view.distributor) instances.push_back(*view.distributor);
+  if (view.rate_limiter) instances.push_back(*view.rate_limiter);
+  return instances;
+}
+
+std::set<NodeId> list_generation_nodes(const ClusterView& view) {
+  std::set<NodeId> nodes;
+  for (const PlacedRole& role :
+       list_roles(view.get_generation().log_groups, view.transaction_roles)) {
+    nodes.insert(role.instance.node.id);
+  }
+  return nodes;
+}
+
+std::optional<std::string> describe_slow_node(const NodeRegistry& registry,
+                                              const ClusterView& view) {
+  for (const NodeId node : list_generation_nodes(view)) {
+    if (!registry.get_speeds().is_avoided(node) || !registry.is_alive(node)) continue;
+    const ProbeTimes times = registry.find_node(node)->report.probe_times.value_or(ProbeTimes());
+    return fmt::format("node {} stays slower than its peers: {}", registry.describe_node(node),
+                       registry.get_speeds().describe_times(times));
+  }
+  return std::nullopt;
+}
+
+bool differs_from_configuration(const ClusterView& view) {
+  const auto is_different = [](uint32_t configured_count, size_t count) {
+    return configured_count != 0 && configured_count != count;
+  };
+  const ClusterConfiguration& configuration = view.state.configuration;
+  const TransactionRoles& roles = view.transaction_roles;
+  return is_different(configuration.commit_proxy_count, roles.commit_proxies.size()) ||
+         is_different(configuration.resolver_count, roles.resolvers.size()) ||
+         is_different(configuration.log_group_count, view.get_generation().log_groups.size());
+}
+
+// A count that is a little too high is not worth a recovery: it may follow the loss of one node.
+bool differs_from_needed_counts(const ClusterView& view, const RoleCounts& counts) {
+  const auto is_different = [](size_t needed_count, size_t count) {
+    return count < needed_count || count > needed_count + 1 + needed_count / 4;
+  };
+  return is_different(counts.commit_proxies, view.transaction_roles.commit_proxies.size()) ||
+         is_different(counts.resolvers, view.transaction_roles.resolvers.size()) ||
+         is_different(counts.log_groups, view.get_generation().log_groups.size());
+}
+
+// The sequencer leaves the nodes of the proxies while they lack CPU time, and returns afterwards.
+bool should_move_sequencer(const TransactionRoles& current, const TransactionRoles& proposed,
+                           const RoleCounts& counts, uint32_t busy_node_count) {
+  const size_t proxy_count = current.commit_proxies.size();
+  if (!is_sequencer_apart(current))
+    return busy_node_count > proxy_count && is_sequencer_apart(proposed);
+  return !counts.has_sequencer_node && counts.commit_proxies == proxy_count;
+}
+
+}  // namespace
+
+bool PlacementReview::has_lost_replaceable_role(const ClusterView& view) const {
+  return !std::ranges::all_of(list_replaceable_roles(view),
+                              [&](const RoleInstance& instance) { return is_running(instance); });
+}
+
+bool PlacementReview::update_replaceable_roles(ClusterView& view) {
+  const std::vector<RoleInstance> old_instances = list_replaceable_roles(view);
+  for (const RoleInstance& instance : old_instances) {
+    if (!is_running(instance)) registry_.record_fault(instance.node.id);
+  }
+  std::erase_if(view.read_version_proxies,
+                [&](const RoleInstance& proxy) { return is_isolated(proxy); });
+
+  std::set<NodeId> critical_nodes = list_generation_nodes(view);
+  for (const RoleInstance& proxy : view.read_version_proxies) critical_nodes.insert(proxy.node.id);
+  registry_.compare_speeds(critical_nodes);
+  registry_.set_commit_proxy_count(view.transaction_roles.commit_proxies.size());
+
+  Placement placement = make_placement(view);
+  update_instances(RoleKind::read_version_proxy, placement.get_role_counts().read_version_proxies,
+                   placement, view.read_version_proxies);
+  update_singleton(RoleKind::distributor, placement, view.distributor);
+  update_singleton(RoleKind::rate_limiter, placement, view.rate_limiter);
+  const std::vector<NodeId> old_wrong_clock_nodes =
+      std::exchange(view.wrong_clock_nodes, placement.list_wrong_clock_nodes());
+  return list_replaceable_roles(view) != old_instances ||
+         view.wrong_clock_nodes != old_wrong_clock_nodes;
+}
+
+void PlacementReview::update_instances(RoleKind kind, uint32_t count, Placement& placement,
+                                       std::vector<RoleInstance>& instances) {
+  std::erase_if(instances, [&](const RoleInstance& instance) { return !is_running(instance); });
+  if (instances.size() > count) instances.resize(count);
+  for (RoleInstance& instance : instances) {
+    instance = placement.add_movable_role({kind, instance}, random_);
+  }
+  while (instances.size() < count) {
+    const Result<RoleInstance> instance = placement.place_stateless_role(kind, random_);
+    if (!instance.is_ok()) break;
+    instances.push_back(*instance);
+  }
+}
+
+void PlacementReview::update_singleton(RoleKind kind, Placement& placement,
+                                       std::optional<RoleInstance>& instance) {
+  std::vector<RoleInstance> instances;
+  if (instance) instances.push_back(*instance);
+  update_instances(kind, 1, placement, instances);
+  instance = instances.empty() ? std::nullopt : std::optional(instances.front());
+}
+
+bool PlacementReview::is_running(const RoleInstance& instance) const {
+  if (!registry_.is_alive(instance.node.id)) return false;
+  const NodeRecord& record = *registry_.find_node(instance.node.id);
+  const RoleHealth* health = record.find_role(instance.service);
+  return record.report.node == instance.node && (health == nullptr || !health->failure);
+}
+
+bool PlacementReview::is_isolated(const RoleInstance& proxy) {
+  const NodeRecord* record = registry_.find_node(proxy.node.id);
+  const RoleHealth* health = record == nullptr ? nullptr : record->find_role(proxy.service);
+  if (health == nullptr || health->suspected_nodes.empty()) {
+    accusation_start_times_.erase(proxy.service);
+    return false;
+  }
+  const Duration now = registry_.get_clock();
+  const auto start_time = accusation_start_times_.try_emplace(proxy.service, now).first;
+  if (now - start_time->second < options_.accusation_timeout) return false;
+
+  CIRRUS_PROBE("a read version proxy cannot reach a live role");
+  accusation_start_times_.erase(start_time);
+  for (const NodeId suspect : health->suspected_nodes) {
+    accusers_[suspect].insert(proxy.node.id);
+    registry_.record_link_fault(suspect);
+  }
+  registry_.record_link_fault(proxy.node.id);
+  return true;
+}
+
+Placement PlacementReview::make_placement(const ClusterView& view) const {
+  Placement placement(registry_, view.state.configuration, controller_);
+  for (const PlacedRole& role :
+       list_roles(view.get_generation().log_groups, view.transaction_roles)) {
+    placement.add_role(role);
+  }
+  return placement;
+}
+
+Result<GenerationRoles> PlacementReview::propose_roles(const ClusterView& view) {
+  return Placement(registry_, view.state.configuration, controller_).place_generation(random_);
+}
+
+void PlacementReview::record_failed_nodes(const ClusterView* previous_view) {
+  if (previous_view != nullptr) {
+    initial_penalties_[previous_view->controller] = kDeadNodePenalty;
+    for (const NodeDuty& duty : list_duties(*previous_view)) {
+      initial_penalties_[duty.node.address] = kDeadNodePenalty;
+    }
+  }
+  for (const auto& [id, record] : registry_.get_records()) {
+    initial_penalties_[record.report.node.address] = kDeadNodePenalty;
+  }
+  for (const auto& [id, record] : registry_.get_records()) {
+    if (!registry_.is_alive(record) || registry_.has_hung_disk(id)) continue;
+    initial_penalties_[record.report.node.address] =
+        registry_.get_penalty(record) + (registry_.get_speeds().is_avoided(id) ? 1 : 0);
+  }
+}
+
+// A recovery interrupts the commits, and a node that has failed may fail again. Its return
+// therefore moves roles only if they lack CPU time where they are.
+bool PlacementReview::is_move_justified(const ClusterView& view, const Placement& current) {
+  const bool has_busy_node = std::ranges::any_of(list_generation_nodes(view), [&](NodeId node) {
+    const NodeRecord* record = registry_.find_node(node);
+    return record != nullptr && record->is_busy && current.is_shared(node);
+  });
+  if (has_busy_node) return true;
+  Placement as_at_start(registry_, view.state.configuration, controller_);
+  as_at_start.raise_penalties(initial_penalties_);
+  return as_at_start.place_generation(random_).is_ok() &&
+         as_at_start.get_cost().contention < current.get_cost().contention;
+}
+
+std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& view) {
+  for (const auto& [suspect, accusers] : accusers_) {
+    if (accusers.size() < 2) continue;
+    return Fault{fmt::format("read version proxies on {} nodes cannot reach node {}",
+                             accusers.size(), registry_.describe_node(suspect)),
+                 {suspect}};
+  }
+
+  Placement proposed(registry_, view.state.configuration, controller_);
+  const Result<GenerationRoles> proposed_roles = proposed.place_generation(random_);
+  if (!proposed_roles.is_ok()) return std::nullopt;
+  if (differs_from_configuration(view)) return Fault{"the configured role counts changed"};
+
+  const Placement current = make_placement(view);
+  if (proposed.get_cost().unfitness < current.get_cost().unfitness) {
+    CIRRUS_PROBE("a recovery moves roles off unfit nodes");
+    Fault fault{
+        "a role is on a node that is drained, stopping, slow or low on space, or has a wrong "
+        "clock"};
+    // An idle disk shows no stall, so only a penalty keeps the next generations off it.
+    for (const auto& [id, record] : registry_.get_records()) {
+      if (record.disk_speed.is_slower_than_peers()) fault.blamed_nodes.insert(id);
+    }
+    return fault;
+  }
+
+  const RoleCounts counts = proposed.get_role_counts();
+  const bool is_resized =
+      differs_from_needed_counts(view, counts) ||
+      should_move_sequencer(view.transaction_roles, proposed_roles->transaction_roles, counts,
+                            registry_.get_commit_node_demand());
+  const bool is_as_healthy = proposed.get_cost().unfitness <= current.get_cost().unfitness &&
+                             proposed.get_cost().penalty <= current.get_cost().penalty;
+  const std::optional<std::string> slowness = describe_slow_node(registry_, view);
+  const bool is_less_busy = proposed.get_role_count() == current.get_role_count() &&
+                            proposed.get_cost().contention < current.get_cost().contention &&
+                            (slowness.has_value() || is_move_justified(view, current));
+  const bool is_better = is_as_healthy && (is_resized || is_less_busy);
+  if (!is_better) {
+    improvement_start_time_.reset();
+    return std::nullopt;
+  }
+  if (!improvement_start_time_) improvement_start_time_ = registry_.get_clock();
+  if (registry_.get_clock() - *improvement_start_time_ < options_.placement_improvement_delay) {
+    return std::nullopt;
+  }
+  if (is_resized) return Fault{"the size or the load of the cluster changed"};
+  return Fault{slowness.value_or("less busy nodes are available")};
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,41 @@
+#include "roles/controller/placement/proxy_demand.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace cirrus::controller {
+namespace {
+
+constexpr double kHeadroomFactor = 1.25;
+
+}  // namespace
+
+void ProxyDemand::advance_clock(Duration now) {
+  if (now - sample_time_ < options_.proxy_sample_period) return;
+  const double seconds = to_seconds(now - std::exchange(sample_time_, now));
+  record_sample(std::exchange(work_seconds_, 0) / seconds);
+}
+
+void ProxyDemand::record_sample(double load) {
+  load > node_count_ ? excess_loads_.push_back(load) : excess_loads_.clear();
+  if (excess_loads_.size() == growth_sample_count_) {
+    const double sustained_load = std::ranges::min(std::exchange(excess_loads_, {}));
+    node_count_ = static_cast<uint32_t>(std::ceil(kHeadroomFactor * sustained_load));
+  }
+
+  const uint32_t reduced_count = (node_count_ + 1) / 2;
+  if (kHeadroomFactor * load > reduced_count) last_needed_time_ = sample_time_;
+  if (sample_time_ - last_needed_time_ < options_.proxy_retention) return;
+  node_count_ = reduced_count;
+  last_needed_time_ = sample_time_;
+}
+
+bool is_sequencer_apart(const TransactionRoles& roles) {
+  return !roles.commit_proxies.empty() &&
+         std::ranges::none_of(roles.commit_proxies, [&](const RoleInstance& proxy) {
+           return proxy.node.id == roles.sequencer.node.id;
+         });
+}
+
+}  // namespace cirrus::controller

@@ -1,0 +1,428 @@
+#include "roles/controller/recovery/recovery.h"
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/probe.h"
+#include "roles/controller/disaster_recovery/lost_logs.h"
+#include "roles/controller/disaster_recovery/salvage_forecast.h"
+
+namespace cirrus::controller {
+namespace {
+
+constexpr Duration kFirstRetryDelay = 10ms;
+
+// Only a forced change of coordinators skips this many ballots.
+constexpr uint64_t kMinForcedBallotGap = 100'000;
+
+}  // namespace
+
+Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status,
+                   ForceRequests& force_requests, const HistoryConflictMonitor& conflicts)
+    : context_(context),
+      status_(status),
+      force_requests_(force_requests),
+      conflicts_(conflicts),
+      recruiter_(context,
+                 [this](std::string waiting_for) {
+                   report_progress(RecoveryPhase::recruit, std::move(waiting_for));
+                 }),
+      last_progress_time_(context.registry.get_clock()) {}
+
+Task<RecoveredGeneration> Recovery::run() {
+  for (uint32_t failure_count = 0;; ++failure_count) {
+    status_.attempt_count = failure_count + 1;
+    Result<RecoveredGeneration> recovered = co_await run_attempt();
+    if (recovered.is_ok()) {
+      status_.phase = RecoveryPhase::complete;
+      status_.waiting_for.clear();
+      co_return *std::move(recovered);
+    }
+    status_.last_error = recovered.get_error().to_string();
+    failed_phase_ = status_.phase;
+    context_.runtime.log(Severity::warning, "recovery_attempt_failed", "phase {}: {}",
+                         get_phase_name(status_.phase), status_.last_error);
+    // The jitter separates two controllers that supersede each other's ballots.
+    co_await sleep_for(draw_backoff(context_.runtime.get_random(), failure_count, kFirstRetryDelay,
+                                    context_.options.max_retry_delay));
+  }
+}
+
+Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
+  Status status = co_await claim_register();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  status = co_await write_waiting_requests();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  std::optional<LogFence> fence;
+  Result<RecoveryPoint> point = RecoveryPoint{};
+  if (status_.previous_generation != 0) {
+    fence.emplace(context_, context_.store.get_state().generations.back());
+    status = co_await wait_for_end_of_conflict();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    point = co_await wait_for_fence(*fence);
+  }
+  CIRRUS_CO_RETURN_IF_ERROR(point);
+  if (fence.has_value() && is_force_requested()) {
+    status = co_await write_force_requests(*fence, *point);
+  } else if (fence.has_value() && is_forced()) {
+    status = co_await check_forecast(context_.store.get_state(), *fence, *point);
+  }
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+
+  ClusterState state = context_.store.get_state();
+  // A forced recovery has done this before its forecast.
+  if (!point->is_continuous && !is_forced()) {
+    status = co_await reinstate_retired_generations(context_, state);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  const Result<GenerationRoles> roles = co_await recruiter_.select_roles(state.configuration);
+  CIRRUS_CO_RETURN_IF_ERROR(roles);
+  if (fence.has_value()) point = include_late_replies(*fence, *point);
+  CIRRUS_CO_RETURN_IF_ERROR(point);
+  const RecoveryKind kind = classify_recovery(*point);
+  const Version start_version = draw_start_version(point->recovery_version, state.limits, kind,
+                                                   context_.runtime.get_random());
+  const GenerationLayout layout{.generation = {.id = context_.store.get_ballot(),
+                                               .begin_version = point->begin_version,
+                                               .recovery_version = point->recovery_version,
+                                               .start_version = start_version,
+                                               .log_groups = roles->log_groups,
+                                               .is_metadata_in_one_group = true},
+                                .roles = roles->transaction_roles,
+                                .limits = state.limits};
+  RecoveredGeneration recovered{.transaction_roles = layout.roles};
+  for (const PlacedRole& role : list_roles(roles->log_groups, layout.roles)) {
+    const NodeId node = role.instance.node.id;
+    recovered.boot_ids[node] = context_.registry.find_node(node)->report.boot_id;
+  }
+  status = co_await start_roles(layout, *point);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  if (fence.has_value()) status = co_await check_late_replies(*fence, *point);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  if (fence.has_value()) record_lost_versions(*point, state.generations.back());
+  log_lost_versions(*point);
+  status =
+      co_await write_generation(std::move(state), layout.generation, kind, point->unproven_logs);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return recovered;
+}
+
+Task<Status> Recovery::claim_register() {
+  report_progress(RecoveryPhase::claim, "a majority of the coordinators");
+  const Status status = co_await context_.store.claim();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const ClusterState& state = context_.store.get_state();
+  context_.registry.learn_moves(state.node_moves);
+  status_.previous_generation = state.generations.empty() ? 0 : state.generations.back().id;
+  co_return check_node_knowledge();
+}
+
+// A change of the configuration may be what a blocked recovery needs. The nodes first get the time
+// to register, because the write would give a stale register the newest stamp.
+Task<Status> Recovery::write_waiting_requests() {
+  StateStore& store = context_.store;
+  const Duration elapsed = context_.registry.get_clock() - start_time_;
+  if (!store.has_request_for_recovery() || elapsed < context_.options.max_registration_wait) {
+    co_return Status();
+  }
+  CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
+  co_return co_await store.write(store.begin_change());
+}
+
+// Another controller may have published since the claim. The next claim then reads its generation,
+// so only a register that has really lost a write fails this check in every attempt.
+Status Recovery::check_node_knowledge() const {
+  for (const auto& [id, record] : context_.registry.get_records()) {
+    const NodeReport& report = record.report;
+    if (report.newest_generation > status_.previous_generation) {
+      CIRRUS_PROBE("a node knows a newer generation than the claimed register");
+      return make_error(ErrorCode::unavailable,
+                        "node {} knows generation {}, but the register ends at generation {}; "
+                        "start the coordinators that have current disks, or run "
+                        "`cirruskv force-coordinators` with this node among the addresses",
+                        report.node.address.to_string(), report.newest_generation,
+                        status_.previous_generation);
+    }
+  }
+  return {};
+}
+
+const ForceRequests::value_type* Recovery::find_force_request() const {
+  const auto request = std::ranges::find(force_requests_, status_.previous_generation,
+                                         [](const auto& entry) { return entry.second.generation; });
+  return request == force_requests_.end() ? nullptr : &*request;
+}
+
+std::map<size_t, Version> Recovery::get_forced_versions() const {
+  const std::vector<Generation>& generations = context_.store.get_state().generations;
+  std::map<size_t, Version> versions;
+  if (generations.empty()) return versions;
+  const std::vector<LogGroup>& groups = generations.back().log_groups;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (groups[index].forced_version.has_value()) versions[index] = *groups[index].forced_version;
+  }
+  return versions;
+}
+
+bool Recovery::is_forced() const { return !get_forced_versions().empty(); }
+
+// The recovery may outlast this controller, for example while it lacks nodes to recruit.
+Task<Status> Recovery::write_force_requests(const LogFence& fence, const RecoveryPoint& point) {
+  const auto [number, request] = *find_force_request();
+  ClusterState state = context_.store.get_state();
+  state.accepted_losses = request.accepted_losses;
+  state.must_check_forecast = request.must_check_forecast;
+  Status recorded = co_await record_lost_earlier_logs(context_, state, request.may_omit_log_groups);
+  if (recorded.is_ok()) recorded = co_await reinstate_retired_generations(context_, state);
+  CIRRUS_CO_RETURN_IF_ERROR(recorded);
+  const Status accepted = co_await check_forecast(state, fence, point);
+  CIRRUS_CO_RETURN_IF_ERROR(accepted);
+  if (!force_requests_.contains(number)) {
+    co_return make_error(ErrorCode::timed_out, "the request to force the recovery has expired");
+  }
+  std::vector<LogGroup>& groups = state.generations.back().log_groups;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    groups[index].forced_version = point.group_versions[index];
+  }
+  const Status status = co_await context_.store.write(std::move(state));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  context_.runtime.log(Severity::warning, "recovery_forced", "generation {}",
+                       status_.previous_generation);
+  std::erase_if(force_requests_, [this](const auto& entry) {
+    return entry.second.generation == status_.previous_generation;
+  });
+  context_.nodes_changed.notify_all();
+  co_return Status();
+}
+
+// Precedes each write that gives up logs. Since the operator's listing, a storage node may have
+// failed, or a node that knows of later commits may have returned.
+Task<Status> Recovery::check_forecast(const ClusterState& state, const LogFence& fence,
+                                      const RecoveryPoint& point) {
+  forecast_version_.reset();
+  if (!state.must_check_forecast) co_return Status();
+  const Result<SalvageForecast> forecast =
+      co_await forecast_salvage_at(context_, state, fence, point);
+  if (!forecast.is_ok()) {
+    report_progress(RecoveryPhase::fence,
+                    fmt::format("the list of losses: {}", forecast.get_error().message));
+  } else if (const LossReport* loss = forecast->find_unaccepted_loss(state.accepted_losses)) {
+    report_progress(RecoveryPhase::fence,
+                    fmt::format("a decision on loss {:08x}; start the nodes with current logs or "
+                                "copies, or list it with `cirruskv recover --accept-data-loss{}`",
+                                loss->id, point.omitted_groups.empty() ? "" : " --without-logs"));
+  } else {
+    forecast_version_ = forecast->newest_version;
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::unavailable, "waiting for {}", status_.waiting_for);
+}
+
+RecoveryKind Recovery::classify_recovery(const RecoveryPoint& point) const {
+  if (is_forced()) return RecoveryKind::forced;
+  CIRRUS_ASSERT(point.last_surviving_versions.empty(), "no operator has accepted the loss of data");
+  const bool is_register_forced =
+      context_.store.get_ballot() - status_.previous_generation >= kMinForcedBallotGap;
+  return point.is_continuous && !is_register_forced ? RecoveryKind::lossless
+                                                    : RecoveryKind::unproven;
+}
+
+// A forced recovery ends where the logs end. The salvage then restores what storage nodes hold.
+Version Recovery::get_known_committed_version(bool is_forced) const {
+  const std::vector<Generation>& generations = context_.store.get_state().generations;
+  if (generations.empty()) return 0;
+  return is_forced ? generations.back().start_version
+                   : find_committed_version(context_.registry, generations.back());
+}
+
+Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration elapsed) {
+  const bool is_loss_accepted = is_forced() || is_force_requested();
+  RecoveryConditions conditions{
+      .known_committed_version = get_known_committed_version(is_loss_accepted),
+      .has_restart_wait_ended = elapsed >= context_.options.restarted_log_wait,
+      .may_use_minority = is_loss_accepted,
+      .applied_versions = find_applied_versions(context_)};
+  if (is_force_requested()) {
+    conditions.may_omit_groups = find_force_request()->second.may_omit_log_groups;
+  } else {
+    conditions.forced_versions = get_forced_versions();
+  }
+  Result<RecoveryPoint> point = fence.choose_point(conditions);
+  if (!point.is_ok() || point->is_continuous || conditions.may_use_minority) return point;
+
+  if (!team_wait_.has_value() || team_wait_->get_recovery_version() != point->recovery_version) {
+    team_wait_.emplace(context_, point->recovery_version);
+  }
+  const Status status = team_wait_->check_registrations();
+  if (status.is_ok()) return point;
+  // A successor would begin this wait again, so it is no reason to resign.
+  last_progress_time_ = context_.registry.get_clock();
+  return status.get_error();
+}
+
+// Each further reply is another source of the tail, for recruits that cannot reach the first ones.
+// It may also show that the log which decided `point` is old.
+Result<RecoveryPoint> Recovery::include_late_replies(const LogFence& fence,
+                                                     const RecoveryPoint& point) {
+  if (is_forced() || is_force_requested()) return point;
+  return choose_point(fence, context_.options.restarted_log_wait);
+}
+
+// The caller's fence stops the last generation meanwhile.
+Task<Status> Recovery::wait_for_end_of_conflict() {
+  while (const std::optional<Address> node = conflicts_.get_conflicting_node()) {
+    report_progress(RecoveryPhase::fence,
+                    fmt::format("the end of a forked history that node {} runs, as after a "
+                                "restore from snapshots; stop the nodes of the history to abandon",
+                                node->to_string()));
+    const Status status = co_await write_conflict();
+    last_progress_time_ = context_.registry.get_clock();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    co_await context_.nodes_changed.wait();
+  }
+  co_return Status();
+}
+
+// A successor only updates the record. It first gives the nodes the time to register, as in
+// write_waiting_requests().
+Task<Status> Recovery::write_conflict() {
+  const std::optional<HistoryConflict>& conflict = conflicts_.get_confirmed_conflict();
+  const std::vector<Address>& recorded = context_.store.get_state().conflicting_coordinators;
+  if (!conflict.has_value() || conflict->coordinators == recorded) co_return Status();
+  const Duration elapsed = context_.registry.get_clock() - start_time_;
+  if (!recorded.empty() && elapsed < context_.options.max_registration_wait) co_return Status();
+  CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
+  ClusterState state = context_.store.get_state();
+  state.conflicting_coordinators = conflict->coordinators;
+  co_return co_await context_.store.write(std::move(state));
+}
+
+Task<Result<RecoveryPoint>> Recovery::wait_for_fence(const LogFence& fence) {
+  const ControllerOptions& options = context_.options;
+  const Instant start_time = context_.runtime.get_time();
+  for (;;) {
+    const Duration elapsed = context_.runtime.get_time() - start_time;
+    Result<RecoveryPoint> point = choose_point(fence, elapsed);
+    if (point.is_ok()) {
+      // The recruits may have been cut off from the logs that answered first.
+      const Duration source_wait =
+          has_recruitment_failed_ ? options.link_check_timeout : options.live_log_wait;
+      if (elapsed >= source_wait || !fence.is_live_log_pending()) co_return point;
+      co_await context_.nodes_changed.wait(source_wait - elapsed);
+      continue;
+    }
+    report_progress(RecoveryPhase::fence, point.get_error().message);
+    if (elapsed >= options.phase_timeout) {
+      co_return make_error(ErrorCode::timed_out, "waiting for {}", status_.waiting_for);
+    }
+    co_await context_.nodes_changed.wait();
+    CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
+    const Status status = co_await write_waiting_requests();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+}
+
+Task<Status> Recovery::start_roles(const GenerationLayout& layout, const RecoveryPoint& point) {
+  is_starting_roles_ = true;
+  const Status status = co_await recruiter_.start_roles(layout, point.tail_sources);
+  is_starting_roles_ = false;
+  last_progress_time_ = context_.registry.get_clock();
+  if (!status.is_ok()) {
+    has_recruitment_failed_ = true;
+    recruiter_.abandon_generation(layout.generation.id);
+  }
+  co_return status;
+}
+
+// The return of a node with a newer log may be what has made the recruitment possible.
+Task<Status> Recovery::check_late_replies(const LogFence& fence, const RecoveryPoint& point) {
+  const ControllerOptions& options = context_.options;
+  if (is_forced()) co_await sleep_for(options.fence_retry_interval + options.live_log_wait);
+  Status status;
+  if (is_forced()) status = co_await check_forecast(context_.store.get_state(), fence, point);
+  if (!status.is_ok()) {
+    recruiter_.abandon_generation(context_.store.get_ballot());
+    co_return status;
+  }
+  const Result<RecoveryPoint> later_point = choose_point(fence, options.restarted_log_wait);
+  if (later_point.is_ok() &&
+      std::ranges::equal(later_point->group_versions, point.group_versions, std::less_equal())) {
+    co_return Status();
+  }
+  recruiter_.abandon_generation(context_.store.get_ballot());
+  co_return make_error(ErrorCode::unavailable, "a log has answered with versions after {}",
+                       std::ranges::min(point.group_versions));
+}
+
+void Recovery::log_lost_versions(const RecoveryPoint& point) {
+  for (const size_t index : point.omitted_groups) {
+    context_.runtime.log(Severity::error, "log_versions_lost", "group {} has no log", index);
+  }
+  for (const auto& [index, version] : point.last_surviving_versions) {
+    context_.runtime.log(Severity::error, "log_versions_lost",
+                         "group {} lacks the committed versions in ({}, {}]", index, version,
+                         point.begin_version);
+  }
+}
+
+Task<Status> Recovery::write_generation(ClusterState state, Generation generation,
+                                        RecoveryKind kind,
+                                        std::vector<rpc::ServiceId> unproven_logs) {
+  if (!state.generations.empty()) {
+    const Generation& previous = state.generations.back();
+    CIRRUS_ASSERT(previous.id < generation.id && previous.start_version <= generation.begin_version,
+                  "generation {} does not follow generation {}", generation.id, previous.id);
+  }
+  CIRRUS_ASSERT(generation.begin_version <= generation.recovery_version &&
+                generation.recovery_version < generation.start_version);
+  const Version recovery_version = generation.recovery_version;
+  append_generation(state, std::move(generation), kind);
+  state.history.timelines.back().unproven_logs = std::move(unproven_logs);
+  if (kind == RecoveryKind::forced) {
+    state.history.timelines.back().forecast_version = forecast_version_;
+    state.history.forced_timeline.forecast_version = forecast_version_;
+  }
+  update_addresses(state, context_.registry);
+  state.conflicting_coordinators.clear();
+  Status status = co_await avoid_metadata_reset(context_, state);
+  if (const std::optional<Address> node = conflicts_.get_conflicting_node()) {
+    status = make_error(ErrorCode::unavailable, "node {} runs a forked history", node->to_string());
+  }
+  if (!status.is_ok()) {
+    recruiter_.abandon_generation(state.generations.back().id);
+    co_return status;
+  }
+  // Nodes that have registered since the fence may know more.
+  CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
+  const Version committed_version = get_known_committed_version(is_forced());
+  if (committed_version > recovery_version) {
+    co_return make_error(ErrorCode::unavailable,
+                         "a node has the committed version {}, above the recovery version {}",
+                         committed_version, recovery_version);
+  }
+  report_progress(RecoveryPhase::publish, "a majority of the coordinators");
+  co_return co_await context_.store.write(std::move(state));
+}
+
+Duration Recovery::get_blocked_duration() const {
+  // A successor would wait for the forked history too, and the register may lack the conflict yet.
+  if (is_starting_roles_ || conflicts_.get_conflicting_node().has_value()) return {};
+  return context_.registry.get_clock() - last_progress_time_;
+}
+
+bool Recovery::has_wait_state() const {
+  return conflicts_.get_conflicting_node().has_value() || team_wait_.has_value();
+}
+
+void Recovery::report_progress(RecoveryPhase phase, std::string waiting_for) {
+  if (phase == status_.phase && waiting_for == status_.waiting_for) return;
+  const Severity severity = phase == status_.phase ? Severity::debug : Severity::info;
+  // The error may advise a command that is no longer needed.
+  if (phase > failed_phase_) status_.last_error.clear();
+  status_.phase = phase;
+  status_.waiting_for = std::move(waiting_for);
+  context_.runtime.log(severity, "recovery_progress", "phase {}: waiting for {}",
+                       get_phase_name(phase), status_.waiting_for);
+}
+
+}  // namespace cirrus::controller

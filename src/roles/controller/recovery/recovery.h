@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+
+#include "roles/controller/disaster_recovery/history_conflict.h"
+#include "roles/controller/recovery/log_fence.h"
+#include "roles/controller/recovery/recruiter.h"
+#include "roles/controller/recovery/team_wait.h"
+#include "roles/controller/state_changes.h"
+
+namespace cirrus::controller {
+
+// The roles of the generation that a recovery has written to the register.
+struct RecoveredGeneration {
+  TransactionRoles transaction_roles;
+  // Of each node with a role, from before its recruitment.
+  std::map<NodeId, BootId> boot_ids;
+};
+
+// By request number.
+using ForceRequests = std::map<uint64_t, RecoverFromFewerLogsRequest>;
+
+// One recovery: attempts that each claim, fence, choose, recruit and write, until one succeeds.
+class Recovery {
+ public:
+  // Keeps `status` current, apart from its reason and duration. `force_requests` may change during
+  // the recovery, which removes each request once the register has it.
+  Recovery(const ControllerContext& context, RecoveryStatus& status, ForceRequests& force_requests,
+           const HistoryConflictMonitor& conflicts);
+
+  Task<RecoveredGeneration> run();
+
+  // How long the recovery has lacked the coordinators, the old logs or the nodes to recruit.
+  Duration get_blocked_duration() const;
+
+  // Whether the recovery waits for a forked history, which the register may lack yet, or has begun
+  // the wait for the teams. A successor would repeat the latter even after absent_team_wait.
+  bool has_wait_state() const;
+
+ private:
+  Task<Result<RecoveredGeneration>> run_attempt();
+  Task<Status> claim_register();
+  Task<Status> write_waiting_requests();
+  Task<Status> wait_for_end_of_conflict();
+  Task<Status> write_conflict();
+  Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
+  Task<Status> write_force_requests(const LogFence& fence, const RecoveryPoint& point);
+  Task<Status> check_forecast(const ClusterState& state, const LogFence& fence,
+                              const RecoveryPoint& point);
+  Result<RecoveryPoint> include_late_replies(const LogFence& fence, const RecoveryPoint& point);
+  Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
+  Task<Status> check_late_replies(const LogFence& fence, const RecoveryPoint& point);
+  void log_lost_versions(const RecoveryPoint& point);
+  Task<Status> write_generation(ClusterState state, Generation generation, RecoveryKind kind,
+                                std::vector<rpc::ServiceId> unproven_logs);
+
+  // Returns the oldest one for the generation that is being replaced, or null.
+  const ForceRequests::value_type* find_force_request() const;
+  bool is_force_requested() const { return find_force_request() != nullptr; }
+  // Both go by the register.
+  std::map<size_t, Version> get_forced_versions() const;
+  bool is_forced() const;
+  RecoveryKind classify_recovery(const RecoveryPoint& point) const;
+  Result<RecoveryPoint> choose_point(const LogFence& fence, Duration elapsed);
+  Status check_node_knowledge() const;
+  Version get_known_committed_version(bool is_forced) const;
+  void report_progress(RecoveryPhase phase, std::string waiting_for);
+
+  ControllerContext context_;
+  RecoveryStatus& status_;
+  ForceRequests& force_requests_;
+  const HistoryConflictMonitor& conflicts_;
+  Recruiter recruiter_;
+  Duration last_progress_time_;
+  Duration start_time_ = last_progress_time_;
+  std::optional<TeamWait> team_wait_;        // It spans attempts.
+  std::optional<Version> forecast_version_;  // Of the last check_forecast(); see Timeline.
+  bool is_starting_roles_ = false;
+  bool has_recruitment_failed_ = false;
+  RecoveryPhase failed_phase_ = RecoveryPhase::complete;  // Of `status_.last_error`.
+};
+
+}  // namespace cirrus::controller

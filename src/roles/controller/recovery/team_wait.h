@@ -1,0 +1,30 @@
+#pragma once
+
+#include "cluster/streams/metadata_follower.h"
+#include "roles/controller/controller_context.h"
+
+namespace cirrus::controller {
+
+// The wait for one member of each storage team. If every log of a group has an old disk, only a
+// storage node can know that later versions are committed.
+class TeamWait {
+ public:
+  // Reads the teams at `recovery_version` from the fenced logs of the claimed state. After a
+  // restart, the node's own follower has no view until the recovery has ended.
+  TeamWait(const ControllerContext& context, Version recovery_version);
+
+  Version get_recovery_version() const { return recovery_version_; }
+
+  // Until absent_team_wait has passed, fails with unavailable and a message that names what is
+  // missing.
+  Status check_registrations() const;
+
+ private:
+  ControllerContext context_;
+  Version recovery_version_;
+  Duration deadline_;
+  ViewHolder views_;
+  MetadataFollower follower_;
+};
+
+}  // namespace cirrus::controller
