@@ -3,6 +3,7 @@ project(CirrusKV VERSION 0.3.0 LANGUAGES C CXX)
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/layers.cmake)
 
 # Each layer may use only the layers that it lists.

@@ -9,6 +9,7 @@ function(cirrus_add_layer name)
   add_library(cirrus_${name} STATIC ${sources})
   target_include_directories(cirrus_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(cirrus_${name} PUBLIC ${LAYER_USES})
+  target_precompile_headers(cirrus_${name} REUSE_FROM library_headers)
 endfunction()
 
 function(cirrus_add_program name main_source layer)

@@ -19,6 +19,7 @@ foreach(directory IN LISTS test_directories)
   add_executable(test_${name} EXCLUDE_FROM_ALL ${sources})
   target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(test_${name} PRIVATE ${layer} GTest::gtest_main)
+  target_precompile_headers(test_${name} REUSE_FROM test_headers)
   add_dependencies(unit_tests test_${name})
   # Each test case is a process, so that `ctest --parallel` uses all cores.
   gtest_discover_tests(test_${name} TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST

@@ -11,7 +11,9 @@
 #include "cli/heap_control.h"
 #include "node/node.h"
 #include "protocol/cluster_file_updater.h"
+#include "roles/resolver/resolver.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
+#include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/tcp_network.h"
@@ -135,8 +137,8 @@ Result<NodeOptions> make_node_options(const ServerOptions& options) {
     return make_error(ErrorCode::invalid_argument, "--memory {} is below the minimum of {} MiB",
                       options.memory_bytes, kMinMemoryBytes / kMebibyte);
   }
-  node.roles.storage.memory_bytes = options.memory_bytes;
-  node.roles.resolver.max_history_bytes = options.memory_bytes / 4;
+  node.roles.storage->memory_bytes = options.memory_bytes;
+  node.roles.resolver->max_history_bytes = options.memory_bytes / 4;
   node.open_engine = open_rocksdb_engine;
   return node;
 }

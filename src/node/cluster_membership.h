@@ -6,6 +6,7 @@
 #include "node/node.h"
 #include "node/node_identity.h"
 #include "node/revocation_list.h"
+#include "roles/coordinator/coordinator.h"
 
 namespace cirrus::node {
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "roles/controller/controller.h"
+#include "roles/coordinator/coordinator.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
 
@@ -72,7 +74,7 @@ Task<> ControllerHost::serve_terms() {
     const std::set<Address>& contacts = elector_.get_tally().get_contacts();
     context_.runtime.log(Severity::info, "controller_elected", "term {:x}", term_id);
     controller_ =
-        start_controller(context_, options_.roles.controller, {contacts.begin(), contacts.end()},
+        start_controller(context_, *options_.roles.controller, {contacts.begin(), contacts.end()},
                          [this] { return links_.is_port_blocked(); });
     co_await race(wait_until_term_ends(term_id), resign_on_failure());
     controller_.reset();
@@ -140,7 +142,7 @@ Task<> ControllerHost::extend_leases() {
     if (view == nullptr || view->colocated_node != context_.node) continue;
     if (view->controller == context_.node.address) continue;
     const ExtendLeaseMessage message{view->controller, compute_short_lease(*view),
-                                     options_.roles.coordinator.election_lease};
+                                     options_.roles.coordinator->election_lease};
     for (const NodeInfo& coordinator : view->state.coordinators) {
       context_.transport.send({coordinator.address, kCoordinatorService}, message);
     }

@@ -14,9 +14,13 @@
 #include "node/resource_monitor.h"
 #include "node/revocation_lease.h"
 #include "node/role_host.h"
+#include "node/session_options.h"
 #include "node/speed_monitor.h"
 #include "protocol/history_fork.h"
 #include "protocol/salvage_messages.h"
+#include "roles/coordinator/coordinator.h"
+#include "roles/log/log.h"
+#include "roles/storage/storage.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
 #include "runtime/disk_space.h"
@@ -51,7 +55,7 @@ class Node {
         elector_(transport, info_.address,
                  options.transport.tls == nullptr ? options.cluster_file.coordinators
                                                   : std::vector<Address>(),
-                 options.roles.coordinator.election_lease),
+                 options.roles.coordinator->election_lease),
         revocations_(context_, elector_, options.transport.tls != nullptr,
                      identity.revoked_credentials),
         links_(context_, elector_, options.capabilities,
@@ -79,7 +83,7 @@ class Node {
     }
     History published_history;
     if (identity.published_value) published_history = identity.published_value->state.history;
-    auto coordinator = co_await open_coordinator(context_, options_.roles.coordinator, is_new_node,
+    auto coordinator = co_await open_coordinator(context_, *options_.roles.coordinator, is_new_node,
                                                  std::move(published_history));
     CIRRUS_CO_RETURN_IF_ERROR(coordinator);
     coordinator_ = *std::move(coordinator);
@@ -112,7 +116,7 @@ class Node {
     is_stopping_ = true;
     if (controller_host_.has_value()) controller_host_->withdraw();
     health_changed_.notify_all();
-    co_await race(wait_for_hand_over(), run_timer(options_.roles.session.hand_over_timeout));
+    co_await race(wait_for_hand_over(), run_timer(options_.roles.session->hand_over_timeout));
     options_.shutdown.is_complete.set_value(true);
     co_await sleep_forever();
   }
@@ -127,12 +131,12 @@ class Node {
   // The node registers only when its disk roles are open, so that no report lacks one of them.
   Task<Error> serve_roles() {
     if (options_.capabilities.log) {
-      auto log_host = co_await open_log_host(context_, options_.roles.log);
+      auto log_host = co_await open_log_host(context_, *options_.roles.log);
       CIRRUS_CO_RETURN_IF_ERROR(log_host);
       log_host_ = *std::move(log_host);
     }
     if (options_.capabilities.storage) {
-      StorageOptions storage_options = options_.roles.storage;
+      StorageOptions storage_options = *options_.roles.storage;
       // Other roles would share the event loop, and every commit waits for them.
       if (options_.capabilities.log || options_.capabilities.stateless) {
         storage_options.max_input_delay = 0s;
@@ -158,12 +162,12 @@ class Node {
     speed_.emplace(context_, options_.capabilities);
     controller_host_.emplace(context_, options_, elector_, links_);
     relay_.emplace(
-        context_, options_.roles.session, links_, [this] { return make_report(); },
+        context_, *options_.roles.session, links_, [this] { return make_report(); },
         [this](const History& history) {
           return have_histories_forked(coordinator_->get_published_history(), history);
         },
         [this](const ClusterState& state) { membership_->add_coordinator_contacts(state); });
-    session_.emplace(context_, options_.roles.session, elector_, [this] { return make_report(); });
+    session_.emplace(context_, *options_.roles.session, elector_, [this] { return make_report(); });
     Task<Error> address_loss =
         address_check_.wait_for_address_loss([this] { return session_->is_registered(); });
     std::optional<Error> error;

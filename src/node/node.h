@@ -3,33 +3,11 @@
 #include <string>
 
 #include "cluster/register/controller_discovery.h"
-#include "node/session_options.h"
-#include "roles/commit_proxy/commit_proxy.h"
-#include "roles/controller/controller.h"
-#include "roles/coordinator/coordinator.h"
-#include "roles/distributor/distributor.h"
-#include "roles/log/log.h"
-#include "roles/rate_limiter/rate_limiter.h"
-#include "roles/read_version_proxy/read_version_proxy.h"
-#include "roles/resolver/resolver.h"
-#include "roles/sequencer/sequencer.h"
-#include "roles/storage/storage.h"
+#include "cluster/role.h"
+#include "node/role_options.h"
+#include "roles/storage/persistence/engine.h"
 
 namespace cirrus {
-
-struct RoleOptions {
-  SessionOptions session;
-  CoordinatorOptions coordinator;
-  ControllerOptions controller;
-  SequencerOptions sequencer;
-  ReadVersionProxyOptions read_version_proxy;
-  CommitProxyOptions commit_proxy;
-  ResolverOptions resolver;
-  LogOptions log;
-  StorageOptions storage;
-  DistributorOptions distributor;
-  RateLimiterOptions rate_limiter;
-};
 
 // Once `is_requested` is set, the node hands its roles over and then sets `is_complete`.
 struct NodeShutdown {

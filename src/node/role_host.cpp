@@ -3,6 +3,12 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "roles/commit_proxy/commit_proxy.h"
+#include "roles/distributor/distributor.h"
+#include "roles/rate_limiter/rate_limiter.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
+#include "roles/resolver/resolver.h"
+#include "roles/sequencer/sequencer.h"
 
 namespace cirrus::node {
 namespace {
@@ -62,11 +68,11 @@ Status RoleHost::recruit_role(const RecruitRoleRequest& request) {
   end_roles_before(generation);
   std::unique_ptr<Role> role;
   if (kind == RoleKind::sequencer) {
-    role = start_sequencer(context_, options_.sequencer, layout);
+    role = start_sequencer(context_, *options_.sequencer, layout);
   } else if (kind == RoleKind::commit_proxy) {
-    role = start_commit_proxy(context_, options_.commit_proxy, instance.service, layout);
+    role = start_commit_proxy(context_, *options_.commit_proxy, instance.service, layout);
   } else {
-    role = start_resolver(context_, options_.resolver, instance.service, layout);
+    role = start_resolver(context_, *options_.resolver, instance.service, layout);
   }
   add_role(kind, generation, instance.service, std::move(role));
   return {};
@@ -123,12 +129,12 @@ void RoleHost::add_role(RoleKind kind, GenerationId generation, rpc::ServiceId s
 
 std::unique_ptr<Role> RoleHost::start_listed_role(RoleKind kind, rpc::ServiceId service) {
   if (kind == RoleKind::distributor) {
-    return start_distributor(context_, options_.distributor, service);
+    return start_distributor(context_, *options_.distributor, service);
   }
   if (kind == RoleKind::rate_limiter) {
-    return start_rate_limiter(context_, options_.rate_limiter, service);
+    return start_rate_limiter(context_, *options_.rate_limiter, service);
   }
-  return start_read_version_proxy(context_, options_.read_version_proxy, service);
+  return start_read_version_proxy(context_, *options_.read_version_proxy, service);
 }
 
 }  // namespace cirrus::node

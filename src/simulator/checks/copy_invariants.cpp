@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "roles/distributor/distributor.h"
 #include "simulator/world.h"
 
 namespace cirrus::simulator {
@@ -67,7 +68,7 @@ void CopyInvariants::record_node_list(const TappedCall<ListNodesRequest>& call) 
     const auto healthy_time = lists.last_healthy_times.find(id);
     const bool is_recent = healthy_time != lists.last_healthy_times.end() &&
                            std::max(now - healthy_time->second, node.unhealthy_duration) <
-                               options_.roles.distributor.failure_timeout / 2;
+                               options_.roles.distributor->failure_timeout / 2;
     if (is_recent || (node.is_alive && node.report.storage)) lists.present_nodes.insert(id);
   }
 }
@@ -179,7 +180,7 @@ void CopyInvariants::record_member_transfer(const Team& source, const Process& d
     if (zones.size() >= options_.configuration.replica_count) return;
     const size_t required_count =
         count_awaited_zones(range, source.id, true, node_lists_.get_state(distributor),
-                            options_.roles.distributor.trim_hold_timeout);
+                            options_.roles.distributor->trim_hold_timeout);
     if (zones.size() >= required_count) return;
     proposal_violation_ = fmt::format("team {} transfers a member and leaves {} in {} of {} zones",
                                       source.id, range.to_string(), zones.size(), required_count);
@@ -243,7 +244,7 @@ bool CopyInvariants::has_complete_team(const NodeLists& lists) const {
 bool CopyInvariants::may_have_expired(NodeId node, const NodeLists& lists,
                                       Duration low_space_timeout) const {
   const auto has_expired = [&](const HoldTimes& times) {
-    Duration timeout = options_.roles.distributor.reboot_trim_hold_timeout;
+    Duration timeout = options_.roles.distributor->reboot_trim_hold_timeout;
     if (times.do_logs_lack_space) timeout = std::min(timeout, low_space_timeout);
     const auto entry = times.start_times.find(node);
     const Instant start_time = entry != times.start_times.end()
@@ -280,7 +281,7 @@ size_t CopyInvariants::count_awaited_zones(const KeyRange& range, TeamId source,
 size_t CopyInvariants::count_required_copies(const KeyRange& range, TeamId source, bool is_swapped,
                                              const Process& distributor) {
   const NodeLists& lists = node_lists_.get_state(distributor);
-  const DistributorOptions& options = options_.roles.distributor;
+  const DistributorOptions& options = *options_.roles.distributor;
   const size_t replica_count = options_.configuration.replica_count;
   const bool is_repair = is_swapped || !has_complete_team(lists);
   const auto count_zones = [&](Duration low_space_timeout) {

@@ -1,5 +1,6 @@
 #include "simulator/checks/durable_copies.h"
 
+#include "roles/storage/storage_options.h"
 #include "simulator/engines/engine_openers.h"
 #include "simulator/world.h"
 #include "simulator/world/work_counter.h"
@@ -41,7 +42,7 @@ Result<DurableCopies::DiskContent> DurableCopies::read_disk(Process& process) co
                                        ? make_model_engine_opener(0)
                                        : make_simulated_rocksdb_opener(0);
   const Result<std::shared_ptr<Engine>> engine = open_engine(
-      file_system, storage::make_engine_options(options_.roles.storage, manifest->engine_id));
+      file_system, storage::make_engine_options(*options_.roles.storage, manifest->engine_id));
   CIRRUS_RETURN_IF_ERROR(engine);
   const Result<storage::StoredReplica> replica =
       storage::load_replica(*engine, manifest->membership.team);

@@ -4,6 +4,7 @@
 
 #include "client/options.h"
 #include "node/node.h"
+#include "roles/log/log_options.h"
 #include "simulator/world/world_options.h"
 
 namespace cirrus::simulator {
@@ -23,9 +24,9 @@ inline constexpr NodeCapabilities kStorageOnly = {false, false, true};
 // The production defaults, except for log files small enough to preallocate in memory.
 inline RoleOptions make_default_role_options() {
   RoleOptions options;
-  options.log.segment_bytes = 256 * kKibibyte;
-  options.log.initial_segment_bytes = 32 * kKibibyte;
-  options.log.block_bytes = 512;
+  options.log->segment_bytes = 256 * kKibibyte;
+  options.log->initial_segment_bytes = 32 * kKibibyte;
+  options.log->block_bytes = 512;
   return options;
 }
 

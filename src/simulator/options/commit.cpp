@@ -1,3 +1,7 @@
+#include "roles/commit_proxy/commit_proxy.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
+#include "roles/resolver/resolver.h"
+#include "roles/sequencer/sequencer.h"
 #include "simulator/option_randomization.h"
 
 namespace cirrus::simulator {

@@ -1,3 +1,5 @@
+#include "roles/controller/controller.h"
+
 #include "simulator/option_randomization.h"
 
 namespace cirrus::simulator {

@@ -1,3 +1,5 @@
+#include "roles/coordinator/coordinator.h"
+
 #include "simulator/option_randomization.h"
 
 namespace cirrus::simulator {

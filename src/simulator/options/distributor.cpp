@@ -1,3 +1,5 @@
+#include "roles/distributor/distributor.h"
+
 #include "simulator/option_randomization.h"
 
 namespace cirrus::simulator {

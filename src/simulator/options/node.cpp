@@ -1,3 +1,4 @@
+#include "node/session_options.h"
 #include "simulator/option_randomization.h"
 
 namespace cirrus::simulator {

@@ -1,3 +1,4 @@
+#include "roles/storage/storage_options.h"
 #include "simulator/option_randomization.h"
 
 namespace cirrus::simulator {

@@ -1,5 +1,7 @@
 #include "simulator/scenarios/fleet_layout.h"
 
+#include "roles/distributor/distributor.h"
+
 namespace cirrus::simulator {
 namespace {
 
@@ -35,7 +37,7 @@ ClusterOptions make_fleet_options(const FleetLayout& layout) {
   options.world.network.min_latency = 1ms;
   options.world.network.max_latency = 2ms;
   // The default waits for a reboot, which would put a repair past the end of the run.
-  options.roles.distributor.failure_timeout = 5s;
+  options.roles.distributor->failure_timeout = 5s;
   return options;
 }
 

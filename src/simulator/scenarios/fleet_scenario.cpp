@@ -1,4 +1,5 @@
 #include "protocol/sequencer_messages.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
 #include "simulator/scenarios/fleet_layout.h"
 #include "simulator/scenarios/synthetic_data.h"
 
@@ -141,8 +142,8 @@ RunResult run_unbatched_fleet_scenario(const RunRequest& request) {
                           .log_group_count = 4};
   ClusterOptions options = make_fleet_options(layout);
   // No request waits for a batch; those that arrive in one turn still share one.
-  options.roles.read_version_proxy.pacing = {};
-  options.roles.read_version_proxy.max_batches_in_flight = 100'000;
+  options.roles.read_version_proxy->pacing = {};
+  options.roles.read_version_proxy->max_batches_in_flight = 100'000;
   LoadRun run(request, std::move(options), layout.load);
   run.start_clients();
   run.run_until(500ms);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "roles/log/log_options.h"
 #include "simulator/scenarios/cost_model.h"
 #include "workloads/traffic/catalog.h"
 
@@ -32,7 +33,7 @@ traffic::LoadOptions make_load_options(uint64_t seed, const LoadShape& shape) {
 }
 
 ClusterOptions add_cost_model(ClusterOptions options, const RunRequest& request) {
-  options.roles.log.segment_bytes = 4 * kMebibyte;
+  options.roles.log->segment_bytes = 4 * kMebibyte;
   options.world.cpu = make_calibrated_cpu_model();
   options.world.network.short_write_probability = 0;
   options.world.printed_severity = request.printed_severity;

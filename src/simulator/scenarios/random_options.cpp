@@ -2,6 +2,16 @@
 
 #include <array>
 
+#include "node/session_options.h"
+#include "roles/commit_proxy/commit_proxy.h"
+#include "roles/controller/controller.h"
+#include "roles/coordinator/coordinator.h"
+#include "roles/distributor/distributor.h"
+#include "roles/log/log_options.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
+#include "roles/resolver/resolver.h"
+#include "roles/sequencer/sequencer.h"
+#include "roles/storage/storage_options.h"
 #include "simulator/option_randomization.h"
 
 namespace cirrus::simulator {
@@ -91,9 +101,10 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.transport.client_limits.reservation_timeout = random.draw_duration(100ms, 1s);
   }
   RoleOptions& roles = options.roles;
-  randomize_some(random, draw_one_of(random, {0.3, 0.8, 1.0}), roles.coordinator, roles.controller,
-                 roles.sequencer, roles.read_version_proxy, roles.commit_proxy, roles.resolver,
-                 roles.log, roles.storage, roles.distributor, options.database, roles.session);
+  randomize_some(random, draw_one_of(random, {0.3, 0.8, 1.0}), *roles.coordinator,
+                 *roles.controller, *roles.sequencer, *roles.read_version_proxy,
+                 *roles.commit_proxy, *roles.resolver, *roles.log, *roles.storage,
+                 *roles.distributor, options.database, *roles.session);
   options.world.disk.compaction_bytes_per_second =
       draw_one_of<int64_t>(random, {4 * kKibibyte, 256 * kKibibyte, 48 * kMebibyte});
   return options;

@@ -1,3 +1,4 @@
+#include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
 #include "simulator/scripts/fault_script.h"
 
@@ -160,7 +161,7 @@ bool scan_across_clears(FaultContext& context, Violations& violations) {
 }
 
 bool has_little_memory(const ClusterOptions& options) {
-  return options.roles.storage.memory_bytes <= 256 * kKibibyte;
+  return options.roles.storage->memory_bytes <= 256 * kKibibyte;
 }
 
 bool has_rocksdb(const ClusterOptions& options) {
@@ -179,7 +180,7 @@ bool end_memory_pressure(FaultContext& context, Violations& violations) {
     context.snapshot = context.cluster.inspect();
     return context.snapshot.reports[id].storage.value_or(StorageProgress{});
   };
-  const size_t memory_bytes = context.cluster.get_options().roles.storage.memory_bytes;
+  const size_t memory_bytes = context.cluster.get_options().roles.storage->memory_bytes;
   static_cast<void>(client.write_rows(0, memory_bytes / 8 / kKibibyte, Bytes(kKibibyte, 'v')));
   DiskDevice& device = node.get_device();
   device.image.remove(kBallastFileName);
@@ -294,11 +295,11 @@ bool append_to_cold_rows(FaultContext& context, Violations& violations) {
 }
 
 bool has_small_slices(const ClusterOptions& options) {
-  return has_storage_only_nodes(options) && options.roles.storage.slice_row_count <= 2;
+  return has_storage_only_nodes(options) && options.roles.storage->slice_row_count <= 2;
 }
 
 bool has_moderate_memory(const ClusterOptions& options) {
-  const size_t memory_bytes = options.roles.storage.memory_bytes;
+  const size_t memory_bytes = options.roles.storage->memory_bytes;
   return has_storage_only_nodes(options) && memory_bytes >= 512 * kKibibyte &&
          memory_bytes <= kMebibyte;
 }

@@ -1,4 +1,6 @@
 #include "protocol/storage_messages.h"
+#include "roles/distributor/distributor.h"
+#include "roles/storage/storage_options.h"
 #include "simulator/scripts/partial_fault.h"
 #include "simulator/scripts/tenant_flood.h"
 
@@ -177,8 +179,8 @@ bool is_small_and_redundant(const ClusterOptions& options) {
 
 // The replicas then answer that they lag before the client gives up on them.
 bool has_short_version_wait(const ClusterOptions& options) {
-  return has_storage_only_nodes(options) && options.roles.storage.version_wait_timeout <= 150ms &&
-         options.roles.distributor.failure_timeout <= 8s;
+  return has_storage_only_nodes(options) && options.roles.storage->version_wait_timeout <= 150ms &&
+         options.roles.distributor->failure_timeout <= 8s;
 }
 
 bool has_short_retention(const ClusterOptions& options) {

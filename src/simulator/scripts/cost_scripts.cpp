@@ -5,6 +5,8 @@
 #include "protocol/log_messages.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"
+#include "roles/commit_proxy/commit_proxy.h"
+#include "roles/controller/controller.h"
 #include "simulator/scripts/fault_script.h"
 
 namespace cirrus::simulator {
@@ -29,7 +31,7 @@ bool return_after_recovery(FaultContext& context, Violations& violations) {
                         event.message.starts_with("less busy") &&
                         event.process->get_address() == controller;
   });
-  const ControllerOptions& options = context.cluster.get_options().roles.controller;
+  const ControllerOptions& options = *context.cluster.get_options().roles.controller;
   context.world.run_for(options.fault_penalty_duration + options.placement_improvement_delay + 1s);
   if (*has_moved_roles) {
     violations.add("cost: the return of {} causes a second recovery", node.get_name());
@@ -39,7 +41,7 @@ bool return_after_recovery(FaultContext& context, Violations& violations) {
 
 // A recovery would not help, because the new logs would wait for the same disks.
 bool stall_all_logs(FaultContext& context, Violations& violations) {
-  const Duration stall = context.cluster.get_options().roles.controller.slow_disk_period + 1500ms;
+  const Duration stall = context.cluster.get_options().roles.controller->slow_disk_period + 1500ms;
   const GenerationId generation = get_generation_id(context);
   for (Process* log : context.find_roles(RoleKind::log)) log->stall_disk(stall);
   // After a recovery for another reason, only some of the logs are stalled.
@@ -158,12 +160,12 @@ bool has_three_separate_logs(const ClusterOptions& options) {
 
 bool has_short_penalties(const ClusterOptions& options) {
   return options.configuration.replica_count == 3 && options.machines.size() > 3 &&
-         options.roles.controller.fault_penalty_duration <= 5s;
+         options.roles.controller->fault_penalty_duration <= 5s;
 }
 
 bool has_early_trims(const ClusterOptions& options) {
   return options.configuration.replica_count == 3 && has_short_read_window(options) &&
-         options.roles.commit_proxy.snapshot_interval <= 1s;
+         options.roles.commit_proxy->snapshot_interval <= 1s;
 }
 
 constexpr auto kScripts = std::to_array<FaultScript>({

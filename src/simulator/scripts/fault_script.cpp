@@ -1,5 +1,7 @@
 #include "simulator/scripts/fault_script.h"
 
+#include "roles/storage/storage_options.h"
+
 namespace cirrus::simulator {
 namespace {
 
@@ -42,7 +44,7 @@ bool has_storage_only_nodes(const ClusterOptions& options) {
 
 bool has_short_read_window(const ClusterOptions& options) {
   return options.limits.read_window <= kVersionsPerSecond &&
-         options.roles.storage.persist_interval <= 1s;
+         options.roles.storage->persist_interval <= 1s;
 }
 
 bool is_storage_only(const FaultContext& context, const Process& node) {

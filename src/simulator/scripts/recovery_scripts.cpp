@@ -1,3 +1,4 @@
+#include "roles/controller/controller.h"
 #include "simulator/scripts/fault_script.h"
 
 namespace cirrus::simulator {
@@ -27,7 +28,7 @@ bool roll_back_two_logs(FaultContext& context, Violations& /*violations*/) {
     logs[index]->restore_disk(old_disks.at(index));
     logs[index]->restart();
   }
-  context.world.run_for(2500ms + context.cluster.get_options().roles.controller.absent_team_wait);
+  context.world.run_for(2500ms + context.cluster.get_options().roles.controller->absent_team_wait);
   logs[2]->resume();
   return true;
 }

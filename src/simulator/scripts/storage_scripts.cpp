@@ -1,4 +1,6 @@
 #include "protocol/sequencer_messages.h"
+#include "roles/distributor/distributor.h"
+#include "roles/storage/storage_options.h"
 #include "simulator/scripts/fault_script.h"
 
 namespace cirrus::simulator {
@@ -147,7 +149,7 @@ std::optional<TeamId> try_pause_two_members(FaultContext& context) {
 // The logs must keep what two members of a team lack, for longer than they wait for one.
 bool pause_two_members(FaultContext& context, Violations& /*violations*/) {
   if (!try_pause_two_members(context).has_value()) return false;
-  context.world.run_for(context.cluster.get_options().roles.distributor.trim_hold_timeout + 2s);
+  context.world.run_for(context.cluster.get_options().roles.distributor->trim_hold_timeout + 2s);
   return true;
 }
 
@@ -212,7 +214,7 @@ bool reboot_in_maintenance(FaultContext& context, Violations& violations) {
   const Maintenance maintenance{node.zone, std::numeric_limits<Version>::max() / 2};
   configure_cluster(context, violations, {.maintenance = maintenance});
   process.lose_power();
-  context.world.run_for(context.cluster.get_options().roles.distributor.failure_timeout + 8s);
+  context.world.run_for(context.cluster.get_options().roles.distributor->failure_timeout + 8s);
   const std::optional<Metadata> metadata = context.cluster.inspect_with_metadata().metadata;
   if (metadata.has_value() && metadata->find_team_of_node(node.id) == nullptr) {
     violations.add("{} was replaced during the maintenance of its zone", process.get_name());
@@ -231,11 +233,11 @@ bool has_two_teams(const ClusterOptions& options) {
 
 bool has_two_teams_with_little_memory(const ClusterOptions& options) {
   return has_two_teams(options) && has_storage_only_nodes(options) &&
-         options.roles.storage.memory_bytes <= 256 * kKibibyte;
+         options.roles.storage->memory_bytes <= 256 * kKibibyte;
 }
 
 bool has_short_trim_hold(const ClusterOptions& options) {
-  return has_storage_only_nodes(options) && options.roles.distributor.trim_hold_timeout <= 5s;
+  return has_storage_only_nodes(options) && options.roles.distributor->trim_hold_timeout <= 5s;
 }
 
 bool has_one_spare_and_short_trim_hold(const ClusterOptions& options) {
@@ -246,7 +248,7 @@ bool has_one_spare_and_short_trim_hold(const ClusterOptions& options) {
 bool has_small_stream_window(const ClusterOptions& options) {
   return options.coordinator_count == 5 && has_short_read_window(options) &&
          options.transport.stream_window_bytes <= 64 * kKibibyte &&
-         options.roles.storage.checkpoint_chunk_bytes <= 64 * kKibibyte;
+         options.roles.storage->checkpoint_chunk_bytes <= 64 * kKibibyte;
 }
 
 constexpr auto kScripts = std::to_array<FaultScript>({

@@ -1,5 +1,8 @@
 #include "simulator/scripts/tenant_flood.h"
 
+#include "roles/commit_proxy/commit_proxy.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
+
 namespace cirrus::simulator {
 namespace {
 
@@ -55,14 +58,14 @@ Duration measure_victim(World& world, ScriptClient& victim, Duration duration) {
 
 // That queue is shared out by credential, and simulated clients have none.
 bool has_default_read_version_queue(const ClusterOptions& options) {
-  return options.roles.read_version_proxy.max_queued_requests ==
+  return options.roles.read_version_proxy->max_queued_requests ==
          ReadVersionProxyOptions().max_queued_requests;
 }
 
 }  // namespace
 
 bool has_small_queues(const ClusterOptions& options) {
-  const CommitProxyOptions& proxy = options.roles.commit_proxy;
+  const CommitProxyOptions& proxy = *options.roles.commit_proxy;
   return proxy.max_queued_bytes <= 64 * kKibibyte && proxy.max_batch_transactions <= 8 &&
          has_default_read_version_queue(options);
 }

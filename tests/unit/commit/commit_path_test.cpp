@@ -3,6 +3,9 @@
 #include <set>
 
 #include "protocol/metadata_snapshot.h"
+#include "roles/commit_proxy/commit_proxy.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
+#include "roles/sequencer/sequencer.h"
 #include "unit/commit/pipeline.h"
 
 namespace cirrus {
@@ -254,7 +257,7 @@ TEST_F(CommitPath, LaterReadVersionBatchAnswersOneThatASlowLogDelays) {
 
 TEST(ReadVersionQueue, OneCredentialTakesAtMostHalfOfIt) {
   RoleOptions options;
-  options.read_version_proxy.max_queued_requests = 8;
+  options.read_version_proxy->max_queued_requests = 8;
   Pipeline pipeline(options);
   const PipelineHost& proxy = *pipeline.read_version_proxy;
   pipeline.world.get_network().delay_traffic(pipeline.sequencer->process, proxy.process, 50ms);
@@ -266,7 +269,7 @@ TEST(ReadVersionQueue, OneCredentialTakesAtMostHalfOfIt) {
 
 TEST(ReadVersionQueue, FullQueueAdmitsOneRequestOfAnotherConnection) {
   RoleOptions options;
-  options.read_version_proxy.max_queued_requests = 2;
+  options.read_version_proxy->max_queued_requests = 2;
   Pipeline pipeline(options);
   const PipelineHost& proxy = *pipeline.read_version_proxy;
   PipelineHost& other_client = *pipeline.rate_limiter;
@@ -322,7 +325,7 @@ TEST_F(CommitPath, SpreadsALargeSnapshotOverPacedBatches) {
 
 TEST(CommitMaintenance, WritesSnapshotsAndTrimsEveryOutcomeBucket) {
   RoleOptions options;
-  options.commit_proxy.snapshot_interval = 1s;
+  options.commit_proxy->snapshot_interval = 1s;
   Pipeline pipeline(options, {.outcome_retention = 2 * kVersionsPerSecond});
   pipeline.world.run_for(5s);
   const std::vector<StreamEntry> snapshots = pipeline.read_stream(kMetadataSnapshotStream);
@@ -355,8 +358,8 @@ TEST_F(CommitPath, LocatesAdjacentShardsOfOneTeamTogether) {
 
 TEST(ResolverHandover, ConflictSurvivesABoundaryMove) {
   RoleOptions options;
-  options.sequencer.min_balanced_transactions_per_second = 1;
-  options.sequencer.tenant_split_transactions_per_second = 1;
+  options.sequencer->min_balanced_transactions_per_second = 1;
+  options.sequencer->tenant_split_transactions_per_second = 1;
   Pipeline pipeline(options);
   const CommitRequest stale = pipeline.make_commit({"zz"}, {"result"});
   ASSERT_TRUE(pipeline.commit(pipeline.make_commit({}, {"zz"})).is_ok());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "roles/resolver/resolver.h"
 #include "unit/commit/pipeline.h"
 
 namespace cirrus {
@@ -94,7 +95,7 @@ class HeldReplies : public testing::Test, public Pipeline {
 
   static RoleOptions make_options() {
     RoleOptions options;
-    options.resolver.min_reservation = options.resolver.max_reservation = 500ms;
+    options.resolver->min_reservation = options.resolver->max_reservation = 500ms;
     return options;
   }
 

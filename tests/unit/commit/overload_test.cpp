@@ -179,9 +179,8 @@ TEST_F(RateLimits, FloodOfSmallCommitsHasAWindowOnlyBesideAnotherTenant) {
 }
 
 TEST(BulkBurst, RefusalIsHeldUntilTheRetryWouldFit) {
-  Pipeline pipeline(
-      {.commit_proxy = {
-           .max_batches_in_flight = 1, .max_batch_bytes = 1, .max_queued_bytes = 250'000}});
+  Pipeline pipeline(make_role_options(
+      {.max_batches_in_flight = 1, .max_batch_bytes = 1, .max_queued_bytes = 250'000}));
   pipeline.world.get_network().delay_traffic(pipeline.logs[0]->process, pipeline.sequencer->process,
                                              50ms);
   CommitRequest request = pipeline.make_commit({}, {});
@@ -197,7 +196,7 @@ TEST(BulkBurst, RefusalIsHeldUntilTheRetryWouldFit) {
 }
 
 TEST(BulkBurst, OversizedCommitLeavesRoomForSmallOnesOfAnotherTenant) {
-  Pipeline pipeline({.commit_proxy = {.max_batches_in_flight = 1, .max_queued_bytes = 10'000}});
+  Pipeline pipeline(make_role_options({.max_batches_in_flight = 1, .max_queued_bytes = 10'000}));
   pipeline.world.get_network().delay_traffic(pipeline.logs[0]->process, pipeline.sequencer->process,
                                              50ms);
   CommitRequest small_request = pipeline.make_commit({}, {"key"});
@@ -287,7 +286,7 @@ TEST_F(OpenLoop, RecoversFromALatencySpike) {
 class SlowOpenLoop : public OpenLoop {
  protected:
   SlowOpenLoop()
-      : OpenLoop({.commit_proxy = {.max_batches_in_flight = 1, .max_batch_transactions = 20}}) {}
+      : OpenLoop(make_role_options({.max_batches_in_flight = 1, .max_batch_transactions = 20})) {}
 };
 
 TEST_F(SlowOpenLoop, ShedsAtThreeTimesTheCapacityInsteadOfAging) {
@@ -308,9 +307,9 @@ TEST_F(SlowOpenLoop, ShedsAtThreeTimesTheCapacityInsteadOfAging) {
 class SaturatedProxy : public testing::Test, public Pipeline {
  protected:
   explicit SaturatedProxy(size_t max_queued_bytes = CommitProxyOptions().max_queued_bytes)
-      : Pipeline({.commit_proxy = {.max_batches_in_flight = 1,
-                                   .max_batch_transactions = 1,
-                                   .max_queued_bytes = max_queued_bytes}}) {}
+      : Pipeline(make_role_options({.max_batches_in_flight = 1,
+                                    .max_batch_transactions = 1,
+                                    .max_queued_bytes = max_queued_bytes})) {}
   ~SaturatedProxy() override { world.shut_down(); }
 
   void saturate_proxy(Duration batch_latency) {

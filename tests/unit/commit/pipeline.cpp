@@ -1,5 +1,12 @@
 #include "unit/commit/pipeline.h"
 
+#include "roles/commit_proxy/commit_proxy.h"
+#include "roles/log/log_options.h"
+#include "roles/rate_limiter/rate_limiter.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
+#include "roles/resolver/resolver.h"
+#include "roles/sequencer/sequencer.h"
+
 namespace cirrus {
 
 namespace {
@@ -67,27 +74,27 @@ void Pipeline::add_hosts(size_t log_group_count) {
 
 void Pipeline::start_roles(const RoleOptions& options) {
   const GenerationLayout layout{view.get_generation(), view.transaction_roles, view.state.limits};
-  sequencer->role = start_sequencer(sequencer->get_context(), options.sequencer, layout);
+  sequencer->role = start_sequencer(sequencer->get_context(), *options.sequencer, layout);
   for (PipelineHost* host : commit_proxies) {
-    host->role = start_commit_proxy(host->get_context(), options.commit_proxy,
+    host->role = start_commit_proxy(host->get_context(), *options.commit_proxy,
                                     host->get_instance().service, layout);
   }
   for (PipelineHost* host : resolvers) {
-    host->role =
-        start_resolver(host->get_context(), options.resolver, host->get_instance().service, layout);
+    host->role = start_resolver(host->get_context(), *options.resolver,
+                                host->get_instance().service, layout);
   }
   for (uint32_t index = 0; index < logs.size(); ++index) {
     const RecruitLogRequest request{logs[index]->get_instance(), layout.generation, index / 2,
                                     sequencer->get_endpoint()};
     const Status status =
-        world.run(logs[index]->process, start_log(*logs[index], options.log, request));
+        world.run(logs[index]->process, start_log(*logs[index], *options.log, request));
     CIRRUS_ASSERT(status.is_ok());
   }
   publish_view();
   read_version_proxy->role =
-      start_read_version_proxy(read_version_proxy->get_context(), options.read_version_proxy,
+      start_read_version_proxy(read_version_proxy->get_context(), *options.read_version_proxy,
                                read_version_proxy->get_instance().service);
-  rate_limiter->role = start_rate_limiter(rate_limiter->get_context(), options.rate_limiter,
+  rate_limiter->role = start_rate_limiter(rate_limiter->get_context(), *options.rate_limiter,
                                           rate_limiter->get_instance().service);
 }
 

@@ -4,9 +4,21 @@
 #include "node/node.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"
+#include "roles/commit_proxy/commit_proxy.h"
+#include "roles/log/log.h"
+#include "roles/rate_limiter/rate_limiter.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
+#include "roles/resolver/resolver.h"
+#include "roles/sequencer/sequencer.h"
 #include "simulator/world.h"
 
 namespace cirrus {
+
+inline RoleOptions make_role_options(const CommitProxyOptions& commit_proxy) {
+  RoleOptions options;
+  *options.commit_proxy = commit_proxy;
+  return options;
+}
 
 // A simulated process with what a node gives to its roles.
 struct PipelineHost {

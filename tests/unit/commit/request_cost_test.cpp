@@ -79,7 +79,7 @@ class RequestCost : public testing::Test, public Pipeline {
  protected:
   RequestCost()
       : Pipeline(
-            {.commit_proxy = {.max_conflict_range_count = 4, .reduction_slice_step_count = 16}}) {}
+            make_role_options({.max_conflict_range_count = 4, .reduction_slice_step_count = 16})) {}
 
   // Every second shard is moving to kSecondTeam.
   void create_shards(uint64_t shard_count, size_t padding_bytes) {

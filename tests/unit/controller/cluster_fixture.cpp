@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "roles/controller/controller.h"
+
 namespace cirrus::simulator {
 namespace {
 
@@ -12,7 +14,7 @@ Bytes make_key(size_t index) { return fmt::format("key-{}", index); }
 }  // namespace
 
 void ClusterFixture::start_cluster(ClusterOptions options, uint64_t seed) {
-  const Duration settling_time = options.roles.controller.placement_improvement_delay + 2s;
+  const Duration settling_time = options.roles.controller->placement_improvement_delay + 2s;
   cluster.emplace(seed, std::move(options));
   get_world().get_trace().add_observer([this](const TraceEvent& event) {
     if (event.name == "recovery_completed") ++recovery_count;

@@ -1,3 +1,4 @@
+#include "roles/commit_proxy/commit_proxy.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -20,7 +21,7 @@ class DiskOverload : public ClusterFixture {
   void SetUp() override {
     ClusterOptions options;
     options.world.disk.bytes_per_second = kDiskBytesPerSecond;
-    options.roles.commit_proxy.max_bytes_in_flight = kCommitBytes / 2;
+    options.roles.commit_proxy->max_bytes_in_flight = kCommitBytes / 2;
     start_cluster(options);
   }
 

@@ -1,4 +1,6 @@
 #include "protocol/storage_messages.h"
+#include "roles/distributor/distributor.h"
+#include "roles/log/log_options.h"
 #include "simulator/checks/replica_comparison.h"
 #include "unit/controller/cluster_fixture.h"
 
@@ -14,8 +16,8 @@ class LaggingStorage : public ClusterFixture {
     ClusterOptions options;
     options.machines.assign(5, {kStatelessOnly, kLogOnly});
     options.machines.insert(options.machines.end(), 3, {kStorageOnly});
-    options.roles.log.cache_bytes = kLogCacheBytes;
-    options.roles.distributor.trim_hold_timeout = 1h;
+    options.roles.log->cache_bytes = kLogCacheBytes;
+    options.roles.distributor->trim_hold_timeout = 1h;
     start_cluster(options);
     member = &cluster->find_role(RoleKind::storage);
     endpoint = NodeInfo{get_node_id(*member), member->get_address()}.get_storage_endpoint();

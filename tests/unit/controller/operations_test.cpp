@@ -1,5 +1,6 @@
 #include "cluster/status/replica_verifier.h"
 #include "cluster/status/stop_conditions.h"
+#include "roles/distributor/distributor.h"
 #include "runtime/disk_space.h"
 #include "unit/controller/cluster_fixture.h"
 
@@ -299,7 +300,7 @@ TEST_F(Operations, VerifyFindsAReplicaWithAnotherValue) {
 
 TEST_F(Operations, VerifyCountsRowsAndNamesAnUnreachableReplica) {
   ClusterOptions options;
-  options.roles.distributor.failure_timeout = 1000s;
+  options.roles.distributor->failure_timeout = 1000s;
   start_cluster(options);
   run_transactions(1s);
   const VerifyReport report = verify_cluster();

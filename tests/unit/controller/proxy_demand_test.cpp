@@ -1,3 +1,4 @@
+#include "roles/controller/controller.h"
 #include "roles/controller/placement/placement.h"
 #include "unit/controller/cluster_fixture.h"
 #include "unit/controller/registry_fixture.h"
@@ -112,8 +113,8 @@ using BusyCommitNode = simulator::ClusterFixture;
 
 TEST_F(BusyCommitNode, SequencerLeavesWithTheLoadAndReturnsAfterIt) {
   simulator::ClusterOptions options{.configuration = {.commit_proxy_count = 1}};
-  options.roles.controller.commit_node_core_count = 0.001;
-  options.roles.controller.proxy_retention = 10s;
+  options.roles.controller->commit_node_core_count = 0.001;
+  options.roles.controller->proxy_retention = 10s;
   start_cluster(options);
   const auto is_apart = [&] {
     return is_sequencer_apart(cluster->inspect().view->transaction_roles);

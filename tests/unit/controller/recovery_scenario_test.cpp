@@ -1,4 +1,6 @@
 #include "node/node_identity.h"
+#include "roles/controller/controller.h"
+#include "roles/distributor/distributor.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 
@@ -90,7 +92,7 @@ TEST_F(RecoveryScenario, SeriesOfMachineFaultsCausesOneRecoveryEach) {
 
 TEST_F(RecoveryScenario, ShortPauseOfTheControllerCausesNoRecovery) {
   ClusterOptions options;
-  options.roles.controller.node_silence_timeout = 400ms;
+  options.roles.controller->node_silence_timeout = 400ms;
   start_cluster(options);
   Process& controller = cluster->find_role(RoleKind::controller);
   controller.pause();
@@ -139,7 +141,7 @@ TEST_F(RecoveryScenario, SurvivesAFailureInEachPhase) {
 // The recovery begins shortly before the silence of the first log counts as a failure.
 TEST_F(RecoveryScenario, LinkCheckEndsOnceARecruitCountsAsFailed) {
   ClusterOptions options{.machines = std::vector<MachineLayout>(5, {kAnyRole})};
-  options.roles.controller.min_failure_timeout = options.roles.controller.max_failure_timeout;
+  options.roles.controller->min_failure_timeout = options.roles.controller->max_failure_timeout;
   start_cluster(options);
   Process& controller = cluster->find_role(RoleKind::controller);
   ProcessList logs = cluster->find_roles(RoleKind::log);
@@ -373,8 +375,8 @@ TEST_F(RecoveryScenario, FindsLogsAtNewAddresses) {
 
 TEST_F(RecoveryScenario, TwoReturningMembersCatchUpAfterTheThirdIsLost) {
   ClusterOptions options;
-  options.roles.distributor.reboot_trim_hold_timeout = 2s;
-  options.roles.distributor.failure_timeout = 1000s;
+  options.roles.distributor->reboot_trim_hold_timeout = 2s;
+  options.roles.distributor->failure_timeout = 1000s;
   start_cluster(options);
   const ClusterStatus status = fetch_status();
   // Each team is treated alike, since any of them may own the keys.
@@ -436,8 +438,8 @@ TEST_F(RecoveryScenario, RepeatedRecoveriesDoNotPostponeARepair) {
 
 TEST_F(RecoveryScenario, HundredthRecoveryWithAStorageNodeDownIsAsFastAsTheFirst) {
   ClusterOptions options;
-  options.roles.distributor.trim_hold_timeout = 1000s;
-  options.roles.distributor.failure_timeout = 1000s;
+  options.roles.distributor->trim_hold_timeout = 1000s;
+  options.roles.distributor->failure_timeout = 1000s;
   start_cluster(options);
   Process& storage = cluster->find_role(RoleKind::storage);
   storage.crash();

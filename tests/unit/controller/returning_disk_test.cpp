@@ -1,3 +1,4 @@
+#include "roles/storage/storage_options.h"
 #include "simulator/checks/replica_comparison.h"
 #include "unit/controller/cluster_fixture.h"
 
@@ -27,8 +28,8 @@ class ReturningDisk : public ClusterFixture,
 TEST_P(ReturningDisk, LosesNoCommitAndIsRepaired) {
   const auto [role, state] = GetParam();
   ClusterOptions options{.engine = EngineKind::rocksdb};
-  options.roles.storage.persist_interval = 1s;
-  options.roles.storage.scrub_interval = 5s;
+  options.roles.storage->persist_interval = 1s;
+  options.roles.storage->scrub_interval = 5s;
   start_cluster(options);
   Process& node = cluster->find_role(role);
   const DiskImage old_disk = node.snapshot_disk();

@@ -6,6 +6,7 @@
 #include "protocol/history_fork.h"
 #include "protocol/link_messages.h"
 #include "protocol/view_messages.h"
+#include "roles/coordinator/coordinator.h"
 #include "simulator/cluster/message_tap.h"
 #include "unit/controller/cluster_fixture.h"
 #include "unit/quarantined_files.h"

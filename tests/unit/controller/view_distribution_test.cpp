@@ -1,6 +1,7 @@
 // Views and heartbeats while the controller is dead, partly unreachable or on a slow link.
 
 #include "node/link_speed.h"
+#include "protocol/coordinator_messages.h"
 #include "protocol/view_messages.h"
 #include "simulator/cluster/message_tap.h"
 #include "unit/controller/cluster_fixture.h"

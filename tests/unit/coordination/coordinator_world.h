@@ -2,6 +2,7 @@
 
 #include "cluster/register/register_client.h"
 #include "node/node.h"
+#include "roles/coordinator/coordinator.h"
 #include "simulator/world.h"
 
 namespace cirrus::simulator {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "roles/coordinator/coordinator.h"
 #include "simulator/simulated_cluster.h"
 
 namespace cirrus::simulator {

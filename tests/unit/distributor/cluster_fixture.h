@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "roles/distributor/distributor.h"
 #include "simulator/checks/replica_comparison.h"
 #include "simulator/simulated_cluster.h"
 
@@ -16,9 +17,9 @@ inline ClusterOptions make_cluster_options(size_t storage_count) {
   ClusterOptions options;
   options.machines.assign(5, {kStatelessOnly, kLogOnly});
   options.machines.insert(options.machines.end(), storage_count, {kStorageOnly});
-  options.roles.distributor.failure_timeout = 3s;
-  options.roles.distributor.measurement_interval = 500ms;
-  options.roles.distributor.min_split_bytes = 10 * kKibibyte;
+  options.roles.distributor->failure_timeout = 3s;
+  options.roles.distributor->measurement_interval = 500ms;
+  options.roles.distributor->min_split_bytes = 10 * kKibibyte;
   return options;
 }
 

@@ -1,4 +1,5 @@
 #include "cluster/status/cluster_status.h"
+#include "roles/distributor/distributor.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "simulator/checks/copy_invariants.h"
 #include "simulator/scripts/fault_script.h"
@@ -18,7 +19,7 @@ class CopyCount : public testing::Test {
   // Zone `index` has `node_counts[index]` storage nodes.
   void start_cluster(const std::vector<size_t>& node_counts, size_t team_count = 2) {
     for (const size_t count : node_counts) options.machines.emplace_back(count, kStorageOnly);
-    options.roles.distributor.failure_timeout = DistributorOptions().failure_timeout;
+    options.roles.distributor->failure_timeout = DistributorOptions().failure_timeout;
     options.tap = &tap;
     cluster.emplace(1, options);
     for (uint64_t index = 0; index < kRowCount; ++index) {
@@ -239,7 +240,7 @@ TEST_F(CopyCount, TwoZonesThatReturnHoldAllRowsAlthoughTheSurvivorsCouldFormATea
 }
 
 TEST_F(CopyCount, NoTeamIsEvacuatedIfItsSurvivorsCanRepairNothing) {
-  options.roles.distributor.reboot_trim_hold_timeout = 10s;
+  options.roles.distributor->reboot_trim_hold_timeout = 10s;
   start_cluster({2, 2, 2});
   for (Process* node : list_zone_nodes({0})) node->crash();
   run_for(kLongOutage);
@@ -398,7 +399,7 @@ TEST_F(CopyCount, RepairFinishesOnceMembersInDifferentZonesAreDrained) {
 }
 
 TEST_F(CopyCount, RepairFinishesOnceMembersInDifferentZonesExceedTheHoldTimeout) {
-  options.roles.distributor.reboot_trim_hold_timeout = kLongOutage;
+  options.roles.distributor->reboot_trim_hold_timeout = kLongOutage;
   start_cluster({2, 2, 2});
   crash_members_in_different_zones();
   expect_repair_with_one_team();
@@ -469,8 +470,8 @@ TEST_F(CopyCount, AbsentZoneHoldsAllRowsAfterALostTransferredNodeAndAPowerLoss) 
 }
 
 TEST_F(CopyCount, HeldMovesDoNotCountTowardTheMoveLimit) {
-  options.roles.distributor.max_moves_per_team = 1;
-  options.roles.distributor.max_moving_bytes_per_team = 1;
+  options.roles.distributor->max_moves_per_team = 1;
+  options.roles.distributor->max_moving_bytes_per_team = 1;
   start_cluster({2, 2, 1, 1});
   wait_for_member_transfer();
   expect_repair_with_one_team();
@@ -490,7 +491,7 @@ TEST_F(CopyCount, RepairFinishesIfOneTeamHasASingleSurvivor) {
 }
 
 TEST_F(CopyCount, SingleSurvivorsFormATeamAfterTheHoldTimeout) {
-  options.roles.distributor.reboot_trim_hold_timeout = 2 * kLongOutage;
+  options.roles.distributor->reboot_trim_hold_timeout = 2 * kLongOutage;
   start_cluster({2, 2, 1, 1});
   for (Process* node : list_zone_nodes({0, 1})) node->crash();
   run_for(3 * kLongOutage);

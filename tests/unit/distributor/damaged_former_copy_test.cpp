@@ -1,4 +1,5 @@
 #include "protocol/controller_messages.h"
+#include "roles/distributor/distributor.h"
 #include "runtime/combinators.h"
 #include "unit/distributor/cluster_fixture.h"
 #include "unit/quarantined_files.h"
@@ -15,7 +16,7 @@ std::vector<std::string> list_engine_files(Process& node) {
 
 TEST(DamagedFormerCopy, IsKeptUntilTheOwnersConfirmTheirs) {
   ClusterOptions options = make_cluster_options(3);
-  options.roles.distributor.failure_timeout = 1h;
+  options.roles.distributor->failure_timeout = 1h;
   SimulatedCluster cluster(1, options);
   World& world = cluster.get_world();
   ASSERT_EQ(describe(cluster.set_value("key", "value")), "ok");

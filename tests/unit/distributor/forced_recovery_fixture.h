@@ -1,5 +1,7 @@
 #pragma once
 
+#include "roles/distributor/distributor.h"
+#include "roles/log/log_options.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/distributor/cluster_fixture.h"
 
@@ -16,8 +18,8 @@ class ForcedRecovery : public testing::Test {
     ClusterOptions options = make_cluster_options(storage_count);
     options.machines.insert(options.machines.end(), 4, {kLogOnly});
     options.configuration.log_group_count = log_group_count;
-    options.roles.log.cache_bytes = 256 * kKibibyte;  // The cache also serves trimmed entries.
-    options.roles.distributor.max_moves_per_team = 0;
+    options.roles.log->cache_bytes = 256 * kKibibyte;  // The cache also serves trimmed entries.
+    options.roles.distributor->max_moves_per_team = 0;
     cluster.emplace(1, options);
     for (int index = 0; index < kTenantCount; ++index) {
       names.push_back(fmt::format("tenant{}", index));

@@ -1,3 +1,4 @@
+#include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
 #include "simulator/scripts/fault_script.h"
 #include "unit/distributor/cluster_fixture.h"
@@ -11,7 +12,7 @@ class HealingTest : public testing::Test {
   void start(size_t storage_count, uint32_t spare_count = 0) {
     ClusterOptions options = make_cluster_options(storage_count);
     options.configuration.spare_storage_count = spare_count;
-    options.roles.storage.persist_interval = persist_interval;
+    options.roles.storage->persist_interval = persist_interval;
     cluster.emplace(1, options);
     cluster->get_client().spawn(insert_keys());
     cluster->get_world().run_for(15s);

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "roles/distributor/distributor.h"
 #include "unit/distributor/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -10,8 +11,8 @@ namespace {
 bool is_member_released_during_restarts(RoleKind role) {
   ClusterOptions options = make_cluster_options(3);
   // The timeout that applies once the reclaimable logs of a disk exceed its available_bytes.
-  const Duration hold_timeout = options.roles.distributor.trim_hold_timeout;
-  options.roles.distributor.reboot_trim_hold_timeout = hold_timeout;
+  const Duration hold_timeout = options.roles.distributor->trim_hold_timeout;
+  options.roles.distributor->reboot_trim_hold_timeout = hold_timeout;
   SimulatedCluster cluster(1, options);
   EXPECT_EQ(describe(cluster.set_value("key", "value")), "ok");
   EXPECT_EQ(describe(cluster.wait_until_fully_replicated()), "ok");

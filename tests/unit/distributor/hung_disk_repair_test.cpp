@@ -1,3 +1,5 @@
+#include "roles/controller/controller.h"
+#include "roles/storage/storage_options.h"
 #include "simulator/checks/copy_invariants.h"
 #include "unit/distributor/cluster_fixture.h"
 
@@ -12,8 +14,8 @@ class HungDiskRepair : public testing::Test {
   void SetUp() override {
     options.tap = &tap;
     // The stall is detected before the member is released, which cancels the first moves.
-    options.roles.storage.persist_interval = 3s;
-    options.roles.controller.storage_flush_timeout = 20s;
+    options.roles.storage->persist_interval = 3s;
+    options.roles.controller->storage_flush_timeout = 20s;
     cluster.emplace(1, options);
     for (uint64_t index = 0; index < kRowCount; ++index) {
       ASSERT_EQ(describe(cluster->set_value(encode_big_endian(index), make_value(index))), "ok");

@@ -5,6 +5,8 @@
 #include "protocol/outcome_record.h"
 #include "protocol/sequencer_messages.h"
 #include "protocol/storage_messages.h"
+#include "roles/distributor/distributor.h"
+#include "roles/log/log_options.h"
 #include "runtime/combinators.h"
 #include "unit/distributor/expected_loss.h"
 #include "unit/quarantined_files.h"
@@ -19,10 +21,10 @@ class LastCopy : public testing::Test {
  protected:
   static ClusterOptions make_options(size_t storage_count) {
     ClusterOptions options = make_cluster_options(storage_count);
-    options.roles.distributor.failure_timeout = 1h;
-    options.roles.distributor.max_moves_per_team = 0;
-    options.roles.distributor.salvage_timeout = 5s;
-    options.roles.log.cache_bytes = 256 * kKibibyte;  // The cache also serves trimmed entries.
+    options.roles.distributor->failure_timeout = 1h;
+    options.roles.distributor->max_moves_per_team = 0;
+    options.roles.distributor->salvage_timeout = 5s;
+    options.roles.log->cache_bytes = 256 * kKibibyte;  // The cache also serves trimmed entries.
     return options;
   }
 
@@ -145,7 +147,7 @@ class LastCopy : public testing::Test {
   // The tenant moves while owners[0] is down, and a salvage then finds no copy of it.
   void lose_moved_range(bool should_trim_logs) {
     ClusterOptions options = make_options(6);
-    if (should_trim_logs) options.roles.distributor.reboot_trim_hold_timeout = 5s;
+    if (should_trim_logs) options.roles.distributor->reboot_trim_hold_timeout = 5s;
     start_cluster(options);
     set_value("key", kLostValue);
     run_for(kPersistenceDelay);
@@ -228,7 +230,7 @@ TEST_F(LastCopy, OneMemberResumesItsTeamWhileAnotherTeamIsAbsent) {
 
 TEST_F(LastCopy, DivergedCopyIsQuarantinedAfterManyRecoveries) {
   ClusterOptions options = make_options(3);
-  options.roles.distributor.reboot_trim_hold_timeout = 5s;
+  options.roles.distributor->reboot_trim_hold_timeout = 5s;
   start_cluster(options);
   lose_commit_except_on({owners[0]});
   cause_recoveries(30);

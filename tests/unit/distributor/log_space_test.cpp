@@ -1,5 +1,7 @@
 // One tenant's writes must not make a log pause the growth of the others.
 
+#include "roles/log/log_options.h"
+#include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
 #include "unit/distributor/cluster_fixture.h"
 
@@ -18,8 +20,8 @@ class LogSpace : public testing::Test {
   // A log pauses growth at about 17 MB of untrimmed bytes.
   void SetUp() override {
     ClusterOptions options = make_cluster_options(3);
-    options.roles.log.segment_bytes = kMebibyte;
-    options.roles.storage.persist_interval = StorageOptions().persist_interval;
+    options.roles.log->segment_bytes = kMebibyte;
+    options.roles.storage->persist_interval = StorageOptions().persist_interval;
     cluster.emplace(1, options);
     ASSERT_TRUE(cluster->run(cluster->get_database().create_tenant("noisy")).is_ok());
     cluster->get_world().run_for(10s);

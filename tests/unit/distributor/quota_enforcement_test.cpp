@@ -2,6 +2,8 @@
 
 #include "cluster/quotas/rate_quota.h"
 #include "protocol/rate_limiter_messages.h"
+#include "roles/controller/controller.h"
+#include "roles/distributor/distributor.h"
 #include "unit/distributor/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -45,8 +47,8 @@ class QuotaEnforcement : public testing::Test {
     ClusterOptions options = make_cluster_options(3);
     options.machines.insert(options.machines.end(), 8, {kStatelessOnly});
     options.configuration.commit_proxy_count = 3;
-    options.roles.distributor = {};
-    options.roles.controller.maintenance_interval = maintenance_interval;
+    *options.roles.distributor = {};
+    options.roles.controller->maintenance_interval = maintenance_interval;
     cluster.emplace(1, options);
     ASSERT_TRUE(cluster->run(get_database().create_tenant("limited")).is_ok());
     ASSERT_TRUE(cluster->run(get_database().set_tenant_quota("limited", quota)).is_ok());
@@ -96,7 +98,7 @@ class QuotaEnforcement : public testing::Test {
     return served_count / to_seconds(duration);
   }
 
-  Duration maintenance_interval = ClusterOptions().roles.controller.maintenance_interval;
+  Duration maintenance_interval = ClusterOptions().roles.controller->maintenance_interval;
   int served_count = 0;
   uint64_t written_bytes = 0;
   Status write_status;

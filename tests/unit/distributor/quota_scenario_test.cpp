@@ -1,4 +1,5 @@
 #include "cluster/status/cluster_status.h"
+#include "roles/distributor/distributor.h"
 #include "runtime/disk_space.h"
 #include "unit/distributor/cluster_fixture.h"
 
@@ -42,7 +43,7 @@ class QuotaScenario : public testing::Test {
  protected:
   void start(uint64_t seed = 1) {
     ClusterOptions options = make_cluster_options(3);
-    options.roles.distributor = {};
+    *options.roles.distributor = {};
     cluster.emplace(seed, options);
     ASSERT_TRUE(
         cluster->run(get_database().change_tenants({.created_names = {"noisy", "quiet"}})).is_ok());

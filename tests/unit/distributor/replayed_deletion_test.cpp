@@ -1,5 +1,6 @@
 #include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
+#include "roles/distributor/distributor.h"
 #include "runtime/combinators.h"
 #include "unit/distributor/expected_loss.h"
 
@@ -12,9 +13,9 @@ class ReplayedDeletion : public testing::Test {
  protected:
   static ClusterOptions make_options() {
     ClusterOptions options = make_cluster_options(9);
-    options.roles.distributor.failure_timeout = 1h;
-    options.roles.distributor.max_moves_per_team = 0;
-    options.roles.distributor.salvage_timeout = 5s;
+    options.roles.distributor->failure_timeout = 1h;
+    options.roles.distributor->max_moves_per_team = 0;
+    options.roles.distributor->salvage_timeout = 5s;
     return options;
   }
 

@@ -1,4 +1,5 @@
 #include "protocol/controller_messages.h"
+#include "roles/log/log_options.h"
 #include "runtime/combinators.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/distributor/cluster_fixture.h"
@@ -10,7 +11,7 @@ namespace {
 // The logs are trimmed past the only storage copy, so nothing can apply their later commits.
 TEST(SalvageScenario, QuarantinesTheLogsThatAnOldCopyCannotReach) {
   ClusterOptions options = make_cluster_options(3);
-  options.roles.log.cache_bytes = 256 * kKibibyte;  // The cache also serves trimmed entries.
+  options.roles.log->cache_bytes = 256 * kKibibyte;  // The cache also serves trimmed entries.
   SimulatedCluster cluster(1, options);
   const auto fill_segments = [&] {
     for (int count = 0; count < 20; ++count) {

@@ -1,6 +1,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "cluster/status/cluster_status.h"
+#include "roles/distributor/distributor.h"
+#include "roles/log/log_options.h"
+#include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
 #include "simulator/checks/copy_invariants.h"
 #include "simulator/engines/forwarding_engine.h"
@@ -26,7 +29,7 @@ class StalledMember : public testing::Test {
   // Zone `index` has `node_counts[index]` storage nodes.
   void start_cluster(const std::vector<size_t>& node_counts) {
     for (const size_t count : node_counts) options.machines.emplace_back(count, kStorageOnly);
-    options.roles.distributor.failure_timeout = DistributorOptions().failure_timeout;
+    options.roles.distributor->failure_timeout = DistributorOptions().failure_timeout;
     options.tap = &tap;
     cluster.emplace(1, options);
     for (uint64_t index = 0; index < kRowCount; ++index) {
@@ -127,7 +130,7 @@ class StalledMember : public testing::Test {
   // Replaces a member. Each spare needs about `copy_duration` for its copy.
   Process& start_slow_joiner(Duration copy_duration) {
     value_bytes = 5000;
-    StorageOptions& storage = options.roles.storage;
+    StorageOptions& storage = *options.roles.storage;
     storage.checkpoint_chunk_bytes = 2000;
     storage.min_transfer_bytes_per_second = kRowCount * value_bytes / (copy_duration / 1s);
     storage.max_transfer_bytes_per_second = storage.min_transfer_bytes_per_second;
@@ -187,7 +190,7 @@ TEST_F(StalledMember, MemberThatCatchesUpAfterEachRestartStays) {
 }
 
 TEST_F(StalledMember, MemberWithAGrowingLagIsReplaced) {
-  options.roles.log.max_batch_bytes = 1000;
+  options.roles.log->max_batch_bytes = 1000;
   start_cluster({1, 1, 1, 1});
   Process& node = *list_members().front();
   cluster->get_client().spawn(overwrite_row(cluster->get_database()));
@@ -487,8 +490,8 @@ TEST_F(StalledMember, EvacuationEndsIfTheDistributorCannotReachADestination) {
 
 TEST_F(StalledMember, TrimmedCopyMakesSpaceForItsRebuild) {
   value_bytes = 50'000;
-  options.roles.distributor.reboot_trim_hold_timeout = 10s;
-  options.roles.distributor.min_split_bytes = DistributorOptions().min_split_bytes;
+  options.roles.distributor->reboot_trim_hold_timeout = 10s;
+  options.roles.distributor->min_split_bytes = DistributorOptions().min_split_bytes;
   start_cluster({1, 1, 1});
   Process& node = *list_members().front();
   node.crash();
@@ -536,9 +539,9 @@ TEST_F(StalledMember, FullDisksOfAllMembersReleaseNone) {
 }
 
 TEST_F(StalledMember, SlowRebuildIsNotInterrupted) {
-  options.roles.storage.checkpoint_chunk_bytes = 512;
-  options.roles.storage.min_transfer_bytes_per_second = 600;
-  options.roles.storage.max_transfer_bytes_per_second = 600;
+  options.roles.storage->checkpoint_chunk_bytes = 512;
+  options.roles.storage->min_transfer_bytes_per_second = 600;
+  options.roles.storage->max_transfer_bytes_per_second = 600;
   start_cluster({1, 1, 1, 1});
   list_members().front()->lose_power();
   run_for(35s);

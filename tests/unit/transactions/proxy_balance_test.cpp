@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "protocol/proxy_messages.h"
+#include "roles/controller/controller.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
 #include "simulator/cluster/message_tap.h"
 #include "simulator/simulated_cluster.h"
 
@@ -91,7 +93,7 @@ TEST(ProxyBalance, BusyReadVersionProxiesRedirectTheirExcessClients) {
                                     [&](const auto& call) { ++request_counts[call.service]; });
   ClusterOptions options{.configuration = {.read_version_proxy_count = kProxyCount}, .tap = &tap};
   options.machines.insert(options.machines.end(), 2 * kProxyCount, {kStatelessOnly});
-  options.roles.read_version_proxy.min_balanced_requests_per_second = 10;
+  options.roles.read_version_proxy->min_balanced_requests_per_second = 10;
   SimulatedCluster cluster(1, std::move(options));
   ASSERT_TRUE(cluster.wait_until_fully_replicated().is_ok());
   ProcessList proxies = cluster.find_roles(RoleKind::read_version_proxy);
@@ -114,7 +116,7 @@ TEST(ProxyBalance, LoadAddsProxiesAndClientsUseThem) {
                                     [&](const auto& call) { used_services.insert(call.service); });
   ClusterOptions options{.configuration = {.commit_proxy_count = 1}, .tap = &tap};
   options.machines.insert(options.machines.end(), kProxyCount, {kStatelessOnly});
-  options.roles.controller.proxy_packets_per_second = 200;
+  options.roles.controller->proxy_packets_per_second = 200;
   SimulatedCluster cluster(1, std::move(options));
   ASSERT_TRUE(cluster.wait_until_fully_replicated().is_ok());
   const ClusterView idle_view = *cluster.inspect().view;

@@ -1,5 +1,7 @@
 #include <functional>
 
+#include "roles/resolver/resolver.h"
+#include "roles/sequencer/sequencer.h"
 #include "unit/transactions/transaction_fixture.h"
 
 namespace cirrus::simulator {
@@ -9,10 +11,10 @@ namespace {
 ClusterOptions make_divided_tenant_options(size_t max_waiter_count) {
   ClusterOptions options;
   options.configuration.resolver_count = 2;
-  options.roles.sequencer.balance_interval = 300ms;
-  options.roles.sequencer.min_balanced_transactions_per_second = 1;
-  options.roles.sequencer.tenant_split_transactions_per_second = 1;
-  options.roles.resolver.max_waiter_count = max_waiter_count;
+  options.roles.sequencer->balance_interval = 300ms;
+  options.roles.sequencer->min_balanced_transactions_per_second = 1;
+  options.roles.sequencer->tenant_split_transactions_per_second = 1;
+  options.roles.resolver->max_waiter_count = max_waiter_count;
   return options;
 }
 

@@ -1,3 +1,5 @@
+#include "roles/distributor/distributor.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
 #include "unit/transactions/transaction_fixture.h"
 
 namespace cirrus::simulator {
@@ -9,9 +11,9 @@ class ShardBoundaries : public TransactionFixture {
 
   static ClusterOptions make_options() {
     ClusterOptions options;
-    options.roles.distributor.min_split_bytes = 10 * kKibibyte;
-    options.roles.distributor.max_split_bytes = 10 * kKibibyte;
-    options.roles.read_version_proxy.max_located_shards = 3;
+    options.roles.distributor->min_split_bytes = 10 * kKibibyte;
+    options.roles.distributor->max_split_bytes = 10 * kKibibyte;
+    options.roles.read_version_proxy->max_located_shards = 3;
     return options;
   }
 };

@@ -1,3 +1,5 @@
+#include "roles/commit_proxy/commit_proxy.h"
+#include "roles/sequencer/sequencer.h"
 #include "unit/transactions/transaction_fixture.h"
 
 namespace cirrus::simulator {
@@ -432,7 +434,7 @@ class WidenedReadStarvation : public Starvation {
 
   static ClusterOptions make_options() {
     ClusterOptions options;
-    options.roles.commit_proxy.max_conflict_range_count = 2;
+    options.roles.commit_proxy->max_conflict_range_count = 2;
     return options;
   }
 };
@@ -453,9 +455,9 @@ class DividedTenantStarvation : public Starvation {
   static ClusterOptions make_options() {
     ClusterOptions options;
     options.configuration.resolver_count = 2;
-    options.roles.sequencer.balance_interval = 300ms;
-    options.roles.sequencer.min_balanced_transactions_per_second = 1;
-    options.roles.sequencer.tenant_split_transactions_per_second = 1;
+    options.roles.sequencer->balance_interval = 300ms;
+    options.roles.sequencer->min_balanced_transactions_per_second = 1;
+    options.roles.sequencer->tenant_split_transactions_per_second = 1;
     return options;
   }
 

@@ -1,3 +1,4 @@
+#include "roles/storage/storage_options.h"
 #include "unit/transactions/transaction_fixture.h"
 
 namespace cirrus::simulator {
@@ -130,7 +131,7 @@ class ShortVersionWait : public TransactionFixture {
 
   static ClusterOptions make_options() {
     ClusterOptions options;
-    options.roles.storage.version_wait_timeout = 20ms;
+    options.roles.storage->version_wait_timeout = 20ms;
     return options;
   }
 };

@@ -1,4 +1,5 @@
 #include "client/attempt.h"
+#include "roles/storage/storage_options.h"
 #include "unit/transactions/transaction_fixture.h"
 
 namespace cirrus::simulator {
@@ -14,7 +15,7 @@ class WatchLimitFixture : public TransactionFixture {
     ClusterOptions options{.machines = {3, {kStatelessOnly, kLogOnly, kStorageOnly}},
                            .coordinator_count = 3};
     options.transport.client_limits = limits;
-    options.roles.storage.max_watch_count = max_watch_count;
+    options.roles.storage->max_watch_count = max_watch_count;
     return options;
   }
 

@@ -1,3 +1,4 @@
+#include "roles/storage/storage_options.h"
 #include "unit/transactions/transaction_fixture.h"
 
 namespace cirrus::simulator {
@@ -5,8 +6,8 @@ namespace {
 
 ClusterOptions make_small_read_queue_options() {
   ClusterOptions options;
-  options.roles.storage.max_pending_read_count = 32;
-  options.roles.storage.tenant_turn_budget = 1;
+  options.roles.storage->max_pending_read_count = 32;
+  options.roles.storage->tenant_turn_budget = 1;
   options.limits.read_window = kVersionsPerSecond / 2;
   options.database.min_hedge_delay = 50ms;
   return options;
