@@ -8,6 +8,9 @@ set(cirrus_common_headers
     <boost/unordered/unordered_flat_map.hpp> <boost/unordered/unordered_flat_set.hpp>
     <fmt/format.h>)
 
+# CMake's default also names the header by an absolute path that ccache 4.7 does not rewrite.
+set(CMAKE_CXX_COMPILE_OPTIONS_USE_PCH -Xclang -include-pch -Xclang <PCH_FILE>)
+
 # Makes `target` build a precompiled header, which other targets select with REUSE_FROM.
 function(cirrus_precompile_headers target)
   file(CONFIGURE OUTPUT ${target}.cpp CONTENT "int main() {}\n")
