@@ -1,34 +1,17 @@
 #pragma once
 
 #include "cli/connection.h"
+#include "cluster/register/controller_call.h"
 #include "protocol/controller_messages.h"
 
 namespace cirrus::cli {
 
-inline constexpr Duration kControllerCallTimeout = 15s;
-inline constexpr Duration kControllerRetryDelay = 200ms;
 // Below kControllerCallTimeout, so a request has expired when its command stops resending it.
 inline constexpr Duration kConfigureRequestLifetime = 5s;
 
-// Sends an idempotent request to the controller, retrying through elections and recoveries.
 template <typename Request>
 Task<Result<typename Request::Reply>> call_controller(ClusterSession& session, Request request) {
-  const Instant deadline = session.runtime.get_time() + kControllerCallTimeout;
-  for (;;) {
-    const Result<Address> address = co_await session.discovery.find_controller();
-    Error error = address.is_ok() ? Error() : address.get_error();
-    if (address.is_ok()) {
-      auto call = session.transport.call({*address, kControllerService}, request);
-      Result<typename Request::Reply> reply = co_await call.get_result(kControllerCallTimeout);
-      if (reply.is_ok()) co_return reply;
-      error = reply.get_error();
-    }
-    const bool is_final = error.get_class() == ErrorClass::permanent ||
-                          error.code == ErrorCode::not_committed ||
-                          session.runtime.get_time() >= deadline;
-    if (is_final) co_return error;
-    co_await sleep_for(kControllerRetryDelay);
-  }
+  return cirrus::call_controller(session.transport, session.discovery, std::move(request));
 }
 
 // Whether the error of a ConfigureRequest proves that none of its copies has applied or will apply.
