@@ -79,10 +79,12 @@ fuzz: packages
 
 lint: build $(VENV)
 	clang-format-19 --dry-run --Werror $(CXX_FILES)
-	run-clang-tidy-19 -quiet -p build -j $(JOBS)
+	scripts/check_layers.py
+	scripts/check_documents.py
 	$(VENV)/bin/ruff format --check
 	$(VENV)/bin/ruff check
 	$(VENV)/bin/mypy
+	run-clang-tidy-19 -quiet -p build -j $(JOBS)
 
 format: packages $(VENV)
 	clang-format-19 -i $(CXX_FILES)

@@ -1,4 +1,4 @@
-"""Each script shows one of the README's known issues on real processes.
+"""Each script shows one issue of docs/known-issues.md on real processes.
 
 A script exits 1 while its bug exists, 0 once it is fixed, and 2 if its scenario could not run.
 """
@@ -24,7 +24,7 @@ SCRIPT_PATHS = [
 
 
 # Not strict, because some of the bugs show only at certain speeds of the machine.
-@pytest.mark.xfail(reason="see the known issues in README.md", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="see docs/known-issues.md", raises=AssertionError, strict=False)
 @pytest.mark.parametrize("script_path", SCRIPT_PATHS, ids=lambda path: path.stem)
 def test_known_issue(script_path, tmp_path):
     output_path = tmp_path / "output"

@@ -1,8 +1,8 @@
 #include "roles/commit_proxy/request_reducer.h"
 
 #include "base/probe.h"
+#include "base/range_coarsener.h"
 #include "roles/commit_proxy/clear_coalescer.h"
-#include "roles/commit_proxy/range_coarsener.h"
 
 namespace cirrus::commit_proxy {
 namespace {

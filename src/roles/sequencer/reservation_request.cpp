@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/range_coarsener.h"
 #include "protocol/key_space.h"
-#include "roles/commit_proxy/range_coarsener.h"
 
 namespace cirrus::sequencer {
 namespace {
@@ -77,7 +77,7 @@ Duration compute_duration(Duration attempt_duration, uint32_t conflict_count) {
 }  // namespace
 
 CoveringRanges::CoveringRanges(const EncodedRanges& ranges) {
-  commit_proxy::RangeCoarsener coarsener(kMaxRangeCount);
+  RangeCoarsener coarsener(kMaxRangeCount);
   Bytes end;
   for (const KeyRangeView& range : ranges) {
     end = range.end.substr(0, kMaxBoundBytes);

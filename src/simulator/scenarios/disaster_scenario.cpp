@@ -33,7 +33,7 @@ ClusterOptions draw_three_zones(const RunRequest& request, MessageTap& tap) {
   return options;
 }
 
-// Exceeds the fault tolerance once, and then acts as docs/operations.md says.
+// Exceeds the fault tolerance once, and then acts as docs/disaster-recovery.md says.
 class DisasterRun {
  public:
   explicit DisasterRun(const RunRequest& request)

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "base/range_coarsener.h"
 #include "roles/commit_proxy/clear_coalescer.h"
 #include "roles/commit_proxy/commit_work.h"
-#include "roles/commit_proxy/range_coarsener.h"
 #include "unit/commit/pipeline.h"
 
 namespace cirrus::commit_proxy {

@@ -2,7 +2,7 @@
 
 #include "base/packed_list.h"
 
-namespace cirrus::commit_proxy {
+namespace cirrus {
 
 // Covers any number of ranges with at most `max_count` sorted, disjoint ones. If their union needs
 // more, it closes the gaps whose bounds have the longest common prefix. Keys in unrelated subspaces
@@ -21,4 +21,4 @@ class RangeCoarsener {
   KeyRangeList ranges_;
 };
 
-}  // namespace cirrus::commit_proxy
+}  // namespace cirrus

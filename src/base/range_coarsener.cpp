@@ -1,9 +1,9 @@
-#include "roles/commit_proxy/range_coarsener.h"
+#include "base/range_coarsener.h"
 
 #include "base/probe.h"
 #include "base/range_union.h"
 
-namespace cirrus::commit_proxy {
+namespace cirrus {
 namespace {
 
 // The gap before the range at `index`.
@@ -59,4 +59,4 @@ void RangeCoarsener::coarsen_ranges() {
   }
 }
 
-}  // namespace cirrus::commit_proxy
+}  // namespace cirrus

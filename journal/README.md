@@ -1,0 +1,96 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their measurements, and what failed.
+[Goals](goals.md) has the state of each goal, [open leads](open-leads.md) the unconfirmed reports, and [`bugs/`](bugs/) one file for each bug.
+
+## Recovery and coordination
+
+- [Coordinators and the election](coordinators.md)
+- [Failure detection](failure-detection.md)
+- [Identity of nodes and clusters](identity.md)
+- [Recovering from old disks](lost-history.md)
+- [Placement under bad links and slow machines](placement.md)
+- [Recovery](recovery.md)
+- [Views under partial network faults](view-distribution.md)
+
+## Commit path
+
+- [One credit for each tenant](admission-credits.md)
+- [The hops of a commit](commit-hops.md)
+- [Routing at the grant, and one stream per proxy](commit-pipeline.md)
+- [The resolver's conflict set](conflict-set.md)
+- [Scheduling retries on hot keys](contention.md)
+- [Protecting quiet tenants](fair-shares.md)
+- [Metadata that commits do not wait for](large-metadata.md)
+- [The log's disk format and write path](log-format.md)
+- [Outcome records name no tenant](outcome-records-and-tenants.md)
+- [Packets: proxy counts and streams](packets.md)
+- [Payloads to the logs in parallel with resolution](parallel-payloads.md)
+- [Prompt quotas, and the tenant that fills a disk](quotas.md)
+- [Bounding the work of a request](request-costs.md)
+- [Wake-ups of a lightly loaded node](wake-ups.md)
+- [The write tail, the idle cost and the highest rate](write-tail.md)
+
+## Storage and distribution
+
+- [Cache misses on the storage event loop](cache-misses.md)
+- [Reads of data larger than memory](cold-reads.md)
+- [Tenant prefixes, metadata and trimming](data-placement.md)
+- [Teams, shards and balancing](distribution.md)
+- [The engine's deletions, verification and background work](engine-last-copy-and-background-work.md)
+- [Full disks at any write rate](full-disks.md)
+- [Large engines: stalls, repair, full disks and memory](large-engines.md)
+- [Overloaded disks and defective ones](overloaded-disks.md)
+- [Repair: spares, reboots and moves](repair.md)
+- [RocksDB's write path, compaction and reads](rocksdb-write-path.md)
+- [Pacing background work, and staying within memory](storage-pacing-and-memory.md)
+- [One write-back table is the version window and the cache](storage-row-table.md)
+- [Shard moves copy pages through the version window](storage-shard-moves.md)
+- [Bounding the work of a request on a storage node](storage-work-bounds.md)
+- [Leveled or tiered compaction, and separate value files](table-layouts.md)
+- [A reader of our own for RocksDB's tables](table-reader.md)
+
+## Clients and network
+
+- [The cost of the C ABI](client-c-abi.md)
+- [Limits on the clients of a node](client-limits.md)
+- [Options and futures of the C ABI](client-options-and-futures.md)
+- [Which replica a read goes to](client-replica-choice.md)
+- [Connection storms, large commits and slow name lookups](connections.md)
+- [An extensible encoding](extensible-encoding.md)
+- [First reads](first-reads.md)
+- [Growth with the size of a transaction](growth-with-size.md)
+- [Buffers for large frames](large-frames.md)
+- [Runtime and RPC](runtime-and-rpc.md)
+- [TLS and credentials](tls.md)
+
+## Measurements
+
+- [The baseline, and the comparison with FoundationDB](baseline.md)
+- [Calibrating the simulator's cost model](cost-model.md)
+- [What the fixes since 0.2.0 cost in throughput and recovery time](cost-of-fixes.md)
+- [Scaling to a fleet](fleet.md)
+- [Measuring FoundationDB with the same client code](measuring-foundationdb.md)
+- [Measuring on the slice, and a budget for moves](slice.md)
+
+## Tests and tools
+
+- [Build time and the layout of directories](build-time.md)
+- [Defaults, typed input and test timing](defaults-and-input.md)
+- [Audit against the dependencies](dependency-audit.md)
+- [Checking client histories of real processes](independent-histories.md)
+- [Promises that were weaker than the brief, or disagreed](promise-corrections.md)
+- [Restored checks](restored-checks.md)
+- [Simulator design](simulator.md)
+- [How the workloads check their answers](workload-checks.md)
+
+## Early bugs, by component
+
+- [Bugs in the client](bugs-client.md)
+- [Bugs in the commit and read version paths](bugs-commit.md)
+- [Bugs found in the controller](bugs-controller.md)
+- [Bugs in the coordinators, the node and the command line](bugs-coordination.md)
+- [Liveness bugs: long outages and a missing coordinator](bugs-liveness-outages.md)
+- [Liveness bugs in retirement and repair](bugs-liveness-repair.md)
+- [Bugs in the log and the storage engines](bugs-log.md)
+- [Bugs found in the storage role](bugs-storage.md)
