@@ -73,8 +73,8 @@ Task<Status> ReplicaStore::initialize() {
     const Status listed = co_await std::move(listing);
     // A manifest that names a missing engine may be older than the engine that replaced it.
     if (listed.has_error(ErrorCode::file_not_found)) {
-      const Status status = co_await find_salvageable_copy();
-      if (!status.is_ok() || is_copy_salvaged_) co_return status;
+      const Status status = co_await find_copy_without_manifest();
+      if (!status.is_ok() || is_manifest_lost_) co_return status;
     }
     // Rewriting it repairs a damaged or outdated second file.
     co_await switch_to(*manifest);
@@ -84,13 +84,13 @@ Task<Status> ReplicaStore::initialize() {
     CIRRUS_PROBE("the storage manifest is damaged");
     context_.runtime.log(Severity::warning, "storage_damaged", "{}",
                          manifest.get_error().to_string());
-    co_return co_await salvage_copy(true);
+    co_return co_await recover_from_lost_manifest(true);
   }
   if (!manifest.has_error(ErrorCode::file_not_found)) co_return manifest.get_error();
-  co_return co_await salvage_copy(false);
+  co_return co_await recover_from_lost_manifest(false);
 }
 
-Task<Status> ReplicaStore::find_salvageable_copy() {
+Task<Status> ReplicaStore::find_copy_without_manifest() {
   auto search = run_job([options = options_, open_engine = open_engine_](
                             FileSystem& file_system) -> Result<std::optional<Manifest>> {
     CIRRUS_RETURN_IF_ERROR(file_system.create_directory(kStorageDirectory));
@@ -99,14 +99,14 @@ Task<Status> ReplicaStore::find_salvageable_copy() {
   const Result<std::optional<Manifest>> manifest = co_await std::move(search);
   CIRRUS_CO_RETURN_IF_ERROR(manifest);
   manifest_ = *manifest;
-  is_copy_salvaged_ = manifest_.has_value();
+  is_manifest_lost_ = manifest_.has_value();
   co_return Status();
 }
 
 // The files may be the team's last copy, so even damaged ones are kept.
-Task<Status> ReplicaStore::salvage_copy(bool is_manifest_damaged) {
-  const Status status = co_await find_salvageable_copy();
-  if (!status.is_ok() || is_copy_salvaged_) co_return status;
+Task<Status> ReplicaStore::recover_from_lost_manifest(bool is_manifest_damaged) {
+  const Status status = co_await find_copy_without_manifest();
+  if (!status.is_ok() || is_manifest_lost_) co_return status;
 
   if (is_manifest_damaged) {
     co_await quarantine_copy("the manifests and the engine are damaged");
@@ -343,7 +343,7 @@ Task<Result<StoredReplica>> ReplicaStore::switch_to_readable_rows(Manifest manif
   if (stored.is_ok()) {
     engine_ = stored->engine;
     if (has_required_rows) {
-      co_await switch_to(manifest, true);
+      co_await switch_to(manifest, "has unreadable rows");
       co_return stored;
     }
     stored = make_error(ErrorCode::data_corrupt, "further rows have become unreadable");
@@ -414,20 +414,23 @@ Task<> ReplicaStore::mark_disposable(uint64_t engine_id) {
 }
 
 Task<> ReplicaStore::replace_copy(Manifest manifest, const StoredReplica& replacement) {
+  bool may_be_last_copy = false;
   if (manifest_.has_value() && manifest_->membership.team != manifest.membership.team) {
-    co_await wait_until_replaceable_(replacement);
+    may_be_last_copy = co_await wait_until_replaceable_(replacement);
   }
-  co_await switch_to(std::move(manifest));
+  co_await switch_to(std::move(manifest), may_be_last_copy ? "may be the last one" : "");
 }
 
-Task<> ReplicaStore::switch_to(Manifest manifest, bool lacks_rows) {
+// A `quarantine_reason` preserves the replaced copy, whatever `must_preserve_copy_` returns.
+Task<> ReplicaStore::switch_to(Manifest manifest, std::string_view quarantine_reason) {
   const bool is_replacement = manifest_.has_value() && manifest_->engine_id != manifest.engine_id;
-  if (is_replacement && (lacks_rows || must_preserve_copy_())) {
+  if (is_replacement && quarantine_reason.empty() && must_preserve_copy_())
+    quarantine_reason = "may hold lost commits";
+  if (is_replacement && !quarantine_reason.empty()) {
     manifest.preserved_engine_id = manifest_->engine_id;
     context_.runtime.log(Severity::error, "storage_quarantined",
                          "the copy of team {} {}, and is now in {}{:x}", manifest_->membership.team,
-                         lacks_rows ? "has unreadable rows" : "may hold lost commits",
-                         kQuarantinePrefix, manifest_->engine_id);
+                         quarantine_reason, kQuarantinePrefix, manifest_->engine_id);
   } else if (is_replacement) {
     co_await mark_disposable(manifest_->engine_id);
   }

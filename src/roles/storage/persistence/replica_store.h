@@ -22,8 +22,9 @@ struct ConversionSpace {
 // time.
 class ReplicaStore {
  public:
-  // Returns once the stored copy may make way for the given one, which is of another team.
-  using ReplacementGate = std::function<Task<>(const StoredReplica&)>;
+  // Returns once the stored copy may make way for the given one, which is of another team. The
+  // result tells whether the stored copy may be the last one, and so must be quarantined.
+  using ReplacementGate = std::function<Task<bool>(const StoredReplica&)>;
 
   // `must_preserve_copy` tells a replacement whether to quarantine the copy instead of deleting it.
   ReplicaStore(const RoleContext& context, const StorageOptions& options, EngineOpener open_engine,
@@ -43,9 +44,13 @@ class ReplicaStore {
     return manifest_ ? std::optional(manifest_->membership) : std::nullopt;
   }
 
+  std::optional<uint64_t> get_engine_id() const {
+    return manifest_ ? std::optional(manifest_->engine_id) : std::nullopt;
+  }
+
   // Whether the manifest was lost and the copy was found by a search. The membership then has the
   // copy's own version, until confirm_membership() stores the true one.
-  bool is_copy_salvaged() const { return is_copy_salvaged_; }
+  bool is_manifest_lost() const { return is_manifest_lost_; }
   Task<> confirm_membership(Membership membership);
 
   // Requires: there is a copy. Fails if it is damaged.
@@ -119,8 +124,8 @@ class ReplicaStore {
   Task<Result<StoredReplica>> open_directory(uint64_t engine_id, TeamId team, bool should_verify);
   Task<Result<StoredReplica>> convert_engine(EngineOptions old_options, Membership membership,
                                              VersionMarker marker);
-  Task<Status> find_salvageable_copy();
-  Task<Status> salvage_copy(bool is_manifest_damaged);
+  Task<Status> find_copy_without_manifest();
+  Task<Status> recover_from_lost_manifest(bool is_manifest_damaged);
   Task<Result<ConversionSpace>> measure_conversion_space();
   Task<Manifest> prepare_engine(Membership membership);
   Task<> mark_disposable(uint64_t engine_id);
@@ -131,7 +136,7 @@ class ReplicaStore {
                                                       Result<StoredReplica> stored,
                                                       bool has_required_rows);
   Task<> replace_copy(Manifest manifest, const StoredReplica& replacement);
-  Task<> switch_to(Manifest manifest, bool lacks_rows = false);
+  Task<> switch_to(Manifest manifest, std::string_view quarantine_reason = {});
   Task<> store_manifest(Manifest manifest);
   Task<> quarantine_path(std::string path, std::string reason);
   Task<> require_success(Task<Status> job);
@@ -142,7 +147,7 @@ class ReplicaStore {
   std::function<bool()> must_preserve_copy_;
   ReplacementGate wait_until_replaceable_;
   std::optional<Manifest> manifest_;
-  bool is_copy_salvaged_ = false;
+  bool is_manifest_lost_ = false;
   std::shared_ptr<Engine> engine_;
   // Only disk jobs access its value.
   std::shared_ptr<std::optional<ReadableRowScan>> scan_;

@@ -1,0 +1,172 @@
+#include "roles/storage/lifecycle/replica_builder.h"
+
+#include "base/probe.h"
+#include "cluster/disaster_recovery/quarantine.h"
+#include "roles/storage/lifecycle/copy_provenance.h"
+#include "roles/storage/lifecycle/log_probe.h"
+#include "roles/storage/seed_ranges.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::storage {
+namespace {
+
+// How long an interrupted copy waits to resume: for its source, or for its node's membership.
+constexpr Duration kResumeTimeout = 30s;
+// A new checkpoint is at most this old, unless its source lags.
+constexpr Version kMaxCheckpointAge = 60 * kVersionsPerSecond;
+
+}  // namespace
+
+// A checkpoint is preferred unless the team is new. Without a source and without any copy to lose,
+// the node tries the whole stream.
+Task<> ReplicaBuilder::try_to_rebuild() {
+  const bool is_replaceable = co_await disposer_.check_replaceability(lifecycle_.get_stale_copy());
+  if (!is_replaceable) co_return;
+  const Team team = *context_.metadata.get_metadata().find_team(lifecycle_.get_membership().team);
+  if (host_.must_bootstrap_from_former_copy())
+    co_await bootstrap_from_former_copy(team, make_initial_marker(team, get_history()));
+  if (!host_.is_open() && is_bootstrap_due())
+    co_await bootstrap_from_stored_copy(team, make_initial_marker(team, get_history()));
+  if (host_.is_open()) co_return;
+
+  const bool is_team_new =
+      context_.metadata.get_position() - team.created_version <= options_.max_replay_versions;
+  const std::optional<Membership> stored = store_.get_membership();
+  // A copy from a lost history may hold this team's shards, unless this team is the later one.
+  const bool has_copy =
+      stored.has_value() &&
+      (stored->team == team.id ||
+       (team.created_version < get_history().branch_version && host_.must_quarantine_copy()));
+  const bool may_replay = !has_copy && !team.seed_version.has_value();
+  if (may_replay && is_team_new) co_await try_to_replay_stream(team);
+  if (!host_.is_open()) co_await copy_from_teammate(team.members);
+  if (!host_.is_open() && may_replay && !is_team_new) co_await try_to_replay_stream(team);
+}
+
+bool ReplicaBuilder::is_bootstrap_due() const {
+  if (lifecycle_.get_phase() != ReplicaPhase::bootstrap_failed) return host_.is_bootstrap_copy();
+  return lifecycle_.is_verification_due(context_.runtime.get_time());
+}
+
+// After a failure, inventories find only the readable ranges here. The next lossy recovery then
+// chooses another copy, or lists the other ranges as a loss.
+Task<> ReplicaBuilder::bootstrap_from_stored_copy(Team team, VersionMarker marker) {
+  Runtime& runtime = context_.runtime;
+  const Instant start_time = runtime.get_time();
+  const Result<StoredReplica> stored =
+      co_await store_.convert_copy(lifecycle_.get_membership(), marker);
+  if (stored.is_ok()) co_return host_.open_replica(*stored);
+  std::string reason = stored.get_error().to_string();
+  if (stored.has_error(ErrorCode::data_corrupt)) {
+    lifecycle_.record_failed_bootstrap();
+    const Result<StoredReplica> readable = co_await convert_readable_rows(team, marker);
+    if (readable.is_ok()) co_return host_.open_replica(*readable);
+    reason += "; " + readable.get_error().message;
+  }
+  runtime.log(Severity::error, "storage_seed_failed", "{}; run `cirruskv recover` again", reason);
+  if (lifecycle_.get_phase() != ReplicaPhase::bootstrap_failed)
+    co_await runtime.terminate_process(stored.get_error());
+  lifecycle_.record_failed_verification(start_time, runtime.get_time());
+}
+
+// The salvage may have surveyed the copy before some of its damage was known. Only the first entry
+// of the stream tells which ranges it expects; the loss of any of those has not been accepted.
+Task<Result<StoredReplica>> ReplicaBuilder::convert_readable_rows(Team team, VersionMarker marker) {
+  const Result<std::vector<ShardRecord>> shards = co_await repairer_.scan_copy({});
+  CIRRUS_CO_RETURN_IF_ERROR(shards);
+  const std::optional<Result<std::vector<KeyRange>>> ranges = co_await run_with_timeout(
+      read_seed_ranges(context_, team.id, {marker.timeline, marker.version}), kLogProbeTimeout);
+  if (!ranges.has_value()) {
+    co_return make_error(ErrorCode::timed_out, "no log has sent the first entry of team {}",
+                         team.id);
+  }
+  CIRRUS_CO_RETURN_IF_ERROR(*ranges);
+  if (!can_restore_ranges(*shards, **ranges)) {
+    co_return make_error(ErrorCode::data_corrupt, "team {} needs unreadable rows", team.id);
+  }
+  CIRRUS_PROBE("the readable rows of a damaged copy seed a team");
+  co_return co_await store_.convert_readable_rows(lifecycle_.get_membership(), marker, **ranges);
+}
+
+// The other copies of the stored copy's team may have been lost since the inventory, so the stored
+// copy stays available as a FormerCopy.
+Task<> ReplicaBuilder::bootstrap_from_former_copy(Team team, VersionMarker marker) {
+  if (lifecycle_.is_stale()) co_await store_.record_former_copy(lifecycle_.get_stale_copy());
+  const uint64_t id = team.seed_copy_id.value_or(0);
+  const Result<StoredReplica> stored = co_await store_.convert_former_copy(
+      id, team.seed_version.value_or(0), lifecycle_.get_membership(), marker);
+  if (stored.is_ok()) co_return host_.open_replica(*stored);
+  if (!stored.has_error(ErrorCode::file_not_found)) host_.get_former_copies().mark_unreadable(id);
+  context_.runtime.log(Severity::error, "storage_seed_failed",
+                       "{}; restore {}, or run `cirruskv recover` again",
+                       stored.get_error().to_string(), get_quarantine_name(id));
+}
+
+// An empty copy that the logs cannot fill is no replacement for the rows of a former team.
+Task<> ReplicaBuilder::try_to_replay_stream(Team team) {
+  const VersionMarker marker = make_initial_marker(team, get_history());
+  if (store_.get_membership().has_value()) {
+    const bool can_replay =
+        co_await probe_logs(context_, team.id, {marker.timeline, marker.version});
+    if (!can_replay) co_return;
+  }
+  host_.open_replica(co_await store_.create_empty_copy(lifecycle_.get_membership(), marker));
+}
+
+// The order is the same after a restart, because only the same source can resume a copy. A member
+// whose retention has expired is down or stalled, and costs its timeouts.
+Task<> ReplicaBuilder::copy_from_teammate(std::vector<TeamMember> members) {
+  std::ranges::sort(members, {}, [this](const TeamMember& member) {
+    return std::tuple(!member.is_ready, member.is_released(), member.node.id ^ context_.node.id);
+  });
+  for (const TeamMember& member : members) {
+    if (member.node.id != context_.node.id) co_await copy_from_source(member.node);
+    if (host_.is_open()) co_return;
+  }
+}
+
+// The retries last as long as the first attempt has taken, which is what another source must
+// repeat. An attempt longer than kResumeTimeout has made progress, and renews that time.
+Task<> ReplicaBuilder::copy_from_source(NodeInfo source) {
+  Runtime& runtime = context_.runtime;
+  const Membership membership = lifecycle_.get_membership();
+  for (std::optional<Instant> deadline;;) {
+    RebuildProgress& progress = host_.track_rebuild();
+    const Instant start_time = runtime.get_time();
+    const Version start_version = context_.metadata.get_position();
+    const Result<StoredReplica> stored = co_await store_.fetch_copy(membership, source, progress);
+    if (stored.is_ok()) {
+      CIRRUS_PROBE("storage is rebuilt from a checkpoint");
+      co_return host_.open_rebuilt_replica(*stored);
+    }
+    runtime.log(Severity::info, "storage_copy_failed", "from {}: {}", source.address.to_string(),
+                stored.get_error().to_string());
+    const Instant now = runtime.get_time();
+    progress.record_failure(now);
+    if (stored.has_error(ErrorCode::disk_full)) {
+      const bool has_freed_space = co_await disposer_.try_to_delete_trimmed_copy();
+      if (has_freed_space) {
+        host_.end_rebuild();
+        continue;
+      }
+    }
+    const bool has_progressed = now - start_time > kResumeTimeout;
+    if (has_progressed && store_.get_membership().value_or(Membership()).team != membership.team)
+      lifecycle_.release_logs_through(start_version - kMaxCheckpointAge);
+    if (!deadline.has_value() || has_progressed) {
+      deadline = now + (progress.is_resuming() ? kResumeTimeout
+                                               : std::min(now - start_time, kResumeTimeout));
+    }
+    if (stored.has_error(ErrorCode::data_corrupt) || now + kMaxRebuildDelay > deadline) co_return;
+    co_await sleep_for(kMaxRebuildDelay);
+  }
+}
+
+Task<> ReplicaBuilder::delete_aborted_transfers() {
+  while (true) {
+    co_await sleep_for(kResumeTimeout);
+    if (host_.is_open() || !lifecycle_.is_member()) co_await store_.delete_partial_copy();
+  }
+}
+
+}  // namespace cirrus::storage
