@@ -7,13 +7,16 @@ import tarfile
 from contextlib import contextmanager
 
 import data_directory_fixture as content
+import history_directory_fixture as history_content
 import loaded_directory_fixture as loaded_content
 import pytest
+from fixed_address_cluster import FixedAddressCluster
 from harness import REPOSITORY, LocalCluster, make_command, wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests" / "fixtures"
-ARCHIVED_FORMATS = [1, 2]
+ARCHIVED_FORMATS = {"disk-format-1": 1, "disk-format-2": 2, "release-0.3.0": 2}
 CURRENT_FORMAT = 2
+REPAIR_EVENT_PATTERN = re.compile("damaged|checkpoint|undecodable")
 
 
 def start_node(cluster, name, address):
@@ -67,7 +70,7 @@ def run_nodes(cluster):
 
 @pytest.fixture(params=ARCHIVED_FORMATS)
 def restored_cluster(request, tmp_path):
-    cluster = extract_archive(f"disk-format-{request.param}.tar.xz", tmp_path)
+    cluster = extract_archive(f"{request.param}.tar.xz", tmp_path)
     content.check_value_locations(cluster.directory)
     with run_nodes(cluster) as addresses:
         move_coordinators(cluster, addresses)
@@ -86,7 +89,7 @@ def check_absence_of_repairs(cluster, node_count):
     for node in nodes:
         events = {record["event"] for record in cluster.read_events(node["zone"])}
         assert {"log_reopened", "storage_opened"} <= events
-        assert not {name for name in events if re.search("damaged|checkpoint|undecodable", name)}
+        assert not set(filter(REPAIR_EVENT_PATTERN.search, events))
 
 
 def test_archived_data_directories_open_whole(restored_cluster):
@@ -116,12 +119,12 @@ def read_format_version(path):
     return int.from_bytes(path.read_bytes()[8:12], "little")
 
 
-@pytest.mark.parametrize("format_version", ARCHIVED_FORMATS)
-def test_directories_killed_under_load_survive_an_interrupted_upgrade(format_version, tmp_path):
-    cluster = extract_archive(f"disk-format-{format_version}-loaded.tar.xz", tmp_path)
+@pytest.mark.parametrize("archive_name", ARCHIVED_FORMATS)
+def test_directories_killed_under_load_survive_an_interrupted_upgrade(archive_name, tmp_path):
+    cluster = extract_archive(f"{archive_name}-loaded.tar.xz", tmp_path)
     counts = json.loads((tmp_path / loaded_content.ACKNOWLEDGED_COUNTS_NAME).read_text())
     identity_paths = list(tmp_path.glob("*/identity*"))
-    assert set(map(read_format_version, identity_paths)) == {format_version}
+    assert set(map(read_format_version, identity_paths)) == {ARCHIVED_FORMATS[archive_name]}
 
     # The kills leave files of both formats: before any recovery, and during the first one.
     with run_nodes(cluster):
@@ -143,3 +146,27 @@ def test_directories_killed_under_load_survive_an_interrupted_upgrade(format_ver
         )
         assert "All replicas agree" in cluster.run("verify").stdout
         check_absence_of_repairs(cluster, loaded_content.NODE_COUNT)
+
+
+def test_directories_with_a_forced_history_start_unattended(tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "release-0.3.0-history.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    archived_quarantines = set(tmp_path.glob("*/quarantine-*"))
+    new_rows = []
+    with FixedAddressCluster(tmp_path) as cluster:
+        # The second start reads the history as this version has stored it.
+        for start_index in range(2):
+            cluster.start_nodes()
+            history_content.wait_for_all_nodes(cluster)
+            cluster.wait_until_healthy()
+            new_rows.append(f"new/{start_index} value")
+            for tenant_name in history_content.PHASE_NAMES:
+                cluster.run("shell", "--tenant", tenant_name, "--execute", f"set {new_rows[-1]}")
+                expected_rows = history_content.make_expected_lines(tenant_name) + new_rows
+                assert read_tenant(cluster, tenant_name) == expected_rows
+            assert "All replicas agree" in cluster.run("verify").stdout
+            cluster.stop()
+    assert set(tmp_path.glob("*/quarantine-*")) <= archived_quarantines
+    for name in cluster.get_node_names():
+        events = {record["event"] for record in cluster.read_events(name)}
+        assert not set(filter(REPAIR_EVENT_PATTERN.search, events))
