@@ -60,8 +60,26 @@ Task<> NodeSessions::send_views(rpc::StreamWriter<ClusterView>& writer, NodeRepo
 }
 
 Task<> NodeSessions::wait_for_suitable_view(NodeReport report) {
+  const Duration registration_time = context_.registry.get_clock();
+  while (may_logs_have_failed(report, registration_time)) co_await context_.nodes_changed.wait();
   co_await publisher_.wait_for_generation(report.newest_generation);
   while (must_withhold_view(report)) co_await context_.nodes_changed.wait();
+}
+
+// Whether the node has missed the view's generation, and no log of it has reported since `time`. A
+// restored node can register before this controller has noticed the end of the generation.
+bool NodeSessions::may_logs_have_failed(const NodeReport& report, Duration time) const {
+  if (publisher_.get_view() == nullptr || publisher_.has_generation_ended()) return false;
+  const Generation& generation = publisher_.get_view()->get_generation();
+  if (report.view_id != ViewId{} || report.newest_generation == 0 ||
+      report.newest_generation >= generation.id) {
+    return false;
+  }
+  return std::ranges::none_of(generation.log_groups.front().replicas, [&](const RoleInstance& log) {
+    const NodeRecord* record = context_.registry.find_node(log.node.id);
+    return record != nullptr && record->last_report_time > time &&
+           std::ranges::count(record->report.roles, log.service, &RoleHealth::service) > 0;
+  });
 }
 
 // While the recovery lacks the logs of the view's ended generation, the node of `report` may be a
@@ -119,8 +137,12 @@ Result<RelayReceipt> NodeSessions::handle_relayed_heartbeat(RelayedHeartbeatRequ
       history_guard_.would_lose_branch(request.report)) {
     return make_error(ErrorCode::history_diverged, "the node belongs to an abandoned history");
   }
+  const NodeRecord* record = context_.registry.find_node(request.report.node.id);
+  const bool has_reported = record != nullptr && record->report.boot_id == request.report.boot_id;
   const bool can_confirm_view =
-      publisher_.get_view() != nullptr && !must_withhold_view(request.report);
+      publisher_.get_view() != nullptr && !must_withhold_view(request.report) &&
+      !may_logs_have_failed(
+          request.report, has_reported ? record->last_report_time : context_.registry.get_clock());
   RelayReceipt receipt{context_.registry.record_relayed_heartbeat(
       std::move(request.report), request.token, draw_identifier(context_.runtime.get_random()))};
   if (can_confirm_view) receipt.published_view_id = publisher_.get_view()->id;

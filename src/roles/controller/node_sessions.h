@@ -33,6 +33,7 @@ class NodeSessions {
   Task<> send_views(rpc::StreamWriter<ClusterView>& writer, NodeReport report);
   Task<> wait_for_suitable_view(NodeReport report);
   bool must_withhold_view(const NodeReport& report) const;
+  bool may_logs_have_failed(const NodeReport& report, Duration time) const;
   Task<> wait_until_replaced(NodeId node, SessionId session);
 
   ControllerContext context_;
