@@ -266,6 +266,7 @@ class Node {
           view->state.history.locate_version(metadata_.get_position(), kMetadataDeltaStream);
     }
     report.branch_version = coordinator_->get_published_history().branch_version;
+    report.history_position = coordinator_->get_published_history().get_position();
     report.epoch = coordinator_->get_membership_number() / kMembershipsPerEpoch;
     for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
     for (RoleHealth& role : report.roles)

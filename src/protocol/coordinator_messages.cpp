@@ -27,6 +27,22 @@ bool RegisterValue::is_abandoned_by(const RegisterValue& current) const {
          have_histories_forked(state.history, current.state.history);
 }
 
+void RegisterValue::mark_restored(IncarnationId id) {
+  Lineage& lineage = state.history.lineage;
+  if (lineage.is_pending() && lineage.incarnations.back().cause == IncarnationCause::restore) {
+    lineage.incarnations.pop_back();
+  } else {
+    membership.number += kMembershipsPerEpoch;
+  }
+  lineage.begin_incarnation(id, IncarnationCause::restore);
+  state.conflicting_coordinators.clear();
+}
+
+void RegisterState::mark_restored(IncarnationId id) {
+  promise = {promise.number + kForcedBallotJump};
+  if (value.has_value()) value->mark_restored(id);
+}
+
 RegisterValue get_published_value(const ClusterView& view) {
   return {view.register_stamp,
           {view.state.instance_id, view.membership_number, view.state.coordinators},

@@ -21,6 +21,9 @@ bool contains_node(const VoterSet& voters, NodeId node);
 // A forced change of the coordinators begins an epoch, which supersedes all earlier memberships.
 inline constexpr uint64_t kMembershipsPerEpoch = 1'000'000;
 
+// Skips the ballots that absent coordinators may have used, so that no generation id repeats.
+inline constexpr uint64_t kForcedBallotJump = 1'000'000;
+
 // A committed set of coordinators. Within one instance, a higher number is a later set.
 struct Membership {
   uint64_t instance_id = 0;
@@ -64,6 +67,11 @@ struct RegisterValue {
   // it.
   bool is_abandoned_by(const RegisterValue& current) const;
 
+  // Marks a stored value as part of the restore `id`: appends that pending incarnation, and begins
+  // an epoch. Replaces the mark of a restore that has not begun. Requires: `id` is new to the
+  // lineage, or is that mark.
+  void mark_restored(IncarnationId id);
+
   // A joint value is the first step of a change from `membership` to `state.coordinators`.
   bool is_joint() const { return state.coordinators != membership.coordinators; }
 
@@ -84,6 +92,9 @@ struct RegisterState {
 
   // Raises the promise and the value to those of `other`. Returns whether either changed.
   bool merge(const RegisterState& other);
+
+  // Marks the value, and skips the ballots that the abandoned history may have used.
+  void mark_restored(IncarnationId id);
 
   bool is_abandoned_by(const RegisterState& current) const {
     return value && current.value && value->is_abandoned_by(*current.value);

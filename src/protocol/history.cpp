@@ -10,6 +10,25 @@ Version Timeline::get_fork_version(std::optional<StreamId> stream) const {
   return group_fork_versions[get_log_group_index(*stream, group_fork_versions.size())];
 }
 
+bool Timeline::is_lossless() const {
+  // Disk formats 1 and 2 record the kind only in the size of the jump.
+  if (!recovery_kind.has_value()) return start_version - fork_version < kUnprovenJump;
+  return recovery_kind == RecoveryKind::lossless;
+}
+
+HistoryPosition History::get_position() const {
+  const Version timeline = timelines.empty() ? 0 : timelines.back().start_version;
+  return {lineage, {timeline, timeline}};
+}
+
+bool History::lacks_timeline(Version start_version) const {
+  if (start_version == 0) return false;
+  if (!timelines.empty() && start_version <= timelines.front().fork_version) {
+    return is_lost(start_version);
+  }
+  return std::ranges::count(timelines, start_version, &Timeline::start_version) == 0;
+}
+
 HistoryPoint History::locate_version(Version version, StreamId stream) const {
   HistoryPoint point{.version = version};
   for (const Timeline& timeline : timelines) {
@@ -51,7 +70,7 @@ bool History::has_unseen_records(rpc::ServiceId log, Version last_version) const
 Version History::find_branch_before(Version start_version) const {
   Version version = retired_branches.empty() ? 0 : retired_branches.back().start_version;
   for (const Timeline& timeline : timelines) {
-    if (timeline.is_branch() && timeline.start_version < start_version)
+    if (!timeline.is_lossless() && timeline.start_version < start_version)
       version = timeline.start_version;
   }
   return std::max(version, unlisted_branch_version);
@@ -63,6 +82,18 @@ const Timeline& History::find_forced_timeline_after(Version version) const {
     return is_forced && candidate.start_version > version;
   });
   return timeline == timelines.end() ? forced_timeline : *timeline;
+}
+
+IncarnationRelation compare_with_history(const HistoryPosition& own, const History& peer) {
+  using enum IncarnationRelation;
+  const IncarnationRelation relation = compare_incarnations(
+      own.lineage, std::max(own.point.timeline, own.point.version), peer.lineage);
+  if (relation != same && relation != may_move) return relation;
+  if (!peer.lacks_timeline(own.point.timeline)) return relation;
+  const Incarnation* child = peer.lineage.find_child(own.lineage.get_id());
+  const bool has_begun = child != nullptr ? !child->is_pending()
+                                          : own.lineage.is_pending() && !peer.lineage.is_pending();
+  return has_begun ? must_fence : peer_is_outdated;
 }
 
 }  // namespace cirrus

@@ -8,12 +8,19 @@
 #include <tuple>
 #include <vector>
 
-#include "protocol/identifiers.h"
+#include "protocol/incarnation.h"
 
 namespace cirrus {
 
-// Only a recovery that may have lost commits skips this many versions.
+// A recovery that is not lossless skips this many versions, so that it repeats no lost one.
 inline constexpr Version kUnprovenJump = Version{1} << 40;
+
+// What a recovery knows about the commits before it.
+enum class RecoveryKind : uint8_t {
+  lossless,
+  unproven,  // The logs or the register may be from old disks.
+  forced,    // An operator has accepted the loss of data.
+};
 
 // The versions of one generation. Its start version has a random part, and so identifies it.
 struct Timeline {
@@ -29,8 +36,9 @@ struct Timeline {
   // Of a forced recovery: the newest version that its forecast of the losses has found in a log or
   // a storage copy. The operator has accepted no salvage that ends below it.
   std::optional<Version> forecast_version;
+  std::optional<RecoveryKind> recovery_kind;  // Empty in disk formats 1 and 2.
   CIRRUS_STORED_FIELDS((1, start_version), (2, fork_version), (3, group_fork_versions),
-                       (4, unproven_logs), (5, forecast_version));
+                       (4, unproven_logs), (5, forecast_version), (6, recovery_kind));
 
   // The last version of the previous timeline that survives in `stream`, or in all streams.
   Version get_fork_version(std::optional<StreamId> stream) const;
@@ -39,7 +47,8 @@ struct Timeline {
     return get_fork_version(stream) < version && version < start_version;
   }
 
-  bool is_branch() const { return start_version - fork_version >= kUnprovenJump; }
+  // Whether the recovery has proved that no commit after `fork_version` was acknowledged.
+  bool is_lossless() const;
 
   friend bool operator==(const Timeline&, const Timeline&) = default;
 };
@@ -91,6 +100,14 @@ struct UnsalvagedFork {
   CIRRUS_FIELDS((1, start_version), (2, fork_version));
 };
 
+// What a disk has seen of the cluster's history.
+struct HistoryPosition {
+  Lineage lineage;  // Of its newest view, followed by any restore mark.
+  // The last timeline of that view, and the highest committed version of its logs and copy.
+  HistoryPoint point;
+  CIRRUS_FIELDS((1, lineage), (2, point));
+};
+
 struct History {
   std::vector<Timeline> timelines;  // Oldest first.
   // The start version of the last recovery that could not rule out lost commits.
@@ -101,8 +118,15 @@ struct History {
   std::vector<Timeline> retired_branches;
   // The start version of the last such timeline that is no longer listed.
   Version unlisted_branch_version = 0;
+  Lineage lineage;
   CIRRUS_STORED_FIELDS((1, timelines), (2, branch_version), (3, forced_timeline),
-                       (4, retired_branches), (5, unlisted_branch_version));
+                       (4, retired_branches), (5, unlisted_branch_version), (6, lineage));
+
+  // Returns the position of a disk that has seen this history, and no version of its last timeline.
+  HistoryPosition get_position() const;
+
+  // Whether the timeline with `start_version` is neither the last one nor one of its ancestors.
+  bool lacks_timeline(Version start_version) const;
 
   // Requires: the caller has read `stream` through `version` under this history.
   HistoryPoint locate_version(Version version, StreamId stream) const;
@@ -125,5 +149,10 @@ struct History {
 
   friend bool operator==(const History&, const History&) = default;
 };
+
+// compare_incarnations(), refined by the timelines. If `peer` lacks the timeline of `own`, the
+// result is must_fence once an operator's incarnation has begun without it, and peer_is_outdated
+// otherwise.
+IncarnationRelation compare_with_history(const HistoryPosition& own, const History& peer);
 
 }  // namespace cirrus

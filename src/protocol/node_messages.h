@@ -145,6 +145,7 @@ struct NodeReport {
   // Of the history of `newest_generation`; empty if the node is older than 0.3.0.
   std::optional<Version> branch_version;
   std::optional<int64_t> wall_time_seconds;  // Set with TLS, which alone uses the wall clock.
+  HistoryPosition history_position;
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
                 (6, credential_id), (7, is_stopping), (25, is_link_slow), (8, instance_id),
                 (9, newest_generation), (10, view_id), (11, roles), (12, storage), (13, disk_space),
@@ -155,7 +156,7 @@ struct NodeReport {
                 (42, unique_credential_id), (50, metadata_position), (51, epoch),
                 (57, branch_version), (60, wall_time_seconds), (83, has_unopened_data),
                 (87, may_hold_lost_commits), (94, is_recruitment_awaiting_space),
-                (95, unconfirmed_team));
+                (95, unconfirmed_team), (58, history_position));
 };
 
 struct RoleMetrics {

@@ -15,9 +15,6 @@ constexpr int kMaxAttemptCount = 8;
 constexpr Duration kAnswerTimeout = 4s;
 constexpr size_t kMaxSupersededCoordinatorCount = 32;
 
-// Skips the ballots that absent coordinators may have used.
-constexpr uint64_t kForcedBallotJump = 1'000'000;
-
 // Asks the nodes at `addresses`, and the nodes that their answers name.
 Task<std::vector<NodeKnowledge>> survey_nodes(rpc::Transport& transport,
                                               std::vector<Address> addresses) {
@@ -102,6 +99,11 @@ void replace_membership(RegisterValue& value, const VoterSet& coordinators, uint
   value.state.coordinators = coordinators;
 }
 
+void begin_incarnation(rpc::Transport& transport, ClusterState& state) {
+  state.history.lineage.begin_incarnation(draw_identifier(transport.get_runtime().get_random()),
+                                          IncarnationCause::forced_coordinators);
+}
+
 // The claim fences the nodes before their values are read, and the write fails if any of them has
 // voted again in between.
 Task<Status> begin_epoch(rpc::Transport& transport, std::vector<NodeKnowledge> nodes,
@@ -115,6 +117,7 @@ Task<Status> begin_epoch(rpc::Transport& transport, std::vector<NodeKnowledge> n
   CIRRUS_CO_RETURN_IF_ERROR(value);
   value->stamp = {request.ballot.number, 1};
   replace_membership(*value, coordinators, find_last_epoch(nodes) + 1);
+  begin_incarnation(transport, value->state);
   request.value = *std::move(value);
   request.is_forced = true;
   status = co_await broadcast_vote(transport, request, nodes);
@@ -152,6 +155,7 @@ Task<Status> change_coordinators(rpc::Transport& transport, std::vector<Address>
     co_return co_await begin_epoch(transport, nodes, coordinators);
   }
   state->coordinators = std::move(coordinators);
+  begin_incarnation(transport, *state);
   co_return co_await client.write(*std::move(state));
 }
 

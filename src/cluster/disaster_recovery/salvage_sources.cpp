@@ -121,7 +121,7 @@ uint64_t SalvageSources::find_fork_tenant_number(const CopyDescription& copy) co
   if (!is_listed && copy.branch_version != history_.find_branch_before(timeline + 1)) return 0;
   for (const auto* timelines : {&history_.retired_branches, &history_.timelines}) {
     for (const Timeline& next : *timelines) {
-      if (next.is_branch() && next.start_version > timeline) {
+      if (!next.is_lossless() && next.start_version > timeline) {
         return state_.get_min_tenant_number(next.start_version);
       }
     }
@@ -179,7 +179,7 @@ Version SalvageSources::count_missing_versions(Version version) const {
 // Copies may hold commits of the current history above the `fork_version` of a forced recovery.
 Version SalvageSources::find_last_version_before(const Timeline& timeline) const {
   Version version = timeline.fork_version;
-  if (!timeline.is_branch()) return version;
+  if (timeline.is_lossless()) return version;
   for (const auto& [node, copy] : survey_) {
     const RowVersion rows = get_row_version(copy.description);
     if (rows.is_exact && rows.shared_version < timeline.start_version &&

@@ -64,10 +64,12 @@ Task<Status> create_cluster(rpc::Transport& transport, std::vector<Address> coor
                          reply.node.address.to_string());
   }
 
-  const ClusterState state{.instance_id = draw_identifier(transport.get_runtime().get_random()),
-                           .coordinators = *std::move(nodes),
-                           .limits = limits,
-                           .configuration = std::move(configuration)};
+  Random& random = transport.get_runtime().get_random();
+  ClusterState state{.instance_id = draw_identifier(random),
+                     .coordinators = *std::move(nodes),
+                     .limits = limits,
+                     .configuration = std::move(configuration)};
+  state.history.lineage.begin_incarnation(draw_identifier(random), IncarnationCause::creation);
   Status status;
   for (int attempt = 0; attempt < kMaxCreationAttemptCount; ++attempt) {
     status = co_await write_first_value(transport, state, survey.newest_state);

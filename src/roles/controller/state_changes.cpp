@@ -113,12 +113,12 @@ Status resolve_request(const ClusterStatus& status, const ClusterConfiguration& 
                     maintenance.end_version, version);
 }
 
-// Keeps the timelines that may have lost commits, which only their large jumps distinguish.
+// Keeps the timelines that may have lost commits.
 void remove_oldest_timelines(History& history, size_t max_count) {
   std::vector<Timeline>& branches = history.retired_branches;
   while (history.timelines.size() > max_count) {
     const Timeline& oldest = history.timelines.front();
-    if (oldest.is_branch()) branches.push_back(oldest);
+    if (!oldest.is_lossless()) branches.push_back(oldest);
     history.timelines.erase(history.timelines.begin());
   }
   while (branches.size() > kRetiredBranchCount) {
@@ -144,7 +144,9 @@ bool has_metadata_gap(const std::vector<Generation>& generations) {
 
 void append_timeline(ClusterState& state, const Generation& generation, RecoveryKind kind) {
   History& history = state.history;
-  Timeline timeline{generation.start_version, generation.recovery_version};
+  Timeline timeline{.start_version = generation.start_version,
+                    .fork_version = generation.recovery_version,
+                    .recovery_kind = kind};
   remove_oldest_timelines(history, state.generations.size() + kRetiredTimelineCount);
   if (kind != RecoveryKind::lossless) history.branch_version = generation.start_version;
   if (kind == RecoveryKind::forced) {

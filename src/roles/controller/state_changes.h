@@ -8,13 +8,6 @@
 
 namespace cirrus::controller {
 
-// What a recovery knows about the commits before it.
-enum class RecoveryKind : uint8_t {
-  lossless,
-  unproven,  // The logs or the register may be from old disks.
-  forced,    // An operator has accepted the loss of data.
-};
-
 // Returns a version above every version that the previous generation may have granted, and above
 // the expiry of every commit that it may have accepted. Unless `kind` is lossless, it also skips
 // the versions that a lost history may have used.

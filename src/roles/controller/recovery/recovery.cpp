@@ -12,8 +12,15 @@ namespace {
 
 constexpr Duration kFirstRetryDelay = 10ms;
 
-// Only a forced change of coordinators skips this many ballots.
-constexpr uint64_t kMinForcedBallotGap = 100'000;
+// Covers every version of `generation` that a registered node holds, so that the incarnation fences
+// none of the nodes that its first recovery has taken into account.
+Version find_fork_version(const ControllerContext& context, const Generation& generation) {
+  Version version = find_committed_version(context.registry, generation);
+  for (const auto& [group_index, applied_version] : find_applied_versions(context)) {
+    version = std::max(version, applied_version);
+  }
+  return version;
+}
 
 }  // namespace
 
@@ -184,6 +191,8 @@ Task<Status> Recovery::write_force_requests(const LogFence& fence, const Recover
   for (size_t index = 0; index < groups.size(); ++index) {
     groups[index].forced_version = point.group_versions[index];
   }
+  state.history.lineage.begin_incarnation(draw_identifier(context_.runtime.get_random()),
+                                          IncarnationCause::lossy_recovery);
   const Status status = co_await context_.store.write(std::move(state));
   CIRRUS_CO_RETURN_IF_ERROR(status);
   context_.runtime.log(Severity::warning, "recovery_forced", "generation {}",
@@ -221,10 +230,8 @@ Task<Status> Recovery::check_forecast(const ClusterState& state, const LogFence&
 RecoveryKind Recovery::classify_recovery(const RecoveryPoint& point) const {
   if (is_forced()) return RecoveryKind::forced;
   CIRRUS_ASSERT(point.last_surviving_versions.empty(), "no operator has accepted the loss of data");
-  const bool is_register_forced =
-      context_.store.get_ballot() - status_.previous_generation >= kMinForcedBallotGap;
-  return point.is_continuous && !is_register_forced ? RecoveryKind::lossless
-                                                    : RecoveryKind::unproven;
+  const bool is_pending = context_.store.get_state().history.lineage.is_pending();
+  return point.is_continuous && !is_pending ? RecoveryKind::lossless : RecoveryKind::unproven;
 }
 
 // A forced recovery ends where the logs end. The salvage then restores what storage nodes hold.
@@ -372,6 +379,10 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
     const Generation& previous = state.generations.back();
     CIRRUS_ASSERT(previous.id < generation.id && previous.start_version <= generation.begin_version,
                   "generation {} does not follow generation {}", generation.id, previous.id);
+    state.history.lineage.record_fork(
+        std::max(generation.recovery_version, find_fork_version(context_, previous)));
+  } else {
+    state.history.lineage.record_fork(0);
   }
   CIRRUS_ASSERT(generation.begin_version <= generation.recovery_version &&
                 generation.recovery_version < generation.start_version);

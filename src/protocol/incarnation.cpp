@@ -1,0 +1,58 @@
+#include "protocol/incarnation.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/assert.h"
+
+namespace cirrus {
+
+std::string_view get_cause_name(IncarnationCause cause) {
+  switch (cause) {
+    case IncarnationCause::creation:
+      return "creation";
+    case IncarnationCause::forced_coordinators:
+      return "forced_coordinators";
+    case IncarnationCause::lossy_recovery:
+      return "lossy_recovery";
+    case IncarnationCause::restore:
+      return "restore";
+  }
+  return "unknown";
+}
+
+const Incarnation* Lineage::find_child(IncarnationId id) const {
+  const auto child = std::ranges::find(incarnations, id, &Incarnation::parent_id);
+  return child == incarnations.end() ? nullptr : &*child;
+}
+
+void Lineage::begin_incarnation(IncarnationId id, IncarnationCause cause) {
+  CIRRUS_ASSERT(id != 0 && !contains(id), "incarnation id {:x} is not new", id);
+  incarnations.push_back({.id = id, .parent_id = get_id(), .cause = cause});
+  if (cause == IncarnationCause::creation) record_fork(0);
+  if (incarnations.size() > kMaxIncarnationCount) incarnations.erase(incarnations.begin());
+}
+
+void Lineage::record_fork(Version fork_version) {
+  for (Incarnation& incarnation : incarnations) {
+    if (incarnation.is_pending()) incarnation.fork_version = fork_version;
+  }
+}
+
+IncarnationRelation compare_incarnations(const Lineage& own, Version seen_version,
+                                         const Lineage& peer) {
+  using enum IncarnationRelation;
+  if (own.get_id() == peer.get_id()) return same;
+  if (own.incarnations.empty() && seen_version == 0) return may_move;
+  const Incarnation* child = peer.find_child(own.get_id());
+  if (child == nullptr) {
+    return peer.incarnations.empty() || own.contains(peer.get_id()) ? peer_is_outdated : unrelated;
+  }
+  for (const Incarnation& descendant : std::span(child, &peer.incarnations.back() + 1)) {
+    if (seen_version > descendant.fork_version.value_or(seen_version)) return must_fence;
+    if (descendant.is_pending() && descendant.cause == IncarnationCause::restore) return must_wait;
+  }
+  return may_move;
+}
+
+}  // namespace cirrus
