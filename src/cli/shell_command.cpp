@@ -137,6 +137,9 @@ Status run_shell(const ShellOptions& options) {
   runtime.set_minimum_severity(Severity::error);
   Database database(runtime, settings->cluster_file,
                     {.transport = settings->transport, .default_tenant_name = *tenant_name});
+  database.get_options().reload_cluster_file = [&options] {
+    return read_cluster_file(options.connection.cluster_file_path);
+  };
   const Duration timeout = from_seconds(options.timeout_seconds);
   CIRRUS_RETURN_IF_ERROR(runtime.run(database.wait_until_connected(timeout)));
   Interpreter interpreter(database, timeout);

@@ -46,6 +46,8 @@ struct DatabaseOptions {
 
   // Called with each new coordinator set, so that the owner can rewrite its cluster file.
   std::function<void(const ClusterFile&)> on_cluster_file_change;
+  // Reads the cluster file again. Called on the event loop while no node sends a view.
+  std::function<Result<ClusterFile>()> reload_cluster_file;
 
   // Databases that share this object fail together with history_diverged. If null: a new one.
   std::shared_ptr<client::SeenVersions> seen_versions;

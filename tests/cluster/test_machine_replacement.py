@@ -3,10 +3,13 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
+import sys
 
 import pytest
 from harness import (
+    BUILD_DIRECTORY,
     UNTIL_INTERRUPTED,
     find_free_ports,
     finish_bench,
@@ -115,3 +118,45 @@ def test_every_machine_is_replaced_under_load(fleet):
 
     assert report["longest_commit_gap_ms"] < 5000
     assert "All replicas agree" in fleet.run("verify").stdout
+
+
+PAUSED_CLIENT = """
+import sys, fdb
+fdb.api_version(730)
+database = fdb.open(sys.argv[1])
+database[b"key"] = b"before"
+print("committed", flush=True)
+input()
+print(database[b"key"].decode())
+database[b"key"] = b"after"
+"""
+
+
+def test_client_that_missed_the_replacement_reloads_its_cluster_file(small_cluster, tmp_path):
+    client_file = shutil.copy(small_cluster.cluster_file, tmp_path / "client.cluster")
+    client = subprocess.Popen(
+        [sys.executable, "-c", PAUSED_CLIENT, client_file],
+        env=os.environ | {"LD_LIBRARY_PATH": str(BUILD_DIRECTORY / "lib")},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    try:
+        assert client.stdout.readline() == "committed\n"
+        client.send_signal(signal.SIGSTOP)
+        # The restart closes the client's connections, whose buffers would receive the new views.
+        old_names = small_cluster.get_node_names()
+        small_cluster.kill_nodes(*old_names)
+        small_cluster.start("--combined-nodes", 6)
+        nodes = small_cluster.wait_until_healthy()["nodes"]
+        small_cluster.run(
+            "drain", *(node["address"] for node in nodes if node["zone"] in old_names)
+        )
+        small_cluster.kill_nodes(*old_names)
+        small_cluster.wait_until_healthy()
+        shutil.copy(small_cluster.cluster_file, client_file)
+        client.send_signal(signal.SIGCONT)
+        assert client.communicate("\n", timeout=60)[0] == "before\n"
+    finally:
+        client.kill()
+    assert "after" in small_cluster.run("shell", "-e", "get key").stdout

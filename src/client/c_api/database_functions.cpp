@@ -50,6 +50,9 @@ void open_handle(DatabaseHandle* handle, ClusterFile cluster_file, std::string p
     // A file that cannot be written stays as it is; this process follows the change regardless.
     if (access(absolute_path.c_str(), W_OK) == 0) static_cast<void>(updater.write_file());
   };
+  if (!handle->cluster_file_path.empty()) {
+    options.reload_cluster_file = [absolute_path] { return read_cluster_file(absolute_path); };
+  }
   auto* posted_options = new DatabaseOptions(std::move(options));
   handle->get_thread().post(Urgency::immediate, [handle, posted_options](BytesView, BytesView) {
     const std::unique_ptr<DatabaseOptions> owned_options(posted_options);

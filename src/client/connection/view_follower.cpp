@@ -129,6 +129,7 @@ Task<bool> ViewFollower::check_view(bool is_suspected) {
   if (!view_.has_value()) view_changed_.notify_all();
   if (controller.is_ok() && !is_confirmed_) open_stream(*controller);
   if (!controller.is_ok() && !is_confirmed_) open_stream_to_former_proxy();
+  if (!is_confirmed_) open_stream_to_stored_coordinator();
   co_return co_await wait_for_confirmation(kConnectDelay);
 }
 
@@ -157,6 +158,22 @@ void ViewFollower::open_stream_to_former_proxy() {
   if (proxies.empty()) return;
   const Address& node = proxies[runtime_.get_random().draw_below(proxies.size())].address;
   if (!pending_nodes_.contains(node)) open_stream(node);
+}
+
+// After all known nodes were replaced, only the cluster file names the new ones. The file may also
+// be outdated, so its addresses are only contacts: read_views() checks their view like any other.
+void ViewFollower::open_stream_to_stored_coordinator() {
+  if (!options_.reload_cluster_file) return;
+  Result<ClusterFile> stored = options_.reload_cluster_file();
+  const ClusterFile& current = discovery_.get_cluster_file();
+  if (!stored.is_ok() || stored->cluster_id != current.cluster_id) return;
+  std::vector<Address>& nodes = stored->coordinators;
+  std::erase_if(nodes, [&](const Address& node) {
+    return pending_nodes_.contains(node) || std::ranges::count(current.coordinators, node) > 0;
+  });
+  if (nodes.empty()) return;
+  CIRRUS_PROBE("client contacts a coordinator of its reloaded cluster file");
+  open_stream(nodes[runtime_.get_random().draw_below(nodes.size())]);
 }
 
 // An idle check moves the stream to a read version proxy, whose connection is needed anyway. After

@@ -52,6 +52,7 @@ class ViewFollower {
   size_t count_connecting_streams() const;
   void open_stream(const Address& node);
   void open_stream_to_former_proxy();
+  void open_stream_to_stored_coordinator();
   Task<> read_views(Address node);
   Task<bool> is_view_contradicted(std::vector<Address> coordinators);
   bool should_adopt(const ClientView& view) const;

@@ -249,7 +249,8 @@ Result<DiskSpace> PosixFileSystem::get_space() {
 }
 
 Result<std::unique_ptr<File>> open_posix_file_for_reading(const std::string& path) {
-  return open_posix_file(path, path, O_RDONLY);
+  // Without O_NONBLOCK, opening a FIFO waits for a writer.
+  return open_posix_file(path, path, O_RDONLY | O_NONBLOCK);
 }
 
 }  // namespace cirrus

@@ -41,6 +41,10 @@ Task<> WorkloadDriver::run_phases(RunningWorkload& running) {
 
 Task<> WorkloadDriver::run_client_process(Runtime& runtime, Process& process) {
   Database& database = cluster_.open_database(process);
+  // The other clients have a connection string, and must follow the coordinators without a file.
+  if (runtime.get_random().draw_boolean()) {
+    database.get_options().reload_cluster_file = [this] { return cluster_.get_cluster_file(); };
+  }
   TaskGroup tasks(runtime.get_scheduler());
   for (RunningWorkload& running : workloads_) tasks.spawn(run_client(running, runtime, database));
   co_await tasks.join();
