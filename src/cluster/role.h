@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/commit_witness.h"
 #include "cluster/streams/metadata_follower.h"
 #include "cluster/view_holder.h"
 #include "protocol/node_messages.h"
@@ -20,6 +21,7 @@ struct RoleContext {
   MetadataFollower& metadata;
   // Notify it after a change of a role's health, to send a heartbeat at once.
   Condition& health_changed;
+  CommitWitness& witness;
 };
 
 // A running role. Destroying it stops it.

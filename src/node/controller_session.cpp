@@ -73,6 +73,7 @@ Task<> ControllerSession::receive_views(Address controller, uint32_t& failure_co
     if (view->state.generations.empty()) co_return;
     failure_count = 0;
     is_registered_ = true;
+    if (!view->has_generation_ended) context_.witness.record_running_generation();
     context_.views.update(*std::move(view));
   }
 }

@@ -43,6 +43,7 @@ class Node {
        DiskSpace space)
       : options_(options),
         info_{identity.node_id, options.public_address, options.zone},
+        boot_generation_(identity.newest_generation),
         metadata_(transport, views_),
         context_{transport.get_runtime(),
                  transport,
@@ -50,7 +51,8 @@ class Node {
                  draw_identifier(transport.get_runtime().get_random()),
                  views_,
                  metadata_,
-                 health_changed_},
+                 health_changed_,
+                 witness_},
         resources_(context_, options.capabilities, space),
         elector_(transport, info_.address,
                  options.transport.tls == nullptr ? options.cluster_file.coordinators
@@ -90,6 +92,7 @@ class Node {
     membership_.emplace(context_, options_, std::move(identity), elector_, *coordinator_,
                         revocations_, [this] { return is_view_current(); });
     service_.add_handler(this, &Node::handle_describe);
+    service_.add_handler(this, &Node::handle_read_report);
     service_.add_handler(this, &Node::handle_read_published_value);
     service_.add_handler(this, &Node::handle_list_known_tenants);
     CIRRUS_CO_RETURN_IF_ERROR(start_monitoring());
@@ -202,6 +205,10 @@ class Node {
     return describe();
   }
 
+  Result<NodeReport> handle_read_report(const ReadNodeReportRequest& /*request*/) {
+    return make_report();
+  }
+
   Result<ReadPublishedValueReply> handle_read_published_value(
       const ReadPublishedValueRequest& /*request*/) {
     ReadPublishedValueReply reply{membership_->get_identity().published_value,
@@ -257,8 +264,7 @@ class Node {
                       .register_stamp = coordinator_->get_durable_stamp(),
                       .move_count = membership_->get_identity().move_count};
     if (const std::shared_ptr<const ClusterView>& view = views_.get()) {
-      // A recovery takes a reported view as proof that this process has outlasted the failure, and
-      // a peer's view is none.
+      // A peer's view may be outdated, so it is reported only once a controller has confirmed one.
       has_followed_controller_ = has_followed_controller_ || is_view_current();
       if (has_followed_controller_) report.view_id = view->id;
       report.newest_generation = std::max(report.newest_generation, view->get_generation().id);
@@ -278,6 +284,9 @@ class Node {
       report.wall_time_seconds = rpc::get_wall_time().time_since_epoch().count();
     }
     if (storage_ != nullptr) report.storage = storage_->get_progress();
+    report.committed_point = witness_.get_committed_point();
+    report.has_seen_running_generation = witness_.has_seen_running_generation();
+    report.boot_generation = boot_generation_;
     report.software_version = get_software_version();
     report.lacks_metadata = metadata_.get_position() == 0;
     if (speed_.has_value()) report.probe_times = speed_->get_probe_times();
@@ -300,9 +309,11 @@ class Node {
 
   const NodeOptions& options_;
   NodeInfo info_;
+  GenerationId boot_generation_;
   ViewHolder views_;
   MetadataFollower metadata_;
   Condition health_changed_;
+  CommitWitness witness_;
   RoleContext context_;
   ResourceMonitor resources_;
   Elector elector_;

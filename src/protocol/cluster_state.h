@@ -282,10 +282,13 @@ struct ClusterView {
   std::optional<NodeInfo> colocated_node;
   // See ClockComparison. The election of the controller avoids them.
   std::vector<NodeId> wrong_clock_nodes;
+  // Whether the controller was already recovering from the last generation when it sent this copy.
+  bool has_generation_ended = false;
   CIRRUS_FIELDS((1, id), (2, state), (3, controller), (4, transaction_roles),
                 (5, read_version_proxies), (6, distributor), (7, rate_limiter),
                 (8, is_log_space_low), (9, register_stamp), (10, membership_number),
-                (14, failure_timeout), (15, colocated_node), (16, wrong_clock_nodes));
+                (14, failure_timeout), (15, colocated_node), (16, wrong_clock_nodes),
+                (30, has_generation_ended));
 
   // Of the register value that holds `state`.
   WriteStamp register_stamp;

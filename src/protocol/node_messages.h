@@ -38,9 +38,11 @@ struct RoleHealth {
   bool is_space_low = false;
   uint64_t packet_count = 0;       // From clients, since the role started.
   bool is_awaiting_space = false;  // An open log cannot write until its disk has free space.
+  // Of a backup: the logs should keep all streams after this version; 0 until it is known.
+  Version retained_version = 0;
   CIRRUS_FIELDS((1, kind), (2, service), (3, failure), (4, suspected_nodes), (5, has_restarted),
                 (6, reclaimable_bytes), (7, is_space_low), (12, packet_count),
-                (13, is_awaiting_space));
+                (13, is_awaiting_space), (20, retained_version));
 };
 
 struct StorageProgress {
@@ -146,6 +148,13 @@ struct NodeReport {
   std::optional<Version> branch_version;
   std::optional<int64_t> wall_time_seconds;  // Set with TLS, which alone uses the wall clock.
   HistoryPosition history_position;
+
+  // The highest version that a transaction role of this process has known to be committed.
+  HistoryPoint committed_point;
+  // Whether a controller has sent this process the view of a generation that had not ended. A
+  // process that started during an outage has none, and so is no witness of the commits before it.
+  bool has_seen_running_generation = false;
+  GenerationId boot_generation = 0;  // `newest_generation` when the process started.
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
                 (6, credential_id), (7, is_stopping), (25, is_link_slow), (8, instance_id),
                 (9, newest_generation), (10, view_id), (11, roles), (12, storage), (13, disk_space),
@@ -156,7 +165,14 @@ struct NodeReport {
                 (42, unique_credential_id), (50, metadata_position), (51, epoch),
                 (57, branch_version), (60, wall_time_seconds), (83, has_unopened_data),
                 (87, may_hold_lost_commits), (94, is_recruitment_awaiting_space),
-                (95, unconfirmed_team), (58, history_position));
+                (95, unconfirmed_team), (110, committed_point), (111, has_seen_running_generation),
+                (112, boot_generation), (58, history_position));
+};
+
+// Returns a report that is newer than the request, which no heartbeat is known to be.
+struct ReadNodeReportRequest {
+  static constexpr rpc::MessageSpec kSpec{"node.read_report"};
+  using Reply = NodeReport;
 };
 
 struct RoleMetrics {

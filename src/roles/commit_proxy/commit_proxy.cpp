@@ -215,6 +215,7 @@ class CommitProxy final : public Role {
       open_charges_.pop_front();
     }
     const Version committed_version = state_.get_committed_version();
+    context_.witness.record_commit(layout_.generation, committed_version);
     while (!commit_waiters_.empty() && commit_waiters_.begin()->first <= committed_version) {
       commit_waiters_.extract(commit_waiters_.begin()).mapped().reply({committed_version});
     }

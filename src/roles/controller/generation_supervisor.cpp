@@ -128,6 +128,7 @@ Task<> GenerationSupervisor::probe_commits() {
     }
     if (!reply.is_ok() || reply->committed_version <= detector_.get_committed_version()) continue;
     detector_.record_committed_version(reply->committed_version);
+    context_.witness.record_commit(view_.get_generation(), reply->committed_version);
     context_.registry.record_commit_progress();
   }
 }

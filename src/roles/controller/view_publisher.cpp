@@ -19,7 +19,9 @@ Task<> ViewPublisher::send_cluster_views(rpc::StreamWriter<ClusterView>& writer)
     while (get_view() == nullptr || get_view()->id == sent_id) co_await views_.wait_for_change();
     co_await writer.wait_until_writable();
     sent_id = get_view()->id;
-    writer.write(*get_view());
+    ClusterView view = *get_view();
+    view.has_generation_ended = has_generation_ended_;
+    writer.write(view);
   }
 }
 

@@ -292,8 +292,8 @@ class DiskLogHost final : public LogHost {
     views.update({.state = state});
     MetadataFollower metadata(context_.transport, views);
     const RoleContext context{
-        runtime_, context_.transport, context_.node,          context_.boot_id,
-        views,    metadata,           context_.health_changed};
+        runtime_, context_.transport, context_.node,           context_.boot_id,
+        views,    metadata,           context_.health_changed, context_.witness};
     co_await wait_for_durable_copies(context, oldest_generation.begin_version, retirement_check_);
     CIRRUS_PROBE("storage confirms a retirement for a blocked recruitment");
     for (auto position = logs_.begin(); position != logs_.end();) {

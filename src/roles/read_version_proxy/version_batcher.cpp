@@ -176,6 +176,7 @@ Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version(uint
     // These are all logs, and they acknowledge to the commit proxies before the sequencer knows.
     reply->committed_version = std::max(reply->committed_version, durable_version);
   }
+  context_.witness.record_commit(view_->get_generation(), reply->committed_version);
   co_return reply;
 }
 

@@ -185,6 +185,7 @@ class Sequencer final : public Role {
 
   void send_output() {
     SequencerOutput output = state_.take_output();
+    context_.witness.record_commit(layout_.generation, state_.get_chain().get_committed_version());
     if (health_.has_failed()) return;
     if (state_.is_contended(get_time())) context_.runtime.request_polling();
     for (const AddressedUpdate& update : output.updates) send_update(update);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <map>
@@ -50,6 +51,14 @@ class MessageTap {
   template <typename Request, typename Owner>
   void subscribe(TapPoint point, Owner* owner, void (Owner::*method)(const TappedCall<Request>&)) {
     subscribe<Request>(point, std::bind_front(method, owner));
+  }
+
+  // Like subscribe(), but `handler` runs before the handlers that have subscribed so far.
+  template <typename Request, typename Handler>
+  void subscribe_first(TapPoint point, Handler handler) {
+    subscribe<Request>(point, std::move(handler));
+    Handlers& handlers = subscriptions_[rpc::kMessageType<Request>][static_cast<size_t>(point)];
+    std::ranges::rotate(handlers, handlers.end() - 1);
   }
 
   // Returns `options` with an observer that reports the messages as those of `process`.

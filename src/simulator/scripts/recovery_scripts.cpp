@@ -1,4 +1,5 @@
 #include "roles/controller/controller.h"
+#include "simulator/faults/memory_snapshot.h"
 #include "simulator/scripts/fault_script.h"
 
 namespace cirrus::simulator {
@@ -30,6 +31,54 @@ bool roll_back_two_logs(FaultContext& context, Violations& /*violations*/) {
   }
   context.world.run_for(2500ms + context.cluster.get_options().roles.controller->absent_team_wait);
   logs[2]->resume();
+  return true;
+}
+
+// A log resumes from a snapshot that lacks at least one acknowledged commit. Either the commit
+// proxies and the sequencer crash too, so that only the other logs hold that commit, or up to two
+// other logs pause, so that only those roles may know of it.
+bool resume_log_from_snapshot(FaultContext& context, Violations& violations) {
+  Random& random = context.random;
+  ScriptClient client(context, "committer", context.cluster.get_options().database);
+  violations.add_if_error("the commit before the snapshot", client.increment_counter());
+  context.snapshot = context.cluster.inspect();
+  const Generation generation = context.snapshot.view->get_generation();
+  std::vector<RoleInstance> logs = random.draw_element(generation.log_groups).replicas;
+  random.shuffle(logs);
+  Process& resumed_node = context.cluster.get_process(logs[0].node.address);
+  if (context.budget.has_damage() || !context.budget.try_lose_data(logs[0].node.zone)) return false;
+
+  const MemorySnapshot snapshot(resumed_node);
+  if (random.draw_boolean(0.3)) context.world.run_for(random.draw_duration({}, 2s));
+  violations.add_if_error("the commit after the snapshot", client.increment_counter());
+
+  const auto has_commit_role = [&](const Process& node) {
+    return has_any_role(context, node, {RoleKind::sequencer, RoleKind::commit_proxy});
+  };
+  const auto has_witness_role = [&](const RoleInstance& log) {
+    const Process& node = context.cluster.get_process(log.node.address);
+    return has_commit_role(node) || has_any_role(context, node, {RoleKind::read_version_proxy});
+  };
+  const size_t paused_count =
+      random.draw_below(std::ranges::any_of(logs, has_witness_role) ? 2 : 3);
+  for (const RoleInstance& log : std::span(logs).subspan(1, paused_count)) {
+    Process& node = context.cluster.get_process(log.node.address);
+    node.pause();
+    context.end_fault_after(kScriptTimeout, [&node] { node.resume(); });
+  }
+  for (Process* node : context.get_nodes()) {
+    if (paused_count > 0 || node == &resumed_node || !has_commit_role(*node)) continue;
+    if (context.budget.try_restart({context.get_zone(*node)})) node->restart();
+  }
+  snapshot.resume_log(*context.cluster.get_options().tap, logs[0].service);
+  context.world.run_for(3s);
+  context.end_all_faults();
+  const Result<uint64_t> count = client.read_counter();
+  if (count.has_error(ErrorCode::timed_out) && context.budget.may_need_operator()) return true;
+  violations.add_if_error("the read after a log has resumed", count.to_status());
+  if (count.is_ok() && *count != 2) {
+    violations.add("durability: a resumed log has left {} of 2 acknowledged increments", *count);
+  }
   return true;
 }
 
@@ -123,12 +172,17 @@ bool has_separate_logs(const ClusterOptions& options) {
          options.limits.read_window > kVersionsPerSecond;
 }
 
+bool tolerates_two_failures(const ClusterOptions& options) {
+  return options.configuration.replica_count == 3 && options.coordinator_count == 5;
+}
+
 bool has_logs_without_storage(const ClusterOptions& options) {
   return !options.machines.front().front().storage;
 }
 
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"two_old_logs", roll_back_two_logs, has_separate_logs},
+    {"resumed_log", resume_log_from_snapshot, tolerates_two_failures},
     {"low_log_space", fill_log_disk, has_logs_without_storage},
     {"repeated_recoveries", repeat_recoveries, has_storage_only_nodes},
     {"controller_clock_jump", advance_controller_clock},

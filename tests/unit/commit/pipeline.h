@@ -25,7 +25,7 @@ struct PipelineHost {
   PipelineHost(simulator::Process& owner, NodeId id);
 
   RoleContext get_context() {
-    return {process.get_runtime(), transport, node, 1, views, follower, health_changed};
+    return {process.get_runtime(), transport, node, 1, views, follower, health_changed, witness};
   }
   RoleInstance get_instance() const { return {node, 1000 + node.id}; }
   rpc::Endpoint get_endpoint() const { return get_instance().get_endpoint(); }
@@ -36,6 +36,7 @@ struct PipelineHost {
   ViewHolder views;
   MetadataFollower follower{transport, views};
   Condition health_changed;
+  CommitWitness witness;
   std::unique_ptr<LogHost> logs;
   std::unique_ptr<Role> role;
 };

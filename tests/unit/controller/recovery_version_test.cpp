@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "roles/controller/recovery/tail_source_failures.h"
 #include "roles/controller/state_changes.h"
 
 namespace cirrus::controller {
@@ -163,9 +164,52 @@ TEST(RecoveryVersion, OperatorMayAcceptAGroupThatEndsBelowACommittedVersionAfter
   EXPECT_EQ(choose_version(groups, conditions), 95);
 }
 
-TEST(RecoveryVersion, EndsAtTheLowestContinuousReplica) {
-  EXPECT_EQ(choose_version({{make_continuous(60), make_continuous(50), make_restarted(10)}}), 50);
+TEST(RecoveryVersion, EndsAtTheHighestReplica) {
+  EXPECT_EQ(choose_version({{make_continuous(60), make_continuous(50), make_restarted(10)}}), 60);
+  EXPECT_EQ(choose_version({{make_restarted(60), make_continuous(50), make_silent()}}), 60);
   EXPECT_EQ(choose_version({{make_restarted(60), make_restarted(50), make_restarted(10)}}), 60);
+}
+
+TEST(RecoveryVersion, ReplicaThatCannotSupplyItsTailCountsAsAbsent) {
+  for (const auto flag : {&FencedReplica::has_hung_disk, &FencedReplica::has_failed_as_source}) {
+    FencedGroup group{make_continuous(60), make_continuous(55), make_continuous(50)};
+    group[0].*flag = true;
+    EXPECT_EQ(choose_version({group}), 55);
+    group[1].*flag = group[2].*flag = true;
+    EXPECT_EQ(choose_version({group}, {.has_restart_wait_ended = true}), 50);
+    EXPECT_EQ(
+        choose_version({group}, {.known_committed_version = 55, .has_restart_wait_ended = true}),
+        55);
+  }
+}
+
+TEST(RecoveryVersion, SourceFailsAfterOneAttemptForEachOfItsReplicas) {
+  const std::vector<TailSource> sources{{{{{}, 1}}}, {{{{}, 2}, {{}, 3}}}};
+  TailSourceFailures failures;
+  failures.record_failed_attempt(sources);
+  EXPECT_TRUE(failures.has_failed(1));
+  EXPECT_FALSE(failures.has_failed(2) || failures.has_failed(3));
+  failures.record_failed_attempt(sources);
+  EXPECT_TRUE(failures.has_failed(2) && failures.has_failed(3));
+}
+
+TEST(RecoveryVersion, SoleContinuousReplicaNeedsAWitnessOrASecondReplica) {
+  const auto choose_with = [](const FencedReplica& second, const ZoneEvidence& evidence) {
+    FencedGroup group{make_continuous(50), second, make_silent()};
+    for (size_t index = 0; index < group.size(); ++index) {
+      group[index].instance.node.zone = fmt::format("zone{}", index);
+    }
+    mark_unconfirmed_replica(group, evidence);
+    return choose_version({group});
+  };
+  EXPECT_EQ(choose_with(make_silent(), {}), -1);
+  EXPECT_EQ(choose_with(make_silent(), {.witness_zones = {"zone0"}}), -1);
+  EXPECT_EQ(choose_with(make_silent(), {.witness_zones = {"zone3"}, .restarted_zones = {"zone4"}}),
+            50);
+  EXPECT_EQ(choose_with(make_damaged(50), {}), -1);
+  EXPECT_EQ(choose_with(make_restarted(51), {.restarted_zones = {"zone1", "zone2"}}), 51);
+  EXPECT_EQ(choose_with(make_restarted(51), {.restarted_zones = {"zone1", "zone3"}}), -1);
+  EXPECT_EQ(choose_with(make_restarted(51), {.restarted_zones = {"zone0", "zone1"}}), -1);
 }
 
 // The model: every replica had the committed version, and all but one per group may have old disks.

@@ -6,7 +6,6 @@ namespace {
 
 using ReportedCommittedVersion = RegistryFixture;
 
-// A node of release 0.2.0 reports no `metadata_position`, so only its storage report counts.
 TEST_F(ReportedCommittedVersion, IncludesStorageReportsOfTheCurrentTimeline) {
   const Generation generation{.start_version = 100};
   auto& storage = reports[add_node(kStorage)].storage.emplace();

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "protocol/coordinator_messages.h"
 #include "protocol/log_messages.h"
 #include "rpc/service.h"
@@ -67,6 +65,32 @@ class ResumedLogMachine : public ClusterFixture {
     logs[0]->restart();
   }
 
+  void commit_after_snapshot() {
+    for (Process* node : storage_nodes) node->crash();
+    take_snapshot();
+    ASSERT_TRUE(cluster->set_value("key", "after_snapshot").is_ok());
+  }
+
+  ProcessList find_version_sources() {
+    ProcessList nodes = cluster->find_roles(RoleKind::commit_proxy);
+    Process& sequencer = cluster->find_role(RoleKind::sequencer);
+    if (std::ranges::count(nodes, &sequencer) == 0) nodes.push_back(&sequencer);
+    return nodes;
+  }
+
+  static void restart_stopped_nodes(const ProcessList& nodes) {
+    for (Process* node : nodes) {
+      if (!node->is_running()) node->restart();
+    }
+  }
+
+  void expect_commit_once_all_nodes_run() {
+    restart_stopped_nodes(cluster->get_nodes());
+    const Result<std::optional<Bytes>> value = cluster->get_value("key");
+    ASSERT_TRUE(value.is_ok()) << value.get_error().to_string();
+    EXPECT_EQ(*value, "after_snapshot");
+  }
+
   ProcessList logs;
   ProcessList storage_nodes;
   ResumedLogNode resumed_log;
@@ -113,66 +137,77 @@ TEST_F(ResumedLogMachine, LogsThatReturnBeforeTheRecruitmentCount) {
 }
 
 TEST_F(ResumedLogMachine, EvidenceDuringTheRecruitmentEndsTheAttempt) {
-  start_three_zones();
-  const ProcessList own_zone = cluster->get_machine(*logs[0]).nodes;
-  for (Process* node : get_other_nodes(own_zone)) node->crash();
-  for (const Process* log : {logs[1], logs[2]}) cluster->get_machine(*log).nodes[0]->restart();
+  start_with_one_log_group({});
+  const ProcessList witnesses = find_version_sources();
+  commit_after_snapshot();
+  for (Process* node : witnesses) node->pause();
+  for (const Machine& machine : cluster->get_machines()) machine.nodes[1]->crash();
+  resume_snapshot();
   bool is_recruiting = false;
   call_on_event("recovery_progress", "phase recruit", [&](Process&) { is_recruiting = true; });
   ASSERT_TRUE(get_world().run_until([&] { return is_recruiting; }, 10s));
 
-  // With a restart in the third zone, logs[0] no longer decides alone.
-  own_zone[2]->restart();
-  get_world().run_for(500ms);
-  for (const Process* log : {logs[1], logs[2]}) {
-    const ProcessList& nodes = cluster->get_machine(*log).nodes;
-    nodes[log == nodes[1] ? 3 : 1]->restart();
-  }
+  for (Process* node : witnesses) node->resume();
+  restart_stopped_nodes(get_other_nodes(logs));
   get_world().run_for(30s);
   EXPECT_EQ(recovery_count, 0);
-  for (Process* node : {logs[1], logs[2]}) node->restart();
-  check_acknowledged_commits();
+  expect_commit_once_all_nodes_run();
 }
 
-// The replies are those after the loss of two of three zones, so the recovery must not wait.
-TEST_F(ResumedLogMachine, WithoutAWitnessTheNewerLogsAreQuarantined) {
+// Only the commit proxy and the sequencer know of the commit, and no heartbeat has reported it yet.
+TEST_F(ResumedLogMachine, AcknowledgingProxyShowsThatTheLogIsOld) {
   start_three_zones();
-  // The next record reaches only the other logs, as if logs[0] had lost it with its memory.
-  get_network().partition_one_way(get_other_nodes({logs[0]}), {logs[0]});
-  ASSERT_FALSE(cluster->set_value("key", "after_snapshot", 50ms).is_ok());
-  const ProcessList other_zones = get_other_nodes(cluster->get_machine(*logs[0]).nodes);
-  for (Process* node : other_zones) node->crash();
-  get_network().reset_connections(*logs[0]);
-  get_world().run_for(5s);
-  get_network().heal();
-  for (Process* node : other_zones) {
-    if (std::ranges::count(logs, node) == 0) node->restart();
-  }
-  EXPECT_LT(run_transactions(1s), 5s);
-  EXPECT_TRUE(cluster->inspect().view->state.history.branch_version > kUnprovenJump);
-
-  for (Process* node : {logs[1], logs[2]}) node->restart();
-  EXPECT_TRUE(run_transactions_until([&] { return has_problem("keeps quarantined data"); }, 60s));
-}
-
-class KnownIssue : public ResumedLogMachine {};
-
-// Every reply equals that after the tolerated loss of two zones, so the recovery does not wait.
-TEST_F(KnownIssue, ResumedLogLosesCommitsThatNoReachableNodeHasSeen) {
-  start_three_zones();
-  for (Process* node : storage_nodes) node->crash();
-  take_snapshot();
-  ASSERT_TRUE(cluster->set_value("key", "after_snapshot").is_ok());
+  commit_after_snapshot();
   for (Process* node : logs) node->crash();
   resume_snapshot();
   get_world().run_for(60s);
+  EXPECT_EQ(recovery_count, 0);
+  expect_commit_once_all_nodes_run();
+}
 
-  for (Process* node : {logs[1], logs[2]}) node->restart();
-  for (Process* node : storage_nodes) node->restart();
-  cluster->reopen_database();
-  const Result<std::optional<Bytes>> value = cluster->get_value("key");
-  ASSERT_TRUE(value.is_ok()) << value.get_error().to_string();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*value, "after_snapshot"), "after_snapshot");
+// The other logs have the commit as their last record, and no process knows it to be committed.
+TEST_F(ResumedLogMachine, OtherLogsKeepTheLastCommitWithoutAWitness) {
+  start_with_one_log_group({});
+  const ProcessList witnesses = find_version_sources();
+  commit_after_snapshot();
+  for (Process* node : witnesses) node->restart();
+  logs[0]->crash();
+  resume_snapshot();
+  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 5s));
+  expect_commit_once_all_nodes_run();
+}
+
+// The controller survives beside the log, so the restarted nodes receive its last view.
+TEST_F(ResumedLogMachine, OneLogDoesNotDecideWithoutAProcessOfAnotherZone) {
+  start_three_zones();
+  const ProcessList survivors =
+      cluster->get_machine(cluster->find_role(RoleKind::controller)).nodes;
+  for (Process* node : get_other_nodes(survivors)) node->crash();
+  restart_stopped_nodes(get_other_nodes(logs));
+  get_world().run_for(60s);
+  EXPECT_EQ(recovery_count, 0);
+  EXPECT_TRUE(has_problem("may have resumed from a snapshot"));
+
+  (*std::ranges::find(logs, false, &Process::is_running))->restart();
+  EXPECT_LT(run_transactions(1s), 5s);
+  check_acknowledged_commits();
+}
+
+// The new node records the generation of the controller's last view, but has never restarted.
+TEST_F(ResumedLogMachine, NewMachineIsNoRestartedZone) {
+  start_with_one_log_group(
+      {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+       .coordinator_count = 3});
+  for (Process* node : get_other_nodes(cluster->get_machine(*logs[0]).nodes)) node->crash();
+  get_world().run_for(2s);
+  restart_stopped_nodes(get_other_nodes({logs[1]}));
+  get_world().run_for(8s);
+  const Machine& machine = cluster->add_machine({kStorageOnly, kLogOnly});
+  machine.nodes[1]->crash();
+  get_world().run_for(45s);
+  machine.nodes[1]->restart();
+  EXPECT_LT(run_transactions(1s), 5s);
+  check_acknowledged_commits();
 }
 
 }  // namespace

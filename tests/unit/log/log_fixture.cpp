@@ -51,8 +51,14 @@ void LogNode::start() {
   EXPECT_TRUE(transport.listen(info.address).is_ok());
   views = &process.emplace<ViewHolder>();
   auto& idle_follower = process.emplace<MetadataFollower>(transport, process.emplace<ViewHolder>());
-  const RoleContext context{
-      runtime, transport, info, 1, *views, idle_follower, process.emplace<Condition>()};
+  const RoleContext context{runtime,
+                            transport,
+                            info,
+                            1,
+                            *views,
+                            idle_follower,
+                            process.emplace<Condition>(),
+                            process.emplace<CommitWitness>()};
   host = &process.adopt(*process.get_world().run(process, open_log_host(context, options_)));
 }
 

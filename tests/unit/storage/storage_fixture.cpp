@@ -66,9 +66,14 @@ void StorageFixture::restart_node(size_t index) {
   node.views = &process.emplace<ViewHolder>();
   node.views->update(log_.get_view());
   auto& metadata = process.emplace<MetadataFollower>(transport, *node.views);
-  const RoleContext context{
-      process.get_runtime(),       transport, node.info, 0, *node.views, metadata,
-      process.emplace<Condition>()};
+  const RoleContext context{process.get_runtime(),
+                            transport,
+                            node.info,
+                            0,
+                            *node.views,
+                            metadata,
+                            process.emplace<Condition>(),
+                            process.emplace<CommitWitness>()};
   node.role = &process.adopt(*world_.run(process, open_storage(context, options_, open_engine_)));
 }
 

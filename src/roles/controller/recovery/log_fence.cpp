@@ -14,33 +14,35 @@ Task<bool> check_log_opening(const ControllerContext& context, RoleInstance log)
       {log.node.address, kNodeService}, ReadPublishedValueRequest{});
   if (!reply.is_ok()) co_return false;
   if (reply->has_opened_logs) co_return std::ranges::count(reply->logs, log.service) > 0;
-  // A node of release 0.2.0, or without the log role, never sets that flag. Every node opens its
-  // logs before it registers.
+  // A node without the log role never sets that flag. Every node opens its logs before it
+  // registers.
   co_return !context.registry.is_alive(log.node.id);
+}
+
+// If one log has decided for `group` after a forced change of the coordinators, an absent log that
+// returns with later records must keep them.
+void record_unproven_logs(const FencedGroup& group, RecoveryPoint& point) {
+  const auto has_answered = [](const FencedReplica& log) { return log.reply.has_value(); };
+  if (std::ranges::count_if(group, has_answered) != 1) return;
+  point.is_continuous = false;
+  for (const FencedReplica& replica : group) {
+    if (!has_answered(replica)) point.unproven_logs.push_back(replica.instance.service);
+  }
 }
 
 }  // namespace
 
-Version find_committed_version(const NodeRegistry& registry, const Generation& generation) {
-  Version version = generation.start_version;
-  const auto include_point = [&](const HistoryPoint& point) {
-    if (point.timeline != 0 && point.timeline != generation.start_version) return;
-    version = std::max(version, point.version);
-  };
-  for (const auto& [id, record] : registry.get_records()) {
-    include_point(record.report.metadata_position);
-    if (const auto& storage = record.report.storage) {
-      include_point({storage->timeline, storage->committed_version});
-    }
-  }
-  return version;
-}
-
-LogFence::LogFence(const ControllerContext& context, const Generation& generation)
-    : context_(context), requests_(context.runtime.get_scheduler()) {
+LogFence::LogFence(const ControllerContext& context, const Generation& generation,
+                   const TailSourceFailures& source_failures)
+    : context_(context),
+      witnesses_(context, generation, groups_),
+      requests_(context.runtime.get_scheduler()) {
   for (const LogGroup& group : generation.log_groups) {
     groups_.emplace_back();
-    for (const RoleInstance& log : group.replicas) groups_.back().push_back({.instance = log});
+    for (const RoleInstance& log : group.replicas) {
+      groups_.back().push_back(
+          {.instance = log, .has_failed_as_source = source_failures.has_failed(log.service)});
+    }
   }
   for (FencedGroup& group : groups_) {
     for (FencedReplica& replica : group) {
@@ -50,65 +52,20 @@ LogFence::LogFence(const ControllerContext& context, const Generation& generatio
 }
 
 Result<RecoveryPoint> LogFence::choose_point(const RecoveryConditions& conditions) const {
+  const ZoneEvidence evidence = witnesses_.collect_zone_evidence();
   std::vector<FencedGroup> groups = groups_;
   for (FencedGroup& group : groups) {
     for (FencedReplica& replica : group) {
       replica.has_hung_disk = context_.registry.has_hung_disk(replica.instance.node.id);
-      if (may_have_resumed_from_snapshot(replica, group)) replica.reply->has_restarted = true;
     }
+    mark_unconfirmed_replica(group, evidence, conditions.is_incarnation_pending);
   }
   Result<RecoveryPoint> point = choose_recovery_point(groups, conditions);
   if (!point.is_ok()) return point;
   for (const FencedGroup& group : groups) {
-    if (!lacks_witness(group)) continue;
-    point->is_continuous = false;
-    for (const FencedReplica& replica : group) {
-      if (!replica.reply.has_value()) point->unproven_logs.push_back(replica.instance.service);
-    }
+    if (lacks_witness(group, evidence)) record_unproven_logs(group, *point);
   }
   return point;
-}
-
-// Whether a single log decides for `group`, and nothing could show that it has resumed from a
-// snapshot. The recovery then proceeds, but as one that may have lost commits.
-bool LogFence::lacks_witness(const FencedGroup& group) const {
-  const auto has_answered = [](const FencedReplica& log) { return log.reply.has_value(); };
-  if (group.size() == 1 || std::ranges::count_if(group, has_answered) != 1) return false;
-  const FencedReplica& replica = *std::ranges::find_if(group, has_answered);
-  return !replica.reply->has_restarted && !has_witness(replica);
-}
-
-// A process of another zone that has outlasted the failure reports a recent committed version. A
-// process reports no view until a controller publishes one.
-bool LogFence::has_witness(const FencedReplica& replica) const {
-  return std::ranges::any_of(context_.registry.get_records(), [&](const auto& entry) {
-    const NodeReport& report = entry.second.report;
-    return report.view_id != ViewId{} && report.node.zone != replica.instance.node.zone;
-  });
-}
-
-// A process cannot tell that its machine has resumed from a snapshot of its memory. A recovery must
-// trust it to survive the failure of all other zones of its group. It need not if a further zone
-// has restarted too, and no process of any other zone has outlasted the failure.
-bool LogFence::may_have_resumed_from_snapshot(const FencedReplica& replica,
-                                              const FencedGroup& group) const {
-  const auto claims_continuity = [](const FencedReplica& log) {
-    return log.reply.has_value() && !log.reply->has_restarted;
-  };
-  if (group.size() == 1 || !claims_continuity(replica)) return false;
-  if (std::ranges::count_if(group, claims_continuity) > 1 || has_witness(replica)) return false;
-  bool has_further_restart = false;
-  for (const auto& [id, record] : context_.registry.get_records()) {
-    const NodeReport& report = record.report;
-    const bool is_own_zone = report.node.zone == replica.instance.node.zone;
-    if (report.view_id == ViewId{} && report.newest_generation != 0) {
-      has_further_restart |=
-          is_own_zone || std::ranges::none_of(group, [&](const FencedReplica& log) {
-            return log.instance.node.zone == report.node.zone;
-          });
-    }
-  }
-  return has_further_restart;
 }
 
 Version LogFence::find_seen_committed_version() const {

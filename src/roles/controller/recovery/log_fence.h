@@ -2,17 +2,16 @@
 
 #include "roles/controller/controller_context.h"
 #include "roles/controller/recovery/recovery_version.h"
+#include "roles/controller/recovery/tail_source_failures.h"
+#include "roles/controller/recovery/witness_poll.h"
 
 namespace cirrus::controller {
-
-// Returns the highest version of `generation` that any node reports as committed, and at least its
-// start version. Versions of other timelines do not count, because they may have been abandoned.
-Version find_committed_version(const NodeRegistry& registry, const Generation& generation);
 
 // Fences the logs of one generation, retrying each until it answers or this object is destroyed.
 class LogFence {
  public:
-  LogFence(const ControllerContext& context, const Generation& generation);
+  LogFence(const ControllerContext& context, const Generation& generation,
+           const TailSourceFailures& source_failures = {});
 
   // Decides from the replies so far; see choose_recovery_point().
   Result<RecoveryPoint> choose_point(const RecoveryConditions& conditions) const;
@@ -23,15 +22,15 @@ class LogFence {
   // Whether a log on a live node has yet to answer its first request.
   bool is_live_log_pending() const;
 
+  const WitnessPoll& get_witnesses() const { return witnesses_; }
+
  private:
-  bool lacks_witness(const FencedGroup& group) const;
-  bool has_witness(const FencedReplica& replica) const;
-  bool may_have_resumed_from_snapshot(const FencedReplica& replica, const FencedGroup& group) const;
   Task<> fence_replica(FencedReplica& replica, Membership membership);
   Task<> wait_for_new_session(NodeId node);
 
   ControllerContext context_;
   std::vector<FencedGroup> groups_;
+  WitnessPoll witnesses_;
   TaskGroup requests_;
 };
 

@@ -22,6 +22,13 @@ Version find_fork_version(const ControllerContext& context, const Generation& ge
   return version;
 }
 
+// Unless `point` is continuous and not forced, the register records more of it than the version.
+bool is_still_valid(const RecoveryPoint& point, const RecoveryPoint& later_point, bool is_forced) {
+  if (point.is_continuous && !is_forced)
+    return later_point.recovery_version <= point.recovery_version;
+  return std::ranges::equal(later_point.group_versions, point.group_versions, std::less_equal());
+}
+
 }  // namespace
 
 Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status,
@@ -63,7 +70,7 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   std::optional<LogFence> fence;
   Result<RecoveryPoint> point = RecoveryPoint{};
   if (status_.previous_generation != 0) {
-    fence.emplace(context_, context_.store.get_state().generations.back());
+    fence.emplace(context_, context_.store.get_state().generations.back(), source_failures_);
     status = co_await wait_for_end_of_conflict();
     CIRRUS_CO_RETURN_IF_ERROR(status);
     point = co_await wait_for_fence(*fence);
@@ -248,11 +255,16 @@ Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration ela
       .known_committed_version = get_known_committed_version(is_loss_accepted),
       .has_restart_wait_ended = elapsed >= context_.options.restarted_log_wait,
       .may_use_minority = is_loss_accepted,
-      .applied_versions = find_applied_versions(context_)};
+      .applied_versions = find_applied_versions(context_),
+      .is_incarnation_pending = context_.store.get_state().history.lineage.is_pending()};
   if (is_force_requested()) {
     conditions.may_omit_groups = find_force_request()->second.may_omit_log_groups;
   } else {
     conditions.forced_versions = get_forced_versions();
+  }
+  if (!is_loss_accepted) {
+    conditions.known_committed_version =
+        std::max(conditions.known_committed_version, fence.get_witnesses().get_committed_version());
   }
   Result<RecoveryPoint> point = fence.choose_point(conditions);
   if (!point.is_ok() || point->is_continuous || conditions.may_use_minority) return point;
@@ -336,6 +348,7 @@ Task<Status> Recovery::start_roles(const GenerationLayout& layout, const Recover
   last_progress_time_ = context_.registry.get_clock();
   if (!status.is_ok()) {
     has_recruitment_failed_ = true;
+    source_failures_.record_failed_attempt(point.tail_sources);
     recruiter_.abandon_generation(layout.generation.id);
   }
   co_return status;
@@ -351,12 +364,15 @@ Task<Status> Recovery::check_late_replies(const LogFence& fence, const RecoveryP
     recruiter_.abandon_generation(context_.store.get_ballot());
     co_return status;
   }
+  while (fence.get_witnesses().is_reply_awaited()) co_await context_.nodes_changed.wait();
   const Result<RecoveryPoint> later_point = choose_point(fence, options.restarted_log_wait);
-  if (later_point.is_ok() &&
-      std::ranges::equal(later_point->group_versions, point.group_versions, std::less_equal())) {
-    co_return Status();
-  }
+  if (later_point.is_ok() && is_still_valid(point, *later_point, is_forced())) co_return Status();
   recruiter_.abandon_generation(context_.store.get_ballot());
+  CIRRUS_CO_RETURN_IF_ERROR(later_point);
+  // The next attempt waits longer for the late log. If it is late again, it counts as failed.
+  if (std::exchange(has_recruitment_failed_, true)) {
+    source_failures_.record_failed_attempt(later_point->tail_sources);
+  }
   co_return make_error(ErrorCode::unavailable, "a log has answered with versions after {}",
                        std::ranges::min(point.group_versions));
 }

@@ -75,6 +75,7 @@ class Recovery {
   Duration start_time_ = last_progress_time_;
   std::optional<TeamWait> team_wait_;        // It spans attempts.
   std::optional<Version> forecast_version_;  // Of the last check_forecast(); see Timeline.
+  TailSourceFailures source_failures_;
   bool is_starting_roles_ = false;
   bool has_recruitment_failed_ = false;
   RecoveryPhase failed_phase_ = RecoveryPhase::complete;  // Of `status_.last_error`.

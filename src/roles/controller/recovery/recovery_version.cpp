@@ -13,7 +13,7 @@ bool has_answered(const FencedReplica& replica) { return replica.reply.has_value
 bool is_intact(const FencedReplica& replica) { return replica.reply && !replica.reply->is_damaged; }
 
 bool is_continuous(const FencedReplica& replica) {
-  return is_intact(replica) && !replica.reply->has_restarted;
+  return is_intact(replica) && !replica.reply->has_restarted && !replica.may_have_resumed;
 }
 
 bool has_enough_replies(const FencedGroup& group, const RecoveryConditions& conditions) {
@@ -25,18 +25,22 @@ bool has_enough_replies(const FencedGroup& group, const RecoveryConditions& cond
          (may_omit_replicas || std::ranges::all_of(group, has_answered));
 }
 
-// Each continuous replica has every committed version, and at their minimum each can supply the
-// tail.
+// Any replica may lack the last commit, so the group ends at its maximum. Beside a continuous
+// replica, one that cannot supply its tail counts as absent.
 Version get_group_version(const FencedGroup& group) {
   Version maximum = 0;
+  Version working_maximum = 0;
   Version continuous_minimum = kMaxVersion;
   for (const FencedReplica& replica : group) {
     if (!is_intact(replica)) continue;
     const Version durable_version = replica.reply->durable_version;
     maximum = std::max(maximum, durable_version);
+    if (!replica.has_hung_disk && !replica.has_failed_as_source) {
+      working_maximum = std::max(working_maximum, replica.reply->durable_version);
+    }
     if (is_continuous(replica)) continuous_minimum = std::min(continuous_minimum, durable_version);
   }
-  return std::min(maximum, continuous_minimum);
+  return std::clamp(continuous_minimum, working_maximum, maximum);
 }
 
 // The last version that a replica may hold and that the group may have acknowledged. Restarted
@@ -57,8 +61,10 @@ bool lacks_log(const FencedReplica& replica) {
 
 std::string describe_replica(const FencedReplica& replica) {
   if (is_intact(replica)) {
-    return fmt::format("{} version {}", is_continuous(replica) ? "has" : "restarted with",
-                       replica.reply->durable_version);
+    const Version version = replica.reply->durable_version;
+    if (replica.reply->has_restarted) return fmt::format("restarted with version {}", version);
+    return fmt::format("has version {}{}", version,
+                       replica.may_have_resumed ? " but may have resumed from a snapshot" : "");
   }
   if (replica.reply && replica.reply->last_seen_version == kMaxVersion) return "is unreadable";
   if (replica.reply) {
@@ -109,7 +115,7 @@ void mark_resumed_replicas(std::vector<FencedGroup>& groups, Version committed_v
   for (FencedGroup& group : groups) {
     for (FencedReplica& replica : group) {
       if (!replica.reply) continue;
-      replica.reply->has_restarted |= replica.reply->durable_version < committed_version;
+      replica.may_have_resumed |= replica.reply->durable_version < committed_version;
     }
   }
 }
@@ -234,6 +240,31 @@ Version find_last_common_version(const RecoveryPoint& point, const RecoveryCondi
 }
 
 }  // namespace
+
+const FencedReplica* find_sole_continuous_replica(const FencedGroup& group) {
+  if (group.size() == 1 || std::ranges::count_if(group, is_continuous) != 1) return nullptr;
+  return &*std::ranges::find_if(group, is_continuous);
+}
+
+bool lacks_witness(const FencedGroup& group, const ZoneEvidence& evidence) {
+  const FencedReplica* replica = find_sole_continuous_replica(group);
+  return replica != nullptr &&
+         evidence.witness_zones.size() == evidence.witness_zones.count(replica->instance.node.zone);
+}
+
+void mark_unconfirmed_replica(FencedGroup& group, const ZoneEvidence& evidence,
+                              bool is_incarnation_pending) {
+  if (!lacks_witness(group, evidence)) return;
+  const auto is_peer_zone = [&](const std::string& zone) {
+    return std::ranges::any_of(group, [&](const FencedReplica& peer) {
+      return !is_continuous(peer) && peer.instance.node.zone == zone;
+    });
+  };
+  const bool is_confirmed =
+      (is_incarnation_pending || std::ranges::count_if(group, is_intact) > 1) &&
+      std::ranges::all_of(evidence.restarted_zones, is_peer_zone);
+  std::ranges::find_if(group, is_continuous)->may_have_resumed = !is_confirmed;
+}
 
 Result<RecoveryPoint> choose_recovery_point(std::vector<FencedGroup> groups,
                                             const RecoveryConditions& conditions) {

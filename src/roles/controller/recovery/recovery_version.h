@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,11 +19,36 @@ struct FencedReplica {
   std::optional<Error> error;  // Of the last request, while there is no reply.
   // An idle log on a hung disk can answer the fence, but cannot supply the tail.
   bool has_hung_disk = false;
+  bool has_failed_as_source = false;  // See TailSourceFailures.
   // Whether the log's node runs, but has yet to scan its disk.
   bool is_opening = false;
+  // Whether the log's machine may have resumed from a snapshot of its memory. Its process cannot
+  // tell.
+  bool may_have_resumed = false;
 };
 
 using FencedGroup = std::vector<FencedReplica>;
+
+// What the running processes show about the failure that ended a generation.
+struct ZoneEvidence {
+  std::set<std::string> witness_zones;    // Each has a process that has kept running.
+  std::set<std::string> restarted_zones;  // Each has a process that has restarted on a used disk.
+};
+
+// Returns the continuous replica of `group` if the group has several replicas and exactly one of
+// them is continuous, or else null.
+const FencedReplica* find_sole_continuous_replica(const FencedGroup& group);
+
+// Whether `group` has a sole continuous replica, and no process of another zone has kept running.
+bool lacks_witness(const FencedGroup& group, const ZoneEvidence& evidence);
+
+// Sets `may_have_resumed` of the sole continuous replica, unless one of these confirms it:
+//
+// - A process of another zone has kept running, and so reports any later commit that it has seen.
+// - A second replica has answered undamaged, and only zones of the other replicas have restarted.
+//   With `is_incarnation_pending`, the operator's acceptance of a loss replaces that answer.
+void mark_unconfirmed_replica(FencedGroup& group, const ZoneEvidence& evidence,
+                              bool is_incarnation_pending = false);
 
 struct RecoveryConditions {
   // A version that is known to be committed: at least the generation's start version.
@@ -38,6 +64,9 @@ struct RecoveryConditions {
   bool may_omit_groups = false;
   // By group index, the last version that the group has delivered to a storage node.
   std::map<size_t, Version> applied_versions;
+  // Whether an operator has begun an incarnation, as with `force-coordinators`, that has no
+  // generation yet.
+  bool is_incarnation_pending = false;
 };
 
 struct RecoveryPoint {
@@ -62,11 +91,12 @@ struct RecoveryPoint {
   bool may_lack_commits = false;
 };
 
-// A replica is continuous if it has run since the generation began. Only a restarted one can have
-// an old disk. A damaged one is present, but supplies no version.
+// A replica is continuous if it has run since the generation began and nothing suggests that it has
+// resumed from a snapshot. Any other counts as restarted. A damaged one is present, but supplies no
+// version.
 //
 //   Replies of a group                              Decision
-//   one or more continuous                          use the minimum of those
+//   one or more continuous                          use the maximum of the working replicas
 //   none continuous, and a node is opening its log  wait
 //   restarted: all, and a majority is undamaged     use the group's maximum
 //   the same, but a damaged one has seen more       wait, unless an operator allows it
