@@ -82,6 +82,11 @@ CIRRUS_ERROR(tenant_locked, 10207, retryable, "The tenant is locked for deletion
 CIRRUS_ERROR(cluster_already_exists, 10208, permanent, "The cluster has already been created")
 CIRRUS_ERROR(check_failed, 10209, permanent, "A checked result differs from the expected result")
 
+// Backups.
+CIRRUS_ERROR(object_exists, 10400, permanent, "An object with this name exists")
+CIRRUS_ERROR(backup_not_found, 10401, permanent, "The URL holds no backup")
+CIRRUS_ERROR(not_restorable, 10402, permanent, "The moment is outside every restorable window")
+
 // The C ABI.
 CIRRUS_ERROR(future_released, 1102, permanent, "The future's memory has been released")
 CIRRUS_ERROR(no_cluster_file_found, 1515, permanent, "No cluster file was found")

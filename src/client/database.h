@@ -110,6 +110,7 @@ class Database {
   rpc::Transport& get_transport();
 
  private:
+  friend class BackupClient;
   friend class Transaction;
 
   Task<Status> set_quota(std::optional<Bytes> name, TenantQuota quota);

@@ -1,6 +1,7 @@
 #include "node/role_options.h"
 
 #include "node/session_options.h"
+#include "roles/backup/backup_options.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/controller/controller.h"
 #include "roles/coordinator/coordinator.h"

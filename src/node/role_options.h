@@ -4,6 +4,7 @@
 
 namespace cirrus {
 
+struct BackupOptions;
 struct CommitProxyOptions;
 struct ControllerOptions;
 struct CoordinatorOptions;
@@ -35,6 +36,7 @@ struct RoleOptions {
   Indirect<StorageOptions> storage;
   Indirect<DistributorOptions> distributor;
   Indirect<RateLimiterOptions> rate_limiter;
+  Indirect<BackupOptions> backup;
 };
 
 }  // namespace cirrus

@@ -61,6 +61,7 @@ enum class RoleKind : uint8_t {
   storage,
   distributor,
   rate_limiter,
+  backup,
 };
 
 inline std::string_view get_role_name(RoleKind kind) {
@@ -85,6 +86,8 @@ inline std::string_view get_role_name(RoleKind kind) {
       return "distributor";
     case RoleKind::rate_limiter:
       return "rate_limiter";
+    case RoleKind::backup:
+      return "backup";
   }
   return "unknown";
 }

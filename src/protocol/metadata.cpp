@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/staging_tenant.h"
+
 namespace cirrus {
 
 const TeamMember* Team::find_member(NodeId node) const {
@@ -21,6 +23,12 @@ class Metadata::Update {
 
   void operator()(const PutTenant& change) {
     const TenantInfo& tenant = change.tenant;
+    const TenantInfo* previous = metadata_.find_tenant(tenant.id);
+    if (previous != nullptr && previous->name != tenant.name) {
+      erase_tenant(*previous);
+      metadata_.put_tenant(tenant);
+      return metadata_.tenant_map_history_.record_rename(commit_version_, tenant.name);
+    }
     if (!metadata_.put_tenant(tenant)) return;
     metadata_.tenant_map_history_.record_change(commit_version_, tenant.name, std::nullopt);
     // A salvage restores tenants whose numbers were skipped.
@@ -39,14 +47,16 @@ class Metadata::Update {
   void operator()(const RemoveTenant& change) {
     const TenantInfo* tenant = metadata_.find_tenant(change.tenant);
     CIRRUS_ASSERT(tenant != nullptr, "tenant {:x} is removed twice", change.tenant);
-    metadata_.tenant_map_history_.record_change(commit_version_, tenant->name, tenant->id);
-    metadata_.tenant_names_.erase(tenant->name);
-    metadata_.restricted_tenants_.erase(tenant->name);
-    metadata_.tenants_.erase(change.tenant);
+    erase_tenant(*tenant);
     removed_tenants_.push_back(change.tenant);
   }
 
   void operator()(const SetDefaultQuota& change) { metadata_.default_quota_ = change.quota; }
+
+  void operator()(const ConfigureBackup& change) {
+    metadata_.backup_ = change.configuration;
+    metadata_.backup_change_version_ = commit_version_;
+  }
 
   void operator()(const PutTeam& change) {
     Team team = change.team;
@@ -126,6 +136,14 @@ class Metadata::Update {
   }
 
  private:
+  void erase_tenant(const TenantInfo& tenant) {
+    const TenantId id = tenant.id;
+    metadata_.tenant_map_history_.record_change(commit_version_, tenant.name, id);
+    metadata_.tenant_names_.erase(tenant.name);
+    metadata_.restricted_tenants_.erase(tenant.name);
+    metadata_.tenants_.erase(id);
+  }
+
   void add_range_controls(const KeyRange& range, const Shard& old_shard, const Shard& new_shard) {
     using enum TeamControl::Kind;
     TeamId old_destination = old_shard.destination;
@@ -180,6 +198,11 @@ bool Metadata::put_tenant(const TenantInfo& tenant) {
   const bool is_name_new = tenant_names_.insert_or_assign(tenant.name, tenant.id);
   CIRRUS_ASSERT(is_name_new);
   return true;
+}
+
+size_t Metadata::count_visible_tenants() const {
+  return tenant_names_.size() -
+         std::ranges::distance(tenant_names_.lower_bound(kStagingNamePrefix), tenant_names_.end());
 }
 
 const TenantInfo* Metadata::find_tenant(TenantId id) const { return tenants_.find(id); }

@@ -9,6 +9,7 @@
 #include "base/paged_map.h"
 #include "base/range_map.h"
 #include "base/serialization.h"
+#include "protocol/backup_configuration.h"
 #include "protocol/history.h"
 #include "protocol/key_space.h"
 #include "protocol/request_outcomes.h"
@@ -125,6 +126,7 @@ struct Shard {
 template <>
 inline constexpr bool kIsRangeMapPaged<Shard> = true;
 
+// Creates, changes or renames a tenant. Requires: no other tenant has the name.
 struct PutTenant {
   static constexpr uint32_t kVariantNumber = 1;
   TenantInfo tenant;
@@ -208,8 +210,14 @@ struct SetDefaultQuota {
   CIRRUS_STORED_FIELDS((1, quota));
 };
 
+struct ConfigureBackup {
+  static constexpr uint32_t kVariantNumber = 11;
+  std::optional<BackupConfiguration> configuration;  // Empty to stop the backup.
+  CIRRUS_STORED_FIELDS((1, configuration));
+};
+
 using MetadataChange = std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam, AssignShard,
-                                    Salvage, AnnounceTenants, SetDefaultQuota>;
+                                    Salvage, AnnounceTenants, SetDefaultQuota, ConfigureBackup>;
 
 // Changes that apply in order and atomically, and only to the metadata of `base_version`.
 struct MetadataDelta {
@@ -240,13 +248,19 @@ class Metadata {
   // The storage endpoints of the team's ready members; none if the team does not exist.
   std::vector<rpc::Endpoint> get_ready_replicas(TeamId id) const;
 
+  // The names include those of staging tenants, which the count omits.
   const PagedMap<TenantId>& get_tenant_names() const { return tenant_names_; }
+  size_t count_visible_tenants() const;
   // Those that are locked or over their storage quota.
   const PagedMap<TenantId>& get_restricted_tenants() const { return restricted_tenants_; }
   const TenantQuota& get_default_quota() const { return default_quota_; }
   const TenantMapHistory& get_tenant_map_history() const { return tenant_map_history_; }
   const RequestOutcomes& get_request_outcomes() const { return *request_outcomes_; }
   const std::map<TeamId, Team>& get_teams() const { return teams_; }
+
+  const std::optional<BackupConfiguration>& get_backup() const { return backup_; }
+  // The commit version of the last ConfigureBackup, or 0.
+  Version get_backup_change_version() const { return backup_change_version_; }
 
   // Covers all absolute keys. Every owner is kNoTeam until the first teams exist.
   const RangeMap<Shard>& get_shards() const { return shards_; }
@@ -298,6 +312,8 @@ class Metadata {
   Version replacement_version_ = 0;
   std::vector<TeamId> abandoned_teams_;
   TenantQuota default_quota_;
+  std::optional<BackupConfiguration> backup_;
+  Version backup_change_version_ = 0;
   PagedHashMap<TenantInfo> tenants_;
   PagedMap<TenantId> tenant_names_;
   PagedMap<TenantId> restricted_tenants_;

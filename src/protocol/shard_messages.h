@@ -1,10 +1,11 @@
 #pragma once
 
-// Requests from the distributor and from operators' tools to storage nodes. Keys are absolute.
+// Requests from other nodes and from operators' tools to storage nodes. Keys are absolute.
 
 #include <vector>
 
 #include "base/key_range.h"
+#include "base/packed_list.h"
 #include "protocol/identifiers.h"
 
 namespace cirrus {
@@ -75,6 +76,27 @@ struct ConfirmCopyRequest {
   // The logs may be unable to continue a disk of an earlier version.
   Version min_durable_version = 0;
   CIRRUS_FIELDS((1, ranges), (2, version), (3, min_durable_version));
+};
+
+struct FetchPageReply {
+  Version version = 0;
+  Bytes end_key;  // `rows` are all rows in [range.begin, end_key) at `version`.
+  KeyValueList rows;
+  CIRRUS_FIELDS((1, version), (2, end_key), (3, rows));
+};
+
+// Reads a prefix of `range` at the committed `version`, or at a later committed one if the node no
+// longer has that, or its shards have changed since.
+struct FetchPageRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.fetch_page"};
+  using Reply = FetchPageReply;
+
+  KeyRange range;
+  Version version = 0;
+  uint64_t byte_limit = 0;
+  // How long a node that is fetching the range itself waits for its first key.
+  Duration arrival_timeout{};
+  CIRRUS_FIELDS((1, range), (2, version), (3, byte_limit), (4, arrival_timeout));
 };
 
 struct RangeDigestReply {

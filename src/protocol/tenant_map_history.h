@@ -51,11 +51,18 @@ class TenantMapHistory {
     for (; changes.front().version < version - kRetention; changes.pop_front()) {
       const Change& expired = changes.front();
       oldest_version_ = expired.version;
-      if (expired.previous_id.has_value() &&
+      if (deletion_versions_->contains(expired.name) &&
           get_last_deletion_bound(expired.name) == expired.version) {
         deletion_versions_.get_mutable().erase(expired.name);
       }
     }
+  }
+
+  // A renamed tenant has rows at earlier versions, which must not be read under `new_name`. So the
+  // rename counts as a deletion of that name too.
+  void record_rename(Version version, const Bytes& new_name) {
+    record_change(version, new_name, std::nullopt);
+    deletion_versions_.get_mutable()[new_name] = version;
   }
 
   // For each of `names` that has changed after `version`, returns its id at `version`, if any.

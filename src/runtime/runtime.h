@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string_view>
 
 #include "base/error.h"
@@ -15,6 +16,8 @@
 #include "runtime/wake_moderator.h"
 
 namespace cirrus {
+
+class ObjectStore;
 
 enum class Severity : uint8_t { debug, info, warning, error };
 
@@ -35,12 +38,17 @@ class Runtime {
   Instant get_time() const { return scheduler_.get_time(); }
   // Like get_time(), but it also advances while the event loop is not running.
   virtual Instant get_current_time() const { return get_time(); }
+  // It may be wrong, and may jump in either direction.
+  virtual UnixTime read_wall_clock() const = 0;
   Random& get_random() { return random_; }
 
   virtual Network& get_network() = 0;
 
   // Requires: the process has a data directory.
   virtual Disk& get_disk() = 0;
+
+  // Checks only the form of `url`. Fails with invalid_argument.
+  virtual Result<std::shared_ptr<ObjectStore>> open_object_store(std::string_view url) = 0;
 
   // Runs the CPU-bound `job` outside the event loop. Jobs start in order. One that has started
   // continues if its caller is cancelled, so it must own all that it uses.

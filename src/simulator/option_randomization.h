@@ -19,6 +19,7 @@ void randomize_options(Random& random, ResolverOptions& options);
 void randomize_options(Random& random, LogOptions& options);
 void randomize_options(Random& random, StorageOptions& options);
 void randomize_options(Random& random, DistributorOptions& options);
+void randomize_options(Random& random, BackupOptions& options);
 void randomize_options(Random& random, DatabaseOptions& options);
 
 }  // namespace cirrus::simulator

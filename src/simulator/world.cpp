@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "simulator/world/simulated_object_store.h"
+
 namespace cirrus::simulator {
 namespace {
 
@@ -22,6 +24,14 @@ World::World(uint64_t seed, WorldOptions options)
 }
 
 World::~World() { shut_down(); }
+
+const std::shared_ptr<SimulatedObjectStore>& World::get_object_store(std::string_view url) {
+  std::shared_ptr<SimulatedObjectStore>& store = object_stores_[std::string(url)];
+  if (store == nullptr) {
+    store = std::make_shared<SimulatedObjectStore>(*this, std::string(url), random_.draw_bits());
+  }
+  return store;
+}
 
 void World::shut_down() {
   for (const std::unique_ptr<Process>& process : processes_) process->stall_disk(1s);

@@ -15,6 +15,8 @@
 
 namespace cirrus::simulator {
 
+class SimulatedObjectStore;
+
 // Processes, their disks and their network, on one thread and in simulated time. The seed
 // determines the whole run. With CIRRUSKV_TRACE set in the environment, it prints every event.
 //
@@ -80,6 +82,12 @@ class World {
   // Crashes every process, which destroys its tasks and objects. The destructor does so too.
   void shut_down();
 
+  // Creates an empty store at the first use of `url`.
+  const std::shared_ptr<SimulatedObjectStore>& get_object_store(std::string_view url);
+
+  // What a correct wall clock reads. A run begins at 2030-01-01T00:00:00Z.
+  UnixTime get_wall_time() const { return 1'893'456'000s + get_time(); }
+
   // The time since the start of the run.
   Duration get_time() const { return events_.get_time(); }
   Random& get_random() { return random_; }
@@ -101,6 +109,7 @@ class World {
   EventQueue events_;
   Trace trace_;
   SimulatedNetwork network_{*this};
+  std::map<std::string, std::shared_ptr<SimulatedObjectStore>> object_stores_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::map<std::string, Process*> processes_by_name_;
   std::list<std::optional<Event>> actions_;

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/quotas/rate_quota.h"
+#include "protocol/staging_tenant.h"
 #include "roles/read_version_proxy/shard_locator.h"
 #include "roles/read_version_proxy/version_batcher.h"
 #include "rpc/service.h"
@@ -119,7 +120,7 @@ class ReadVersionProxy final : public Role {
   }
 
   Task<Result<FindTenantReply>> find_tenant(Bytes name, rpc::Principal principal) {
-    CIRRUS_CO_RETURN_IF_ERROR(check_tenant_name(name));
+    if (!is_staging_name(name)) CIRRUS_CO_RETURN_IF_ERROR(check_tenant_name(name));
     const Status status = co_await wait_for_current_metadata();
     CIRRUS_CO_RETURN_IF_ERROR(status);
     const TenantInfo* tenant = get_metadata().find_tenant_by_name(name);

@@ -12,6 +12,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "runtime/real/directory_object_store.h"
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/standard_error.h"
 #include "runtime/real/tcp_network.h"
@@ -118,6 +119,12 @@ void RealRuntime::run(Task<> task) {
 
 Instant RealRuntime::get_current_time() const {
   return is_running_ ? get_time() : std::chrono::steady_clock::now();
+}
+
+UnixTime RealRuntime::read_wall_clock() const { return read_clock(CLOCK_REALTIME); }
+
+Result<std::shared_ptr<ObjectStore>> RealRuntime::open_object_store(std::string_view url) {
+  return open_directory_object_store(url, poller_->get_mailbox(), get_random().draw_bits());
 }
 
 Task<> RealRuntime::run_in_worker(std::function<void()> job) {

@@ -44,7 +44,9 @@ class RealRuntime final : public Runtime {
 
   Instant get_current_time() const override;
   Network& get_network() override { return *network_; }
+  UnixTime read_wall_clock() const override;
   Disk& get_disk() override;
+  Result<std::shared_ptr<ObjectStore>> open_object_store(std::string_view url) override;
   Task<> run_in_worker(std::function<void()> job) override;
   Duration get_suspended_time() const override;
   ProcessUsage get_usage() const override;

@@ -163,7 +163,7 @@ void StorageInvariants::check_trim(const TappedCall<TrimMessage>& call) {
 }
 
 // A page that waits for the disk or for its version may fall out of the window, but not every one.
-void StorageInvariants::check_page(const TappedCall<storage::FetchPageRequest>& call) {
+void StorageInvariants::check_page(const TappedCall<FetchPageRequest>& call) {
   constexpr size_t kMaxRefusalCount = 7;
   std::set<Duration>& refusal_times = page_refusal_times_.get_state(call.process);
   if (call.reply.kind != rpc::FrameKind::failure) return refusal_times.clear();

@@ -53,7 +53,7 @@ class StorageInvariants {
   void record_report(const NodeReport& report);
   void check_batch_duration(Process& process);
   void check_trim(const TappedCall<TrimMessage>& call);
-  void check_page(const TappedCall<storage::FetchPageRequest>& call);
+  void check_page(const TappedCall<FetchPageRequest>& call);
 
   const LogInvariants& logs_;
   Violations& violations_;

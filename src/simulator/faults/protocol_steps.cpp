@@ -35,8 +35,7 @@ void subscribe_to_steps(MessageTap& tap,
   tap.subscribe<FenceRequest>(TapPoint::reply_sent, report(ProtocolStep::fence_answered));
   tap.subscribe<AppendMessage>(TapPoint::request_received, report(ProtocolStep::append_received));
   tap.subscribe<ProposeDeltaRequest>(TapPoint::request_sent, report(ProtocolStep::delta_proposed));
-  tap.subscribe<storage::FetchPageRequest>(TapPoint::request_sent,
-                                           report(ProtocolStep::page_requested));
+  tap.subscribe<FetchPageRequest>(TapPoint::request_sent, report(ProtocolStep::page_requested));
   tap.subscribe<storage::CopyCheckpointRequest>(TapPoint::request_sent,
                                                 report(ProtocolStep::checkpoint_requested));
   tap.subscribe<AwaitRangeDurableRequest>(TapPoint::reply_sent,

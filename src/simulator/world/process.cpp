@@ -3,6 +3,7 @@
 #include "runtime/disk_space.h"
 #include "simulator/world.h"
 #include "simulator/world/simulated_disk.h"
+#include "simulator/world/simulated_object_store.h"
 #include "simulator/world/work_counter.h"
 
 namespace cirrus::simulator {
@@ -35,6 +36,14 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
 
   Network& get_network() override { return *this; }
   SimulatedDisk& get_disk() override { return disk_; }
+
+  UnixTime read_wall_clock() const override {
+    return process_.world_.get_wall_time() + process_.wall_clock_error_;
+  }
+
+  Result<std::shared_ptr<ObjectStore>> open_object_store(std::string_view url) override {
+    return process_.world_.get_object_store(url);
+  }
 
   Task<> run_in_worker(std::function<void()> job) override {
     worker_busy_until_ = std::max(worker_busy_until_, get_time()) + kWorkerJobCost;

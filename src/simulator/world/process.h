@@ -90,6 +90,7 @@ class Process {
   // From now on the clock gains this many microseconds a second; it may be negative.
   void set_clock_drift(int64_t parts_per_million);
   void advance_clock(Duration jump);
+  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
 
   // Gives direct access to the files, the capacity, the slowdown and injected write errors.
   DiskDevice& get_device() { return device_; }
@@ -159,6 +160,7 @@ class Process {
   Duration clock_origin_time_{};
   int64_t clock_drift_parts_per_million_ = 0;
   Duration suspended_time_{};
+  Duration wall_clock_error_{};
 
   uint64_t resident_bytes_ = 0;
   int64_t cpu_slowdown_ = 1;

@@ -145,7 +145,7 @@ Samples make_samples() {
       GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
       ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest,
       FindLargestTenantsRequest, TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest,
-      storage::FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
+      FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
       rpc::ReserveMemoryRequest, RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest,
       RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest,
       SalvageStatusRequest, ListKnownTenantsRequest, ForecastSalvageRequest, HistoryConflictMessage,

@@ -5,33 +5,11 @@
 #include <string>
 
 #include "base/key_range.h"
-#include "base/packed_list.h"
 #include "protocol/identifiers.h"
 #include "protocol/shard_messages.h"
 #include "roles/storage/transfer/file_fingerprint.h"
 
 namespace cirrus::storage {
-
-struct FetchPageReply {
-  Version version = 0;
-  Bytes end_key;  // `rows` are all rows in [range.begin, end_key) at `version`.
-  KeyValueList rows;
-  CIRRUS_FIELDS((1, version), (2, end_key), (3, rows));
-};
-
-// Reads a prefix of `range` at the committed `version`, or at a later committed one if the node no
-// longer has that, or its shards have changed since.
-struct FetchPageRequest {
-  static constexpr rpc::MessageSpec kSpec{"storage.fetch_page"};
-  using Reply = FetchPageReply;
-
-  KeyRange range;
-  Version version = 0;
-  uint64_t byte_limit = 0;
-  // How long a node that is fetching the range itself waits for its first key.
-  Duration arrival_timeout{};
-  CIRRUS_FIELDS((1, range), (2, version), (3, byte_limit), (4, arrival_timeout));
-};
 
 // The next bytes of one file. Files arrive one after another, each in at least one chunk.
 struct CheckpointChunk {

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace cirrus {
+
+struct BackupOptions {
+  // The latest restorable moment advances at this interval.
+  Duration manifest_interval = 1s;
+  // The resolution of a restore to a time.
+  Duration time_sample_interval = 50ms;
+
+  size_t page_bytes = 256 * kKibibyte;
+  // A task writes an object once it has buffered this much, which bounds its memory.
+  size_t object_bytes = 8 * kMebibyte;
+  // One task combines this many streams into its objects.
+  size_t streams_per_task = 16;
+  // A snapshot pass runs one task for each team, up to this count.
+  size_t max_snapshot_task_count = 32;
+
+  // A snapshot pass begins once the mutations since the last one exceed its size, so that a restore
+  // reads at most about twice the data. The time between passes stays within these bounds.
+  Duration min_snapshot_interval = 10min;
+  Duration max_snapshot_interval = 24h;
+
+  // Retention shortens the windows at this interval, and deletes their objects one interval later.
+  Duration retention_interval = 30s;
+};
+
+}  // namespace cirrus

@@ -1,0 +1,132 @@
+#include "runtime/real/object_directory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/real/file_descriptor.h"
+#include "runtime/real/posix_file_system.h"
+
+namespace cirrus {
+namespace {
+
+using Path = std::filesystem::path;
+
+// The nodes and the administrator may be different users of one group.
+constexpr mode_t kDirectoryMode = 0770;
+constexpr mode_t kFileMode = 0660;
+
+constexpr std::string_view kTemporarySuffix = ".tmp";
+
+Error make_system_error(std::string_view operation, const Path& path, int error_number = errno) {
+  return make_error(ErrorCode::io_error, "cannot {} {}: {}", operation, path.string(),
+                    describe_errno(error_number));
+}
+
+Status sync_directory(const Path& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_valid() || ::fsync(directory.get()) != 0)
+    return make_system_error("sync", path);
+  return {};
+}
+
+// Creates the missing directories of `path` that lie below `existing_ancestor`.
+Status create_directories(Path path, const Path& existing_ancestor) {
+  std::vector<Path> missing_paths;
+  for (; path != existing_ancestor && ::access(path.c_str(), F_OK) != 0;
+       path = path.parent_path()) {
+    missing_paths.push_back(path);
+  }
+  for (const Path& missing_path : missing_paths | std::views::reverse) {
+    if (::mkdir(missing_path.c_str(), kDirectoryMode) != 0 && errno != EEXIST) {
+      return make_system_error("create directory", missing_path);
+    }
+    CIRRUS_RETURN_IF_ERROR(sync_directory(missing_path.parent_path()));
+  }
+  return {};
+}
+
+Status write_new_file(const Path& path, BytesView content) {
+  const FileDescriptor file(
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kFileMode));
+  if (!file.is_valid()) return make_system_error("create", path);
+  while (!content.empty()) {
+    const ssize_t byte_count = ::write(file.get(), content.data(), content.size());
+    if (byte_count < 0 && errno != EINTR) return make_system_error("write", path);
+    content.remove_prefix(std::max<ssize_t>(byte_count, 0));
+  }
+  if (::fdatasync(file.get()) != 0) return make_system_error("sync", path);
+  return {};
+}
+
+}  // namespace
+
+Status ObjectDirectory::create_object(const std::string& name, BytesView content,
+                                      uint64_t writer_id) const {
+  const Path path = root_ / name;
+  const Path directory = path.parent_path();
+  // Only a top-level object creates the root, so that nodes do not fill the disk below a lost
+  // mount.
+  CIRRUS_RETURN_IF_ERROR(
+      create_directories(directory, directory == root_ ? root_.root_path() : root_));
+  const Path temporary_path =
+      fmt::format("{}.{:016x}{}", path.string(), writer_id, kTemporarySuffix);
+  Status status = write_new_file(temporary_path, content);
+  // Unlike rename(), link() never replaces its target, on NFS too.
+  if (status.is_ok() && ::link(temporary_path.c_str(), path.c_str()) != 0) {
+    status = errno == EEXIST ? make_error(ErrorCode::object_exists, "{} exists", path.string())
+                             : make_system_error("link", path);
+  }
+  ::unlink(temporary_path.c_str());
+  CIRRUS_RETURN_IF_ERROR(status);
+  return sync_directory(directory);
+}
+
+Result<Bytes> ObjectDirectory::read_object(const std::string& name, uint64_t offset,
+                                           size_t size) const {
+  const Result<std::unique_ptr<File>> file = open_posix_file_for_reading(root_ / name);
+  CIRRUS_RETURN_IF_ERROR(file);
+  const Result<uint64_t> file_size = (*file)->get_size();
+  CIRRUS_RETURN_IF_ERROR(file_size);
+  return (*file)->read(offset, std::min<uint64_t>(size, *file_size - std::min(offset, *file_size)));
+}
+
+Result<std::vector<std::string>> ObjectDirectory::list_objects(const std::string& prefix,
+                                                               size_t max_count) const {
+  std::vector<std::string> names;
+  // In descending order. The name of a directory ends with '/'.
+  std::vector<std::string> pending_names{prefix};
+  while (!pending_names.empty() && names.size() < max_count) {
+    std::string name = std::move(pending_names.back());
+    pending_names.pop_back();
+    if (!name.ends_with('/')) {
+      if (!name.ends_with(kTemporarySuffix)) names.push_back(std::move(name));
+      continue;
+    }
+    const auto previous_count = std::ssize(pending_names);
+    std::error_code error;
+    std::error_code ignored_error;  // The entry may have been removed.
+    for (std::filesystem::directory_iterator entry(root_ / name, error);
+         entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      pending_names.push_back(name + entry->path().filename().string() +
+                              (entry->is_directory(ignored_error) ? "/" : ""));
+    }
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return make_system_error("list", root_ / name, error.value());
+    }
+    std::sort(pending_names.begin() + previous_count, pending_names.end(), std::greater());
+  }
+  return names;
+}
+
+Status ObjectDirectory::delete_object(const std::string& name) const {
+  const Path path = root_ / name;
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT) return make_system_error("delete", path);
+  // This call fails unless the directory is now empty.
+  if (path.parent_path() != root_) ::rmdir(path.parent_path().c_str());
+  return {};
+}
+
+}  // namespace cirrus

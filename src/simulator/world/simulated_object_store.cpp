@@ -1,0 +1,66 @@
+#include "simulator/world/simulated_object_store.h"
+
+#include "simulator/world.h"
+
+namespace cirrus::simulator {
+
+Task<Status> SimulatedObjectStore::delay_operation() {
+  constexpr Duration kOperationTimeout = 5s;
+  if (faults_.is_unresponsive) {
+    co_await sleep_for(kOperationTimeout);
+    co_return make_error(ErrorCode::timed_out, "{} has not answered", url_);
+  }
+  co_await sleep_for(random_.draw_duration(100us, faults_.max_latency));
+  if (!random_.draw_boolean(faults_.error_probability)) co_return Status();
+  co_return make_error(ErrorCode::io_error, "injected error of {}", url_);
+}
+
+Task<Status> SimulatedObjectStore::create_object(std::string name, Bytes content) {
+  const Status status = co_await delay_operation();
+  if (!status.is_ok()) {
+    if (!faults_.is_unresponsive && random_.draw_boolean()) {
+      world_.call_after(random_.draw_duration(0s, faults_.max_delayed_creation),
+                        [this, name, content] { objects_.try_emplace(name, content); });
+    }
+    co_return status;
+  }
+  const bool is_new = objects_.try_emplace(name, std::move(content)).second;
+  // The caller may crash after the creation has taken effect.
+  co_await sleep_for(random_.draw_duration(100us, faults_.max_latency));
+  if (is_new) co_return Status();
+  co_return make_error(ErrorCode::object_exists, "{}/{} exists", url_, name);
+}
+
+Task<Result<Bytes>> SimulatedObjectStore::read_object(std::string name, uint64_t offset,
+                                                      size_t size) {
+  const Status status = co_await delay_operation();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const auto object = objects_.find(name);
+  if (object == objects_.end()) {
+    co_return make_error(ErrorCode::file_not_found, "{}/{} does not exist", url_, name);
+  }
+  Bytes content = object->second.substr(std::min<size_t>(offset, object->second.size()), size);
+  read_bytes_ += content.size();
+  co_return content;
+}
+
+Task<Result<std::vector<std::string>>> SimulatedObjectStore::list_objects(std::string prefix,
+                                                                          size_t max_count) {
+  const Status status = co_await delay_operation();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  std::vector<std::string> names;
+  for (auto object = objects_.lower_bound(prefix);
+       object != objects_.end() && object->first.starts_with(prefix) && names.size() < max_count;
+       ++object) {
+    names.push_back(object->first);
+  }
+  co_return names;
+}
+
+Task<Status> SimulatedObjectStore::delete_object(std::string name) {
+  const Status status = co_await delay_operation();
+  if (status.is_ok()) objects_.erase(name);
+  co_return status;
+}
+
+}  // namespace cirrus::simulator

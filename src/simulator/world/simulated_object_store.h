@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "base/random.h"
+#include "runtime/object_store.h"
+
+namespace cirrus::simulator {
+
+class World;
+
+struct ObjectStoreFaults {
+  Duration max_latency = 5ms;
+  // A failed creation takes effect half of the time, up to `max_delayed_creation` later.
+  double error_probability = 0;
+  Duration max_delayed_creation = 2s;
+  bool is_unresponsive = false;  // Every operation then fails after a timeout.
+};
+
+// The objects of one URL, which all processes of a World share.
+class SimulatedObjectStore final : public ObjectStore {
+ public:
+  SimulatedObjectStore(World& world, std::string url, uint64_t seed)
+      : world_(world), url_(std::move(url)), random_(seed) {}
+
+  Task<Status> create_object(std::string name, Bytes content) override;
+  Task<Result<Bytes>> read_object(std::string name, uint64_t offset, size_t size) override;
+  Task<Result<std::vector<std::string>>> list_objects(std::string prefix,
+                                                      size_t max_count) override;
+  Task<Status> delete_object(std::string name) override;
+  const std::string& get_url() const override { return url_; }
+
+  ObjectStoreFaults& get_faults() { return faults_; }
+  std::map<std::string, Bytes>& get_objects() { return objects_; }
+  uint64_t get_read_bytes() const { return read_bytes_; }
+
+ private:
+  // Waits for the latency of one operation, and returns its injected error.
+  Task<Status> delay_operation();
+
+  World& world_;
+  std::string url_;
+  Random random_;
+  ObjectStoreFaults faults_;
+  std::map<std::string, Bytes> objects_;
+  uint64_t read_bytes_ = 0;
+};
+
+}  // namespace cirrus::simulator
