@@ -38,6 +38,7 @@ Result<ConnectionSettings> load_connection_settings(const ConnectionOptions& opt
   CIRRUS_RETURN_IF_ERROR(cluster_file);
   ConnectionSettings settings{.cluster_file = *std::move(cluster_file)};
   settings.transport.cluster_id = settings.cluster_file.cluster_id;
+  settings.transport.requires_current_servers = options.requires_current_servers;
   if (options.credential_path.empty()) return settings;
   auto tls = rpc::TlsContext::load({.certificate = {.path = options.credential_path}});
   CIRRUS_RETURN_IF_ERROR(tls);

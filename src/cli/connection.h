@@ -17,7 +17,8 @@ namespace cirrus::cli {
 
 struct ConnectionOptions {
   std::string cluster_file_path;
-  std::string credential_path;  // Empty for a cluster without TLS.
+  std::string credential_path;            // Empty for a cluster without TLS.
+  bool requires_current_servers = false;  // Set by the commands that start a history.
 };
 
 // Adds --cluster-file and --credential, which default to the environment variables

@@ -10,7 +10,7 @@ constexpr Duration kRetryDelay = 20ms;
 constexpr uint32_t kMaxReplicaCount = 5;
 
 struct CreateOptions {
-  ConnectionOptions connection;
+  ConnectionOptions connection{.requires_current_servers = true};
   ClusterConfiguration configuration;
   double timeout_seconds = 20;
 };

@@ -6,7 +6,7 @@ namespace cirrus::cli {
 namespace {
 
 struct ForceOptions {
-  ConnectionOptions connection;
+  ConnectionOptions connection{.requires_current_servers = true};
   std::vector<std::string> addresses;
   bool is_loss_accepted = false;
 };

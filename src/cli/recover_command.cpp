@@ -15,7 +15,7 @@ constexpr Duration kTenantListTimeout = 5s;
 constexpr size_t kLossIdDigitCount = 2 * sizeof(LossId);
 
 struct RecoverArguments {
-  ConnectionOptions connection;
+  ConnectionOptions connection{.requires_current_servers = true};
   bool is_data_loss_accepted = false;
   bool may_omit_log_groups = false;
   std::vector<std::string> accepted_losses;

@@ -14,12 +14,15 @@ constexpr Duration kCheckInterval = 200ms;
 }  // namespace
 
 void expire_revocation_lease(const RoleContext& context) {
-  context.transport.set_client_admission(
-      context.node.get_storage_endpoint().service,
-      make_error(ErrorCode::process_behind,
-                 "{} reaches neither a controller nor a running generation, and may have missed "
-                 "revocations; see `cirruskv status`",
-                 context.node.address.to_string()));
+  context.transport.set_request_filter([context](const rpc::RequestOrigin& origin) -> Status {
+    if (!origin.is_client || origin.service != context.node.get_storage_endpoint().service)
+      return {};
+    return make_error(
+        ErrorCode::process_behind,
+        "{} reaches neither a controller nor a running generation, and may have missed "
+        "revocations; see `cirruskv status`",
+        context.node.address.to_string());
+  });
 }
 
 Task<> maintain_revocation_lease(RoleContext context, std::function<bool()> is_view_current,
@@ -31,7 +34,7 @@ Task<> maintain_revocation_lease(RoleContext context, std::function<bool()> is_v
     // The first version of a copy comes from the disk.
     if (is_view_current() || (newest_version > 0 && version > newest_version)) {
       expiry_time = now + kLeaseDuration;
-      context.transport.set_client_admission(context.node.get_storage_endpoint().service, Status());
+      context.transport.set_request_filter({});
     } else if (expiry_time.has_value() && now >= *expiry_time) {
       expiry_time.reset();
       expire_revocation_lease(context);

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "rpc/socket_writes.h"
+#include "rpc/wire_compatibility.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
@@ -122,14 +123,7 @@ Result<Hello> Channel::decode_hello(const Frame& frame, const Address& peer_addr
     return make_error(ErrorCode::malformed_message, "{} did not begin with a hello frame",
                       peer_address.to_string());
   }
-  if (hello.oldest_wire_version > kNewestWireVersion ||
-      hello.newest_wire_version < kOldestWireVersion) {
-    return make_error(ErrorCode::incompatible_protocol,
-                      "{} supports wire versions {} to {}, and this process {} to {}; upgrade the "
-                      "older one",
-                      peer_address.to_string(), hello.oldest_wire_version,
-                      hello.newest_wire_version, kOldestWireVersion, kNewestWireVersion);
-  }
+  CIRRUS_RETURN_IF_ERROR(check_common_wire_version(hello, peer_address));
   if (hello.cluster_id != options_.cluster_id) {
     return make_error(
         ErrorCode::wrong_cluster,

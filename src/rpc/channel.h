@@ -47,6 +47,9 @@ inline constexpr size_t kRequestOverheadBytes = kKibibyte;
 struct TransportOptions {
   std::string cluster_id;
 
+  // Whether a client refuses servers below kOldestNodeWireVersion, as a node always does.
+  bool requires_current_servers = false;
+
   // A connection with a monitored call is pinged after a fifth of this silence, and closed
   // after all of it. It also bounds connection set-up.
   Duration silence_timeout = 1500ms;

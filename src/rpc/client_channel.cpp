@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "rpc/tls/handshake_records.h"
+#include "rpc/wire_compatibility.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
@@ -82,6 +83,13 @@ Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer
   server_credential_ = peer.credential;
   const Result<Hello> hello = co_await exchange_hellos(peer.get(), is_node_, std::nullopt);
   if (!hello.is_ok()) co_return close(hello.get_error());
+  if (is_node_ || options_.requires_current_servers) {
+    const Status compatible = check_node_wire_version(*hello, address);
+    if (!compatible.is_ok()) {
+      log_refusal(peer.get(), compatible.get_error());
+      co_return close(compatible.get_error());
+    }
+  }
   state_ = ConnectionState::established;
   if (hello->public_address_hash == address.compute_hash()) {
     co_return co_await transfer(peer, authenticator);

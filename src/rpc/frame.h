@@ -10,7 +10,9 @@
 namespace cirrus::rpc {
 
 inline constexpr uint32_t kOldestWireVersion = 2;
-inline constexpr uint32_t kNewestWireVersion = 2;
+inline constexpr uint32_t kNewestWireVersion = 3;
+// A peer with an older wire version can only be a client.
+inline constexpr uint32_t kOldestNodeWireVersion = 3;
 
 // A stream's reader returns credit in steps of at least this size, so a window must exceed it.
 inline constexpr uint32_t kCreditBytes = 32 * kKibibyte;
@@ -47,7 +49,7 @@ struct Hello {
   std::string cluster_id;
   // Set by a node that opens the connection. It counts only together with node access.
   bool is_node = false;
-  // Address::compute_hash() of a server's public address. Clients and release 0.2.0 omit it.
+  // Address::compute_hash() of a server's public address. Clients omit it.
   std::optional<uint64_t> public_address_hash;
 
   void serialize(Writer& writer) const {

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "rpc/connection_limiter.h"
 #include "rpc/tls/handshake_records.h"
+#include "rpc/wire_compatibility.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::rpc {
@@ -87,8 +88,10 @@ size_t ServerChannel::get_stream_memory_bytes() const {
 Task<> ServerChannel::serve_peer(PeerConnection& peer, Authenticator& authenticator) {
   HandshakeQueue::Ticket ticket(authenticator.get_handshake_queue());
   std::optional<Status> admitted;
+  handshake_ticket_ = &ticket;
   co_await race(store_result(admit_peer(peer, authenticator, ticket), admitted),
                 wait_for_handshake_timeout(*peer.socket, ticket));
+  handshake_ticket_ = nullptr;
   if (!admitted.has_value() || !admitted->is_ok()) co_return;
   // ReplyHandles may keep the channel alive longer than `peer`.
   encrypted_ = peer.encrypted.get();
@@ -142,7 +145,12 @@ Task<Status> ServerChannel::admit_peer(PeerConnection& peer, Authenticator& auth
       co_await exchange_hellos(peer.get(), false, services_.public_address_hash);
   CIRRUS_CO_RETURN_IF_ERROR(hello);
   if (eviction_.is_ready()) co_return eviction_.get_value();
+  peer_wire_version_ = hello->newest_wire_version;
+  admission_time_ = runtime_.get_time();
+  if (peer.credential.has_value()) credential_id_ = peer.credential->id;
   if (hello->is_node && principal_.access == Access::node) {
+    const Status compatible = check_node_wire_version(*hello, peer.socket->get_peer_address());
+    if (!compatible.is_ok()) co_return co_await refuse_peer(peer, compatible.get_error());
     peer.socket->raise_priority();
     limiter_.remove_connection(connection_id_, principal_);
     co_return Status();
@@ -209,6 +217,7 @@ Status ServerChannel::deliver_request(const Frame& frame) {
     return make_error(ErrorCode::malformed_message, "request of {} bytes lacks a request header",
                       frame.payload.size());
   }
+  CIRRUS_RETURN_IF_ERROR(check_message_wire_version(message_type, peer_wire_version_));
   const auto service = services_.handlers.find(service_id);
   if (service == services_.handlers.end()) {
     return make_error(ErrorCode::unknown_service, "no service has id {:x}", service_id);
@@ -223,9 +232,10 @@ Status ServerChannel::deliver_request(const Frame& frame) {
                       message_type);
   }
   if (!handler->second.is_open_to_other_instances) CIRRUS_RETURN_IF_ERROR(check_peer_instance());
-  if (is_client_) {
-    const auto refusal = services_.client_refusals.find(service_id);
-    if (refusal != services_.client_refusals.end()) return refusal->second;
+  if (services_.request_filter && credential_id_.has_value()) {
+    CIRRUS_RETURN_IF_ERROR(services_.request_filter(
+        {service_id, handler->second.access, handler->second.is_open_to_other_instances, is_client_,
+         *credential_id_, admission_time_}));
   }
   delivered_message_type_ = message_type;
   if (is_client_)

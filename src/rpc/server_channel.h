@@ -25,11 +25,23 @@ struct Handler {
 
 using HandlerTable = HashMap<uint32_t, Handler>;
 
+// A request from a peer with a credential.
+struct RequestOrigin {
+  ServiceId service = 0;
+  Access required_access = Access::node;
+  bool is_open_to_other_instances = false;
+  bool is_client = false;
+  CredentialId credential_id = 0;
+  Instant admission_time;  // Of the connection.
+};
+
+using RequestFilter = std::function<Status(const RequestOrigin&)>;
+
 struct ServiceTable {
   HashMap<ServiceId, const HandlerTable*> handlers;
   uint64_t instance_id = 0;  // See Transport::bind_to_instance().
   uint64_t public_address_hash = 0;
-  HashMap<ServiceId, Error> client_refusals;  // See Transport::set_client_admission().
+  RequestFilter request_filter;  // See Transport::set_request_filter().
 };
 
 // The writer's side of a stream's flow control.
@@ -52,6 +64,11 @@ class ServerChannel final : public Channel {
 
   // Unique among the accepted connections of the transport, and 0 for calls within the process.
   uint64_t get_connection_id() const { return connection_id_; }
+
+  // Whether the peer has sent its whole ClientHello. Requires: the handshake has not ended.
+  bool has_client_hello() const {
+    return handshake_ticket_ != nullptr && handshake_ticket_->has_requested_step();
+  }
 
   void register_stream(uint32_t call_id, StreamWindow& window);
   void unregister_stream(uint32_t call_id, const StreamWindow& window);
@@ -108,6 +125,10 @@ class ServerChannel final : public Channel {
   ConnectionLimiter& limiter_;
   uint64_t connection_id_ = 0;
   Principal principal_;
+  std::optional<CredentialId> credential_id_;
+  Instant admission_time_;
+  const HandshakeQueue::Ticket* handshake_ticket_ = nullptr;  // Only during the handshake.
+  uint32_t peer_wire_version_ = kNewestWireVersion;
   uint64_t peer_instance_id_ = 0;
   bool is_client_ = false;  // Set after the hellos, unless the peer is a node.
   uint32_t delivered_message_type_ = 0;

@@ -49,11 +49,6 @@ void Transport::bind_to_instance(uint64_t instance_id) {
   }
 }
 
-void Transport::set_client_admission(ServiceId service, const Status& status) {
-  services_.client_refusals.erase(service);
-  if (!status.is_ok()) services_.client_refusals.emplace(service, status.get_error());
-}
-
 std::vector<Address> Transport::list_connected_peers() const {
   std::vector<Address> addresses;
   for (const auto& [address, channel] : client_channels_) {

@@ -71,8 +71,8 @@ class Transport {
   // connections that have presented the previous credential then close.
   Suspension wait_for_tenant_change() { return authenticator_.wait_for_tenant_change(); }
 
-  // While `status` is an error, it fails each request to `service` from a peer that is not a node.
-  void set_client_admission(ServiceId service, const Status& status);
+  // An error from `filter` becomes the reply to the request. An empty `filter` admits all requests.
+  void set_request_filter(RequestFilter filter) { services_.request_filter = std::move(filter); }
 
   // Returns the addresses to which a connection is established, in ascending order.
   std::vector<Address> list_connected_peers() const;

@@ -9,7 +9,7 @@
 namespace cirrus {
 
 // The version of every structure that a node stores. docs/formats.md describes it.
-inline constexpr uint32_t kDiskFormatVersion = 2;
+inline constexpr uint32_t kDiskFormatVersion = 3;
 
 // Blocks until `content` is the durable content of `path`. A crash leaves the old or the new one.
 Status replace_file(FileSystem& file_system, const std::string& path, BytesView content,

@@ -15,7 +15,7 @@ from harness import REPOSITORY, LocalCluster, make_command, wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests" / "fixtures"
 ARCHIVED_FORMATS = {"disk-format-1": 1, "disk-format-2": 2, "release-0.3.0": 2}
-CURRENT_FORMAT = 2
+CURRENT_FORMAT = 3
 REPAIR_EVENT_PATTERN = re.compile("damaged|checkpoint|undecodable")
 
 
@@ -42,6 +42,8 @@ def get_addresses(cluster):
 def extract_archive(archive_name, directory):
     with tarfile.open(FIXTURE_DIRECTORY / archive_name) as archive:
         archive.extractall(directory)
+    format_version = ARCHIVED_FORMATS[archive_name.removesuffix(".tar.xz").removesuffix("-loaded")]
+    assert set(map(read_format_version, directory.glob("*/identity*"))) == {format_version}
     cluster = LocalCluster(directory)
     for name, address in get_addresses(cluster).items():
         # Since disk format 2, a directory records the address of its node.
@@ -124,7 +126,6 @@ def test_directories_killed_under_load_survive_an_interrupted_upgrade(archive_na
     cluster = extract_archive(f"{archive_name}-loaded.tar.xz", tmp_path)
     counts = json.loads((tmp_path / loaded_content.ACKNOWLEDGED_COUNTS_NAME).read_text())
     identity_paths = list(tmp_path.glob("*/identity*"))
-    assert set(map(read_format_version, identity_paths)) == {ARCHIVED_FORMATS[archive_name]}
 
     # The kills leave files of both formats: before any recovery, and during the first one.
     with run_nodes(cluster):

@@ -49,6 +49,7 @@ class HandshakeQueue {
     Task<Status> begin_step();
     void end_step();
 
+    bool has_requested_step() const { return state_ != State::idle || step_count_ > 0; }
     bool is_awaiting_first_step() const { return state_ == State::queued && step_count_ == 0; }
 
    private:

@@ -208,9 +208,12 @@ void expect_subsets(const Samples& pinned_samples, const Samples& samples) {
 }
 
 TEST(GoldenBytes, EveryReleasedFieldKeepsItsEncoding) {
-  const Samples released = read_golden_file(CIRRUS_FIXTURE_DIRECTORY "/golden-bytes-0.2.0.txt");
-  ASSERT_FALSE(released.empty());
-  expect_subsets(released, make_samples());
+  for (const char* path : {CIRRUS_FIXTURE_DIRECTORY "/golden-bytes-0.2.0.txt",
+                           CIRRUS_FIXTURE_DIRECTORY "/golden-bytes-0.3.0.txt"}) {
+    const Samples released = read_golden_file(path);
+    ASSERT_FALSE(released.empty());
+    expect_subsets(released, make_samples());
+  }
 }
 
 TEST(GoldenBytes, EveryPinnedFieldKeepsItsEncoding) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "rpc/socket_writes.h"
+#include "rpc/wire_compatibility.h"
 #include "runtime/real/real_runtime.h"
 #include "unit/rpc/echo_server.h"
 
@@ -128,6 +129,31 @@ TEST_F(TransportTest, RefusesAPeerWithoutACommonWireVersion) {
       testing::IsSubstring,
       fmt::format("98 to 99, and this process {} to {}", kOldestWireVersion, kNewestWireVersion),
       reply.get_error().message);
+}
+
+TEST_F(TransportTest, AdmitsAClientOfWireVersion2ButNoNode) {
+  for (const bool is_node : {false, true}) {
+    const Result<FrameKind> kind = runtime.run(
+        ping_after_hello(runtime, endpoint.address, serialize(Hello{2, 2, "test", is_node})));
+    ASSERT_TRUE(kind.is_ok()) << kind.get_error().to_string();
+    EXPECT_EQ(*kind, is_node ? FrameKind::refusal : FrameKind::pong);
+  }
+}
+
+TEST_F(TransportTest, NodeRefusesAServerOfWireVersion2) {
+  TaskGroup tasks(runtime.get_scheduler());
+  tasks.spawn(answer_with_hello(listen_on_another_port(), {2, 2, "test"}));
+  const Result<Bytes> reply = call(server_transport, EchoRequest{});
+  ASSERT_TRUE(reply.has_error(ErrorCode::incompatible_protocol));
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "0.3.0 or older", reply.get_error().message);
+}
+
+TEST(WireCompatibility, OnlyWireVersion3MayForceTheCoordinators) {
+  const uint32_t forced_type = MessageSpec{"coordinator.force_coordinators"}.get_type();
+  EXPECT_TRUE(
+      check_message_wire_version(forced_type, 2).has_error(ErrorCode::incompatible_protocol));
+  EXPECT_TRUE(check_message_wire_version(forced_type, 3).is_ok());
+  EXPECT_TRUE(check_message_wire_version(kMessageType<EchoRequest>, 2).is_ok());
 }
 
 TEST_F(TransportTest, SurvivesAnOversizedFrame) {
