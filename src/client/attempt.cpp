@@ -21,10 +21,20 @@ Task<> Attempt::AdmissionGuard::wait_until_admitted() const {
   while (!is_admitted()) co_await attempt_.permit_->wait_for_grant();
 }
 
+void Attempt::replace_timeouts(Duration timeout) {
+  watch_timeout_ = timeout;
+  for (Waiter& operation : running_operations_) {
+    operation.timer_hook.unlink();
+    if (timeout != kNoTimeout) operation.scheduler->wake_after(operation, timeout);
+  }
+}
+
 void Attempt::interrupt(Error error) {
   if (interruption_.has_value()) return;
   interruption_ = std::move(error);
-  interrupted_.notify_all();
+  while (!running_operations_.empty()) {
+    running_operations_.front().scheduler->wake(running_operations_.front());
+  }
   commit_ended_.notify_all();
   progressed_.notify_all();
 }

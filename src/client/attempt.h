@@ -93,8 +93,15 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   template <typename Outcome>
   Interruptible<Outcome> run_interruptibly(Task<Outcome> task, Duration timeout) {
     if (timeout <= Duration::zero()) interrupt({ErrorCode::transaction_timed_out, {}});
-    return {*this, std::move(task), interrupted_.wait(timeout)};
+    return {*this, std::move(task), Suspension(&running_operations_, timeout)};
   }
+
+  // Replaces the timeout of every running operation, and of the watches that have not started.
+  void replace_timeouts(Duration timeout);
+
+  // A watch's task starts later in the turn that creates it, and reads its timeout then.
+  void set_watch_timeout(Duration timeout) { watch_timeout_ = timeout; }
+  Duration get_watch_timeout() const { return watch_timeout_; }
 
   // Fails the running and all later operations. The first error stays.
   void interrupt(Error error);
@@ -215,7 +222,8 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   std::optional<Error> interruption_;
   std::optional<Status> commit_status_;
   std::optional<CommitReply> commit_reply_;
-  Condition interrupted_;
+  WaiterList running_operations_;  // Of run_interruptibly().
+  Duration watch_timeout_ = kNoTimeout;
   // Notified when the last pending request or the last read ends.
   Condition progressed_;
   // Separate from progressed_, because thousands of watches may wait for it during the reads.

@@ -125,6 +125,7 @@ void Transaction::set_timeout(Duration timeout, Instant start_time) {
     attempt_->interrupt({ErrorCode::transaction_timed_out, {}});
   options_.timeout = timeout;
   start_time_ = start_time;
+  attempt_->replace_timeouts(get_remaining_time());
 }
 
 Task<Status> Transaction::run_interruptibly(Task<> task) {
@@ -303,8 +304,8 @@ Watch Transaction::watch(Bytes key) {
   // The watch reads its key in a task, which starts after the calls that follow this one.
   attempt_->require_read_version();
   if (!write->is_independent) attempt_->get_writes().add_read_conflict(key);
-  return Watch(std::make_shared<client::WatchState>(attempt_, std::move(key), *std::move(write),
-                                                    get_remaining_time()));
+  attempt_->set_watch_timeout(get_remaining_time());
+  return Watch(std::make_shared<client::WatchState>(attempt_, std::move(key), *std::move(write)));
 }
 
 Result<client::KeyWrite> Transaction::prepare_watch(BytesView key) {

@@ -51,7 +51,8 @@ class Transaction {
   // Changes affect the operations that start afterwards.
   TransactionOptions& get_options() { return options_; }
 
-  // Counts the timeout from `start_time`. An earlier timeout that has expired stays in effect.
+  // Counts the timeout from `start_time`, also for running operations. An earlier timeout that has
+  // expired stays in effect.
   void set_timeout(Duration timeout, Instant start_time);
 
   // Runs other work under this transaction's timeout and cancellation.

@@ -145,23 +145,22 @@ WatchState::WatchState(DatabaseContext& context, Error error)
   outcome_.set_value(std::move(error));
 }
 
-WatchState::WatchState(const boost::intrusive_ptr<Attempt>& attempt, Bytes key, KeyWrite write,
-                       Duration timeout)
+WatchState::WatchState(const boost::intrusive_ptr<Attempt>& attempt, Bytes key, KeyWrite write)
     : context_(attempt->get_context()),
       request_{.key = std::move(key)},
       tasks_(context_.runtime.get_scheduler()) {
   ++context_.watch_count;
-  tasks_.spawn(run(attempt,
-                   read_value_and_commit(attempt, Attempt::ReadGuard(attempt), std::move(write)),
-                   timeout));
+  tasks_.spawn(
+      run(attempt, read_value_and_commit(attempt, Attempt::ReadGuard(attempt), std::move(write))));
 }
 
 WatchState::~WatchState() {
   if (!outcome_.is_ready()) --context_.watch_count;
 }
 
-Task<> WatchState::run(boost::intrusive_ptr<Attempt> attempt, Task<Status> read, Duration timeout) {
-  Status status = co_await attempt->run_interruptibly(std::move(read), timeout);
+Task<> WatchState::run(boost::intrusive_ptr<Attempt> attempt, Task<Status> read) {
+  Status status =
+      co_await attempt->run_interruptibly(std::move(read), attempt->get_watch_timeout());
   // The transaction may be reset between its commit and this point, so the commit decides.
   if (!status.is_ok() && tenant_ != nullptr) status = co_await attempt->wait_for_commit();
   if (status.is_ok()) {

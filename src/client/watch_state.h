@@ -10,9 +10,8 @@ class WatchState {
   // A watch that has failed already.
   WatchState(DatabaseContext& context, Error error);
 
-  // `write` is the attempt's own write of `key`; `timeout` bounds the wait for the commit.
-  WatchState(const boost::intrusive_ptr<Attempt>& attempt, Bytes key, KeyWrite write,
-             Duration timeout);
+  // `write` is the attempt's own write of `key`.
+  WatchState(const boost::intrusive_ptr<Attempt>& attempt, Bytes key, KeyWrite write);
   WatchState(const WatchState&) = delete;
   WatchState& operator=(const WatchState&) = delete;
   ~WatchState();
@@ -20,7 +19,7 @@ class WatchState {
   const Future<Status>& get_outcome() const { return outcome_; }
 
  private:
-  Task<> run(boost::intrusive_ptr<Attempt> attempt, Task<Status> read, Duration timeout);
+  Task<> run(boost::intrusive_ptr<Attempt> attempt, Task<Status> read);
   Task<Status> read_value_and_commit(boost::intrusive_ptr<Attempt> attempt,
                                      std::optional<Attempt::ReadGuard> guard, KeyWrite write);
   Task<Status> wait_for_change();
