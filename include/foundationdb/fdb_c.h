@@ -1,6 +1,6 @@
 #pragma once
 
-/* CirrusKV's client library, in the C ABI of FoundationDB (API versions 510 to 740).
+/* CirrusKV's client library, in the C ABI of FoundationDB (API versions 510 to 800).
  *
  * Select the API version, call fdb_setup_network(), and give one thread to fdb_run_network().
  * Every function may then be called from any thread. Arguments are copied before a call returns.
@@ -10,8 +10,8 @@
 
 #include "fdb_c_options.h"
 
-#define FDB_LATEST_API_VERSION 740
-#define FDB_LATEST_BINDINGS_API_VERSION 730
+#define FDB_LATEST_API_VERSION 800
+#define FDB_LATEST_BINDINGS_API_VERSION 800
 
 #if !defined(FDB_API_VERSION) && defined(FDB_USE_LATEST_BINDINGS_API_VERSION)
 #define FDB_API_VERSION FDB_LATEST_BINDINGS_API_VERSION
@@ -160,6 +160,12 @@ FDBFuture* fdb_transaction_get_range_split_points(FDBTransaction* transaction,
                                                   const uint8_t* begin_key, int begin_length,
                                                   const uint8_t* end_key, int end_length,
                                                   int64_t chunk_bytes);
+
+/* Yields both bounds, and the first `max_interior_count` keys between them; all if it is negative.
+ */
+FDBFuture* fdb_transaction_get_range_split_points_with_limit(
+    FDBTransaction* transaction, const uint8_t* begin_key, int begin_length, const uint8_t* end_key,
+    int end_length, int64_t chunk_bytes, int max_interior_count);
 void fdb_transaction_set(FDBTransaction* transaction, const uint8_t* key, int key_length,
                          const uint8_t* value, int value_length);
 void fdb_transaction_atomic_op(FDBTransaction* transaction, const uint8_t* key, int key_length,

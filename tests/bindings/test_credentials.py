@@ -95,10 +95,16 @@ def test_process_exits_during_handshakes_without_stopping_the_network(secure_clu
 def build_plugin_host(source_name, cluster, tmp_path):
     """Returns a function that runs a C program which uses OpenSSL and then loads the library."""
     flags = [f"-I{REPOSITORY / 'include'}", "-lssl", "-lcrypto", "-o", tmp_path / "program"]
-    subprocess.run(["clang-19", Path(__file__).parent / "c" / source_name, *flags], check=True)
+    source = Path(__file__).parent / "c" / source_name
+    compiler = "clang++-19" if source.suffix == ".cpp" else "clang-19"
+    subprocess.run([compiler, source, *flags], check=True)
     environment = cluster.get_environment() | {"LD_LIBRARY_PATH": BUILD_DIRECTORY / "lib"}
     return lambda *arguments: subprocess.check_output(
-        [tmp_path / "program", *arguments], env=environment, text=True, timeout=60
+        [tmp_path / "program", *arguments],
+        cwd=source.parent,
+        env=environment,
+        text=True,
+        timeout=60,
     )
 
 
@@ -111,7 +117,7 @@ def test_process_that_used_openssl_first_exits_during_handshakes(secure_cluster,
 def test_process_that_used_openssl_first_exits_during_an_open(secure_cluster, tmp_path):
     run_host = build_plugin_host("exit_during_open.c", secure_cluster, tmp_path)
     for delay_microseconds in range(0, 4000, 50):
-        assert run_host(str(delay_microseconds)) == "10310\n"
+        assert run_host(str(delay_microseconds)) == "0\n"
 
 
 def test_child_of_a_fork_during_handshakes_exits(secure_cluster, tmp_path):
@@ -121,13 +127,9 @@ def test_child_of_a_fork_during_handshakes_exits(secure_cluster, tmp_path):
         run_host()
 
 
-def test_fork_interrupts_no_openssl_call(secure_cluster, tmp_path):
-    build_plugin_host("fork_during_openssl_call.c", secure_cluster, tmp_path)()
-
-
-@pytest.mark.xfail(strict=True, reason="OpenSSL takes a global lock when such a thread ends")
-def test_ending_thread_has_no_openssl_state(secure_cluster, tmp_path):
-    build_plugin_host("fork_during_openssl_call.c", secure_cluster, tmp_path)("opening_thread")
+def test_library_uses_no_openssl_or_libstdcxx_of_its_host(secure_cluster, tmp_path):
+    run_host = build_plugin_host("host_with_own_libraries.cpp", secure_cluster, tmp_path)
+    assert run_host() == "all checks passed\n"
 
 
 def test_exit_handler_opens_a_database_without_tls(shared_cluster, tmp_path):
@@ -135,9 +137,9 @@ def test_exit_handler_opens_a_database_without_tls(shared_cluster, tmp_path):
 
 
 def test_commit_in_an_exit_handler_completes(secure_cluster, shared_cluster, tmp_path):
-    for cluster, expected_code in ((shared_cluster, 0), (secure_cluster, 10310)):
+    for cluster in (shared_cluster, secure_cluster):
         run_host = build_plugin_host("commit_in_exit_handler.c", cluster, tmp_path)
-        assert f"key exit: error {expected_code};" in run_host()
+        assert "key exit: error 0;" in run_host()
 
 
 def test_missing_credential_is_refused(secure_cluster):

@@ -96,6 +96,10 @@ def test_cancellation_ends_a_concurrent_read(run_without_cluster):
     assert run_without_cluster("cancel_race.c") == "1025\n"
 
 
+def test_callback_may_end_its_thread_after_the_stop(run_without_cluster):
+    assert "all checks passed" in run_without_cluster("callback_ends_its_thread.c")
+
+
 def test_futures_fail_after_stop_and_fork(run_in_project, client_environment):
     flags = [client_environment[name] for name in ("CGO_CFLAGS", "CGO_LDFLAGS")]
     run_in_project("c", "clang-19", "calls_after_close.c", *flags, "-lfdb_c", "-pthread")
@@ -134,6 +138,12 @@ ctypes.CDLL(None)["__cxa_atexit"](ctypes.pythonapi.Py_Initialize, None, None)
 )
 def test_only_native_callbacks_run_after_python_finalization(run_python_with_library, epilogue):
     run_python_with_library("wait_at_exit.c", PROLOGUE + WAIT_AFTER_FINALIZATION + epilogue)
+
+
+def test_go_binding_of_api_version_800(run_in_project, tenant):
+    tenant[b"input"] = b"value"
+    run_in_project("go_800", "go", "test", "-count=1", "./...")
+    assert tenant[b"output"] == b"value"
 
 
 def test_go_binding(run_in_project):

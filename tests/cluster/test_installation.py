@@ -6,6 +6,7 @@ import re
 import shlex
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -69,6 +70,34 @@ def test_pkg_config_files(prefix, small_cluster, tmp_path):
         flags = shlex.split(run("pkgconf", "--cflags", "--libs", package, env=environment))
         run(compiler, source, "-o", tmp_path / source.stem, *flags)
     check_consumers(tmp_path, small_cluster)
+
+
+@pytest.mark.parametrize("suffix", [".deb", ".tar.gz"])
+def test_client_package(small_cluster, tmp_path, suffix):
+    run("cpack", "--config", BUILD_DIRECTORY / "CPackClientConfig.cmake", "-B", tmp_path)
+    (package,) = tmp_path.glob(f"cirruskv-client*{suffix}")
+    prefix = tmp_path / "usr"
+    prefix.mkdir()
+    if suffix == ".deb":
+        assert run("dpkg-deb", "--field", package, "Depends") == "libc6 (>= 2.17)\n"
+        run("dpkg-deb", "--extract", package, tmp_path)
+    else:
+        run("tar", "--extract", "--file", package, "--directory", prefix, "--strip-components", 1)
+    assert sorted(os.listdir(prefix)) == ["include", "lib", "share"]
+    assert os.listdir(prefix / "lib/cirruskv") == ["libfdb_c.so"]
+
+    environment = small_cluster.get_environment() | {"PKG_CONFIG_PATH": prefix / "lib/pkgconfig"}
+    flags = shlex.split(run("pkgconf", "--cflags", "--libs", "cirruskv-fdb-c", env=environment))
+    run("clang-19", CONSUMER / "c_api_consumer.c", "-o", tmp_path / "consumer", *flags)
+    assert "cirruskv" in run(tmp_path / "consumer").lower()
+    program = "import fdb; fdb.api_version(730); fdb.open()[b'key'] = b'packaged'"
+    run(
+        sys.executable,
+        "-c",
+        program,
+        env=environment | {"LD_LIBRARY_PATH": prefix / "lib/cirruskv"},
+    )
+    assert "packaged" in small_cluster.run("shell", "-e", "get key").stdout
 
 
 def test_package_runs_the_main_job(package_root, tmp_path):

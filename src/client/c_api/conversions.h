@@ -28,4 +28,22 @@ inline ErrorCode to_error_code(fdb_error_t number) {
   return to_number(code) == number ? code : ErrorCode::operation_failed;
 }
 
+// Applications and their tests pass FoundationDB's retryable errors to fdb_error_predicate() and
+// on_error(), also those that CirrusKV never returns. Returns our error with the same handling.
+inline ErrorCode get_equivalent_error(ErrorCode code) {
+  switch (to_number(code)) {
+    case 1039:  // cluster_version_changed
+      return ErrorCode::commit_unknown_result;
+    case 1038:  // database_locked
+    case 1051:  // batch_transaction_throttled
+    case 1078:  // grv_proxy_memory_limit_exceeded
+    case 1223:  // proxy_tag_throttled
+    case 1235:  // transaction_throttled_hot_shard
+    case 1242:  // transaction_rejected_range_locked
+      return ErrorCode::tenant_throttled;
+    default:
+      return code;
+  }
+}
+
 }  // namespace cirrus::c_api

@@ -111,7 +111,6 @@ fdb_error_t FDB_future::set_callback(FDBCallback callback, void* parameter) {
 }
 
 void FDB_future::cancel() {
-  if (thread_ != nullptr) thread_->run_deferred_callbacks();
   if (is_ready()) return;
   thread_->post(Urgency::immediate, [this](BytesView, BytesView) { cancel_operation(); });
 }

@@ -2,6 +2,8 @@
 
 #include "client/c_api/library.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <openssl/crypto.h>
 #include <pthread.h>
 
 #include <algorithm>
@@ -11,8 +13,6 @@
 #include "base/software_version.h"
 #include "client/c_api/host_process.h"
 #include "client/c_api/option_values.h"
-#include "rpc/tls/library_context.h"
-#include "rpc/tls/openssl_guard.h"
 #include "runtime/real/thread_start.h"
 
 namespace cirrus::c_api {
@@ -28,12 +28,9 @@ struct Library {
   std::atomic<size_t> application_thread_count = 0;
   std::atomic<bool> has_network_run = false;
   std::atomic<bool> is_stop_requested = false;
-  std::atomic<bool> has_tls_database = false;
-  std::atomic<bool> is_openssl_usable = true;  // Until the exit handler runs.
   PythonHost python_host;
 
-  // Application threads use OpenSSL only under this mutex.
-  std::timed_mutex mutex;
+  std::mutex mutex;
   NetworkSettings settings;
   std::vector<std::pair<void (*)(void*), void*>> completion_hooks;
   std::unordered_set<const void*> retained_handles;
@@ -51,14 +48,12 @@ constinit thread_local bool has_requested_stop = false;
 // The mutexes are held across fork(), so that the child inherits consistent state.
 void lock_before_fork() {
   get_library().mutex.lock();
-  rpc::lock_openssl_before_fork();
   for (NetworkThread& thread : get_network_threads()) thread.lock_before_fork();
 }
 
 template <ForkSide kSide>
 void unlock_after_fork() {
   for (NetworkThread& thread : get_network_threads()) thread.unlock_after_fork(kSide);
-  rpc::unlock_openssl_after_fork();
   get_library().mutex.unlock();
 }
 
@@ -101,21 +96,10 @@ Status run_network_threads_detached() {
   return result.wait_for(kCallbackTimeout) == std::future_status::ready ? result.get() : Status();
 }
 
-// Exit handlers run in reverse order, so this one ends the library's use of OpenSSL before
-// OpenSSL's own frees its state.
-[[gnu::constructor]] void register_exit_handler() {
-  if (rpc::disable_openssl_cleanup()) return;
-  std::atexit([] {
-    Library& library = get_library();
-    library.is_openssl_usable = false;
-    // Waits for a thread that is loading a credential. GCC 12's ThreadSanitizer does not intercept
-    // a lock with a deadline on the steady clock, and would report the unlock.
-    const auto deadline = std::chrono::system_clock::now() + kExitTimeout;
-    if (library.mutex.try_lock_until(deadline)) library.mutex.unlock();
-    const bool may_be_blocked = library.is_stop_requested && can_callback_block_the_stop();
-    if (!library.has_tls_database || may_be_blocked) return;
-    for (NetworkThread& thread : get_network_threads()) thread.stop_for_exit();
-  });
+// The library's OpenSSL is a private copy. The host's configuration file is written for another
+// version, and may load modules that are linked against that.
+[[gnu::constructor]] void ignore_openssl_configuration() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 
 }  // namespace
@@ -152,10 +136,12 @@ Result<DatabaseOptions> make_database_options(const Status& cluster_file_status)
   for (NetworkThread& thread : get_network_threads()) CIRRUS_RETURN_IF_ERROR(thread.check_open());
 
   const std::lock_guard lock(library.mutex);
+  // The end of this thread would free its OpenSSL state under a global lock. In the child of a
+  // fork(), a thread that no longer exists may hold that lock.
+  const absl::Cleanup free_thread_state = [] { OPENSSL_thread_stop(); };
   DatabaseOptions options;
-  CIRRUS_RETURN_IF_ERROR(library.settings.apply_to(options, library.is_openssl_usable));
+  CIRRUS_RETURN_IF_ERROR(library.settings.apply_to(options));
   CIRRUS_RETURN_IF_ERROR(cluster_file_status);
-  if (options.transport.tls != nullptr) library.has_tls_database = true;
   return options;
 }
 
@@ -188,7 +174,7 @@ const char* fdb_get_error(fdb_error_t code) {
 }
 
 fdb_bool_t fdb_error_predicate(int predicate, fdb_error_t code) {
-  const ErrorCode error = to_error_code(code);
+  const ErrorCode error = get_equivalent_error(to_error_code(code));
   const bool is_maybe_committed = error == ErrorCode::commit_unknown_result;
   const bool is_not_committed = get_error_definition(error).error_class == ErrorClass::retryable;
   switch (predicate) {

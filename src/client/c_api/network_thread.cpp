@@ -8,7 +8,6 @@
 
 #include "client/c_api/host_process.h"
 #include "client/c_api/transaction_handle.h"
-#include "rpc/tls/openssl_guard.h"
 #include "runtime/real/thread_start.h"
 
 namespace cirrus::c_api {
@@ -42,18 +41,14 @@ NetworkThread::NetworkThread() { runtime_.set_minimum_severity(Severity::warning
 
 void NetworkThread::run() {
   std::unique_lock lock(mutex_);
-  if (is_process_exiting_) return;
   thread_id_ = std::this_thread::get_id();
   pthread_getcpuclockid(pthread_self(), &cpu_clock_.emplace());
   cpu_sample_.time = std::chrono::steady_clock::now();
   lock.unlock();
   runtime_.run(run_commands());
-  rpc::release_openssl_thread_state();
   lock.lock();
   thread_id_ = std::thread::id();
   has_loop_ended_ = true;
-  loop_ended_.notify_all();
-  if (is_process_exiting_) return;
 
   const Duration delay = get_python_host().get_failure_delay_after_stop();
   if (delay == Duration::zero()) return close_after_stop(std::move(lock));
@@ -64,27 +59,6 @@ void NetworkThread::run() {
   });
 }
 
-void NetworkThread::stop_for_exit() {
-  std::unique_lock lock(mutex_);
-  if (close_reason_.has_value() || is_current_thread()) return;
-  is_process_exiting_ = true;
-  lock.unlock();
-  stop();
-  lock.lock();
-  loop_ended_.wait_for(lock, kExitTimeout,
-                       [this] { return thread_id_.load() == std::thread::id(); });
-  if (thread_id_.load() != std::thread::id()) return;
-  futures_with_deferred_callbacks_ = close_queue(ErrorCode::network_stopped);
-}
-
-void NetworkThread::run_deferred_callbacks() {
-  if (!is_process_exiting_) return;
-  std::unique_lock lock(mutex_);
-  std::vector<FDBFuture*> futures = std::exchange(futures_with_deferred_callbacks_, {});
-  lock.unlock();
-  run_final_callbacks(std::move(futures));
-}
-
 bool NetworkThread::has_ended() {
   const std::lock_guard lock(mutex_);
   return has_loop_ended_ || close_reason_.has_value();
@@ -93,8 +67,7 @@ bool NetworkThread::has_ended() {
 // Returns the futures whose callbacks are due. Requires: the caller holds mutex_.
 std::vector<FDBFuture*> NetworkThread::close_queue(ErrorCode reason) {
   close_reason_ = reason;
-  std::vector<FDBFuture*> futures_with_callbacks =
-      std::exchange(futures_with_deferred_callbacks_, {});
+  std::vector<FDBFuture*> futures_with_callbacks;
   for (FDBFuture* future : std::get<ObjectPool<FDBFuture>>(pools_).get_all_objects()) {
     if (future->abandon(reason)) futures_with_callbacks.push_back(future);
   }
@@ -112,7 +85,6 @@ void NetworkThread::unlock_after_fork(ForkSide side) {
   const std::lock_guard lock(mutex_, std::adopt_lock);
   if (side == ForkSide::parent) return;
   is_fork_child_ = true;
-  futures_with_deferred_callbacks_.clear();
   close_queue(ErrorCode::used_after_fork);
 }
 
@@ -129,7 +101,6 @@ Status NetworkThread::check_open() {
 
 void NetworkThread::stop() {
   post(Urgency::immediate, [this](BytesView, BytesView) { is_stopped_ = true; });
-  run_deferred_callbacks();
 }
 
 double NetworkThread::measure_busyness() {

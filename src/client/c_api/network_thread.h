@@ -3,7 +3,6 @@
 #include <foundationdb/fdb_c.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <mutex>
 #include <thread>
 #include <tuple>
@@ -22,10 +21,6 @@ enum class Urgency : uint8_t {
 
 // How long fdb_run_network() waits for callbacks after the stop.
 inline constexpr Duration kCallbackTimeout = 1s;
-
-// How long the exit handler waits for another thread. It elapses only if that thread is blocked, in
-// a callback or in the read of a credential.
-inline constexpr Duration kExitTimeout = 10s;
 
 enum class ForkSide : uint8_t { parent, child };
 
@@ -93,11 +88,6 @@ class NetworkThread {
   void run();
   void stop();
 
-  // Stops the loop, waits for its end and fails the futures, but defers their callbacks, whose
-  // state the exit may have destroyed. A cancellation or stop() shows that it is still in use.
-  void stop_for_exit();
-  void run_deferred_callbacks();
-
   // Whether the loop has ended or the queue is closed, so that a pending future can only fail.
   bool has_ended();
 
@@ -154,9 +144,6 @@ class NetworkThread {
   CommandBuffer queued_;
   std::optional<ErrorCode> close_reason_;
   bool has_loop_ended_ = false;
-  std::atomic<bool> is_process_exiting_ = false;
-  std::vector<FDBFuture*> futures_with_deferred_callbacks_;
-  std::condition_variable loop_ended_;
   // Whether the loop will take the queued commands without another wake-up.
   std::atomic<bool> is_wake_pending_ = false;
   std::tuple<ObjectPool<FDBFuture>, ObjectPool<FDBTransaction>> pools_;

@@ -91,7 +91,7 @@ rpc::PemSource NetworkSettings::find_pem(FDBNetworkOption path_option,
           {}};
 }
 
-Status NetworkSettings::apply_to(DatabaseOptions& options, bool is_openssl_usable) const {
+Status NetworkSettings::apply_to(DatabaseOptions& options) const {
   const Result<std::string> tenant_name = client::read_tenant_variable();
   CIRRUS_RETURN_IF_ERROR(tenant_name);
   options.default_tenant_name = *tenant_name;
@@ -115,7 +115,6 @@ Status NetworkSettings::apply_to(DatabaseOptions& options, bool is_openssl_usabl
     return make_error(ErrorCode::invalid_credential,
                       "tls_disable_plaintext_connection is set, but no credential is");
   }
-  if (!is_openssl_usable) return Error{ErrorCode::network_stopped, {}};
   Result<std::shared_ptr<rpc::TlsContext>> tls = rpc::TlsContext::load(std::move(source));
   if (tls.is_ok()) options.transport.tls = *tls;
   return tls.to_status();

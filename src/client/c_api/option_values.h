@@ -18,8 +18,7 @@ class NetworkSettings {
 
   // The variable FDB_NETWORK_OPTION_<NAME> supplies an option that has not been set. Fails with
   // invalid_credential, or unsupported_operation if a variable has peer criteria.
-  // With a credential, it fails with network_stopped unless `is_openssl_usable`.
-  Status apply_to(DatabaseOptions& options, bool is_openssl_usable) const;
+  Status apply_to(DatabaseOptions& options) const;
 
   // Returns client_threads_per_version, at most the core count. Fails with invalid_option_value.
   Result<size_t> get_thread_count() const;

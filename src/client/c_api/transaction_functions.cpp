@@ -66,6 +66,17 @@ Task<Result<uint64_t>> get_approximate_size(Transaction& transaction) {
   co_return transaction.get_approximate_size();
 }
 
+// A negative `max_interior_count` is no limit. The range's own bounds are always included.
+Task<Result<std::vector<Bytes>>> get_split_points(Transaction& transaction, KeyRange range,
+                                                  uint64_t chunk_bytes, int max_interior_count) {
+  Result<std::vector<Bytes>> keys =
+      co_await transaction.get_range_split_points(std::move(range), chunk_bytes);
+  if (keys.is_ok() && max_interior_count >= 0 && std::ssize(*keys) - 2 > max_interior_count) {
+    keys->erase(keys->begin() + 1 + max_interior_count, keys->end() - 1);
+  }
+  co_return keys;
+}
+
 }  // namespace
 
 fdb_error_t fdb_database_create_transaction(FDBDatabase* database, FDBTransaction** transaction) {
@@ -186,10 +197,17 @@ FDBFuture* fdb_transaction_get_range_split_points(FDBTransaction* transaction,
                                                   const uint8_t* begin_key, int begin_length,
                                                   const uint8_t* end_key, int end_length,
                                                   int64_t chunk_bytes) {
+  return fdb_transaction_get_range_split_points_with_limit(transaction, begin_key, begin_length,
+                                                           end_key, end_length, chunk_bytes, -1);
+}
+
+FDBFuture* fdb_transaction_get_range_split_points_with_limit(
+    FDBTransaction* transaction, const uint8_t* begin_key, int begin_length, const uint8_t* end_key,
+    int end_length, int64_t chunk_bytes, int max_interior_count) {
   return transaction->start_operation(
       [=](BytesView begin, BytesView end) {
-        return transaction->get_transaction().get_range_split_points(
-            {Bytes(begin), Bytes(end)}, std::max<int64_t>(chunk_bytes, 0));
+        return get_split_points(transaction->get_transaction(), {Bytes(begin), Bytes(end)},
+                                std::max<int64_t>(chunk_bytes, 0), max_interior_count);
       },
       to_view(begin_key, begin_length), to_view(end_key, end_length));
 }

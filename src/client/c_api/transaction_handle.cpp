@@ -181,7 +181,9 @@ Task<Status> FDB_transaction::commit() {
 }
 
 Task<Status> FDB_transaction::on_error(ErrorCode code) {
-  const Status status = co_await transaction_->on_error({code, {}});
+  const ErrorCode equivalent_code = get_equivalent_error(code);
+  const Status status = co_await transaction_->on_error({equivalent_code, {}});
+  if (status.has_error(equivalent_code)) co_return Error{code, {}};
   CIRRUS_CO_RETURN_IF_ERROR(status);
   // Only these three options persist across attempts.
   TransactionOptions& options = transaction_->get_options();

@@ -14,7 +14,10 @@ namespace {
 
 constexpr const char* kProviderName = "cirruskv";
 
-[[gnu::constructor]] void initialize_openssl() { disable_openssl_cleanup(); }
+// OpenSSL's exit handler would free its state while an event loop or a worker may still use it.
+[[gnu::constructor]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 bool is_algorithm_needed(int operation, const OSSL_ALGORITHM& algorithm) {
   constexpr auto kKeyTypes =
@@ -85,13 +88,6 @@ OSSL_LIB_CTX* create_library_context() {
 }
 
 }  // namespace
-
-bool disable_openssl_cleanup() {
-  // Without functions to set, this call only tells whether OpenSSL has allocated nothing so far.
-  static const bool kIsFirstUse = CRYPTO_set_mem_functions(nullptr, nullptr, nullptr) == 1;
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  return kIsFirstUse;
-}
 
 OSSL_LIB_CTX* get_tls_library_context() {
   static OSSL_LIB_CTX* const kContext = create_library_context();

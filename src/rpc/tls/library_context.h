@@ -4,10 +4,6 @@
 
 namespace cirrus::rpc {
 
-// OpenSSL's exit handler frees its state while an event loop or a worker may still use it. Returns
-// false if the process has used OpenSSL before it loaded this code, so that the handler may remain.
-bool disable_openssl_cleanup();
-
 // Returns the OpenSSL library context for TLS sessions, which lives as long as the process.
 //
 // For the public key of each received certificate, OpenSSL 3.0 builds a decoder from every pair of

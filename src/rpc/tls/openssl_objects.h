@@ -10,23 +10,16 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "rpc/tls/openssl_guard.h"
 
 namespace cirrus::rpc {
 
 struct OpenSslDeleter {
-  void operator()(auto* object) const {
-    const OpenSslGuard guard;
-    free_object(object);
-  }
-
- private:
-  static void free_object(BIO* bio) { BIO_free(bio); }
-  static void free_object(EVP_PKEY* key) { EVP_PKEY_free(key); }
-  static void free_object(SSL* session) { SSL_free(session); }
-  static void free_object(SSL_CTX* context) { SSL_CTX_free(context); }
-  static void free_object(X509* certificate) { X509_free(certificate); }
-  static void free_object(X509_EXTENSION* extension) { X509_EXTENSION_free(extension); }
+  void operator()(BIO* bio) const { BIO_free(bio); }
+  void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
+  void operator()(SSL* session) const { SSL_free(session); }
+  void operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
+  void operator()(X509* certificate) const { X509_free(certificate); }
+  void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
 };
 
 template <typename Object>

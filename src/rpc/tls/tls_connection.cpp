@@ -23,7 +23,6 @@ constexpr uint64_t kBytesPerKey = 64 * kGibibyte;
 
 TlsConnection::TlsConnection(Scheduler& scheduler, Connection& socket, Owned<SSL> session)
     : socket_(socket), session_(std::move(session)), tasks_(scheduler) {
-  const OpenSslGuard guard;
   input_ = read_memory(*SSL_get_rbio(session_.get()));
   const size_t unread_size = input_.size();
   input_.resize(std::bit_ceil(std::max(unread_size, kInitialInputBytes)));
@@ -91,7 +90,6 @@ int TlsConnection::queue_ciphertext(BIO* bio, const char* data, size_t size, siz
 }
 
 Result<size_t> TlsConnection::read_some(std::span<char> buffer) {
-  const OpenSslGuard guard;
   size_t total_size = 0;
   // A call that finds no input still sets up and frees a record buffer, so it is avoided.
   while (total_size < buffer.size() && !error_.has_value() &&
@@ -115,7 +113,6 @@ Result<size_t> TlsConnection::write_some(BytesView bytes) {
   flush_ciphertext();
   if (error_.has_value()) return *error_;
   if (!ciphertext_.empty() || bytes.empty()) return size_t{0};
-  const OpenSslGuard guard;
   if (byte_count_since_key_update_ >= kBytesPerKey) {
     SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
     byte_count_since_key_update_ = 0;

@@ -178,7 +178,6 @@ Result<bool> TlsContext::reload(const HashSet<CredentialId>& revoked_ids) {
   if (std::exchange(content_checksum_, checksum) == checksum) return false;
   CIRRUS_RETURN_IF_ERROR(texts);
 
-  const OpenSslGuard guard;
   Owned<SSL_CTX> context = make_openssl_context();
   CIRRUS_RETURN_IF_ERROR(use_certificate(*context, source_, *texts));
   Result<std::vector<Fingerprint>> authorities = trust_authorities(*context, source_, *texts);

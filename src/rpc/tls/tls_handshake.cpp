@@ -48,7 +48,6 @@ Owned<SSL> create_session(SSL_CTX& context, bool is_server) {
 
 // Consumes `state.input` and sets `state.output`, and after the last step `state.outcome`.
 void run_step(HandshakeState& state) {
-  const OpenSslGuard guard;
   if (state.session == nullptr) state.session = create_session(*state.context, state.is_server);
   SSL& session = *state.session;
   BIO_write(SSL_get_rbio(&session), state.input.data(), static_cast<int>(state.input.size()));
