@@ -143,7 +143,7 @@ class RestoreWithRunningLog : public PartialRestore {
     ASSERT_TRUE(cluster->set_value("key", Bytes(kValue)).is_ok());
     snapshot_generation = get_generation();
     restored_logs = {logs[0], logs[1]};
-    running_nodes = {cluster->get_machines().back().nodes[0], logs[2]};
+    running_nodes = {cluster->get_machines()[running_coordinator_index].nodes[0], logs[2]};
     other_restored_nodes = get_other_nodes({running_nodes[0], logs[0], logs[1], logs[2]});
     const ProcessList nodes = get_other_nodes(running_nodes);
     std::vector<DiskImage> snapshots;
@@ -176,10 +176,18 @@ class RestoreWithRunningLog : public PartialRestore {
     ASSERT_GT(cluster->inspect().view->state.generations.front().id, snapshot_generation);
   }
 
+  size_t running_coordinator_index = 2;
   GenerationId snapshot_generation = 0;
   ProcessList running_nodes;
   ProcessList restored_logs;
   ProcessList other_restored_nodes;
+};
+
+// The running coordinator is in another zone than the running log, which may therefore decide
+// alone.
+class RestoreWithWitness : public RestoreWithRunningLog {
+ protected:
+  RestoreWithWitness() { running_coordinator_index = 0; }
 };
 
 TEST_F(RestoreWithRunningLog, BlockedRecoveryGivesStaggeredLogNodesNoView) {
@@ -193,11 +201,11 @@ TEST_F(RestoreWithRunningLog, BlockedRecoveryGivesStaggeredLogNodesNoView) {
   }
 }
 
-// The running log lets the recovery end, but the restored storage copies cannot follow it.
-TEST_F(RestoreWithRunningLog, CompletedRecoveryKeepsTheCommitsOfTheRestoredLogs) {
+// The running log does not decide alone, and the restored storage copies cannot follow it.
+TEST_F(RestoreWithRunningLog, ForcedRecoveryKeepsTheCommitsOfTheRestoredLogs) {
   start_nodes(get_other_nodes(running_nodes), 2s);
   get_world().run_for(120s);
-  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::fence);
   EXPECT_EQ(recover_and_read_value("key"), kValue);
 }
 
@@ -208,7 +216,7 @@ TEST_F(RestoreWithRunningLog, OldDiskWithLowSpaceKeepsItsCommits) {
   EXPECT_EQ(recover_and_read_value("key"), kValue);
 }
 
-TEST_F(RestoreWithRunningLog, CompletedRecoveryDeletesNoRestoredLog) {
+TEST_F(RestoreWithWitness, CompletedRecoveryDeletesNoRestoredLog) {
   ASSERT_NO_FATAL_FAILURE(start_restored_logs_after_recovery());
   ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
   for (Process* node : restored_logs) {
@@ -216,7 +224,7 @@ TEST_F(RestoreWithRunningLog, CompletedRecoveryDeletesNoRestoredLog) {
   }
 }
 
-TEST_F(RestoreWithRunningLog, OldDiskWithLowSpaceKeepsItsLogs) {
+TEST_F(RestoreWithWitness, OldDiskWithLowSpaceKeepsItsLogs) {
   exhaust_disk_reserve(*logs[0]);
   ASSERT_NO_FATAL_FAILURE(start_restored_logs_after_recovery());
   EXPECT_TRUE(has_bytes_in_directory(*logs[0], "logs", kValue));
