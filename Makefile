@@ -33,6 +33,7 @@ run: build
 
 package: build
 	cpack --config build/CPackConfig.cmake -B build
+	cpack --config build/CPackClientConfig.cmake -B build
 
 test: test-unit test-simulator test-cluster test-histories test-known-issues
 
