@@ -19,6 +19,11 @@ Status replace_file(FileSystem& file_system, const std::string& path, BytesView 
   CIRRUS_RETURN_IF_ERROR(file);
   CIRRUS_RETURN_IF_ERROR((*file)->write(0, content));
   CIRRUS_RETURN_IF_ERROR((*file)->sync());
+  file->reset();
+  // While the old file is open, its blocks stay allocated. ext4 with data=writeback could otherwise
+  // overwrite them before the rename is durable. A file that cannot be opened is still replaced.
+  file = file_system.open_file(path, OpenMode::existing);
+  if (file.has_error(ErrorCode::unavailable)) return file.get_error();
   CIRRUS_RETURN_IF_ERROR(file_system.rename(temporary_path, path));
   return file_system.sync_directory(std::filesystem::path(path).parent_path());
 }

@@ -64,6 +64,8 @@ Status replace_shared_file(const std::string& path, BytesView content) {
   const bool has_attributes = stat(target.c_str(), &attributes) == 0;
   if (has_attributes) create_with_attributes(target.string() + temporary_suffix, attributes);
 
+  // replace_file() keeps the old file open only if this process may write to it.
+  const FileDescriptor old_file(open(target.c_str(), O_PATH | O_CLOEXEC));
   PosixFileSystem file_system(target.parent_path());
   CIRRUS_RETURN_IF_ERROR(replace_file(file_system, target.filename(), content, temporary_suffix));
   if (has_attributes) chmod(target.c_str(), attributes.st_mode & ACCESSPERMS);

@@ -1,0 +1,59 @@
+// A file system may reuse the blocks of a replaced file before the rename is durable.
+
+#include <gtest/gtest.h>
+#include <sys/inotify.h>
+
+#include <array>
+#include <cstring>
+#include <fstream>
+
+#include "runtime/checked_file.h"
+#include "runtime/real/posix_file_system.h"
+#include "runtime/real/shared_file.h"
+#include "support/temporary_directory.h"
+
+namespace cirrus {
+namespace {
+
+class ReplacedFile : public testing::Test {
+ protected:
+  ReplacedFile() {
+    std::ofstream(path_) << "old";
+    inotify_add_watch(events_.get(), path_.c_str(), IN_DELETE_SELF);
+    inotify_add_watch(events_.get(), directory_.get_path().c_str(), IN_MOVED_TO | IN_CLOSE_NOWRITE);
+  }
+
+  // The directory is opened only for its sync.
+  void expect_deletion_after_directory_sync() {
+    std::array<char, 4096> buffer{};
+    const ssize_t size = read(events_.get(), buffer.data(), buffer.size());
+    std::vector<std::string> steps;
+    inotify_event event{};
+    for (size_t offset = 0; std::cmp_less(offset, size); offset += sizeof(event) + event.len) {
+      std::memcpy(&event, buffer.data() + offset, sizeof(event));
+      if (event.mask == IN_MOVED_TO) steps.emplace_back("rename");
+      if (event.mask == (IN_CLOSE_NOWRITE | IN_ISDIR)) steps.emplace_back("sync");
+      if (event.mask == IN_DELETE_SELF) steps.emplace_back("deletion");
+    }
+    EXPECT_EQ(steps, (std::vector<std::string>{"rename", "sync", "deletion"}));
+  }
+
+  TemporaryDirectory directory_;
+  std::string path_ = directory_.get_path() + "/file";
+  FileDescriptor events_{inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
+};
+
+TEST_F(ReplacedFile, OfANodeOutlastsTheDirectorySync) {
+  PosixFileSystem file_system(directory_.get_path());
+  ASSERT_TRUE(replace_file(file_system, "file", "new").is_ok());
+  expect_deletion_after_directory_sync();
+}
+
+TEST_F(ReplacedFile, ThatIsSharedAndReadOnlyOutlastsTheDirectorySync) {
+  std::filesystem::permissions(path_, std::filesystem::perms::owner_read);
+  ASSERT_TRUE(replace_shared_file(path_, "new").is_ok());
+  expect_deletion_after_directory_sync();
+}
+
+}  // namespace
+}  // namespace cirrus
