@@ -132,6 +132,9 @@ def test_service_command_starts_a_secure_node(package_root, tmp_path):
     )
     unit = relocate(package_root / "lib/systemd/system/cirruskv@.service").replace("\\\n", " ")
     command = re.search(r"^ExecStart=(.*)$", unit, re.M)[1]
+    # systemd changes the owner of a new volume only if that is the state directory itself.
+    state_directory = re.search(r"^StateDirectory=(.*)$", unit, re.M)[1]
+    assert f"--data-directory {package_root}/var/lib/{state_directory} " in command
     command = command.replace("1%i", str(port + 1)).replace("%i", str(port))
     command = re.sub(r"\$\{?(\w+)\}?", lambda variable: settings[variable[1]], command)
 
