@@ -8,17 +8,17 @@ from pathlib import Path
 from harness import LocalCluster, wait_until
 
 
-def create_certificate(directory, name, subject, *options):
-    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]
+def create_certificate(directory, name, subject, *options, curve="P-256"):
+    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", f"ec_paramgen_curve:{curve}"]
     command += ["-nodes", "-subj", subject, "-keyout", f"{name}.key", "-out", f"{name}.crt"]
     subprocess.run([*command, *options], cwd=directory, check=True)
 
 
-def issue_external_credential(directory, name, scope, serial_id):
+def issue_external_credential(directory, name, scope, serial_id, curve="P-256"):
     """Writes `<name>.pem`, signed by the `ca.key` in `directory`."""
     options = ["-CA", "ca.crt", "-CAkey", "ca.key", "-set_serial", f"0x{serial_id}"]
     options += ["-addext", "basicConstraints=critical,CA:FALSE"]
-    create_certificate(directory, name, f"/OU={scope}/CN={name}", *options)
+    create_certificate(directory, name, f"/OU={scope}/CN={name}", *options, curve=curve)
     parts = (f"{name}.crt", f"{name}.key", "ca.crt")
     path = directory / f"{name}.pem"
     path.write_text("".join((directory / part).read_text() for part in parts))
@@ -45,6 +45,18 @@ def test_revocation_spares_both_ids_of_an_external_node_credential(make_cluster)
         assert result.returncode == 1, result.stdout
         assert "node 127.0.0.1:" in result.stderr and "older" not in result.stderr
     cluster.run("credential", "revoke", unused_file)
+
+
+def test_nodes_keep_their_credential_if_tls_cannot_use_its_replacement(make_cluster):
+    cluster = make_cluster("--combined-nodes", 1, "--replicas", 1, "--tls")
+    for name in ("ca.crt", "ca.key"):
+        (cluster.directory / name).symlink_to("authority.pem")
+    path = issue_external_credential(cluster.directory, "renewed", "node", "1f", curve="secp256k1")
+    path.rename(cluster.directory / "node.pem")
+    log_path = cluster.directory / "combined-0.log"
+    wait_until(lambda: "_reloaded" in log_path.read_text(), "an attempt to reload")
+    assert "cannot complete a TLS 1.3 handshake" in log_path.read_text()
+    cluster.run("shell", "-e", "set key value")
 
 
 def test_revocation_spares_the_credential_of_a_silent_node(make_cluster):

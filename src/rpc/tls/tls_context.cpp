@@ -126,6 +126,28 @@ int verify_own_chain(SSL_CTX& context, const SSL_CTX& peer_context, Access acces
   return X509_V_OK;
 }
 
+// OpenSSL loads some keys for which TLS 1.3 has no signature scheme. Only a handshake shows that.
+Status check_handshake(SSL_CTX& context, const PemSource& source) {
+  const Owned<SSL> client(SSL_new(&context));
+  const Owned<SSL> server(SSL_new(&context));
+  BIO* client_end = nullptr;
+  BIO* server_end = nullptr;
+  const bool is_allocated = client != nullptr && server != nullptr &&
+                            BIO_new_bio_pair(&client_end, 0, &server_end, kMaxPemBytes) == 1;
+  CIRRUS_ASSERT(is_allocated, "{}", take_openssl_error());
+  SSL_set_bio(client.get(), client_end, client_end);
+  SSL_set_bio(server.get(), server_end, server_end);
+  SSL_set_verify(client.get(), SSL_VERIFY_NONE, nullptr);  // See verify_own_chain().
+  ERR_clear_error();
+  SSL_connect(client.get());
+  if (SSL_get_error(server.get(), SSL_accept(server.get())) == SSL_ERROR_WANT_READ &&
+      SSL_connect(client.get()) == 1) {
+    return {};
+  }
+  return make_credential_error(
+      source, fmt::format("cannot complete a TLS 1.3 handshake: {}", take_openssl_error()));
+}
+
 // A tenant that was created again has its previous name and a new id.
 bool has_same_scope(const Credential& left, const Credential& right) {
   return get_scope_name(left.principal) == get_scope_name(right.principal) &&
@@ -221,6 +243,7 @@ Result<bool> TlsContext::reload(const HashSet<CredentialId>& revoked_ids) {
                                    "another cluster; restart the process to use it");
     }
   }
+  CIRRUS_RETURN_IF_ERROR(check_handshake(*context, source_.certificate));
   is_chain_verified_ = verification == X509_V_OK;
   handshake_tag_ =
       compute_handshake_tag(encode_private_key(*SSL_CTX_get0_privatekey(context.get())));
