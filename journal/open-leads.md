@@ -54,7 +54,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 |---|---|
 | Recovery | If all three logs lose their last segment, `--without-logs` also gives up their intact frames and the tenant names (seen). |
 | | An old disk that lacks a log, with a restart of all nodes, needs `recover` although every node is present (seen; nothing was lost). |
-| | Revoked servers at most coordinators' addresses win a dispute about revocations. Silent sockets can fill the handshake limit. |
+| | Revoked servers at most coordinators' addresses win a dispute about revocations. A node logs `connection_refused` for every attempt of a peer: 76 lines a second beside two nodes of 0.3.0 (seen). |
 | | A resumed machine that is itself the controller was not tried. No recorded run moved a resolver boundary. |
 | | An old sole coordinator that is no longer a member needs a restart with the current cluster file. |
 | | `recover` can print many identical lines about a copy of unknown age for one loss (seen). |

@@ -14,12 +14,6 @@
 
 ## What remains
 
-- An isolated node cannot tell a revoked administrator from a valid one whose other nodes are lost: its disk and its inputs are the same
-  in both cases. It must accept the recovery commands in the second, so it accepts them in the first. The same holds for a node
-  credential, which peers need in order to end an isolation. Only the expiry or a new authority ends these.
-- The script `isolated_node_accepts_revoked_credential` shows that case. A proof that the caller's credential is recent would separate the two, but
-  only the offline authority could give one, and every recovery would then depend on it.
-- The lease also refuses a client with a node credential (`OutdatedCredential.IsolatedNodeServesNoDataToAClientWithANodeCredential`). A peer that
-  declares itself a node passes, because `recover` copies from nodes that have no lease.
+- Administrators and peers that declare themselves nodes passed this lease, until it was [widened](../revocation-lease.md).
 - A new client that reaches only revoked servers has the inputs that it would have had before their revocation (`client_trusts_only_revoked_server`).
 - From reading: an isolated read version proxy may still name the shard boundaries of a tenant.

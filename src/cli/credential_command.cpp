@@ -1,14 +1,20 @@
+#include <thread>
+
 #include "cli/command.h"
 #include "cli/controller_call.h"
 #include "cli/lifetime_option.h"
 #include "cli/revocation_checks.h"
 #include "client/database.h"
+#include "node/lease_enforcer.h"
 #include "runtime/combinators.h"
+#include "runtime/real/posix_file_system.h"
 
 namespace cirrus::cli {
 namespace {
 
 constexpr Duration kTenantLookupTimeout = 15s;
+constexpr Duration kConfirmationTimeout = 5s;
+constexpr Duration kConfirmationPollInterval = 50ms;
 
 struct IssueOptions {
   ConnectionOptions connection;
@@ -25,6 +31,11 @@ struct RevokeOptions {
   ConnectionOptions connection;
   std::vector<std::string> targets;
   bool should_ignore_silent_nodes = false;
+};
+
+struct ConfirmOptions {
+  std::string data_directory;
+  std::vector<std::string> targets;
 };
 
 Task<Status> find_tenant(ClusterSession& session, rpc::Credential& credential) {
@@ -150,6 +161,43 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
   co_return Status();
 }
 
+Status confirm_credential(FileSystem& file_system, rpc::CredentialId id) {
+  const std::string name = fmt::format("{}{:016x}", node::kConfirmationFilePrefix, id);
+  CIRRUS_RETURN_IF_ERROR(file_system.open_file(name, OpenMode::truncate));
+  for (Duration elapsed{}; elapsed < kConfirmationTimeout; elapsed += kConfirmationPollInterval) {
+    std::this_thread::sleep_for(kConfirmationPollInterval);
+    const auto file = file_system.open_file(name, OpenMode::existing);
+    if (file.has_error(ErrorCode::file_not_found)) return {};
+  }
+  CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(name));
+  return make_error(ErrorCode::timed_out,
+                    "no node with TLS has read the confirmation in --data-directory {} within {} "
+                    "s; start the node first",
+                    file_system.get_root_path(), to_seconds(kConfirmationTimeout));
+}
+
+Status confirm_credentials(const ConfirmOptions& options) {
+  PosixFileSystem file_system(options.data_directory);
+  for (const std::string& argument : options.targets) {
+    const Result<RevocationTarget> target = resolve_target(argument);
+    CIRRUS_RETURN_IF_ERROR(target);
+    CIRRUS_RETURN_IF_ERROR(confirm_credential(file_system, target->id));
+    fmt::print("Confirmed credential {:016x} for {} s.\n", target->id,
+               to_seconds(node::RevocationLease::kConfirmationDuration));
+  }
+  return {};
+}
+
+void add_confirm_command(CommandSet& commands) {
+  auto options = std::make_shared<ConfirmOptions>();
+  CLI::App& command =
+      commands.add("confirm", "Tell an isolated node that credentials have not been revoked",
+                   [options] { return confirm_credentials(*options); });
+  command.add_option("--data-directory", options->data_directory, "That of the running node")
+      ->required();
+  command.add_option("credentials", options->targets, "Each is an id or a file")->required();
+}
+
 void add_issue_command(CommandSet& commands) {
   auto options = std::make_shared<IssueOptions>();
   CLI::App& command = commands.add("issue", "Write a new credential file",
@@ -173,6 +221,7 @@ void add_issue_command(CommandSet& commands) {
 void add_credential_command(CommandSet& commands) {
   CommandSet credential = commands.add_group("credential", "Issue, show and revoke credentials");
   add_issue_command(credential);
+  add_confirm_command(credential);
 
   auto path = std::make_shared<std::string>();
   credential

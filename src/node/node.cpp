@@ -9,10 +9,10 @@
 #include "node/cluster_membership.h"
 #include "node/controller_host.h"
 #include "node/controller_session.h"
+#include "node/lease_enforcer.h"
 #include "node/monitoring.h"
 #include "node/peer_relay.h"
 #include "node/resource_monitor.h"
-#include "node/revocation_lease.h"
 #include "node/role_host.h"
 #include "node/session_options.h"
 #include "node/speed_monitor.h"
@@ -79,6 +79,9 @@ class Node {
     // No service that executes commands opens before the node has asked for the revocations.
     // The elector waits too, because a revoked server could name itself as the only coordinator.
     if (options_.transport.tls != nullptr) {
+      lease_.emplace(
+          context_, revocations_, [this] { return is_view_current(); },
+          [this] { return storage_ == nullptr ? 0 : storage_->get_progress().committed_version; });
       const std::vector<Address>& coordinators = options_.cluster_file.coordinators;
       co_await revocations_.start_exchanges(coordinators);
       for (const Address& address : coordinators) elector_.add_contact(address);
@@ -144,16 +147,9 @@ class Node {
       if (options_.capabilities.log || options_.capabilities.stateless) {
         storage_options.max_input_delay = 0s;
       }
-      const bool has_tls = options_.transport.tls != nullptr;
-      if (has_tls) expire_revocation_lease(context_);
       auto storage = co_await open_storage(context_, storage_options, options_.open_engine);
       CIRRUS_CO_RETURN_IF_ERROR(storage);
       storage_ = *std::move(storage);
-      if (has_tls) {
-        tasks_.spawn(maintain_revocation_lease(
-            context_, [this] { return is_view_current(); },
-            [this] { return storage_->get_progress().committed_version; }));
-      }
     }
     co_await membership_->wait_until_joined();
     const std::vector<Address> known_nodes = list_coordinators_and_logs(
@@ -329,6 +325,7 @@ class Node {
   std::optional<ControllerHost> controller_host_;
   std::optional<ControllerSession> session_;
   std::optional<PeerRelay> relay_;
+  std::optional<LeaseEnforcer> lease_;
   bool is_stopping_ = false;
   mutable bool has_followed_controller_ = false;
   std::optional<Monitoring> monitoring_;

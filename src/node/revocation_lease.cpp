@@ -2,46 +2,27 @@
 
 #include <algorithm>
 
-#include "runtime/ticks.h"
+#include "protocol/coordinator_messages.h"
 
 namespace cirrus::node {
-namespace {
 
-// Above the read window, so the node has no version that a running transaction could need.
-constexpr Duration kLeaseDuration = 10s;
-constexpr Duration kCheckInterval = 200ms;
-
-}  // namespace
-
-void expire_revocation_lease(const RoleContext& context) {
-  context.transport.set_request_filter([context](const rpc::RequestOrigin& origin) -> Status {
-    if (!origin.is_client || origin.service != context.node.get_storage_endpoint().service)
-      return {};
-    return make_error(
-        ErrorCode::process_behind,
-        "{} reaches neither a controller nor a running generation, and may have missed "
-        "revocations; see `cirruskv status`",
-        context.node.address.to_string());
-  });
-}
-
-Task<> maintain_revocation_lease(RoleContext context, std::function<bool()> is_view_current,
-                                 std::function<Version()> get_committed_version) {
-  std::optional<Instant> expiry_time;
-  for (Version newest_version = get_committed_version();;) {
-    const Version version = get_committed_version();
-    const Instant now = context.runtime.get_time();
-    // The first version of a copy comes from the disk.
-    if (is_view_current() || (newest_version > 0 && version > newest_version)) {
-      expiry_time = now + kLeaseDuration;
-      context.transport.set_request_filter({});
-    } else if (expiry_time.has_value() && now >= *expiry_time) {
-      expiry_time.reset();
-      expire_revocation_lease(context);
-    }
-    newest_version = std::max(newest_version, version);
-    co_await context.views.wait_for_change(get_time_until_tick(context.runtime, kCheckInterval));
+bool RevocationLease::admits_request(const rpc::RequestOrigin& origin, Instant now) const {
+  if (origin.is_open_to_other_instances) return true;
+  const bool is_node_request = origin.required_access == rpc::Access::node;
+  if (origin.service != storage_service_ && origin.service != kCoordinatorService &&
+      !is_node_request) {
+    return true;
   }
+  if (origin.is_client) {
+    if (origin.service == storage_service_) return now < generation_expiry_time_;
+    if (now < majority_expiry_time_) return true;
+  } else if (origin.admission_time < std::max(generation_expiry_time_, majority_expiry_time_) ||
+             origin.credential_id == own_credential_id_) {
+    // Open connections keep a generation running that has outlived its coordinators.
+    return true;
+  }
+  const auto confirmation = confirmation_expiry_times_.find(origin.credential_id);
+  return confirmation != confirmation_expiry_times_.end() && now < confirmation->second;
 }
 
 }  // namespace cirrus::node

@@ -1,18 +1,45 @@
 #pragma once
 
-#include <functional>
+#include <map>
 
-#include "cluster/role.h"
+#include "rpc/server_channel.h"
 
 namespace cirrus::node {
 
-// An isolated node misses revocations. This task lets clients use the node's storage service only
-// while `is_view_current()` has recently been true, or `get_committed_version()` has recently
-// grown. The second condition keeps a generation readable that has outlived its controller.
-Task<> maintain_revocation_lease(RoleContext context, std::function<bool()> is_view_current,
-                                 std::function<Version()> get_committed_version);
+// Decides which requests a node with TLS serves while it may have missed revocations.
+//
+// Invariant: kDuration after its last contact, a node serves no data and no forced command to a
+// client, and no node request to a new connection with another credential than its own. Only
+// someone with access to its data directory can exempt a credential.
+class RevocationLease {
+ public:
+  // Above the read window, so the node has no version that a running transaction could need.
+  static constexpr Duration kDuration = 10s;
+  static constexpr Duration kConfirmationDuration = 10min;
 
-// Refuses the clients of the storage service until maintain_revocation_lease() admits them.
-void expire_revocation_lease(const RoleContext& context);
+  explicit RevocationLease(rpc::ServiceId storage_service) : storage_service_(storage_service) {}
+
+  // At `time`, the node had contact with a controller or a running generation.
+  void record_generation_contact(Instant time) { generation_expiry_time_ = time + kDuration; }
+
+  // The node has the lists that a majority of the coordinators had at `time`.
+  void record_majority_contact(Instant time) { majority_expiry_time_ = time + kDuration; }
+
+  void confirm_credential(rpc::CredentialId id, Instant now) {
+    confirmation_expiry_times_[id] = now + kConfirmationDuration;
+  }
+
+  // A node with the same credential is revoked only if this node is.
+  void set_own_credential(rpc::CredentialId id) { own_credential_id_ = id; }
+
+  bool admits_request(const rpc::RequestOrigin& origin, Instant now) const;
+
+ private:
+  rpc::ServiceId storage_service_;
+  rpc::CredentialId own_credential_id_ = 0;
+  Instant generation_expiry_time_ = Instant::min();
+  Instant majority_expiry_time_ = Instant::min();
+  std::map<rpc::CredentialId, Instant> confirmation_expiry_times_;
+};
 
 }  // namespace cirrus::node

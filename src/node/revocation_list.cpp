@@ -96,14 +96,14 @@ Task<std::vector<Address>> RevocationList::fetch_lists(std::set<Address> coordin
   peers.insert(coordinators.begin(), coordinators.end());
   peers.erase(context_.node.address);
   rpc::Transport& transport = select_transport();
+  const Instant start_time = context_.runtime.get_time();
   const ListRevocationsRequest request{checksum_};
   CallSet<Address, ListRevocationsReply> calls(context_.runtime, timeout);
   for (const Address& peer : peers) {
     calls.add(peer, transport.call({peer, kRevocationService}, request));
   }
-  // The empty list of a node that has not joined the cluster refutes nothing.
-  size_t coordinator_count =
-      context_.transport.get_instance_id() == 0 ? 0 : coordinators.count(context_.node.address);
+  const size_t own_count = coordinators.count(context_.node.address);
+  size_t coordinator_count = own_count;
   std::vector<Address> outdated_peers;
   while (const auto completion = co_await calls.read_next()) {
     const auto& [peer, reply] = *completion;
@@ -114,6 +114,11 @@ Task<std::vector<Address>> RevocationList::fetch_lists(std::set<Address> coordin
     record_list(peer, *credential, *reply->ids);
     if (!std::ranges::includes(*reply->ids, get_ids())) outdated_peers.push_back(peer);
   }
+  if (2 * coordinator_count > coordinators.size()) {
+    majority_time_ = std::max(majority_time_.value_or(start_time), start_time);
+  }
+  // The empty list of a node that has not joined the cluster refutes nothing.
+  if (context_.transport.get_instance_id() == 0) coordinator_count -= own_count;
   // Applied any earlier, a forged list could close the connection that delivers the true one.
   if (tally_.has_pending_lists()) {
     if (2 * coordinator_count > coordinators.size()) tally_.resolve_lists(coordinators);

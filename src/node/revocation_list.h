@@ -23,6 +23,9 @@ class RevocationList {
   const std::vector<uint64_t>& get_ids() const { return tally_.get_confirmed_ids(); }
   Suspension wait_for_change() { return changed_.wait(); }
 
+  // The start of the last exchange in which a majority of the coordinators has answered.
+  std::optional<Instant> get_majority_time() const { return majority_time_; }
+
   // Returns once the node enforces the lists of those `coordinators` that answer. Call it once.
   // Requires: the node has TLS.
   Task<> start_exchanges(std::vector<Address> coordinators);
@@ -44,6 +47,7 @@ class RevocationList {
   RoleContext context_;
   const Elector& elector_;
   RevocationTally tally_;
+  std::optional<Instant> majority_time_;
   bool has_reported_dispute_ = false;
   // Refuses only the confirmed ids, so that a forged list cannot block the lists that refute it.
   std::optional<rpc::Transport> verification_transport_;

@@ -29,48 +29,52 @@ ConnectionLimiter::ConnectionLimiter(Runtime& runtime, const ClientLimits& limit
   tasks_.spawn(enforce_memory_limit());
 }
 
-// Refusing the new connection would let others exclude the nodes. If most handshakes are queued,
-// the last one in the queue has the least to lose. Otherwise the oldest of the host with the most
-// handshakes is likely to have a silent peer.
+// Refusing the new connection would let others exclude the nodes. A silent socket has the least to
+// lose, and then, if most handshakes are queued, the last one in the queue. Otherwise the oldest of
+// the host with the most handshakes is likely to have stalled.
 uint64_t ConnectionLimiter::begin_handshake(ServerChannel& channel, const std::string& host) {
-  Connections& handshakes = handshakes_[host];
-  if (!handshakes.empty()) host_ranks_.erase(get_host_rank(handshakes));
-  handshakes.emplace(++last_connection_id_, &channel);
-  host_ranks_.insert(get_host_rank(handshakes));
-  handshake_hosts_.emplace(last_connection_id_, host);
+  handshake_channels_.emplace(++last_connection_id_, &channel);
+  handshakes_.add_connection(last_connection_id_, host);
   // Handshakes must not take the descriptors that remain for nodes.
   const size_t max_socket_count =
       limits_.max_connection_count + std::max<size_t>(limits_.max_connection_count / 8, 8);
-  if (handshake_hosts_.size() <=
+  if (handshakes_.get_size() <=
       std::min(limits_.max_handshake_count, max_socket_count - client_count_)) {
     return last_connection_id_;
   }
-  if (2 * handshake_queue_.get_queued_count() > handshake_hosts_.size()) {
+  const std::optional<uint64_t> silent_id = find_silent_handshake();
+  if (!silent_id.has_value() && 2 * handshake_queue_.get_queued_count() > handshakes_.get_size()) {
     handshake_queue_.reject_last();
   } else {
-    const std::string& largest_host = handshake_hosts_.at(-host_ranks_.rbegin()->second);
-    evict_connection(*handshakes_.at(largest_host).begin(),
+    const uint64_t evicted_id = silent_id.value_or(handshakes_.find_eviction_candidate());
+    evict_connection(*handshake_channels_.find(evicted_id),
                      {ErrorCode::server_overloaded, "too many handshakes"});
   }
   return last_connection_id_;
 }
 
-std::pair<size_t, int64_t> ConnectionLimiter::get_host_rank(const Connections& handshakes) {
-  return {handshakes.size(), -static_cast<int64_t>(handshakes.begin()->first)};
+// A socket counts as silent if it lacks a ClientHello although a quarter of the limit has been
+// accepted since. Unlike a timeout, that grace period does not depend on the rate of connections.
+std::optional<uint64_t> ConnectionLimiter::find_silent_handshake() {
+  const uint64_t end_id = last_connection_id_ - handshakes_.get_size() / 4;
+  for (auto entry = handshake_channels_.upper_bound(last_examined_id_);
+       entry != handshake_channels_.end() && entry->first < end_id; ++entry) {
+    last_examined_id_ = entry->first;
+    if (entry->second->has_client_hello()) continue;
+    silent_handshakes_.add_connection(entry->first, handshakes_.get_host(entry->first));
+  }
+  while (silent_handshakes_.get_size() > 0) {
+    const uint64_t connection_id = silent_handshakes_.find_eviction_candidate();
+    if (!handshake_channels_.at(connection_id)->has_client_hello()) return connection_id;
+    silent_handshakes_.remove_connection(connection_id);
+  }
+  return std::nullopt;
 }
 
 void ConnectionLimiter::end_handshake(uint64_t connection_id) {
-  const auto host = handshake_hosts_.find(connection_id);
-  if (host == handshake_hosts_.end()) return;
-  Connections& handshakes = handshakes_.at(host->second);
-  host_ranks_.erase(get_host_rank(handshakes));
-  handshakes.erase(connection_id);
-  if (handshakes.empty()) {
-    handshakes_.erase(host->second);
-  } else {
-    host_ranks_.insert(get_host_rank(handshakes));
-  }
-  handshake_hosts_.erase(host);
+  handshake_channels_.erase(connection_id);
+  handshakes_.remove_connection(connection_id);
+  silent_handshakes_.remove_connection(connection_id);
 }
 
 void ConnectionLimiter::update_orphaned_bytes(const Principal& principal, size_t previous_bytes,

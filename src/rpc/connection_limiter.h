@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "rpc/channel.h"
+#include "rpc/handshake_set.h"
 #include "runtime/task_group.h"
 
 namespace cirrus::rpc {
@@ -63,10 +64,10 @@ class ConnectionLimiter {
   using Connections = std::map<uint64_t, ServerChannel*>;  // By id, so the oldest is first.
 
   static GroupId get_group_id(const Principal& principal);
-  static std::pair<size_t, int64_t> get_host_rank(const Connections& handshakes);
   static size_t measure_memory(const Connections& connections);
   static std::vector<size_t> list_stream_bytes(const Connections& connections);
   size_t find_stream_share(const Principal& principal, size_t max_bytes);
+  std::optional<uint64_t> find_silent_handshake();
   void end_handshake(uint64_t connection_id);
   void evict_connection(Connections::value_type connection, const Error& error);
   Task<> enforce_memory_limit();
@@ -77,10 +78,11 @@ class ConnectionLimiter {
   const ClientLimits& limits_;
   HandshakeQueue& handshake_queue_;
   uint64_t last_connection_id_ = 0;
-  HashMap<uint64_t, std::string> handshake_hosts_;  // By connection id.
-  std::map<std::string, Connections> handshakes_;   // By host.
-  // The handshake count and the negated oldest connection id of each host.
-  std::set<std::pair<size_t, int64_t>> host_ranks_;
+  Connections handshake_channels_;
+  HandshakeSet handshakes_;
+  // Includes each handshake up to `last_examined_id_` that lacks a ClientHello.
+  HandshakeSet silent_handshakes_;
+  uint64_t last_examined_id_ = 0;
   std::map<GroupId, size_t> orphaned_bytes_;  // No value is 0.
   size_t total_orphaned_bytes_ = 0;
   std::map<GroupId, Connections> groups_;  // No group is empty.

@@ -94,6 +94,20 @@ TEST_F(ClientLimitsTest, SilentConnectionsOfOneHostDoNotEndTheHandshakeOfAnother
   EXPECT_FALSE(is_closed(*other_socket));
 }
 
+TEST_F(ClientLimitsTest, SilentConnectionsOfManyHostsYieldToTheHandshakesOfOne) {
+  start_server({.max_handshake_count = 32}, Principal{Access::node});
+  std::vector<std::unique_ptr<Connection>> sockets;
+  for (int index = 0; index < 32; ++index) {
+    Process& process = world_.add_process(fmt::format("silent-{}", index));
+    sockets.push_back(
+        *world_.run(process, process.get_runtime().get_network().connect(endpoint_.address)));
+  }
+  std::vector<Call<Empty>> calls;
+  while (calls.size() < 8) calls.push_back(send_held_request(add_client(kFirstTenant), 1));
+  run_for_a_second();
+  EXPECT_EQ(server_->held_responders.size(), calls.size());
+}
+
 TEST_F(ClientLimitsTest, RequestsOfClosedConnectionsCountAgainstTheirTenant) {
   start_server({.max_memory_bytes = 4 * kMebibyte}, Principal{Access::node});
   options_.tls = authority_.issue(kFirstTenant);

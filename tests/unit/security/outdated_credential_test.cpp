@@ -5,12 +5,14 @@
 #include <fstream>
 
 #include "protocol/controller_messages.h"
+#include "protocol/coordinator_messages.h"
 #include "protocol/revocation_messages.h"
 #include "protocol/storage_messages.h"
 #include "protocol/view_messages.h"
 #include "rpc/service.h"
 #include "simulator/simulated_cluster.h"
 #include "support/temporary_directory.h"
+#include "unit/security/credential_confirmation.h"
 #include "unit/security/test_authority.h"
 
 namespace cirrus::simulator {
@@ -172,6 +174,43 @@ TEST_F(OutdatedCredential, IsolatedNodeServesNoDataToAClientWithANodeCredential)
   const ReadContext context{.tenant = tenant_, .max_version = std::numeric_limits<Version>::max()};
   EXPECT_TRUE(call_service(add_transport(client_, tls), storage, GetValueRequest{context, "key"})
                   .has_error(ErrorCode::process_behind));
+}
+
+TEST_F(OutdatedCredential, IsolatedNodeRefusesARevokedPeerThatDeclaresItselfANode) {
+  Process* node = find_replica();
+  ASSERT_NE(node, nullptr);
+  const NodeInfo info = describe_node(*node)->report.node;
+  const std::shared_ptr<rpc::TlsContext> tls = authority_.issue({rpc::Access::node});
+  partition_from_nodes(*node);
+  revoke_credential(*tls);
+  world_.run_for(14s);
+  rpc::Transport& transport = add_transport(client_, tls);
+  ASSERT_TRUE(transport.listen(client_.get_address()).is_ok());
+  const ReadContext context{.tenant = tenant_, .max_version = std::numeric_limits<Version>::max()};
+  EXPECT_TRUE(call_service(transport, info.get_storage_endpoint(), GetValueRequest{context, "key"})
+                  .has_error(ErrorCode::process_behind));
+  EXPECT_TRUE(
+      call_service(transport, {info.address, kCoordinatorService}, VoteRequest{.voter = info.id})
+          .has_error(ErrorCode::process_behind));
+}
+
+TEST_F(OutdatedCredential, IsolatedNodeForcesTheCoordinatorsOnlyForAConfirmedCredential) {
+  Process& node = cluster_.find_role(RoleKind::coordinator);
+  partition_from_nodes(node);
+  world_.run_for(14s);
+  const auto force_coordinators = [&](rpc::Transport& transport) {
+    return call_service(transport, {node.get_address(), kCoordinatorService},
+                        ForceCoordinatorsRequest{.new_coordinators = {node.get_address()}});
+  };
+  EXPECT_TRUE(force_coordinators(transport_).has_error(ErrorCode::process_behind));
+
+  confirm_credential(node, tls_->get_credential().id);
+  world_.run_for(2s);
+  EXPECT_TRUE(
+      force_coordinators(add_transport(client_, authority_.issue({rpc::Access::administrator})))
+          .has_error(ErrorCode::process_behind));
+  const auto reply = force_coordinators(transport_);
+  EXPECT_TRUE(reply.is_ok()) << reply.get_error().to_string();
 }
 
 TEST_F(OutdatedCredential, RestartDoesNotRenewTheLeaseButTheEndOfThePartitionDoes) {

@@ -6,6 +6,7 @@
 #include "protocol/coordinator_messages.h"
 #include "simulator/simulated_cluster.h"
 #include "support/temporary_directory.h"
+#include "unit/security/credential_confirmation.h"
 #include "unit/security/test_authority.h"
 
 namespace cirrus::simulator {
@@ -77,6 +78,8 @@ TEST_F(RevocationExchange, ForcedChangeChecksItsCallerAtThePeers) {
   revoke_ids({id_});
   for (Process* coordinator : coordinators_) coordinator->crash();
   world_.get_network().heal();
+  // Without a confirmation, the node would refuse the command before it asks its peers.
+  confirm_credential(node, id_);
   world_.run_for(5s);
   ASSERT_FALSE(is_refused_by(node));
 

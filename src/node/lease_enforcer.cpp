@@ -1,0 +1,86 @@
+#include "node/lease_enforcer.h"
+
+#include <algorithm>
+
+#include "runtime/ticks.h"
+
+namespace cirrus::node {
+namespace {
+
+constexpr Duration kRenewalInterval = 200ms;
+constexpr Duration kConfirmationInterval = 1s;
+
+}  // namespace
+
+LeaseEnforcer::LeaseEnforcer(RoleContext context, const RevocationList& revocations,
+                             std::function<bool()> is_view_current,
+                             std::function<Version()> get_committed_version)
+    : context_(context),
+      revocations_(revocations),
+      lease_(context.node.get_storage_endpoint().service),
+      tasks_(context.runtime.get_scheduler()) {
+  context_.transport.set_request_filter(
+      [this](const rpc::RequestOrigin& origin) { return check_request(origin); });
+  tasks_.spawn(renew_lease(std::move(is_view_current), std::move(get_committed_version)));
+  tasks_.spawn(apply_confirmations());
+}
+
+LeaseEnforcer::~LeaseEnforcer() { context_.transport.set_request_filter({}); }
+
+Status LeaseEnforcer::check_request(const rpc::RequestOrigin& origin) {
+  if (const auto time = revocations_.get_majority_time()) lease_.record_majority_contact(*time);
+  if (lease_.admits_request(origin, context_.runtime.get_time())) return {};
+  const std::string address = context_.node.address.to_string();
+  if (origin.is_client && origin.service == context_.node.get_storage_endpoint().service) {
+    return make_error(ErrorCode::process_behind,
+                      "{} reaches neither a controller nor a running generation, and may have "
+                      "missed revocations; see `cirruskv status`",
+                      address);
+  }
+  return make_error(ErrorCode::process_behind,
+                    "{0} reaches no majority of the coordinators, so it cannot tell whether "
+                    "credential {1:016x} has been revoked. If it has not, run `cirruskv credential "
+                    "confirm --data-directory {2} {1:016x}` on that node's machine",
+                    address, origin.credential_id,
+                    context_.runtime.get_disk().get_file_system().get_root_path());
+}
+
+Task<> LeaseEnforcer::renew_lease(std::function<bool()> is_view_current,
+                                  std::function<Version()> get_committed_version) {
+  for (Version newest_version = get_committed_version();;) {
+    lease_.set_own_credential(context_.transport.get_options().tls->get_credential().id);
+    const Version version = get_committed_version();
+    // The first version of a copy comes from the disk.
+    if (is_view_current() || (newest_version > 0 && version > newest_version)) {
+      lease_.record_generation_contact(context_.runtime.get_time());
+    }
+    newest_version = std::max(newest_version, version);
+    const Duration timeout = get_time_until_tick(context_.runtime, kRenewalInterval);
+    co_await context_.views.wait_for_change(timeout);
+  }
+}
+
+Task<> LeaseEnforcer::apply_confirmations() {
+  Disk& disk = context_.runtime.get_disk();
+  FileSystem& file_system = disk.get_file_system();
+  while (true) {
+    co_await sleep_until_tick(context_.runtime, kConfirmationInterval);
+    const Result<std::vector<std::string>> names = co_await disk.run(
+        DiskLane::control, [&file_system] { return file_system.list_directory(""); });
+    if (!names.is_ok()) continue;
+    for (const std::string& name : *names) {
+      if (!name.starts_with(kConfirmationFilePrefix)) continue;
+      const auto id = rpc::parse_credential_id(name.substr(kConfirmationFilePrefix.size()));
+      if (!id.has_value()) continue;
+      lease_.confirm_credential(*id, context_.runtime.get_time());
+      context_.runtime.log(Severity::warning, "credential_confirmed",
+                           "an operator has confirmed credential {:016x}", *id);
+      // `cirruskv credential confirm` reports a file that remains.
+      static_cast<void>(co_await disk.run(DiskLane::control, [&file_system, name] {
+        return file_system.remove_recursively(name);
+      }));
+    }
+  }
+}
+
+}  // namespace cirrus::node
