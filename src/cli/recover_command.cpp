@@ -12,34 +12,45 @@ namespace cirrus::cli {
 namespace {
 
 constexpr Duration kTenantListTimeout = 5s;
-constexpr size_t kLossIdDigitCount = 2 * sizeof(LossId);
+constexpr size_t kIdDigitCount = 2 * sizeof(uint32_t);
 
 struct RecoverArguments {
   ConnectionOptions connection{.requires_current_servers = true};
   bool is_data_loss_accepted = false;
   bool may_omit_log_groups = false;
   std::vector<std::string> accepted_losses;
+  std::optional<std::string> accepted_plan;
 };
 
-Result<std::vector<LossId>> parse_loss_ids(const std::vector<std::string>& arguments) {
-  std::vector<LossId> ids;
-  for (const std::string& text : arguments) {
-    const char* const end = text.data() + text.size();
-    if (text.size() != kLossIdDigitCount ||
-        std::from_chars(text.data(), end, ids.emplace_back(), 16).ptr != end) {
-      return make_error(ErrorCode::invalid_argument,
-                        "--accept-loss needs an id of {} hexadecimal digits, as `cirruskv recover` "
-                        "prints it, not '{}'",
-                        kLossIdDigitCount, escape_bytes(text));
-    }
+Result<uint32_t> parse_id(std::string_view option, const std::string& text) {
+  uint32_t id = 0;
+  const char* const end = text.data() + text.size();
+  if (text.size() == kIdDigitCount && std::from_chars(text.data(), end, id, 16).ptr == end)
+    return id;
+  return make_error(
+      ErrorCode::invalid_argument,
+      "{} needs an id of {} hexadecimal digits, as `cirruskv recover` prints it, not '{}'", option,
+      kIdDigitCount, escape_bytes(text));
+}
+
+Result<RecoverOptions> parse_options(const RecoverArguments& arguments) {
+  RecoverOptions options{arguments.is_data_loss_accepted, arguments.may_omit_log_groups};
+  for (const std::string& text : arguments.accepted_losses) {
+    const Result<LossId> id = parse_id("--accept-loss", text);
+    CIRRUS_RETURN_IF_ERROR(id);
+    options.accepted_losses.push_back(*id);
   }
-  return ids;
+  if (arguments.accepted_plan.has_value()) {
+    const Result<PlanId> id = parse_id("--accept-plan", *arguments.accepted_plan);
+    CIRRUS_RETURN_IF_ERROR(id);
+    options.accepted_plan = *id;
+  }
+  return options;
 }
 
 // Applications no longer find these tenants under their names.
-Task<> print_recovered_tenants(ClusterSession& session) {
-  Database database(session.runtime, session.settings.cluster_file,
-                    {.transport = session.settings.transport});
+Task<> print_recovered_tenants(ClusterSession& session, ClusterFile cluster_file) {
+  Database database(session.runtime, cluster_file, {.transport = session.settings.transport});
   const std::optional<Result<std::vector<TenantInfo>>> tenants = co_await run_with_timeout(
       database.list_tenants(make_prefix_range(kRecoveredNamePrefix)), kTenantListTimeout);
   if (!tenants.has_value() || !tenants->is_ok()) {
@@ -55,15 +66,24 @@ Task<> print_recovered_tenants(ClusterSession& session) {
   }
 }
 
-void print_output(std::string_view text) { fmt::print("{}", text); }
+// The operator must see a plan before the command waits for its result.
+void print_output(std::string_view text) {
+  fmt::print("{}", text);
+  std::fflush(stdout);
+}
 
-Task<Status> recover_cluster(ClusterSession& session, const RecoverArguments& options) {
-  const Result<std::vector<LossId>> accepted_losses = parse_loss_ids(options.accepted_losses);
-  CIRRUS_CO_RETURN_IF_ERROR(accepted_losses);
-  const RecoverOutcome outcome = co_await run_recover_procedure(
-      session.transport, session.settings.cluster_file,
-      {options.is_data_loss_accepted, options.may_omit_log_groups, *accepted_losses}, print_output);
-  if (outcome.is_applied) co_await print_recovered_tenants(session);
+Task<Status> recover_cluster(ClusterSession& session, const RecoverArguments& arguments) {
+  const Result<RecoverOptions> options = parse_options(arguments);
+  CIRRUS_CO_RETURN_IF_ERROR(options);
+  const ClusterFile& cluster_file = session.settings.cluster_file;
+  const RecoverOutcome outcome =
+      co_await run_recover_procedure(session.transport, cluster_file, *options, print_output);
+  if (outcome.new_cluster_file.has_value()) {
+    CIRRUS_CO_RETURN_IF_ERROR(
+        write_cluster_file(arguments.connection.cluster_file_path, *outcome.new_cluster_file));
+  }
+  if (outcome.is_applied)
+    co_await print_recovered_tenants(session, outcome.new_cluster_file.value_or(cluster_file));
   co_return outcome.status;
 }
 
@@ -71,15 +91,20 @@ Task<Status> recover_cluster(ClusterSession& session, const RecoverArguments& op
 
 void add_recover_command(CommandSet& commands) {
   auto options = std::make_shared<RecoverArguments>();
-  CLI::App& command =
-      commands.add("recover", "Continue with the logs and storage copies that are left", [options] {
+  CLI::App& command = commands.add(
+      "recover", "Show or accept a plan that continues from the remaining disks", [options] {
         return run_with_cluster(options->connection, [&](ClusterSession& session) {
           return recover_cluster(session, *options);
         });
       });
   add_connection_options(command, options->connection);
   command.add_flag("--accept-data-loss", options->is_data_loss_accepted,
-                   "Proceed although acknowledged commits may be lost");
+                   "Accept the plan, unless it has a loss that needs an id");
+  command
+      .add_option(
+          "--accept-plan", options->accepted_plan,
+          "Accept the plan that an earlier run has shown under this id, with all its losses")
+      ->type_name("ID");
   command
       .add_option(
           "--accept-loss", options->accepted_losses,

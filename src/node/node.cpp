@@ -98,6 +98,7 @@ class Node {
     service_.add_handler(this, &Node::handle_read_report);
     service_.add_handler(this, &Node::handle_read_published_value);
     service_.add_handler(this, &Node::handle_list_known_tenants);
+    service_.add_handler(this, &Node::handle_list_known_generations);
     CIRRUS_CO_RETURN_IF_ERROR(start_monitoring());
 
     std::optional<Error> error;
@@ -214,8 +215,17 @@ class Node {
     return reply;
   }
 
-  Result<KnownTenants> handle_list_known_tenants(const ListKnownTenantsRequest& /*request*/) {
-    return KnownTenants{metadata_.get_last_known_metadata().tenants};
+  Result<KnownTenants> handle_list_known_tenants(const ListKnownTenantsRequest& request) {
+    return metadata_.list_known_tenants(request);
+  }
+
+  Result<KnownGenerations> handle_list_known_generations(
+      const ListKnownGenerationsRequest& /*request*/) {
+    KnownGenerations known;
+    if (const auto& value = membership_->get_identity().published_value)
+      known.viewed = value->state.generations;
+    if (log_host_ != nullptr) known.logged = log_host_->list_generations();
+    return known;
   }
 
   DescribeNodeReply describe() {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/history.h"
+#include "protocol/recovery_plan.h"
 #include "protocol/team_suspension.h"
 
 namespace cirrus {
@@ -194,19 +195,22 @@ struct ClusterState {
   // down.
   std::vector<NodeInfo> drained_node_locations;
   std::optional<TeamSuspension> team_suspension;
-  // For the salvage of the last forced recovery.
-  std::vector<LossId> accepted_losses;
+  std::optional<StoredRecoveryPlan> recovery_plan;  // The last one that an operator has accepted.
   // The start version of the last forced recovery that had `accepted_losses`. Its salvage may have
   // lost any earlier commit.
   Version accepted_loss_version = 0;
-  bool must_check_forecast = false;  // Of the last RecoverFromFewerLogsRequest.
   // The coordinators of a forked history for which the last generation has been stopped.
   std::vector<Address> conflicting_coordinators;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
                        (13, unused_data_holders), (37, drained_node_locations),
-                       (17, team_suspension), (24, accepted_losses), (31, accepted_loss_version),
-                       (47, must_check_forecast), (53, conflicting_coordinators));
+                       (17, team_suspension), (61, recovery_plan), (31, accepted_loss_version),
+                       (53, conflicting_coordinators));
+
+  // Returns null unless a plan is accepted, and not known to be applied.
+  const StoredRecoveryPlan* find_accepted_plan() const {
+    return recovery_plan && recovery_plan->state == PlanState::accepted ? &*recovery_plan : nullptr;
+  }
 
   // Returns null if every team takes commits. Requires: a generation.
   const TeamSuspension* find_team_suspension() const {

@@ -108,8 +108,9 @@ struct RecoveryStatus {
   Duration duration{};
   // The generation that is being replaced; 0 until the register has been read.
   GenerationId previous_generation = 0;
+  bool is_plan_void = false;  // Whether the recovery lacks a source of its accepted plan.
   CIRRUS_FIELDS((1, phase), (2, reason), (3, waiting_for), (4, last_error), (5, attempt_count),
-                (6, duration), (7, previous_generation));
+                (6, duration), (7, previous_generation), (11, is_plan_void));
 };
 
 struct TeamStatus {
@@ -208,24 +209,6 @@ struct ConfigureRequest {
                 (15, targets_to_undrain), (16, request_id), (17, expiry));
 
   friend bool operator==(const ConfigureRequest&, const ConfigureRequest&) = default;
-};
-
-// Forces the recovery of `generation`, and starts it if none is running. One restarted log then
-// stands for its group, and a salvage follows. Commits that only absent disks hold are lost.
-struct RecoverFromFewerLogsRequest {
-  static constexpr rpc::MessageSpec kSpec{"controller.recover_from_fewer_logs",
-                                          rpc::Access::administrator};
-  using Reply = rpc::Empty;
-
-  GenerationId generation = 0;
-  // The salvage may empty these ranges, or take them from an older copy; see LossReport.
-  std::vector<LossId> accepted_losses;
-  // Whether to give up the log groups, of any generation, that no running node can serve.
-  bool may_omit_log_groups = false;
-  // Whether the recovery must wait while its forecast has a loss outside `accepted_losses`.
-  bool must_check_forecast = false;
-  CIRRUS_FIELDS((1, generation), (2, accepted_losses), (3, may_omit_log_groups),
-                (4, must_check_forecast));
 };
 
 }  // namespace cirrus

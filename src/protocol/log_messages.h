@@ -65,8 +65,11 @@ struct FenceReply {
   // The last and the known committed version, counting frames that are invalid or follow damage.
   Version last_seen_version = 0;
   Version seen_committed_version = 0;
+  // Whether the log, even if damaged, serves all its untrimmed versions up to `durable_version`.
+  bool is_prefix_readable = false;
   CIRRUS_FIELDS((1, durable_version), (2, known_committed_version), (3, has_restarted),
-                (4, is_damaged), (5, last_seen_version), (6, seen_committed_version));
+                (4, is_damaged), (5, last_seen_version), (6, seen_committed_version),
+                (11, is_prefix_readable));
 };
 
 // Ends appends and confirmations for good.

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the distributor asks of storage nodes after a forced recovery, and reports to operators.
+// The inventories of the disks, and the plan that `cirruskv recover` shows and accepts.
 
 #include <algorithm>
 #include <optional>
@@ -8,8 +8,9 @@
 #include <vector>
 
 #include "base/key_range.h"
-#include "protocol/history.h"
+#include "protocol/cluster_state.h"
 #include "protocol/metadata.h"
+#include "protocol/recovery_plan.h"
 
 namespace cirrus {
 
@@ -47,10 +48,13 @@ struct CopyDescription {
   // copy of the readable rows.
   bool is_scan_pending = false;
   bool lacks_conversion_space = false;
+  // Whether the `stranded` copy reads the logs from `point` on once a plan is accepted.
+  bool is_replayable = false;
+  bool is_durable = false;  // Whether the disk has the copy at `point`.
   CIRRUS_FIELDS((1, state), (2, team), (3, point), (4, ranges), (5, tenants), (6, branch_version),
                 (7, former_metadata_position), (8, former_tenants), (9, uncorrected_seed),
                 (10, unsalvaged_fork), (11, is_damaged), (12, is_scan_pending),
-                (13, lacks_conversion_space));
+                (13, lacks_conversion_space), (14, is_replayable), (15, is_durable));
 };
 
 struct DescribeCopyRequest {
@@ -63,7 +67,10 @@ struct DescribeCopyRequest {
   // the node has tried the logs again after that recovery.
   Version forced_version = 0;
   bool should_list_former_tenants = false;
-  CIRRUS_FIELDS((1, should_strand), (2, forced_version), (3, should_list_former_tenants));
+  // Whether an open copy must end its read window, and start to persist its committed version.
+  bool should_persist = false;
+  CIRRUS_FIELDS((1, should_strand), (2, forced_version), (3, should_list_former_tenants),
+                (4, should_persist));
 };
 
 // An intact copy that its node has quarantined to serve another team. It may be the last one.
@@ -85,13 +92,31 @@ struct ListFormerCopiesRequest {
 
 struct KnownTenants {
   std::vector<TenantInfo> tenants;
-  CIRRUS_FIELDS((1, tenants));
+  Version position = 0;  // Of the newest metadata with such a tenant; 0 if there is none.
+  CIRRUS_FIELDS((1, tenants), (2, position));
 };
 
-// Asks kNodeService for MetadataFollower::get_last_known_metadata(), which old logs may lack.
+// Asks kNodeService for tenants of its current or discarded metadata, which old logs may lack.
 struct ListKnownTenantsRequest {
   static constexpr rpc::MessageSpec kSpec{"node.list_known_tenants"};
   using Reply = KnownTenants;
+
+  uint64_t min_tenant_number = 0;
+  Version min_position = 0;  // Older metadata does not count.
+  bool is_position_only = false;
+  CIRRUS_FIELDS((1, min_tenant_number), (2, min_position), (3, is_position_only));
+};
+
+struct KnownGenerations {
+  std::vector<Generation> viewed;  // Of the node's newest view, also from before a restart.
+  std::vector<Generation> logged;  // Of its logs, as each generation began.
+  CIRRUS_FIELDS((1, viewed), (2, logged));
+};
+
+// Asks kNodeService for generations that the register may have retired.
+struct ListKnownGenerationsRequest {
+  static constexpr rpc::MessageSpec kSpec{"node.list_known_generations"};
+  using Reply = KnownGenerations;
 };
 
 // Ranges that have the same best copy.
@@ -102,6 +127,13 @@ struct LostRows {
   std::optional<Version> missing_version_count;
   std::vector<Bytes> tenants;  // The sorted names of those that may have keys in the ranges.
   CIRRUS_FIELDS((1, best_copy), (2, missing_version_count), (3, tenants));
+};
+
+// What a plan needs from the operator for one loss.
+enum class LossAcceptance : uint8_t {
+  required,  // Its id, because the plan gives up logs that could prevent the loss.
+  optional,  // Its id, or else its team stays unchanged and unavailable.
+  implied,   // Only the acceptance of the plan, because nothing suggests that a commit is lost.
 };
 
 // The ranges of one team that stay unavailable until a copy returns or an operator accepts `id`.
@@ -127,56 +159,86 @@ struct LossReport {
   std::vector<Address> unscanned_copies;
   // The nodes of any team with CopyDescription::lacks_conversion_space. `parts` ignore them.
   std::vector<Address> copies_without_space;
+  LossAcceptance acceptance = LossAcceptance::required;
   CIRRUS_FIELDS((1, id), (2, team), (3, is_team_down), (4, parts), (5, waiting_copies),
                 (6, last_kept_version), (7, added_tenants), (8, removed_tenants),
                 (9, last_committed_version), (10, unused_former_copies), (11, unscanned_copies),
-                (12, copies_without_space));
+                (12, copies_without_space), (13, acceptance));
+
+  // No id accepts a loss that a present copy may still prevent.
+  bool is_accepted_by(const std::vector<LossId>& ids) const {
+    return std::ranges::count(ids, id) > 0 && waiting_copies.empty() &&
+           unused_former_copies.empty() && unscanned_copies.empty();
+  }
 };
 
-struct SalvageStatus {
-  bool is_pending = false;
-  // False if this distributor has yet to survey the copies, or if another one has committed the
-  // salvage.
-  bool are_losses_known = false;
-  std::string waiting_for;
-  bool needs_operator = false;  // Whether the salvage is pending because of `losses`.
+// A copy that supplies ranges, other than one that follows its stream to the newest version.
+struct PlanSource {
+  Address address;
+  TeamId team = kNoTeam;
+  uint32_t range_count = 0;
+  RowVersion version;
+  CIRRUS_FIELDS((1, address), (2, team), (3, range_count), (4, version));
+};
+
+struct RecoveryPlan {
+  PlanState state = PlanState::collecting;
+  GenerationId generation = 0;  // The one that the plan ends.
+  std::string waiting_for;      // Set while it is collecting, in place of the later fields.
+  PlanId id = 0;
+  Version newest_version = 0;     // The last version that a source holds.
+  bool are_logs_current = false;  // Whether every log group has that version, and the metadata.
+  std::vector<PlanSource> sources;
   std::vector<LossReport> losses;
-  CIRRUS_FIELDS((1, is_pending), (2, are_losses_known), (3, waiting_for), (4, needs_operator),
-                (5, losses));
-};
+  std::vector<Address> absent_members;  // Unknown if the metadata is lost.
+  CIRRUS_FIELDS((1, state), (2, generation), (3, waiting_for), (4, id), (5, newest_version),
+                (6, are_logs_current), (7, sources), (8, losses), (9, absent_members));
 
-struct SalvageStatusRequest {
-  static constexpr rpc::MessageSpec kSpec{"distributor.get_salvage_status",
-                                          rpc::Access::administrator};
-  using Reply = SalvageStatus;
-};
-
-struct SalvageForecast {
-  std::vector<LossReport> losses;
-  // The last kept version, if no log proves that it is the last commit.
-  std::optional<Version> unproven_version;
-  Version newest_version = 0;  // See Timeline::forecast_version.
-  CIRRUS_FIELDS((1, losses), (2, unproven_version), (3, newest_version));
-
-  // Returns null if `accepted_losses` has the id of every loss.
-  const LossReport* find_unaccepted_loss(const std::vector<LossId>& accepted_losses) const {
+  // Returns null if `ids` accept every required loss.
+  const LossReport* find_unaccepted_loss(const std::vector<LossId>& ids) const {
     const auto loss = std::ranges::find_if(losses, [&](const LossReport& report) {
-      return std::ranges::count(accepted_losses, report.id) == 0;
+      return report.acceptance == LossAcceptance::required && !report.is_accepted_by(ids);
     });
     return loss == losses.end() ? nullptr : &*loss;
   }
 };
 
-// Asks what would be lost if a forced recovery of `generation` continued from the running logs.
-// That cannot be undone, although newer logs may return.
-struct ForecastSalvageRequest {
-  static constexpr rpc::MessageSpec kSpec{"controller.forecast_salvage",
+// Asks kControllerService how a forced recovery would continue from the running nodes. Its only
+// effect is that a team with a listed loss takes no commit until a current member returns.
+struct PlanRecoveryRequest {
+  static constexpr rpc::MessageSpec kSpec{"controller.plan_recovery", rpc::Access::administrator};
+  using Reply = RecoveryPlan;
+
+  // Whether to give up the log groups, of any generation, that no running node can serve.
+  bool may_omit_log_groups = false;
+  CIRRUS_FIELDS((1, may_omit_log_groups));
+};
+
+// Ends `generation`, plans again, and replies once the register has the accepted plan. Fails with
+// not_committed, and changes nothing, unless that plan has `plan_id` and no further required loss.
+struct AcceptRecoveryPlanRequest {
+  static constexpr rpc::MessageSpec kSpec{"controller.accept_recovery_plan",
                                           rpc::Access::administrator};
-  using Reply = SalvageForecast;
+  using Reply = rpc::Empty;
 
   GenerationId generation = 0;
-  bool may_omit_log_groups = false;  // See RecoverFromFewerLogsRequest.
-  CIRRUS_FIELDS((1, generation), (2, may_omit_log_groups));
+  PlanId plan_id = 0;
+  std::vector<LossId> accepted_losses;
+  bool may_omit_log_groups = false;  // As in the PlanRecoveryRequest.
+  CIRRUS_FIELDS((1, generation), (2, plan_id), (3, accepted_losses), (4, may_omit_log_groups));
+};
+
+struct PlanProgress {
+  std::string waiting_for;
+  bool is_void = false;  // Whether a source has changed, so that the plan would lose more.
+  CIRRUS_FIELDS((1, waiting_for), (2, is_void));
+};
+
+// Asks the distributor why it has yet to apply the accepted plan.
+struct PlanProgressRequest {
+  static constexpr rpc::MessageSpec kSpec{"distributor.get_plan_progress",
+                                          rpc::Access::administrator};
+  using Reply = PlanProgress;
 };
 
 }  // namespace cirrus

@@ -2,9 +2,12 @@
 
 import contextlib
 import re
+import secrets
 import shutil
 import subprocess
+from pathlib import Path
 
+import pytest
 from harness import make_command, wait_until
 
 
@@ -12,7 +15,24 @@ def run_shell(cluster, tenant, script):
     return cluster.run("shell", "--tenant", tenant, "--execute", script).stdout
 
 
-def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_path):
+def wait_until_persisted(cluster):
+    """Waits until the tables of every storage node have all earlier commits."""
+    marker = secrets.token_urlsafe(24)
+    run_shell(cluster, "default", f"set marker {marker}")
+
+    def has_marker(name):
+        with contextlib.suppress(FileNotFoundError):
+            tables = (cluster.directory / name).rglob("*.sst")
+            return any(marker.encode() in table.read_bytes() for table in tables)
+
+    names = cluster.find_nodes("storage")
+    wait_until(lambda: all(map(has_marker, names)), "a flush of the marker")
+
+
+@pytest.mark.parametrize("restarts_all_nodes", [False, True])
+def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(
+    make_cluster, tmp_path, restarts_all_nodes
+):
     cluster = make_cluster("--stateless-nodes", 5, "--log-nodes", 3, "--storage-nodes", 3)
     cluster.wait_until_healthy()
     run_shell(cluster, "default", "set early before-the-copy")
@@ -23,7 +43,13 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_
     # The read proves that a storage node has the commit.
     run_shell(cluster, "late", "set key after-the-copy; get key")
 
-    cluster.kill_nodes(*logs)
+    stopped_nodes = logs
+    if restarts_all_nodes:
+        wait_until_persisted(cluster)
+        stopped_nodes = [
+            Path(node["data_directory"]).name for node in cluster.get_status()["nodes"]
+        ]
+    cluster.kill_nodes(*stopped_nodes)
     for name in logs:
         shutil.rmtree(cluster.directory / name)
     (tmp_path / "old-log").rename(cluster.directory / logs[0])
@@ -33,7 +59,14 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_
             lambda: sum(node["alive"] for node in cluster.get_status()["nodes"]) == 11, "11 nodes"
         )
         assert not cluster.get_status()["available"]
-        output = cluster.run("recover", "--accept-data-loss").stdout
+        options = ["--accept-data-loss"]
+        if restarts_all_nodes:
+            listing = cluster.run("recover", *options, check=False)
+            assert listing.returncode == 1 and "Nothing has changed" in listing.stdout
+            refusal = cluster.run("recover", "--accept-plan", "0123abcd", check=False)
+            assert "nothing has changed" in refusal.stderr
+            options = ["--accept-plan", *re.findall(r"^Plan (\w+):", listing.stdout, re.MULTILINE)]
+        output = cluster.run("recover", *options).stdout
         cluster.wait_until_healthy()
     finally:
         restart.communicate(timeout=120)
@@ -41,10 +74,13 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(make_cluster, tmp_
     assert "before-the-copy" in run_shell(cluster, "default", "get early")
     assert "recovered-files" not in output
     cluster.run("tenant", "delete", "recovered-files")
-    (recovered,) = set(cluster.run("tenant", "list").stdout.split()) - {"default"}
-    assert recovered.startswith("recovered-")
-    assert f"is now named {recovered}." in output
-    assert "after-the-copy" in run_shell(cluster, recovered, "get key")
+    (name,) = set(cluster.run("tenant", "list").stdout.split()) - {"default"}
+    if restarts_all_nodes:
+        assert name.startswith("recovered-")
+        assert f"is now named {name}." in output
+    else:
+        assert name == "late"
+    assert "after-the-copy" in run_shell(cluster, name, "get key")
     cluster.run("tenant", "create", "new")
     assert "after-the-copy" not in run_shell(cluster, "new", "get key")
     assert "All replicas agree" in cluster.run("verify").stdout

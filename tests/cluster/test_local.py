@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 
+import pytest
 from harness import get_error_output, is_process_running, wait_until
 
 
@@ -84,7 +85,10 @@ def test_force_coordinators_recovers_from_a_lost_majority(cluster):
     assert "kept" in list_tenants(cluster)
 
 
-def test_restart_of_all_coordinators_without_a_spare_peer_waits_for_the_operator(small_cluster):
+@pytest.mark.parametrize("forces_coordinators", [False, True])
+def test_restart_of_all_coordinators_without_a_spare_peer_waits_for_the_operator(
+    small_cluster, forces_coordinators
+):
     """Either survivor could have an old disk, and the other one cannot rule that out."""
     small_cluster.run("tenant", "create", "kept")
     small_cluster.stop()
@@ -96,13 +100,15 @@ def test_restart_of_all_coordinators_without_a_spare_peer_waits_for_the_operator
         "a diagnosis",
     )
 
-    addresses = get_coordinator_addresses(small_cluster.cluster_file)
-    small_cluster.run("force-coordinators", *addresses, "--accept-data-loss")
-    # The two remaining logs have restarted too.
-    wait_until(
-        lambda: "cirruskv recover" in " ".join(small_cluster.get_status()["problems"]),
-        "a recovery that waits for the lost log",
-    )
+    if forces_coordinators:
+        addresses = get_coordinator_addresses(small_cluster.cluster_file)
+        small_cluster.run("force-coordinators", *addresses, "--accept-data-loss")
+        # The two remaining logs have restarted too.
+        wait_until(
+            lambda: "cirruskv recover"
+            in small_cluster.get_status().get("recovery", {}).get("waiting_for", ""),
+            "a recovery that waits for the lost log",
+        )
     small_cluster.run("recover", "--accept-data-loss")
     small_cluster.wait_until_healthy(timeout_seconds=120)
     assert "kept" in list_tenants(small_cluster)

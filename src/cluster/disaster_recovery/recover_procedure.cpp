@@ -1,29 +1,20 @@
 #include "cluster/disaster_recovery/recover_procedure.h"
 
-#include <fmt/ranges.h>
-
+#include "base/probe.h"
+#include "cluster/disaster_recovery/lost_coordinators.h"
+#include "cluster/disaster_recovery/plan_text.h"
 #include "cluster/register/controller_call.h"
 #include "protocol/controller_messages.h"
+#include "protocol/coordinator_messages.h"
 
 namespace cirrus {
 namespace {
 
-constexpr Duration kSalvageTimeout = 120s;
-constexpr Duration kSalvageStatusTimeout = 5s;
-constexpr Duration kRecruitmentTimeout = 5s;
-
-struct Session {
-  Runtime& runtime;
-  rpc::Transport& transport;
-  ControllerDiscovery discovery;
-  OutputFunction write_output;
-  RecoverOutcome outcome;
-
-  template <typename... Arguments>
-  void print(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    write_output(fmt::format(format, std::forward<Arguments>(arguments)...));
-  }
-};
+constexpr Duration kCollectionTimeout = 30s;
+constexpr Duration kApplicationTimeout = 120s;
+constexpr Duration kProgressTimeout = 5s;
+constexpr Duration kBlockedRecoveryTimeout = 5s;
+constexpr int kMaxPlanCount = 5;
 
 bool has_team_without_replica(const ControllerStatus& status) {
   return std::ranges::any_of(status.teams, [&](const TeamStatus& team) {
@@ -33,101 +24,24 @@ bool has_team_without_replica(const ControllerStatus& status) {
   });
 }
 
-std::string describe_rows(const LostRows& rows) {
-  if (!rows.best_copy.has_value())
-    return "No running node holds these rows, so they would become empty";
-  if (!rows.missing_version_count.has_value()) {
-    return fmt::format(
-        "The best copy, on {}, is of unknown age or of a history that an earlier recovery has "
-        "abandoned",
-        rows.best_copy->to_string());
-  }
-  return fmt::format("The newest copy, on {}, lacks any commits of the last {:.3f} s",
-                     rows.best_copy->to_string(),
-                     static_cast<double>(*rows.missing_version_count) / kVersionsPerSecond);
+// Returns null during a recovery.
+const ClusterView* find_current_view(const ControllerStatus& status) {
+  return status.recovery.phase == RecoveryPhase::complete && status.view ? &*status.view : nullptr;
 }
 
-// Requires: `loss.last_kept_version` is set.
-std::string describe_later_versions(const LossReport& loss) {
-  if (!loss.last_committed_version.has_value()) return "The absent logs may have acknowledged some";
-  const Version count = *loss.last_committed_version - loss.last_kept_version.value_or(0);
-  return fmt::format("A node knows that the next {:.3f} s of versions were committed",
-                     static_cast<double>(count) / kVersionsPerSecond);
-}
-
-// `options` are those that the acceptance needs besides the ids.
-void print_losses(Session& session, const std::vector<LossReport>& losses,
-                  std::string_view alternative, std::string_view options) {
-  session.outcome.losses = losses;
-  std::vector<std::string> ids;
-  for (const LossReport& loss : losses) {
-    ids.push_back(fmt::format("{:08x}", loss.id));
-    session.print("Loss {}{}:\n", ids.back(),
-                  loss.team == kNoTeam ? "" : fmt::format(", of team {}", loss.team));
-    if (loss.last_kept_version.has_value()) {
-      session.print(
-          "  Any commits after version {}, of any tenant, and any tenant created since then. {}.\n",
-          *loss.last_kept_version, describe_later_versions(loss));
-      continue;
-    }
-    for (const LostRows& rows : loss.parts) {
-      session.print("  {}. Affected tenants: {}\n", describe_rows(rows), rows.tenants.size());
-      for (const Bytes& name : rows.tenants) session.print("    {}\n", escape_bytes(name));
-    }
-    for (const Bytes& name : loss.added_tenants) {
-      session.print(
-          "  This adds the tenant {}, which only a copy knows. It may have been deleted.\n",
-          escape_bytes(name));
-    }
-    for (const Bytes& name : loss.removed_tenants) {
-      session.print("  This removes the tenant {}, whose creation no running log or copy has.\n",
-                    escape_bytes(name));
-    }
-    for (const Address& address : loss.waiting_copies) {
-      session.print(
-          "  This ignores the copy on {}, which waits for logs and so keeps the loss from being "
-          "accepted. If those logs are lost for good, pass --without-logs.\n",
-          address.to_string());
-    }
-    for (const Address& address : loss.unused_former_copies) {
-      session.print(
-          "  This ignores a quarantined copy on {}, because no other node can replace the copy "
-          "that this node serves. The loss takes no effect while that quarantined copy exists. "
-          "To keep its rows, copy each quarantine directory that has a `former-copy` file to the "
-          "data directory of a running storage node that is in no team, and repeat the command. "
-          "With current logs, you can instead start or add storage nodes until the team of that "
-          "node is fully replicated. To give up the rows, move those directories out of the data "
-          "directory.\n",
-          address.to_string());
-    }
-    for (const Address& address : loss.unscanned_copies) {
-      session.print(
-          "  This ignores the damaged copy on {}, whose scan for readable rows has not ended. The "
-          "loss takes no effect until then. Repeat the command once that node has logged "
-          "`storage_scanned` or `storage_scan_failed`. To give up the copy, stop the node.\n",
-          address.to_string());
-    }
-    for (const Address& address : loss.copies_without_space) {
-      session.print(
-          "  This ignores the damaged copy on {}, whose disk has no space for a second copy. To "
-          "keep its readable rows, do not accept this loss: free twice the size of the node's "
-          "`storage` directory, wait 10 seconds, and repeat the command. Do not restart the node: "
-          "it may be the last one that knows the tenant names.\n",
-          address.to_string());
-    }
-    if (loss.team == kNoTeam) {
-      session.print(
-          "  The tenant map was lost with the logs, so this list may be incomplete. Accepting the "
-          "loss removes each tenant that no running storage copy knows.\n");
+// Returns the teams from before the last plan that have not resumed. Those that the plan has
+// created are still opening their copies.
+std::set<TeamId> find_blocked_teams(const ControllerStatus& status) {
+  const ClusterView* view = find_current_view(status);
+  const TeamSuspension* suspension = view == nullptr ? nullptr : view->state.find_team_suspension();
+  std::set<TeamId> teams;
+  for (const TeamStatus& entry : status.teams) {
+    if (suspension != nullptr && suspension->includes_team(entry.team.id) &&
+        entry.team.created_version < view->state.history.forced_timeline.start_version) {
+      teams.insert(entry.team.id);
     }
   }
-  if (ids.empty()) return;
-  session.print(
-      "{}. If those are lost for good, run\n"
-      "  cirruskv recover {} --accept-loss {}\n"
-      "The affected tenants may then have only a part of some transactions, and all clients must "
-      "open the database again.\n",
-      alternative, options, fmt::join(ids, " "));
+  return teams;
 }
 
 Error make_decision_error() {
@@ -136,204 +50,290 @@ Error make_decision_error() {
                     "or pass the listed ids to --accept-loss");
 }
 
-// Clients must reopen the database after any recorded id, even a mistyped or outdated one.
-std::vector<LossId> select_listed_ids(std::vector<LossId> ids,
-                                      const std::vector<LossReport>& losses) {
-  std::erase_if(ids,
-                [&](LossId id) { return std::ranges::count(losses, id, &LossReport::id) == 0; });
-  return ids;
+Error make_void_plan_error(PlanId id) {
+  return make_error(
+      ErrorCode::operation_failed,
+      "plan {:08x} is void, because one of its sources has changed; start the nodes that have "
+      "stopped, and it continues, or run `cirruskv recover` again for a new plan",
+      id);
 }
 
-// Fails unless `request` accepts each loss that newer logs could still prevent. To accept those
-// losses is to give up these logs.
-Task<Result<SalvageForecast>> confirm_loss_of_logs(Session& session,
-                                                   RecoverFromFewerLogsRequest& request) {
-  const bool may_omit_log_groups = request.may_omit_log_groups || !request.accepted_losses.empty();
-  const Result<SalvageForecast> forecast =
-      co_await call_controller(session.transport, session.discovery,
-                               ForecastSalvageRequest{request.generation, may_omit_log_groups});
-  CIRRUS_CO_RETURN_IF_ERROR(forecast);
-  if (forecast->find_unaccepted_loss(request.accepted_losses) == nullptr) {
-    request.may_omit_log_groups |= !forecast->losses.empty();
-    request.must_check_forecast = true;
-    co_return forecast;
-  }
-  print_losses(session, forecast->losses,
-               "Nothing has changed. Start the nodes with the current logs, or start those with "
-               "newer copies and repeat this command",
-               may_omit_log_groups ? "--accept-data-loss --without-logs" : "--accept-data-loss");
-  co_return make_decision_error();
-}
+class RecoverProcedure {
+ public:
+  RecoverProcedure(rpc::Transport& transport, ClusterFile cluster_file, RecoverOptions options,
+                   OutputFunction write_output, RecoverOutcome& outcome)
+      : transport_(transport),
+        discovery_(transport, std::move(cluster_file)),
+        options_(std::move(options)),
+        write_output_(std::move(write_output)),
+        outcome_(outcome) {}
 
-// Fails if a loss has appeared since confirm_loss_of_logs(). The recovery then waits for a
-// decision.
-Task<Status> report_new_losses(Session& session, RecoverFromFewerLogsRequest request) {
-  if (!request.must_check_forecast) co_return Status();
-  const Result<SalvageForecast> forecast = co_await confirm_loss_of_logs(session, request);
-  co_return forecast.has_error(ErrorCode::operation_failed) ? forecast.to_status() : Status();
-}
-
-// Returns nothing during a recovery, or if the distributor does not answer.
-Task<std::optional<SalvageStatus>> fetch_salvage_status(Session& session,
-                                                        const ControllerStatus& status) {
-  if (status.recovery.phase != RecoveryPhase::complete || !status.view ||
-      !status.view->distributor) {
-    co_return std::nullopt;
-  }
-  auto call =
-      session.transport.call(status.view->distributor->get_endpoint(), SalvageStatusRequest{});
-  const Result<SalvageStatus> reply = co_await call.get_result(kSalvageStatusTimeout);
-  co_return reply.is_ok() ? std::optional(*reply) : std::nullopt;
-}
-
-// A team whose members are all down is no failure, unless `accepted_losses` were meant to end that.
-Status report_salvage(Session& session, const SalvageStatus& salvage,
-                      const std::vector<LossId>& accepted_losses) {
-  if (!salvage.is_pending) session.print("The salvage is committed.\n");
-  print_losses(session, salvage.losses,
-               fmt::format("{} unavailable until nodes with newer copies return",
-                           salvage.is_pending ? "The cluster stays" : "These ranges stay"),
-               "--accept-data-loss");
-  const bool needs_decision = salvage.is_pending || !accepted_losses.empty() ||
-                              !std::ranges::all_of(salvage.losses, &LossReport::is_team_down);
-  if (salvage.losses.empty() || !needs_decision) return {};
-  return make_decision_error();
-}
-
-Task<Status> request_recovery(Session& session, RecoverFromFewerLogsRequest request,
-                              std::vector<LossId> passed_ids);
-
-// Waits for a later generation than that of `request` to commit the salvage, or to need the
-// operator. `passed_ids` are those of --accept-loss. If the salvage lists one that `request` has
-// omitted as unlisted, a second request records it.
-Task<Status> wait_for_salvage(Session& session, RecoverFromFewerLogsRequest request,
-                              std::vector<LossId> passed_ids) {
-  const Instant deadline = session.runtime.get_time() + kSalvageTimeout;
-  std::string waiting_for = "the distributor";
-  std::vector<LossReport> losses;
-  Instant recruitment_start_time = session.runtime.get_time();
-  while (session.runtime.get_time() < deadline) {
-    co_await sleep_for(kControllerRetryDelay);
-    const Result<ControllerStatus> status =
-        co_await call_controller(session.transport, session.discovery, ControllerStatusRequest{});
-    if (!status.is_ok() || status->recovery.phase == RecoveryPhase::complete) {
-      recruitment_start_time = session.runtime.get_time();
-    } else if (status->recovery.phase == RecoveryPhase::recruit &&
-               session.runtime.get_time() - recruitment_start_time >= kRecruitmentTimeout) {
-      session.print("It is waiting for {}, and then continues by itself; see `cirruskv status`.\n",
-                    status->recovery.waiting_for);
-      co_return Status();
-    } else if (status->recovery.phase == RecoveryPhase::fence &&
-               session.runtime.get_time() - recruitment_start_time >= kRecruitmentTimeout) {
-      const Status report = co_await report_new_losses(session, request);
-      CIRRUS_CO_RETURN_IF_ERROR(report);
+  Task<Status> run() {
+    Status status = co_await replace_lost_coordinators();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    for (int count = 0; count < kMaxPlanCount; ++count) {
+      const Result<bool> is_needed = co_await check_need_for_plan();
+      if (!is_needed.is_ok() || !*is_needed) co_return is_needed.to_status();
+      status = co_await run_plan();
+      if (!status.has_error(ErrorCode::not_committed)) break;
+      CIRRUS_PROBE("recover plans again after a change");
+      write_output_(fmt::format("Planning again: {}.\n", status.get_error().message));
     }
-    if (!status.is_ok() || status->recovery.phase != RecoveryPhase::complete) {
-      waiting_for = status.is_ok() ? status->recovery.waiting_for : "a controller";
-      continue;
+    co_return status;
+  }
+
+ private:
+  Instant get_time() const { return transport_.get_runtime().get_time(); }
+
+  template <typename Request>
+  Task<Result<typename Request::Reply>> send_request(Request request) {
+    return call_controller(transport_, discovery_, std::move(request));
+  }
+
+  Task<Status> replace_lost_coordinators() {
+    const std::optional<CoordinatorReplacement> replacement =
+        co_await find_lost_coordinators(transport_, discovery_.get_cluster_file());
+    if (!replacement.has_value()) co_return Status();
+    write_output_(
+        fmt::format("The restarted coordinators cannot vote without the disk of {}. The first step "
+                    "continues from the newest cluster state of the others.\n",
+                    replacement->lost_coordinator.to_string()));
+    if (!options_.is_data_loss_accepted) co_return make_missing_flag_error();
+    const ForceCoordinatorsRequest request{discovery_.get_cluster_file().coordinators,
+                                           replacement->coordinators};
+    const Result<rpc::Empty> reply =
+        co_await transport_.call({replacement->coordinators.front(), kCoordinatorService}, request);
+    CIRRUS_CO_RETURN_IF_ERROR(reply);
+    CIRRUS_PROBE("recover replaces a lost coordinator");
+    discovery_.update_coordinators(replacement->coordinators);
+    outcome_.new_cluster_file = discovery_.get_cluster_file();
+    write_output_(
+        fmt::format("The cluster file is now: {}\n", discovery_.get_cluster_file().to_string()));
+    // If no log is lost, the recovery now completes without a plan.
+    for (const Instant deadline = get_time() + kCollectionTimeout; get_time() < deadline;) {
+      const Result<ControllerStatus> status = co_await send_request(ControllerStatusRequest{});
+      if (status.is_ok() && status->recovery.phase != RecoveryPhase::claim) break;
+      co_await sleep_for(kControllerRetryDelay);
     }
-    const std::optional<SalvageStatus> salvage = co_await fetch_salvage_status(session, *status);
-    if (!salvage.has_value() || status->view->get_generation().id <= request.generation) continue;
-    const bool has_ended = salvage->is_pending
-                               ? salvage->needs_operator
-                               : salvage->are_losses_known || !has_team_without_replica(*status);
-    if (has_ended) {
-      const std::vector<LossId> listed_ids = select_listed_ids(passed_ids, salvage->losses);
-      if (listed_ids == select_listed_ids(request.accepted_losses, salvage->losses)) {
-        session.outcome.is_applied = !salvage->is_pending;
-        co_return report_salvage(session, *salvage, passed_ids);
+    co_await sleep_for(kBlockedRecoveryTimeout);
+    co_return Status();
+  }
+
+  static Error make_missing_flag_error() {
+    return make_error(ErrorCode::invalid_argument,
+                      "nothing has changed; proceeding loses the acknowledged commits that only "
+                      "absent disks hold, so start their nodes, or pass --accept-data-loss");
+  }
+
+  Task<Result<bool>> check_need_for_plan() {
+    const Result<ControllerStatus> status = co_await send_request(ControllerStatusRequest{});
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    const ClusterView* view = find_current_view(*status);
+    if (view == nullptr) {
+      write_output_(fmt::format("The recovery is waiting for {}.\n", status->recovery.waiting_for));
+    } else if (view->state.find_accepted_plan() != nullptr) {
+      write_output_("An accepted plan has yet to be applied.\n");
+    } else if (has_team_without_replica(*status) || outcome_.is_applied) {
+      write_output_("A team has no replica.\n");
+    } else if (outcome_.new_cluster_file.has_value()) {
+      write_output_("The recovery has completed with all logs.\n");
+      co_return false;
+    } else if (!options_.may_omit_log_groups || view->state.generations.size() == 1) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "the cluster is not recovering, and every team has a replica");
+    }
+    co_return true;
+  }
+
+  // Fails with not_committed if another plan must follow.
+  Task<Status> run_plan() {
+    const Result<RecoveryPlan> plan = co_await collect_plan();
+    CIRRUS_CO_RETURN_IF_ERROR(plan);
+    write_output_(format_plan(*plan));
+    const Result<std::vector<LossId>> ids = select_accepted_losses(*plan);
+    if (!ids.is_ok()) {
+      outcome_.losses = plan->losses;
+      co_return ids.get_error();
+    }
+    const Result<rpc::Empty> reply = co_await send_request(
+        AcceptRecoveryPlanRequest{plan->generation, plan->id, *ids, may_omit_log_groups_});
+    CIRRUS_CO_RETURN_IF_ERROR(reply);
+    for (const LossReport& loss : plan->losses) {
+      if (loss.acceptance == LossAcceptance::implied || loss.is_accepted_by(*ids))
+        outcome_.accepted_losses.push_back(loss);
+    }
+    write_output_(fmt::format("Plan {:08x} is accepted.\n", plan->id));
+    co_return co_await wait_until_applied(*plan);
+  }
+
+  Task<Result<RecoveryPlan>> collect_plan() {
+    const Instant deadline = get_time() + kCollectionTimeout;
+    for (std::string last_reason;; co_await sleep_for(kControllerRetryDelay)) {
+      Result<RecoveryPlan> plan = co_await fetch_plan();
+      CIRRUS_CO_RETURN_IF_ERROR(plan);
+      const std::string reason = describe_wait(*plan);
+      if (reason.empty()) co_return plan;
+      if (get_time() >= deadline) {
+        if (plan->state != PlanState::collecting) co_return plan;
+        co_return make_error(ErrorCode::unavailable,
+                             "nothing has changed, because the plan is waiting for {}", reason);
       }
-      co_return co_await request_recovery(session, {status->view->get_generation().id, listed_ids},
-                                          listed_ids);
+      if (std::exchange(last_reason, reason) != reason)
+        write_output_(fmt::format("The plan is waiting for {}.\n", reason));
     }
-    waiting_for = salvage->is_pending ? salvage->waiting_for : "a replica of each team";
-    losses = salvage->losses;
   }
-  print_losses(session, losses,
-               "These ranges stay unavailable until nodes with newer copies return",
-               "--accept-data-loss");
-  co_return make_error(ErrorCode::timed_out,
-                       "the forced recovery is recorded and continues, but is still waiting for "
-                       "{}; run `cirruskv recover` to see its result",
-                       waiting_for);
-}
 
-Task<Status> request_recovery(Session& session, RecoverFromFewerLogsRequest request,
-                              std::vector<LossId> passed_ids) {
-  const Result<rpc::Empty> reply =
-      co_await call_controller(session.transport, session.discovery, request);
-  if (!reply.is_ok()) {
-    const Status report = co_await report_new_losses(session, request);
-    co_return report.is_ok() ? reply.to_status() : report;
+  // A plan from old logs that needs no id waits for restarting members, whose copies may be newer.
+  std::string describe_wait(const RecoveryPlan& plan) const {
+    const bool is_accepted_unseen = options_.is_data_loss_accepted && !has_passed_ids() &&
+                                    plan.find_unaccepted_loss({}) == nullptr;
+    if (plan.are_logs_current || plan.absent_members.empty() || !is_accepted_unseen)
+      return plan.waiting_for;
+    return fmt::format("storage node {}, which may be restarting",
+                       plan.absent_members.front().to_string());
   }
-  session.print("The forced recovery of generation {} is recorded.\n", request.generation);
-  co_return co_await wait_for_salvage(session, request, std::move(passed_ids));
-}
 
-Task<Status> recover_from_fewer_logs(Session& session, const RecoverOptions& options) {
-  const Result<ControllerStatus> status =
-      co_await call_controller(session.transport, session.discovery, ControllerStatusRequest{});
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-  const RecoveryStatus& recovery = status->recovery;
-  const bool is_recovering = recovery.phase != RecoveryPhase::complete;
-  if (is_recovering && recovery.previous_generation == 0) {
-    co_return make_error(ErrorCode::unavailable,
-                         "the controller knows no generation to recover, and is waiting for {}; "
-                         "see `cirruskv status`",
-                         recovery.waiting_for);
+  bool has_passed_ids() const {
+    return options_.accepted_plan.has_value() || !options_.accepted_losses.empty();
   }
-  const std::optional<SalvageStatus> salvage = co_await fetch_salvage_status(session, *status);
-  if (is_recovering) {
-    session.print("The recovery is waiting for {}.\n", recovery.waiting_for);
-  } else if (salvage.has_value() && salvage->is_pending) {
-    session.print("The salvage of a forced recovery is pending.\n");
-    if (options.accepted_losses.empty() && !options.may_omit_log_groups) {
-      co_return co_await wait_for_salvage(session, {}, {});
+
+  bool has_passed_id(const RecoveryPlan& plan) const {
+    return options_.accepted_plan == plan.id ||
+           std::ranges::any_of(plan.losses, [this](const LossReport& loss) {
+             return loss.is_accepted_by(options_.accepted_losses);
+           });
+  }
+
+  // An id from a listing with --without-logs needs no repetition of that option.
+  Task<Result<RecoveryPlan>> fetch_plan() {
+    may_omit_log_groups_ = options_.may_omit_log_groups;
+    Result<RecoveryPlan> plan = co_await send_request(PlanRecoveryRequest{may_omit_log_groups_});
+    if (may_omit_log_groups_ || !has_passed_ids() || !plan.is_ok() || has_passed_id(*plan))
+      co_return plan;
+    Result<RecoveryPlan> other_plan = co_await send_request(PlanRecoveryRequest{true});
+    may_omit_log_groups_ = other_plan.is_ok() && has_passed_id(*other_plan);
+    co_return std::move(may_omit_log_groups_ ? other_plan : plan);
+  }
+
+  // Fails unless the options accept `plan`.
+  Result<std::vector<LossId>> select_accepted_losses(const RecoveryPlan& plan) {
+    std::vector<LossId> ids = options_.accepted_losses;
+    if (options_.accepted_plan == plan.id) {
+      for (const LossReport& loss : plan.losses) ids.push_back(loss.id);
+    } else if (options_.accepted_plan.has_value()) {
+      return make_error(
+          ErrorCode::operation_failed,
+          "nothing has changed, because the disks now give plan {:08x} and not plan {:08x}",
+          plan.id, *options_.accepted_plan);
+    } else if (!options_.is_data_loss_accepted) {
+      write_output_(
+          fmt::format("To apply this plan with all its losses, run\n  cirruskv recover{} "
+                      "--accept-plan {:08x}\n",
+                      may_omit_log_groups_ ? " --without-logs" : "", plan.id));
+      return make_missing_flag_error();
     }
-  } else if (has_team_without_replica(*status)) {
-    session.print("A team has no replica.\n");
-  } else if (!options.may_omit_log_groups || !status->view ||
-             status->view->state.generations.size() == 1) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "the cluster is not recovering, and every team has a replica");
+    if (plan.find_unaccepted_loss(ids) == nullptr) return ids;
+    write_output_(
+        "Nothing has changed. Start the nodes with the current logs, or start those with newer "
+        "copies and repeat this command. " +
+        format_acceptance_advice(plan, may_omit_log_groups_));
+    return make_decision_error();
   }
-  if (!options.is_data_loss_accepted) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "proceeding loses the acknowledged commits that only absent disks hold; "
-                         "start their nodes, or pass --accept-data-loss");
-  }
-  const GenerationId generation = is_recovering || !status->view
-                                      ? recovery.previous_generation
-                                      : status->view->get_generation().id;
-  RecoverFromFewerLogsRequest request{generation, options.accepted_losses,
-                                      options.may_omit_log_groups};
-  // A controller of release 0.2.0 reports no `time`, and does not answer ForecastSalvageRequest.
-  const bool needs_forecast = status->time.has_value() || !options.accepted_losses.empty();
-  std::vector<LossReport> listed_losses;
-  if (salvage.has_value()) listed_losses = salvage->losses;
-  if (options.may_omit_log_groups || (is_recovering && needs_forecast)) {
-    const Result<SalvageForecast> forecast = co_await confirm_loss_of_logs(session, request);
-    CIRRUS_CO_RETURN_IF_ERROR(forecast);
-    if (forecast->unproven_version.has_value()) {
-      session.print("This gives up any commits after version {} that only absent disks hold.\n",
-                    *forecast->unproven_version);
+
+  Task<Status> wait_until_applied(const RecoveryPlan& plan) {
+    outcome_.is_applied = false;
+    std::string waiting_for = "a controller";
+    Instant progress_time = get_time();
+    for (const Instant deadline = get_time() + kApplicationTimeout; get_time() < deadline;) {
+      co_await sleep_for(kControllerRetryDelay);
+      const Result<ControllerStatus> status = co_await send_request(ControllerStatusRequest{});
+      if (!status.is_ok()) continue;
+      if (const ClusterView* view = find_current_view(*status)) {
+        progress_time = get_time();
+        if (view->get_generation().id <= plan.generation) continue;
+        if (view->state.find_accepted_plan() == nullptr)
+          co_return co_await report_result(plan, *status);
+        const PlanProgress progress = co_await fetch_progress(*view);
+        if (progress.is_void) co_return make_void_plan_error(plan.id);
+        waiting_for = progress.waiting_for;
+        continue;
+      }
+      waiting_for = status->recovery.waiting_for;
+      if (status->recovery.is_plan_void) co_return make_void_plan_error(plan.id);
+      if (status->recovery.phase != RecoveryPhase::recruit) progress_time = get_time();
+      if (get_time() - progress_time < kBlockedRecoveryTimeout) continue;
+      write_output_(fmt::format(
+          "It is waiting for {}, and then continues by itself; see `cirruskv status`.\n",
+          waiting_for));
+      co_return Status();
     }
-    listed_losses.insert(listed_losses.end(), forecast->losses.begin(), forecast->losses.end());
+    co_return make_error(
+        ErrorCode::timed_out,
+        "plan {:08x} is accepted and continues, but is still waiting for {}; see `cirruskv status`",
+        plan.id, waiting_for);
   }
-  request.accepted_losses = select_listed_ids(options.accepted_losses, listed_losses);
-  co_return co_await request_recovery(session, request, options.accepted_losses);
-}
+
+  Task<PlanProgress> fetch_progress(const ClusterView& view) {
+    if (view.distributor.has_value()) {
+      auto call = transport_.call(view.distributor->get_endpoint(), PlanProgressRequest{});
+      const Result<PlanProgress> reply = co_await call.get_result(kProgressTimeout);
+      if (reply.is_ok()) co_return *reply;
+    }
+    co_return PlanProgress{"the distributor"};
+  }
+
+  // Lists the losses of the teams that `applied_plan` has left unchanged. A team whose members are
+  // all down is no failure, unless an id was meant to end that.
+  Task<Status> report_result(const RecoveryPlan& applied_plan, const ControllerStatus& status) {
+    outcome_.is_applied = true;
+    write_output_(fmt::format("Plan {:08x} is applied.\n", applied_plan.id));
+    const std::set<TeamId> blocked_teams = find_blocked_teams(status);
+    if (blocked_teams.empty()) co_return Status();
+    Result<RecoveryPlan> plan = co_await send_request(PlanRecoveryRequest{});
+    CIRRUS_CO_RETURN_IF_ERROR(plan);
+    if (plan->state == PlanState::collecting) {
+      co_return make_error(ErrorCode::unavailable,
+                           "team {} has not resumed, and its plan is waiting for {}",
+                           *blocked_teams.begin(), plan->waiting_for);
+    }
+    std::erase_if(plan->losses,
+                  [&](const LossReport& loss) { return !blocked_teams.contains(loss.team); });
+    if (plan->losses.empty()) co_return Status();
+    if (!options_.accepted_plan.has_value() && has_passed_id(*plan)) {
+      co_return make_error(ErrorCode::not_committed,
+                           "an accepted loss has appeared after the replay of the logs");
+    }
+    outcome_.losses = plan->losses;
+    for (const LossReport& loss : plan->losses) {
+      if (std::ranges::count(applied_plan.losses, loss.id, &LossReport::id) == 0)
+        write_output_(format_loss(loss));
+    }
+    write_output_(
+        "The ranges of the unaccepted losses stay unavailable until nodes with newer copies "
+        "return. " +
+        format_acceptance_advice(*plan, false));
+    if (!has_passed_ids() && std::ranges::all_of(plan->losses, &LossReport::is_team_down))
+      co_return Status();
+    co_return make_decision_error();
+  }
+
+  rpc::Transport& transport_;
+  ControllerDiscovery discovery_;
+  RecoverOptions options_;
+  OutputFunction write_output_;
+  RecoverOutcome& outcome_;
+  bool may_omit_log_groups_ = false;  // Of the last fetched plan.
+};
 
 }  // namespace
 
 Task<RecoverOutcome> run_recover_procedure(rpc::Transport& transport, ClusterFile cluster_file,
                                            RecoverOptions options, OutputFunction write_output) {
-  Session session{transport.get_runtime(),
-                  transport,
-                  {transport, std::move(cluster_file)},
-                  std::move(write_output)};
-  session.outcome.status = co_await recover_from_fewer_logs(session, options);
-  co_return std::move(session.outcome);
+  RecoverOutcome outcome;
+  RecoverProcedure procedure(transport, std::move(cluster_file), std::move(options),
+                             std::move(write_output), outcome);
+  outcome.status = co_await procedure.run();
+  co_return outcome;
 }
 
 }  // namespace cirrus

@@ -17,12 +17,14 @@ struct RecoverOptions {
   bool is_data_loss_accepted = false;   // --accept-data-loss
   bool may_omit_log_groups = false;     // --without-logs
   std::vector<LossId> accepted_losses;  // --accept-loss
+  std::optional<PlanId> accepted_plan;  // --accept-plan
 };
 
 struct RecoverOutcome {
   Status status;                   // The command exits with 0 exactly if this is ok.
   bool is_applied = false;         // Whether the metadata has the result of the lossy recovery.
   std::vector<LossReport> losses;  // Those that the command has listed for a decision.
+  std::vector<LossReport> accepted_losses;
   // Set if the procedure has replaced lost coordinators.
   std::optional<ClusterFile> new_cluster_file;
 };

@@ -60,20 +60,6 @@ bool extends_sources(const RangeMap<RangeSource>& before, const RangeMap<RangeSo
 
 }  // namespace
 
-Task<> survey_former_copies(rpc::Transport& transport, CopySurvey& survey, Duration timeout) {
-  std::vector<std::pair<NodeId, rpc::Call<FormerCopies>>> calls;
-  for (const auto& [node, copy] : survey) {
-    if (copy.description.state == changing) continue;
-    calls.emplace_back(
-        node, transport.call(copy.holder.node.get_storage_endpoint(), ListFormerCopiesRequest{}));
-  }
-  for (auto& [node, call] : calls) {
-    // A node of an older version refuses the request.
-    Result<FormerCopies> reply = co_await call.get_result(timeout);
-    if (reply.is_ok()) survey.at(node).former_copies = std::move(reply->copies);
-  }
-}
-
 void choose_former_copies(const Metadata& metadata, const ClusterState& state, CopySurvey& survey) {
   // It refers to `survey`. The loops below do not use its newest version, which becomes outdated.
   const SalvageSources sources(metadata, state, survey);
@@ -82,6 +68,7 @@ void choose_former_copies(const Metadata& metadata, const ClusterState& state, C
       sources.are_logs_current() ? std::max<int64_t>(state.configuration.replica_count, 2) - 1 : 1;
   std::set<std::tuple<RowVersion, NodeId, size_t>, std::greater<>> candidates;
   for (const auto& [node, copy] : survey) {
+    if (copy.description.state == changing) continue;
     for (size_t index = 0; index < copy.former_copies.size(); ++index) {
       candidates.emplace(sources.get_row_version(copy.former_copies[index].description), node,
                          index);

@@ -4,12 +4,8 @@
 // A node serves one copy, so a chosen one replaces its node's own copy in the survey.
 
 #include "cluster/disaster_recovery/salvage_sources.h"
-#include "rpc/transport.h"
 
 namespace cirrus {
-
-// Sets `former_copies` of each node that answers within `timeout`, unless its copy is changing.
-Task<> survey_former_copies(rpc::Transport& transport, CopySurvey& survey, Duration timeout);
 
 // Chooses former copies, newest first. One is chosen only if it holds a range without a source, and
 // if other nodes supply all rows and tenants of its node's own copy at the same or a later version.

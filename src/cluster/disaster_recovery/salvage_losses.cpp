@@ -7,6 +7,12 @@
 namespace cirrus {
 namespace {
 
+bool is_unscanned_member(const SalvageSources& sources, NodeId node, TeamId team_id) {
+  if (!sources.get_survey().at(node).description.is_scan_pending) return false;
+  const Team* team = sources.get_metadata().find_team_of_node(node);
+  return team_id == kNoTeam || (team != nullptr && team->id == team_id);
+}
+
 // Neither a split of a shard nor another copy of the same version changes the id. Nor does the last
 // version of current logs, because the recovery that records the acceptance has a later one. The
 // loss can then grow only if the team resumes, after which it has another last writable generation
@@ -26,6 +32,11 @@ LossId compute_loss_id(const SalvageSources& sources, TeamId team, const TeamLos
     if (!entry.value.has_value()) continue;
     text += fmt::format(" {} {} {} {}", entry.begin, entry.end, entry.value->shared_version,
                         entry.value->own_version);
+  }
+  // The scan may find rows, which the operator must see before any acceptance.
+  for (const auto& [node, copy] : sources.get_survey()) {
+    if (is_unscanned_member(sources, node, team))
+      text += fmt::format(" before the scan of {}", node);
   }
   return static_cast<LossId>(compute_checksum(text));
 }
@@ -89,12 +100,6 @@ bool has_former_copy_of_emptied_range(const SurveyedCopy& copy, const TeamLoss& 
     }
   }
   return false;
-}
-
-bool is_unscanned_member(const SalvageSources& sources, NodeId node, TeamId team_id) {
-  if (!sources.get_survey().at(node).description.is_scan_pending) return false;
-  const Team* team = sources.get_metadata().find_team_of_node(node);
-  return team_id == kNoTeam || (team != nullptr && team->id == team_id);
 }
 
 LostRows describe_rows(const SalvageSources& sources, const RangeSource& source,
@@ -187,12 +192,11 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
   const std::vector<TenantId> added_ids = select_tenants(sources, {}).added_ids;
   std::set<Bytes> added_names;
   for (const TenantId id : added_ids) {
-    // Only the salvage of reset metadata restores the former names.
     const auto former = former_tenants.find(id);
-    const bool keeps_name = metadata.is_reset() && former != former_tenants.end();
-    add_tenant_name(
-        spans, id,
-        keeps_name ? former->second.name : *added_names.insert(make_recovered_name(id)).first);
+    const bool keeps_name = former != former_tenants.end();
+    const Bytes name = keeps_name ? former->second.name : make_recovered_name(id);
+    if (!keeps_name) added_names.insert(name);
+    add_tenant_name(spans, id, name);
   }
   std::set<Bytes> removed_names;
   for (const auto& [id, tenant] : former_tenants) {

@@ -34,9 +34,10 @@ SalvageSources::SalvageSources(const Metadata& metadata, const ClusterState& sta
       survey_(survey),
       forced_timeline_(history_.find_forced_timeline_after(metadata.get_salvage_version())),
       first_unsalvaged_version_(forced_timeline_.start_version),
-      newest_version_(std::max(forced_timeline_.fork_version, committed_version)) {
+      newest_version_(committed_version) {
   if (metadata.is_reset()) include_unsalvaged_forks();
-  newest_version_ = std::max(newest_version_, forced_timeline_.forecast_version.value_or(0));
+  newest_version_ = std::max({newest_version_, forced_timeline_.fork_version,
+                              forced_timeline_.forecast_version.value_or(0)});
   for (const Timeline& timeline : history_.timelines) {
     if (timeline.start_version <= forced_timeline_.start_version) continue;
     newest_version_ = std::max(newest_version_, timeline.forecast_version.value_or(0));
@@ -58,6 +59,11 @@ void SalvageSources::include_unsalvaged_forks() {
   first_unsalvaged_version_ =
       std::min(first_unsalvaged_version_,
                history_.find_forced_timeline_after(max_row_version).start_version);
+  // The register tells, unless it is older than those rows.
+  if (!state_.recovery_plan.has_value()) return;
+  const Timeline& unapplied = history_.find_forced_timeline_after(
+      std::max(state_.recovery_plan->base_version, max_row_version));
+  if (unapplied.start_version < forced_timeline_.start_version) forced_timeline_ = unapplied;
 }
 
 bool SalvageSources::may_be_abandoned(const CopyDescription& copy) const {
@@ -127,6 +133,15 @@ uint64_t SalvageSources::find_fork_tenant_number(const CopyDescription& copy) co
     }
   }
   return 0;
+}
+
+std::optional<Version> SalvageSources::find_timeline_of_tenant(uint64_t number) const {
+  const auto next =
+      std::ranges::upper_bound(history_.timelines, number, {}, [this](const Timeline& timeline) {
+        return state_.get_min_tenant_number(timeline.start_version);
+      });
+  if (next == history_.timelines.begin()) return std::nullopt;
+  return std::prev(next)->start_version;
 }
 
 bool SalvageSources::is_log_group_outdated() const {

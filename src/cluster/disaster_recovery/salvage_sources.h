@@ -48,6 +48,11 @@ class SalvageSources {
   // Whether an earlier salvage may have abandoned `copy`, even if its row version is exact.
   bool may_be_abandoned(const CopyDescription& copy) const;
 
+  // Whether an earlier forced recovery than the last one awaits its salvage too.
+  bool follows_unapplied_plan() const {
+    return forced_timeline_.start_version < history_.forced_timeline.start_version;
+  }
+
   // Whether no log and no copy has a later commit.
   bool is_newest(const RowVersion& version) const {
     return version.is_exact && version.shared_version == newest_version_;
@@ -85,6 +90,9 @@ class SalvageSources {
   // Returns a bound of the tenant numbers that the current history has in common with the abandoned
   // `copy`: it has used lower ones only before their fork. Returns 0 if the fork is unknown.
   uint64_t find_fork_tenant_number(const CopyDescription& copy) const;
+
+  // Returns the start version of the listed timeline whose range of tenant numbers has `number`.
+  std::optional<Version> find_timeline_of_tenant(uint64_t number) const;
 
  private:
   void include_unsalvaged_forks();

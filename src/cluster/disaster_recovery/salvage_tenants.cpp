@@ -64,6 +64,13 @@ std::vector<TenantId> find_further_tenants(const SalvageSources& sources,
   for (const uint64_t number : metadata.get_fork_tenant_numbers()) {
     current_history_ids.push_back(make_tenant_id(number));
   }
+  // A timeline numbers its tenants consecutively, so the current history has had all up to these.
+  std::map<std::optional<Version>, uint64_t> last_numbers;
+  for (const TenantId id : current_history_ids) {
+    const std::optional<Version> timeline = sources.find_timeline_of_tenant(get_tenant_number(id));
+    if (timeline.has_value())
+      last_numbers[timeline] = std::max(last_numbers[timeline], get_tenant_number(id));
+  }
   std::set<TenantId> further_ids;
   std::set<TenantId> ids_without_source;
   for (const auto& [node, surveyed] : sources.get_survey()) {
@@ -78,7 +85,10 @@ std::vector<TenantId> find_further_tenants(const SalvageSources& sources,
     const uint64_t last_shared_number =
         find_last_shared_number(copy, sources.find_fork_tenant_number(copy), current_history_ids);
     for (const TenantId id : subtract_ids(copy.tenants, ids)) {
-      if (get_tenant_number(id) <= last_shared_number) continue;
+      const uint64_t number = get_tenant_number(id);
+      if (number <=
+          std::max(last_shared_number, last_numbers[sources.find_timeline_of_tenant(number)]))
+        continue;
       const KeyRange range = get_tenant_range(id);
       for (const auto source : best_sources.find_intersecting(range.begin, range.end)) {
         if (source.value.node == node) further_ids.insert(id);
@@ -97,6 +107,12 @@ std::vector<TenantId> find_further_tenants(const SalvageSources& sources,
 }
 
 }  // namespace
+
+TenantsById index_tenants(const std::vector<TenantInfo>& tenants) {
+  TenantsById tenants_by_id;
+  for (const TenantInfo& tenant : tenants) tenants_by_id.emplace(tenant.id, tenant);
+  return tenants_by_id;
+}
 
 TenantDifference select_tenants(const SalvageSources& sources,
                                 const std::set<TeamId>& deferred_teams) {

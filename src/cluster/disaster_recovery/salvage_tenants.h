@@ -11,6 +11,8 @@ namespace cirrus {
 
 using TenantsById = std::map<TenantId, TenantInfo>;
 
+TenantsById index_tenants(const std::vector<TenantInfo>& tenants);
+
 struct TenantDifference {
   std::vector<TenantId> removed_ids;  // Sorted.
   std::vector<TenantId> added_ids;    // Sorted by tenant number.

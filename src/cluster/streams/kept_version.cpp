@@ -30,7 +30,9 @@ Version find_kept_version(const ClusterState& state, StreamId stream, const Hist
     return delivered_version;
   }
   const bool is_forced = !next.group_fork_versions.empty();
-  return is_forced ? std::min(delivered_version, next.fork_version) : committed.version;
+  if (!is_forced) return committed.version;
+  return std::min(delivered_version,
+                  std::max(next.fork_version, next.forecast_version.value_or(0)));
 }
 
 }  // namespace cirrus

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "cluster/streams/stream_cursor.h"
 #include "protocol/metadata_snapshot.h"
+#include "protocol/salvage_messages.h"
 #include "runtime/combinators.h"
 
 namespace cirrus {
@@ -40,6 +41,30 @@ FormerMetadata MetadataFollower::get_last_known_metadata() const {
   FormerMetadata known{position_.get()};
   for (const auto& [name, id] : metadata_.get_tenant_names()) {
     known.tenants.push_back(*metadata_.find_tenant(id));
+  }
+  return known;
+}
+
+KnownTenants MetadataFollower::list_known_tenants(const ListKnownTenantsRequest& request) const {
+  KnownTenants known;
+  const auto add_tenant = [&](const TenantInfo& tenant, Version position) {
+    if (position < request.min_position || get_tenant_number(tenant.id) < request.min_tenant_number)
+      return;
+    known.position = std::max(known.position, position);
+    if (!request.is_position_only) known.tenants.push_back(tenant);
+  };
+  if (!metadata_.get_teams().empty() &&
+      metadata_.get_next_tenant_number() > request.min_tenant_number) {
+    for (const auto& [name, id] : metadata_.get_tenant_names())
+      add_tenant(*metadata_.find_tenant(id), position_.get());
+  }
+  // The current metadata has deleted any other tenant with a lower number than its own, and a later
+  // lossy recovery has decided on all of them.
+  const bool has_teams = !metadata_.get_teams().empty();
+  if (has_teams && former_metadata_.position < metadata_.get_salvage_version()) return known;
+  for (const TenantInfo& tenant : former_metadata_.tenants) {
+    if (has_teams && get_tenant_number(tenant.id) < metadata_.get_next_tenant_number()) continue;
+    add_tenant(tenant, former_metadata_.position);
   }
   return known;
 }

@@ -9,6 +9,8 @@
 namespace cirrus {
 
 class StreamCursor;
+struct KnownTenants;
+struct ListKnownTenantsRequest;
 
 // The tenants of metadata that a recovery has lost.
 struct FormerMetadata {
@@ -45,6 +47,8 @@ class MetadataFollower {
   const FormerMetadata& get_former_metadata() const { return former_metadata_; }
   // The same, but of the current metadata if that has teams.
   FormerMetadata get_last_known_metadata() const;
+  // Merges the tenants of the current and the former metadata.
+  KnownTenants list_known_tenants(const ListKnownTenantsRequest& request) const;
 
  private:
   struct FoundSnapshot;

@@ -7,7 +7,7 @@
 #include "base/backoff.h"
 #include "base/probe.h"
 #include "cluster/link_service.h"
-#include "roles/controller/disaster_recovery/salvage_forecast.h"
+#include "roles/controller/disaster_recovery/inventory_collector.h"
 #include "roles/controller/generation_supervisor.h"
 #include "roles/controller/node_sessions.h"
 #include "roles/controller/placement/coordinator_plan.h"
@@ -20,7 +20,7 @@ namespace controller {
 namespace {
 
 constexpr Duration kRepeatedStallDelay = 20ms;
-constexpr Duration kForceTimeout = 3s;
+constexpr Duration kAcceptanceTimeout = 9s;
 constexpr Duration kRecoveryPingInterval = 200ms;
 constexpr int kPartitionSpeedup = 15;
 
@@ -57,8 +57,8 @@ class Controller final : public Role {
     service_.add_handler(this, &Controller::handle_list_shards);
     service_.add_handler(this, &Controller::handle_get_status);
     service_.add_handler(this, &Controller::handle_configure);
-    service_.add_handler(this, &Controller::handle_recover_from_fewer_logs);
-    service_.add_handler(this, &Controller::handle_forecast_salvage);
+    service_.add_handler(this, &Controller::handle_plan_recovery);
+    service_.add_handler(this, &Controller::handle_accept_recovery_plan);
     tasks_.spawn(run_clock());
     tasks_.spawn(run_generations());
   }
@@ -89,7 +89,8 @@ class Controller final : public Role {
   }
 
   std::optional<Error> find_resignation_reason() const {
-    if (!recovery_) return std::nullopt;
+    // The planning for an acceptance takes seconds, and a successor would have to repeat it.
+    if (!recovery_ || !acceptances_.empty()) return std::nullopt;
     Duration timeout =
         recovery_count_ > 0 ? options_.resignation_timeout : options_.successor_resignation_timeout;
     // Each proves that another candidate may have a link that this controller lacks.
@@ -191,7 +192,7 @@ class Controller final : public Role {
       CIRRUS_PROBE("consecutive generations commit nothing");
       co_await sleep_for(apply_backoff(kRepeatedStallDelay, stalled_generation_count_ - 2));
     }
-    recovery_.emplace(context_, recovery_status_, force_requests_, conflicts_);
+    recovery_.emplace(context_, recovery_status_, acceptances_, conflicts_);
     // A commit precedes each such resignation, or a slow network would end every term in turn.
     TaskGroup pings(context_.runtime.get_scheduler());
     if (has_last_generation_committed_) pings.spawn(resign_if_zones_are_unreachable());
@@ -294,62 +295,68 @@ class Controller final : public Role {
   }
 
   // Suspends each team before it lists its loss, so that the id accepts no later commit.
-  Task<Result<SalvageForecast>> handle_forecast_salvage(ForecastSalvageRequest request) {
-    const std::vector<Generation>& generations = store_.get_state().generations;
-    if (generations.empty()) {
-      co_return make_error(ErrorCode::unavailable, "the controller has read no generation yet");
-    }
-    const auto is_last_generation = [&] {
-      return !generations.empty() && request.generation == generations.back().id;
-    };
-    for (bool is_repeated = false; is_last_generation(); is_repeated = true) {
+  Task<Result<RecoveryPlan>> handle_plan_recovery(PlanRecoveryRequest request) {
+    const ClusterState& state = store_.get_state();
+    if (state.generations.empty()) co_return make_missing_generation_error();
+    for (bool is_repeated = false;; is_repeated = true) {
       const bool has_generation_ended = !supervisor_.has_value();
-      Result<ForecastResult> result =
-          co_await forecast_salvage(context_, has_generation_ended, request.may_omit_log_groups);
-      if (!is_last_generation()) break;
-      CIRRUS_CO_RETURN_IF_ERROR(result);
-      if (result->writable_teams.empty()) co_return std::move(result->forecast);
-      if (is_repeated) {
-        co_return make_error(ErrorCode::unavailable,
-                             "team {} has resumed or failed during the listing; repeat the command",
-                             *result->writable_teams.begin());
+      const TeamSuspension suspension = state.find_team_suspension() != nullptr
+                                            ? *state.find_team_suspension()
+                                            : TeamSuspension();
+      Result<RecoveryPlan> plan =
+          co_await plan_recovery(context_, has_generation_ended, request.may_omit_log_groups);
+      CIRRUS_CO_RETURN_IF_ERROR(plan);
+      std::set<TeamId> writable_teams;
+      for (const LossReport& loss : plan->losses) {
+        if (!has_generation_ended && plan->are_logs_current && !suspension.includes_team(loss.team))
+          writable_teams.insert(loss.team);
       }
-      if (!supervisor_.has_value()) continue;
-      supervisor_->request_suspension(result->writable_teams);
+      if (writable_teams.empty() && plan->generation == state.generations.back().id) co_return plan;
+      if (is_repeated || !supervisor_.has_value()) break;
+      supervisor_->request_suspension(writable_teams);
       const Result<ClusterConfiguration> empty_change = co_await store_.configure({});
       CIRRUS_CO_RETURN_IF_ERROR(empty_change);
     }
-    co_return make_error(ErrorCode::invalid_argument, "generation {} is not the last generation",
-                         request.generation);
+    co_return make_error(
+        ErrorCode::unavailable,
+        "the generation or a team has changed during the planning; repeat the command");
   }
 
-  // Replies once the register has the request. After an error, only a write in flight can apply it.
-  Task<Result<rpc::Empty>> handle_recover_from_fewer_logs(RecoverFromFewerLogsRequest request) {
-    const std::vector<Generation>& generations = store_.get_state().generations;
-    if (generations.empty()) {
-      co_return make_error(ErrorCode::unavailable, "the controller has read no generation yet");
-    }
-    if (request.generation == generations.back().id) {
-      const uint64_t number = ++force_request_count_;
-      force_requests_[number] = request;
-      const absl::Cleanup withdraw_request = [&] { force_requests_.erase(number); };
+  // After an error, only a write in flight can store the plan.
+  Task<Result<rpc::Empty>> handle_accept_recovery_plan(AcceptRecoveryPlanRequest request) {
+    const ClusterState& state = store_.get_state();
+    if (state.generations.empty()) co_return make_missing_generation_error();
+    if (request.generation == state.generations.back().id) {
+      const uint64_t number = ++acceptance_count_;
+      const PlanAcceptance& acceptance = acceptances_[number] = {request};
+      const absl::Cleanup withdraw_request = [&] { acceptances_.erase(number); };
       recovery_forced_.notify_all();
       // The running attempt may have passed its fence.
-      const Duration deadline = registry_.get_clock() + options_.phase_timeout + kForceTimeout;
-      while (force_requests_.contains(number) && request.generation == generations.back().id) {
+      const Duration deadline = registry_.get_clock() + options_.phase_timeout + kAcceptanceTimeout;
+      while (!acceptance.outcome.has_value() && request.generation == state.generations.back().id) {
         if (registry_.get_clock() >= deadline) {
           co_return make_error(ErrorCode::timed_out, "even a forced recovery is waiting for {}",
                                recovery_status_.waiting_for);
         }
         co_await nodes_changed_.wait();
       }
+      CIRRUS_CO_RETURN_IF_ERROR(acceptance.outcome.value_or(Status()));
     }
-    const auto generation = std::ranges::find(generations, request.generation, &Generation::id);
-    if (generation != generations.end() && generation->log_groups.front().forced_version) {
+    const auto generation =
+        std::ranges::find(state.generations, request.generation, &Generation::id);
+    if (generation != state.generations.end() && generation->log_groups.front().forced_version &&
+        state.recovery_plan.has_value() && state.recovery_plan->id == request.plan_id) {
       co_return rpc::Empty{};
     }
-    co_return make_error(ErrorCode::invalid_argument, "generation {} is not the last generation",
+    co_return make_error(ErrorCode::not_committed, "generation {} is not the last generation",
                          request.generation);
+  }
+
+  Error make_missing_generation_error() const {
+    return make_error(ErrorCode::unavailable,
+                      "the controller knows no generation to recover, and is waiting for {}; see "
+                      "`cirruskv status`",
+                      recovery_status_.waiting_for);
   }
 
   ControllerOptions options_;
@@ -364,8 +371,8 @@ class Controller final : public Role {
   NodeSessions sessions_{context_, publisher_, conflicts_, recovery_status_};
   StallMonitor stalls_{context_};
 
-  ForceRequests force_requests_;
-  uint64_t force_request_count_ = 0;
+  PlanAcceptances acceptances_;
+  uint64_t acceptance_count_ = 0;
   Condition recovery_forced_;
   std::optional<Recovery> recovery_;
   std::optional<GenerationSupervisor> supervisor_;

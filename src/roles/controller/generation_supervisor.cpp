@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "cluster/disaster_recovery/recovery_planner.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/controller/failure_detection/link_check.h"
 #include "roles/controller/placement/coordinator_plan.h"
@@ -251,6 +252,7 @@ Task<Status> GenerationSupervisor::update_register() {
   update_addresses(state, context_.registry);
   record_unseen_members(context_.metadata.get_metadata(), context_.metadata.get_position(),
                         context_.registry, state);
+  record_applied_plan(context_.metadata.get_metadata(), state);
   review_team_suspension(context_.metadata.get_metadata(), context_.metadata.get_position(),
                          context_.registry, context_.runtime.get_random(), state);
   suspend_teams(std::exchange(teams_to_suspend_, {}), detector_.get_committed_version(),

@@ -72,7 +72,7 @@ class Distributor final : public Role {
         census_.update(reply->nodes, context_.views.get()->state.configuration,
                        context_.runtime.get_time());
         const bool is_salvage_pending = get_metadata().is_salvage_pending(get_history());
-        Task<> step = is_salvage_pending ? salvager_.run_step() : commit_plans();
+        Task<> step = is_salvage_pending ? salvager_.run_step(reply->nodes) : commit_plans();
         co_await std::move(step);
       }
       co_await sleep_for(scale_interval(options_.planning_interval, kPlanningIntervalPerShard));

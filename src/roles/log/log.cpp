@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "cluster/disaster_recovery/quarantine.h"
+#include "cluster/disaster_recovery/retired_generations.h"
 #include "roles/log/log_server.h"
 #include "roles/log/retirement_check.h"
 #include "roles/log/tail_copy.h"
@@ -100,6 +101,13 @@ class DiskLogHost final : public LogHost {
     return roles;
   }
 
+  std::vector<Generation> list_generations() const override {
+    std::vector<Generation> generations;
+    generations.reserve(generations_.size());
+    for (const auto& [id, generation] : generations_) generations.push_back(generation);
+    return generations;
+  }
+
   bool poll_lost_commits() override {
     if (std::exchange(has_finished_quarantine_, false) || running_quarantine_count_ > 0)
       return true;
@@ -152,6 +160,7 @@ class DiskLogHost final : public LogHost {
     if (scanned->damage.has_value()) {
       runtime_.log(Severity::error, "log_damaged", "{}", scanned->damage->message);
     }
+    if (scanned->generation.has_value()) generations_[id] = *scanned->generation;
     const Version start_version = scanned->start_version;
     auto store = std::make_unique<LogStore>(runtime_, options_, directory, *std::move(scanned));
     runtime_.log(Severity::info, "log_reopened", "generation {}, log {:x}, versions ({}, {}]",
@@ -211,7 +220,8 @@ class DiskLogHost final : public LogHost {
                                .begin_version = request.generation.begin_version,
                                .start_version = request.generation.start_version,
                                .has_trim_marker = true,
-                               .has_end_marker = true};
+                               .has_end_marker = true,
+                               .generation = request.generation};
     const Result<std::shared_ptr<File>> first_segment = co_await run_when_space_permits(
         runtime_, DiskLane::log_write,
         [directory, manifest]() -> Result<std::shared_ptr<File>> {
@@ -239,6 +249,7 @@ class DiskLogHost final : public LogHost {
     logs_[id] = std::make_unique<LogServer>(context_, options_, id, manifest.start_version,
                                             std::move(store), request.sequencer,
                                             request.generation.log_groups.size());
+    generations_[id] = request.generation;
     shrink_caches_before(id.generation);
     co_return Status();
   }
@@ -308,10 +319,12 @@ class DiskLogHost final : public LogHost {
     apply_view();
   }
 
-  // A quarantine loses nothing, so it needs no confirmation.
+  // A quarantine loses no file, so it needs a confirmation only if a recovery could read the log.
   bool must_await_storage(const ClusterView& view, const LogId& id) const {
+    const History& history = view.state.history;
     return unconfirmed_logs_.contains(id) &&
-           !logs_.at(id)->may_have_lost_commits(view.state.history);
+           (!logs_.at(id)->may_have_lost_commits(history) ||
+            (generations_.contains(id) && can_reinstate_generation(history, generations_.at(id))));
   }
 
   // A log that the view omits may still be published by a register write in flight, unless the
@@ -343,6 +356,7 @@ class DiskLogHost final : public LogHost {
   LogMap::iterator remove_log(LogMap::iterator position) {
     recruitments_.erase(position->first);
     unconfirmed_logs_.erase(position->first);
+    generations_.erase(position->first);
     const std::shared_ptr<const ClusterView>& view = context_.views.get();
     const bool must_keep =
         view != nullptr && position->second->may_have_lost_commits(view->state.history);
@@ -379,6 +393,7 @@ class DiskLogHost final : public LogHost {
   Runtime& runtime_;
   LogOptions options_;
   LogMap logs_;
+  std::map<LogId, Generation> generations_;
   // The reopened logs that no view has listed since, and that storage may still need.
   std::set<LogId> unconfirmed_logs_;
   RetirementCheckState retirement_check_;

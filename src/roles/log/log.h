@@ -18,6 +18,9 @@ class LogHost {
   // One role for each log, fenced or not. The pointers are valid until the next suspension.
   virtual std::vector<const Role*> get_roles() const = 0;
 
+  // Returns the generations that the manifests of those logs describe.
+  virtual std::vector<Generation> list_generations() const = 0;
+
   // Whether the view would quarantine a log of an earlier generation, or a quarantine has been
   // running at any time since the previous call.
   virtual bool poll_lost_commits() = 0;

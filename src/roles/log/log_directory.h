@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/cluster_state.h"
 #include "roles/log/segment_index.h"
 
 namespace cirrus::log_role {
@@ -25,8 +26,10 @@ struct LogManifest {
   // False if the log's creator freed segments without a trim marker, as releases up to 0.2.0 do.
   bool has_trim_marker = false;
   bool has_end_marker = false;  // Releases up to 0.2.0 write none.
+  // A recovery needs it after the register has retired the generation. Since disk format 3.
+  std::optional<Generation> generation;
   CIRRUS_FIELDS((1, id), (2, begin_version), (3, start_version), (4, has_trim_marker),
-                (5, has_end_marker));
+                (5, has_end_marker), (6, generation));
 };
 
 // The files of one log. Every operation blocks; Disk jobs hold copies of this handle.

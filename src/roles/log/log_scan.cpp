@@ -58,7 +58,10 @@ class LogScanner {
 
   ScannedLog finish_scan(const Result<LogManifest>& manifest) && {
     record_damage(manifest.is_ok() ? check_coverage() : manifest.to_status());
-    if (manifest.is_ok()) log_.start_version = manifest->start_version;
+    if (manifest.is_ok()) {
+      log_.start_version = manifest->start_version;
+      log_.generation = manifest->generation;
+    }
     if (log_.damage.has_value()) log_.unused_segments.clear();
     // A crash may have come between the record of a trim and the removal of its segments.
     log_.trim_point = std::min(log_.trim_point, log_.index.get_trimmed_version());

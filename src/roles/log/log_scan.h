@@ -20,7 +20,8 @@ struct ScannedLog {
   // hold any version, so it sets last_seen_version to the maximum.
   Version last_seen_version = 0;
   Version seen_committed_version = 0;
-  Version start_version = 0;  // 0 without a valid manifest.
+  Version start_version = 0;             // 0 without a valid manifest.
+  std::optional<Generation> generation;  // Of the manifest.
 };
 
 // Syncs and verifies the log's files. It blocks. A write starts only after the previous one is

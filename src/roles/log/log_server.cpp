@@ -116,7 +116,8 @@ Task<Result<FenceReply>> LogServer::handle_fence(FenceRequest request) {
                        .has_restarted = has_restarted_,
                        .is_damaged = is_damaged,
                        .last_seen_version = store_->get_last_seen_version(),
-                       .seen_committed_version = store_->get_seen_committed_version()};
+                       .seen_committed_version = store_->get_seen_committed_version(),
+                       .is_prefix_readable = store_->is_prefix_readable()};
 }
 
 void LogServer::handle_trim(const TrimMessage& message) { store_->trim(message.version); }

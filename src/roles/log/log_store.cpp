@@ -208,6 +208,7 @@ Task<Result<EntryPage>> LogStore::read_from_disk(EntryQuery query) {
   if (page.is_ok() || page.has_error(ErrorCode::unavailable)) co_return std::move(page);
 
   CIRRUS_PROBE("log finds damage while it serves a reader");
+  has_read_failed_ = true;
   if (!damage_.has_value()) {
     damage_ = Error{ErrorCode::data_corrupt, page.get_error().message};
     runtime_.log(Severity::error, "log_damaged", "{}", damage_->message);

@@ -49,6 +49,11 @@ class LogStore {
   // Set once the files have failed a check. A damaged store is closed.
   const std::optional<Error>& get_damage() const { return damage_; }
 
+  // Whether every untrimmed version up to the last one has passed its checks.
+  bool is_prefix_readable() const {
+    return !has_read_failed_ && index_.get_trimmed_version() <= trim_point_;
+  }
+
   // Never includes versions that are missing because of damage.
   Version get_trimmed_version() const { return trim_point_; }
   Version get_last_version() const { return last_version_; }
@@ -94,6 +99,7 @@ class LogStore {
   LogDirectory directory_;
   SegmentIndex index_;
   std::optional<Error> damage_;
+  bool has_read_failed_ = false;
   bool is_closed_ = false;
 
   Version trim_point_;

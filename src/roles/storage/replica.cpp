@@ -38,6 +38,7 @@ CopyDescription Replica::describe_copy() const {
     if (state.dropped_version != 0)
       copy.ranges.push_back({range, false, true, state.dropped_version});
   }
+  copy.is_durable = state_.versions.get_durable() == version;
   copy.tenants = state_.tenants.list_tenants(version);
   copy.uncorrected_seed = state_.versions.get_uncorrected_seed(version);
   copy.unsalvaged_fork = state_.versions.find_unsalvaged_fork(version);
@@ -55,6 +56,7 @@ Result<CopyDescription> Replica::handle_describe_copy(const DescribeCopyRequest&
       versions.get_committed() >= versions.get_followed_history().forced_timeline.start_version) {
     strand("a salvage needs the copy");
   }
+  if (request.should_persist) state_.versions.request_immediate_durability();
   CopyDescription copy = describe_copy();
   if (request.should_list_former_tenants) {
     copy.former_tenants = state_.context.metadata.get_last_known_metadata().tenants;

@@ -107,6 +107,7 @@ class StorageNode final : public StorageRole {
       case ReplicaAction::rebuild:
         return builder_.try_to_rebuild();
       case ReplicaAction::retry_logs_for_recovery:
+        return retry_logs_for_recovery();
       case ReplicaAction::retry_logs:
         return retry_logs();
       case ReplicaAction::verify:
@@ -118,8 +119,10 @@ class StorageNode final : public StorageRole {
         return run_timer(lifecycle_.get_rebuild_delay());
       case ReplicaAction::join_team:
         return join_team();
-      case ReplicaAction::retry_logs_as_former_member:
-        return retry_logs_as_former_member();
+      case ReplicaAction::scan_until_redundant:
+        return repairer_.scan_unless_interrupted(
+            race(disposer_.wait_until_redundant({}), wait_for_membership_change()),
+            kMaxRebuildDelay);
       case ReplicaAction::dispose:
         return disposer_.dispose_unused_copy();
     }
@@ -165,9 +168,7 @@ class StorageNode final : public StorageRole {
     host_.close_replica();
     // The cancelled action may have replaced or deleted the copy.
     lifecycle_.record_stored_engine(store_.get_engine_id());
-    lifecycle_.leave_team(
-        lifecycle_.is_stale() &&
-        precedes_log_gap(lifecycle_.get_stale_copy(), context_.views.get()->state.generations));
+    lifecycle_.leave_team();
     context_.health_changed.notify_all();
     co_await store_.close_copy();
     // A cancelled rebuild may have left an engine. With a manifest, the copy's deletion removes it.
@@ -194,9 +195,10 @@ class StorageNode final : public StorageRole {
     co_await host_.open_stored_copy();
   }
 
-  // A lossy recovery may choose the copy of a former member.
-  Task<> retry_logs_as_former_member() {
-    if (host_.is_lossy_recovery_pending() && !host_.must_quarantine_copy()) co_await retry_logs();
+  // A former member follows its stream only while a lossy recovery may choose its copy.
+  Task<> retry_logs_for_recovery() {
+    if (host_.may_retry_logs() && (lifecycle_.is_member() || host_.is_lossy_recovery_pending()))
+      co_await retry_logs();
   }
 
   RoleContext context_;

@@ -47,7 +47,7 @@ void LogInvariants::check_grant(const TappedCall<OpenProxySessionRequest>& call)
   }
 }
 
-void LogInvariants::record_forced_recovery(const TappedCall<RecoverFromFewerLogsRequest>& call) {
+void LogInvariants::record_forced_recovery(const TappedCall<AcceptRecoveryPlanRequest>& call) {
   forced_generations_.insert(call.decode_request().generation);
 }
 

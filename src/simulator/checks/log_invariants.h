@@ -6,6 +6,7 @@
 #include "protocol/controller_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/proxy_session_messages.h"
+#include "protocol/salvage_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/log/log_scan.h"
 #include "simulator/cluster/message_tap.h"
@@ -46,7 +47,7 @@ class LogInvariants {
   void check_start_record(const TappedCall<RecruitLogRequest>& call);
   void check_fence_reply(const TappedCall<FenceRequest>& call);
   void record_fence_reply(const TappedCall<FenceRequest>& call);
-  void record_forced_recovery(const TappedCall<RecoverFromFewerLogsRequest>& call);
+  void record_forced_recovery(const TappedCall<AcceptRecoveryPlanRequest>& call);
   void check_trim(const TappedCall<TrimMessage>& call);
   void record_shortage(const TappedCall<DurableVersionMessage>& call);
   void check_grant(const TappedCall<OpenProxySessionRequest>& call);

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "cluster/register/controller_discovery.h"
+#include "cluster/register/controller_call.h"
 #include "cluster/register/register_client.h"
 #include "cluster/status/cluster_status.h"
 #include "protocol/controller_messages.h"
@@ -12,6 +12,7 @@ namespace cirrus::simulator {
 namespace {
 
 constexpr Duration kRequestTimeout = 10s;
+constexpr Duration kRecoverTimeout = 20min;
 
 template <typename Request>
 Task<Result<typename Request::Reply>> send_request(SimulatedCluster& cluster,
@@ -81,50 +82,94 @@ LostDisks find_lost_disks(SimulatedCluster& cluster) {
   return lost_disks;
 }
 
+std::vector<LossReport> list_range_losses(std::vector<LossReport> losses) {
+  std::erase_if(losses, [](const LossReport& loss) { return loss.parts.empty(); });
+  return losses;
+}
+
+template <typename Request>
+Task<Result<typename Request::Reply>> send_to_controller(SimulatedCluster& cluster,
+                                                         Request request) {
+  ControllerDiscovery discovery(cluster.get_transport(), cluster.get_cluster_file());
+  co_return co_await call_controller(cluster.get_transport(), discovery, std::move(request));
+}
+
+// Sets `may_omit_log_groups` if the result needs it.
+RecoveryPlan fetch_feasible_plan(SimulatedCluster& cluster, bool& may_omit_log_groups) {
+  Result<RecoveryPlan> plan = cluster.run(fetch_recovery_plan(cluster, may_omit_log_groups));
+  if (!plan.is_ok() && !std::exchange(may_omit_log_groups, true))
+    plan = cluster.run(fetch_recovery_plan(cluster, true));
+  return plan.is_ok() ? *plan : RecoveryPlan();
+}
+
 }  // namespace
 
-Task<Status> force_recovery(SimulatedCluster& cluster, bool has_unavailable_team,
-                            bool may_omit_log_groups) {
-  rpc::Transport& transport = cluster.get_transport();
-  ControllerDiscovery discovery(transport, cluster.get_cluster_file());
-  const Result<Address> address = co_await discovery.find_controller();
-  CIRRUS_CO_RETURN_IF_ERROR(address);
-  const rpc::Endpoint controller{*address, kControllerService};
-  const Result<ControllerStatus> status =
-      co_await transport.call(controller, ControllerStatusRequest{});
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-  RecoverFromFewerLogsRequest request{
-      status->recovery.previous_generation, {}, may_omit_log_groups};
-  if (status->recovery.phase == RecoveryPhase::complete && has_unavailable_team) {
-    request.generation = status->view->get_generation().id;
-  } else if (status->recovery.phase != RecoveryPhase::fence || status->recovery.duration < 2s) {
-    co_return Status();
-  }
-  const Result<rpc::Empty> reply = co_await transport.call(controller, request);
+Task<RecoverOutcome> run_recover_command(SimulatedCluster& cluster, RecoverOptions options) {
+  return run_recover_procedure(cluster.get_transport(), cluster.get_cluster_file(),
+                               std::move(options), [&cluster](std::string_view text) {
+                                 cluster.get_world().log("recover_output", std::string(text));
+                               });
+}
+
+Task<Result<RecoveryPlan>> fetch_recovery_plan(SimulatedCluster& cluster,
+                                               bool may_omit_log_groups) {
+  return send_to_controller(cluster, PlanRecoveryRequest{may_omit_log_groups});
+}
+
+Task<Status> accept_plan(SimulatedCluster& cluster, RecoveryPlan plan,
+                         std::vector<LossReport> accepted_losses, bool may_omit_log_groups) {
+  AcceptRecoveryPlanRequest request{plan.generation, plan.id, {}, may_omit_log_groups};
+  for (const LossReport& loss : accepted_losses) request.accepted_losses.push_back(loss.id);
+  const Result<rpc::Empty> reply = co_await send_to_controller(cluster, request);
   co_return reply.to_status();
 }
 
-std::vector<LossReport> fetch_reported_losses(SimulatedCluster& cluster) {
-  const std::optional<ClusterView> view = cluster.inspect().view;
-  if (!view.has_value() || !view->distributor.has_value()) return {};
-  const Result<SalvageStatus> status =
-      cluster.run(send_request(cluster, view->distributor->get_endpoint(), SalvageStatusRequest{}));
-  if (!status.is_ok() || (status->is_pending && !status->needs_operator)) return {};
-  return status->losses;
+Task<Status> force_recovery(SimulatedCluster& cluster, bool has_unavailable_team,
+                            bool may_omit_log_groups) {
+  const Result<ControllerStatus> status =
+      co_await send_to_controller(cluster, ControllerStatusRequest{});
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const bool lacks_logs =
+      status->recovery.phase == RecoveryPhase::fence && status->recovery.duration >= 2s;
+  if (!lacks_logs && !has_unavailable_team) co_return Status();
+  const Result<RecoveryPlan> plan = co_await fetch_recovery_plan(cluster, may_omit_log_groups);
+  CIRRUS_CO_RETURN_IF_ERROR(plan);
+  std::vector<LossReport> later_commits;
+  for (const LossReport& loss : plan->losses) {
+    if (loss.parts.empty()) {
+      later_commits.push_back(loss);
+    } else if (loss.acceptance == LossAcceptance::required) {
+      co_return Status();
+    }
+  }
+  co_return co_await accept_plan(cluster, *plan, later_commits, may_omit_log_groups);
 }
 
-std::vector<LossReport> accept_reported_losses(SimulatedCluster& cluster) {
-  std::vector<LossReport> losses = fetch_reported_losses(cluster);
-  const std::optional<ClusterView> view = cluster.inspect().view;
-  if (losses.empty() || !view.has_value()) return {};
-  RecoverFromFewerLogsRequest request{view->get_generation().id};
-  for (const LossReport& loss : losses) request.accepted_losses.push_back(loss.id);
-  const Result<rpc::Empty> reply =
-      cluster.run(send_request(cluster, {view->controller, kControllerService}, request));
+std::vector<LossReport> fetch_reported_losses(SimulatedCluster& cluster, bool may_omit_log_groups) {
+  return list_range_losses(fetch_feasible_plan(cluster, may_omit_log_groups).losses);
+}
+
+std::vector<LossReport> accept_reported_losses(SimulatedCluster& cluster,
+                                               bool may_omit_log_groups) {
+  const RecoveryPlan plan = fetch_feasible_plan(cluster, may_omit_log_groups);
+  std::vector<LossReport> losses = list_range_losses(plan.losses);
+  if (losses.empty()) return {};
+  const Status status = cluster.run(accept_plan(cluster, plan, plan.losses, may_omit_log_groups));
   cluster.get_world().log("operator_command",
                           fmt::format("recover with {} accepted losses: {}", losses.size(),
-                                      reply.is_ok() ? "ok" : reply.get_error().to_string()));
+                                      status.is_ok() ? "ok" : status.get_error().to_string()));
   return losses;
+}
+
+// The second run accepts only the commits that the lost logs alone may hold.
+static Status run_recover_with_listed_ids(SimulatedCluster& cluster) {
+  RecoverOptions options{.is_data_loss_accepted = true};
+  const RecoverOutcome outcome =
+      cluster.run(run_recover_command(cluster, options), kRecoverTimeout);
+  if (outcome.losses.size() != 1 || !outcome.losses[0].last_kept_version.has_value())
+    return outcome.status;
+  options.accepted_losses = {outcome.losses[0].id};
+  return cluster.run(run_recover_command(cluster, options), kRecoverTimeout).status;
 }
 
 void run_advised_command(SimulatedCluster& cluster) {
@@ -144,7 +189,7 @@ void run_advised_command(SimulatedCluster& cluster) {
   if (is_advised("cirruskv force-coordinators") && find_lost_disks(cluster).has_coordinator) {
     log_result("force-coordinators", force_running_coordinators(cluster));
   } else if (is_advised("cirruskv recover") && find_lost_disks(cluster).has_log) {
-    log_result("recover", cluster.run(force_recovery(cluster, false)));
+    log_result("recover", run_recover_with_listed_ids(cluster));
   }
 }
 

@@ -235,7 +235,7 @@ TEST_F(RestoreWithRunningLog, ForcedRecoveryQuarantinesTheRestoredLogs) {
   start_nodes(other_restored_nodes, 0s);
   start_nodes({logs[1]}, 10s);
   // The forced recovery waits for a third zone, so the ended generation's view could arrive first.
-  ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{get_recovering_generation()}).is_ok());
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   get_world().run_for(10s);
   start_nodes({logs[0]}, 40s);
   accept_reported_losses(*cluster);
@@ -448,7 +448,7 @@ TEST_F(FullRestoredDisk, RecruitmentKeepsTheRestoredLogs) {
   }
 
   // All restored nodes have registered meanwhile, so the one running log no longer suffices.
-  ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{get_recovering_generation()}).is_ok());
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   get_world().run_for(10s);
   EXPECT_TRUE(has_problem("free space there, or add a log node"));
   EXPECT_TRUE(has_problem("keeps a retired log that team"));

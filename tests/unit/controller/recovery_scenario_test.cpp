@@ -262,7 +262,6 @@ TEST_F(RecoveryScenario, EmptyOrDamagedLogDiskLosesNothing) {
     start_cluster({}, seed);
     Process& log = cluster->find_role(RoleKind::log);
     run_transactions(500ms);
-    const GenerationId generation = cluster->inspect().view->get_generation().id;
     cut_power(cluster->get_nodes());
     if (seed == 1) {
       log.wipe_disk();
@@ -273,7 +272,7 @@ TEST_F(RecoveryScenario, EmptyOrDamagedLogDiskLosesNothing) {
     if (seed == 1) {
       get_world().run_for(10s);
       ASSERT_EQ(recovery_count, 0);
-      ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{generation}).is_ok());
+      ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
     }
     EXPECT_LT(run_transactions(1s), 5s);
     check_acknowledged_commits();
@@ -291,8 +290,8 @@ TEST_F(RecoveryScenario, OneRestartedLogNeedsTheOperator) {
   EXPECT_FALSE(fetch_status().is_available);
   EXPECT_TRUE(has_problem(logs[0]->get_address().to_string() + " does not answer"));
 
-  EXPECT_FALSE(call_controller(RecoverFromFewerLogsRequest{generation + 1}).is_ok());
-  EXPECT_TRUE(call_controller(RecoverFromFewerLogsRequest{generation}).is_ok());
+  EXPECT_FALSE(call_controller(AcceptRecoveryPlanRequest{generation + 1}).is_ok());
+  EXPECT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   EXPECT_LT(run_transactions(1s), 3s);
   check_acknowledged_commits();
 }
@@ -309,14 +308,13 @@ TEST_F(RecoveryScenario, OperatorProceedsWithALogThatIsOlderThanStorage) {
       const DiskImage old_disk = logs[2]->snapshot_disk();
       run_transactions(15s);
       get_world().run_for(40s);
-      const GenerationId generation = fetch_status().get_generation();
       cut_power(should_restart_all ? cluster->get_nodes() : logs);
       for (Process* log : logs) log->wipe_disk();
       logs[2]->restore_disk(old_disk);
       restart_nodes(should_restart_all ? cluster->get_nodes() : logs);
       get_world().run_for(10s);
       ASSERT_FALSE(fetch_status().is_available);
-      ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{generation}).is_ok());
+      ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
       get_world().run_for(2s);
       // After a restart, each team is at the version of its own last flush.
       EXPECT_EQ(accept_reported_losses(*cluster).empty(), !should_restart_all);

@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "roles/controller/recovery/recovery_version.h"
+#include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -75,7 +76,9 @@ class RestartedLogs : public ClusterFixture {
   }
 
   Status force_recovery() {
-    return call_controller(RecoverFromFewerLogsRequest{generation}).to_status();
+    const Result<RecoveryPlan> plan = cluster->run(fetch_recovery_plan(*cluster, false));
+    CIRRUS_RETURN_IF_ERROR(plan);
+    return cluster->run(accept_plan(*cluster, *plan, plan->losses, false));
   }
 
   ProcessList logs;
@@ -279,9 +282,9 @@ TEST_F(RestartedLogs, ForcedRecoveryKeepsTheVersionsOfAStalledLog) {
     ASSERT_LT(count, 100) << "the node does not report the stall";
     get_world().run_for(100ms);
   }
-  ASSERT_TRUE(force_recovery().is_ok());
-  get_world().run_for(3s);
-  logs[1]->stall_disk({});
+  logs[1]->stall_disk(10s);  // The plan needs the metadata in this log.
+  ASSERT_TRUE(
+      cluster->run(run_recover_command(*cluster, {.is_data_loss_accepted = true})).is_applied);
   check_acknowledged_commits();
 }
 

@@ -56,20 +56,18 @@ class StaggeredRestore : public ClusterFixture {
     get_world().run_for(10s);
   }
 
-  // Lists the losses as `cirruskv recover` does, and accepts them. Returns their count.
+  // Accepts the plan with all its losses. Returns the count of those that consist of ranges.
   size_t recover_with_forecast(bool may_omit_log_groups = false) {
-    const GenerationId generation = fetch_status().controller.value().recovery.previous_generation;
-    const Result<SalvageForecast> forecast =
-        call_controller(ForecastSalvageRequest{generation, may_omit_log_groups});
-    EXPECT_TRUE(forecast.is_ok()) << forecast.get_error().message;
-    if (!forecast.is_ok()) return 0;
-    RecoverFromFewerLogsRequest request{.generation = generation,
-                                        .may_omit_log_groups = !forecast->losses.empty(),
-                                        .must_check_forecast = true};
-    for (const LossReport& loss : forecast->losses) request.accepted_losses.push_back(loss.id);
-    EXPECT_TRUE(call_controller(request).is_ok());
+    const Result<RecoveryPlan> plan =
+        cluster->run(fetch_recovery_plan(*cluster, may_omit_log_groups));
+    EXPECT_TRUE(plan.is_ok()) << plan.get_error().message;
+    if (!plan.is_ok()) return 0;
+    EXPECT_TRUE(
+        cluster->run(accept_plan(*cluster, *plan, plan->losses, may_omit_log_groups)).is_ok())
+        << plan->waiting_for;
     get_world().run_for(60s);
-    return forecast->losses.size();
+    return std::ranges::count(plan->losses, std::optional<Version>(),
+                              &LossReport::last_kept_version);
   }
 
   Bytes read_value(BytesView key) {
@@ -178,9 +176,8 @@ TEST_F(StaggeredRestore, CopiesReadTheTailFromTheRetiredGeneration) {
   for (Process* node : logs) node->restart();
   get_world().run_for(60s);
   restore_snapshots();
-  // The recovery gives up no log, so the salvage lists the trimmed versions.
-  recover_with_forecast();
-  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  EXPECT_EQ(recover_with_forecast(), 1U);
+  EXPECT_TRUE(accept_reported_losses(*cluster).empty());
   check_restored_cluster();
   EXPECT_EQ(read_value("tail key"), "value");
 }
@@ -197,7 +194,7 @@ TEST_F(StaggeredRestore, CopiesReadTheTailFromALateLog) {
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   cluster->add_machine({kLogOnly});
   get_world().run_for(60s);
-  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+  ASSERT_FALSE(fetch_status().is_available);
   logs[1]->restart();
   get_world().run_for(10s);
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
@@ -248,11 +245,9 @@ TEST_P(ReturnedMachine, ForcedRecoveryNeedsNoLossIdForATeamThatIsDown) {
   for (Process* node : get_other_nodes(members)) node->restart();
   get_world().run_for(10s);
   const GenerationId generation = fetch_status().controller.value().recovery.previous_generation;
-  const Result<SalvageForecast> forecast = call_controller(ForecastSalvageRequest{generation});
-  ASSERT_TRUE(forecast.is_ok()) << forecast.get_error().message;
-  EXPECT_TRUE(forecast->losses.empty());
-  const RecoverFromFewerLogsRequest request{.generation = generation, .must_check_forecast = true};
-  ASSERT_TRUE(call_controller(request).is_ok());
+  const RecoverOutcome outcome =
+      cluster->run(run_recover_command(*cluster, {.is_data_loss_accepted = true}));
+  ASSERT_TRUE(outcome.is_applied);
   get_world().run_for(60s);
   EXPECT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
   const bool is_reinstated = cluster->inspect().view->state.generations.front().id < generation;
@@ -266,9 +261,7 @@ TEST_P(ReturnedMachine, ForcedRecoveryNeedsNoLossIdForATeamThatIsDown) {
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutDrain, ReturnedMachine, testing::Bool());
 
-using StaggeredRestoreKnownIssue = StaggeredRestore;
-
-TEST_F(StaggeredRestoreKnownIssue, RetiredLogThatStartsLateStaysUnread) {
+TEST_F(StaggeredRestore, RetiredLogThatStartsLateIsRead) {
   take_early_snapshots({});
   replace_log_nodes();
   restore_snapshots(logs);
@@ -278,10 +271,10 @@ TEST_F(StaggeredRestoreKnownIssue, RetiredLogThatStartsLateStaysUnread) {
   get_world().run_for(60s);
   EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
   get_world().run_for(60s);
-  EXPECT_EQ(read_value("key"), "absent");
+  EXPECT_EQ(read_value("key"), kValue);
 }
 
-TEST_F(StaggeredRestoreKnownIssue, TeamThatStartsLateMissesTheRetiredLogs) {
+TEST_F(StaggeredRestore, TeamThatStartsLateReadsTheRetiredLogs) {
   const ProcessList members = cluster->find_roles(RoleKind::storage);
   take_early_snapshots({});
   replace_log_nodes();
@@ -293,7 +286,7 @@ TEST_F(StaggeredRestoreKnownIssue, TeamThatStartsLateMissesTheRetiredLogs) {
   get_world().run_for(60s);
   EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
   get_world().run_for(60s);
-  EXPECT_EQ(read_value("key"), "absent");
+  EXPECT_EQ(read_value("key"), kValue);
 }
 
 // Only the log of machine 1 holds "later key". That machine's log and storage nodes start late.
@@ -309,9 +302,7 @@ TEST_F(StaggeredRestore, RecoveryWithAnAbsentMemberOmitsNoLogWithoutALossId) {
   restore_snapshots(stopped_nodes);
 
   // The request accepts no loss, so it must either fail or keep the absent log readable.
-  const GenerationId generation = fetch_status().controller.value().recovery.previous_generation;
-  std::ignore = call_controller(
-      RecoverFromFewerLogsRequest{.generation = generation, .must_check_forecast = true});
+  cluster->run(run_recover_command(*cluster, {.is_data_loss_accepted = true}), 10min);
   get_world().run_for(60s);
   for (Process* node : stopped_nodes) node->restart();
   get_world().run_for(10s);
@@ -394,12 +385,11 @@ class RestoreWithLateNodes : public StaggeredRestore, public testing::WithParamI
   // The first forced recovery precedes the start of `late_nodes`, and accepts no loss.
   void recover_with_late_nodes(const ProcessList& late_nodes) {
     restore_snapshots(late_nodes);
-    const GenerationId generation = fetch_status().controller.value().recovery.previous_generation;
-    ASSERT_TRUE(call_controller(RecoverFromFewerLogsRequest{generation}).is_ok());
+    ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
     // The recovery needs a third log zone.
     cluster->add_machine({kLogOnly});
     get_world().run_for(60s);
-    ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+    ASSERT_FALSE(fetch_status().is_available);
     for (Process* node : late_nodes) node->restart();
     get_world().run_for(10s);
     ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
@@ -416,24 +406,19 @@ TEST_P(RestoreWithLateNodes, NextForcedRecoveryReadsTheLongerLog) {
   EXPECT_EQ(read_value("later key"), "value");
 }
 
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutDrain, RestoreWithLateNodes, testing::Bool());
-
-// A recovery reinstates no logs for a team that is absent.
-using LateTeamKnownIssue = RestoreWithLateNodes;
-
-TEST_P(LateTeamKnownIssue, LateCopiesMissTheRetiredLogs) {
+TEST_P(RestoreWithLateNodes, LateCopiesReadTheRetiredLogs) {
   recover_with_late_nodes(storage_nodes);
-  EXPECT_EQ(read_value("later key"), "absent");
+  EXPECT_EQ(read_value("later key"), "value");
 }
 
-TEST_P(LateTeamKnownIssue, LateCopiesMissALateLog) {
+TEST_P(RestoreWithLateNodes, LateCopiesReadALateLog) {
   ProcessList late_nodes = storage_nodes;
   late_nodes.push_back(logs[1]);
   recover_with_late_nodes(late_nodes);
-  EXPECT_EQ(read_value("later key"), "absent");
+  EXPECT_EQ(read_value("later key"), "value");
 }
 
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutDrain, LateTeamKnownIssue, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutDrain, RestoreWithLateNodes, testing::Bool());
 
 }  // namespace
 }  // namespace cirrus::simulator

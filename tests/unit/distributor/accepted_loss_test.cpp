@@ -74,11 +74,8 @@ TEST_F(ForcedRecovery, LossIdExpiresWhenTheTeamResumes) {
   ASSERT_EQ(second_loss.team, first_loss.team);
   ASSERT_EQ(second_loss.parts.at(0).best_copy, members[0]->get_address());
   EXPECT_NE(second_loss.id, first_loss.id);
-  const ClusterView view = *cluster->inspect().view;
-  auto call = cluster->get_transport().call(
-      {view.controller, kControllerService},
-      RecoverFromFewerLogsRequest{view.get_generation().id, {first_loss.id}});
-  ASSERT_TRUE(cluster->run(make_task<Result<rpc::Empty>>(std::move(call))).is_ok());
+  const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, false));
+  ASSERT_EQ(describe(cluster->run(accept_plan(*cluster, plan, {first_loss}, false))), "ok");
   run_for(60s);
   cluster->reopen_database();
   EXPECT_EQ(read_values(), make_values("unavailable"));
@@ -239,32 +236,19 @@ TEST_F(ForcedRecovery, StorageOutlastsAllLogsAndAPowerLoss) {
   expect_full_service();
 }
 
-TEST_F(ForcedRecovery, ResetMetadataWaitsForRestartingMembers) {
-  start_cluster(3);
-  const ProcessList current_members = lose_logs_and_stop_current_members();
-  run_for(10s);
-  ASSERT_EQ(describe(cluster->run(force_recovery(*cluster, true, true))), "ok");
-  run_for(10s);
-  for (Process* node : current_members) node->restart();
-  run_for(90s);
-  cluster->reopen_database();
-  EXPECT_EQ(read_values(), make_values("new"));
-  expect_full_service();
-}
-
-// No metadata names the absent team, so only the timeout keeps its ranges from being offered as
-// lost.
-TEST_F(ForcedRecovery, ResetMetadataOffersNoLossWhileAnAbsentTeamMayRestart) {
+// No metadata names the absent team.
+TEST_F(ForcedRecovery, PlanWithoutMetadataUsesATeamThatReturnsAfterTheListing) {
   start_cluster(6);
   const ProcessList absent_members = list_members();
   for (Process* node : absent_members) node->lose_power();
   replace_disks(cluster->find_roles(RoleKind::log));
-  run_for(10s);
-  ASSERT_EQ(describe(cluster->run(force_recovery(*cluster, true, true))), "ok");
-  run_for(15s);
-  EXPECT_EQ(fetch_reported_losses(*cluster).size(), 0);
-  run_for(30s);
+  ASSERT_EQ(describe(run_recover(true)), "ok");
   EXPECT_EQ(fetch_reported_losses(*cluster).size(), 1);
+  EXPECT_EQ(read_values(), make_values("unavailable"));
+  for (Process* node : absent_members) node->restart();
+  ASSERT_EQ(describe(run_recover(true)), "ok");
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("old"));
 }
 
 TEST_F(ForcedRecovery, IncompleteTeamWithoutLogsIsAListedLoss) {
@@ -274,7 +258,8 @@ TEST_F(ForcedRecovery, IncompleteTeamWithoutLogsIsAListedLoss) {
   EXPECT_EQ(read_values(), make_values("unavailable"));
   EXPECT_EQ(fetch_reported_losses(*cluster).size(), 1);
   for (Process* node : current_members) node->restart();
-  run_for(30s);
+  ASSERT_EQ(describe(run_recover(true)), "ok");
+  accept_losses();
   EXPECT_EQ(read_values(), make_values("new"));
   expect_full_service();
 }
@@ -321,7 +306,7 @@ TEST_F(ForcedRecovery, LostEarlierGenerationKeepsTheMetadataOfTheCurrentOne) {
   run_for(kPersistenceDelay);
   const TeamId team = get_owner("default");
   ASSERT_EQ(describe(run_recover(true)), "ok");
-  const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
+  const std::vector<LossReport> losses = fetch_reported_losses(*cluster, true);
   ASSERT_EQ(losses.size(), 1);
   EXPECT_EQ(losses[0].team, team);
   accept_losses();

@@ -114,10 +114,28 @@ class DamagedSeed : public ForcedRecovery {
     ASSERT_EQ(describe(run_recover(true)), "ok");
   }
 
-  void salvage_without_logs() {
+  // `rows` are damaged after the plan has chosen its sources.
+  void salvage_without_logs(const std::vector<std::pair<Process*, size_t>>& rows) {
+    const auto is_planned = std::make_shared<bool>(false);
+    cluster->get_world().get_trace().add_observer(
+        [is_planned](const TraceEvent& event) { *is_planned |= event.name == "salvage_planned"; });
+    accept_plan_without_logs();
+    ASSERT_TRUE(cluster->get_world().run_until([&] { return *is_planned; }, 60s));
+    for (const auto& [node, index] : rows) damage_row(*node, index);
+    run_for(90s);
+    cluster->reopen_database();
+  }
+
+  void accept_plan_without_logs() {
     replace_disks(cluster->find_roles(RoleKind::log));
-    ASSERT_EQ(describe(run_recover(true)), "ok");
-    accept_losses();
+    run_for(10s);
+    const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, true));
+    ASSERT_EQ(describe(cluster->run(accept_plan(*cluster, plan, plan.losses, true))), "ok");
+  }
+
+  void salvage_sole_copy() {
+    for (Process* node : {members[1], members[2]}) node->crash();
+    salvage_without_logs({{members[0], 50}});
   }
 
   void expect_suspension() {
@@ -152,15 +170,27 @@ class DamagedSeed : public ForcedRecovery {
 };
 
 TEST_F(DamagedSeed, SoleCopyServesItsReadableRowsOnceTheLossIsAccepted) {
-  damage_sole_copy();
-  salvage_without_logs();
+  salvage_sole_copy();
   expect_suspension();
   expect_loss_of_damaged_blocks({50});
 }
 
-TEST_F(DamagedSeed, SoleCopyIsUsableAfterARestart) {
+// The flush that makes the source durable starts a compaction, which finds the damage.
+TEST_F(DamagedSeed, DamageVoidsThePlanBeforeTheLogsAreGivenUp) {
+  const GenerationId generation = cluster->inspect().view->get_generation().id;
   damage_sole_copy();
-  salvage_without_logs();
+  accept_plan_without_logs();
+  run_for(60s);
+  const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, true));
+  EXPECT_EQ(plan.generation, generation);
+  EXPECT_EQ(plan.state, PlanState::planned);
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("old"));
+  EXPECT_LE(find_missing_rows().size(), 5);
+}
+
+TEST_F(DamagedSeed, SoleCopyIsUsableAfterARestart) {
+  salvage_sole_copy();
   members[0]->crash();
   members[0]->restart();
   expect_loss_of_damaged_blocks({50});
@@ -175,8 +205,7 @@ TEST_F(DamagedSeed, SoleCopyIsUsableIfAReadHasFoundTheDamage) {
 }
 
 TEST_F(DamagedSeed, DamageAfterTheListingNeedsAnotherAcceptance) {
-  damage_sole_copy();
-  salvage_without_logs();
+  salvage_sole_copy();
   ASSERT_EQ(describe(run_recover()), "ok");
   const auto is_planned = std::make_shared<bool>(false);
   cluster->get_world().get_trace().add_observer(
@@ -189,8 +218,7 @@ TEST_F(DamagedSeed, DamageAfterTheListingNeedsAnotherAcceptance) {
 }
 
 TEST_F(DamagedSeed, IntactCopyOfTheSameVersionSuppliesAllRanges) {
-  damage_row(*members[0], 50);
-  salvage_without_logs();
+  salvage_without_logs({{members[0], 50}});
   expect_suspension();
   ASSERT_EQ(describe(run_recover()), "ok");
   accept_losses();
@@ -201,9 +229,7 @@ TEST_F(DamagedSeed, IntactCopyOfTheSameVersionSuppliesAllRanges) {
 }
 
 TEST_F(DamagedSeed, CopiesWithDisjointDamageSupplyAllRows) {
-  for (size_t index = 0; index < members.size(); ++index)
-    damage_row(*members[index], 25 * (index + 1));
-  salvage_without_logs();
+  salvage_without_logs({{members[0], 25}, {members[1], 50}, {members[2], 75}});
   for (size_t count = 0; count < members.size() && read_values() != make_values("old"); ++count) {
     ASSERT_EQ(describe(run_recover()), "ok");
     accept_losses();
@@ -300,7 +326,7 @@ TEST_F(DamagedSeedKnownIssue, SalvageOmitsCommitsThatIntactLogsHold) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "new"), "old");
 }
 
-TEST_F(DamagedSeedKnownIssue, AcceptanceAppliesAfterAScanThatEndsWithoutSpace) {
+TEST_F(DamagedSeed, NoAcceptancePrecedesAScanThatEndsWithoutSpace) {
   damage_sole_copy();
   limit_free_space(false);
   detect_damage();
@@ -309,17 +335,15 @@ TEST_F(DamagedSeedKnownIssue, AcceptanceAppliesAfterAScanThatEndsWithoutSpace) {
   device.stalled_until = cluster->get_world().get_time() + 200s;
   replace_disks({members[1], members[2]});
   replace_disks(cluster->find_roles(RoleKind::log));
-  ASSERT_EQ(describe(run_recover(true)), "ok");
-  accept_losses();
-  run_for(30s);
-  const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
-  ASSERT_EQ(losses.size(), 1);
-  ASSERT_EQ(losses[0].unscanned_copies, std::vector{members[0]->get_address()});
-  run_for(120s);
-  const std::vector<LossReport> remaining_losses = fetch_reported_losses(*cluster);
-  const bool is_tenant_removed =
-      remaining_losses.empty() && get_metadata().find_tenant_by_name("other") == nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_tenant_removed), "is_tenant_removed");
+  run_for(10s);
+  const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, true));
+  ASSERT_EQ(plan.state, PlanState::collecting);
+  ASSERT_EQ(plan.losses.at(0).unscanned_copies, std::vector{members[0]->get_address()});
+  EXPECT_FALSE(cluster->run(accept_plan(*cluster, plan, plan.losses, true)).is_ok());
+  run_for(270s);
+  expect_report_of_missing_space();
+  const RecoveryPlan later_plan = *cluster->run(fetch_recovery_plan(*cluster, true));
+  EXPECT_FALSE(cluster->run(accept_plan(*cluster, later_plan, plan.losses, true)).is_ok());
 }
 
 }  // namespace

@@ -118,6 +118,7 @@ class ForcedRecovery : public testing::Test {
 
   Status run_recover(bool may_omit_log_groups = false) {
     run_for(10s);
+    is_without_logs = may_omit_log_groups;
     Status status = cluster->run(force_recovery(*cluster, true, may_omit_log_groups));
     run_for(90s);
     cluster->reopen_database();
@@ -125,7 +126,7 @@ class ForcedRecovery : public testing::Test {
   }
 
   void accept_losses() {
-    accept_reported_losses(*cluster);
+    accept_reported_losses(*cluster, is_without_logs);
     run_for(30s);
     cluster->reopen_database();
   }
@@ -142,6 +143,7 @@ class ForcedRecovery : public testing::Test {
   std::optional<SimulatedCluster> cluster;
   std::vector<Bytes> names{"default"};
   std::map<Process*, DiskImage> snapshots;
+  bool is_without_logs = false;  // Of the last run_recover().
 };
 
 }  // namespace cirrus::simulator

@@ -1,7 +1,5 @@
 // A salvage uses the last copy of a team, which a former member has quarantined.
 
-#include "cluster/register/controller_discovery.h"
-#include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "runtime/combinators.h"
 #include "unit/distributor/forced_recovery_fixture.h"
@@ -118,24 +116,16 @@ TEST_F(QuarantinedLastCopy, RangesBecomeEmptyOnceAnOperatorHasRemovedIt) {
   EXPECT_EQ(read_values(), make_values("old", losses, "absent"));
 }
 
-TEST_F(QuarantinedLastCopy, ForecastListsTheLossesOfTheSalvage) {
+TEST_F(QuarantinedLastCopy, PlanWithoutLogsUsesIt) {
   restart_teammates();
-  const GenerationId generation = cluster->inspect().view->get_generation().id;
   replace_disks(cluster->find_roles(RoleKind::log));
   run_for(20s);
-  ControllerDiscovery discovery(cluster->get_transport(), cluster->get_cluster_file());
-  const rpc::Endpoint controller{*cluster->run(discovery.find_controller()), kControllerService};
-  const Result<SalvageForecast> forecast = cluster->run(make_task<Result<SalvageForecast>>(
-      cluster->get_transport().call(controller, ForecastSalvageRequest{generation, true})));
-  ASSERT_EQ(describe(forecast.to_status()), "ok");
-  std::vector<LossId> ids;
-  for (const LossReport& loss : forecast->losses) {
-    ids.push_back(loss.id);
+  const Result<RecoveryPlan> plan = cluster->run(fetch_recovery_plan(*cluster, true));
+  ASSERT_EQ(describe(plan.to_status()), "ok");
+  for (const LossReport& loss : plan->losses) {
     for (const LostRows& rows : loss.parts) EXPECT_TRUE(rows.best_copy.has_value());
   }
-  auto call = cluster->get_transport().call(
-      controller, RecoverFromFewerLogsRequest{generation, ids, true, true});
-  ASSERT_TRUE(cluster->run(make_task<Result<rpc::Empty>>(std::move(call))).is_ok());
+  ASSERT_EQ(describe(cluster->run(accept_plan(*cluster, *plan, plan->losses, true))), "ok");
   run_for(90s);
   cluster->reopen_database();
   expect_all_rows_and_repair();

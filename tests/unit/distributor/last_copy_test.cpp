@@ -91,9 +91,7 @@ class LastCopy : public testing::Test {
   }
 
   void force_recovery(ExpectedCopy expected_copy) {
-    const ClusterView view = *cluster->inspect().view;
-    send_request({view.controller, kControllerService},
-                 RecoverFromFewerLogsRequest{view.get_generation().id});
+    ASSERT_EQ(describe(cluster->run(simulator::force_recovery(*cluster, true))), "ok");
     run_for(20s);
     accept_only_loss(*cluster, get_owner(), expected_copy, owners);
     run_for(40s);

@@ -59,7 +59,7 @@ class ReplayedDeletion : public testing::Test {
     ASSERT_EQ(get_owner(), destination);
   }
 
-  void expect_recovery_from_old_disks(ExpectedCopy expected_copy) {
+  void restore_old_disks() {
     const Metadata metadata = get_metadata();
     for (const size_t index : {0, 1}) {
       for (const TeamMember& member : metadata.find_team(teams[index].id)->members) {
@@ -73,8 +73,12 @@ class ReplayedDeletion : public testing::Test {
       for (const size_t index : {0, 1}) get_first_member(index).restart();
       cluster.get_world().run_for(40s);
     }
-    send_request(get_controller(),
-                 RecoverFromFewerLogsRequest{cluster.inspect().view->get_generation().id});
+  }
+
+  void expect_recovery_from_old_disks(ExpectedCopy expected_copy) {
+    restore_old_disks();
+    ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
+    cluster.get_world().run_for(20s);
     accept_only_loss(cluster, get_owner(), expected_copy, {&get_first_member(0)});
     const Result<std::optional<Bytes>> value = cluster.get_value("key");
     ASSERT_EQ(describe(value.to_status()), "ok");
@@ -103,7 +107,11 @@ TEST_F(ReplayedDeletion, OfAMembershipKeepsTheLastCopy) {
   cluster.add_machine({kStorageOnly});
   send_request(get_controller(), ConfigureRequest{.nodes_to_drain = {node}});
   ASSERT_EQ(get_metadata().find_team_of_node(node), nullptr);
-  expect_recovery_from_old_disks(ExpectedCopy::older);
+  ASSERT_EQ(describe(cluster.set_value("later key", "value")), "ok");
+  restore_old_disks();
+  EXPECT_TRUE(fetch_reported_losses(cluster).empty());
+  ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
+  for (const char* key : {"key", "later key"}) EXPECT_EQ(*cluster.get_value(key), "value");
 }
 
 }  // namespace

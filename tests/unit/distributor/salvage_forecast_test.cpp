@@ -1,37 +1,21 @@
 // The controller lists the losses of a forced recovery before it gives up any log.
 
-#include <gtest/gtest-spi.h>
-
-#include "cluster/register/controller_discovery.h"
-#include "protocol/controller_messages.h"
-#include "runtime/combinators.h"
 #include "unit/distributor/forced_recovery_fixture.h"
 #include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
 
-// Resends a dropped `request` as the command does, because a blocked controller resigns.
-template <typename Request>
-Task<Result<typename Request::Reply>> call_controller(SimulatedCluster& cluster, Request request) {
-  ControllerDiscovery discovery(cluster.get_transport(), cluster.get_cluster_file());
-  for (int attempt_count = 1;; ++attempt_count) {
-    const Result<Address> address = co_await discovery.find_controller();
-    CIRRUS_CO_RETURN_IF_ERROR(address);
-    auto reply = co_await cluster.get_transport().call({*address, kControllerService}, request);
-    if (!reply.has_error(ErrorCode::request_dropped) || attempt_count == 2) co_return reply;
-    co_await sleep_for(3s);
-  }
-}
-
-// Returns the kind of each loss: "ranges" of a team, or later commits that are "known" or
-// "possible".
+// Returns the kind of each loss: "ranges" of a team, or later commits that are "known",
+// "possible", or "unproven" and so need no id.
 std::string list_loss_kinds(const std::vector<LossReport>& losses) {
   std::string kinds;
   for (const LossReport& loss : losses) {
     if (!kinds.empty()) kinds += ' ';
     if (!loss.parts.empty()) kinds += "ranges";
-    if (loss.last_kept_version.has_value()) {
+    if (loss.acceptance == LossAcceptance::implied) {
+      kinds += "unproven";
+    } else if (loss.last_kept_version.has_value()) {
       kinds += loss.last_committed_version.has_value() ? "known" : "possible";
     }
   }
@@ -78,18 +62,24 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
 
   std::vector<LossReport> forecast_losses(bool may_omit_log_groups = true) {
     run_for(10s);
-    const Result<SalvageForecast> forecast = cluster->run(
-        call_controller(*cluster, ForecastSalvageRequest{generation.id, may_omit_log_groups}));
-    EXPECT_EQ(describe(forecast.to_status()), "ok");
-    return forecast.is_ok() ? forecast->losses : std::vector<LossReport>();
+    return fetch_plan(may_omit_log_groups).losses;
   }
 
+  RecoveryPlan fetch_plan(bool may_omit_log_groups) {
+    const Result<RecoveryPlan> plan =
+        cluster->run(fetch_recovery_plan(*cluster, may_omit_log_groups));
+    EXPECT_EQ(describe(plan.to_status()), "ok");
+    if (!plan.is_ok()) return {};
+    EXPECT_EQ(plan->waiting_for, "");
+    return *plan;
+  }
+
+  // Passes the ids of `losses` for the plan that the disks give now.
   Status request_recovery(const std::vector<LossReport>& losses, bool may_omit_log_groups) {
-    RecoverFromFewerLogsRequest request{.generation = generation.id,
-                                        .may_omit_log_groups = may_omit_log_groups,
-                                        .must_check_forecast = true};
-    for (const LossReport& loss : losses) request.accepted_losses.push_back(loss.id);
-    return cluster->run(call_controller(*cluster, request)).to_status();
+    const Result<RecoveryPlan> plan =
+        cluster->run(fetch_recovery_plan(*cluster, may_omit_log_groups));
+    CIRRUS_RETURN_IF_ERROR(plan);
+    return cluster->run(accept_plan(*cluster, *plan, losses, may_omit_log_groups));
   }
 
   void recover_with_losses(const std::vector<LossReport>& losses, bool may_omit_log_groups) {
@@ -165,9 +155,13 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     for (Process* log : logs) log->lose_power();
     replace_disks(old_nodes);
     const std::vector<LossReport> losses = forecast_losses(false);
-    ASSERT_EQ(list_loss_kinds(losses), "");
+    ASSERT_EQ(list_loss_kinds(losses), "unproven");
+    cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
+      if (event.name == "storage_diverged") ++closed_copy_count;
+    });
     ASSERT_EQ(describe(request_recovery(losses, false)), "ok");
-    wait_for_next_generation();
+    ASSERT_TRUE(cluster->get_world().run_until(
+        [&] { return closed_copy_count == current_nodes.size(); }, 10s));
     for (Process* node : current_nodes) node->lose_power();
     run_for(60s);
     cluster->reopen_database();
@@ -240,6 +234,7 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
   ProcessList logs;
   ProcessList members;  // Of a team that reads `logs`.
   ProcessList other_members;
+  size_t closed_copy_count = 0;
 };
 
 TEST_P(LossForecast, ReturningLogsPreventTheListedLoss) {
@@ -279,8 +274,10 @@ TEST_P(LossForecast, RequestIsRefusedIfATeamFailsAfterTheListing) {
 
 TEST_P(LossForecast, CurrentLogsPreventTheLossListedForAnOldLog) {
   lose_latest_values(members);
-  EXPECT_EQ(list_loss_kinds(forecast_losses(true)), "ranges");
-  EXPECT_EQ(list_loss_kinds(forecast_losses(false)), "ranges");
+  // The logs of a second group have kept running, and so rule out later commits.
+  const std::string expected_kinds = GetParam() == 1 ? "ranges unproven" : "ranges";
+  EXPECT_EQ(list_loss_kinds(forecast_losses(true)), expected_kinds);
+  EXPECT_EQ(list_loss_kinds(forecast_losses(false)), expected_kinds);
   for (Process* log : logs) log->restart();
   run_for(10s);
   EXPECT_EQ(read_values(), make_values("latest"));
@@ -308,13 +305,14 @@ TEST_P(LossForecast, ListsCommitsThatAllCopiesLackIfNoLogRuns) {
   EXPECT_EQ(describe(cluster->wait_until_fully_replicated(180s)), "ok");
 }
 
-TEST_P(LossForecast, IsEmptyAfterAPowerLossIfTheRemainingLogIsCurrent) {
+TEST_P(LossForecast, LosesNothingAfterAPowerLossIfTheRemainingLogIsCurrent) {
   for (Process* node : cluster->get_nodes()) node->lose_power();
   for (Process* node : cluster->get_nodes()) {
     if (node == logs[0] || std::ranges::count(logs, node) == 0) node->restart();
   }
-  EXPECT_EQ(forecast_losses(false).size(), 0);
-  recover_with_losses({}, false);
+  const std::vector<LossReport> losses = forecast_losses(false);
+  EXPECT_EQ(list_loss_kinds(losses), "possible");
+  recover_with_losses(losses, false);
   EXPECT_EQ(read_values(), make_values("new"));
 }
 
@@ -335,7 +333,7 @@ TEST_P(LossForecastOfOneGroup, ListsPossibleCommitsThatNoRunningNodeKnows) {
   expect_values_after_all_nodes_return("latest");
 }
 
-TEST_P(LossForecastOfOneGroup, ListsTheOnlyBatchThatAnOldLogLacks) {
+TEST_P(LossForecastOfOneGroup, KeepsTheOnlyBatchThatAnOldLogLacks) {
   // A second batch after the snapshot would tell the storage nodes that the first is committed.
   wait_for_periodic_batch();
   take_snapshots({logs[0]});
@@ -347,7 +345,9 @@ TEST_P(LossForecastOfOneGroup, ListsTheOnlyBatchThatAnOldLogLacks) {
   ASSERT_EQ(losses.size(), 1);
   EXPECT_TRUE(losses[0].last_kept_version.has_value());
   recover_with_losses(losses, false);
-  EXPECT_EQ(read_values(), make_values("new"));
+  Values expected_values = make_values("new");
+  expected_values["default"] = "latest";
+  EXPECT_EQ(read_values(), expected_values);
   expect_full_service();
 }
 
@@ -390,7 +390,7 @@ TEST_P(LossForecastOfOneGroup, NamesNoRemovedTenantIfACopyKnowsIt) {
   for (Process* log : logs) log->lose_power();
   replace_disks({logs[0]});
   const std::vector<LossReport> losses = forecast_losses(false);
-  EXPECT_EQ(list_loss_kinds(losses), "ranges");
+  EXPECT_EQ(list_loss_kinds(losses), "ranges unproven");
   EXPECT_EQ(list_removed_tenants(losses), std::vector<Bytes>{});
 }
 
@@ -449,12 +449,11 @@ TEST_P(LossForecastOfOneGroup, SalvageWaitsIfTheNewestCopiesFailAfterTheForecast
   expect_values_after_all_nodes_return("latest");
 }
 
-TEST_P(LossForecastOfOneGroup, RepeatedRecoveryBeforeTheSalvageRequiresOnlyTheFirstForecast) {
+TEST_P(LossForecastOfOneGroup, SecondPlanCannotEndBelowTheFirstWithoutALossId) {
   lose_newest_copies_after_recovery();
   generation = cluster->inspect().view->get_generation();
-  recover_with_losses({}, true);
-  ASSERT_GT(cluster->inspect().view->state.history.forced_timeline.start_version,
-            generation.start_version);
+  EXPECT_FALSE(request_recovery({}, true).is_ok());
+  run_for(60s);
   EXPECT_EQ(read_values(), make_values("unavailable"));
   expect_values_after_all_nodes_return("latest");
 }
@@ -619,22 +618,23 @@ TEST_P(LossForecastOfRunningGeneration, ListedTeamTakesNoCommitUntilItsLossIsAcc
 
 INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfRunningGeneration, testing::Values(1));
 
-using KnownIssueOfForecast = LossForecast;
-
-// Every reply equals that in IsEmptyAfterAPowerLossIfTheRemainingLogIsCurrent. The forecast names
-// the last kept version, but the recovery needs no id for it.
-TEST_P(KnownIssueOfForecast, EquallyOldDisksNeedNoLossId) {
+// Every reply equals that in LosesNothingAfterAPowerLossIfTheRemainingLogIsCurrent.
+TEST_P(LossForecastOfOneGroup, EquallyOldDisksNeedALossId) {
   lose_creation_of_tenant();
   restart_running_nodes_except({});
   const std::vector<LossReport> losses = forecast_losses(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_loss_kinds(losses), "possible"), "possible");
+  EXPECT_EQ(list_loss_kinds(losses), "possible");
+  EXPECT_FALSE(request_recovery({}, false).is_ok());
+  expect_values_after_all_nodes_return("new");
+  EXPECT_TRUE(get_metadata().get_tenant_names().contains("late"));
 }
 
-// Only the lost logs could show that the first salvage was never committed.
-TEST_P(KnownIssueOfForecast, SecondLossOfTheLogsListsCurrentCopies) {
+// Only the register shows that the first plan was never applied.
+TEST_P(LossForecastOfOneGroup, SecondLossOfTheLogsListsNoCurrentCopy) {
   replace_disks(logs);
   ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
   wait_for_next_generation();
+  members[0]->stall_disk(5s);  // The distributor waits for this copy to close.
   run_for(3s);
   const ClusterView view = *cluster->inspect().view;
   ASSERT_TRUE(get_metadata().is_salvage_pending(view.state.history));
@@ -643,10 +643,10 @@ TEST_P(KnownIssueOfForecast, SecondLossOfTheLogsListsCurrentCopies) {
     replace_disks({&cluster->get_process(log.node.address)});
   }
   const std::vector<LossReport> losses = forecast_losses();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_loss_kinds(losses), "possible"), "ranges");
+  EXPECT_EQ(list_loss_kinds(losses), "possible");
+  recover_with_losses(losses, true);
+  EXPECT_EQ(read_values(), make_values("new"));
 }
-
-INSTANTIATE_TEST_SUITE_P(GroupCount, KnownIssueOfForecast, testing::Values(1));
 
 }  // namespace
 }  // namespace cirrus::simulator

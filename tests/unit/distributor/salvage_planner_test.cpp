@@ -1,6 +1,5 @@
 #include "roles/distributor/disaster_recovery/salvage_planner.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
@@ -435,11 +434,9 @@ TEST_F(SwappedShardSalvage, StrandsAnIncompleteOrOlderOrContradictingFormerOwner
   EXPECT_EQ(find_copies_to_strand(get_sources(), {4}), std::set<NodeId>{1});
 }
 
-using KnownIssueOfSalvage = SalvageTest;
-
 // The copy's history has had a lossy recovery of its own, so its fork is unknown, and it has
-// deleted tenant 65. Tenant 64 then looks like one that this history has created.
-TEST_F(KnownIssueOfSalvage, AbandonedCopyWithAnUnknownForkRestoresADeletedTenant) {
+// deleted tenant 65. The copy thus shares no tenant with the metadata.
+TEST_F(SalvageTest, AbandonedCopyWithAnUnknownForkRestoresNoDeletedTenant) {
   const Timeline restore{2 * kUnprovenJump, 100};
   const Timeline forced{64 * kUnprovenJump, restore.start_version + 100};
   history = {{{10, 0}, restore, forced}, forced.start_version, forced};
@@ -455,9 +452,9 @@ TEST_F(KnownIssueOfSalvage, AbandonedCopyWithAnUnknownForkRestoresADeletedTenant
   survey[1].description.branch_version = 4 * kUnprovenJump;
   survey[1].description.tenants = {deleted_id};
   EXPECT_EQ(describe_losses(get_sources(), find_losses(get_sources()), {}).at(0).added_tenants,
-            std::vector<Bytes>{make_recovered_name(deleted_id)});
+            std::vector<Bytes>{});
   apply_salvage({get_loss_id(3)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(metadata.find_tenant(deleted_id), nullptr), "deleted_id");
+  EXPECT_EQ(metadata.find_tenant(deleted_id), nullptr);
 }
 
 // A step blocks the event loop. The CPU time of the setup is the unit, whatever the machine's

@@ -36,10 +36,7 @@ TEST(SalvageScenario, QuarantinesTheLogsThatAnOldCopyCannotReach) {
   storage_nodes[0]->restore_disk(old_disk);
   for (Process* node : storage_nodes) node->restart();
   cluster.get_world().run_for(10s);
-  const ClusterView view = *cluster.inspect().view;
-  auto call = cluster.get_transport().call({view.controller, kControllerService},
-                                           RecoverFromFewerLogsRequest{view.get_generation().id});
-  ASSERT_TRUE(cluster.run(make_task<Result<rpc::Empty>>(std::move(call))).is_ok());
+  ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
   cluster.get_world().run_for(10s);
   ASSERT_EQ(accept_reported_losses(cluster).size(), 1);
   ASSERT_EQ(describe(cluster.wait_until_fully_replicated(180s)), "ok");

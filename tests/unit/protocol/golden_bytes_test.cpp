@@ -131,24 +131,25 @@ Samples make_samples() {
   add_messages<
       AwaitAppliedRequest, RegisterNodeRequest, HeartbeatMessage, ListNodesRequest,
       WatchClientViewRequest, ControllerStatusRequest, ListShardsRequest, ConfigureRequest,
-      RecoverFromFewerLogsRequest, ReadRegisterRequest, VoteRequest, ConfirmBootRequest,
-      CreateClusterRequest, ForceCoordinatorsRequest, GetElectionRequest, WatchElectionRequest,
-      CampaignMessage, ExtendLeaseMessage, IdentifyRequest, IdentifyPeerRequest,
-      ReadPublishedValueRequest, PingRequest, PingPeersRequest, ProgressRequest, AppendMessage,
-      AwaitDurableRequest, ConfirmOpenRequest, PersistEarlyMessage, FenceRequest, RecruitLogRequest,
-      TrimMessage, SubscribeRequest, DescribeNodeRequest, RecruitRoleRequest, ReadVersionRequest,
-      LocateRequest, FindTenantRequest, CommitRequest, AwaitCommitRequest, ReportUsageRequest,
-      DescribeLoadRequest, ResolveRequest, AwaitRetryRequest, ResolverLoadRequest,
-      DescribeCopyRequest, OpenProxySessionRequest, SubmitBatchMessage, DurableVersionMessage,
-      ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest, AwaitRangeDurableRequest,
-      ConfirmCopyRequest, storage::RelayConfirmationRequest, RangeDigestRequest, VerifyFileRequest,
-      GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
-      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest,
-      FindLargestTenantsRequest, TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest,
-      FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
-      rpc::ReserveMemoryRequest, RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest,
-      RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest,
-      SalvageStatusRequest, ListKnownTenantsRequest, ForecastSalvageRequest, HistoryConflictMessage,
+      AcceptRecoveryPlanRequest, ListKnownGenerationsRequest, ReadRegisterRequest, VoteRequest,
+      ConfirmBootRequest, CreateClusterRequest, ForceCoordinatorsRequest, GetElectionRequest,
+      WatchElectionRequest, CampaignMessage, ExtendLeaseMessage, IdentifyRequest,
+      IdentifyPeerRequest, ReadPublishedValueRequest, PingRequest, PingPeersRequest,
+      ProgressRequest, AppendMessage, AwaitDurableRequest, ConfirmOpenRequest, PersistEarlyMessage,
+      FenceRequest, RecruitLogRequest, TrimMessage, SubscribeRequest, DescribeNodeRequest,
+      RecruitRoleRequest, ReadVersionRequest, LocateRequest, FindTenantRequest, CommitRequest,
+      AwaitCommitRequest, ReportUsageRequest, DescribeLoadRequest, ResolveRequest,
+      AwaitRetryRequest, ResolverLoadRequest, DescribeCopyRequest, OpenProxySessionRequest,
+      SubmitBatchMessage, DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest,
+      ShardLoadsRequest, AwaitRangeDurableRequest, ConfirmCopyRequest,
+      storage::RelayConfirmationRequest, RangeDigestRequest, VerifyFileRequest, GetValueRequest,
+      GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest, ListTenantsRequest,
+      ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest, FindLargestTenantsRequest,
+      TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest, FetchPageRequest,
+      storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
+      RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest,
+      LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, PlanProgressRequest,
+      ListKnownTenantsRequest, PlanRecoveryRequest, HistoryConflictMessage,
       rpc::ReleaseMemoryMessage, storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
   return samples;
 }
@@ -171,12 +172,25 @@ std::optional<std::multimap<uint32_t, BytesView>> split_fields(BytesView message
   return std::nullopt;
 }
 
+// Released fields that no client and no stored record needs. A pinned sample may still have them.
+struct RemovedFields {
+  std::vector<LossId> accepted_losses;
+  bool must_check_forecast = false;
+  CIRRUS_FIELDS((24, accepted_losses), (47, must_check_forecast));
+};
+constexpr std::string_view kRemovedMessages[] = {
+    "controller.forecast_salvage",        "controller.forecast_salvage.reply",
+    "controller.recover_from_fewer_logs", "controller.recover_from_fewer_logs.reply",
+    "distributor.get_salvage_status",     "distributor.get_salvage_status.reply"};
+
 // NOLINTNEXTLINE(misc-no-recursion)
 bool is_subset(BytesView pinned, BytesView current) {
   if (pinned == current) return true;
   const auto pinned_fields = split_fields(pinned);
-  const auto current_fields = split_fields(current);
+  auto current_fields = split_fields(current);
   if (!pinned_fields.has_value() || !current_fields.has_value()) return false;
+  static const Bytes kRemovedSample = encode_sample<RemovedFields>();
+  current_fields->merge(split_fields(kRemovedSample).value());
   for (const auto& [key, value] : *pinned_fields) {
     auto [candidate, end] = current_fields->equal_range(key);
     while (candidate != end && !is_subset(value, candidate->second)) ++candidate;
@@ -203,6 +217,7 @@ void write_golden_file(const Samples& samples) {
 
 void expect_subsets(const Samples& pinned_samples, const Samples& samples) {
   for (const auto& [name, pinned] : pinned_samples) {
+    if (std::ranges::count(kRemovedMessages, name) > 0) continue;
     EXPECT_TRUE(samples.contains(name) && is_subset(pinned, samples.at(name))) << name;
   }
 }

@@ -136,11 +136,11 @@ class Scope : public testing::Test {
   void expect_administration_denied() {
     const Address node = view_.controller;
     expect_denied<ListNodesRequest, ControllerStatusRequest, ListShardsRequest, ConfigureRequest,
-                  RecoverFromFewerLogsRequest, ForecastSalvageRequest>({node, kControllerService});
+                  AcceptRecoveryPlanRequest, PlanRecoveryRequest>({node, kControllerService});
     expect_denied<CreateClusterRequest, ForceCoordinatorsRequest>({node, kCoordinatorService});
     expect_denied<DescribeNodeRequest>({node, kNodeService});
     expect_denied<ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest,
-                  CancelTenantChangeRequest, SalvageStatusRequest>(
+                  CancelTenantChangeRequest, PlanProgressRequest>(
         view_.distributor->get_endpoint());
     expect_denied<DescribeLoadRequest>(view_.rate_limiter->get_endpoint());
     expect_denied<RangeDigestRequest>(storage_);

@@ -31,16 +31,17 @@ class ReplicaLifecycleTest : public testing::Test {
     lifecycle.record_damage();
   }
 
-  void leave_team(bool precedes_log_gap = false) {
+  void leave_team() {
     facts.assigned_membership = {};
-    lifecycle.leave_team(precedes_log_gap);
+    lifecycle.leave_team();
   }
 
   // No action opens the copy: verifications fail, and scans end with `is_scan_successful`.
   ReplicaAction run_action() {
     const ReplicaAction action = lifecycle.choose_next_action(facts);
     if (action == verify) lifecycle.record_failed_verification(facts.now, facts.now);
-    if (action == scan_until_teammate_follows || action == scan_until_metadata_is_current)
+    if (action == scan_until_teammate_follows || action == scan_until_metadata_is_current ||
+        action == scan_until_redundant)
       lifecycle.record_scan(is_scan_successful, facts.now, facts.now);
     if (action == back_off) facts.now += lifecycle.get_rebuild_delay();
     lifecycle.record_action(action, facts);
@@ -129,11 +130,17 @@ TEST_F(ReplicaLifecycleTest, FormerMemberKeepsItsDescriptionButRetainsNoLogs) {
   EXPECT_EQ(run_actions(2), (Actions{dispose, dispose}));
 }
 
-TEST_F(ReplicaLifecycleTest, FormerMemberBeforeALogGapRetriesTheLogs) {
+TEST_F(ReplicaLifecycleTest, FormerMemberRetriesTheLogs) {
   close_as_stale(ErrorCode::stream_trimmed);
-  leave_team(/*precedes_log_gap=*/true);
+  leave_team();
   facts.forced_version = 500;
-  EXPECT_EQ(run_actions(2), (Actions{retry_logs_as_former_member, dispose}));
+  EXPECT_EQ(run_actions(2), (Actions{retry_logs_for_recovery, dispose}));
+}
+
+TEST_F(ReplicaLifecycleTest, FormerMemberScansADamagedCopyThatItCannotDelete) {
+  close_as_damaged();
+  leave_team();
+  EXPECT_EQ(run_actions(4), (Actions{dispose, scan_until_redundant, dispose, dispose}));
 }
 
 TEST_F(ReplicaLifecycleTest, OneDisposalAttemptPrecedesTheNextMembership) {
@@ -157,7 +164,7 @@ TEST_F(ReplicaLifecycleTest, ReplacedEngineLosesTheDescriptionOfItsPredecessor) 
 }
 
 TEST_F(ReplicaLifecycleTest, InvalidTransitionsAbort) {
-  EXPECT_DEATH(lifecycle.leave_team(false), "has no membership");
+  EXPECT_DEATH(lifecycle.leave_team(), "has no membership");
   EXPECT_DEATH(lifecycle.record_stored_engine(2), "engine of an open replica");
   EXPECT_DEATH(lifecycle.record_damage(), "must be closed first");
   EXPECT_DEATH(lifecycle.join_team(kNextMembership), "joins team");

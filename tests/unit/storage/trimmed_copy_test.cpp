@@ -65,5 +65,34 @@ TEST_F(TrimmedCopy, StaysUnchangedOnceASalvageHasSurveyedIt) {
   EXPECT_EQ(survey_copy().state, stranded);
 }
 
+TEST_F(TrimmedCopy, OfAFormerMemberReadsTheLogsBeforeALossyRecoveryUsesIt) {
+  const Version committed_version = log_.get_version();
+  assign_members(kTeam, {1});
+  world_.run_for(5s);
+  ASSERT_EQ(nodes_[0].role->get_progress().team, kNoTeam);
+  EXPECT_TRUE(call(0, DescribeCopyRequest{})->is_replayable);
+  restore_trimmed_versions();
+  publish_forced_recovery();
+  world_.run_for(5s);
+  EXPECT_GE(survey_copy().point.version, committed_version);
+}
+
+using CopyInventory = StorageFixture;
+
+TEST_F(CopyInventory, MakesTheCommittedVersionDurableOnRequest) {
+  start_cluster();
+  const Version version = set("a", "1");
+  log_.pause_stream(kTeam, version);
+  log_.hold_commits();
+  world_.run_for(500ms);
+  EXPECT_FALSE(call(0, DescribeCopyRequest{.should_persist = true})->is_durable);
+  world_.run_for(500ms);
+  const CopyDescription copy = *call(0, DescribeCopyRequest{});
+  EXPECT_EQ(copy.state, following);
+  EXPECT_TRUE(copy.is_durable);
+  EXPECT_EQ(nodes_[0].role->get_progress().durable_version, version);
+  EXPECT_LT(nodes_[1].role->get_progress().durable_version, version);
+}
+
 }  // namespace
 }  // namespace cirrus::storage

@@ -5,9 +5,10 @@
 #include <set>
 
 #include "cluster/call_set.h"
+#include "cluster/disaster_recovery/retired_generations.h"
 #include "cluster/streams/stream_cursor.h"
-#include "protocol/identity_messages.h"
 #include "protocol/metadata_snapshot.h"
+#include "protocol/salvage_messages.h"
 #include "roles/controller/recovery/log_fence.h"
 #include "runtime/combinators.h"
 
@@ -28,12 +29,9 @@ Version find_metadata_gap_end(const std::vector<Generation>& generations) {
 }
 
 // Returns the last version of `generation` that `history` has kept; its logs may hold later ones.
-// Returns nothing unless `history` lists the timelines of that generation and of its successor.
 std::optional<Version> find_fork_version(const History& history, const Generation& generation) {
-  const std::vector<Timeline>& timelines = history.timelines;
-  const auto own = std::ranges::find(timelines, generation.start_version, &Timeline::start_version);
-  if (own == timelines.end() || std::next(own) == timelines.end()) return std::nullopt;
-  return std::next(own)->fork_version;
+  const Timeline* next = find_next_timeline(history, generation);
+  return next == nullptr ? std::nullopt : std::optional(next->fork_version);
 }
 
 Result<RecoveryPoint> choose_readable_point(const LogFence& fence) {
@@ -71,6 +69,8 @@ Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_v
   Version version = begin_version;
   for (const auto& [id, record] : registry.get_records()) {
     const std::optional<StorageProgress>& copy = record.report.storage;
+    // A former member reports no position.
+    if (copy && copy->team == kNoTeam && copy->is_stranded) return 0;
     if (!copy || current_teams.contains(copy->team)) continue;
     version = std::min(version, copy->retained_version);
   }
@@ -78,32 +78,33 @@ Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_v
 }
 
 // Returns, newest first, the retired generations of the history of `state` that have versions after
-// `position`. Omits those before a forced recovery, because an operator has decided on their logs.
+// `position`.
 Task<std::vector<Generation>> fetch_retired_generations(const ControllerContext& context,
                                                         const ClusterState& state,
                                                         Version position) {
-  CallSet<NodeId, ReadPublishedValueReply> calls(context.runtime, kStoredStateTimeout);
+  CallSet<NodeId, KnownGenerations> calls(context.runtime, kStoredStateTimeout);
   for (const auto& [id, record] : context.registry.get_records()) {
     if (!context.registry.is_alive(record) && !context.registry.is_relayed(record)) continue;
     calls.add(id, context.transport.call({record.report.node.address, kNodeService},
-                                         ReadPublishedValueRequest{}));
+                                         ListKnownGenerationsRequest{}));
   }
-  std::vector<Generation> generations;
+  std::map<GenerationId, Generation, std::greater<>> generations;
+  const auto add_generation = [&](const Generation& generation) {
+    if (generation.id < state.generations.front().id &&
+        can_reinstate_generation(state.history, generation) &&
+        find_fork_version(state.history, generation) > position) {
+      generations.emplace(generation.id, generation);
+    }
+  };
   while (const auto completion = co_await calls.read_next()) {
     if (!completion->result.is_ok()) continue;
-    const std::optional<RegisterValue>& value = completion->result->value;
-    if (!value.has_value() || value->state.instance_id != state.instance_id) continue;
-    for (const Generation& generation : value->state.generations) {
-      if (generation.id < state.generations.front().id &&
-          generation.start_version >= state.history.forced_timeline.start_version &&
-          find_fork_version(state.history, generation).value_or(position) > position &&
-          std::ranges::count(generations, generation.id, &Generation::id) == 0) {
-        generations.push_back(generation);
-      }
-    }
+    std::ranges::for_each(completion->result->viewed, add_generation);
+    std::ranges::for_each(completion->result->logged, add_generation);
   }
-  std::ranges::sort(generations, std::greater(), &Generation::id);
-  co_return generations;
+  std::vector<Generation> retired;
+  retired.reserve(generations.size());
+  for (auto& [id, generation] : generations) retired.push_back(std::move(generation));
+  co_return retired;
 }
 
 }  // namespace
@@ -134,12 +135,6 @@ Task<Status> reinstate_retired_generations(const ControllerContext& context, Clu
   const Version position =
       find_oldest_needed_version(context.registry, generations.front().begin_version);
   if (position == generations.front().begin_version) co_return Status();
-  // Release 0.2.0 ignores `last_readable_version`, and so may the logs that its copies read.
-  const auto has_old_storage_role = [](const auto& entry) {
-    return entry.second.report.storage.has_value() &&
-           !entry.second.report.branch_version.has_value();
-  };
-  if (std::ranges::any_of(context.registry.get_records(), has_old_storage_role)) co_return Status();
   std::vector<Generation> retired = co_await fetch_retired_generations(context, state, position);
   std::deque<LogFence> fences;
   for (const Generation& generation : retired) fences.emplace_back(context, generation);
@@ -193,6 +188,13 @@ Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterS
   co_return Status();
 }
 
+Error make_missing_metadata_error(Version position) {
+  return make_error(ErrorCode::timed_out,
+                    "a log with the metadata after version {}; start its node, or run `cirruskv "
+                    "recover --accept-data-loss --without-logs`",
+                    position);
+}
+
 Task<Status> avoid_metadata_reset(const ControllerContext& context, ClusterState& state) {
   Generation& generation = state.generations.back();
   if (!generation.resets_metadata) co_return Status();
@@ -205,12 +207,7 @@ Task<Status> avoid_metadata_reset(const ControllerContext& context, ClusterState
   while (position < generation.begin_version) {
     const std::optional<Result<CursorBatch>> next =
         co_await run_with_timeout(cursor.read_next(), context.options.phase_timeout);
-    if (!next.has_value()) {
-      co_return make_error(ErrorCode::timed_out,
-                           "no log supplies the metadata after version {}; start its node, or run "
-                           "`cirruskv recover --accept-data-loss --without-logs`",
-                           position);
-    }
+    if (!next.has_value()) co_return make_missing_metadata_error(position);
     CIRRUS_CO_RETURN_IF_ERROR(*next);
     for (const StreamEntry& entry : (*next)->batch.entries) {
       const Result<std::optional<Snapshot>> snapshot =

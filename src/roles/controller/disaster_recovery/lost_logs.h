@@ -25,6 +25,9 @@ Task<Status> reinstate_retired_generations(const ControllerContext& context, Clu
 Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterState& state,
                                       bool may_omit_logs);
 
+// The message completes the phrase "waiting for".
+Error make_missing_metadata_error(Version position);
+
 // Clears `resets_metadata` of the last generation of `state` if the logs hold a complete snapshot
 // after their last gap.
 Task<Status> avoid_metadata_reset(const ControllerContext& context, ClusterState& state);

@@ -4,8 +4,8 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "roles/controller/disaster_recovery/inventory_collector.h"
 #include "roles/controller/disaster_recovery/lost_logs.h"
-#include "roles/controller/disaster_recovery/salvage_forecast.h"
 
 namespace cirrus::controller {
 namespace {
@@ -32,10 +32,10 @@ bool is_still_valid(const RecoveryPoint& point, const RecoveryPoint& later_point
 }  // namespace
 
 Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status,
-                   ForceRequests& force_requests, const HistoryConflictMonitor& conflicts)
+                   PlanAcceptances& acceptances, const HistoryConflictMonitor& conflicts)
     : context_(context),
       status_(status),
-      force_requests_(force_requests),
+      acceptances_(acceptances),
       conflicts_(conflicts),
       recruiter_(context,
                  [this](std::string waiting_for) {
@@ -77,14 +77,14 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   }
   CIRRUS_CO_RETURN_IF_ERROR(point);
   if (fence.has_value() && is_force_requested()) {
-    status = co_await write_force_requests(*fence, *point);
+    status = co_await write_accepted_plan(*fence, *point);
   } else if (fence.has_value() && is_forced()) {
-    status = co_await check_forecast(context_.store.get_state(), *fence, *point);
+    status = co_await check_accepted_plan(*fence, *point);
   }
   CIRRUS_CO_RETURN_IF_ERROR(status);
 
   ClusterState state = context_.store.get_state();
-  // A forced recovery has done this before its forecast.
+  // A forced recovery has done this for its plan.
   if (!point->is_continuous && !is_forced()) {
     status = co_await reinstate_retired_generations(context_, state);
     CIRRUS_CO_RETURN_IF_ERROR(status);
@@ -161,10 +161,12 @@ Status Recovery::check_node_knowledge() const {
   return {};
 }
 
-const ForceRequests::value_type* Recovery::find_force_request() const {
-  const auto request = std::ranges::find(force_requests_, status_.previous_generation,
-                                         [](const auto& entry) { return entry.second.generation; });
-  return request == force_requests_.end() ? nullptr : &*request;
+const PlanAcceptances::value_type* Recovery::find_acceptance() const {
+  const auto acceptance = std::ranges::find_if(acceptances_, [this](const auto& entry) {
+    return entry.second.request.generation == status_.previous_generation &&
+           !entry.second.outcome.has_value();
+  });
+  return acceptance == acceptances_.end() ? nullptr : &*acceptance;
 }
 
 std::map<size_t, Version> Recovery::get_forced_versions() const {
@@ -181,19 +183,28 @@ std::map<size_t, Version> Recovery::get_forced_versions() const {
 bool Recovery::is_forced() const { return !get_forced_versions().empty(); }
 
 // The recovery may outlast this controller, for example while it lacks nodes to recruit.
-Task<Status> Recovery::write_force_requests(const LogFence& fence, const RecoveryPoint& point) {
-  const auto [number, request] = *find_force_request();
-  ClusterState state = context_.store.get_state();
-  state.accepted_losses = request.accepted_losses;
-  state.must_check_forecast = request.must_check_forecast;
-  Status recorded = co_await record_lost_earlier_logs(context_, state, request.may_omit_log_groups);
-  if (recorded.is_ok()) recorded = co_await reinstate_retired_generations(context_, state);
-  CIRRUS_CO_RETURN_IF_ERROR(recorded);
-  const Status accepted = co_await check_forecast(state, fence, point);
-  CIRRUS_CO_RETURN_IF_ERROR(accepted);
-  if (!force_requests_.contains(number)) {
-    co_return make_error(ErrorCode::timed_out, "the request to force the recovery has expired");
+Task<Status> Recovery::write_accepted_plan(const LogFence& fence, const RecoveryPoint& point) {
+  const uint64_t number = find_acceptance()->first;
+  const AcceptRecoveryPlanRequest request = find_acceptance()->second.request;
+  Result<ClusterState> collected =
+      co_await collect_earlier_logs(context_, request.may_omit_log_groups);
+  CIRRUS_CO_RETURN_IF_ERROR(collected);
+  ClusterState& state = *collected;
+  const RecoveryPlan plan = co_await plan_recovery_at(context_, state, fence, point);
+  if (!acceptances_.contains(number)) {
+    co_return make_error(ErrorCode::timed_out, "the acceptance of plan {:08x} has expired",
+                         request.plan_id);
   }
+  Result<StoredRecoveryPlan> accepted = accept_recovery_plan(plan, request.accepted_losses, state);
+  if (accepted.is_ok() && plan.id != request.plan_id) {
+    accepted = make_error(ErrorCode::not_committed, "a source of plan {:08x} has changed",
+                          request.plan_id);
+  }
+  if (!accepted.is_ok()) {
+    acceptances_.at(number).outcome = accepted.to_status();
+    co_return accepted.to_status();
+  }
+  state.recovery_plan = *accepted;
   std::vector<LogGroup>& groups = state.generations.back().log_groups;
   for (size_t index = 0; index < groups.size(); ++index) {
     groups[index].forced_version = point.group_versions[index];
@@ -202,35 +213,38 @@ Task<Status> Recovery::write_force_requests(const LogFence& fence, const Recover
                                           IncarnationCause::lossy_recovery);
   const Status status = co_await context_.store.write(std::move(state));
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  context_.runtime.log(Severity::warning, "recovery_forced", "generation {}",
-                       status_.previous_generation);
-  std::erase_if(force_requests_, [this](const auto& entry) {
-    return entry.second.generation == status_.previous_generation;
-  });
+  context_.runtime.log(Severity::warning, "recovery_forced", "generation {}, plan {:08x}",
+                       status_.previous_generation, plan.id);
+  status_.is_plan_void = false;
+  if (acceptances_.contains(number)) acceptances_.at(number).outcome = Status();
   context_.nodes_changed.notify_all();
   co_return Status();
 }
 
-// Precedes each write that gives up logs. Since the operator's listing, a storage node may have
-// failed, or a node that knows of later commits may have returned.
-Task<Status> Recovery::check_forecast(const ClusterState& state, const LogFence& fence,
-                                      const RecoveryPoint& point) {
-  forecast_version_.reset();
-  if (!state.must_check_forecast) co_return Status();
-  const Result<SalvageForecast> forecast =
-      co_await forecast_salvage_at(context_, state, fence, point);
-  if (!forecast.is_ok()) {
-    report_progress(RecoveryPhase::fence,
-                    fmt::format("the list of losses: {}", forecast.get_error().message));
-  } else if (const LossReport* loss = forecast->find_unaccepted_loss(state.accepted_losses)) {
-    report_progress(RecoveryPhase::fence,
-                    fmt::format("a decision on loss {:08x}; start the nodes with current logs or "
-                                "copies, or list it with `cirruskv recover --accept-data-loss{}`",
-                                loss->id, point.omitted_groups.empty() ? "" : " --without-logs"));
-  } else {
-    forecast_version_ = forecast->newest_version;
+// Precedes the write that gives up the logs of the last generation. Since the acceptance, a storage
+// node may have failed, or a node that knows of later commits may have returned.
+Task<Status> Recovery::check_accepted_plan(const LogFence& fence, const RecoveryPoint& point) {
+  const ClusterState& state = context_.store.get_state();
+  if (get_known_committed_version(false) > std::ranges::min(point.group_versions)) {
+    const Status status = co_await persist_copies(context_);
+    if (!status.is_ok()) report_progress(RecoveryPhase::fence, status.get_error().message);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  const RecoveryPlan plan = co_await plan_recovery_at(context_, state, fence, point);
+  status_.is_plan_void = plan.state == PlanState::planned;
+  if (plan.state == PlanState::accepted) {
+    // It omits the losses that returning nodes have prevented, so no client needs to fail for them.
+    checked_plan_ = *accept_recovery_plan(plan, state.find_accepted_plan()->accepted_losses, state);
+    checked_plan_.id = state.find_accepted_plan()->id;
     co_return Status();
   }
+  report_progress(
+      RecoveryPhase::fence,
+      !status_.is_plan_void
+          ? plan.waiting_for
+          : fmt::format("the sources of the accepted plan; start the nodes with current logs or "
+                        "copies, or get a new plan with `cirruskv recover --accept-data-loss{}`",
+                        point.omitted_groups.empty() ? "" : " --without-logs"));
   co_return make_error(ErrorCode::unavailable, "waiting for {}", status_.waiting_for);
 }
 
@@ -258,7 +272,7 @@ Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration ela
       .applied_versions = find_applied_versions(context_),
       .is_incarnation_pending = context_.store.get_state().history.lineage.is_pending()};
   if (is_force_requested()) {
-    conditions.may_omit_groups = find_force_request()->second.may_omit_log_groups;
+    conditions.may_omit_groups = find_acceptance()->second.request.may_omit_log_groups;
   } else {
     conditions.forced_versions = get_forced_versions();
   }
@@ -359,7 +373,7 @@ Task<Status> Recovery::check_late_replies(const LogFence& fence, const RecoveryP
   const ControllerOptions& options = context_.options;
   if (is_forced()) co_await sleep_for(options.fence_retry_interval + options.live_log_wait);
   Status status;
-  if (is_forced()) status = co_await check_forecast(context_.store.get_state(), fence, point);
+  if (is_forced()) status = co_await check_accepted_plan(fence, point);
   if (!status.is_ok()) {
     recruiter_.abandon_generation(context_.store.get_ballot());
     co_return status;
@@ -406,8 +420,9 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
   append_generation(state, std::move(generation), kind);
   state.history.timelines.back().unproven_logs = std::move(unproven_logs);
   if (kind == RecoveryKind::forced) {
-    state.history.timelines.back().forecast_version = forecast_version_;
-    state.history.forced_timeline.forecast_version = forecast_version_;
+    state.history.timelines.back().forecast_version = checked_plan_.newest_version;
+    state.history.forced_timeline.forecast_version = checked_plan_.newest_version;
+    state.recovery_plan = checked_plan_;
   }
   update_addresses(state, context_.registry);
   state.conflicting_coordinators.clear();

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/salvage_messages.h"
 #include "roles/controller/disaster_recovery/history_conflict.h"
 #include "roles/controller/recovery/log_fence.h"
 #include "roles/controller/recovery/recruiter.h"
@@ -17,15 +18,21 @@ struct RecoveredGeneration {
   std::map<NodeId, BootId> boot_ids;
 };
 
+// An operator's request, while its handler waits.
+struct PlanAcceptance {
+  AcceptRecoveryPlanRequest request;
+  std::optional<Status> outcome;  // Ok once the register has the plan.
+};
+
 // By request number.
-using ForceRequests = std::map<uint64_t, RecoverFromFewerLogsRequest>;
+using PlanAcceptances = std::map<uint64_t, PlanAcceptance>;
 
 // One recovery: attempts that each claim, fence, choose, recruit and write, until one succeeds.
 class Recovery {
  public:
-  // Keeps `status` current, apart from its reason and duration. `force_requests` may change during
-  // the recovery, which removes each request once the register has it.
-  Recovery(const ControllerContext& context, RecoveryStatus& status, ForceRequests& force_requests,
+  // Keeps `status` current, apart from its reason and duration. `acceptances` may change during
+  // the recovery, which sets their outcomes.
+  Recovery(const ControllerContext& context, RecoveryStatus& status, PlanAcceptances& acceptances,
            const HistoryConflictMonitor& conflicts);
 
   Task<RecoveredGeneration> run();
@@ -44,9 +51,8 @@ class Recovery {
   Task<Status> wait_for_end_of_conflict();
   Task<Status> write_conflict();
   Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
-  Task<Status> write_force_requests(const LogFence& fence, const RecoveryPoint& point);
-  Task<Status> check_forecast(const ClusterState& state, const LogFence& fence,
-                              const RecoveryPoint& point);
+  Task<Status> write_accepted_plan(const LogFence& fence, const RecoveryPoint& point);
+  Task<Status> check_accepted_plan(const LogFence& fence, const RecoveryPoint& point);
   Result<RecoveryPoint> include_late_replies(const LogFence& fence, const RecoveryPoint& point);
   Task<Status> start_roles(const GenerationLayout& layout, const RecoveryPoint& point);
   Task<Status> check_late_replies(const LogFence& fence, const RecoveryPoint& point);
@@ -55,8 +61,8 @@ class Recovery {
                                 std::vector<rpc::ServiceId> unproven_logs);
 
   // Returns the oldest one for the generation that is being replaced, or null.
-  const ForceRequests::value_type* find_force_request() const;
-  bool is_force_requested() const { return find_force_request() != nullptr; }
+  const PlanAcceptances::value_type* find_acceptance() const;
+  bool is_force_requested() const { return find_acceptance() != nullptr; }
   // Both go by the register.
   std::map<size_t, Version> get_forced_versions() const;
   bool is_forced() const;
@@ -68,13 +74,13 @@ class Recovery {
 
   ControllerContext context_;
   RecoveryStatus& status_;
-  ForceRequests& force_requests_;
+  PlanAcceptances& acceptances_;
   const HistoryConflictMonitor& conflicts_;
   Recruiter recruiter_;
   Duration last_progress_time_;
   Duration start_time_ = last_progress_time_;
-  std::optional<TeamWait> team_wait_;        // It spans attempts.
-  std::optional<Version> forecast_version_;  // Of the last check_forecast(); see Timeline.
+  std::optional<TeamWait> team_wait_;  // It spans attempts.
+  StoredRecoveryPlan checked_plan_;    // Of the last successful check_accepted_plan().
   TailSourceFailures source_failures_;
   bool is_starting_roles_ = false;
   bool has_recruitment_failed_ = false;

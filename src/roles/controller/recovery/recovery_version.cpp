@@ -120,6 +120,29 @@ void mark_resumed_replicas(std::vector<FencedGroup>& groups, Version committed_v
   }
 }
 
+// A replica whose prefix is used counts as intact afterwards, so this records the group's damage.
+void use_readable_prefixes(FencedGroup& group, size_t index, const RecoveryConditions& conditions,
+                           RecoveryPoint& point) {
+  const size_t intact_count = std::ranges::count_if(group, is_intact);
+  point.has_intact_replicas &= intact_count > 0;
+  point.has_intact_majorities &= 2 * intact_count > group.size();
+  if (intact_count == group.size()) point.complete_groups.push_back(index);
+  const bool is_allowed = conditions.may_use_minority && conditions.has_restart_wait_ended &&
+                          (intact_count > 0 || conditions.may_omit_groups ||
+                           conditions.forced_versions.contains(index));
+  if (!is_allowed || std::ranges::any_of(group, is_continuous)) return;
+  const Version min_version =
+      std::max(get_group_version(group) + 1, conditions.known_committed_version);
+  for (FencedReplica& replica : group) {
+    if (!replica.reply || !replica.reply->is_prefix_readable ||
+        replica.reply->durable_version < min_version)
+      continue;
+    replica.reply->is_damaged = false;
+    replica.reply->has_restarted = true;
+    point.may_lack_commits = true;
+  }
+}
+
 bool is_omitted(const FencedGroup& group, size_t index, const RecoveryConditions& conditions) {
   const auto forced = conditions.forced_versions.find(index);
   const bool is_allowed = conditions.may_omit_groups ||
@@ -268,8 +291,10 @@ void mark_unconfirmed_replica(FencedGroup& group, const ZoneEvidence& evidence,
 
 Result<RecoveryPoint> choose_recovery_point(std::vector<FencedGroup> groups,
                                             const RecoveryConditions& conditions) {
-  RecoveryPoint point{.begin_version = get_known_committed_version(groups, conditions),
-                      .recovery_version = kMaxVersion};
+  RecoveryPoint point{.recovery_version = kMaxVersion};
+  for (size_t index = 0; index < groups.size(); ++index)
+    use_readable_prefixes(groups[index], index, conditions, point);
+  point.begin_version = get_known_committed_version(groups, conditions);
   mark_resumed_replicas(groups, point.begin_version);
   CIRRUS_RETURN_IF_ERROR(check_unreadable_groups(groups, conditions));
   for (size_t index = 0; index < groups.size(); ++index) {
@@ -284,7 +309,6 @@ Result<RecoveryPoint> choose_recovery_point(std::vector<FencedGroup> groups,
     }
     CIRRUS_RETURN_IF_ERROR(check_replies(groups, index, conditions));
     point.is_continuous &= std::ranges::any_of(group, is_continuous);
-    if (std::ranges::all_of(group, is_intact)) point.complete_groups.push_back(index);
     const Version group_version = get_group_version(group);
     point.group_versions.push_back(group_version);
     if (std::ranges::any_of(group, is_continuous)) {

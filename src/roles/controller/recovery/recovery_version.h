@@ -89,6 +89,8 @@ struct RecoveryPoint {
   // Whether a group is omitted, or ends below a version that is committed or that an absent or
   // damaged replica may have acknowledged after delivering it to a storage node.
   bool may_lack_commits = false;
+  bool has_intact_replicas = true;    // Whether each group has an undamaged replica.
+  bool has_intact_majorities = true;  // Whether most replicas of each group are undamaged.
 };
 
 // A replica is continuous if it has run since the generation began and nothing suggests that it has
@@ -103,6 +105,7 @@ struct RecoveryPoint {
 //   restarted: fewer, or a majority is damaged      wait, unless an operator allows it
 //   none that is undamaged                          wait, unless an operator omits the group
 //
+// For an operator, the readable prefix of a damaged replica counts as a restarted replica.
 // The recovery version is the minimum over the groups, and never below a known committed version.
 // If an operator allows a group to end below one, its storage nodes stand for that group.
 // Fails with unavailable and a message that names what is missing.

@@ -1,13 +1,13 @@
 #include "roles/distributor/disaster_recovery/salvager.h"
 
+#include "base/probe.h"
+#include "cluster/disaster_recovery/inventory_requests.h"
 #include "cluster/disaster_recovery/salvage_former_copies.h"
 #include "roles/distributor/disaster_recovery/salvage_planner.h"
 #include "roles/distributor/id_allocation.h"
 
 namespace cirrus::distributor {
 namespace {
-
-constexpr Duration kSurveyTimeout = 2s;
 
 // The metadata may lack teams that the copies know.
 TeamId choose_first_seed_id(const Metadata& metadata, const CopySurvey& survey, Random& random) {
@@ -28,70 +28,51 @@ Salvager::Salvager(RoleContext context, MetadataEditor& editor, const NodeCensus
       close_deadline_(deadline_) {}
 
 void Salvager::add_handlers(rpc::Service& service) {
-  service.add_handler(this, &Salvager::handle_get_status);
+  service.add_handler(this, &Salvager::handle_get_progress);
 }
 
-Task<Result<SalvageStatus>> Salvager::handle_get_status(SalvageStatusRequest /*request*/) {
-  co_await editor_.synchronize();
-  SalvageStatus status = status_;
-  if (status.waiting_for.empty()) status.waiting_for = "the distributor";
-  status.is_pending = context_.metadata.get_metadata().is_salvage_pending(get_state().history);
-  co_return status;
+Result<PlanProgress> Salvager::handle_get_progress(const PlanProgressRequest& /*request*/) {
+  return progress_;
 }
 
-Task<> Salvager::run_step() {
+Task<> Salvager::run_step(std::vector<NodeStatus> nodes) {
   if (!census_.have_registrations_settled()) co_return;
-  co_await survey_copies();
-  const Status status = co_await fetch_former_tenants();
-  if (!status.is_ok()) co_return;
+  std::vector<Address> running_nodes;
+  for (const NodeStatus& node : nodes) {
+    if (node.is_alive) running_nodes.push_back(node.report.node.address);
+  }
+  const Status status = co_await collect_inventory(std::move(running_nodes));
+  if (!status.is_ok()) {
+    report_wait(status.get_error().message);
+    co_return;
+  }
   static_cast<void>(
       co_await editor_.commit([this](const Metadata& metadata) { return plan_changes(metadata); }));
 }
 
-Task<> Salvager::survey_copies() {
+Task<Status> Salvager::collect_inventory(std::vector<Address> running_nodes) {
+  using enum CopyDescription::State;
   survey_.clear();
-  const Version forced_version = context_.views.get()->state.history.forced_timeline.start_version;
-  std::vector<std::pair<NodeId, rpc::Call<CopyDescription>>> calls;
+  const Version forced_version = get_state().history.forced_timeline.start_version;
   for (const NodeReport* report : census_.list_live_nodes()) {
     const NodeInfo& node = report->node;
     survey_[node.id] = {{.node = node, .is_ready = true, .boot_id = report->boot_id},
-                        {CopyDescription::State::changing, report->storage->team},
+                        {changing, report->storage->team},
                         get_state().configuration.is_drained(node.id)};
-    const DescribeCopyRequest request{nodes_to_strand_.contains(node.id), forced_version};
-    calls.emplace_back(node.id, context_.transport.call(node.get_storage_endpoint(), request));
   }
-  nodes_to_strand_.clear();
-  for (auto& [node, call] : calls) {
-    Result<CopyDescription> reply = co_await call.get_result(kSurveyTimeout);
-    if (!reply.is_ok()) continue;
+  // The copy of a node that does not answer stays `changing`.
+  static_cast<void>(co_await fetch_copy_descriptions(context_.transport, survey_,
+                                                     {.forced_version = forced_version},
+                                                     std::exchange(nodes_to_strand_, {})));
+  for (auto& [node, copy] : survey_) {
     // A copy that has yet to pass the forced recovery may turn out to be stranded.
-    const bool is_outdated =
-        reply->state == CopyDescription::State::following &&
-        reply->point.timeline < context_.views.get()->state.history.forced_timeline.start_version;
-    if (!is_outdated) survey_.at(node).description = *std::move(reply);
+    CopyDescription& description = copy.description;
+    if (description.state == following && description.point.timeline < forced_version)
+      description = {changing, description.team};
   }
-  co_await survey_former_copies(context_.transport, survey_, kSurveyTimeout);
-}
-
-// Storage copies have no tenant names, but nodes that have not restarted remember them.
-Task<Status> Salvager::fetch_former_tenants() {
-  if (!context_.metadata.get_metadata().is_reset()) co_return Status();
-  const auto adopt_tenants = [this](Version position, const std::vector<TenantInfo>& tenants) {
-    if (position <= former_metadata_position_) return;
-    former_metadata_position_ = position;
-    for (const TenantInfo& tenant : tenants) former_tenants_[tenant.id] = tenant;
-  };
-  const FormerMetadata& local = context_.metadata.get_former_metadata();
-  adopt_tenants(local.position, local.tenants);
-  for (const auto& [node, copy] : survey_) {
-    if (copy.description.former_metadata_position <= former_metadata_position_) continue;
-    auto call = context_.transport.call(copy.holder.node.get_storage_endpoint(),
-                                        DescribeCopyRequest{.should_list_former_tenants = true});
-    const Result<CopyDescription> reply = co_await call.get_result(timeout_);
-    CIRRUS_CO_RETURN_IF_ERROR(reply);
-    adopt_tenants(reply->former_metadata_position, reply->former_tenants);
-  }
-  co_return Status();
+  co_return co_await fetch_known_tenants(context_.transport, running_nodes,
+                                         make_tenant_request(context_.metadata.get_metadata()),
+                                         known_tenants_);
 }
 
 // Returns the addresses of their nodes, or an empty string.
@@ -113,26 +94,13 @@ bool Salvager::has_changing_copy_beyond_logs() const {
   });
 }
 
-bool Salvager::is_member_awaited(const Metadata& metadata) const {
-  return std::ranges::any_of(metadata.get_teams(), [&](const auto& entry) {
-    return census_.count_members(entry.second, {MemberState::down}) > 0;
-  });
-}
-
-void Salvager::report_losses(const SalvageSources& sources, LossesByTeam losses,
-                             const std::set<TeamId>& deferred_teams) {
-  status_ = {.are_losses_known = true};
-  if (deferred_teams.empty()) return;
-  std::erase_if(losses, [&](const auto& entry) {
-    return !deferred_teams.contains(entry.first) && sources.are_logs_current();
-  });
-  status_.losses = describe_losses(sources, losses, former_tenants_);
-}
-
 void Salvager::log_accepted_losses(const LossesByTeam& losses,
                                    const std::set<TeamId>& deferred_teams) {
   for (const auto& [team, loss] : losses) {
     if (deferred_teams.contains(team)) continue;
+    const StoredRecoveryPlan* plan = get_state().find_accepted_plan();
+    CIRRUS_ASSERT(plan != nullptr && std::ranges::count(plan->accepted_losses, loss.id) > 0,
+                  "loss {:08x} is not accepted", loss.id);
     for (const auto& [range, source] : loss.ranges) {
       context_.runtime.log(
           Severity::error, "range_lost", "{} {}, as accepted with loss {:08x}", range.to_string(),
@@ -143,7 +111,7 @@ void Salvager::log_accepted_losses(const LossesByTeam& losses,
 }
 
 Changes Salvager::report_wait(std::string waiting_for) {
-  status_.waiting_for = std::move(waiting_for);
+  progress_ = {std::move(waiting_for)};
   return {};
 }
 
@@ -157,11 +125,11 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   choose_former_copies(metadata, state, survey_);
   const SalvageSources sources(metadata, state, survey_);
   const LossesByTeam losses = find_losses(sources);
+  // A register of disk format 2 has no plan, and so accepts no loss.
+  const StoredRecoveryPlan plan = state.recovery_plan.value_or(StoredRecoveryPlan());
   const std::set<TeamId> deferred_teams =
-      find_deferred_teams(sources, losses, state.accepted_losses);
-  report_losses(sources, losses, deferred_teams);
+      find_deferred_teams(sources, losses, plan.accepted_losses);
 
-  const bool may_wait = runtime.get_time() < deadline_;
   const std::string changing_copies = describe_changing_copies();
   if (!changing_copies.empty() &&
       (runtime.get_time() < close_deadline_ || !sources.are_logs_current() ||
@@ -171,27 +139,29 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
                     "pass --without-logs if the logs of an earlier generation are lost",
                     changing_copies));
   }
-  std::set<NodeId> nodes = find_copies_to_strand(sources, deferred_teams);
-  const bool is_intact =
-      nodes.empty() && losses.empty() && find_teams_to_abandon(sources, deferred_teams).empty();
-  // An operator who accepts a loss expects no further node.
-  const bool are_losses_accepted = !losses.empty() && deferred_teams.empty();
-  const bool is_unknown_member_awaited = sources.is_shard_map_lost() && !are_losses_accepted;
-  if (may_wait && (is_unknown_member_awaited || (!is_intact && is_member_awaited(metadata)))) {
+  if (!deferred_teams.empty() && !sources.are_logs_current()) {
+    CIRRUS_PROBE("a changed source voids an accepted recovery plan");
+    progress_ = {"the storage nodes that the plan uses as sources", true};
+    return {};
+  }
+  const auto is_unplanned = [&](const auto& entry) {
+    return deferred_teams.contains(entry.first) &&
+           std::ranges::count(plan.blocked_teams, entry.first) == 0;
+  };
+  if (runtime.get_time() < deadline_ && std::ranges::any_of(losses, is_unplanned)) {
     return report_wait("storage nodes that may be restarting");
   }
-  status_.needs_operator = !deferred_teams.empty() && !sources.are_logs_current();
-  if (status_.needs_operator) return report_wait("newer copies, or the acceptance of all losses");
+  std::set<NodeId> nodes = find_copies_to_strand(sources, deferred_teams);
   if (!nodes.empty()) {
     nodes_to_strand_ = std::move(nodes);
     close_deadline_ = runtime.get_time() + timeout_;
     return report_wait("copies to close");
   }
 
-  Changes tenant_changes =
-      plan_tenant_step(metadata, select_tenants(sources, deferred_teams), former_tenants_);
+  Changes tenant_changes = plan_tenant_step(metadata, select_tenants(sources, deferred_teams),
+                                            index_tenants(known_tenants_.tenants));
   if (!tenant_changes.empty()) {
-    status_.waiting_for = "the restoration of tenants";
+    progress_ = {"the restoration of tenants"};
     return tenant_changes;
   }
   std::optional<Changes> changes = plan_salvage(

@@ -7,29 +7,27 @@
 
 namespace cirrus::distributor {
 
-// Surveys the storage nodes after a forced recovery, and commits the salvage.
+// Applies the accepted plan of `cirruskv recover` to the metadata, once the storage copies have
+// read the logs. It lists no loss and accepts none.
+//
+// Invariant: it closes no copy and commits no delta that causes a loss outside the plan.
 class Salvager {
  public:
-  // `timeout` bounds the wait for nodes that are absent, or whose copies are still changing. It
-  // accepts no loss.
+  // With current logs, a team whose copies differ from the plan for `timeout` stays unchanged.
   Salvager(RoleContext context, MetadataEditor& editor, const NodeCensus& census, Duration timeout);
 
   void add_handlers(rpc::Service& service);
 
   // Call it repeatedly while a salvage is pending.
-  Task<> run_step();
+  Task<> run_step(std::vector<NodeStatus> nodes);
 
  private:
   const ClusterState& get_state() const { return context_.views.get()->state; }
 
-  Task<Result<SalvageStatus>> handle_get_status(SalvageStatusRequest request);
-  Task<> survey_copies();
-  Task<Status> fetch_former_tenants();
+  Result<PlanProgress> handle_get_progress(const PlanProgressRequest& request);
+  Task<Status> collect_inventory(std::vector<Address> running_nodes);
   std::string describe_changing_copies() const;
   bool has_changing_copy_beyond_logs() const;
-  bool is_member_awaited(const Metadata& metadata) const;
-  void report_losses(const SalvageSources& sources, LossesByTeam losses,
-                     const std::set<TeamId>& deferred_teams);
   void log_accepted_losses(const LossesByTeam& losses, const std::set<TeamId>& deferred_teams);
   Changes report_wait(std::string waiting_for);
   Changes plan_changes(const Metadata& metadata);
@@ -42,10 +40,8 @@ class Salvager {
   Instant close_deadline_;  // Of the wait for changing copies. Stranding copies extends it.
   CopySurvey survey_;
   std::set<NodeId> nodes_to_strand_;
-  // Of the newest metadata that any node has discarded, and its position.
-  TenantsById former_tenants_;
-  Version former_metadata_position_ = 0;
-  SalvageStatus status_;
+  KnownTenants known_tenants_;
+  PlanProgress progress_{"the inventories of the storage nodes"};
 };
 
 }  // namespace cirrus::distributor

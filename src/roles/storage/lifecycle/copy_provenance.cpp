@@ -20,16 +20,6 @@ bool may_hold_lost_commits(const CopyProvenance& copy, const History& history,
          std::ranges::any_of(copy.ranges, was_dropped_before_replacement);
 }
 
-bool precedes_log_gap(const CopyDescription& copy, const std::vector<Generation>& generations) {
-  for (size_t index = 0; index + 1 < generations.size(); ++index) {
-    if (generations[index + 1].begin_version <= copy.point.version) continue;
-    const Generation& generation = generations[index];
-    const LogGroup& group = generation.log_groups[generation.get_group_index(copy.team)];
-    if (group.last_readable_version.has_value() && !group.forced_version.has_value()) return true;
-  }
-  return false;
-}
-
 Membership find_membership(const Metadata& metadata, NodeId node) {
   const Team* team = metadata.find_team_of_node(node);
   if (team == nullptr) return {};

@@ -23,9 +23,6 @@ struct CopyProvenance {
 bool may_hold_lost_commits(const CopyProvenance& copy, const History& history,
                            const Metadata& metadata);
 
-// Whether `copy` precedes a gap in the logs that a lossy recovery can shorten.
-bool precedes_log_gap(const CopyDescription& copy, const std::vector<Generation>& generations);
-
 // Returns a membership of kNoTeam if `node` is a spare.
 Membership find_membership(const Metadata& metadata, NodeId node);
 

@@ -181,6 +181,10 @@ bool ReplicaHost::is_membership_current() const {
   return find_membership(get_metadata(), context_.node.id) == lifecycle_.get_membership();
 }
 
+bool ReplicaHost::may_retry_logs() const {
+  return lifecycle_.retries_logs() && (lifecycle_.is_member() || !must_quarantine_copy());
+}
+
 CopyDescription ReplicaHost::describe_open_copy() const { return replica_->describe_copy(); }
 
 StorageProgress ReplicaHost::get_progress() const {
@@ -214,9 +218,10 @@ CopyDescription ReplicaHost::describe_closed_copy(const DescribeCopyRequest& req
   CopyDescription copy = scanned_copy != nullptr ? *scanned_copy : lifecycle_.get_stale_copy();
   if (scanned_copy != nullptr && store_.lacks_conversion_space())
     copy = {.lacks_conversion_space = true};
-  copy.is_scan_pending =
-      lifecycle_.is_member() && scanned_copy == nullptr && lifecycle_.is_first_scan_pending();
-  if (lifecycle_.is_log_retry_due(request.forced_version))
+  copy.is_scan_pending = scanned_copy == nullptr && lifecycle_.is_first_scan_pending();
+  copy.is_durable = copy.state == CopyDescription::State::stranded;
+  copy.is_replayable = may_retry_logs();
+  if (copy.is_replayable && lifecycle_.is_log_retry_due(request.forced_version))
     copy.state = CopyDescription::State::changing;
   if (lifecycle_.is_stale()) copy.branch_version = store_.get_branch_version();
   const FormerMetadata& former = context_.metadata.get_former_metadata();

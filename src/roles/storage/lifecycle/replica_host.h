@@ -44,7 +44,7 @@ class ReplicaHost {
   RebuildProgress& track_rebuild();
   void end_rebuild() { rebuild_.reset(); }
 
-  // These three require a view.
+  // These functions require a view.
   bool is_lossy_recovery_pending() const;
   // Whether the stored copy must be kept, whatever other nodes confirm.
   bool must_quarantine_copy() const;
@@ -54,6 +54,9 @@ class ReplicaHost {
   bool must_bootstrap_from_former_copy() const;
   // Whether the metadata agrees with the membership that the node follows.
   bool is_membership_current() const;
+
+  // Whether the closed copy may follow its stream again after a lossy recovery.
+  bool may_retry_logs() const;
 
   // Requires: is_open().
   CopyDescription describe_open_copy() const;

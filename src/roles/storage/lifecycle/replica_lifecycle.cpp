@@ -19,12 +19,14 @@ ReplicaAction ReplicaLifecycle::choose_next_action(const ReplicaFacts& facts) co
 }
 
 ReplicaAction ReplicaLifecycle::choose_spare_action(const ReplicaFacts& facts) const {
-  const bool is_assigned = facts.assigned_membership.team != kNoTeam;
+  if (phase_ == absent) return ReplicaAction::join_team;
+  if (is_log_retry_due(facts.forced_version)) return ReplicaAction::retry_logs_for_recovery;
   // One attempt at the disposal precedes a membership, whose rebuild then replaces the copy.
-  if (phase_ == absent || (is_assigned && last_action_ == ReplicaAction::dispose))
+  if (last_action_ != ReplicaAction::dispose) return ReplicaAction::dispose;
+  if (facts.is_metadata_current && facts.assigned_membership.team != kNoTeam)
     return ReplicaAction::join_team;
-  return is_log_retry_due(facts.forced_version) ? ReplicaAction::retry_logs_as_former_member
-                                                : ReplicaAction::dispose;
+  if (is_scan_due(facts.now)) return ReplicaAction::scan_until_redundant;
+  return facts.is_metadata_current ? ReplicaAction::dispose : ReplicaAction::wait_for_metadata;
 }
 
 // A read error may have been transient, and a view outdated. So if no teammate has helped for
@@ -61,27 +63,24 @@ void ReplicaLifecycle::record_action(ReplicaAction action, const ReplicaFacts& f
   last_action_ = action;
   if (action == ReplicaAction::back_off) ++failed_round_count_;
   // After one retry, the copy must stay as the lossy recovery has found it.
-  if (action == ReplicaAction::retry_logs_for_recovery ||
-      action == ReplicaAction::retry_logs_as_former_member) {
+  if (action == ReplicaAction::retry_logs_for_recovery)
     retried_forced_version_ = facts.forced_version;
-  }
 }
 
 void ReplicaLifecycle::join_team(Membership membership) {
   CIRRUS_ASSERT(!is_member() && membership.team != kNoTeam, "a member of team {} joins team {}",
                 membership_.team, membership.team);
   membership_ = membership;
-  enter_phase(phase_ == former_before_log_gap ? former : phase_);
 }
 
-void ReplicaLifecycle::leave_team(bool precedes_log_gap) {
+void ReplicaLifecycle::leave_team() {
   CIRRUS_ASSERT(is_member());
   membership_ = {};
   retained_version_ = 0;
   min_durable_version_ = 0;
   failed_round_count_ = 0;
   last_action_ = ReplicaAction::serve;
-  if (is_stale()) return enter_phase(precedes_log_gap ? former_before_log_gap : former);
+  if (is_stale()) return enter_phase(former);
   enter_phase(is_damaged() ? former_damaged : phase_);
 }
 
@@ -155,8 +154,7 @@ void ReplicaLifecycle::record_scan(bool has_succeeded, Instant start_time, Insta
 }
 
 bool ReplicaLifecycle::is_stale() const {
-  return phase_ == trimmed || phase_ == diverged || phase_ == former ||
-         phase_ == former_before_log_gap;
+  return phase_ == trimmed || phase_ == diverged || phase_ == former;
 }
 
 bool ReplicaLifecycle::is_damaged_member() const {
@@ -167,9 +165,13 @@ Duration ReplicaLifecycle::get_rebuild_delay() const {
   return apply_backoff(kMinRebuildDelay, failed_round_count_, kMaxRebuildDelay);
 }
 
+// A node that has joined another team may be busy with its rebuild for hours.
+bool ReplicaLifecycle::retries_logs() const {
+  return phase_ == trimmed || (phase_ == former && !is_member());
+}
+
 bool ReplicaLifecycle::is_log_retry_due(Version forced_version) const {
-  return retried_forced_version_ < forced_version &&
-         (phase_ == trimmed || phase_ == former_before_log_gap);
+  return retries_logs() && retried_forced_version_ < forced_version;
 }
 
 void ReplicaLifecycle::enter_failed_phase(ReplicaPhase phase) {

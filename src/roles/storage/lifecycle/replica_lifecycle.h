@@ -31,19 +31,16 @@ enum class ReplicaPhase : uint8_t {
   diverged,  // Stale: the history lacks the copy's position, or a lossy recovery has stopped it.
   damaged,
   bootstrap_failed,  // The copy of an earlier team is too damaged to start the current team.
-  // The next three are copies of an ended membership. The node may have joined another team since.
-  former,                 // Stale.
-  former_before_log_gap,  // Stale, before a gap in the logs that a lossy recovery can shorten.
-  former_damaged,         // Its ranges are unknown, so every team must confirm a copy.
+  // The next two are copies of an ended membership. The node may have joined another team since.
+  former,          // Stale.
+  former_damaged,  // Its ranges are unknown, so every team must confirm a copy.
   quarantining,
 };
 
 enum class ReplicaAction : uint8_t {
   // The actions of a member. The end of its membership cancels them.
   serve,
-  wait_for_metadata,
   scan_until_metadata_is_current,
-  retry_logs_for_recovery,
   // One round of repair runs the next five in this order, and may omit the middle three.
   rebuild,
   retry_logs,
@@ -52,8 +49,11 @@ enum class ReplicaAction : uint8_t {
   back_off,
   // The actions of a node without a membership.
   join_team,
-  retry_logs_as_former_member,
   dispose,
+  scan_until_redundant,
+  // The actions of any node.
+  wait_for_metadata,
+  retry_logs_for_recovery,
 };
 
 // What the choice of an action needs to know about the cluster.
@@ -75,7 +75,7 @@ class ReplicaLifecycle {
 
   void join_team(Membership membership);
   // Requires: the copy is not open.
-  void leave_team(bool precedes_log_gap);
+  void leave_team();
   // Takes the engine that the manifest names. A change discards all that is known about the copy.
   void record_stored_engine(std::optional<uint64_t> engine_id);
   void record_open();
@@ -115,6 +115,8 @@ class ReplicaLifecycle {
   Duration get_rebuild_delay() const;
   bool is_verification_due(Instant now) const { return now >= checks_.verification_due_time; }
   bool is_first_scan_pending() const { return is_damaged() && !checks_.scan_due_time.has_value(); }
+  // Whether the stale copy tries the logs once after each lossy recovery.
+  bool retries_logs() const;
   // Whether the copy has yet to try the logs after the lossy recovery at `forced_version`.
   bool is_log_retry_due(Version forced_version) const;
 

@@ -68,7 +68,7 @@ Task<> StreamApplier::persist_committed_versions() {
   roll_back(version);
   state_.versions.stop_following();
   while (state_.versions.get_durable() < version) {
-    state_.versions.request_durability(version);
+    state_.versions.request_immediate_durability();
     co_await state_.versions.wait_until_durable(version, kPersistenceRequestInterval);
   }
 }

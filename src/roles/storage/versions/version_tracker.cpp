@@ -99,9 +99,9 @@ void VersionTracker::roll_back(Version version) {
   salvaged_versions_.erase(salvaged_versions_.upper_bound(version), salvaged_versions_.end());
 }
 
-void VersionTracker::stop_following() {
-  is_following_stream_ = false;
+void VersionTracker::request_immediate_durability() {
   window_start_ = get_committed();
+  request_durability(window_start_);
 }
 
 void VersionTracker::request_durability(Version version) {

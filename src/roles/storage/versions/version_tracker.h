@@ -83,13 +83,14 @@ class VersionTracker {
   }
   void mark_committed(Version log_committed_version, const ClusterState& cluster);
   void roll_back(Version version);
-  // Ends the read window, so that all committed versions can be persisted at once.
-  void stop_following();
+  void stop_following() { is_following_stream_ = false; }
 
   // For persistence.
 
   // Requests persistence through `version` as soon as it leaves the read window.
   void request_durability(Version version);
+  // Ends the read window, and requests persistence through the committed version.
+  void request_immediate_durability();
   bool has_durability_request_through(Version version) const {
     return !requested_versions_.empty() && *requested_versions_.begin() <= version;
   }

@@ -1,0 +1,26 @@
+#pragma once
+
+// Asks running nodes what their disks hold. The controller plans from the replies, and the
+// distributor checks the sources of the accepted plan with the same requests.
+
+#include "cluster/disaster_recovery/salvage_tenants.h"
+#include "rpc/transport.h"
+
+namespace cirrus {
+
+// Sets the description and the former copies of each node of `copies`. `request` has
+// `should_strand` for `nodes_to_close`. Fails if a node does not describe its copy; its entry then
+// stays unchanged.
+Task<Status> fetch_copy_descriptions(rpc::Transport& transport, CopySurvey& copies,
+                                     DescribeCopyRequest request,
+                                     std::set<NodeId> nodes_to_close = {});
+
+// Returns the request for the tenants whose creation `metadata` lacks.
+ListKnownTenantsRequest make_tenant_request(const Metadata& metadata);
+
+// Storage copies have no tenant names. Replaces `known` by the reply of the node that has followed
+// the metadata furthest, unless `known` is as recent.
+Task<Status> fetch_known_tenants(rpc::Transport& transport, std::vector<Address> nodes,
+                                 ListKnownTenantsRequest request, KnownTenants& known);
+
+}  // namespace cirrus

@@ -1,0 +1,60 @@
+#include "cluster/disaster_recovery/lost_coordinators.h"
+
+#include <algorithm>
+
+#include "cluster/register/register_quorum.h"
+
+namespace cirrus {
+namespace {
+
+constexpr Duration kMinWaitDuration = 5s;
+constexpr Duration kPollInterval = 500ms;
+
+std::optional<CoordinatorReplacement> plan_replacement(
+    const RegisterValue& value, const std::vector<ReadRegisterReply>& replies) {
+  const VoterSet& voters = value.membership.coordinators;
+  CoordinatorReplacement replacement;
+  size_t present_count = 0;
+  size_t voting_count = 0;
+  for (const NodeInfo& voter : voters) {
+    const auto reply = std::ranges::find(
+        replies, voter.address, [](const ReadRegisterReply& entry) { return entry.node.address; });
+    const bool has_replied = reply != replies.end();
+    if (has_replied && !value.state.configuration.is_retired(reply->node.id))
+      replacement.coordinators.push_back(voter.address);
+    if (!has_replied || reply->node.id != voter.id) {
+      replacement.lost_coordinator = voter.address;
+    } else if (!reply->is_damaged) {
+      ++present_count;
+      if (reply->is_caught_up) ++voting_count;
+    }
+  }
+  const bool is_waiting =
+      replacement.lost_coordinator != Address() && 2 * voting_count <= voters.size();
+  if (!is_waiting || 2 * present_count <= voters.size() || replacement.coordinators.empty())
+    return std::nullopt;
+  return replacement;
+}
+
+}  // namespace
+
+Task<std::optional<CoordinatorReplacement>> find_lost_coordinators(rpc::Transport& transport,
+                                                                   ClusterFile cluster_file) {
+  const Instant deadline = transport.get_runtime().get_time() + kMinWaitDuration;
+  while (true) {
+    const RegisterSurvey listed =
+        co_await survey_register(transport, cluster_file.coordinators, SurveyExtent::majority);
+    if (find_current_state(listed.replies).value.has_value()) co_return std::nullopt;
+    if (transport.get_runtime().get_time() < deadline) {
+      co_await sleep_for(kPollInterval);
+      continue;
+    }
+    const std::optional<RegisterValue>& value = listed.newest_state.value;
+    if (!value.has_value()) co_return std::nullopt;
+    const RegisterSurvey voters = co_await survey_register(
+        transport, get_addresses(value->membership.coordinators), SurveyExtent::all);
+    co_return plan_replacement(voters.newest_state.value.value_or(*value), voters.replies);
+  }
+}
+
+}  // namespace cirrus

@@ -1,0 +1,251 @@
+#include "roles/controller/disaster_recovery/inventory_collector.h"
+
+#include <algorithm>
+
+#include "cluster/disaster_recovery/inventory_requests.h"
+#include "cluster/streams/stream_cursor.h"
+#include "protocol/metadata_snapshot.h"
+#include "roles/controller/disaster_recovery/lost_logs.h"
+#include "roles/controller/state_changes.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::controller {
+namespace {
+
+constexpr Duration kLogProbeTimeout = 2s;
+constexpr Duration kDurabilityPollInterval = 50ms;
+
+bool is_running(const NodeRegistry& registry, NodeId node) {
+  const NodeRecord* record = registry.find_node(node);
+  return record != nullptr && (registry.is_alive(*record) || registry.is_relayed(*record));
+}
+
+// Returns the running ones, without descriptions.
+CopySurvey list_storage_nodes(const NodeRegistry& registry) {
+  CopySurvey copies;
+  for (const auto& [id, record] : registry.get_records()) {
+    if (record.report.storage.has_value() && is_running(registry, id))
+      copies[id] = {{.node = record.report.node}};
+  }
+  return copies;
+}
+
+// Returns the last version that is committed, or that lost or old logs may have acknowledged.
+// Storage nodes trail the logs, so what they have seen is no bound for an omitted group.
+Version find_suspected_version(const ControllerContext& context, const LogFence& fence,
+                               const RecoveryPoint& point) {
+  // Only running processes or a majority of the logs can vouch for the age of a restarted log.
+  const bool is_age_unknown = !point.has_intact_majorities &&
+                              fence.get_witnesses().collect_zone_evidence().witness_zones.empty();
+  if (is_age_unknown || !point.has_intact_replicas) return point.max_acknowledged_version;
+  if (!point.may_lack_commits) return 0;
+  Version seen_version = std::ranges::max(point.group_versions);
+  for (const auto& [index, applied_version] : find_applied_versions(context)) {
+    seen_version = std::max(seen_version, applied_version);
+  }
+  return std::min(point.max_acknowledged_version, seen_version);
+}
+
+class InventoryCollector {
+ public:
+  InventoryCollector(const ControllerContext& context, ClusterState state)
+      : context_(context),
+        inventory_{.stored_state = context.store.get_state(), .recovered_state = std::move(state)} {
+  }
+
+  void end_generation(const LogFence& fence, const RecoveryPoint& point) {
+    recovery_version_ = point.recovery_version;
+    Generation& generation = state_.generations.back();
+    record_lost_versions(point, generation);
+    const Version committed_version = std::max(
+        find_committed_version(context_.registry, generation), fence.find_seen_committed_version());
+    const bool has_known_loss = committed_version > std::ranges::min(point.group_versions);
+    inventory_.generation_end = {
+        committed_version,
+        std::max(has_known_loss ? committed_version : 0,
+                 find_suspected_version(context_, fence, point)),
+        point.is_continuous ? point.recovery_version : point.max_acknowledged_version};
+  }
+
+  Task<RecoveryPlan> make_plan() {
+    const Status status = co_await collect_inventory();
+    if (status.is_ok()) co_return make_recovery_plan(std::move(inventory_));
+    co_return RecoveryPlan{.generation = inventory_.stored_state.generations.back().id,
+                           .waiting_for = status.get_error().message};
+  }
+
+ private:
+  // The message of an error completes the phrase "waiting for".
+  Task<Status> collect_inventory() {
+    Status status = co_await collect_copies();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    append_forced_generation(recovery_version_.value_or(find_last_seen_version()));
+    status = co_await avoid_metadata_reset(context_, state_);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    ViewHolder views;
+    views.update({.state = make_state_with_running_logs()});
+    status = co_await read_metadata(views);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    TaskGroup probes(context_.runtime.get_scheduler());
+    for (const auto& [node, copy] : inventory_.copies) probes.spawn(find_obstacle(views, node));
+    co_await probes.join();
+    std::vector<Address> nodes;
+    for (const auto& [id, record] : context_.registry.get_records()) {
+      if (is_running(context_.registry, id)) nodes.push_back(record.report.node.address);
+    }
+    co_return co_await fetch_known_tenants(context_.transport, nodes,
+                                           make_tenant_request(inventory_.metadata),
+                                           inventory_.known_tenants);
+  }
+
+  Task<Status> collect_copies() {
+    inventory_.copies = list_storage_nodes(context_.registry);
+    for (const auto& [node, copy] : inventory_.copies) {
+      inventory_.applied_versions[node] =
+          context_.registry.find_node(node)->report.storage->applied_version;
+    }
+    return fetch_copy_descriptions(context_.transport, inventory_.copies, {});
+  }
+
+  // Stands for the recovery version while the generation runs.
+  Version find_last_seen_version() const {
+    const Version start_version = state_.generations.back().start_version;
+    Version version = start_version;
+    for (const auto& [node, copy] : inventory_.copies) {
+      const HistoryPoint& point = copy.description.point;
+      if (point.timeline == start_version) version = std::max(version, point.version);
+    }
+    return std::max(version, context_.metadata.get_position());
+  }
+
+  void append_forced_generation(Version version) {
+    const Version start_version = draw_start_version(version, state_.limits, RecoveryKind::forced,
+                                                     context_.runtime.get_random());
+    const Generation& last = state_.generations.back();
+    Generation next{last.id + 1, version, version, start_version, {}};
+    // The other fields of a group describe the end of its generation.
+    for (const LogGroup& group : last.log_groups) next.log_groups.push_back({group.replicas});
+    state_.recovery_plan = {.base_version = find_base_version(state_)};
+    append_generation(state_, std::move(next), RecoveryKind::forced);
+    update_addresses(state_, context_.registry);
+  }
+
+  // Omits the failed replicas of groups that have a running one, so that no cursor waits for them.
+  ClusterState make_state_with_running_logs() const {
+    const auto has_failed = [this](const RoleInstance& log) {
+      return !is_running(context_.registry, log.node.id);
+    };
+    ClusterState state = state_;
+    for (Generation& generation : state.generations) {
+      for (LogGroup& group : generation.log_groups) {
+        if (!std::ranges::all_of(group.replicas, has_failed))
+          std::erase_if(group.replicas, has_failed);
+      }
+    }
+    return state;
+  }
+
+  Task<Status> read_metadata(ViewHolder& views) {
+    const Generation& generation = state_.generations.back();
+    if (generation.resets_metadata) {
+      inventory_.metadata =
+          make_reset_snapshot(generation.recovery_version, generation.start_version).metadata;
+      co_return Status();
+    }
+    MetadataFollower follower(context_.transport, views);
+    const bool has_metadata = co_await follower.wait_for_position(generation.begin_version,
+                                                                  context_.options.phase_timeout);
+    if (!has_metadata) co_return make_missing_metadata_error(follower.get_position());
+    inventory_.metadata = follower.get_metadata();
+    co_return Status();
+  }
+
+  // Asks the logs of each generation for the first batch that the copy of `node` would read there.
+  Task<> find_obstacle(ViewHolder& views, NodeId node) {
+    const CopyDescription& copy = inventory_.copies.at(node).description;
+    for (const Version position : list_replay_positions(state_, copy)) {
+      const std::optional<Status> status =
+          co_await run_with_timeout(read_batch(views, copy.team, position), kLogProbeTimeout);
+      if (status.has_value() && status->is_ok()) continue;
+      inventory_.obstacles[node] = {position, status.has_value()};
+      co_return;
+    }
+  }
+
+  // Fails only with stream_trimmed, because the view never changes.
+  Task<Status> read_batch(ViewHolder& views, StreamId stream, Version position) const {
+    StreamCursor cursor(context_.transport, views, stream, position, {});
+    while (true) {
+      const Result<CursorBatch> next = co_await cursor.read_next();
+      if (!next.is_ok() || next->batch.end_version > position) co_return next.to_status();
+    }
+  }
+
+  ControllerContext context_;
+  RecoveryInventory inventory_;
+  ClusterState& state_ = inventory_.recovered_state;
+  std::optional<Version> recovery_version_;  // Unset while the generation runs.
+};
+
+}  // namespace
+
+Task<Result<ClusterState>> collect_earlier_logs(ControllerContext context,
+                                                bool may_omit_log_groups) {
+  ClusterState state = context.store.get_state();
+  Status status = co_await record_lost_earlier_logs(context, state, may_omit_log_groups);
+  if (status.is_ok()) status = co_await reinstate_retired_generations(context, state);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return state;
+}
+
+Task<Result<RecoveryPlan>> plan_recovery(ControllerContext context, bool has_generation_ended,
+                                         bool may_omit_log_groups) {
+  Result<ClusterState> state = co_await collect_earlier_logs(context, may_omit_log_groups);
+  CIRRUS_CO_RETURN_IF_ERROR(state);
+  if (!has_generation_ended) {
+    InventoryCollector collector(context, *std::move(state));
+    co_return co_await collector.make_plan();
+  }
+  const Generation& generation = state->generations.back();
+  const LogFence fence(context, generation);
+  co_await sleep_for(context.options.restarted_log_wait);
+  const Result<RecoveryPoint> point =
+      fence.choose_point({.known_committed_version = generation.start_version,
+                          .has_restart_wait_ended = true,
+                          .may_use_minority = true,
+                          .may_omit_groups = may_omit_log_groups,
+                          .applied_versions = find_applied_versions(context)});
+  CIRRUS_CO_RETURN_IF_ERROR(point);
+  co_return co_await plan_recovery_at(context, *state, fence, *point);
+}
+
+Task<RecoveryPlan> plan_recovery_at(ControllerContext context, ClusterState state,
+                                    const LogFence& fence, RecoveryPoint point) {
+  InventoryCollector collector(context, std::move(state));
+  collector.end_generation(fence, point);
+  co_return co_await collector.make_plan();
+}
+
+Task<Status> persist_copies(ControllerContext context) {
+  const Instant deadline = context.runtime.get_time() + context.options.phase_timeout;
+  while (true) {
+    CopySurvey copies = list_storage_nodes(context.registry);
+    const Status status =
+        co_await fetch_copy_descriptions(context.transport, copies, {.should_persist = true});
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    const auto copy = std::ranges::find_if(copies, [](const auto& entry) {
+      const CopyDescription& description = entry.second.description;
+      return description.state != CopyDescription::State::absent && !description.is_durable;
+    });
+    if (copy == copies.end()) co_return Status();
+    if (context.runtime.get_time() >= deadline) {
+      co_return make_error(
+          ErrorCode::timed_out,
+          "storage node {} to write its commits to disk; free space there, or stop it if it hangs",
+          copy->second.holder.node.address.to_string());
+    }
+    co_await sleep_for(kDurabilityPollInterval);
+  }
+}
+
+}  // namespace cirrus::controller

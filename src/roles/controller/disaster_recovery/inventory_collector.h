@@ -1,0 +1,32 @@
+#pragma once
+
+// Collects the inventories from which make_recovery_plan() decides.
+//
+// Invariant: a collection changes neither the register nor a disk, and fences only generations
+// that have ended.
+
+#include "cluster/disaster_recovery/recovery_planner.h"
+#include "roles/controller/controller_context.h"
+#include "roles/controller/recovery/log_fence.h"
+
+namespace cirrus::controller {
+
+// Returns the register's value with the earlier generations that a forced recovery would read.
+Task<Result<ClusterState>> collect_earlier_logs(ControllerContext context,
+                                                bool may_omit_log_groups);
+
+// Plans a forced recovery from the running nodes. Fails if the logs permit none.
+// Requires: the register has a generation.
+Task<Result<RecoveryPlan>> plan_recovery(ControllerContext context, bool has_generation_ended,
+                                         bool may_omit_log_groups);
+
+// The same for a recovery that has chosen `point` from `fence`. `state` has the earlier generations
+// that the recovery reads.
+Task<RecoveryPlan> plan_recovery_at(ControllerContext context, ClusterState state,
+                                    const LogFence& fence, RecoveryPoint point);
+
+// Makes the committed versions of all running copies durable, so that no crash changes a source
+// after the logs are given up. The message of an error completes the phrase "waiting for".
+Task<Status> persist_copies(ControllerContext context);
+
+}  // namespace cirrus::controller

@@ -1,0 +1,180 @@
+// Runs the steps of `cirruskv recover` as a whole.
+
+#include "unit/distributor/forced_recovery_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class RecoverProcedure : public ForcedRecovery {
+ protected:
+  RecoverOutcome run_command(const RecoverOptions& options) {
+    RecoverOutcome outcome = cluster->run(run_recover_command(*cluster, options), 10min);
+    cluster->reopen_database();
+    return outcome;
+  }
+
+  RecoveryPlan fetch_plan(bool may_omit_log_groups) {
+    run_for(10s);
+    return *cluster->run(fetch_recovery_plan(*cluster, may_omit_log_groups));
+  }
+
+  void lose_power(const ProcessList& stopped_nodes) {
+    for (Process* node : cluster->get_nodes()) node->lose_power();
+    for (Process* node : cluster->get_nodes()) {
+      if (std::ranges::count(stopped_nodes, node) == 0) node->restart();
+    }
+  }
+
+  void count_forced_steps() {
+    cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
+      if (event.name == "recovery_forced" || event.name == "coordinators_forced")
+        ++forced_step_count;
+    });
+  }
+
+  int forced_step_count = 0;
+};
+
+TEST_F(RecoverProcedure, OneCommandEndsAPowerLossThatDestroysAnyDisk) {
+  for (const size_t machine_count : {3, 5}) {
+    for (size_t index = 0; index < machine_count; ++index) {
+      SCOPED_TRACE(fmt::format("node {} of {}", index, machine_count));
+      cluster.emplace(
+          1, ClusterOptions{.machines = std::vector<MachineLayout>(machine_count, {kAnyRole}),
+                            .coordinator_count = machine_count});
+      ASSERT_EQ(describe(cluster->wait_until_fully_replicated()), "ok");
+      write_values("new");
+      Process* node = cluster->get_nodes()[index];
+      lose_power({node});
+      if (machine_count == 3) replace_disks({node});
+      run_for(10s);
+      ASSERT_EQ(describe(run_command({.is_data_loss_accepted = true}).status), "ok");
+      EXPECT_EQ(read_values(), make_values("new"));
+      write_values("last");
+    }
+  }
+}
+
+TEST_F(RecoverProcedure, ReplacesNoCoordinatorWithoutAnAcceptanceOrAMajority) {
+  start_cluster(3);
+  count_forced_steps();
+  ProcessList coordinators = cluster->find_roles(RoleKind::coordinator);
+  lose_power({coordinators[0]});
+  run_for(10s);
+  EXPECT_FALSE(run_command({}).status.is_ok());
+  coordinators.resize(coordinators.size() / 2 + 1);
+  lose_power(coordinators);
+  run_for(10s);
+  EXPECT_FALSE(run_command({.is_data_loss_accepted = true}).status.is_ok());
+  EXPECT_EQ(forced_step_count, 0);
+}
+
+TEST_F(RecoverProcedure, RestartedLogsNeedAnAcceptance) {
+  start_cluster(3);
+  count_forced_steps();
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  for (Process* log : logs) log->lose_power();
+  for (Process* log : {logs[0], logs[1]}) log->restart();
+  const RecoveryPlan plan = fetch_plan(false);
+  const RecoverOutcome listing = run_command({});
+  ASSERT_EQ(listing.losses.size(), 1);
+  EXPECT_EQ(listing.losses[0].last_kept_version, plan.newest_version);
+  EXPECT_EQ(forced_step_count, 0);
+  EXPECT_TRUE(run_command({.accepted_plan = plan.id}).is_applied);
+  EXPECT_EQ(read_values(), make_values("old"));
+  const StoredRecoveryPlan stored = cluster->inspect().view->state.recovery_plan.value();
+  EXPECT_EQ(stored.id, plan.id);
+  EXPECT_EQ(stored.state, PlanState::applied);
+}
+
+TEST_F(RecoverProcedure, ChangedSourceVoidsAPlanBeforeItsAcceptance) {
+  start_cluster(3);
+  count_forced_steps();
+  const ProcessList current_members = lose_logs_and_stop_current_members();
+  const RecoveryPlan plan = fetch_plan(true);
+  current_members[0]->restart();
+  const RecoveryPlan later_plan = fetch_plan(true);
+  EXPECT_FALSE(run_command({.may_omit_log_groups = true, .accepted_plan = plan.id}).status.is_ok());
+  EXPECT_FALSE(cluster->run(accept_plan(*cluster, plan, later_plan.losses, true)).is_ok());
+  EXPECT_EQ(forced_step_count, 0);
+  EXPECT_TRUE(
+      run_command({.may_omit_log_groups = true, .accepted_plan = later_plan.id}).is_applied);
+  EXPECT_EQ(read_values(), make_values("new"));
+}
+
+TEST_F(RecoverProcedure, PlanIdOutlastsTheController) {
+  start_cluster(6);
+  replace_disks(list_members());
+  const RecoveryPlan plan = fetch_plan(false);
+  cluster->find_role(RoleKind::controller).restart();
+  run_for(10s);
+  EXPECT_EQ(describe(run_command({.accepted_plan = plan.id}).status), "ok");
+  EXPECT_EQ(read_values(), make_values("old", plan.losses, "absent"));
+  EXPECT_NE(read_values(), make_values("old"));
+}
+
+// The commits are only in the memory of the storage nodes when the plan is accepted.
+TEST_F(RecoverProcedure, PowerLossAfterTheLogsAreGivenUpLosesNoCommitOfThePlan) {
+  start_cluster(3);
+  write_values("new");
+  run_for(1s);
+  const ProcessList members = list_members();
+  replace_disks(cluster->find_roles(RoleKind::log));
+  const RecoveryPlan plan = fetch_plan(true);
+  const auto has_recovered = std::make_shared<bool>(false);
+  cluster->get_world().get_trace().add_observer([has_recovered](const TraceEvent& event) {
+    *has_recovered |= event.name == "recovery_completed";
+  });
+  ASSERT_EQ(describe(cluster->run(accept_plan(*cluster, plan, plan.losses, true))), "ok");
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return *has_recovered; }, 60s));
+  for (Process* node : members) node->lose_power();
+  for (Process* node : members) node->restart();
+  run_for(30s);
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("new"));
+}
+
+TEST_F(RecoverProcedure, DamagedLogsSupplyTheirReadableCommitsAndTheTenantNames) {
+  start_cluster(3);
+  write_values("new");
+  run_for(500ms);
+  const Bytes damaged_value = Random(1).draw_bytes(1000);
+  ASSERT_EQ(describe(cluster->set_value("damaged", damaged_value)), "ok");
+  run_for(500ms);
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  lose_power(logs);
+  for (Process* log : logs) {
+    SimulatedFileSystem file_system(log->get_device());
+    for (const std::string& path : log->get_device().image.list_files()) {
+      if (!path.starts_with("logs/")) continue;
+      const auto file = *file_system.open_file(path, OpenMode::existing);
+      const size_t offset = file->read(0, 64 * kMebibyte)->find(damaged_value.substr(500, 16));
+      if (offset != Bytes::npos) ASSERT_TRUE(file->write(offset, "damaged!").is_ok());
+    }
+    log->restart();
+  }
+  run_for(10s);
+  ASSERT_FALSE(run_command({.is_data_loss_accepted = true}).status.is_ok());
+  const RecoveryPlan plan = fetch_plan(true);
+  ASSERT_NE(plan.find_unaccepted_loss({}), nullptr);
+  ASSERT_EQ(describe(run_command({.may_omit_log_groups = true, .accepted_plan = plan.id}).status),
+            "ok");
+  EXPECT_EQ(read_values(), make_values("new"));
+  expect_full_service();
+}
+
+TEST_F(RecoverProcedure, TenantThatOldLogsLackKeepsItsName) {
+  start_cluster(3);
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  take_snapshots(logs);
+  ASSERT_EQ(describe(cluster->run(get_database().create_tenant(names.emplace_back("late")))), "ok");
+  write_values("new");
+  run_for(1s);
+  replace_disks(logs);
+  run_for(10s);
+  ASSERT_EQ(describe(run_command({.is_data_loss_accepted = true}).status), "ok");
+  EXPECT_EQ(read_values(), make_values("new"));
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
